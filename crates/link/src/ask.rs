@@ -1,0 +1,41 @@
+//! What a running statement can ask of its member.
+//!
+//! A backend connects when it first needs to. Each frame is a big-endian `u32` length and then
+//! the encoded value. Every ask gets one answer; a backend that stops waiting closes the socket.
+
+use interlock_writeset::{FenceId, Key, Outcome, TransactionId, Verdict, codec};
+use serde::{Deserialize, Serialize};
+
+/// The socket's name within PostgreSQL's `unix_socket_directories`.
+pub const ASK_SOCKET_NAME: &str = "member";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ask<'a> {
+    /// Wait until every commit acknowledged anywhere before now is applied here.
+    Synchronize,
+    /// Certify this encoded write set apart from the running transaction. The verdict is
+    /// answered once its position is applied here.
+    Commit(#[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
+    /// Turn away other write sets that claim these keys, adding to the fence if it stands
+    /// already. Answered once all that came before the fence is applied here. The fence falls
+    /// with the verdict on the write set that names it, when this socket closes, or with age.
+    Fence { fence: FenceId, keys: Vec<Key> },
+    /// Settle what became of a transaction.
+    Outcome(TransactionId),
+    /// The group as this member sees it.
+    Status,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Verdict(Verdict),
+    Outcome(Outcome),
+    /// The JSON that `interlock status --json` prints.
+    Status(String),
+    /// The member could not do it. Raise this error.
+    Failed {
+        sqlstate: String,
+        message: String,
+    },
+}

@@ -1,0 +1,25 @@
+//! What the member gives an applier.
+
+use interlock_writeset::{Position, codec};
+use serde::{Deserialize, Serialize};
+
+/// Certified changes that become visible together, in one PostgreSQL transaction.
+///
+/// Several appliers work side by side. Each applies `early`, waits until `after` is visible,
+/// applies `late`, stores `upto` and commits, so batches overlap but appear in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch<'a> {
+    /// The `upto` of the batch before this one.
+    pub after: Position,
+    pub upto: Position,
+    /// Write sets that depend on nothing in an earlier batch that is still under way, in order.
+    #[serde(borrow)]
+    pub early: Vec<Changes<'a>>,
+    /// The others, in order.
+    #[serde(borrow)]
+    pub late: Vec<Changes<'a>>,
+}
+
+/// The `changes` of one write set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes<'a>(#[serde(serialize_with = "codec::as_bytes")] pub &'a [u8]);

@@ -1,0 +1,26 @@
+//! What a member and the extension in its PostgreSQL say to each other.
+//!
+//! There are three channels, all encoded with [`interlock_writeset::codec`]:
+//!
+//! - [`Report`]s travel from a backend to whoever holds its connection, in a protocol message
+//!   type of our own that SQL cannot forge.
+//! - A [`Batch`] travels to an applier as the argument of `interlock.apply`.
+//! - An [`Ask`] travels over a socket of its own, for the rare statement that needs the group
+//!   while it runs.
+//!
+//! The member and the extension come from one build, so these formats carry no version.
+
+#![forbid(unsafe_code)]
+
+mod ask;
+mod batch;
+mod report;
+
+pub use ask::{ASK_SOCKET_NAME, Answer, Ask};
+pub use batch::{Batch, Changes};
+pub use report::{
+    Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Report, Resume, Session,
+};
+
+/// The superuser that the member itself connects as. No client may log in as it.
+pub const SYSTEM_ROLE: &str = "interlock_system";

@@ -1,0 +1,85 @@
+//! What a backend tells the holder of its connection.
+
+use interlock_writeset::codec;
+use serde::{Deserialize, Serialize};
+
+/// The protocol message type whose body is one [`Report`]. PostgreSQL does not use it.
+pub const REPORT_MESSAGE_TYPE: u8 = b'i';
+
+/// The error that rolls a transaction back after its hand-off. Anyone can raise this code, so it
+/// means something only straight after a [`Report::HandOff`].
+pub const HAND_OFF_SQLSTATE: &str = "IL000";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report<'a> {
+    /// The transaction reached its commit, and is about to be rolled back in this backend.
+    #[serde(borrow)]
+    HandOff(HandOff<'a>),
+    /// The session's state changed for good. Sent before the next ReadyForQuery that says idle.
+    Session(Session),
+    /// The client deallocated a statement that SQL did not prepare, so the gateway may know it;
+    /// or, with no name, all statements, the gateway's on this backend included.
+    Deallocate(Option<&'a str>),
+    /// An applier is about to wait for the transaction that backend `pid` was running at
+    /// `seen_at_nanos` on `CLOCK_MONOTONIC`.
+    Blocked { pid: i32, seen_at_nanos: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandOff<'a> {
+    /// An encoded [`WriteSet`](interlock_writeset::WriteSet).
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub write_set: &'a [u8],
+    /// Which table each claim came from, for error messages: runs of claims, each given by its
+    /// length and its table's name, in the order of `WriteSet::all_claims`.
+    #[serde(borrow)]
+    pub tables: Vec<(u32, &'a str)>,
+    #[serde(borrow)]
+    pub resume: Resume<'a>,
+    /// The session's state if the verdict is to commit, where the rollback would lose it.
+    pub session: Option<Session>,
+}
+
+impl<'a> HandOff<'a> {
+    /// The table behind the claim that a verdict names.
+    pub fn table_of(&self, claim: u32) -> Option<&'a str> {
+        let mut end = 0u32;
+        let run = self.tables.iter().find(|(length, _)| {
+            end = end.saturating_add(*length);
+            claim < end
+        });
+        run.map(|&(_, table)| table)
+    }
+}
+
+/// What the rollback cut short, and the gateway must make up for after a commit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resume<'a> {
+    /// The tag of the last statement that ran, such as `COMMIT` or `UPDATE 1`. The gateway
+    /// supplies it if PostgreSQL had not yet sent that statement's CommandComplete.
+    pub tag: &'a str,
+    /// Where statements that were skipped begin, in bytes of the query string as the client sent it.
+    pub rest_at: Option<u32>,
+    /// For `COMMIT AND CHAIN`, the statement that begins the next transaction.
+    pub chain: Option<&'a str>,
+}
+
+/// What must follow a client from one pooled backend to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Session {
+    /// Settings, role and sequence memory in the extension's own format, as `interlock.adopt`
+    /// takes them. Equal sessions have equal bytes.
+    pub state: Vec<u8>,
+    /// `interlock.consistency`, if set.
+    pub consistency: Option<Consistency>,
+    /// `interlock.retries`.
+    pub retries: u32,
+    /// The backend holds something that cannot move, such as a temporary table.
+    pub pinned: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Consistency {
+    Local,
+    Synchronized,
+}

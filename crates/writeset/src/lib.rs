@@ -1,0 +1,45 @@
+//! The words every part of Interlock shares: members, positions, claims, write sets and verdicts.
+//!
+//! Nothing here knows about PostgreSQL. A write set's changes are opaque bytes that only the
+//! extension writes and reads; everything that decides a verdict is in its claims.
+
+#![forbid(unsafe_code)]
+
+mod claim;
+pub mod codec;
+mod ids;
+mod verdict;
+
+pub use claim::{Claim, Key, Mode};
+pub use ids::{FenceId, MemberId, Position, TransactionId};
+use serde::{Deserialize, Serialize};
+pub use verdict::{Outcome, Verdict};
+
+/// What one transaction did, as handed off at commit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteSet<'a> {
+    /// The transaction saw every commit up to here. A lower bound is safe.
+    pub snapshot: Position,
+    /// Checked against every commit after `snapshot`.
+    pub claims: Vec<Claim>,
+    /// Claims that are each checked from a position of their own. A schema change validates a
+    /// table as it stands once locked, which may be long after the transaction's snapshot.
+    pub late_claims: Vec<(Position, Claim)>,
+    /// Set if the client asked for the transaction's name, so that its outcome is remembered.
+    pub name: Option<TransactionId>,
+    /// The fence this transaction raised. It may pass that fence, and its verdict lifts it.
+    pub fence: Option<FenceId>,
+    /// Apply in a batch of its own, with no other batch under way.
+    pub alone: bool,
+    /// What to apply, in the extension's own format.
+    #[serde(borrow, serialize_with = "codec::as_bytes")]
+    pub changes: &'a [u8],
+}
+
+impl WriteSet<'_> {
+    /// Every claim with the position it is checked from: `claims` first, then `late_claims`.
+    pub fn all_claims(&self) -> impl Iterator<Item = (Position, Claim)> {
+        let ordinary = self.claims.iter().map(|&claim| (self.snapshot, claim));
+        ordinary.chain(self.late_claims.iter().copied())
+    }
+}

@@ -1,0 +1,36 @@
+//! What the group decides. Losing is a value, not an error.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{FenceId, Key, Position};
+
+/// The fate of a write set. Every member reaches the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Commit,
+    /// The write set committed at `winner` got there first. `claim` counts within
+    /// [`WriteSet::all_claims`](crate::WriteSet::all_claims).
+    Conflict {
+        claim: u32,
+        key: Key,
+        winner: Position,
+    },
+    /// A schema change has fenced off the key of this claim.
+    Fenced {
+        claim: u32,
+        fence: FenceId,
+    },
+    /// Commits since the snapshot have been forgotten, so a conflict could be hidden.
+    SnapshotTooOld,
+    /// Someone had already asked for this transaction's outcome, and was told "aborted".
+    Disowned,
+}
+
+/// The answer to "what became of this transaction?". The first two are final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed,
+    Aborted,
+    /// The name is older than the group remembers.
+    Unknown,
+}
