@@ -1,0 +1,23 @@
+# Every target first installs the Debian packages that it needs and the machine lacks.
+
+CARGO ?= cargo
+INTERLOCK = $(or $(CARGO_TARGET_DIR),target)/release/interlock
+
+.PHONY: build test demo
+
+## Leaves target/release/interlock, and the extension beside it, ready to run.
+build:
+	@scripts/install-packages build
+	$(CARGO) build --release --locked -p interlock -p interlock-extension
+
+## Format, lints and all tests, including those against real groups.
+test:
+	@scripts/install-packages build test
+	$(CARGO) fmt --all --check
+	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
+	$(CARGO) build --locked -p interlock -p interlock-extension
+	$(CARGO) test --workspace --exclude interlock-extension --locked --no-fail-fast
+
+## Sells seats through five members, and kills the leader midway.
+demo: build
+	@$(INTERLOCK) bench demo
