@@ -1,0 +1,62 @@
+//! The command line. It parses arguments and prints results; the work is done in libraries.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Args, Parser, Subcommand};
+use interlock_member::Config;
+use tracing_subscriber::EnvFilter;
+
+/// Five to nine PostgreSQL servers as one database, in which every member accepts writes.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a member in the foreground, until SIGTERM
+    Run(ConfigFile),
+}
+
+#[derive(Args)]
+struct ConfigFile {
+    /// The member's settings
+    #[arg(long, env = "INTERLOCK_CONFIG", default_value = "/etc/interlock/interlock.toml")]
+    config: PathBuf,
+}
+
+impl ConfigFile {
+    fn load(&self) -> anyhow::Result<Config> {
+        Ok(Config::load(&self.config)?)
+    }
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    let filter = EnvFilter::try_from_env("INTERLOCK_LOG").unwrap_or_else(|_| "info".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false)
+        // A full disk under the log must not end the member.
+        .log_internal_errors(false)
+        .init();
+    match execute(cli.command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn execute(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Run(file) => Ok(interlock_member::run(file.load()?)?),
+    }
+}

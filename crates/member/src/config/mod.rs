@@ -1,0 +1,215 @@
+//! A member's one settings file. `template.toml` explains each setting to the operator.
+
+mod size;
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use interlock_writeset::MemberId;
+use serde::{Deserialize, Serialize};
+pub use size::Size;
+
+use crate::error::{Context, Error, Result};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub id: MemberId,
+    /// From [`Config::draw_group`]. Members of other groups are turned away.
+    pub group: String,
+    /// The one database that the group replicates.
+    pub database: String,
+    pub data_dir: PathBuf,
+    #[serde(default)]
+    pub machine: Machine,
+    #[serde(default)]
+    pub clients: Clients,
+    #[serde(default)]
+    pub peers: Peers,
+    #[serde(default)]
+    pub http: Http,
+    #[serde(default)]
+    pub replication: Replication,
+    #[serde(default)]
+    pub postgres: Postgres,
+}
+
+/// The share of the machine that is this member's. Sizes left unset are derived from it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Machine {
+    /// Unset, all that the machine or its control group allows.
+    pub memory: Option<Size>,
+    /// How many cores to size for. Unset, all of them.
+    pub cores: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Clients {
+    pub listen: SocketAddr,
+    pub certificate: Option<PathBuf>,
+    pub key: Option<PathBuf>,
+    /// Turn away clients that do not ask for TLS.
+    pub require_tls: bool,
+    /// Event loops, each with a pool of backends.
+    pub loops: Option<usize>,
+    /// Cores for the loops, each shared with that loop's backends. Empty means no pinning.
+    pub pin_to_cores: Vec<usize>,
+    pub connections_max: Option<usize>,
+    /// Over all loops.
+    pub backends_max: Option<usize>,
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 5432).into(),
+            certificate: None,
+            key: None,
+            require_tls: false,
+            loops: None,
+            pin_to_cores: Vec::new(),
+            connections_max: None,
+            backends_max: None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Peers {
+    pub listen: SocketAddr,
+    /// The `host:port` at which the others reach this member. Unset, `listen`.
+    pub advertise: Option<String>,
+    /// Other members' `host:port`, by which a member with an empty disk finds its group.
+    pub seeds: Vec<String>,
+    pub authority: Option<PathBuf>,
+    pub certificate: Option<PathBuf>,
+    pub key: Option<PathBuf>,
+}
+
+impl Default for Peers {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 7432).into(),
+            advertise: None,
+            seeds: Vec::new(),
+            authority: None,
+            certificate: None,
+            key: None,
+        }
+    }
+}
+
+impl Peers {
+    pub fn address(&self) -> String {
+        self.advertise.clone().unwrap_or_else(|| self.listen.to_string())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Http {
+    pub listen: SocketAddr,
+    /// Holds the credential for administrative calls, readable by its owner only. Unset, all
+    /// such calls are refused.
+    pub admin_token_file: Option<PathBuf>,
+}
+
+impl Default for Http {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 8432).into(), admin_token_file: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Replication {
+    /// How much applied log to keep for members that are away.
+    pub log_retention: Size,
+    pub appliers: Option<usize>,
+    pub write_set_max: Size,
+    /// What a state transfer may send each second.
+    pub transfer_rate: Size,
+}
+
+impl Default for Replication {
+    fn default() -> Self {
+        Self {
+            log_retention: Size::gigabytes(4),
+            appliers: None,
+            write_set_max: Size::megabytes(256),
+            transfer_rate: Size::megabytes(200),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Postgres {
+    /// Where `postgres` and `initdb` are. Unset, where `pg_config` says.
+    pub bin_dir: Option<PathBuf>,
+    /// Who PostgreSQL runs as when the member is root. Unset, `postgres`.
+    pub user: Option<String>,
+    /// Unset, the library beside the executable or in `/usr/lib/interlock`.
+    pub extension: Option<PathBuf>,
+    /// Laid over the settings that the member derives.
+    pub settings: BTreeMap<String, toml::Value>,
+}
+
+impl Config {
+    /// A member with every default.
+    pub fn new(id: MemberId, group: &str, database: &str, data_dir: PathBuf) -> Self {
+        Self {
+            id,
+            group: group.to_owned(),
+            database: database.to_owned(),
+            data_dir,
+            machine: Machine::default(),
+            clients: Clients::default(),
+            peers: Peers::default(),
+            http: Http::default(),
+            replication: Replication::default(),
+            postgres: Postgres::default(),
+        }
+    }
+
+    /// An identity for a new group.
+    pub fn draw_group() -> String {
+        format!("{:032x}", rand::random::<u128>())
+    }
+
+    /// Reads a settings file. Relative paths in it count from the file's directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path).on("read", path)?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| {
+            Error::Settings(format!("{}: {}", path.display(), error.to_string().trim_end()))
+        })?;
+        let file = std::path::absolute(path).on("resolve", path)?;
+        config.anchor_paths(file.parent().unwrap_or(&file));
+        Ok(config)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let text = toml::to_string(self).map_err(|error| Error::Settings(error.to_string()))?;
+        std::fs::write(path, text).on("write", path)
+    }
+
+    fn anchor_paths(&mut self, base: &Path) {
+        let optional = [
+            &mut self.clients.certificate,
+            &mut self.clients.key,
+            &mut self.peers.authority,
+            &mut self.peers.certificate,
+            &mut self.peers.key,
+            &mut self.http.admin_token_file,
+            &mut self.postgres.bin_dir,
+            &mut self.postgres.extension,
+        ];
+        for path in optional.into_iter().flatten().chain([&mut self.data_dir]) {
+            *path = base.join(&path);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! What a member says about itself and its group.
+
+use std::fmt;
+
+use interlock_writeset::{MemberId, Position};
+use serde::{Deserialize, Serialize};
+
+/// The body of `GET /status`. It holds no row data, so it needs no credential.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub id: MemberId,
+    pub group: String,
+    pub version: String,
+    pub pid: u32,
+    pub postgres_pid: Option<u32>,
+    pub state: State,
+    /// Why the member is not online, and what it is waiting for.
+    pub reason: Option<String>,
+    /// Whether this member leads.
+    pub leader: bool,
+    pub leader_id: Option<MemberId>,
+    pub term: u64,
+    pub applied: Position,
+    /// Transactions committed in the group's log and not yet applied here.
+    pub lag: u64,
+    pub transfer: Option<Transfer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// PostgreSQL is starting, which includes its own crash recovery.
+    Starting,
+    /// Fetching the database from another member.
+    Transferring,
+    /// Replaying the log.
+    Recovering,
+    /// The only state that takes writes.
+    Online,
+    Lagging,
+    Minority,
+    /// Shutting down once the transactions under way have ended.
+    Draining,
+    /// Something local failed. The member says what, and keeps trying to heal.
+    Stopped,
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// The progress of a state transfer to this member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transfer {
+    pub donor: MemberId,
+    pub bytes_done: u64,
+    /// The donor's estimate.
+    pub bytes_total: u64,
+    pub seconds_left: Option<u64>,
+}
