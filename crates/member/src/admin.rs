@@ -1,23 +1,22 @@
-//! Administrative calls, and a client for a member's HTTP address.
+//! Administrative calls, and a blocking client for a member's HTTP address.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
-use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::header::{AUTHORIZATION, HOST};
-use hyper::{Method, StatusCode};
-use hyper_util::rt::TokioIo;
 use interlock_writeset::MemberId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
+use ureq::http::Response;
+use ureq::{Agent, Body};
 
-use crate::error::{Context, Error, Result, failed};
+use crate::error::{Error, Result, failed};
 use crate::{Config, Status};
 
 /// A frozen member still accepts connections, so only a deadline tells that it is gone.
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// A member gives up on a call that needs the group after this long.
+const CALL_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// The body of `POST /admin`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +28,15 @@ pub(crate) enum Call {
     AddMember { id: MemberId, address: String },
     RemoveMember { id: MemberId },
     Vouch,
+}
+
+impl Call {
+    pub(crate) fn wait_max(&self) -> Duration {
+        match self {
+            Self::Slow { .. } | Self::Block { .. } => Duration::from_secs(1),
+            _ => CALL_WAIT_MAX,
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -55,71 +63,64 @@ impl Client {
         Ok(Self::new(address.to_string(), token.transpose()?))
     }
 
-    pub async fn status(&self) -> Result<Status> {
-        let body = self.get("/status").await?;
-        serde_json::from_slice(&body).map_err(failed("read the member's status"))
+    pub fn status(&self) -> Result<Status> {
+        let body = self.get("/status")?;
+        serde_json::from_str(&body).map_err(failed("read the member's status"))
     }
 
     /// The body of a page that answers 200, such as `/ready` or `/metrics`.
-    pub async fn get(&self, path: &str) -> Result<Bytes> {
-        let answer = self.exchange(Method::GET, path, Vec::new());
-        tokio::time::timeout(STATUS_WAIT_MAX, answer)
-            .await
-            .map_err(|_| Error::Failed(format!("the member at {} did not answer", self.address)))?
+    pub fn get(&self, path: &str) -> Result<String> {
+        self.finish(agent(STATUS_WAIT_MAX).get(format!("http://{}{path}", self.address)).call())
     }
 
     /// Caps the transactions applied each second; 0 lifts the cap.
-    pub async fn slow(&self, apply_rate: u64) -> Result<()> {
-        self.call(&Call::Slow { apply_rate }).await
+    pub fn slow(&self, apply_rate: u64) -> Result<()> {
+        self.call(&Call::Slow { apply_rate })
     }
 
     /// Drops all traffic with exactly these members, until the next call or a restart.
-    pub async fn block(&self, members: &[MemberId]) -> Result<()> {
-        self.call(&Call::Block { members: members.to_vec() }).await
+    pub fn block(&self, members: &[MemberId]) -> Result<()> {
+        self.call(&Call::Block { members: members.to_vec() })
     }
 
-    pub async fn hand_over(&self, to: Option<MemberId>) -> Result<()> {
-        self.call(&Call::HandOver { to }).await
+    pub fn hand_over(&self, to: Option<MemberId>) -> Result<()> {
+        self.call(&Call::HandOver { to })
     }
 
-    pub async fn add_member(&self, id: MemberId, address: &str) -> Result<()> {
-        self.call(&Call::AddMember { id, address: address.to_owned() }).await
+    pub fn add_member(&self, id: MemberId, address: &str) -> Result<()> {
+        self.call(&Call::AddMember { id, address: address.to_owned() })
     }
 
-    pub async fn remove_member(&self, id: MemberId) -> Result<()> {
-        self.call(&Call::RemoveMember { id }).await
+    pub fn remove_member(&self, id: MemberId) -> Result<()> {
+        self.call(&Call::RemoveMember { id })
     }
 
     /// Declares that this member's disk is not an old copy.
-    pub async fn vouch(&self) -> Result<()> {
-        self.call(&Call::Vouch).await
+    pub fn vouch(&self) -> Result<()> {
+        self.call(&Call::Vouch)
     }
 
-    async fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
+    fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
         let body = serde_json::to_vec(call).expect("a call is plain data");
-        let answer = self.exchange(Method::POST, "/admin", body).await?;
-        serde_json::from_slice(&answer).map_err(failed("read the member's answer"))
+        let request = agent(call.wait_max() + STATUS_WAIT_MAX)
+            .post(format!("http://{}/admin", self.address))
+            .header("authorization", format!("Bearer {}", self.token.as_deref().unwrap_or("")));
+        let answer = self.finish(request.send(&body))?;
+        serde_json::from_str(&answer).map_err(failed("read the member's answer"))
     }
 
-    async fn exchange(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Bytes> {
+    fn finish(&self, response: Result<Response<Body>, ureq::Error>) -> Result<String> {
         let action = format!("reach the member at {}", self.address);
-        let socket = TcpStream::connect(&self.address).await.doing(&action)?;
-        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(socket))
-            .await
-            .map_err(failed(&action))?;
-        tokio::spawn(connection);
-
-        let mut request = hyper::Request::builder().uri(path).header(HOST, &self.address);
-        if let (Some(token), &Method::POST) = (&self.token, &method) {
-            request = request.header(AUTHORIZATION, format!("Bearer {token}"));
-        }
-        let request = request.method(method).body(Full::new(Bytes::from(body)));
-        let response = sender.send_request(request.map_err(failed(&action))?).await;
-        let (head, body) = response.map_err(failed(&action))?.into_parts();
-        let body = body.collect().await.map_err(failed(&action))?.to_bytes();
-        match head.status {
-            StatusCode::OK => Ok(body),
-            _ => Err(Error::Failed(String::from_utf8_lossy(&body).trim_end().to_owned())),
+        let mut response = response.map_err(failed(&action))?;
+        let body = response.body_mut().read_to_string().map_err(failed(&action))?;
+        match response.status().is_success() {
+            true => Ok(body),
+            false => Err(Error::Failed(body.trim_end().to_owned())),
         }
     }
+}
+
+fn agent(wait_max: Duration) -> Agent {
+    let config = Agent::config_builder().http_status_as_error(false).proxy(None);
+    config.timeout_global(Some(wait_max)).build().into()
 }

@@ -16,8 +16,13 @@ pub use status::{State, Status, Transfer};
 
 /// What a new group starts with.
 pub struct Founding {
-    /// The login role that owns the database. It may create schemas and roles.
-    pub owner: String,
+    /// Owns the database, and may create schemas and roles.
+    pub owner: Login,
+    pub superuser: Option<Login>,
+}
+
+pub struct Login {
+    pub role: String,
     pub password: String,
 }
 

@@ -85,6 +85,8 @@ pub struct Peers {
     pub advertise: Option<String>,
     /// Other members' `host:port`, by which a member with an empty disk finds its group.
     pub seeds: Vec<String>,
+    /// For rehearsing partitions: members whose traffic is dropped from the start.
+    pub blocked: Vec<MemberId>,
     pub authority: Option<PathBuf>,
     pub certificate: Option<PathBuf>,
     pub key: Option<PathBuf>,
@@ -96,6 +98,7 @@ impl Default for Peers {
             listen: (Ipv4Addr::LOCALHOST, 7432).into(),
             advertise: None,
             seeds: Vec::new(),
+            blocked: Vec::new(),
             authority: None,
             certificate: None,
             key: None,
