@@ -1,0 +1,28 @@
+//! The keys that transactions claim. Changing how one is computed changes verdicts, so all
+//! members of a group must agree on everything here.
+
+use interlock_writeset::Key;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Shared by every write set; exclusive for a schema change that invalidates rows in flight
+/// without locking their table, such as renaming a label of an enum.
+pub const SCHEMA_EPOCH: Key = Key::from_hash(0x9e37_79b9_7f4a_7c14);
+
+/// Exclusive for every schema change; shared by a write set whose values name database objects.
+pub const DDL: Key = Key::from_hash(0xc2b2_ae3d_27d4_eb4e);
+
+/// Shared by every writer of a table or sequence; exclusive for a change to its definition.
+pub fn table(schema: &str, name: &str) -> Key {
+    within(Key::from_hash(xxh3_64_with_seed(schema.as_bytes(), 0)), name.as_bytes())
+}
+
+/// The key of something that `bytes` tell apart from all else in `scope`.
+pub fn within(scope: Key, bytes: &[u8]) -> Key {
+    Key::from_hash(xxh3_64_with_seed(bytes, scope.bits()))
+}
+
+/// What a foreign key depends on in a row: that it stays, with the same key. Other updates of
+/// the row leave this key alone, so they do not conflict with new children.
+pub fn reference(row: Key) -> Key {
+    within(row, b"reference")
+}

@@ -1,0 +1,97 @@
+//! Small tools for living inside a PostgreSQL backend.
+
+use std::cell::RefCell;
+use std::ffi::{CStr, c_char};
+
+use pgrx::pg_sys;
+
+/// State that belongs to one backend. Do not call into PostgreSQL from within [`Local::with`]
+/// if that can run SQL or raise an error: a hook might want the same state.
+pub struct Local<T>(RefCell<T>);
+
+// SAFETY: a backend has one thread, and this library starts none.
+unsafe impl<T> Sync for Local<T> {}
+
+impl<T> Local<T> {
+    pub const fn new(value: T) -> Self {
+        Self(RefCell::new(value))
+    }
+
+    pub fn with<R>(&self, use_it: impl FnOnce(&mut T) -> R) -> R {
+        use_it(&mut self.0.borrow_mut())
+    }
+
+    pub fn set(&self, value: T) {
+        self.0.replace(value);
+    }
+}
+
+impl<T: Copy> Local<T> {
+    pub fn get(&self) -> T {
+        *self.0.borrow()
+    }
+
+    /// Holds `value` while `run` runs, and goes back to the old one even if it raises an error.
+    pub fn during<R>(&self, value: T, run: impl FnOnce() -> R) -> R {
+        struct Restore<'a, T: Copy>(&'a Local<T>, T);
+        impl<T: Copy> Drop for Restore<'_, T> {
+            fn drop(&mut self) {
+                self.0.set(self.1);
+            }
+        }
+        let _restore = Restore(self, self.0.replace(value));
+        run()
+    }
+}
+
+/// The elements of a list of pointers.
+///
+/// # Safety
+/// `list` is NIL or a list of `*mut T` that does not change while the iterator lives.
+pub unsafe fn pointers<T>(list: *const pg_sys::List) -> impl Iterator<Item = *mut T> {
+    // SAFETY: the caller says which member of the union is in use.
+    unsafe { cells(list).iter().map(|cell| cell.ptr_value.cast()) }
+}
+
+/// The cells of a list.
+///
+/// # Safety
+/// `list` is NIL or a list that does not change while the slice lives.
+pub unsafe fn cells<'a>(list: *const pg_sys::List) -> &'a [pg_sys::ListCell] {
+    // SAFETY: a list that is not NIL has `length` elements.
+    unsafe {
+        list.as_ref()
+            .map_or(&[], |list| std::slice::from_raw_parts(list.elements, list.length as _))
+    }
+}
+
+/// Text from PostgreSQL. A group's database is always in UTF-8.
+///
+/// # Safety
+/// `text` is a C string that outlives the result.
+pub unsafe fn text<'a>(text: *const c_char) -> &'a str {
+    // SAFETY: as the caller promises.
+    unsafe { CStr::from_ptr(text) }.to_str().expect("the database's encoding is UTF8")
+}
+
+/// Exports `fn $name(pg_sys::FunctionCallInfo) -> pg_sys::Datum` to SQL under the symbol
+/// `$symbol`, as in `CREATE FUNCTION ... AS 'interlock', '$symbol' LANGUAGE c`.
+#[macro_export]
+macro_rules! sql_function {
+    ($symbol:literal, $name:path) => {
+        const _: () = {
+            #[unsafe(export_name = concat!("pg_finfo_", $symbol))]
+            extern "C" fn info() -> &'static pgrx::pg_sys::Pg_finfo_record {
+                &pgrx::pg_sys::Pg_finfo_record { api_version: 1 }
+            }
+
+            #[unsafe(export_name = $symbol)]
+            unsafe extern "C-unwind" fn entry(
+                call: pgrx::pg_sys::FunctionCallInfo,
+            ) -> pgrx::pg_sys::Datum {
+                // SAFETY: this is the outermost Rust frame, and PostgreSQL made the call record.
+                unsafe { pgrx::pg_sys::panic::pgrx_extern_c_guard(|| $name(call)) }
+            }
+        };
+    };
+}

@@ -1,0 +1,183 @@
+//! Every PostgreSQL hook, installed once. Each calls into the modules in plain sequence.
+
+use std::ffi::{c_char, c_int, c_void};
+
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{SubXactEvent, XactEvent};
+use pgrx::{pg_guard, pg_sys};
+
+use crate::backend::Local;
+use crate::settings::is_client;
+use crate::transaction::{self, hand_off};
+
+/// The hooks that other libraries installed before ours.
+#[derive(Clone, Copy)]
+struct Previous {
+    process_utility: pg_sys::ProcessUtility_hook_type,
+    executor_start: pg_sys::ExecutorStart_hook_type,
+}
+
+static PREVIOUS: Local<Previous> =
+    Local::new(Previous { process_utility: None, executor_start: None });
+
+pub fn install() {
+    // SAFETY: the postmaster is loading libraries, which is when hooks are to be set.
+    unsafe {
+        PREVIOUS.set(Previous {
+            process_utility: pg_sys::ProcessUtility_hook,
+            executor_start: pg_sys::ExecutorStart_hook,
+        });
+        pg_sys::ProcessUtility_hook = Some(process_utility);
+        pg_sys::ExecutorStart_hook = Some(executor_start);
+        pg_sys::RegisterXactCallback(Some(transaction_event), std::ptr::null_mut());
+        pg_sys::RegisterSubXactCallback(Some(subtransaction_event), std::ptr::null_mut());
+    }
+}
+
+/// One utility statement on its way to being run. The pointers live as long as the hook's call.
+#[derive(Clone, Copy)]
+pub struct Utility {
+    pub planned: *mut pg_sys::PlannedStmt,
+    pub source: *const c_char,
+    pub read_only_tree: bool,
+    pub context: pg_sys::ProcessUtilityContext::Type,
+    pub params: pg_sys::ParamListInfo,
+    pub environment: *mut pg_sys::QueryEnvironment,
+    pub destination: *mut pg_sys::DestReceiver,
+    pub completion: *mut pg_sys::QueryCompletion,
+}
+
+impl Utility {
+    /// The parse tree.
+    pub fn node(&self) -> *mut pg_sys::Node {
+        // SAFETY: PostgreSQL always passes a planned statement.
+        unsafe { (*self.planned).utilityStmt }
+    }
+
+    pub fn tag(&self) -> pg_sys::NodeTag {
+        // SAFETY: a utility statement always has a parse tree.
+        unsafe { (*self.node()).type_ }
+    }
+
+    pub fn is_top_level(&self) -> bool {
+        self.context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL
+    }
+
+    /// Lets PostgreSQL run the statement.
+    pub fn run(&self) {
+        let Self { planned, source, read_only_tree, context, .. } = *self;
+        let Self { params, environment, destination, completion, .. } = *self;
+        // SAFETY: these are the arguments that the hook was called with.
+        unsafe {
+            match PREVIOUS.get().process_utility {
+                Some(next) => pg_guard_ffi_boundary(|| {
+                    next(
+                        planned,
+                        source,
+                        read_only_tree,
+                        context,
+                        params,
+                        environment,
+                        destination,
+                        completion,
+                    )
+                }),
+                None => pg_sys::standard_ProcessUtility(
+                    planned,
+                    source,
+                    read_only_tree,
+                    context,
+                    params,
+                    environment,
+                    destination,
+                    completion,
+                ),
+            }
+        }
+    }
+}
+
+#[allow(clippy::too_many_arguments)]
+#[pg_guard]
+unsafe extern "C-unwind" fn process_utility(
+    planned: *mut pg_sys::PlannedStmt,
+    source: *const c_char,
+    read_only_tree: bool,
+    context: pg_sys::ProcessUtilityContext::Type,
+    params: pg_sys::ParamListInfo,
+    environment: *mut pg_sys::QueryEnvironment,
+    destination: *mut pg_sys::DestReceiver,
+    completion: *mut pg_sys::QueryCompletion,
+) {
+    let utility = Utility {
+        planned,
+        source,
+        read_only_tree,
+        context,
+        params,
+        environment,
+        destination,
+        completion,
+    };
+    transaction::statement::around_utility(&utility, || {
+        utility.run();
+    });
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags: c_int) {
+    // SAFETY: these are the arguments that the hook was called with.
+    unsafe {
+        match PREVIOUS.get().executor_start {
+            Some(next) => pg_guard_ffi_boundary(|| next(query, flags)),
+            None => pg_sys::standard_ExecutorStart(query, flags),
+        }
+    }
+}
+
+/// Not guarded itself: the rollback after a hand-off is on the hot path, and jumping from a frame
+/// that owns nothing spares it the cost of unwinding.
+unsafe extern "C-unwind" fn transaction_event(event: XactEvent::Type, _: *mut c_void) {
+    // SAFETY: this is the outermost Rust frame, and it owns nothing.
+    unsafe {
+        if pg_sys::panic::pgrx_extern_c_guard(|| on_transaction_event(event)) {
+            hand_off::roll_back();
+        }
+    }
+}
+
+/// Returns whether the transaction was handed off.
+fn on_transaction_event(event: XactEvent::Type) -> bool {
+    match event {
+        XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
+            let needed = hand_off::is_needed();
+            if needed {
+                hand_off::send(None);
+                return true;
+            }
+        }
+        XactEvent::XACT_EVENT_COMMIT => {
+            transaction::end();
+        }
+        XactEvent::XACT_EVENT_ABORT => {
+            transaction::end();
+        }
+        _ => {}
+    }
+    false
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn subtransaction_event(
+    event: SubXactEvent::Type,
+    _id: pg_sys::SubTransactionId,
+    _parent: pg_sys::SubTransactionId,
+    _argument: *mut c_void,
+) {
+    match event {
+        SubXactEvent::SUBXACT_EVENT_START_SUB => transaction::savepoint(),
+        SubXactEvent::SUBXACT_EVENT_COMMIT_SUB => transaction::release_savepoint(),
+        SubXactEvent::SUBXACT_EVENT_ABORT_SUB => transaction::roll_back_to_savepoint(),
+        _ => {}
+    }
+}

@@ -1,0 +1,31 @@
+//! The part of Interlock that runs inside PostgreSQL.
+//!
+//! In a client's backend it captures what a transaction does, and at commit hands that to the
+//! member and rolls back. In an applier it writes certified changes. The invariant: only an
+//! applier commits replicated data. Any other commit that changed some is handed off or refused.
+
+// Until the modules that use these interfaces are in place.
+#![allow(dead_code)]
+
+mod backend;
+mod compat;
+mod error;
+mod hooks;
+mod link;
+mod rows;
+mod settings;
+mod transaction;
+
+use pgrx::{pg_guard, pg_sys};
+
+pgrx::pg_module_magic!();
+
+#[pg_guard]
+pub extern "C-unwind" fn _PG_init() {
+    // SAFETY: a plain global, and PostgreSQL has one thread.
+    if unsafe { !pg_sys::process_shared_preload_libraries_in_progress } {
+        pgrx::error!("interlock must be loaded through shared_preload_libraries");
+    }
+    settings::define();
+    hooks::install();
+}

@@ -1,0 +1,135 @@
+//! The backend's two ways to its member: reports on the client connection, and asks on a socket.
+
+use std::ffi::{c_char, c_int};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
+
+use interlock_link::{ASK_SOCKET_NAME, Answer, Ask, REPORT_MESSAGE_TYPE, Report};
+use interlock_writeset::codec;
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::{PgSqlErrorCode, pg_sys};
+
+use crate::backend::{Local, text};
+use crate::compat::wait_for_socket;
+use crate::error::{fail, fail_with};
+
+/// The start of `PQcommMethods`, which pgrx does not bind.
+#[repr(C)]
+struct CommMethods {
+    comm_reset: unsafe extern "C-unwind" fn(),
+    flush: unsafe extern "C-unwind" fn() -> c_int,
+    flush_if_writable: unsafe extern "C-unwind" fn() -> c_int,
+    is_send_pending: unsafe extern "C-unwind" fn() -> bool,
+    putmessage: unsafe extern "C-unwind" fn(c_char, *const c_char, usize) -> c_int,
+}
+
+unsafe extern "C" {
+    static PqCommMethods: *const CommMethods;
+}
+
+/// Queues a report. It leaves with PostgreSQL's next flush, at the latest with ReadyForQuery.
+pub fn report(report: &Report) {
+    let body = codec::encode(report);
+    // SAFETY: `body` outlives the call. A lost connection is noticed at the next read.
+    unsafe {
+        pg_guard_ffi_boundary(|| {
+            ((*PqCommMethods).putmessage)(
+                REPORT_MESSAGE_TYPE as _,
+                body.as_ptr().cast(),
+                body.len(),
+            )
+        });
+    }
+}
+
+/// Sends what is queued now.
+pub fn flush() {
+    // SAFETY: as in `report`.
+    unsafe { pg_guard_ffi_boundary(|| ((*PqCommMethods).flush)()) };
+}
+
+static ASK_SOCKET: Local<Option<UnixStream>> = Local::new(None);
+
+/// Asks the member and waits, serving interrupts. [`Answer::Failed`] is raised as an error.
+pub fn ask(ask: &Ask) -> Answer {
+    // The socket is put back only after a whole exchange, so that an interrupt closes it.
+    let asked = ASK_SOCKET.with(Option::take).map_or_else(connect, Ok).and_then(|socket| {
+        let answer = exchange(&mut Patient(&socket), ask)?;
+        ASK_SOCKET.set(Some(socket));
+        Ok(answer)
+    });
+    match asked {
+        Ok(Answer::Failed { sqlstate, message }) => fail_with(&sqlstate, &message),
+        Ok(answer) => answer,
+        Err(error) => fail(
+            PgSqlErrorCode::ERRCODE_CONNECTION_FAILURE,
+            format!("could not reach this server's member: {error}"),
+        ),
+    }
+}
+
+/// Closes the socket, which lifts any fence raised through it.
+pub fn hang_up() {
+    ASK_SOCKET.set(None);
+}
+
+fn connect() -> io::Result<UnixStream> {
+    // SAFETY: the setting exists, and its value is copied before anything can change it.
+    let directories =
+        unsafe { text(pg_sys::GetConfigOption(c"unix_socket_directories".as_ptr(), false, false)) };
+    let socket =
+        UnixStream::connect(format!("{}/{ASK_SOCKET_NAME}", directories.trim_matches('"')))?;
+    socket.set_nonblocking(true)?;
+    Ok(socket)
+}
+
+fn exchange(socket: &mut Patient, ask: &Ask) -> io::Result<Answer> {
+    let mut frame = vec![0; 4];
+    codec::encode_into(ask, &mut frame);
+    let length = u32::try_from(frame.len() - 4).map_err(io::Error::other)?;
+    frame[..4].copy_from_slice(&length.to_be_bytes());
+    socket.write_all(&frame)?;
+
+    let mut length = [0; 4];
+    socket.read_exact(&mut length)?;
+    frame.resize(u32::from_be_bytes(length) as usize, 0);
+    socket.read_exact(&mut frame)?;
+    codec::decode(&frame).map_err(io::Error::other)
+}
+
+/// Blocks on a non-blocking socket the way PostgreSQL does, so that a cancel gets through.
+struct Patient<'a>(&'a UnixStream);
+
+impl Patient<'_> {
+    fn retry<T>(
+        &self,
+        event: u32,
+        mut attempt: impl FnMut(&UnixStream) -> io::Result<T>,
+    ) -> io::Result<T> {
+        loop {
+            match attempt(self.0) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    wait_for_socket(self.0.as_raw_fd(), event);
+                }
+                result => return result,
+            }
+        }
+    }
+}
+
+impl Read for Patient<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.retry(pg_sys::WL_SOCKET_READABLE, |mut socket| socket.read(buffer))
+    }
+}
+
+impl Write for Patient<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.retry(pg_sys::WL_SOCKET_WRITEABLE, |mut socket| socket.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
