@@ -1,0 +1,170 @@
+//! Turns the log's commands into verdicts.
+//!
+//! The certifier never learns which member it runs on, reads no clock and iterates over no hash
+//! table, so members that are given the same commands cannot disagree. Its whole state is one
+//! serializable value, which is what a checkpoint holds and a state transfer carries.
+
+#![forbid(unsafe_code)]
+
+mod fences;
+mod window;
+
+pub use fences::{Fence, Holder};
+use interlock_writeset::{
+    Claim, FenceId, Key, Outcome, Position, TransactionId, Verdict, WriteSet,
+};
+use serde::{Deserialize, Serialize};
+pub use window::WindowSize;
+
+use crate::fences::Fences;
+use crate::window::Window;
+
+/// A verdict, and what the applier may conclude from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Certified {
+    pub verdict: Verdict,
+    /// No commit after this position touched anything the write set claims, so it can be applied
+    /// side by side with those commits.
+    pub depends_on: Position,
+}
+
+/// Each method that takes `&mut self` consumes one command of the log, and so one position.
+///
+/// Cloning is cheap, because all but the newest history is shared.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Certifier {
+    position: Position,
+    /// Where each claim was last committed.
+    claims: Window<Claim, Position>,
+    /// The named transactions that committed, and those that were declared aborted.
+    outcomes: Window<TransactionId, Outcome>,
+    fences: Fences,
+}
+
+impl Default for Certifier {
+    fn default() -> Self {
+        Self::new(WindowSize::STANDARD)
+    }
+}
+
+impl Certifier {
+    /// A certifier before the first command. `size` shapes verdicts, so it must be the same on
+    /// every member.
+    pub fn new(size: WindowSize) -> Self {
+        Self {
+            position: Position::default(),
+            claims: Window::new(size),
+            outcomes: Window::new(size),
+            fences: Fences::default(),
+        }
+    }
+
+    /// The position of the last command.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Snapshots before this position are too old.
+    pub fn horizon(&self) -> Position {
+        self.claims.horizon()
+    }
+
+    /// How many claims and outcomes are remembered.
+    pub fn history_len(&self) -> usize {
+        self.claims.len() + self.outcomes.len()
+    }
+
+    /// The fences that stand, oldest first.
+    pub fn fences(&self) -> &[Fence] {
+        self.fences.standing()
+    }
+
+    /// Decides the fate of a write set. A loser leaves no trace, except that its fence falls.
+    pub fn certify(&mut self, set: &WriteSet) -> Certified {
+        let at = self.advance();
+        let examined = self.examine(set);
+        if let Some(fence) = set.fence {
+            self.fences.lift(fence);
+        }
+        let depends_on = match examined {
+            Ok(depends_on) => depends_on,
+            Err(verdict) => return Certified { verdict, depends_on: Position::default() },
+        };
+        for (_, claim) in set.all_claims() {
+            self.claims.record(at, claim, at);
+        }
+        if let Some(name) = set.name {
+            self.outcomes.record(at, name, Outcome::Committed);
+        }
+        Certified { verdict: Verdict::Commit, depends_on }
+    }
+
+    /// Says what became of a transaction. If it has not committed yet, it now never will.
+    pub fn settle(&mut self, name: TransactionId) -> Outcome {
+        let at = self.advance();
+        // This log cannot have given out a name that was born after the question.
+        if name.born >= at {
+            return Outcome::Unknown;
+        }
+        self.known_outcome(name).unwrap_or_else(|| {
+            self.outcomes.record(at, name, Outcome::Aborted);
+            Outcome::Aborted
+        })
+    }
+
+    /// Turns away other write sets that claim `keys`, until the fence is lifted.
+    pub fn raise_fence(&mut self, id: FenceId, holder: Holder, keys: &[Key]) {
+        self.advance();
+        self.fences.raise(id, holder, keys);
+    }
+
+    pub fn lift_fence(&mut self, id: FenceId) {
+        self.advance();
+        self.fences.lift(id);
+    }
+
+    /// Consumes a position. On its own, that is all a command of no concern to certification does.
+    pub fn advance(&mut self) -> Position {
+        self.position = self.position.next();
+        self.position
+    }
+
+    /// The last position the write set depends on, or why it cannot commit.
+    fn examine(&self, set: &WriteSet) -> Result<Position, Verdict> {
+        match set.name.and_then(|name| self.known_outcome(name)) {
+            None => {}
+            // It may have been declared aborted in the part that is forgotten.
+            Some(Outcome::Unknown) => return Err(Verdict::SnapshotTooOld),
+            Some(Outcome::Aborted | Outcome::Committed) => return Err(Verdict::Disowned),
+        }
+        let mut depends_on = Position::default();
+        for (index, (since, claim)) in (0..).zip(set.all_claims()) {
+            if let Some(fence) = self.fences.in_the_way(claim.key(), set.fence) {
+                return Err(Verdict::Fenced { claim: index, fence });
+            }
+            if since < self.claims.horizon() {
+                return Err(Verdict::SnapshotTooOld);
+            }
+            let last = self.last_rival(claim, since);
+            if last > since {
+                return Err(Verdict::Conflict { claim: index, key: claim.key(), winner: last });
+            }
+            depends_on = depends_on.max(last);
+        }
+        Ok(depends_on)
+    }
+
+    /// Where a rival of `claim` last committed: exactly if that was after `since`, and otherwise
+    /// a bound between there and `since`.
+    fn last_rival(&self, claim: Claim, since: Position) -> Position {
+        let found = self.claims.search(since, |generation| {
+            claim.rivals().filter_map(|rival| generation.get(&rival)).max().copied()
+        });
+        found.unwrap_or_else(|searched_back_to| searched_back_to)
+    }
+
+    fn known_outcome(&self, name: TransactionId) -> Option<Outcome> {
+        let found = self.outcomes.search(name.born, |generation| generation.get(&name).copied());
+        found.ok().or((name.born < self.outcomes.horizon()).then_some(Outcome::Unknown))
+    }
+}

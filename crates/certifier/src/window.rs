@@ -1,0 +1,92 @@
+//! History of bounded size that moves with the log.
+//!
+//! Records go into the newest generation until it is full, and the oldest generation is dropped
+//! whole. So forgetting costs nothing per record, a search from a recent snapshot reads only the
+//! newest generation, which stays in the processor's cache, and a checkpoint shares the rest.
+
+use std::collections::VecDeque;
+use std::hash::Hash;
+use std::sync::Arc;
+
+use interlock_writeset::Position;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowSize {
+    pub generation_records: usize,
+    /// Full generations that are kept.
+    pub generations: usize,
+}
+
+impl WindowSize {
+    /// 3.7 million records in 70 MB: 40 seconds of history at 30,000 transactions of three rows
+    /// a second. A writer whose snapshot is older gets 40001. A generation is as much as a hash
+    /// table of 2^17 slots holds.
+    pub const STANDARD: Self = Self { generation_records: 7 << 14, generations: 32 };
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Generation<K: Eq + Hash, V> {
+    /// No record in an older generation was made after this position.
+    after: Position,
+    records: FxHashMap<K, V>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Window<K: Eq + Hash, V> {
+    size: WindowSize,
+    newest: Generation<K, V>,
+    /// Newest first.
+    full: VecDeque<Arc<Generation<K, V>>>,
+}
+
+impl<K: Eq + Hash, V> Window<K, V> {
+    pub fn new(size: WindowSize) -> Self {
+        let newest = Generation { after: Position::default(), records: FxHashMap::default() };
+        Self { size, newest, full: VecDeque::new() }
+    }
+
+    /// Everything recorded after this position is still known.
+    pub fn horizon(&self) -> Position {
+        self.full.back().map_or(self.newest.after, |oldest| oldest.after)
+    }
+
+    pub fn len(&self) -> usize {
+        self.generations().map(|generation| generation.records.len()).sum()
+    }
+
+    pub fn record(&mut self, at: Position, key: K, value: V) {
+        self.newest.records.insert(key, value);
+        if self.newest.records.len() < self.size.generation_records {
+            return;
+        }
+        let mut records = FxHashMap::default();
+        records.reserve(self.size.generation_records);
+        let filled = std::mem::replace(&mut self.newest, Generation { after: at, records });
+        self.full.push_front(Arc::new(filled));
+        self.full.truncate(self.size.generations);
+    }
+
+    /// Looks through the generations from the newest, until `look` finds something or all that
+    /// was recorded after `since` has been seen. A miss says how far back the search reached.
+    pub fn search<T>(
+        &self,
+        since: Position,
+        look: impl Fn(&FxHashMap<K, V>) -> Option<T>,
+    ) -> Result<T, Position> {
+        for generation in self.generations() {
+            if let Some(found) = look(&generation.records) {
+                return Ok(found);
+            }
+            if generation.after <= since {
+                return Err(generation.after);
+            }
+        }
+        Err(self.horizon())
+    }
+
+    fn generations(&self) -> impl Iterator<Item = &Generation<K, V>> {
+        std::iter::once(&self.newest).chain(self.full.iter().map(|generation| &**generation))
+    }
+}

@@ -1,0 +1,76 @@
+//! Runs the stories in `scripts/`. `UPDATE_GOLDENFILES=1` rewrites their output.
+//!
+//! A key is one letter. The window holds two full generations of four records.
+
+use std::error::Error;
+
+use goldenscript::{Command, Context, Runner};
+use interlock_certifier::{Certifier, Holder, WindowSize};
+use interlock_writeset::{
+    Claim, FenceId, Key, MemberId, Position, TransactionId, Verdict, WriteSet,
+};
+
+type Fallible<T> = Result<T, Box<dyn Error>>;
+
+struct Script(Certifier);
+
+fn keys(letters: Option<&str>) -> impl Iterator<Item = Key> {
+    letters.unwrap_or_default().bytes().map(|letter| Key::from_hash(u64::from(letter) << 1))
+}
+
+/// Names are written `born.nonce`.
+fn name(text: &str) -> Fallible<TransactionId> {
+    let (born, nonce) = text.split_once('.').ok_or("a name is born.nonce")?;
+    Ok(TransactionId { born: Position(born.parse()?), nonce: nonce.parse()? })
+}
+
+impl Runner for Script {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, _: &Context) -> Fallible<String> {
+        let mut args = command.consume_args();
+        let fence = args.take_key("fence").map(str::parse).transpose()?.map(FenceId);
+        let name = args.take_key("name").map(name).transpose()?;
+        let said = match command.name.as_str() {
+            "certify" => {
+                let snapshot = Position(args.take_key("snapshot").ok_or("no snapshot")?.parse()?);
+                let locked = Position(args.take_key("locked").unwrap_or("0").parse()?);
+                let mut claims: Vec<_> = keys(args.take_key("x")).map(Claim::exclusive).collect();
+                claims.extend(keys(args.take_key("s")).map(Claim::shared));
+                let late = keys(args.take_key("late")).map(|key| (locked, Claim::exclusive(key)));
+                let late_claims = late.collect();
+                let set = WriteSet { snapshot, claims, late_claims, name, fence, ..<_>::default() };
+                let certified = self.0.certify(&set);
+                match certified.verdict {
+                    Verdict::Commit => format!("commit depends_on={}", certified.depends_on),
+                    Verdict::Conflict { key, winner, .. } => {
+                        format!("conflict key={} winner={winner}", (key.bits() >> 1) as u8 as char)
+                    }
+                    other => format!("{other:?}"),
+                }
+            }
+            "settle" => format!("{:?}", self.0.settle(name.ok_or("no name")?)),
+            "raise" => {
+                let holder = Holder { member: MemberId(1), incarnation: 1 };
+                let keys: Vec<_> = keys(args.take_key("keys")).collect();
+                self.0.raise_fence(fence.ok_or("no fence")?, holder, &keys);
+                "raised".into()
+            }
+            "lift" => {
+                self.0.lift_fence(fence.ok_or("no fence")?);
+                "lifted".into()
+            }
+            other => return Err(format!("unknown command {other}").into()),
+        };
+        args.reject_next()?;
+        Ok(format!("{} {said}", self.0.position()))
+    }
+}
+
+#[test]
+fn scripts() {
+    let size = WindowSize { generation_records: 4, generations: 2 };
+    for file in std::fs::read_dir("tests/scripts").unwrap() {
+        goldenscript::run(&mut Script(Certifier::new(size)), file.unwrap().path()).unwrap();
+    }
+}
