@@ -70,6 +70,9 @@ pub struct Session {
     /// Settings, role and sequence memory in the extension's own format, as `interlock.adopt`
     /// takes them. Equal sessions have equal bytes.
     pub state: Vec<u8>,
+    /// A hash of the settings that change how a statement is parsed. Sessions that agree on it
+    /// may share a prepared statement.
+    pub parsing: u64,
     /// `interlock.consistency`, if set.
     pub consistency: Option<Consistency>,
     /// `interlock.retries`.

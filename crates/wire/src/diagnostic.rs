@@ -1,0 +1,86 @@
+//! ErrorResponse, written and read.
+
+use crate::{Fields, backend, put_message};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Severity {
+    /// Ends the statement.
+    Error,
+    /// Ends the connection.
+    Fatal,
+}
+
+/// An error in PostgreSQL's form.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Diagnostic {
+    pub sqlstate: String,
+    pub message: String,
+    pub detail: Option<String>,
+    pub hint: Option<&'static str>,
+    /// The table that the error is about.
+    pub table: Option<String>,
+    /// Drivers recognize some errors by the function that raised them.
+    pub routine: Option<&'static str>,
+}
+
+impl Diagnostic {
+    pub fn new(sqlstate: &str, message: impl Into<String>) -> Self {
+        let (sqlstate, message) = (sqlstate.to_owned(), message.into());
+        Self { sqlstate, message, detail: None, hint: None, table: None, routine: None }
+    }
+
+    /// Keeps the code, message and detail of an ErrorResponse.
+    pub fn decode(body: &[u8]) -> Self {
+        let text = |code| Some(String::from_utf8_lossy(diagnostic_field(body, code)?).into_owned());
+        let sqlstate = text(b'C').unwrap_or_else(|| "XX000".to_owned());
+        Self { detail: text(b'D'), ..Self::new(&sqlstate, text(b'M').unwrap_or_default()) }
+    }
+
+    #[must_use]
+    pub fn detail(self, detail: impl Into<String>) -> Self {
+        Self { detail: Some(detail.into()), ..self }
+    }
+
+    #[must_use]
+    pub fn hint(self, hint: &'static str) -> Self {
+        Self { hint: Some(hint), ..self }
+    }
+
+    pub fn put(&self, out: &mut Vec<u8>, severity: Severity) {
+        let severity = match severity {
+            Severity::Error => "ERROR",
+            Severity::Fatal => "FATAL",
+        };
+        let fields = [
+            (b'S', Some(severity)),
+            (b'V', Some(severity)),
+            (b'C', Some(&self.sqlstate)),
+            (b'M', Some(&self.message)),
+            (b'D', self.detail.as_deref()),
+            (b'H', self.hint),
+            (b't', self.table.as_deref()),
+            (b'R', self.routine),
+        ];
+        let mut body = Vec::new();
+        for (code, value) in fields {
+            if let Some(value) = value {
+                body.push(code);
+                body.extend(value.bytes().filter(|&byte| byte != 0));
+                body.push(0);
+            }
+        }
+        put_message(out, backend::ERROR_RESPONSE, &[&body, b"\0"]);
+    }
+}
+
+/// One field of an ErrorResponse or NoticeResponse, such as `b'C'` for the SQLSTATE.
+pub fn diagnostic_field(body: &[u8], code: u8) -> Option<&[u8]> {
+    let mut fields = Fields(body);
+    loop {
+        let (found, value) = (fields.byte().ok()?, fields.string().ok()?);
+        if found == code {
+            return Some(value);
+        }
+    }
+}
