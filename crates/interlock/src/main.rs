@@ -20,6 +20,8 @@ struct Cli {
 enum Command {
     /// Run a member in the foreground, until SIGTERM
     Run(ConfigFile),
+    /// Run groups on this machine, and inflict faults on them
+    Dev(interlock_dev::cli::DevArgs),
 }
 
 #[derive(Args)]
@@ -58,5 +60,6 @@ fn main() -> ExitCode {
 fn execute(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run(file) => Ok(interlock_member::run(file.load()?)?),
+        Command::Dev(args) => interlock_dev::cli::run(args),
     }
 }

@@ -1,0 +1,7 @@
+//! Tests against real groups, a module for each topic. The harness is in `../src`.
+
+mod command_line;
+mod conflicts;
+mod pgbench;
+mod reads;
+mod restarts;

@@ -1,0 +1,300 @@
+//! A small group that belongs to one test. Members are named by plain numbers, from 1.
+
+use std::cell::Cell;
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use interlock_dev::{DevGroup, MemberId, Plan};
+use interlock_member::{State, Status, admin};
+use parking_lot::{Condvar, Mutex};
+use tempfile::TempDir;
+
+use crate::{PATIENCE, Session, SqlError, eventually, executable, scratch_dir, wait_until};
+
+/// Enough of each member's log to see what led to a failure.
+const LOG_LINES_SHOWN: usize = 40;
+
+pub struct Group {
+    dev: DevGroup,
+    dir: TempDir,
+    _turn: Turn,
+}
+
+/// Defines methods that do to one member what [`DevGroup`]'s of the same name does.
+macro_rules! faults {
+    ($($name:ident),*) => {$(
+        #[doc = concat!("See [`DevGroup::", stringify!($name), "`].")]
+        #[track_caller]
+        pub fn $name(&self, id: u64) {
+            self.dev.$name(MemberId(id)).expect(stringify!($name));
+        }
+    )*};
+}
+
+impl Group {
+    #[track_caller]
+    pub fn start(members: u64) -> Self {
+        Self::start_with(members, &[])
+    }
+
+    /// With settings as for `dev up --set`, such as `replication.log_retention=1MB`.
+    #[track_caller]
+    pub fn start_with(members: u64, settings: &[&str]) -> Self {
+        let (executable, dir) = (executable().to_owned(), scratch_dir());
+        let plan = Plan {
+            executable: Some(executable),
+            is_temporary: !is_kept_on_failure(),
+            settings: settings.iter().map(|text| text.parse().expect("a bad setting")).collect(),
+            ..Plan::small(dir.path(), members)
+        };
+        let turn = Turn::wait();
+        let dev = DevGroup::up(&plan).unwrap_or_else(|error| panic!("{error:#}"));
+        Self { dev, dir, _turn: turn }
+    }
+
+    /// For all that has no shorter form here.
+    pub fn dev(&self) -> &DevGroup {
+        &self.dev
+    }
+
+    /// The `--dir` of this group. A test may keep files of its own there.
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn members(&self) -> Vec<u64> {
+        self.dev.members().into_iter().map(|id| id.0).collect()
+    }
+
+    /// All members but these.
+    pub fn others(&self, except: &[u64]) -> Vec<u64> {
+        self.members().into_iter().filter(|id| !except.contains(id)).collect()
+    }
+
+    pub fn url(&self, id: u64) -> String {
+        self.dev.url(MemberId(id)).expect("no such member")
+    }
+
+    pub fn superuser_url(&self, id: u64) -> String {
+        self.dev.superuser_url(MemberId(id)).expect("no such member")
+    }
+
+    pub fn data_dir(&self, id: u64) -> PathBuf {
+        self.dev.data_dir(MemberId(id))
+    }
+
+    pub fn log(&self, id: u64) -> String {
+        self.dev.log_tail(MemberId(id), usize::MAX)
+    }
+
+    pub fn admin(&self, id: u64) -> admin::Client {
+        self.dev.admin(MemberId(id)).expect("no such member")
+    }
+
+    /// A connection as the owner of the database. Waits until the member accepts it.
+    #[track_caller]
+    pub fn session(&self, id: u64) -> Session {
+        eventually(|| self.try_session(id))
+    }
+
+    #[track_caller]
+    pub fn try_session(&self, id: u64) -> Result<Session, SqlError> {
+        Session::connect(&self.url(id))
+    }
+
+    /// A connection on which every transaction sees all commits acknowledged before it.
+    #[track_caller]
+    pub fn synchronized(&self, id: u64) -> Session {
+        eventually(|| Session::connect(&with_consistency(&self.url(id), "synchronized")))
+    }
+
+    /// A connection that may read from a member that is behind or cut off.
+    #[track_caller]
+    pub fn local(&self, id: u64) -> Session {
+        eventually(|| Session::connect(&with_consistency(&self.url(id), "local")))
+    }
+
+    #[track_caller]
+    pub fn superuser(&self, id: u64) -> Session {
+        eventually(|| Session::connect(&self.superuser_url(id)))
+    }
+
+    /// Runs `sql` on a new connection to the first member that is online. Sessions opened
+    /// afterwards see its effect, because their first transaction is synchronized.
+    #[track_caller]
+    pub fn run(&self, sql: &str) -> Vec<String> {
+        let is_online = |id: &u64| self.state(*id) == Some(State::Online);
+        let id = eventually(|| self.members().into_iter().find(is_online).ok_or("none is online"));
+        self.session(id).run(sql)
+    }
+
+    faults!(kill, kill_postgres, stop, pause, resume, wipe);
+
+    /// Starts a member that was killed, stopped or wiped, and does not wait for it.
+    #[track_caller]
+    pub fn restart(&self, id: u64) {
+        self.dev.start(MemberId(id)).expect("start");
+    }
+
+    #[track_caller]
+    pub fn slow(&self, id: u64, apply_rate: u64) {
+        self.dev.slow(MemberId(id), apply_rate).expect("slow");
+    }
+
+    #[track_caller]
+    pub fn partition(&self, side: &[u64]) {
+        self.dev.partition(&member_ids(side)).expect("partition");
+    }
+
+    #[track_caller]
+    pub fn heal(&self) {
+        self.dev.heal().expect("heal");
+    }
+
+    /// Waits for the member to answer.
+    #[track_caller]
+    pub fn status(&self, id: u64) -> Status {
+        eventually(|| self.admin(id).status())
+    }
+
+    /// None if the member does not answer.
+    pub fn state(&self, id: u64) -> Option<State> {
+        Some(self.dev.status_of(MemberId(id)).ok()?.answer?.state)
+    }
+
+    /// Waits until there is one.
+    #[track_caller]
+    pub fn leader(&self) -> u64 {
+        eventually(|| self.dev.leader().expect("status").ok_or("there is no leader")).0
+    }
+
+    #[track_caller]
+    pub fn follower(&self) -> u64 {
+        self.others(&[self.leader()])[0]
+    }
+
+    #[track_caller]
+    pub fn wait_for_state(&self, id: u64, state: State) {
+        wait_until(&format!("member {id} is {state}"), || self.state(id) == Some(state));
+    }
+
+    #[track_caller]
+    pub fn wait_online(&self, members: &[u64]) {
+        if let Err(error) = self.dev.wait_online(&member_ids(members), PATIENCE) {
+            panic!("{error:#}");
+        }
+    }
+
+    /// Waits for all members to be online, and asserts that they hold the same schema and rows.
+    /// Nothing may be writing.
+    #[track_caller]
+    pub fn assert_identical(&self) {
+        self.assert_identical_on(&self.members());
+    }
+
+    #[track_caller]
+    pub fn assert_identical_on(&self, members: &[u64]) {
+        self.wait_online(members);
+        let first = self.contents(members[0]);
+        for &id in &members[1..] {
+            let other = self.contents(id);
+            let only = |a: &[String], b: &[String]| -> Vec<String> {
+                a.iter().filter(|line| !b.contains(line)).cloned().collect()
+            };
+            let (here, there) = (only(&first, &other), only(&other, &first));
+            assert!(
+                first == other,
+                "member {} has {here:#?}\nmember {id} has {there:#?}",
+                members[0]
+            );
+        }
+    }
+
+    /// A line for each object that a user made, and one for the rows of each table.
+    #[track_caller]
+    fn contents(&self, id: u64) -> Vec<String> {
+        let url = with_consistency(&self.superuser_url(id), "synchronized");
+        // A member that has just come back may be online only for a moment.
+        eventually(|| -> Result<_, SqlError> {
+            let session = Session::connect(&url)?;
+            let mut lines = session.try_run(include_str!("objects.sql"))?;
+            for table in session.try_run(TABLES)? {
+                let digest = "count(*), sum(hashtextextended(ROW(t.*)::text, 0))";
+                let rows = session.try_run(&format!("SELECT {digest} FROM ONLY {table} t"))?;
+                lines.push(format!("rows of {table}: {}", rows.concat()));
+            }
+            Ok(lines)
+        })
+    }
+}
+
+const TABLES: &str = "
+    SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relkind IN ('r', 'm') AND relispopulated
+        AND nspname !~ '^(pg_|information_schema$|interlock$)' ORDER BY 1";
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for member in self.dev.status().unwrap_or_default() {
+                let reason = member.answer.and_then(|status| status.reason).unwrap_or_default();
+                eprintln!("--- member {} is {} {reason}", member.id, member.state);
+                eprintln!("{}", self.dev.log_tail(member.id, LOG_LINES_SHOWN));
+            }
+            if is_kept_on_failure() {
+                self.dir.disable_cleanup(true);
+                return eprintln!("kept until: interlock dev down --dir {}", self.dir().display());
+            }
+        }
+        let removed = self.dev.down();
+        assert!(removed.is_ok() || thread::panicking(), "{removed:?}");
+    }
+}
+
+fn is_kept_on_failure() -> bool {
+    std::env::var_os("INTERLOCK_KEEP").is_some()
+}
+
+fn with_consistency(url: &str, consistency: &str) -> String {
+    format!("{url}?options=-c%20interlock.consistency%3D{consistency}")
+}
+
+fn member_ids(numbers: &[u64]) -> Vec<MemberId> {
+    numbers.iter().copied().map(MemberId).collect()
+}
+
+/// The right to run groups. The test runner starts a test for each core, but a group needs several.
+struct Turn {
+    is_first_of_its_test: bool,
+}
+
+static TESTS_RUNNING: Mutex<usize> = Mutex::new(0);
+static TEST_ENDED: Condvar = Condvar::new();
+
+thread_local! {
+    /// A test's second group must not wait, or tests could all be waiting for each other.
+    static HAS_TURN: Cell<bool> = const { Cell::new(false) };
+}
+
+impl Turn {
+    fn wait() -> Self {
+        let is_first_of_its_test = !HAS_TURN.replace(true);
+        if is_first_of_its_test {
+            let tests_max = thread::available_parallelism().map_or(2, |n| (n.get() / 4).max(2));
+            let mut running = TESTS_RUNNING.lock();
+            TEST_ENDED.wait_while(&mut running, |running| *running >= tests_max);
+            *running += 1;
+        }
+        Self { is_first_of_its_test }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if self.is_first_of_its_test {
+            HAS_TURN.set(false);
+            *TESTS_RUNNING.lock() -= 1;
+            TEST_ENDED.notify_one();
+        }
+    }
+}

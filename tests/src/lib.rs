@@ -1,0 +1,72 @@
+//! The harness for tests against real groups. The tests are in `groups/`, a module for each topic.
+//!
+//! A test owns its group, waits on conditions and never on the clock, and leaves nothing behind
+//! even if it is killed. Whatever goes wrong panics, and shows the members' logs.
+//!
+//! ```ignore
+//! let group = Group::start(3);
+//! group.run("CREATE TABLE seat (id int PRIMARY KEY, buyer text); INSERT INTO seat VALUES (1)");
+//! let (ann, bob) = (group.session(1), group.session(2));
+//! ann.run("BEGIN; UPDATE seat SET buyer = 'ann'");
+//! bob.run("BEGIN; UPDATE seat SET buyer = 'bob'");
+//! ann.run("COMMIT");
+//! bob.fails("COMMIT", "40001");
+//! assert_eq!(group.session(3).value("SELECT buyer FROM seat"), "ann");
+//! group.assert_identical();
+//! ```
+//!
+//! `cargo test -p interlock-tests topic::` runs one topic, and builds the executable and the
+//! extension first. With `INTERLOCK_KEEP=1`, a failed test leaves its group running.
+
+mod group;
+mod load;
+mod programs;
+mod session;
+
+use std::fmt::Debug;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+pub use group::Group;
+pub use interlock_dev::MemberId;
+pub use interlock_member::{State, Status};
+pub use load::{Load, LoadReport};
+pub use programs::{Output, executable, interlock, run, scratch_dir};
+pub use session::{Pending, Session, SqlError};
+use tokio::runtime::Runtime;
+
+/// How long anything may take before it counts as hung. It says nothing about speed: it must hold
+/// on two busy cores.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(2).enable_all().build().expect("could not start a runtime")
+});
+
+/// Runs a future to its end, for tests that use [`Session::client`] themselves.
+#[track_caller]
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    let finished = RUNTIME.block_on(async { tokio::time::timeout(PATIENCE, future).await });
+    finished.expect("no answer came")
+}
+
+/// Waits until `is_true`. `what` completes the sentence "gave up waiting until ...".
+#[track_caller]
+pub fn wait_until(what: &str, mut is_true: impl FnMut() -> bool) {
+    let waited = interlock_dev::wait_until(PATIENCE, || Ok(is_true()));
+    assert!(waited.is_ok(), "gave up waiting until {what}");
+}
+
+/// Tries until it succeeds, and shows the last error if it never does.
+#[track_caller]
+pub fn eventually<T, E: Debug>(mut attempt: impl FnMut() -> Result<T, E>) -> T {
+    let mut last = attempt();
+    let _ = interlock_dev::wait_until(PATIENCE, || {
+        if last.is_err() {
+            last = attempt();
+        }
+        Ok(last.is_ok())
+    });
+    last.expect("it never succeeded")
+}

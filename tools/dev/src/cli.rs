@@ -1,0 +1,181 @@
+//! The verbs of `interlock dev`. Scripts rely on their names, their flags and what they print.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+
+use crate::{DevGroup, MemberId, MemberStatus, Plan, Setting, Site, map_in_parallel};
+
+/// Groups that are asked for their status at once.
+const STATUS_THREADS: usize = 16;
+
+#[derive(Args)]
+pub struct DevArgs {
+    /// Where the groups are kept
+    #[arg(long, global = true, env = "INTERLOCK_DEV_DIR")]
+    #[arg(default_value_os_t = std::env::temp_dir().join("interlock-dev"))]
+    dir: PathBuf,
+    /// The group that is meant [default: 1, but all for status and heal]
+    #[arg(long, global = true)]
+    group: Option<u64>,
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(Subcommand)]
+enum Verb {
+    /// Start new groups, and return once all members accept writes
+    Up(Up),
+    /// Print the members' URLs on one line, separated by commas
+    Urls {
+        /// Log in as a superuser, instead of as the owner of the database
+        #[arg(long)]
+        superuser: bool,
+    },
+    /// Show how each member is
+    Status {
+        #[arg(long)]
+        json: bool,
+    },
+    /// Kill a member and its PostgreSQL without warning
+    Kill(Member),
+    /// Stop a member as an operator would, with SIGTERM
+    Stop(Member),
+    /// Start a member again, and return once its process runs
+    Start(Member),
+    /// Freeze a member and its PostgreSQL
+    Pause(Member),
+    /// Wake a frozen member
+    Resume(Member),
+    /// Kill a member if need be, and empty its disk
+    Wipe(Member),
+    /// Cap the transactions that a member applies each second
+    Slow {
+        #[command(flatten)]
+        member: Member,
+        /// 0 lifts the cap
+        #[arg(long)]
+        apply_rate: u64,
+    },
+    /// Cut these members from the others, until heal
+    Partition {
+        #[arg(required = true, value_delimiter = ',', value_parser = member_id)]
+        ids: Vec<MemberId>,
+    },
+    /// End all partitions
+    Heal,
+    /// Add a member to the running group, and print its id
+    Add,
+    /// Remove a member from the running group for good
+    Remove(Member),
+    /// Stop everything and delete the data
+    Down,
+}
+
+#[derive(Args)]
+struct Up {
+    /// Members in each group
+    #[arg(long, default_value_t = 5)]
+    members: u64,
+    #[arg(long, default_value_t = 1)]
+    groups: u64,
+    /// The first of three ports for each member; 0 finds free ones
+    #[arg(long, default_value_t = 15432)]
+    port: u16,
+    /// Give each member the least that works, instead of its share of this machine
+    #[arg(long)]
+    small: bool,
+    /// Override a setting, such as clients.loops=4 or postgres.settings.work_mem=8MB
+    #[arg(long = "set", value_name = "NAME=VALUE")]
+    settings: Vec<Setting>,
+}
+
+#[derive(Args)]
+struct Member {
+    /// Members count from 1
+    #[arg(value_parser = member_id)]
+    id: MemberId,
+}
+
+fn member_id(text: &str) -> Result<MemberId> {
+    Ok(MemberId(text.parse()?))
+}
+
+pub fn run(DevArgs { dir, group: number, verb }: DevArgs) -> Result<()> {
+    let group = || DevGroup::open(&dir, number.unwrap_or(1));
+    let groups = || match number {
+        Some(_) => Ok(vec![group()?]),
+        None => Site::open(&dir).map(|site| site.groups()),
+    };
+    match verb {
+        Verb::Up(options) => up(dir, options),
+        Verb::Urls { superuser } => {
+            let group = group()?;
+            let url = |id| if superuser { group.superuser_url(id) } else { group.url(id) };
+            print(&group.members().into_iter().map(url).collect::<Result<Vec<_>>>()?.join(","))
+        }
+        Verb::Status { json } => {
+            let statuses = map_in_parallel(&groups()?, STATUS_THREADS, DevGroup::status);
+            let members = statuses.into_iter().collect::<Result<Vec<_>>>()?.concat();
+            print(&if json { serde_json::to_string_pretty(&members)? } else { table(&members) })
+        }
+        Verb::Kill(Member { id }) => group()?.kill(id),
+        Verb::Stop(Member { id }) => group()?.stop(id),
+        Verb::Start(Member { id }) => group()?.start(id),
+        Verb::Pause(Member { id }) => group()?.pause(id),
+        Verb::Resume(Member { id }) => group()?.resume(id),
+        Verb::Wipe(Member { id }) => group()?.wipe(id),
+        Verb::Slow { member, apply_rate } => group()?.slow(member.id, apply_rate),
+        Verb::Partition { ids } => group()?.partition(&ids),
+        Verb::Heal => groups()?.iter().try_for_each(DevGroup::heal),
+        Verb::Add => print(&group()?.add_member()?.to_string()),
+        Verb::Remove(Member { id }) => group()?.remove_member(id),
+        Verb::Down if Site::exists(&dir) => Site::open(&dir)?.down(),
+        Verb::Down => Ok(()),
+    }
+}
+
+fn up(dir: PathBuf, Up { members, groups, port, small, settings }: Up) -> Result<()> {
+    let start = Instant::now();
+    let plan = Plan {
+        groups,
+        port: (port != 0).then_some(port),
+        is_small: small,
+        is_temporary: false,
+        settings,
+        ..Plan::new(dir, members)
+    };
+    let first = DevGroup::up(&plan)?.status_of(MemberId(1))?;
+    let (count, seconds) = (members * groups, start.elapsed().as_secs_f64());
+    let what =
+        if count == 1 { "1 member accepts".into() } else { format!("{count} members accept") };
+    eprintln!("{what} writes, after {seconds:.1} s.");
+    eprintln!("  Connect:  psql {}", first.url);
+    eprintln!("  Watch:    {}", first.http);
+    eprintln!("  Remove:   interlock dev down --dir {}", plan.dir.display());
+    Ok(())
+}
+
+fn table(members: &[MemberStatus]) -> String {
+    let shown = |figure: Option<u64>| figure.map_or("-".to_owned(), |figure| figure.to_string());
+    let mut table = "GROUP  ID  STATE         ROLE         APPLIED       LAG  HTTP".to_owned();
+    for member in members {
+        let MemberStatus { group, id, state, http, .. } = member;
+        let role = if member.leader { "leader" } else { "" };
+        let (applied, lag) = (shown(member.applied), shown(member.lag));
+        table +=
+            &format!("\n{group:>5} {id:>3}  {state:<13} {role:<8} {applied:>11} {lag:>9}  {http}");
+        if let Some(reason) = member.answer.as_ref().and_then(|status| status.reason.as_ref()) {
+            table += &format!("  {reason}");
+        }
+    }
+    table
+}
+
+/// Unlike `println!`, does not panic when the reader has gone.
+fn print(text: &str) -> Result<()> {
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}

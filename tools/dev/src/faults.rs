@@ -1,0 +1,133 @@
+//! What can be done to a group. Each call returns once the fault is in force.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::Signal;
+
+use crate::processes::{Family, Process};
+use crate::wait::wait_until;
+use crate::{DevGroup, MemberId};
+
+/// A member that has only just started takes a moment to open its HTTP address.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(30);
+
+impl DevGroup {
+    /// SIGKILL for the member and its PostgreSQL, all at once.
+    pub fn kill(&self, id: MemberId) -> Result<()> {
+        self.config(id)?;
+        self.family(id).kill()
+    }
+
+    /// SIGKILL for PostgreSQL alone, under a member that lives on.
+    pub fn kill_postgres(&self, id: MemberId) -> Result<()> {
+        self.running(id)?;
+        Family { head: None, ..self.family(id) }.kill()
+    }
+
+    /// SIGTERM, as from an operator. Waits for the member to exit.
+    pub fn stop(&self, id: MemberId) -> Result<()> {
+        let process = self.running(id)?;
+        process.signal(Signal::SIGTERM);
+        process.wait_for_exit()
+    }
+
+    /// Freezes the member and its PostgreSQL. Their sockets stay open.
+    pub fn pause(&self, id: MemberId) -> Result<()> {
+        self.running(id)?;
+        self.family(id).pause();
+        Ok(())
+    }
+
+    pub fn resume(&self, id: MemberId) -> Result<()> {
+        self.running(id)?;
+        self.family(id).resume();
+        if fs::remove_file(self.missed_news(id)).is_ok() {
+            self.tell_blocked(id)?;
+        }
+        Ok(())
+    }
+
+    /// Kills the member if need be, and leaves it an empty data directory.
+    pub fn wipe(&self, id: MemberId) -> Result<()> {
+        self.kill(id)?;
+        let dir = self.data_dir(id);
+        let empty = || -> std::io::Result<()> {
+            fs::create_dir_all(&dir)?;
+            for entry in fs::read_dir(&dir)? {
+                let entry = entry?;
+                let is_dir = entry.file_type()?.is_dir();
+                if is_dir {
+                    fs::remove_dir_all(entry.path())?
+                } else {
+                    fs::remove_file(entry.path())?
+                }
+            }
+            Ok(())
+        };
+        empty().with_context(|| format!("could not empty \"{}\"", dir.display()))
+    }
+
+    /// Caps the transactions that the member applies each second, until it restarts. 0 lifts it.
+    pub fn slow(&self, id: MemberId, apply_rate: u64) -> Result<()> {
+        self.running(id)?;
+        Ok(self.admin(id)?.slow(apply_rate)?)
+    }
+
+    /// Cuts `side` from all other members. Clients still reach everyone.
+    pub fn partition(&self, side: &[MemberId]) -> Result<()> {
+        side.iter().try_for_each(|&id| self.config(id).map(drop))?;
+        let others = self.members().into_iter().filter(|id| !side.contains(id));
+        let links: Vec<_> = others.flat_map(|a| side.iter().map(move |&b| (a, b))).collect();
+        self.cut(&links)
+    }
+
+    /// Cuts single links, both ways. Cuts add up, and outlast restarts, until [`Self::heal`].
+    pub fn cut(&self, links: &[(MemberId, MemberId)]) -> Result<()> {
+        self.change_blocked(|id, blocked| {
+            let both_ways = links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
+            blocked.extend(both_ways.filter(|&(near, _)| near == id).map(|(_, far)| far));
+            blocked.sort();
+            blocked.dedup();
+        })
+    }
+
+    pub fn heal(&self) -> Result<()> {
+        self.change_blocked(|_, blocked| blocked.clear())
+    }
+
+    fn change_blocked(&self, change: impl Fn(MemberId, &mut Vec<MemberId>)) -> Result<()> {
+        for id in self.members() {
+            let mut config = self.config(id)?;
+            let before = config.peers.blocked.clone();
+            change(id, &mut config.peers.blocked);
+            if config.peers.blocked != before {
+                self.save(&config)?;
+                self.tell_blocked(id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A member that is down will read its settings, and one that is paused is told on waking.
+    fn tell_blocked(&self, id: MemberId) -> Result<()> {
+        let (admin, blocked) = (self.admin(id)?, self.config(id)?.peers.blocked);
+        let told = wait_until(ANSWER_TIME_MAX, || match self.process(id) {
+            None => Ok(true),
+            Some(process) if process.is_paused() => Ok(fs::write(self.missed_news(id), "").is_ok()),
+            Some(_) => Ok(admin.block(&blocked).is_ok()),
+        });
+        told.with_context(|| format!("could not tell member {id} about the partition"))
+    }
+
+    fn missed_news(&self, id: MemberId) -> PathBuf {
+        self.member_dir(id).join("partition-changed")
+    }
+
+    fn running(&self, id: MemberId) -> Result<Process> {
+        ensure!(self.members().contains(&id), "group {} has no member {id}", self.number());
+        self.process(id).with_context(|| format!("member {id} is not running"))
+    }
+}
