@@ -16,6 +16,15 @@ use serde::{Deserialize, Serialize};
 pub enum Change<'a> {
     #[serde(borrow)]
     Rows(Rows<'a>),
+    #[serde(borrow)]
+    Notify(Notification<'a>),
+}
+
+/// One `NOTIFY`, for the listeners on every member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notification<'a> {
+    pub channel: &'a str,
+    pub payload: &'a str,
 }
 
 /// The net effect on one table of a stretch of a transaction without a schema change.

@@ -7,6 +7,7 @@ use pgrx::pg_sys::{SubXactEvent, XactEvent};
 use pgrx::{pg_guard, pg_sys};
 
 use crate::backend::Local;
+use crate::session;
 use crate::settings::is_client;
 use crate::transaction::{self, hand_off};
 
@@ -15,10 +16,11 @@ use crate::transaction::{self, hand_off};
 struct Previous {
     process_utility: pg_sys::ProcessUtility_hook_type,
     executor_start: pg_sys::ExecutorStart_hook_type,
+    object_access: pg_sys::object_access_hook_type,
 }
 
 static PREVIOUS: Local<Previous> =
-    Local::new(Previous { process_utility: None, executor_start: None });
+    Local::new(Previous { process_utility: None, executor_start: None, object_access: None });
 
 pub fn install() {
     // SAFETY: the postmaster is loading libraries, which is when hooks are to be set.
@@ -26,9 +28,11 @@ pub fn install() {
         PREVIOUS.set(Previous {
             process_utility: pg_sys::ProcessUtility_hook,
             executor_start: pg_sys::ExecutorStart_hook,
+            object_access: pg_sys::object_access_hook,
         });
         pg_sys::ProcessUtility_hook = Some(process_utility);
         pg_sys::ExecutorStart_hook = Some(executor_start);
+        pg_sys::object_access_hook = Some(object_access);
         pg_sys::RegisterXactCallback(Some(transaction_event), std::ptr::null_mut());
         pg_sys::RegisterSubXactCallback(Some(subtransaction_event), std::ptr::null_mut());
     }
@@ -120,12 +124,30 @@ unsafe extern "C-unwind" fn process_utility(
         completion,
     };
     transaction::statement::around_utility(&utility, || {
-        utility.run();
+        session::around_utility(&utility, || utility.run());
     });
 }
 
 #[pg_guard]
+unsafe extern "C-unwind" fn object_access(
+    access: pg_sys::ObjectAccessType::Type,
+    catalog: pg_sys::Oid,
+    object: pg_sys::Oid,
+    part: c_int,
+    argument: *mut c_void,
+) {
+    if let Some(next) = PREVIOUS.get().object_access {
+        // SAFETY: these are the arguments that the hook was called with.
+        unsafe { pg_guard_ffi_boundary(|| next(access, catalog, object, part, argument)) };
+    }
+    if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE && is_client() {
+        session::before_function(object);
+    }
+}
+
+#[pg_guard]
 unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags: c_int) {
+    session::before_query();
     // SAFETY: these are the arguments that the hook was called with.
     unsafe {
         match PREVIOUS.get().executor_start {
@@ -150,17 +172,20 @@ unsafe extern "C-unwind" fn transaction_event(event: XactEvent::Type, _: *mut c_
 fn on_transaction_event(event: XactEvent::Type) -> bool {
     match event {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
-            let needed = hand_off::is_needed();
-            if needed {
-                hand_off::send(None);
+            session::before_commit();
+            if hand_off::is_needed() || transaction::name().is_some() {
+                hand_off::send(session::before_hand_off());
                 return true;
             }
+            session::before_local_commit();
         }
         XactEvent::XACT_EVENT_COMMIT => {
             transaction::end();
+            session::after_transaction(true);
         }
         XactEvent::XACT_EVENT_ABORT => {
             transaction::end();
+            session::after_transaction(false);
         }
         _ => {}
     }
@@ -170,14 +195,17 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
 #[pg_guard]
 unsafe extern "C-unwind" fn subtransaction_event(
     event: SubXactEvent::Type,
-    _id: pg_sys::SubTransactionId,
+    id: pg_sys::SubTransactionId,
     _parent: pg_sys::SubTransactionId,
     _argument: *mut c_void,
 ) {
     match event {
         SubXactEvent::SUBXACT_EVENT_START_SUB => transaction::savepoint(),
         SubXactEvent::SUBXACT_EVENT_COMMIT_SUB => transaction::release_savepoint(),
-        SubXactEvent::SUBXACT_EVENT_ABORT_SUB => transaction::roll_back_to_savepoint(),
+        SubXactEvent::SUBXACT_EVENT_ABORT_SUB => {
+            transaction::roll_back_to_savepoint();
+            session::after_savepoint_rollback(id);
+        }
         _ => {}
     }
 }

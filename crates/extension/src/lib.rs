@@ -13,6 +13,7 @@ mod error;
 mod hooks;
 mod link;
 mod rows;
+mod session;
 mod settings;
 mod transaction;
 
@@ -27,5 +28,6 @@ pub extern "C-unwind" fn _PG_init() {
         pgrx::error!("interlock must be loaded through shared_preload_libraries");
     }
     settings::define();
+    session::define();
     hooks::install();
 }

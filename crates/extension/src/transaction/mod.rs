@@ -79,7 +79,7 @@ pub fn name() -> Option<TransactionId> {
     with(|transaction| transaction.name)
 }
 
-/// A name alone does not cause a hand-off.
+/// A named transaction is always handed off, so that the group knows its outcome.
 pub fn set_name(name: TransactionId) {
     with(|transaction| transaction.name = Some(name));
 }

@@ -1,0 +1,39 @@
+-- The gateway calls these two by OID, so that it need not look them up first.
+CREATE FUNCTION interlock.open_session(startup bytea) RETURNS void
+AS 'interlock', 'interlock_open_session' LANGUAGE c STRICT;
+
+CREATE FUNCTION interlock.adopt(state bytea) RETURNS void
+AS 'interlock', 'interlock_adopt' LANGUAGE c STRICT;
+
+WITH fixed (old, new) AS (
+    VALUES ('interlock.open_session'::regproc, 16001), ('interlock.adopt'::regproc, 16002)
+), moved AS (
+    UPDATE pg_proc SET oid = new FROM fixed WHERE oid = old
+)
+UPDATE pg_depend SET objid = new FROM fixed WHERE classid = 'pg_proc'::regclass AND objid = old;
+
+-- No hook sees the arguments of a built-in function, so ours takes its name.
+DELETE FROM pg_description WHERE classoid = 'pg_proc'::regclass AND objoid = 'pg_notify'::regproc;
+
+DELETE FROM pg_proc WHERE oid = 'pg_notify'::regproc;
+
+CREATE FUNCTION pg_catalog.pg_notify(text, text) RETURNS void
+AS 'interlock', 'interlock_notify' LANGUAGE c PARALLEL RESTRICTED;
+
+COMMENT ON FUNCTION pg_notify IS 'send a notification event to every member';
+
+CREATE FUNCTION interlock.transaction_id() RETURNS text
+AS 'interlock', 'interlock_transaction_id' LANGUAGE c;
+
+COMMENT ON FUNCTION interlock.transaction_id IS 'name the running transaction, for interlock.outcome';
+
+CREATE FUNCTION interlock.outcome(transaction_id text) RETURNS text
+AS 'interlock', 'interlock_outcome' LANGUAGE c STRICT;
+
+COMMENT ON FUNCTION interlock.outcome IS 'settle for good whether a named transaction committed';
+
+CREATE FUNCTION interlock.status() RETURNS json
+AS 'interlock', 'interlock_status' LANGUAGE c;
+
+COMMENT ON FUNCTION interlock.status IS 'the group as this member sees it';
+

@@ -1,0 +1,92 @@
+//! The SQL functions of `sql/30-session.sql`.
+
+use interlock_link::{Answer, Ask};
+use interlock_writeset::{Outcome, TransactionId};
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
+use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
+
+use super::notify;
+use crate::error::fail;
+use crate::{link, sql_function, transaction};
+
+sql_function!("interlock_open_session", open_session);
+sql_function!("interlock_adopt", adopt);
+sql_function!("interlock_notify", pg_notify);
+sql_function!("interlock_transaction_id", transaction_id);
+sql_function!("interlock_outcome", outcome);
+sql_function!("interlock_status", status);
+
+unsafe fn open_session(call: FunctionCallInfo) -> Datum {
+    // SAFETY: PostgreSQL made the call record.
+    super::open(unsafe { gateway_argument(call) });
+    Datum::null()
+}
+
+unsafe fn adopt(call: FunctionCallInfo) -> Datum {
+    // SAFETY: PostgreSQL made the call record.
+    super::adopt(unsafe { gateway_argument(call) });
+    Datum::null()
+}
+
+/// These bytes are trusted to hold settings that only a superuser may make. So the call must be a
+/// FunctionCall message, which SQL cannot produce and the gateway does not pass on for them.
+unsafe fn gateway_argument<'a>(call: FunctionCallInfo) -> &'a [u8] {
+    // SAFETY: plain globals, and the function is strict and takes a `bytea`.
+    unsafe {
+        let by_message = (*(*call).flinfo).fn_expr.is_null()
+            && pg_sys::ActivePortal.is_null()
+            && pg_sys::debug_query_string.is_null()
+            && pg_sys::CurrentMemoryContext == pg_sys::MessageContext;
+        if !by_message || pg_sys::IsTransactionBlock() {
+            let code = PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE;
+            fail(code, "only the gateway may change a backend's session");
+        }
+        pg_getarg(call, 0).unwrap_or_default()
+    }
+}
+
+unsafe fn pg_notify(call: FunctionCallInfo) -> Datum {
+    // SAFETY: the function takes two `text` arguments.
+    let [channel, payload] = [0, 1].map(|n| unsafe { pg_getarg(call, n) }.unwrap_or_default());
+    notify::record(channel, payload);
+    Datum::null()
+}
+
+fn transaction_id(_: FunctionCallInfo) -> Datum {
+    let name = transaction::name().unwrap_or_else(|| {
+        let mut nonce = 0u64;
+        // SAFETY: `nonce` has room for the bytes asked for.
+        if unsafe { !pg_sys::pg_strong_random((&raw mut nonce).cast(), size_of::<u64>()) } {
+            fail(PgSqlErrorCode::ERRCODE_INTERNAL_ERROR, "could not generate random values");
+        }
+        TransactionId { born: transaction::visible_position(), nonce }
+    });
+    transaction::set_name(name);
+    text(&name.to_string())
+}
+
+unsafe fn outcome(call: FunctionCallInfo) -> Datum {
+    // SAFETY: the function is strict and takes `text`.
+    let name: &str = unsafe { pg_getarg(call, 0) }.unwrap_or_default();
+    let Ok(name) = name.parse() else {
+        let code = PgSqlErrorCode::ERRCODE_INVALID_TEXT_REPRESENTATION;
+        fail(code, format!("invalid transaction id: \"{name}\""));
+    };
+    match link::ask(&Ask::Outcome(name)) {
+        Answer::Outcome(Outcome::Committed) => text("committed"),
+        Answer::Outcome(Outcome::Aborted) => text("aborted"),
+        Answer::Outcome(Outcome::Unknown) => text("unknown"),
+        other => unreachable!("asked for an outcome and got {other:?}"),
+    }
+}
+
+fn status(_: FunctionCallInfo) -> Datum {
+    match link::ask(&Ask::Status) {
+        Answer::Status(json) => text(&json),
+        other => unreachable!("asked for the status and got {other:?}"),
+    }
+}
+
+fn text(value: &str) -> Datum {
+    value.into_datum().expect("a string is never null")
+}

@@ -1,0 +1,297 @@
+//! What outlives a transaction, and how it follows a client from one pooled backend to the next.
+//!
+//! Settings and sequence memory travel as bytes that the gateway keeps. What cannot travel pins
+//! the backend. The invariant: whenever this backend is idle, the [`Session`] it last reported or
+//! adopted describes it. README.md has the argument.
+
+mod advisory;
+mod consistency;
+mod functions;
+pub mod notify;
+mod pins;
+mod settings;
+mod startup;
+mod temporary;
+mod unbound;
+
+use std::ffi::CStr;
+
+use interlock_link::{Report, Session};
+use interlock_writeset::codec;
+use pgrx::{PgSqlErrorCode, pg_sys};
+use serde::{Deserialize, Serialize};
+
+use self::settings::Settings;
+use crate::backend::{Local, text};
+use crate::error::fail;
+use crate::hooks::Utility;
+use crate::link;
+use crate::settings::is_client;
+
+/// What travels.
+#[derive(Clone, Serialize, Deserialize)]
+struct State {
+    settings: Settings,
+}
+
+struct Backend {
+    /// Whether the gateway holds this connection. Nobody else expects reports.
+    pooled: bool,
+    /// The settings between transactions; unknown after a change of client that failed.
+    settings: Option<Settings>,
+    /// The settings that the committing transaction leaves.
+    pending: Option<Settings>,
+    /// What the gateway believes: the state's bytes, and whether we are pinned.
+    known: (Vec<u8>, bool),
+}
+
+static BACKEND: Local<Backend> = Local::new(Backend {
+    pooled: false,
+    settings: None,
+    pending: None,
+    known: (Vec::new(), false),
+});
+
+/// Whether the running transaction may have changed a setting for good. This and its like in the
+/// other modules keep everything here off the path of an ordinary transaction.
+static SETTINGS_TOUCHED: Local<bool> = Local::new(false);
+
+pub fn define() {
+    consistency::define();
+    settings::remember_configuration();
+}
+
+/// Begins a client's session on this backend.
+fn open(startup_packet: &[u8]) {
+    forget();
+    startup::apply(startup_packet);
+    consistency::changed_client();
+    BACKEND.with(|backend| backend.settings = Some(Settings::read()));
+    report_if_changed();
+}
+
+/// Continues a client's session on this backend.
+fn adopt(bytes: &[u8]) {
+    let state = match bytes {
+        [] => State { settings: Settings::NONE },
+        _ => codec::decode(bytes).unwrap_or_else(|error| {
+            fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
+        }),
+    };
+    if forget().as_ref() != Some(&state.settings) {
+        state.settings.install();
+        consistency::changed_client();
+    }
+    BACKEND.with(|backend| {
+        backend.settings = Some(state.settings);
+        backend.known = (bytes.to_vec(), pins::any());
+    });
+}
+
+fn forget() -> Option<Settings> {
+    BACKEND.with(|backend| {
+        backend.pooled = true;
+        backend.known.0.clear();
+        backend.settings.take()
+    })
+}
+
+/// Wraps every utility statement.
+pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
+    use pg_sys::NodeTag::*;
+    if !is_client() {
+        return run();
+    }
+    let node = utility.node();
+    // SAFETY: the tag says which statement the node is.
+    unsafe {
+        match utility.tag() {
+            T_VariableSetStmt => {
+                let set = &*node.cast::<pg_sys::VariableSetStmt>();
+                if !set.is_local {
+                    SETTINGS_TOUCHED.set(true);
+                }
+                if !set.name.is_null() && text(set.name).eq_ignore_ascii_case("seed") {
+                    pins::seeded();
+                }
+                run();
+                consistency::after_set();
+            }
+            T_DiscardStmt => {
+                run();
+                discarded((*node.cast::<pg_sys::DiscardStmt>()).target);
+            }
+            T_PrepareStmt => {
+                run();
+                pins::prepared(CStr::from_ptr((*node.cast::<pg_sys::PrepareStmt>()).name));
+            }
+            T_DeallocateStmt => {
+                let name = (*node.cast::<pg_sys::DeallocateStmt>()).name;
+                deallocate((!name.is_null()).then(|| CStr::from_ptr(name)), run);
+            }
+            T_DeclareCursorStmt => {
+                run();
+                let cursor = &*node.cast::<pg_sys::DeclareCursorStmt>();
+                if cursor.options & pg_sys::CURSOR_OPT_HOLD as i32 != 0 {
+                    pins::declared(CStr::from_ptr(cursor.portalname));
+                }
+            }
+            T_ListenStmt => {
+                run();
+                pins::listen(text((*node.cast::<pg_sys::ListenStmt>()).conditionname));
+            }
+            T_UnlistenStmt => {
+                run();
+                let channel = (*node.cast::<pg_sys::UnlistenStmt>()).conditionname;
+                pins::unlisten((!channel.is_null()).then(|| text(channel)));
+            }
+            T_NotifyStmt => {
+                let notify = &*node.cast::<pg_sys::NotifyStmt>();
+                let payload = if notify.payload.is_null() { "" } else { text(notify.payload) };
+                notify::record(text(notify.conditionname), payload);
+            }
+            _ => run(),
+        }
+    }
+}
+
+fn discarded(target: pg_sys::DiscardMode::Type) {
+    if target == pg_sys::DiscardMode::DISCARD_ALL {
+        SETTINGS_TOUCHED.set(true);
+        pins::unlisten(None);
+        tell_gateway(&Report::Deallocate(None));
+    }
+    temporary::touch();
+    consistency::after_set();
+}
+
+/// Statements that the client prepared through the protocol have other names on this backend, or
+/// are not on it at all. Only the gateway can forget those.
+fn deallocate(name: Option<&CStr>, run: impl FnOnce()) {
+    match name {
+        Some(name) if pins::is_prepared(name) || !BACKEND.with(|backend| backend.pooled) => run(),
+        Some(name) => tell_gateway(&Report::Deallocate(Some(&name.to_string_lossy()))),
+        None => {
+            run();
+            tell_gateway(&Report::Deallocate(None));
+        }
+    }
+}
+
+fn tell_gateway(report: &Report) {
+    if BACKEND.with(|backend| backend.pooled) {
+        link::report(report);
+    }
+}
+
+/// A client's statement is about to call this function, perhaps many times.
+pub fn before_function(function: pg_sys::Oid) {
+    match function.to_u32() {
+        pg_sys::F_SET_CONFIG => SETTINGS_TOUCHED.set(true),
+        pg_sys::F_SETSEED => pins::seeded(),
+        // Functions in C, such as pg_trgm's `set_limit`, change settings with no statement.
+        oid if oid >= pg_sys::FirstNormalObjectId => {
+            if is_volatile_c(function) {
+                SETTINGS_TOUCHED.set(true);
+            }
+        }
+        oid => advisory::refuse_if_advisory(oid),
+    }
+}
+
+fn is_volatile_c(function: pg_sys::Oid) -> bool {
+    const C_LANGUAGE: u32 = 13;
+    // SAFETY: the caller is in a transaction, and the row is released after it is read.
+    unsafe {
+        let tuple =
+            pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::PROCOID as _, function.into());
+        if tuple.is_null() {
+            return false;
+        }
+        let row = &*pg_sys::GETSTRUCT(tuple).cast::<pg_sys::FormData_pg_proc>();
+        let is = row.prolang.to_u32() == C_LANGUAGE
+            && row.provolatile as u8 == pg_sys::PROVOLATILE_VOLATILE;
+        pg_sys::ReleaseSysCache(tuple);
+        is
+    }
+}
+
+pub use consistency::before_query;
+
+/// The transaction has reached its commit, and it is not yet decided whether to hand it off.
+pub fn before_commit() {
+    notify::add_to_write_set();
+    if SETTINGS_TOUCHED.get() {
+        if settings::is_seed_set() {
+            pins::seeded();
+        }
+        let settings = Settings::read();
+        BACKEND.with(|backend| backend.pending = Some(settings));
+    }
+}
+
+/// The transaction commits here, as it changed nothing that is replicated.
+pub fn before_local_commit() {
+    temporary::before_local_commit();
+    consistency::before_local_commit();
+}
+
+/// The transaction is about to be handed off. Refuses it if the rollback would lose something for
+/// good. Returns the session that a commit leaves, if it differs from what the rollback leaves.
+pub fn before_hand_off() -> Option<Session> {
+    pins::before_hand_off();
+    temporary::before_hand_off();
+    report_if_stale();
+    let settings = BACKEND.with(|backend| {
+        let pending = backend.pending.take();
+        pending.filter(|pending| backend.pooled && Some(pending) != backend.settings.as_ref())
+    });
+    settings.map(describe)
+}
+
+/// The transaction has committed here, or has been rolled back.
+pub fn after_transaction(committed: bool) {
+    SETTINGS_TOUCHED.set(false);
+    notify::clear();
+    consistency::after_transaction();
+    temporary::after_transaction(committed);
+    pins::after_transaction(committed);
+    match BACKEND.with(|backend| backend.pending.take()).filter(|_| committed) {
+        Some(settings) => {
+            BACKEND.with(|backend| backend.settings = Some(settings));
+            report_if_changed();
+        }
+        None => report_if_stale(),
+    }
+}
+
+pub fn after_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
+    notify::roll_back_to(savepoint);
+    pins::roll_back_to(savepoint);
+}
+
+/// Reports what has changed whatever becomes of the transaction.
+fn report_if_stale() {
+    if BACKEND.with(|backend| backend.known.1) != pins::any() {
+        report_if_changed();
+    }
+}
+
+fn report_if_changed() {
+    let settings = BACKEND.with(|backend| backend.settings.clone().filter(|_| backend.pooled));
+    let Some(session) = settings.map(describe) else { return };
+    let now = (session.state.clone(), session.pinned);
+    if BACKEND.with(|backend| std::mem::replace(&mut backend.known, now) != backend.known) {
+        link::report(&Report::Session(session));
+    }
+}
+
+fn describe(settings: Settings) -> Session {
+    Session {
+        parsing: settings.parsing(),
+        consistency: consistency::of(&settings),
+        retries: consistency::retries_of(&settings),
+        pinned: pins::any(),
+        state: codec::encode(&State { settings }),
+    }
+}

@@ -1,0 +1,97 @@
+//! `NOTIFY` across the group: a notification is a change, which every member's applier raises.
+
+use std::ffi::CString;
+
+use interlock_changes::{Change, Notification};
+use pgrx::PgSqlErrorCode::{ERRCODE_INVALID_PARAMETER_VALUE, ERRCODE_PROGRAM_LIMIT_EXCEEDED};
+use pgrx::pg_sys;
+use rustc_hash::FxHashSet;
+
+use super::unbound;
+use crate::backend::Local;
+use crate::error::fail;
+use crate::settings::{WRITE_SET_BYTES_MAX, is_client};
+use crate::transaction;
+
+/// PostgreSQL's limits. They are checked here because an entry that certifies must apply.
+const CHANNEL_BYTES_MAX: usize = pg_sys::NAMEDATALEN as usize - 1;
+const PAYLOAD_BYTES_MAX: usize = (pg_sys::BLCKSZ - pg_sys::NAMEDATALEN - 128) as usize - 1;
+
+/// How full PostgreSQL's 8 GB queue may get behind a listener that does not read. Past this the
+/// member drops notifications, since a full queue would stop its applier.
+const QUEUE_SHARE_MAX: f64 = 0.75;
+
+struct Pending {
+    savepoint: pg_sys::SubTransactionId,
+    channel: String,
+    payload: String,
+    /// The size of this notification and all before it.
+    bytes: usize,
+}
+
+static PENDING: Local<Vec<Pending>> = Local::new(Vec::new());
+
+pub(super) fn record(channel: &str, payload: &str) {
+    // Where a schema change is replayed, what it notified arrives as a change of its own.
+    if !is_client() {
+        return;
+    }
+    let invalid = |message| fail(ERRCODE_INVALID_PARAMETER_VALUE, message);
+    if channel.is_empty() {
+        invalid("channel name cannot be empty");
+    } else if channel.len() > CHANNEL_BYTES_MAX {
+        invalid("channel name too long");
+    } else if payload.len() > PAYLOAD_BYTES_MAX {
+        invalid("payload string too long");
+    }
+    let before = PENDING.with(|pending| pending.last().map_or(0, |last| last.bytes));
+    let bytes = before + channel.len() + payload.len();
+    if bytes > WRITE_SET_BYTES_MAX.get() as usize {
+        fail(ERRCODE_PROGRAM_LIMIT_EXCEEDED, "notifications exceed interlock.write_set_bytes_max");
+    }
+    // SAFETY: a statement always runs in a transaction.
+    let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    let (channel, payload) = (channel.to_owned(), payload.to_owned());
+    PENDING.with(|pending| pending.push(Pending { savepoint, channel, payload, bytes }));
+}
+
+pub(super) fn roll_back_to(savepoint: pg_sys::SubTransactionId) {
+    PENDING.with(|pending| {
+        pending.truncate(pending.partition_point(|earlier| earlier.savepoint < savepoint));
+    });
+}
+
+pub(super) fn clear() {
+    PENDING.set(Vec::new());
+}
+
+pub(super) fn add_to_write_set() {
+    let pending = PENDING.with(std::mem::take);
+    if pending.is_empty() {
+        return;
+    }
+    let mut seen = FxHashSet::default();
+    for Pending { channel, payload, .. } in &pending {
+        if seen.insert((channel, payload)) {
+            transaction::push(&Change::Notify(Notification { channel, payload }));
+        }
+    }
+    // Within one batch PostgreSQL would merge equal notifications of different transactions, and
+    // write sets that do not conflict may be applied out of order.
+    transaction::set_alone();
+}
+
+/// Raises a certified notification in the applier's transaction.
+pub fn apply(notification: &Notification) {
+    let string = |text| CString::new(text).expect("text from PostgreSQL holds no NUL");
+    let (channel, payload) = (string(notification.channel), string(notification.payload));
+    // SAFETY: the first takes no arguments, and the second copies its strings.
+    unsafe {
+        let usage = pgrx::direct_function_call::<f64>(pg_sys::pg_notification_queue_usage, &[]);
+        if usage.is_some_and(|usage| usage > QUEUE_SHARE_MAX) {
+            pgrx::warning!("dropped a notification, because a listener has let the queue fill up");
+        } else {
+            unbound::Async_Notify(channel.as_ptr(), payload.as_ptr());
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! A session's settings as a value: read out of this backend, or put into it.
+//!
+//! Both directions work on PostgreSQL's own table of settings, not on a record of statements. So
+//! it does not matter how a setting came about, and a backend left in any state can be set right.
+
+use std::collections::BTreeMap;
+use std::ffi::{CStr, CString};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ptr;
+
+use pgrx::pg_sys::{self, GucAction, GucSource, GucStackState, config_generic, config_type};
+use serde::{Deserialize, Serialize};
+
+use crate::backend::Local;
+use crate::compat;
+
+/// These belong to one transaction, and `seed` is a command in the guise of a setting.
+const NOT_OF_THE_SESSION: [&CStr; 4] =
+    [c"seed", c"transaction_deferrable", c"transaction_isolation", c"transaction_read_only"];
+
+/// These change what a statement's text means, so they are baked into a prepared statement.
+const OF_PARSING: [&CStr; 14] = [
+    c"DateStyle",
+    c"IntervalStyle",
+    c"TimeZone",
+    c"array_nulls",
+    c"backslash_quote",
+    c"client_encoding",
+    c"lc_monetary",
+    c"role",
+    c"search_path",
+    c"session_authorization",
+    c"standard_conforming_strings",
+    c"timezone_abbreviations",
+    c"transform_null_equals",
+    c"xmloption",
+];
+
+const AUTHORIZATION: &CStr = c"session_authorization";
+
+/// Where a session differs from the server's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// From the database, the role and the startup packet: what `RESET` goes back to.
+    defaults: BTreeMap<CString, Value>,
+    /// From `SET` and `set_config`.
+    sets: BTreeMap<CString, Value>,
+}
+
+/// A value, with the authority by which it was given.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Value {
+    text: CString,
+    source: GucSource::Type,
+    context: pg_sys::GucContext::Type,
+    role: u32,
+}
+
+/// The configured values that a session's defaults may overwrite. PostgreSQL keeps no copy, since
+/// it never takes a default back.
+static CONFIGURED: Local<BTreeMap<CString, Value>> = Local::new(BTreeMap::new());
+
+/// Notes the server's configuration, wherever no session's default hides it at present.
+pub fn remember_configuration() {
+    variables().for_each(remember);
+}
+
+fn remember(variable: &config_generic) {
+    let name = name_of(variable);
+    CONFIGURED.with(|configured| match variable.reset_source {
+        GucSource::PGC_S_DEFAULT => drop(configured.remove(name)),
+        source if is_session_default(source) => {}
+        _ => configured.extend(reset_value(variable).map(|value| (name.to_owned(), value))),
+    });
+}
+
+impl Settings {
+    pub const NONE: Self = Self { defaults: BTreeMap::new(), sets: BTreeMap::new() };
+
+    /// The settings this backend will have once the running transaction has committed.
+    pub fn read() -> Self {
+        let mut settings = Self::NONE;
+        for variable in variables() {
+            if is_session_default(variable.reset_source) {
+                settings.defaults.extend(entry(variable, reset_value(variable)));
+            }
+            if variable.source == GucSource::PGC_S_SESSION || !variable.stack.is_null() {
+                settings.sets.extend(entry(variable, lasting_set(variable)));
+            }
+        }
+        settings
+    }
+
+    /// Makes these the backend's settings. Must be the only thing its transaction does.
+    pub fn install(&self) {
+        let present = Self::read();
+        for name in present.sets.keys() {
+            assign(name, None, GucSource::PGC_S_SESSION);
+        }
+        for (name, value) in &present.defaults {
+            if self.defaults.get(name) != Some(value) {
+                withdraw_default(name);
+            }
+        }
+        for (name, value) in &self.defaults {
+            if present.defaults.get(name) != Some(value) {
+                // SAFETY: records live as long as the process.
+                compat::find_guc(name)
+                    .into_iter()
+                    .for_each(|variable| remember(unsafe { &*variable }));
+                assign(name, Some(value), value.source);
+            }
+        }
+        // Setting the authorization resets the role, so it goes first.
+        let first = self.sets.iter().filter(|(name, _)| name.as_c_str() == AUTHORIZATION);
+        let rest = self.sets.iter().filter(|(name, _)| name.as_c_str() != AUTHORIZATION);
+        for (name, value) in first.chain(rest) {
+            assign(name, Some(value), value.source);
+        }
+    }
+
+    /// Equal for sessions that would parse every statement alike.
+    pub fn parsing(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        for name in OF_PARSING {
+            let value = self.sets.get(name).or_else(|| self.defaults.get(name));
+            value.map(|value| &value.text).hash(&mut hasher);
+        }
+        hasher.finish()
+    }
+
+    /// The value of one of our own settings in this session, whose defaults must be installed.
+    pub fn get(&self, name: &CStr) -> CString {
+        match self.sets.get(name) {
+            Some(value) => value.text.clone(),
+            // SAFETY: our settings are not strings, so the result is never null.
+            None => unsafe { CStr::from_ptr(pg_sys::GetConfigOptionResetString(name.as_ptr())) }
+                .to_owned(),
+        }
+    }
+}
+
+/// Whether the setting is fixed when a backend starts, which a pooled backend did long ago.
+pub fn is_fixed_at_backend_start(name: &CStr) -> bool {
+    use pg_sys::GucContext::{PGC_BACKEND, PGC_SU_BACKEND};
+    // SAFETY: records live as long as the process.
+    compat::find_guc(name)
+        .is_some_and(|found| matches!(unsafe { (*found).context }, PGC_BACKEND | PGC_SU_BACKEND))
+}
+
+/// Whether `SET seed` or `set_config('seed', ...)` has taken effect.
+pub fn is_seed_set() -> bool {
+    // SAFETY: records live as long as the process.
+    compat::find_guc(c"seed")
+        .is_some_and(|seed| unsafe { (*seed).source } == GucSource::PGC_S_SESSION)
+}
+
+fn variables() -> impl Iterator<Item = &'static config_generic> {
+    // SAFETY: the records live as long as the process, and no caller changes a setting while it
+    // iterates.
+    compat::guc_variables().iter().map(|&variable| unsafe { &*variable })
+}
+
+fn name_of(variable: &config_generic) -> &CStr {
+    // SAFETY: every record has a name.
+    unsafe { CStr::from_ptr(variable.name) }
+}
+
+fn is_session_default(source: GucSource::Type) -> bool {
+    (GucSource::PGC_S_GLOBAL..=GucSource::PGC_S_CLIENT).contains(&source)
+}
+
+fn entry(variable: &config_generic, value: Option<Value>) -> Option<(CString, Value)> {
+    use pg_sys::GucContext::{PGC_SUSET, PGC_USERSET};
+    let name = name_of(variable);
+    let movable =
+        matches!(variable.context, PGC_USERSET | PGC_SUSET) && !NOT_OF_THE_SESSION.contains(&name);
+    value.filter(|_| movable).map(|value| (name.to_owned(), value))
+}
+
+fn reset_value(variable: &config_generic) -> Option<Value> {
+    Some(Value {
+        text: text_of(variable, both_values(variable).1)?,
+        source: variable.reset_source,
+        context: variable.reset_scontext,
+        role: variable.reset_srole.to_u32(),
+    })
+}
+
+/// The `SET` that will be in force after commit, looking beneath any `SET LOCAL`.
+fn lasting_set(variable: &config_generic) -> Option<Value> {
+    let mut lasting = (both_values(variable).0, variable.source, variable.scontext, variable.srole);
+    let mut next = variable.stack;
+    // SAFETY: the entries last until the transaction ends.
+    while let Some(saved) = unsafe { next.as_ref() } {
+        match saved.state {
+            GucStackState::GUC_SET => break,
+            GucStackState::GUC_SET_LOCAL => {
+                let source = GucSource::PGC_S_SESSION;
+                lasting = (saved.masked.val, source, saved.masked_scontext, saved.masked_srole);
+                break;
+            }
+            _ => lasting = (saved.prior.val, saved.source, saved.scontext, saved.srole),
+        }
+        next = saved.prev;
+    }
+    let (value, source, context, role) = lasting;
+    if source != GucSource::PGC_S_SESSION {
+        return None;
+    }
+    Some(Value { text: text_of(variable, value)?, source, context, role: role.to_u32() })
+}
+
+/// The current value and the one that `RESET` gives.
+fn both_values(variable: &config_generic) -> (pg_sys::config_var_val, pg_sys::config_var_val) {
+    macro_rules! read {
+        ($record:ident, $field:ident) => {{
+            // SAFETY: `vartype` says which record begins with this header.
+            let record = unsafe { &*ptr::from_ref(variable).cast::<pg_sys::$record>() };
+            // SAFETY: every record points at its variable.
+            let current = unsafe { *record.variable };
+            (
+                pg_sys::config_var_val { $field: current },
+                pg_sys::config_var_val { $field: record.reset_val },
+            )
+        }};
+    }
+    match variable.vartype {
+        config_type::PGC_BOOL => read!(config_bool, boolval),
+        config_type::PGC_INT => read!(config_int, intval),
+        config_type::PGC_REAL => read!(config_real, realval),
+        config_type::PGC_STRING => read!(config_string, stringval),
+        _ => read!(config_enum, enumval),
+    }
+}
+
+/// Text that parses back to exactly `value`, which `SHOW` does not promise for real numbers.
+fn text_of(variable: &config_generic, value: pg_sys::config_var_val) -> Option<CString> {
+    // SAFETY: `vartype` says which member of the union is set, and which record this is.
+    unsafe {
+        let text = match variable.vartype {
+            config_type::PGC_BOOL => return CString::new(value.boolval.to_string()).ok(),
+            config_type::PGC_INT => return CString::new(value.intval.to_string()).ok(),
+            config_type::PGC_REAL => return CString::new(value.realval.to_string()).ok(),
+            config_type::PGC_STRING => value.stringval,
+            _ => {
+                let record = ptr::from_ref(variable).cast_mut().cast();
+                pg_sys::config_enum_lookup_by_value(record, value.enumval)
+            }
+        };
+        (!text.is_null()).then(|| CStr::from_ptr(text).to_owned())
+    }
+}
+
+/// Goes back to the configured value, or to the built-in one.
+fn withdraw_default(name: &CStr) {
+    if let Some(variable) = compat::find_guc(name) {
+        // SAFETY: a source is only a rank. Lowering it lets the assignment below through.
+        unsafe {
+            (*variable).source = GucSource::PGC_S_DEFAULT;
+            (*variable).reset_source = GucSource::PGC_S_DEFAULT;
+        }
+    }
+    let value = CONFIGURED.with(|configured| configured.get(name).cloned());
+    assign(name, value.as_ref(), value.as_ref().map_or(GucSource::PGC_S_DEFAULT, |v| v.source));
+}
+
+fn assign(name: &CStr, value: Option<&Value>, source: GucSource::Type) {
+    // A value can go stale, as when it names a tablespace that is gone, and that should not end
+    // the session. But carrying on with the wrong rights must.
+    let decides_rights = name == c"role" || name == AUTHORIZATION;
+    let level = if decides_rights { pg_sys::PGERROR } else { pg_sys::WARNING };
+    // SAFETY: both strings outlive the call, which copies them.
+    unsafe {
+        pg_sys::set_config_option_ext(
+            name.as_ptr(),
+            value.map_or(ptr::null(), |value| value.text.as_ptr()),
+            value.map_or(pg_sys::GucContext::PGC_SUSET, |value| value.context),
+            source,
+            value.map_or(pg_sys::BOOTSTRAP_SUPERUSERID, |value| value.role).into(),
+            GucAction::GUC_ACTION_SET,
+            true,
+            level as i32,
+            false,
+        );
+    }
+}

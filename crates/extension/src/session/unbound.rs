@@ -1,0 +1,25 @@
+//! PostgreSQL functions that pgrx does not bind, each behind the guard that it gives the others.
+
+#![allow(non_snake_case)]
+
+use std::ffi::c_char;
+
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{GucSource, Oid, Relation, Snapshot};
+
+macro_rules! bind {
+    ($($name:ident($($argument:ident: $type:ty),*);)*) => {$(
+        pub unsafe fn $name($($argument: $type),*) {
+            unsafe extern "C-unwind" {
+                fn $name($($argument: $type),*);
+            }
+            // SAFETY: the caller keeps to the C function's contract.
+            unsafe { pg_guard_ffi_boundary(|| $name($($argument),*)) }
+        }
+    )*};
+}
+
+bind! {
+    ApplySetting(snapshot: Snapshot, database: Oid, role: Oid, catalog: Relation, source: GucSource::Type);
+    Async_Notify(channel: *const c_char, payload: *const c_char);
+}
