@@ -2,6 +2,9 @@
 
 mod command_line;
 mod conflicts;
+mod failover;
+mod old_disks;
 mod pgbench;
 mod reads;
 mod restarts;
+mod verify;

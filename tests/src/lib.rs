@@ -20,6 +20,7 @@
 
 mod group;
 mod load;
+mod ordeal;
 mod programs;
 mod session;
 
@@ -31,6 +32,7 @@ pub use group::Group;
 pub use interlock_dev::MemberId;
 pub use interlock_member::{State, Status};
 pub use load::{Load, LoadReport};
+pub use ordeal::Ordeal;
 pub use programs::{Output, executable, interlock, run, scratch_dir};
 pub use session::{Pending, Session, SqlError};
 use tokio::runtime::Runtime;

@@ -22,6 +22,8 @@ enum Command {
     Run(ConfigFile),
     /// Run groups on this machine, and inflict faults on them
     Dev(interlock_dev::cli::DevArgs),
+    /// Put a group through random faults under load, and check that it keeps its promises
+    Verify(interlock_verify::cli::Verify),
 }
 
 #[derive(Args)]
@@ -61,5 +63,6 @@ fn execute(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run(file) => Ok(interlock_member::run(file.load()?)?),
         Command::Dev(args) => interlock_dev::cli::run(args),
+        Command::Verify(verify) => verify.run(),
     }
 }

@@ -86,9 +86,14 @@ impl DevGroup {
 
     /// Cuts single links, both ways. Cuts add up, and outlast restarts, until [`Self::heal`].
     pub fn cut(&self, links: &[(MemberId, MemberId)]) -> Result<()> {
+        let both_ways: Vec<_> = links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).collect();
+        self.cut_one_way(&both_ways)
+    }
+
+    /// Like [`Self::cut`], but loses only what the first of each pair sends to the second.
+    pub fn cut_one_way(&self, links: &[(MemberId, MemberId)]) -> Result<()> {
         self.change_blocked(|id, blocked| {
-            let both_ways = links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
-            blocked.extend(both_ways.filter(|&(near, _)| near == id).map(|(_, far)| far));
+            blocked.extend(links.iter().filter(|&&(_, to)| to == id).map(|&(from, _)| from));
             blocked.sort();
             blocked.dedup();
         })

@@ -1,0 +1,79 @@
+//! Promise 6, where it is hardest to keep: the members that forgot are the only ones who could
+//! tell the rest about some commits. Each story makes such commits, and brings a majority
+//! together that knows nothing of them.
+
+use interlock_tests::{Group, Ordeal};
+use interlock_verify::Fault;
+
+#[test]
+fn an_old_disk_alone_links_the_old_majority_to_the_new() {
+    let group = Group::start(3);
+    let mut ordeal = Ordeal::start(&group);
+    let (keeper, forgetful, absent) = (1, 2, 3);
+    ordeal.endure(Fault::CopyDisk(vec![forgetful]));
+    group.partition(&[absent]);
+    ordeal.await_writes(&[keeper, forgetful]);
+
+    ordeal.strike(Fault::Pause(vec![keeper]).and(Fault::OldDisk(vec![forgetful])));
+    group.heal();
+    group.restart(forgetful);
+    group.status(forgetful);
+    ordeal.expect_standstill("only a frozen member has the latest commits");
+
+    group.resume(keeper);
+    ordeal.finish();
+}
+
+#[test]
+fn two_old_disks_come_back_at_once() {
+    let group = Group::start(5);
+    let mut ordeal = Ordeal::start(&group);
+    let (keeper, forgetful, absent) = (1, [2, 3], [4, 5]);
+    ordeal.endure(Fault::CopyDisk(forgetful.to_vec()));
+    group.partition(&absent);
+    ordeal.await_writes(&group.others(&absent));
+
+    ordeal.strike(Fault::Kill(vec![keeper]).and(Fault::OldDisk(forgetful.to_vec())));
+    group.heal();
+    for id in forgetful {
+        group.restart(id);
+        group.status(id);
+    }
+    ordeal.expect_standstill("four of five are up, but only the fifth has the latest commits");
+
+    group.restart(keeper);
+    ordeal.finish();
+}
+
+/// The old leader is frozen while it is replaced, so it wakes believing that it still leads, and
+/// finds a follower that has forgotten its vote for the successor.
+fn a_deposed_leader_is_met_first(forget: fn(u64) -> Fault) {
+    let group = Group::start(3);
+    let mut ordeal = Ordeal::start(&group);
+    ordeal.endure(Fault::CopyDisk(group.members()));
+    let deposed = group.leader();
+    let forgetful = group.others(&[deposed])[0];
+    let keeper = group.others(&[deposed, forgetful])[0];
+
+    group.pause(deposed);
+    ordeal.await_writes(&[keeper, forgetful]);
+    group.partition(&[keeper]);
+    ordeal.strike(forget(forgetful));
+    group.restart(forgetful);
+    group.status(forgetful);
+    group.resume(deposed);
+    ordeal.expect_standstill("only a member that is cut off has the latest commits");
+
+    group.heal();
+    ordeal.finish();
+}
+
+#[test]
+fn an_old_disk_meets_a_deposed_leader_first() {
+    a_deposed_leader_is_met_first(|id| Fault::OldDisk(vec![id]));
+}
+
+#[test]
+fn an_empty_disk_meets_a_deposed_leader_first() {
+    a_deposed_leader_is_met_first(Fault::Wipe);
+}

@@ -1,0 +1,98 @@
+//! `interlock verify` passes a sound group, and catches groups that were made unsound from
+//! outside. Each anomaly is also planted on its own in the checker's tests.
+
+use std::process::Command;
+
+use interlock_tests::{Group, interlock, run, scratch_dir, wait_until};
+use interlock_verify::check::Anomaly::{self, *};
+use interlock_verify::check::check;
+use interlock_verify::history::History;
+use interlock_verify::{Endpoint, Trial, prepare};
+
+const RATE: u32 = 300;
+
+#[test]
+fn a_short_run_passes_and_its_history_can_be_checked_again() {
+    let dir = scratch_dir();
+    let out = dir.path().to_str().unwrap();
+    let arguments = ["verify", "--members=3", "--seconds=20", "--rate=300", "--seed=1", "--out"];
+    let printed = interlock(&[&arguments[..], &[out]].concat()).succeeds();
+    assert!(printed.starts_with("seed 1\n") && printed.contains("longest pause"), "{printed}");
+
+    let path = dir.path().join("history.jsonl");
+    let recheck = || interlock(&["verify", "--recheck", path.to_str().unwrap()]);
+    recheck().succeeds();
+
+    let mut history = History::load(&path).unwrap();
+    history.audits[0].tables.receipts.clear();
+    history.save(&path).unwrap();
+    recheck().fails_with("the run with seed 1 failed");
+}
+
+#[track_caller]
+fn assert_finds(history: &History, expected: &[Anomaly]) {
+    let findings = check(history);
+    for anomaly in expected {
+        assert!(findings.anomalies().contains(anomaly), "no {anomaly} among:\n{findings}");
+    }
+}
+
+#[test]
+fn it_catches_a_split_brain() {
+    let halves = [Group::start(1), Group::start(1)];
+    let endpoint = |(id, half): (u64, &Group)| Endpoint::new(id, &half.url(1)).unwrap();
+    let endpoints: Vec<_> = (1..).zip(&halves).map(endpoint).collect();
+    endpoints.iter().for_each(|endpoint| prepare(endpoint).unwrap());
+
+    let mut trial = Trial::start(endpoints, 1, RATE).unwrap();
+    trial.forbid_writes("member 2 is cut off", &[2], || {
+        let writes = || halves[1].session(1).number("SELECT count(*) FROM verify.receipts");
+        let before = writes();
+        wait_until("the minority has written", || writes() > before + 300);
+    });
+    assert_finds(&trial.finish(), &[LostCommit, LostUpdate, UnequalMembers, MinorityWrite]);
+}
+
+/// Runs `sql` on one member's PostgreSQL as the member itself does, so that it is not replicated.
+fn behind_the_back_of(group: &Group, id: u64, sql: &str) {
+    let mut psql = Command::new("psql");
+    psql.env("PGOPTIONS", "-c interlock.applier=on -c session_replication_role=replica");
+    psql.args(["-XU", "interlock_system", "-d", "interlock", "-p", "5432", "-c", sql]);
+    run(psql.arg("-h").arg(group.data_dir(id).join("run"))).succeeds();
+}
+
+#[test]
+fn it_catches_one_member_that_was_changed_behind_its_back() {
+    let group = Group::start(3);
+    let trial = Trial::on(group.dev(), 1, RATE).unwrap();
+    // No client writes this cell, so the member goes on applying, and shows it to readers.
+    behind_the_back_of(&group, 2, "UPDATE verify.cells SET number = 1 WHERE cell = 2");
+    behind_the_back_of(&group, 2, "DELETE FROM verify.trains WHERE train = 9999");
+    let receipts = || group.session(2).number("SELECT count(*) FROM verify.receipts");
+    let before = receipts();
+    wait_until("the clients have been busy", || receipts() > before + 2000);
+    assert_finds(&trial.finish(), &[UnequalMembers, DirtyRead]);
+}
+
+#[test]
+fn it_catches_changes_that_no_client_of_its_own_made() {
+    let group = Group::start(1);
+    let trial = Trial::on(group.dev(), 1, RATE).unwrap();
+    // Cell 3 is written only by one-shot statements, which leave one receipt each.
+    let receipts = "(SELECT id FROM verify.receipts WHERE cell = 3 AND number = $)";
+    let session = group.session(1);
+    let written = || session.number("SELECT number FROM verify.cells WHERE cell = 3");
+    wait_until("there are receipts to forge", || written() >= 2);
+    session.run(&format!(
+        "DELETE FROM verify.receipts WHERE id = {};
+         INSERT INTO verify.receipts SELECT gen_random_uuid(), cell, number, writer, previous, drawn
+             FROM verify.receipts WHERE id = {};
+         INSERT INTO verify.receipts (cell, number, writer, previous) VALUES (2, 1, 1e9, 0)",
+        receipts.replace('$', "1"),
+        receipts.replace('$', "2"),
+    ));
+    behind_the_back_of(&group, 1, "INSERT INTO verify.tickets VALUES (1e9, 1)");
+    let expected =
+        [LostCommit, DoubleApply, RepeatedSequenceValue, PhantomCommit, ForeignKeyViolation];
+    assert_finds(&trial.finish(), &expected);
+}

@@ -1,0 +1,124 @@
+//! `interlock verify`.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum, value_parser};
+use interlock_dev::{DevGroup, Plan, Setting};
+
+use crate::check::check;
+use crate::fault::{Fault, leader_of, members_of};
+use crate::history::History;
+use crate::nemesis::{Kind, Nemesis};
+use crate::summary::Summary;
+use crate::trial::Trial;
+
+/// The calm before each fault.
+const QUIET_TIME: Duration = Duration::from_millis(500);
+
+#[derive(Args)]
+pub struct Verify {
+    /// Members of the group that is started for the run
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u64).range(3..=9))]
+    members: u64,
+    /// For how long new faults begin
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    /// Decides the faults and the transactions, though not their timing [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Transactions a second, roughly, apart from a rush on the hot rows every second
+    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]
+    rate: u32,
+    /// The kinds of fault to draw from [default: all]
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Kind>,
+    /// Run without faults
+    #[arg(long, conflicts_with = "faults")]
+    no_faults: bool,
+    /// A setting for every member, as for `dev up`
+    #[arg(long = "set", value_name = "NAME=VALUE")]
+    settings: Vec<Setting>,
+    /// Use this running `interlock dev` group instead. It will be wiped, member by member
+    #[arg(long, conflicts_with_all = ["members", "settings"])]
+    dir: Option<PathBuf>,
+    /// Where to keep the history and the members' logs [default: verify-SEED]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Run nothing, and check this history again
+    #[arg(long, value_name = "FILE", exclusive = true)]
+    recheck: Option<PathBuf>,
+}
+
+impl Verify {
+    pub fn run(self) -> Result<()> {
+        if let Some(path) = &self.recheck {
+            return judge(&History::load(path)?);
+        }
+        let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let out = self.out.clone().unwrap_or_else(|| format!("verify-{seed}").into());
+        std::fs::create_dir_all(&out)?;
+        println!("seed {seed}");
+
+        let history = match &self.dir {
+            Some(dir) => self.record(&DevGroup::open(dir, 1)?, seed, &out),
+            None => {
+                let dir =
+                    std::env::temp_dir().join(format!("interlock-verify-{}", std::process::id()));
+                let settings = self.settings.clone();
+                let group = DevGroup::up(&Plan { settings, ..Plan::small(dir, self.members) })?;
+                let history = self.record(&group, seed, &out);
+                group.down().and(history)
+            }
+        };
+        judge(&history?)
+    }
+
+    fn record(&self, group: &DevGroup, seed: u64, out: &Path) -> Result<History> {
+        let history = Trial::on(group, seed, self.rate).map(|mut trial| {
+            if let Err(error) = self.torment(&mut trial, group, seed) {
+                println!("stopping early: {error:#}");
+            }
+            trial.finish()
+        });
+        for id in group.members() {
+            std::fs::copy(group.log_path(id), out.join(format!("member-{id}.log")))?;
+        }
+        let (history, path) = (history?, out.join("history.jsonl"));
+        history.save(&path)?;
+        println!("the history is in {}\n", path.display());
+        Ok(history)
+    }
+
+    /// Any error is in the trial's history too.
+    fn torment(&self, trial: &mut Trial, group: &DevGroup, seed: u64) -> Result<()> {
+        let kinds = match (self.no_faults, self.faults.is_empty()) {
+            (false, true) => Kind::value_variants().to_vec(),
+            _ => self.faults.clone(),
+        };
+        let members = members_of(group);
+        if kinds.contains(&Kind::OldDisk) || kinds.contains(&Kind::KillAll) {
+            trial.endure(group, &Fault::CopyDisk(members.clone()), Duration::ZERO)?;
+        }
+        let mut nemesis = Nemesis::new(seed, members.clone(), kinds);
+        let start = Instant::now();
+        while start.elapsed().as_secs() < self.seconds {
+            std::thread::sleep(QUIET_TIME);
+            trial.await_writes(&members)?;
+            if let Some((fault, length)) = nemesis.draw(leader_of(group)) {
+                println!("{:6.1} s  {fault}", start.elapsed().as_secs_f64());
+                trial.endure(group, &fault, length)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn judge(history: &History) -> Result<()> {
+    let findings = check(history);
+    print!("{}\n{findings}", Summary(history));
+    ensure!(findings.is_empty(), "the run with seed {} failed", history.seed);
+    println!("every promise was kept (seed {})", history.seed);
+    Ok(())
+}

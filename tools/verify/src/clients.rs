@@ -1,0 +1,246 @@
+//! The clients, each a thread with one connection at a time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use crate::attempt;
+use crate::connection::{Connection, Endpoint};
+use crate::history::{Freshness, Inquiry, Member, Micros, Serial, Transaction};
+use crate::plan::Plan;
+
+/// The resolution with which pauses in commits are measured, on a single member.
+const PULSE_PERIOD: Duration = Duration::from_millis(10);
+const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+/// Some clients give up on a silent member and go elsewhere; others outwait any fault.
+const PATIENCES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(20)];
+
+/// What the clients share with each other and with the driver.
+pub struct Stage {
+    pub endpoints: Vec<Endpoint>,
+    pub stopping: AtomicBool,
+    /// Transaction ids whose outcome is still to be asked for.
+    pub questions: Mutex<VecDeque<(Serial, String)>>,
+    /// Acknowledged writes.
+    pub commits: AtomicU64,
+    /// For each endpoint, when its newest acknowledged write began.
+    newest_writes: Vec<AtomicU64>,
+    serials: AtomicU64,
+    start: Instant,
+}
+
+impl Stage {
+    pub fn new(endpoints: Vec<Endpoint>) -> Self {
+        Self {
+            newest_writes: endpoints.iter().map(|_| AtomicU64::new(0)).collect(),
+            endpoints,
+            stopping: AtomicBool::new(false),
+            questions: Mutex::default(),
+            commits: AtomicU64::new(0),
+            serials: AtomicU64::new(1),
+            start: Instant::now(),
+        }
+    }
+
+    pub fn now(&self) -> Micros {
+        self.start.elapsed().as_micros() as Micros
+    }
+
+    /// The members that have acknowledged a write that began after `time`.
+    pub fn writers_since(&self, time: Micros) -> Vec<Member> {
+        let members = self.endpoints.iter().zip(&self.newest_writes);
+        members.filter(|(_, began)| began.load(SeqCst) > time).map(|(e, _)| e.member).collect()
+    }
+
+    /// For a tenth of each second, everyone wants the hot rows and nobody stops to think.
+    fn is_rush(&self) -> bool {
+        self.start.elapsed().subsec_millis() < 100
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    /// Does a bit of everything, and moves between members.
+    Roamer,
+    /// Writes steadily to its own member, whatever happens to it.
+    Pulse,
+    /// Reads its own member at long intervals. So it is idle when that member is frozen or cut
+    /// off, and sends its read only after the others have moved on.
+    Sentry,
+}
+
+pub struct Client {
+    pub stage: Arc<Stage>,
+    pub id: u32,
+    pub role: Role,
+    /// An index into the endpoints.
+    pub home: usize,
+    pub freshness: Freshness,
+    /// A roamer's mean wait between transactions.
+    pub think_time: Duration,
+    pub rng: StdRng,
+}
+
+impl Client {
+    pub fn run(mut self) -> Vec<Transaction> {
+        let mut record = Vec::new();
+        for number in 0.. {
+            if self.stage.stopping.load(SeqCst) {
+                break;
+            }
+            match self.connect() {
+                Ok(connection) => self.converse(connection, number, &mut record),
+                Err(_) => sleep(RECONNECT_DELAY),
+            }
+            if self.role == Role::Roamer {
+                self.home = self.rng.random_range(0..self.stage.endpoints.len());
+            }
+        }
+        record
+    }
+
+    fn connect(&mut self) -> anyhow::Result<Connection> {
+        let options = match self.freshness {
+            Freshness::Synchronized => "-c interlock.consistency=synchronized",
+            Freshness::Client => "",
+            Freshness::Connection => "-c interlock.consistency=local",
+        };
+        let patience = PATIENCES[usize::from(self.role != Role::Roamer || self.rng.random())];
+        let mut connection = Connection::open(&self.stage.endpoints[self.home], options, patience)?;
+        if self.rng.random_bool(0.7) {
+            connection.name_statements();
+        }
+        Ok(connection)
+    }
+
+    fn converse(&mut self, mut connection: Connection, number: u32, record: &mut Vec<Transaction>) {
+        let stage = Arc::clone(&self.stage);
+        let member = stage.endpoints[self.home].member;
+        let mut is_first = true;
+        while !stage.stopping.load(SeqCst) {
+            let serial = stage.serials.fetch_add(1, SeqCst);
+            let plan = self.plan(serial, member);
+            let is_synchronized =
+                plan.synchronizes || is_first && self.freshness == Freshness::Client;
+            is_first = false;
+            let question = |name: &str| stage.questions.lock().push_back((serial, name.to_owned()));
+
+            let began = stage.now();
+            let attempt = attempt::run(&mut connection, &plan, serial, |name| {
+                if plan.is_questioned {
+                    question(name);
+                }
+            });
+            let transaction = Transaction {
+                serial,
+                client: self.id,
+                connection: number,
+                member,
+                shape: plan.shape,
+                freshness: if is_synchronized { Freshness::Synchronized } else { self.freshness },
+                began,
+                ended: stage.now(),
+                steps: attempt.steps,
+                ending: attempt.ending,
+            };
+            if transaction.is_acknowledged_write() {
+                stage.newest_writes[self.home].fetch_max(began, SeqCst);
+                stage.commits.fetch_add(1, SeqCst);
+            } else if let Some(name) = attempt.name.filter(|_| transaction.is_in_doubt()) {
+                question(&name);
+            }
+            let is_refused =
+                transaction.error().is_some_and(|e| ["25006", "57P03"].contains(&&*e.code));
+            record.push(transaction);
+
+            let restlessness = if is_refused { 0.3 } else { 0.02 };
+            if !attempt.is_idle || self.role == Role::Roamer && self.rng.random_bool(restlessness) {
+                return;
+            }
+            self.think();
+        }
+    }
+
+    fn plan(&mut self, serial: Serial, member: Member) -> Plan {
+        match self.role {
+            Role::Pulse => Plan::pulse(member),
+            Role::Sentry => Plan::survey(),
+            Role::Roamer if self.stage.is_rush() => Plan::rush(&mut self.rng, serial),
+            Role::Roamer => Plan::mixed(&mut self.rng, serial),
+        }
+    }
+
+    fn think(&mut self) {
+        sleep(match self.role {
+            Role::Pulse => PULSE_PERIOD,
+            Role::Sentry => Duration::from_millis(self.rng.random_range(0..1500)),
+            Role::Roamer if self.stage.is_rush() => Duration::ZERO,
+            Role::Roamer => self.think_time.mul_f64(self.rng.random_range(0.0..2.0)),
+        });
+    }
+}
+
+/// Asks random members what became of transactions: those in doubt, and some still committing.
+pub struct Inquirer {
+    stage: Arc<Stage>,
+    rng: StdRng,
+    connections: Vec<Option<Connection>>,
+    pub record: Vec<Inquiry>,
+}
+
+impl Inquirer {
+    pub fn new(stage: Arc<Stage>, rng: StdRng) -> Self {
+        let connections = stage.endpoints.iter().map(|_| None).collect();
+        Self { stage, rng, connections, record: Vec::new() }
+    }
+
+    /// Asks until the run stops. Then it leaves every question in the queue, to be asked again.
+    pub fn run(mut self) -> Self {
+        let mut answered = Vec::new();
+        while !self.stage.stopping.load(SeqCst) {
+            let question = self.stage.questions.lock().pop_front();
+            match question {
+                None => sleep(Duration::from_millis(1)),
+                Some(question) if self.ask(&question, PATIENCES[0]).is_ok() => {
+                    answered.push(question);
+                }
+                Some(question) => {
+                    self.stage.questions.lock().push_back(question);
+                    sleep(RECONNECT_DELAY);
+                }
+            }
+        }
+        self.stage.questions.lock().extend(answered);
+        self
+    }
+
+    /// Empties the queue. The group is whole by now, so each question must be answered.
+    pub fn ask_the_rest(&mut self) -> anyhow::Result<()> {
+        let questions = std::mem::take(&mut *self.stage.questions.lock());
+        questions.iter().try_for_each(|question| self.ask(question, PATIENCES[1]))
+    }
+
+    fn ask(&mut self, (about, name): &(Serial, String), patience: Duration) -> anyhow::Result<()> {
+        let at = self.rng.random_range(0..self.connections.len());
+        let endpoint = &self.stage.endpoints[at];
+        let mut connection = match self.connections[at].take() {
+            Some(connection) => connection,
+            None => Connection::open(endpoint, "", patience)?,
+        };
+        let results = connection.query(&format!("SELECT interlock.outcome('{name}')"))?;
+        self.connections[at] = Some(connection);
+        self.record.push(Inquiry {
+            about: *about,
+            member: endpoint.member,
+            answered: self.stage.now(),
+            answer: results.into_iter().flat_map(|result| result.rows).flatten().collect(),
+        });
+        Ok(())
+    }
+}

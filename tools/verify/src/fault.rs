@@ -1,0 +1,309 @@
+//! The faults: how each is caused and lifted, and who must or must not commit meanwhile.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use interlock_dev::{DevGroup, MemberId, map_in_parallel};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::connection::{Connection, Endpoint};
+use crate::history::{Member, ServerError};
+use crate::trial::PATIENCE;
+
+/// Longer than an election timeout, so that a flapping member has time to want one.
+const FLAP_DOWN_TIME: Duration = Duration::from_millis(800);
+const FLAP_UP_TIME: Duration = Duration::from_millis(150);
+const FLAPS: usize = 3;
+/// Transactions a second; far below any load that `verify` offers.
+const SLOW_APPLY_RATE: u64 = 20;
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    Kill(Vec<Member>),
+    /// SIGTERM.
+    Stop(Vec<Member>),
+    Pause(Vec<Member>),
+    /// Cuts these members from the rest, but not from each other.
+    Partition(Vec<Member>),
+    /// Nobody hears this member.
+    Mute(Member),
+    /// This member hears nobody.
+    Deafen(Member),
+    /// Cuts the links between two sets, which need not cover the group.
+    Sever(Vec<Member>, Vec<Member>),
+    /// Leaves only this member's links.
+    Star(Member),
+    Flap(Member),
+    KillPostgres(Member),
+    /// Kills one of PostgreSQL's child processes.
+    KillBackend(Member),
+    FreezePostgres(Member),
+    Slow(Member),
+    Wipe(Member),
+    /// Pauses the members and copies their disks, as a snapshot of a virtual machine does.
+    CopyDisk(Vec<Member>),
+    /// Kills the members and puts back the last copies of their disks.
+    OldDisk(Vec<Member>),
+    /// Changes the schema of the busiest tables through this member.
+    Migrate(Member),
+    /// Both, in this order; they are lifted in the other.
+    Both(Box<Fault>, Box<Fault>),
+}
+
+impl Fault {
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self::Both(Box::new(self), Box::new(other))
+    }
+
+    pub fn strike(&self, group: &DevGroup) -> Result<()> {
+        match self {
+            Self::Kill(members) => each(members, |id| group.kill(id)),
+            Self::Stop(members) => each(members, |id| group.stop(id)),
+            Self::Pause(members) => each(members, |id| group.pause(id)),
+            Self::Partition(_)
+            | Self::Mute(_)
+            | Self::Deafen(_)
+            | Self::Sever(..)
+            | Self::Star(_) => {
+                let links = self.lost_links(&members_of(group));
+                group.cut_one_way(
+                    &links.iter().map(|&(a, b)| (MemberId(a), MemberId(b))).collect::<Vec<_>>(),
+                )
+            }
+            Self::Flap(member) => (0..FLAPS).try_for_each(|_| {
+                group.partition(&[MemberId(*member)])?;
+                sleep(FLAP_DOWN_TIME);
+                group.heal().map(|()| sleep(FLAP_UP_TIME))
+            }),
+            Self::KillPostgres(member) => group.kill_postgres(MemberId(*member)),
+            Self::KillBackend(member) => {
+                // One that has just ended by itself is no loss; take the next.
+                let processes = postgres_processes(group, *member)?;
+                processes[1..].iter().rev().find(|&&pid| kill(pid, Signal::SIGKILL).is_ok());
+                Ok(())
+            }
+            Self::FreezePostgres(member) => signal_postgres(group, *member, Signal::SIGSTOP),
+            Self::Slow(member) => group.slow(MemberId(*member), SLOW_APPLY_RATE),
+            Self::Wipe(member) => group.wipe(MemberId(*member)),
+            Self::CopyDisk(members) => {
+                each(members, |id| group.pause(id))?;
+                each(members, |id| replace(&disk_copy(group, id), &group.data_dir(id)))
+            }
+            Self::OldDisk(members) => {
+                each(members, |id| group.kill(id))?;
+                each(members, |id| replace(&group.data_dir(id), &disk_copy(group, id)))
+            }
+            Self::Migrate(member) => migrate(group, *member),
+            Self::Both(first, second) => first.strike(group).and_then(|()| second.strike(group)),
+        }
+    }
+
+    pub fn lift(&self, group: &DevGroup) -> Result<()> {
+        match self {
+            Self::Kill(members) | Self::Stop(members) | Self::OldDisk(members) => {
+                each(members, |id| group.start(id))
+            }
+            Self::Wipe(member) => group.start(MemberId(*member)),
+            Self::Pause(members) | Self::CopyDisk(members) => each(members, |id| group.resume(id)),
+            Self::Partition(_)
+            | Self::Mute(_)
+            | Self::Deafen(_)
+            | Self::Sever(..)
+            | Self::Star(_) => group.heal(),
+            Self::FreezePostgres(member) => {
+                // The member may have replaced its PostgreSQL already, or be about to.
+                let _ = signal_postgres(group, *member, Signal::SIGCONT);
+                Ok(())
+            }
+            Self::Slow(member) => group.slow(MemberId(*member), 0),
+            Self::Flap(_) | Self::KillPostgres(_) | Self::KillBackend(_) | Self::Migrate(_) => {
+                Ok(())
+            }
+            Self::Both(first, second) => second.lift(group).and_then(|()| first.lift(group)),
+        }
+    }
+
+    /// The members that have no path to a majority and back, and so must not commit.
+    pub fn cut_off(&self, all: &[Member]) -> Vec<Member> {
+        let reaches = self.reach(all);
+        let has_majority = |a: Member| {
+            let mut side = vec![a];
+            while let Some(&b) =
+                all.iter().find(|b| !side.contains(b) && side.iter().any(|&a| reaches(a, **b)))
+            {
+                side.push(b);
+            }
+            side.len() > all.len() / 2
+        };
+        all.iter().copied().filter(|&a| !has_majority(a)).collect()
+    }
+
+    /// The members that must go on committing: they are sound, and in direct touch with a
+    /// majority that includes every possible leader.
+    pub fn spared(&self, all: &[Member]) -> Vec<Member> {
+        let (reaches, ailing) = (self.reach(all), self.ailing());
+        let can_lead = |a: Member| all.iter().filter(|&&b| reaches(a, b)).count() > all.len() / 2;
+        let is_spared = |&a: &Member| {
+            can_lead(a)
+                && !ailing.contains(&a)
+                && all.iter().all(|&b| !can_lead(b) || reaches(a, b))
+        };
+        all.iter().copied().filter(is_spared).collect()
+    }
+
+    /// Whether two members run and hear each other.
+    fn reach(&self, all: &[Member]) -> impl Fn(Member, Member) -> bool {
+        let (down, lost) = (self.down(), self.lost_links(all));
+        move |a, b| {
+            [(a, b), (b, a)].iter().all(|link| !down.contains(&link.0) && !lost.contains(link))
+        }
+    }
+
+    fn down(&self) -> Vec<Member> {
+        match self {
+            Self::Kill(members)
+            | Self::Stop(members)
+            | Self::Pause(members)
+            | Self::CopyDisk(members)
+            | Self::OldDisk(members) => members.clone(),
+            Self::Wipe(member) => vec![*member],
+            Self::Both(first, second) => [first.down(), second.down()].concat(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Members that go on voting, but may stop serving.
+    fn ailing(&self) -> Vec<Member> {
+        match self {
+            Self::KillPostgres(member)
+            | Self::KillBackend(member)
+            | Self::FreezePostgres(member)
+            | Self::Slow(member) => vec![*member],
+            Self::Both(first, second) => [first.ailing(), second.ailing()].concat(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Each sender and receiver between which nothing arrives.
+    fn lost_links(&self, all: &[Member]) -> Vec<(Member, Member)> {
+        let links = all.iter().flat_map(|&from| all.iter().map(move |&to| (from, to)));
+        links.filter(|&(from, to)| from != to && self.drops(from, to)).collect()
+    }
+
+    fn drops(&self, from: Member, to: Member) -> bool {
+        match self {
+            Self::Partition(side) => side.contains(&from) != side.contains(&to),
+            Self::Mute(member) => from == *member,
+            Self::Deafen(member) => to == *member,
+            Self::Sever(a, b) => {
+                a.contains(&from) && b.contains(&to) || b.contains(&from) && a.contains(&to)
+            }
+            Self::Star(hub) => from != *hub && to != *hub,
+            Self::Both(first, second) => first.drops(from, to) || second.drops(from, to),
+            _ => false,
+        }
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list = |ids: &[Member]| ids.iter().map(Member::to_string).collect::<Vec<_>>().join(",");
+        match self {
+            Self::Kill(members) => write!(f, "kill {}", list(members)),
+            Self::Stop(members) => write!(f, "stop {}", list(members)),
+            Self::Pause(members) => write!(f, "pause {}", list(members)),
+            Self::Partition(members) => write!(f, "partition {}", list(members)),
+            Self::Mute(member) => write!(f, "drop all from {member}"),
+            Self::Deafen(member) => write!(f, "drop all to {member}"),
+            Self::Sever(a, b) => write!(f, "cut {} from {}", list(a), list(b)),
+            Self::Star(hub) => write!(f, "cut all links but those of {hub}"),
+            Self::Flap(member) => write!(f, "flap {member}"),
+            Self::KillPostgres(member) => write!(f, "kill PostgreSQL of {member}"),
+            Self::KillBackend(member) => write!(f, "kill a backend of {member}"),
+            Self::FreezePostgres(member) => write!(f, "freeze PostgreSQL of {member}"),
+            Self::Slow(member) => write!(f, "slow apply on {member}"),
+            Self::Wipe(member) => write!(f, "wipe {member}"),
+            Self::CopyDisk(members) => write!(f, "pause and copy disk of {}", list(members)),
+            Self::OldDisk(members) => write!(f, "put back old disk of {}", list(members)),
+            Self::Migrate(member) => write!(f, "change schema through {member}"),
+            Self::Both(first, second) => write!(f, "{first}, {second}"),
+        }
+    }
+}
+
+pub fn members_of(group: &DevGroup) -> Vec<Member> {
+    group.members().iter().map(|id| id.0).collect()
+}
+
+pub fn leader_of(group: &DevGroup) -> Option<Member> {
+    Some(group.leader().ok()??.0)
+}
+
+/// All at once, so that the last to be killed has no time to notice the first.
+fn each(members: &[Member], act: impl Fn(MemberId) -> Result<()> + Sync) -> Result<()> {
+    map_in_parallel(members, members.len(), |&member| act(MemberId(member))).into_iter().collect()
+}
+
+fn disk_copy(group: &DevGroup, id: MemberId) -> PathBuf {
+    group.data_dir(id).with_extension("old")
+}
+
+fn replace(target: &Path, source: &Path) -> Result<()> {
+    if target.exists() {
+        std::fs::remove_dir_all(target)?;
+    }
+    // Owners and modes matter to PostgreSQL.
+    let status = Command::new("cp").arg("-a").args([source, target]).status()?;
+    ensure!(status.success(), "could not copy {}", source.display());
+    Ok(())
+}
+
+/// The postmaster, then its children from oldest to newest.
+fn postgres_processes(group: &DevGroup, member: Member) -> Result<Vec<Pid>> {
+    let lock = std::fs::read_to_string(group.data_dir(MemberId(member)).join("pg/postmaster.pid"))?;
+    let postmaster = lock.lines().next().context("postmaster.pid is empty")?;
+    let children = Command::new("pgrep").args(["-P", postmaster]).output()?.stdout;
+    let children = String::from_utf8(children)?;
+    [postmaster]
+        .into_iter()
+        .chain(children.lines())
+        .map(|pid| Ok(Pid::from_raw(pid.parse()?)))
+        .collect()
+}
+
+fn signal_postgres(group: &DevGroup, member: Member, signal: Signal) -> Result<()> {
+    // The postmaster is signalled before its children are listed, so that it cannot add one.
+    kill(postgres_processes(group, member)?[0], signal)?;
+    for child in postgres_processes(group, member)? {
+        let _ = kill(child, signal);
+    }
+    Ok(())
+}
+
+fn migrate(group: &DevGroup, member: Member) -> Result<()> {
+    /// A schema change may lose to a writer, but must not starve.
+    const ATTEMPTS_MAX: usize = 10;
+    let endpoint = Endpoint::new(member, &group.url(MemberId(member))?)?;
+    let mut connection = Connection::open(&endpoint, "", PATIENCE)?;
+    for statement in [
+        "ALTER TABLE verify.cells ADD COLUMN note text NOT NULL DEFAULT 'new'",
+        "CREATE INDEX by_writer ON verify.cells (writer)",
+        "ALTER TABLE verify.cells DROP COLUMN note",
+        "DROP INDEX verify.by_writer",
+        "VACUUM ANALYZE verify.cells",
+    ] {
+        let has_lost = |result: &Result<_>| {
+            let error = result.as_ref().err().and_then(|e| e.downcast_ref::<ServerError>());
+            error.is_some_and(|error| error.code == "40001")
+        };
+        let result = (0..ATTEMPTS_MAX).map(|_| connection.query(statement)).find(|r| !has_lost(r));
+        result.with_context(|| format!("{statement} starved"))?.context(statement)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,97 @@
+//! Draws faults from a seed. The seed fixes each fault's kind, length and whether it strikes
+//! the leader; who leads at the time is up to the group.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::fault::Fault;
+use crate::history::Member;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Kind {
+    Kill,
+    KillMajority,
+    KillAll,
+    Stop,
+    Pause,
+    Partition,
+    OneWay,
+    Partial,
+    Flap,
+    /// A partition, and a crash on its minority side
+    CutAndKill,
+    PostgresCrash,
+    PostgresHang,
+    Slow,
+    Wipe,
+    OldDisk,
+    Migrate,
+}
+
+pub struct Nemesis {
+    rng: StdRng,
+    members: Vec<Member>,
+    kinds: Vec<Kind>,
+    /// Kinds are dealt like cards, so that a short run repeats none and a long one has all.
+    deck: Vec<Kind>,
+}
+
+impl Nemesis {
+    pub fn new(seed: u64, members: Vec<Member>, kinds: Vec<Kind>) -> Self {
+        Self { rng: StdRng::seed_from_u64(seed), members, kinds, deck: Vec::new() }
+    }
+
+    /// The next fault, and how long it should last at least.
+    pub fn draw(&mut self, leader: Option<Member>) -> Option<(Fault, Duration)> {
+        if self.deck.is_empty() {
+            self.deck.clone_from(&self.kinds);
+            self.deck.shuffle(&mut self.rng);
+        }
+        let kind = self.deck.pop()?;
+        let rng = &mut self.rng;
+
+        let mut victims = self.members.clone();
+        victims.shuffle(rng);
+        if rng.random_bool(0.7) {
+            victims.sort_by_key(|&member| Some(member) != leader);
+        }
+        let (first, minority_max) = (victims[0], (victims.len() - 1) / 2);
+        let minority = victims[..rng.random_range(1..=minority_max)].to_vec();
+
+        let fault = match (kind, rng.random_range(0..6)) {
+            (Kind::Kill, _) => Fault::Kill(minority),
+            (Kind::KillMajority, _) => Fault::Kill(victims[..victims.len() / 2 + 1].to_vec()),
+            (Kind::KillAll, 0..4) => Fault::Kill(victims),
+            (Kind::KillAll, _) => {
+                Fault::Kill(victims[minority.len()..].to_vec()).and(Fault::OldDisk(minority))
+            }
+            (Kind::Stop, _) => Fault::Stop(minority),
+            (Kind::Pause, 0..4) => Fault::Pause(minority),
+            (Kind::Pause, _) => Fault::CopyDisk(minority),
+            (Kind::Partition, _) => Fault::Partition(minority),
+            (Kind::OneWay, 0..3) => Fault::Mute(first),
+            (Kind::OneWay, _) => Fault::Deafen(first),
+            (Kind::Partial, 0..2) => {
+                Fault::Sever(vec![first], victims[rng.random_range(2..victims.len())..].to_vec())
+            }
+            (Kind::Partial, 2..4) => {
+                Fault::Sever(victims[..minority_max].to_vec(), victims[minority_max + 1..].to_vec())
+            }
+            (Kind::Partial, _) => Fault::Star(victims[1]),
+            (Kind::Flap, _) => Fault::Flap(first),
+            (Kind::CutAndKill, _) => Fault::Partition(minority).and(Fault::Kill(vec![first])),
+            (Kind::PostgresCrash, 0..3) => Fault::KillPostgres(first),
+            (Kind::PostgresCrash, _) => Fault::KillBackend(first),
+            (Kind::PostgresHang, _) => Fault::FreezePostgres(first),
+            (Kind::Slow, _) => Fault::Slow(first),
+            (Kind::Wipe, _) => Fault::Wipe(first),
+            (Kind::OldDisk, _) => Fault::OldDisk(minority),
+            (Kind::Migrate, _) => Fault::Migrate(first),
+        };
+        Some((fault, Duration::from_millis(rng.random_range(0..2500))))
+    }
+}

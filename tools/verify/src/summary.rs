@@ -1,0 +1,66 @@
+//! The figures of a run: what was sent, how it ended, and what each fault cost.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::history::{Ending, Episode, History, Micros, Transaction, seconds};
+
+pub struct Summary<'a>(pub &'a History);
+
+/// The longest time without an acknowledged write, on any member, that overlaps the episode.
+fn longest_pause(acknowledgements: &[Micros], episode: &Episode) -> Micros {
+    let first = acknowledgements.partition_point(|&time| time < episode.began);
+    let last = acknowledgements.partition_point(|&time| time < episode.recovered);
+    let mut times = acknowledgements[first.saturating_sub(1)..last].to_vec();
+    times.push(acknowledgements.get(last).copied().unwrap_or(episode.recovered));
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
+}
+
+fn fate(transaction: &Transaction) -> String {
+    match (&transaction.ending, transaction.error()) {
+        (Ending::Acknowledged, _) if transaction.writes() => "committed".to_owned(),
+        (Ending::Acknowledged, _) => "only read".to_owned(),
+        (Ending::RolledBack, _) => "rolled back".to_owned(),
+        (_, Some(error)) => format!("got {}", error.code),
+        _ if transaction.is_in_doubt() => "unanswered at commit".to_owned(),
+        _ => "cut short".to_owned(),
+    }
+}
+
+fn tally(items: impl Iterator<Item = String>) -> String {
+    let mut counts: BTreeMap<String, usize> = BTreeMap::new();
+    items.for_each(|item| *counts.entry(item).or_default() += 1);
+    counts.iter().map(|(item, count)| format!("{count} {item}")).collect::<Vec<_>>().join(", ")
+}
+
+impl fmt::Display for Summary<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let History { transactions, inquiries, episodes, .. } = self.0;
+        let writes = transactions.iter().filter(|t| t.is_acknowledged_write());
+        let mut acknowledgements: Vec<Micros> = writes.map(|t| t.ended).collect();
+        acknowledgements.sort_unstable();
+
+        if !episodes.is_empty() {
+            writeln!(f, "      at    lasted  longest pause  whole after  fault")?;
+        }
+        for episode in episodes {
+            writeln!(
+                f,
+                "{:6.1} s  {:6.1} s  {:10} ms  {:9.1} s  {}",
+                seconds(episode.began),
+                seconds(episode.lifted - episode.began),
+                longest_pause(&acknowledgements, episode) / 1000,
+                seconds(episode.recovered - episode.lifted),
+                episode.fault,
+            )?;
+        }
+        writeln!(
+            f,
+            "{} transactions: {}",
+            transactions.len(),
+            tally(transactions.iter().map(fate))
+        )?;
+        let answers = tally(inquiries.iter().map(|inquiry| inquiry.answer.clone()));
+        writeln!(f, "{} outcomes asked for: {answers}", inquiries.len())
+    }
+}

@@ -1,0 +1,228 @@
+//! A run from start to audit: clients at work, and the faults that the caller puts them through.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{self, JoinHandle, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use interlock_dev::DevGroup;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::clients::{Client, Inquirer, Role, Stage};
+use crate::connection::{Connection, Endpoint};
+use crate::fault::{Fault, leader_of, members_of};
+use crate::history::{Audit, Episode, Freshness, History, Member, Micros, Tables, Transaction};
+use crate::sql;
+
+/// How long the group may take over anything before the run fails. This bounds a hang on a
+/// small, busy machine; it is no measure of speed.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+const ROAMERS_PER_MEMBER: usize = 4;
+/// The least that a run must commit for each fault, and once more.
+const COMMITS_PER_EPISODE_MIN: u64 = 100;
+const SYNCHRONIZED: &str = "-c interlock.consistency=synchronized";
+
+pub struct Trial {
+    stage: Arc<Stage>,
+    clients: Vec<JoinHandle<Vec<Transaction>>>,
+    inquirer: Option<JoinHandle<Inquirer>>,
+    history: History,
+}
+
+pub fn endpoints(group: &DevGroup) -> Result<Vec<Endpoint>> {
+    group.members().iter().map(|&id| Endpoint::new(id.0, &group.url(id)?)).collect()
+}
+
+/// Creates the workload's tables afresh, in the schema `verify`.
+pub fn prepare(endpoint: &Endpoint) -> Result<()> {
+    sql::create_tables(&mut Connection::open(endpoint, "", PATIENCE)?)
+        .context("could not create the tables")
+}
+
+impl Trial {
+    /// Prepares a group and sets clients to work on it, at about `rate` transactions a second.
+    pub fn on(group: &DevGroup, seed: u64, rate: u32) -> Result<Self> {
+        let endpoints = endpoints(group)?;
+        prepare(&endpoints[0])?;
+        Self::start(endpoints, seed, rate)
+    }
+
+    /// Returns once every endpoint has acknowledged a write.
+    pub fn start(endpoints: Vec<Endpoint>, seed: u64, rate: u32) -> Result<Self> {
+        // Clients that ask for `local` must not arrive before their tables.
+        for endpoint in &endpoints {
+            Connection::open(endpoint, SYNCHRONIZED, PATIENCE)?.query("TABLE verify.cells")?;
+        }
+        let members = endpoints.len();
+        let stage = Arc::new(Stage::new(endpoints));
+        let mut rng = StdRng::seed_from_u64(seed);
+        let think_time = Duration::from_secs((members * ROAMERS_PER_MEMBER) as u64) / rate;
+
+        let mut cast = vec![
+            (Role::Pulse, Freshness::Client),
+            (Role::Sentry, Freshness::Synchronized),
+            (Role::Sentry, Freshness::Connection),
+        ];
+        let roamers = [Freshness::Client, Freshness::Synchronized, Freshness::Connection];
+        cast.extend(
+            roamers.into_iter().cycle().take(ROAMERS_PER_MEMBER).map(|f| (Role::Roamer, f)),
+        );
+        let seats = (0..members).flat_map(|home| cast.iter().map(move |&part| (home, part)));
+        let clients = (1..).zip(seats).map(|(id, (home, (role, freshness)))| {
+            let (stage, rng) = (Arc::clone(&stage), StdRng::seed_from_u64(rng.random()));
+            let client = Client { stage, id, role, home, freshness, think_time, rng };
+            thread::spawn(|| client.run())
+        });
+        let clients = clients.collect();
+        let inquirer = Inquirer::new(Arc::clone(&stage), rng);
+        let inquirer = Some(thread::spawn(|| inquirer.run()));
+
+        let history = History { seed, commits_min: COMMITS_PER_EPISODE_MIN, ..History::default() };
+        let mut trial = Self { stage, clients, inquirer, history };
+        // A failure is in the history, which says more than an error could.
+        let _ = trial.await_writes(&trial.members());
+        Ok(trial)
+    }
+
+    /// Strikes, waits until `length` has passed and all spared members have committed, lifts
+    /// the fault, and waits until all members commit. A failure is also noted in the history.
+    pub fn endure(&mut self, group: &DevGroup, fault: &Fault, length: Duration) -> Result<()> {
+        let all = members_of(group);
+        let leader = leader_of(group).map_or_else(|| "none".to_owned(), |id| id.to_string());
+        let began = self.stage.now();
+        let struck = fault.strike(group);
+        let (in_force, until) = (self.stage.now(), Instant::now() + length);
+        let endured = struck.and_then(|()| self.writes_by(&fault.spared(&all), in_force));
+        sleep(until.saturating_duration_since(Instant::now()));
+
+        let lifted = self.stage.now();
+        let recovered = fault.lift(group).and_then(|()| self.writes_by(&all, self.stage.now()));
+        let recovered = recovered.and_then(|()| group.wait_online(&group.members(), PATIENCE));
+        let name = format!("{fault} (leader {leader})");
+        let result = (endured.with_context(|| format!("during {name}")))
+            .and(recovered.with_context(|| format!("after {name}")));
+        self.history.commits_min += COMMITS_PER_EPISODE_MIN;
+        self.history.episodes.push(Episode {
+            fault: name,
+            began,
+            in_force,
+            lifted,
+            recovered: self.stage.now(),
+            cut_off: fault.cut_off(&all),
+        });
+        let result = result.and_then(|()| self.enough_commits());
+        self.note(result)
+    }
+
+    /// Waits until each of these members has acknowledged a write that began after this call.
+    pub fn await_writes(&mut self, members: &[Member]) -> Result<()> {
+        let result = self.writes_by(members, self.stage.now());
+        self.note(result)
+    }
+
+    /// Runs `meanwhile`, during which the members in `cut_off` must not commit.
+    pub fn forbid_writes<T>(
+        &mut self,
+        why: &str,
+        cut_off: &[Member],
+        meanwhile: impl FnOnce() -> T,
+    ) -> T {
+        let began = self.stage.now();
+        let result = meanwhile();
+        let (lifted, fault, cut_off) = (self.stage.now(), why.to_owned(), cut_off.to_vec());
+        let episode = Episode { fault, began, in_force: began, lifted, recovered: lifted, cut_off };
+        self.history.episodes.push(episode);
+        result
+    }
+
+    /// Stops the clients, asks once more for every outcome, and reads what each member holds.
+    pub fn finish(mut self) -> History {
+        if self.history.stalls.is_empty() {
+            let result = self.enough_commits();
+            let _ = self.note(result);
+        }
+        self.stage.stopping.store(true, SeqCst);
+        for client in self.clients.drain(..) {
+            self.history.transactions.extend(client.join().expect("a client panicked"));
+        }
+        self.history.transactions.sort_by_key(|transaction| transaction.serial);
+        let inquirer = self.inquirer.take().expect("only finish takes it");
+        let mut inquirer = inquirer.join().expect("the inquirer panicked");
+        let asked = inquirer.ask_the_rest().context("could not learn an outcome");
+        let _ = self.note(asked);
+        self.history.inquiries = inquirer.record;
+        self.audit();
+        std::mem::take(&mut self.history)
+    }
+
+    /// A transaction whose client hung up may still commit while the members are being read. So
+    /// they are read again until the first of them has not changed meanwhile.
+    fn audit(&mut self) {
+        const ROUNDS_MAX: usize = 3;
+        let read = |endpoint: &Endpoint| -> Result<Tables> {
+            let tables = Connection::open(endpoint, SYNCHRONIZED, PATIENCE)
+                .and_then(|mut connection| sql::dump(&mut connection));
+            tables.with_context(|| format!("could not audit member {}", endpoint.member))
+        };
+        let stage = Arc::clone(&self.stage);
+        for _ in 0..ROUNDS_MAX {
+            let mut audits: Vec<Audit> = Vec::new();
+            let mut first = None;
+            for endpoint in &stage.endpoints {
+                let Ok(tables) = self.note(read(endpoint)) else { continue };
+                first.get_or_insert(endpoint);
+                match audits.iter_mut().find(|audit| audit.tables == tables) {
+                    Some(audit) => audit.members.push(endpoint.member),
+                    None => audits.push(Audit { members: vec![endpoint.member], tables }),
+                }
+            }
+            let is_still = first.is_none_or(|e| read(e).is_ok_and(|now| now == audits[0].tables));
+            self.history.audits = audits;
+            if is_still {
+                return;
+            }
+        }
+        self.history.stalls.push("the tables went on changing after the clients stopped".into());
+    }
+
+    fn members(&self) -> Vec<Member> {
+        self.stage.endpoints.iter().map(|endpoint| endpoint.member).collect()
+    }
+
+    fn writes_by(&self, members: &[Member], since: Micros) -> Result<()> {
+        wait(|| {
+            let writers = self.stage.writers_since(since);
+            let silent: Vec<_> = members.iter().filter(|m| !writers.contains(m)).collect();
+            (!silent.is_empty()).then(|| format!("members {silent:?} committed nothing"))
+        })
+    }
+
+    fn enough_commits(&self) -> Result<()> {
+        let needed = self.history.commits_min;
+        wait(|| (self.stage.commits.load(SeqCst) < needed).then(|| "too little committed".into()))
+    }
+
+    fn note<T>(&mut self, result: Result<T>) -> Result<T> {
+        result.inspect_err(|error| self.history.stalls.push(format!("{error:#}")))
+    }
+}
+
+impl Drop for Trial {
+    fn drop(&mut self) {
+        self.stage.stopping.store(true, SeqCst);
+    }
+}
+
+/// Waits until there is nothing to complain of.
+fn wait(complaint: impl Fn() -> Option<String>) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while let Some(complaint) = complaint() {
+        if Instant::now() > deadline {
+            bail!("{complaint} within {} s", PATIENCE.as_secs());
+        }
+        sleep(Duration::from_millis(5));
+    }
+    Ok(())
+}

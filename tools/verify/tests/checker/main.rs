@@ -1,0 +1,5 @@
+//! The checker finds each anomaly when it is planted, by its right name, and nothing else.
+
+mod planted;
+mod sound;
+mod story;
