@@ -20,4 +20,4 @@ test:
 
 ## Sells seats through five members, and kills the leader midway.
 demo: build
-	@$(INTERLOCK) bench demo
+	@$(INTERLOCK) bench demo --chart $(dir $(INTERLOCK))demo.svg

@@ -24,6 +24,8 @@ enum Command {
     Dev(interlock_dev::cli::DevArgs),
     /// Put a group through random faults under load, and check that it keeps its promises
     Verify(interlock_verify::cli::Verify),
+    /// Sell seats through a group, under load and faults, and audit the result
+    Bench(interlock_bench::cli::BenchArgs),
 }
 
 #[derive(Args)]
@@ -64,5 +66,6 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Run(file) => Ok(interlock_member::run(file.load()?)?),
         Command::Dev(args) => interlock_dev::cli::run(args),
         Command::Verify(verify) => verify.run(),
+        Command::Bench(args) => interlock_bench::cli::run(args),
     }
 }

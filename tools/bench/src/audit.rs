@@ -1,0 +1,141 @@
+//! Holds every member's tables against what the clients were told.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::TryStreamExt;
+use futures_util::future::try_join_all;
+use serde::Serialize;
+use tokio_postgres::Client;
+
+use crate::railway::{Ledger, Railway, SEATS_PER_SERVICE};
+
+/// A member may have a long backlog to apply before it answers.
+const CATCH_UP_SECONDS_MAX: u32 = 600;
+
+const TABLES: [&str; 5] = ["fare", "seat", "booking", "payment", "seat_map"];
+
+const SEATS_SOLD_TWICE: &str = "
+    SELECT count(*) FROM
+    (SELECT FROM booking WHERE NOT refunded GROUP BY service, seat HAVING count(*) > 1) twice";
+
+const SEATS_AT_ODDS: &str = "
+    SELECT count(*) FROM (SELECT * FROM seat WHERE booking IS NOT NULL) s
+    FULL JOIN (SELECT * FROM booking WHERE NOT refunded) b
+        ON (b.id, b.service, b.seat) = (s.booking, s.service, s.seat)
+    WHERE b.id IS NULL OR s.booking IS NULL";
+
+const BOOKINGS_MISPAID: &str = "
+    SELECT count(*) FROM booking b
+    FULL JOIN (SELECT booking, sum(pence) paid FROM payment WHERE booking IS NOT NULL GROUP BY 1) p
+        ON p.booking = b.id
+    WHERE b.id IS NULL OR paid IS DISTINCT FROM CASE WHEN refunded THEN 0 ELSE b.pence END";
+
+/// One thing that must hold, and how many times it did not.
+#[derive(Serialize)]
+pub struct Finding {
+    pub claim: &'static str,
+    pub violations: u64,
+}
+
+/// Audits each group, and adds up the violations.
+pub async fn audit(railways: &[Railway]) -> Result<Vec<Finding>> {
+    let mut groups = try_join_all(railways.iter().map(audit_group)).await?.into_iter();
+    let mut total = groups.next().unwrap_or_default();
+    for findings in groups {
+        total.iter_mut().zip(findings).for_each(|(sum, one)| sum.violations += one.violations);
+    }
+    Ok(total)
+}
+
+async fn audit_group(railway: &Railway) -> Result<Vec<Finding>> {
+    let members = (0..railway.members.len()).map(|member| reach(railway, member));
+    let clients = try_join_all(members).await?;
+    let digests = try_join_all(clients.iter().map(digest)).await?;
+    let unequal = digests.iter().filter(|&digest| *digest != digests[0]).count();
+
+    // If the members are identical, any of them can answer the rest, so they share the work.
+    let count = async |member: usize, sql: &str| -> Result<i64> {
+        Ok(clients[member % clients.len()].query_one(sql, &[]).await?.get(0))
+    };
+    let (payments, sold_twice, at_odds, mispaid, seats, sold) = tokio::try_join!(
+        payment_ids(&clients[0]),
+        count(1, SEATS_SOLD_TWICE),
+        count(2, SEATS_AT_ODDS),
+        count(3, BOOKINGS_MISPAID),
+        count(4, "SELECT count(*) FROM seat"),
+        count(4, "SELECT sold FROM seat_map"),
+    )?;
+    let mut ledger = railway.ledger.lock();
+    let (lost, phantom) = compare_payments(&mut ledger, payments);
+    let least = ledger.acknowledged.hot_increments;
+    let miscount = sold.abs_diff(sold.clamp(least, least + ledger.unknown.hot_increments));
+    let missing_seats = seats.abs_diff(i64::from(railway.services) * i64::from(SEATS_PER_SERVICE));
+    let findings = [
+        ("every acknowledged sale is present", lost),
+        ("no aborted sale left a trace", phantom),
+        ("no seat is sold twice", sold_twice as u64),
+        ("seats and bookings agree", at_odds as u64 + missing_seats),
+        ("every booking is paid exactly once", mispaid as u64),
+        ("the hot row counted every commit", miscount),
+        ("all members hold identical data", unequal as u64),
+    ];
+    Ok(findings.map(|(claim, violations)| Finding { claim, violations }).into())
+}
+
+/// A connection to `member`, once that has caught up.
+async fn reach(railway: &Railway, member: usize) -> Result<Client> {
+    let mut waited_seconds = 0;
+    loop {
+        let attempt = async {
+            let client = railway.connect(member, true).await?;
+            client.batch_execute("SELECT FROM seat_map").await.map(|()| client)
+        };
+        match attempt.await {
+            Err(_) if waited_seconds < CATCH_UP_SECONDS_MAX => waited_seconds += 1,
+            last => return last.with_context(|| format!("could not audit member {}", member + 1)),
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+async fn digest(client: &Client) -> Result<Vec<String>> {
+    let mut digests = Vec::new();
+    for table in TABLES {
+        let sql =
+            format!("SELECT concat(count(*), ' ', sum(hash_record_extended(t, 0))) FROM {table} t");
+        digests.push(client.query_one(&sql, &[]).await?.get(0));
+    }
+    Ok(digests)
+}
+
+async fn payment_ids(client: &Client) -> Result<Vec<i64>> {
+    let rows = pin!(client.query_raw("SELECT id FROM payment", [0i64; 0]).await?);
+    Ok(rows.map_ok(|row| row.get::<_, i64>(0)).try_collect().await?)
+}
+
+/// How many acknowledged payments are missing, and how many are stored that cannot have committed.
+fn compare_payments(ledger: &mut Ledger, mut stored: Vec<i64>) -> (u64, u64) {
+    let (acknowledged, unknown) = (&mut ledger.acknowledged.payments, &mut ledger.unknown.payments);
+    [&mut stored, acknowledged, unknown].into_iter().for_each(|ids| ids.sort_unstable());
+    let lacks = |ids: &[i64], id: &i64| ids.binary_search(id).is_err();
+    let lost = acknowledged.iter().filter(|id| lacks(&stored, id)).count();
+    let phantom = stored.iter().filter(|id| lacks(acknowledged, id) && lacks(unknown, id)).count();
+    (lost as u64, phantom as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unanswered_commit_may_go_either_way() {
+        let mut ledger = Ledger::default();
+        ledger.acknowledged.payments = vec![2, 1];
+        ledger.unknown.payments = vec![4, 3];
+        assert_eq!(compare_payments(&mut ledger, vec![1, 2, 3]), (0, 0));
+        assert_eq!(compare_payments(&mut ledger, vec![1, 3, 4]), (1, 0));
+        assert_eq!(compare_payments(&mut ledger, vec![5, 1, 2]), (0, 1));
+    }
+}

@@ -1,0 +1,170 @@
+//! The command line of `interlock bench`, and the order in which things happen.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, value_parser};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use interlock_dev::{DevGroup, Plan, Setting, Site};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+use crate::audit::audit;
+use crate::railway::{Railway, SEATS_PER_SERVICE};
+use crate::report::{Figures, Report, grouped};
+use crate::scenario::{Pace, Scenario, Shape};
+use crate::{chart, run};
+
+/// The closed loop that finds the peak. Its first second is left out, while pools and caches fill.
+const PEAK_SECONDS: u64 = 4;
+
+/// Descriptors kept back from clients, for the observer, the audit and the small streams.
+const SPARE_FILES: u64 = 500;
+
+const GROUPS_LOADED_AT_ONCE: usize = 8;
+
+#[derive(Args)]
+pub struct BenchArgs {
+    #[arg(value_enum, default_value_t = Scenario::Sale)]
+    scenario: Scenario,
+    /// Use the group at these URLs. Its schema "tollgate" is replaced
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["dir", "members", "groups", "settings"])]
+    urls: Vec<String>,
+    /// Use the groups that "interlock dev up" started here [default: start a group for this run]
+    #[arg(long, conflicts_with_all = ["members", "groups", "settings"])]
+    dir: Option<PathBuf>,
+    /// Members of a group that is started for this run
+    #[arg(long, default_value_t = 5)]
+    members: u64,
+    /// Groups to start for this run [default: 1, or 36 for many-groups]
+    #[arg(long)]
+    groups: Option<u64>,
+    /// A setting for the members that are started, as for "interlock dev up"
+    #[arg(long = "set", value_name = "NAME=VALUE")]
+    settings: Vec<Setting>,
+    /// How long the load lasts [default: depends on the scenario]
+    #[arg(long, value_parser = value_parser!(u64).range(3..=86_400))]
+    seconds: Option<u64>,
+    /// Arrivals a second at each group, in an open loop [default: depends on the scenario]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    rate: Option<u32>,
+    /// Connections to each group for the main load [default: 200, or 60 a member for a hot row]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    clients: Option<u32>,
+    /// Train services of 500 seats each [default: 4000]
+    #[arg(long, value_parser = value_parser!(i32).range(1..=100_000_000))]
+    services: Option<i32>,
+    /// Where to write the chart [default: SCENARIO.svg]
+    #[arg(long)]
+    chart: Option<PathBuf>,
+    /// Print the report as JSON, with the figures of every second
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: BenchArgs) -> Result<()> {
+    let scenario = args.scenario;
+    ensure!(
+        args.urls.is_empty() || !scenario.has_faults(),
+        "cannot inflict faults on a group that is given by --urls; use --dir, or neither"
+    );
+    let report = match &args.dir {
+        Some(dir) => measure(&args, &Site::open(dir)?.groups())?,
+        None if args.urls.is_empty() => {
+            let site = start_groups(&args)?;
+            let report = measure(&args, &site.groups());
+            site.down()?;
+            report?
+        }
+        None => measure(&args, &[])?,
+    };
+
+    let text = if args.json { serde_json::to_string(&report)? } else { format!("\n{report}") };
+    writeln!(std::io::stdout(), "{text}")?;
+    let path = args.chart.unwrap_or_else(|| format!("{}.svg", scenario.name()).into());
+    chart::write(&report, &path)?;
+    eprintln!("The chart is in {}", path.display());
+    ensure!(report.has_passed(), "the run did not pass; see the report above");
+    if scenario == Scenario::Demo {
+        let interlock = std::env::args().next().unwrap_or_default();
+        eprintln!(
+            "\nThat group is gone. To start one of your own and connect to its first member:\n"
+        );
+        eprintln!("    {interlock} dev up");
+        eprintln!("    psql \"$({interlock} dev urls | cut -d, -f1)\"");
+        eprintln!("    {interlock} dev down");
+    }
+    Ok(())
+}
+
+fn start_groups(args: &BenchArgs) -> Result<Site> {
+    let groups = args.groups.unwrap_or(args.scenario.groups());
+    eprintln!(
+        "Starting {} members, each with its own PostgreSQL",
+        groups.saturating_mul(args.members)
+    );
+    let dir = std::env::temp_dir().join(format!("interlock-bench-{}", std::process::id()));
+    Site::up(&Plan { groups, settings: args.settings.clone(), ..Plan::new(dir, args.members) })
+}
+
+fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
+    let scenario = args.scenario;
+    let services = args.services.unwrap_or(scenario.services());
+    let railways = match groups {
+        [] => vec![Railway::new(&args.urls, services)?],
+        _ => groups.iter().map(|g| Railway::new(&g.urls()?, services)).collect::<Result<_>>()?,
+    };
+    let members = railways[0].members.len();
+    let mut shape = Shape {
+        seconds: args.seconds.unwrap_or(scenario.seconds()),
+        members,
+        clients: args.clients.map_or(scenario.clients(members), |clients| clients as usize),
+        rate: args.rate.map(f64::from),
+        connections_max: allow_most_files()?.saturating_sub(SPARE_FILES) as usize,
+    };
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let since = Instant::now();
+    let loads = stream::iter(&railways).map(Railway::load).buffer_unordered(GROUPS_LOADED_AT_ONCE);
+    runtime.block_on(loads.try_collect::<()>())?;
+    let seats = grouped(services as u64 * SEATS_PER_SERVICE as u64 * railways.len() as u64);
+    eprintln!("Loaded {seats} seats in {:.1} s", since.elapsed().as_secs_f64());
+
+    let mut peak = None;
+    shape.rate = match (shape.rate, scenario.pace(members)) {
+        (Some(rate), _) | (None, Pace::Fixed(rate)) => Some(rate),
+        (None, Pace::Closed) => None,
+        (None, Pace::OfPeak(share)) => {
+            Some((share * *peak.insert(find_peak(&railways, shape)?)).ceil())
+        }
+    };
+    let streams = scenario.streams(shape);
+    for stream in &streams {
+        let pace = stream
+            .rate
+            .map_or("as fast as they can".into(), |r| format!("{}/s", grouped(r as u64)));
+        eprintln!("{} clients send {}, {pace}", grouped(stream.clients as u64), stream.name);
+    }
+    let recording =
+        run::run(&railways, groups, streams, |stage| scenario.act(stage, groups, shape))?;
+    eprintln!("Auditing");
+    Ok(Report::new(scenario.name(), peak, recording, runtime.block_on(audit(&railways))?))
+}
+
+/// Sales a second that one group manages in a closed loop.
+fn find_peak(railways: &[Railway], shape: Shape) -> Result<f64> {
+    eprintln!("Finding the peak");
+    let streams = Scenario::Sale.streams(Shape { seconds: PEAK_SECONDS, ..shape });
+    let recording = run::run(railways, &[], streams, |_| Ok(()))?;
+    let figures = Figures::of(&recording.streams[0], &(1..PEAK_SECONDS));
+    let figures = figures.filter(|figures| figures.commits > 0).context("nothing was sold")?;
+    Ok(figures.commits_per_s / railways.len() as f64)
+}
+
+/// Raises this process's soft limit on open files to its hard limit, and returns that.
+fn allow_most_files() -> Result<u64> {
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?;
+    Ok(hard)
+}

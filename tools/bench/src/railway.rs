@@ -1,0 +1,137 @@
+//! One group that is being sold through: where it listens, its tables, and what it has promised.
+
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Config, NoTls};
+
+pub const SEATS_PER_SERVICE: i32 = 500;
+
+/// About 10,000 rows a transaction: large enough to be fast, small enough to pause nobody.
+const SERVICES_PER_CHUNK: usize = 20;
+
+const LOADERS: usize = 4;
+
+/// Loading is over in seconds, so a member that stays busy for this many tries is broken.
+const LOAD_TRIES_MAX: u32 = 100;
+
+pub struct Railway {
+    pub members: Vec<Config>,
+    pub services: i32,
+    pub ledger: Mutex<Ledger>,
+    last_id: AtomicI64,
+}
+
+/// What clients were told, to be held against the tables at the end.
+#[derive(Default)]
+pub struct Ledger {
+    pub acknowledged: Entries,
+    /// Commits that were sent and never answered. Each may have happened or not.
+    pub unknown: Entries,
+}
+
+#[derive(Default)]
+pub struct Entries {
+    pub payments: Vec<i64>,
+    pub hot_increments: i64,
+}
+
+/// What a transaction does that the audit can check.
+#[derive(Clone, Copy, Default)]
+pub struct Effect {
+    pub payment: Option<i64>,
+    pub increments_hot_row: bool,
+}
+
+impl Entries {
+    pub fn add(&mut self, effect: Effect) {
+        self.payments.extend(effect.payment);
+        self.hot_increments += i64::from(effect.increments_hot_row);
+    }
+}
+
+impl Railway {
+    pub fn new(urls: &[String], services: i32) -> Result<Self> {
+        ensure!(!urls.is_empty(), "there is no URL to connect to");
+        // An error names the URL by its place, because the URL holds a password.
+        let parse = |(index, url): (usize, &String)| {
+            url.parse().with_context(|| format!("URL {} is not valid", index + 1))
+        };
+        let members = urls.iter().enumerate().map(parse).collect::<Result<_>>()?;
+        Ok(Self { members, services, ledger: Mutex::default(), last_id: AtomicI64::new(0) })
+    }
+
+    /// Every try takes a new id, so that the audit notices if an aborted one left a row.
+    pub fn new_id(&self) -> i64 {
+        self.last_id.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    pub async fn connect(
+        &self,
+        member: usize,
+        is_synchronized: bool,
+    ) -> Result<Client, tokio_postgres::Error> {
+        let mut config = self.members[member].clone();
+        let consistency =
+            if is_synchronized { "-c interlock.consistency=synchronized" } else { "" };
+        let given = config.get_options().unwrap_or_default();
+        config.options(format!("{given} -c search_path=tollgate {consistency}"));
+        let (client, connection) = config.connect(NoTls).await?;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+
+    /// Creates the tables and fills them with random fares.
+    pub async fn load(&self) -> Result<()> {
+        let client = self.connect(0, true).await.context("could not connect to member 1")?;
+        execute(&client, include_str!("schema.sql")).await?;
+        let chunks: Vec<i32> = (1..=self.services).step_by(SERVICES_PER_CHUNK).collect();
+        let shares = chunks.chunks(chunks.len().div_ceil(LOADERS));
+        try_join_all(shares.map(|firsts| self.load_chunks(firsts))).await?;
+        // Each member plans its own queries, from statistics of its own.
+        try_join_all((0..self.members.len()).map(async |member| {
+            let client = self.connect(member, true).await?;
+            execute(&client, "VACUUM ANALYZE fare, seat, seat_map").await
+        }))
+        .await?;
+        Ok(())
+    }
+
+    async fn load_chunks(&self, firsts: &[i32]) -> Result<()> {
+        let client = self.connect(0, true).await?;
+        for first in firsts {
+            let last = self.services.min(first + SERVICES_PER_CHUNK as i32 - 1);
+            let sql = format!(
+                "INSERT INTO fare SELECT service, class, (9000 + random() * 6000) / class
+                     FROM generate_series({first}, {last}) service, generate_series(1, 2) class;
+                 INSERT INTO seat SELECT service, seat, CASE WHEN seat <= 100 THEN 1 ELSE 2 END, 0
+                     FROM generate_series({first}, {last}) service,
+                          generate_series(1, {SEATS_PER_SERVICE}) seat ORDER BY 1, 2"
+            );
+            execute(&client, &sql).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Runs `sql` as one transaction, again if it is certain not to have committed.
+async fn execute(client: &Client, sql: &str) -> Result<()> {
+    let passing = [
+        SqlState::T_R_SERIALIZATION_FAILURE,
+        SqlState::READ_ONLY_SQL_TRANSACTION,
+        SqlState::INSUFFICIENT_RESOURCES,
+    ];
+    let mut tries = 0;
+    while let Err(error) = client.batch_execute(sql).await {
+        tries += 1;
+        if tries == LOAD_TRIES_MAX || !error.code().is_some_and(|code| passing.contains(code)) {
+            return Err(anyhow!(error).context("could not load the timetable"));
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    Ok(())
+}
