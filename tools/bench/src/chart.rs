@@ -32,9 +32,11 @@ const COLOURS: [RGBColor; 9] = [
 
 struct Panel {
     title: &'static str,
-    /// A missing value breaks the line.
-    lines: Vec<(String, Vec<Option<(f64, f64)>>)>,
+    lines: Vec<(String, Points)>,
 }
+
+/// A missing point breaks the line.
+type Points = Vec<Option<(f64, f64)>>;
 
 pub fn write(report: &Report, path: &Path) -> Result<()> {
     let mib = |bytes: u64| (bytes > 0).then_some(bytes as f64 / f64::from(1 << 20));
