@@ -1,9 +1,9 @@
 # Every target first installs the Debian packages that it needs and the machine lacks.
 
 CARGO ?= cargo
-INTERLOCK = $(or $(CARGO_TARGET_DIR),target)/release/interlock
+RELEASE = $(or $(CARGO_TARGET_DIR),target)/release
 
-.PHONY: build test demo
+.PHONY: build test demo package
 
 ## Leaves target/release/interlock, and the extension beside it, ready to run.
 build:
@@ -20,4 +20,9 @@ test:
 
 ## Sells seats through five members, and kills the leader midway.
 demo: build
-	@$(INTERLOCK) bench demo --chart $(dir $(INTERLOCK))demo.svg
+	@$(RELEASE)/interlock bench demo --chart $(RELEASE)/demo.svg
+
+## A Debian package with a systemd unit, in target/release.
+package: build
+	@scripts/install-packages package
+	scripts/build-package $(RELEASE)
