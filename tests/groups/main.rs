@@ -1,10 +1,13 @@
 //! Tests against real groups, a module for each topic. The harness is in `../src`.
 
+mod bench;
 mod command_line;
 mod conflicts;
 mod failover;
+mod haproxy;
 mod old_disks;
 mod pgbench;
 mod reads;
 mod restarts;
+mod status_page;
 mod verify;

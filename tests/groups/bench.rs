@@ -1,0 +1,52 @@
+//! `interlock bench` runs, and its audit can fail.
+
+use std::process::Command;
+use std::thread;
+
+use interlock_tests::{Group, Output, eventually, executable, run};
+use serde_json::Value;
+
+fn bench(group: &Group, arguments: &str) -> Output {
+    let mut command = Command::new(executable());
+    command.arg("bench").args(arguments.split(' ')).args(["--services=4", "--clients=6", "--json"]);
+    run(command.arg("--dir").arg(group.dir()).current_dir(group.dir()))
+}
+
+#[test]
+fn the_demo_sells_through_every_member_and_survives_its_leader() {
+    let group = Group::start(3);
+    let report: Value =
+        serde_json::from_str(&bench(&group, "demo --seconds=6").succeeds()).unwrap();
+    let by_member = report["streams"][0]["commits_by_member"].as_array().unwrap();
+    assert_eq!(by_member.iter().filter(|commits| commits.as_u64() > Some(0)).count(), 3);
+    assert!(report["events"].to_string().contains("the leader, is killed"));
+    let chart = std::fs::read_to_string(group.dir().join("demo.svg")).unwrap();
+    for panel in ["Commits", "Latency", "Lag", "memory"] {
+        assert!(chart.contains(panel), "{panel}");
+    }
+}
+
+#[test]
+fn every_kind_of_transaction_passes_the_audit() {
+    let group = Group::start(3);
+    for scenario in ["hot", "hot-sale", "hot-interactive", "reprice", "enquiries"] {
+        bench(&group, &format!("{scenario} --seconds=3 --rate=50")).succeeds();
+    }
+}
+
+#[test]
+fn the_audit_misses_no_lost_payment() {
+    let group = Group::start(1);
+    let output = thread::scope(|scope| {
+        let bench = scope.spawn(|| bench(&group, "sale --seconds=5 --rate=50"));
+        let steal = "DELETE FROM tollgate.payment WHERE id = 1 RETURNING id";
+        eventually(|| {
+            group.session(1).try_run(steal).ok().and_then(|mut ids| ids.pop()).ok_or("no sale")
+        });
+        bench.join().unwrap()
+    });
+    let report: Value = serde_json::from_str(&output.stdout).unwrap();
+    assert_eq!(report["audit"][0]["claim"], "every acknowledged sale is present");
+    assert_eq!(report["audit"][0]["violations"], 1);
+    output.fails_with("did not pass");
+}

@@ -1,0 +1,51 @@
+//! The HAProxy example in `deploy/`, with nothing changed but its addresses.
+
+use std::collections::BTreeSet;
+use std::process::{Child, Command};
+
+use interlock_dev::Reservation;
+use interlock_tests::{Group, MemberId, Session, eventually, wait_until};
+
+struct HaProxy(Child);
+
+impl Drop for HaProxy {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn haproxy_leads_clients_only_to_members_that_take_writes() {
+    let group = Group::start(5);
+    group.run("CREATE TABLE visit (member text)");
+    let port = Reservation::find(1).unwrap();
+    let front = format!("127.0.0.1:{}", port.first);
+    let mut example = include_str!("../../deploy/haproxy.cfg").replace("127.0.0.1:6432", &front);
+    let config = |id| group.dev().config(MemberId(id)).unwrap();
+    for id in group.members() {
+        let actual =
+            format!("{} port {}", config(id).clients.listen, config(id).http.listen.port());
+        example = example.replace(&format!("db{id}.example.com:5432 port 8432"), &actual);
+    }
+    let path = group.dir().join("haproxy.cfg");
+    std::fs::write(&path, example).unwrap();
+    let _haproxy =
+        HaProxy(Command::new("/usr/sbin/haproxy").args(["-q", "-f"]).arg(path).spawn().unwrap());
+    let url = group.url(1).replace(&config(1).clients.listen.to_string(), &front);
+
+    // The members that ten clients write through, if none of them is turned away.
+    let visit = || -> Option<BTreeSet<u64>> {
+        let sessions: Vec<_> =
+            (0..10).map(|_| Session::connect(&url).ok()).collect::<Option<_>>()?;
+        let write = "INSERT INTO visit VALUES (current_setting('interlock.member_id')) RETURNING *";
+        sessions.iter().map(|session| session.try_run(write).ok()?[0].parse().ok()).collect()
+    };
+    eventually(|| Session::connect(&url));
+    wait_until("clients reach every member", || visit() == Some([1, 2, 3, 4, 5].into()));
+    group.kill(1);
+    group.partition(&[2]);
+    wait_until("clients reach only the majority", || visit() == Some([3, 4, 5].into()));
+    group.heal();
+    group.restart(1);
+    wait_until("clients reach every member again", || visit() == Some([1, 2, 3, 4, 5].into()));
+}
