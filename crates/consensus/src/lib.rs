@@ -1,0 +1,29 @@
+//! Agreement on one log, as a pure core: Raft, suspects, proposals and read indexes.
+//!
+//! Invariant: an entry that any [`Node`] reports as committed is reported at the same index by
+//! every other, for ever, as long as no more than a minority of the disks have gone back in time
+//! at once. README.md has the argument.
+//!
+//! A node owns no socket, file, clock or thread. Its shell tells it what happened and then calls
+//! [`Node::poll`] to learn what to do.
+
+#![forbid(unsafe_code)]
+
+mod membership;
+mod message;
+mod node;
+mod proposal;
+mod proposer;
+mod quorum;
+mod repeats;
+mod store;
+mod timing;
+
+pub use interlock_logstore::{Index, Term};
+pub use membership::{Change, LogBase, MEMBERS_MAX, Membership};
+pub use message::{Body, Heartbeat, Lane, Message, Parcel};
+pub use node::{InstallError, Node, Output, Status, Waiting};
+pub use proposal::{COMMAND_BYTES_MAX, Committed, MalformedEntry, Proposal};
+pub use quorum::{Trust, is_quorum};
+pub use repeats::Repeats;
+pub use timing::Timing;

@@ -1,0 +1,104 @@
+//! Who belongs to the group. Each change is a pinned log entry that holds the whole result.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use interlock_logstore::{Ballot, Entry, Outline, Write};
+use interlock_writeset::{MemberId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::proposal::Head;
+use crate::{Index, Term};
+
+/// Voters and learners together. The leader sends every entry to each of them.
+pub const MEMBERS_MAX: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Every member. One that is not a voter is a learner, and becomes a voter once caught up.
+    pub addresses: BTreeMap<MemberId, String>,
+    pub voters: BTreeSet<MemberId>,
+    /// Left behind by a forced recovery. Their logs may contradict ours, so they are not heard.
+    pub expelled: BTreeSet<MemberId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Adds a learner, or moves a member to a new address.
+    Add(MemberId, String),
+    Remove(MemberId),
+}
+
+/// Where a log restarts after a state transfer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogBase {
+    pub index: Index,
+    pub(crate) term: Term,
+    pub(crate) membership: (Index, Bytes),
+}
+
+impl Membership {
+    pub fn of_voters(members: &[(MemberId, String)]) -> Self {
+        let addresses: BTreeMap<_, _> = members.iter().cloned().collect();
+        Self { voters: addresses.keys().copied().collect(), addresses, expelled: BTreeSet::new() }
+    }
+
+    /// The last membership that a log knows to be committed. Empty for an empty log.
+    pub fn committed_in(outline: &Outline) -> Self {
+        let pin = outline.pin(outline.commit);
+        pin.and_then(|(_, body)| Self::decode(body)).unwrap_or_default()
+    }
+
+    /// What each founder's log starts with.
+    pub fn founding_write(&self) -> Write {
+        let entry = Entry { index: 1, term: 1, ..self.entry() };
+        Write::Append { ballot: Ballot { term: 1, vote: 0 }, commit: 1, entries: vec![entry] }
+    }
+
+    pub fn learners(&self) -> impl Iterator<Item = MemberId> {
+        self.addresses.keys().copied().filter(|member| !self.voters.contains(member))
+    }
+
+    pub fn is_valid(&self) -> bool {
+        !self.voters.is_empty()
+            && self.addresses.len() <= MEMBERS_MAX
+            && !self.addresses.contains_key(&MemberId(0))
+            && self.voters.iter().all(|voter| self.addresses.contains_key(voter))
+    }
+
+    pub fn with(&self, change: &Change) -> Self {
+        let mut next = self.clone();
+        match change {
+            Change::Add(member, address) => {
+                next.addresses.insert(*member, address.clone());
+                next.expelled.remove(member);
+            }
+            Change::Remove(member) => {
+                next.addresses.remove(member);
+                next.voters.remove(member);
+            }
+        }
+        next
+    }
+
+    /// What a forced recovery leaves.
+    pub fn reduced_to(&self, survivors: &BTreeSet<MemberId>) -> Self {
+        let mut next = self.clone();
+        next.expelled.extend(self.addresses.keys().filter(|member| !survivors.contains(member)));
+        next.addresses.retain(|member, _| survivors.contains(member));
+        next.voters = survivors.clone();
+        for &survivor in survivors {
+            next.addresses.entry(survivor).or_default();
+        }
+        next
+    }
+
+    pub(crate) fn entry(&self) -> Entry {
+        let (head, body) = (Head::Membership.encode(), codec::encode(self).into());
+        Entry { pinned: true, head, body, ..Entry::default() }
+    }
+
+    pub(crate) fn decode(body: &[u8]) -> Option<Self> {
+        codec::decode(body).ok().filter(Self::is_valid)
+    }
+}

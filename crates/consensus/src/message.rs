@@ -1,0 +1,222 @@
+//! What members say to one another, and its encoding.
+//!
+//! The encoding is ours rather than raft-rs's protobuf, whose parser hostile input can overflow.
+//! Entry bodies follow the rest of the message, so that neither side has to copy them.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use interlock_writeset::{MemberId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::proposal::Head;
+use crate::{Change, Index, MEMBERS_MAX, Term, Trust};
+
+/// No real index or term comes near this, and below it no arithmetic overflows.
+const COUNTER_MAX: u64 = 1 << 60;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    /// The sender's, drawn at random when it started.
+    pub incarnation: u64,
+    pub trust: Trust,
+    pub body: Body,
+}
+
+/// A log entry in transit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel {
+    pub term: Term,
+    pub head: Bytes,
+    #[serde(skip)]
+    pub body: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub term: Term,
+    pub commit: Index,
+    /// The index and term after which the leader's log begins.
+    pub base: (Index, Term),
+    /// Echoed, to confirm the reads that were asked for before it was sent.
+    pub pulse: u64,
+    /// The leader is able to commit, and hears the receiver.
+    pub working: bool,
+}
+
+/// A pair of an index and a term names one entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    Append {
+        term: Term,
+        after: (Index, Term),
+        commit: Index,
+        entries: Vec<Parcel>,
+    },
+    /// The sender's log is flushed, and matches the leader's, up to `index`.
+    Appended {
+        term: Term,
+        index: Index,
+    },
+    /// The sender lacks the entry `index`. Its log may match up to `hint`.
+    Mismatch {
+        term: Term,
+        index: Index,
+        hint: (Index, Term),
+    },
+    /// News of a commit when there is no append to carry it. Not answered.
+    Commit {
+        term: Term,
+        commit: Index,
+    },
+    Heartbeat(Heartbeat),
+    Alive {
+        term: Term,
+        pulse: u64,
+        needs_state: bool,
+    },
+    /// A `trial` is Raft's pre-vote: it changes nobody's term.
+    Canvass {
+        term: Term,
+        trial: bool,
+        invited: bool,
+        last: (Index, Term),
+        commit: (Index, Term),
+    },
+    /// `candidate` is the incarnation that asked.
+    Grant {
+        term: Term,
+        trial: bool,
+        candidate: u64,
+    },
+    Deny {
+        term: Term,
+        trial: bool,
+        commit: (Index, Term),
+    },
+    /// The leader invites the receiver to succeed it.
+    Invite {
+        term: Term,
+    },
+    /// The leader has stepped down.
+    Resign {
+        term: Term,
+    },
+    Propose(Parcel),
+    Read {
+        ticket: u64,
+    },
+    ReadAt {
+        asker: u64,
+        ticket: u64,
+        index: Index,
+    },
+    Change(Change),
+    HandOver {
+        term: Term,
+        to: Option<MemberId>,
+    },
+    /// An operator says that the disk of this incarnation is not an old copy.
+    Vouch {
+        incarnation: u64,
+    },
+    /// An operator says that all other members are gone for good.
+    Recover {
+        survivors: BTreeSet<MemberId>,
+    },
+}
+
+/// Messages in different lanes must not wait for one another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Always small.
+    Control,
+    /// Entries, and what should stay in order with them.
+    Bulk,
+}
+
+impl Body {
+    fn parcels_mut(&mut self) -> &mut [Parcel] {
+        match self {
+            Self::Append { entries, .. } => entries,
+            Self::Propose(parcel) => std::slice::from_mut(parcel),
+            _ => &mut [],
+        }
+    }
+
+    /// Rules out what no member would send and raft-rs might panic on.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let is_term = |term: &Term| (1..COUNTER_MAX).contains(term);
+        let is_entry = |(index, term): &(Index, Term)| *index < COUNTER_MAX && is_term(term);
+        let is_readable = |parcel: &Parcel| Head::is_well_formed(&parcel.head, &parcel.body);
+        match self {
+            Self::Append { term, after, entries, .. } => {
+                let terms = entries.iter().map(|entry| entry.term);
+                is_term(term)
+                    && is_entry(after)
+                    && [after.1].into_iter().chain(terms).chain([*term]).is_sorted()
+                    && entries.iter().all(is_readable)
+            }
+            Self::Propose(parcel) => {
+                is_readable(parcel) && Head::peek_proposal(&parcel.head).is_some()
+            }
+            Self::Mismatch { term, index, hint } => {
+                is_term(term) && *index < COUNTER_MAX && hint.0 <= *index
+            }
+            Self::Canvass { term, last, .. } => is_term(term) && is_entry(last),
+            Self::Appended { term, .. }
+            | Self::Commit { term, .. }
+            | Self::Heartbeat(Heartbeat { term, .. })
+            | Self::Alive { term, .. }
+            | Self::Grant { term, .. }
+            | Self::Deny { term, .. }
+            | Self::Invite { term } => is_term(term),
+            Self::Recover { survivors } => {
+                survivors.len() <= MEMBERS_MAX && !survivors.contains(&MemberId(0))
+            }
+            Self::Resign { .. }
+            | Self::Read { .. }
+            | Self::ReadAt { .. }
+            | Self::Change(_)
+            | Self::HandOver { .. }
+            | Self::Vouch { .. } => true,
+        }
+    }
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self.body {
+            Body::Append { .. }
+            | Body::Appended { .. }
+            | Body::Mismatch { .. }
+            | Body::Commit { .. }
+            | Body::Propose(_) => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+
+    /// The encoding is these parts, end to end.
+    pub fn encode(mut self) -> Vec<Bytes> {
+        let parcels = self.body.parcels_mut();
+        let lengths: Vec<usize> = parcels.iter().map(|parcel| parcel.body.len()).collect();
+        let mut parts = vec![Bytes::new()];
+        parts.extend(parcels.iter_mut().map(|parcel| std::mem::take(&mut parcel.body)));
+        parts[0] = codec::encode(&(self, lengths)).into();
+        parts
+    }
+
+    pub fn decode(bytes: &Bytes) -> Option<Self> {
+        let ((mut message, lengths), rest): ((Self, Vec<usize>), _) =
+            postcard::take_from_bytes(bytes).ok()?;
+        let mut rest = bytes.slice(bytes.len() - rest.len()..);
+        let parcels = message.body.parcels_mut();
+        if parcels.len() != lengths.len() {
+            return None;
+        }
+        for (parcel, length) in parcels.iter_mut().zip(lengths) {
+            parcel.body = (length <= rest.len()).then(|| rest.split_to(length))?;
+        }
+        rest.is_empty().then_some(message)
+    }
+}

@@ -1,0 +1,193 @@
+//! Changes of membership, state transfer, and what an operator can order.
+//!
+//! Requests are best effort: the caller repeats one until it sees the effect.
+
+use std::collections::BTreeSet;
+
+use interlock_logstore::{Outline, Write};
+use interlock_writeset::MemberId;
+use raft::StateRole;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+
+use super::Node;
+use crate::store::Store;
+use crate::{Body, Change, Index, LogBase, Membership, Trust};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InstallError {
+    #[error("the state stands at log entry {state}, but the log begins after entry {base}")]
+    TooOld { state: Index, base: Index },
+    #[error("the state does not come from this group's log")]
+    Foreign,
+}
+
+impl Node {
+    pub fn change(&mut self, change: Change) {
+        match self.leader() {
+            Some(leader) if leader != self.id => self.send(leader, Body::Change(change)),
+            _ => self.log_change(&change),
+        }
+    }
+
+    /// Asks the leader to hand over to `to`, or to whichever voter is furthest along.
+    pub fn hand_over(&mut self, to: Option<MemberId>) {
+        match self.leader() {
+            Some(leader) if leader != self.id => {
+                self.send(leader, Body::HandOver { term: self.term(), to });
+            }
+            _ => self.start_hand_over(to),
+        }
+    }
+
+    /// An operator says that neither this disk nor that of any member in touch is an old copy.
+    pub fn vouch(&mut self) {
+        self.trust_own_disk();
+        for (member, contact) in self.contacts.clone() {
+            self.send(member, Body::Vouch { incarnation: contact.incarnation });
+        }
+    }
+
+    pub(super) fn trust_own_disk(&mut self) {
+        self.trusted |= self.trust() == Trust::Suspect;
+    }
+
+    /// An operator says that all members but `survivors` are gone for good. The survivors are told,
+    /// elect the one with the longest log, and log a membership without the others.
+    pub fn recover(&mut self, survivors: BTreeSet<MemberId>) {
+        let is_needed = !self.membership.voters.is_subset(&survivors);
+        if is_needed && survivors.contains(&self.id) && self.leader().is_none() {
+            self.survivors = Some(survivors);
+            self.membership_index = 0;
+            self.settle();
+        }
+    }
+
+    pub(super) fn tick_recovery(&mut self) {
+        let Some(survivors) = self.survivors.clone() else { return };
+        for member in self.others() {
+            self.send(member, Body::Recover { survivors: survivors.clone() });
+        }
+        self.log_membership(self.membership.clone());
+    }
+
+    /// What a member needs to go on from a copy of the state at the committed entry `index`.
+    pub fn base_at(&self, index: Index) -> Option<LogBase> {
+        let term = self.outline().term(index).filter(|_| index <= self.commit())?;
+        Some(LogBase { index, term, membership: self.outline().pin(index)?.clone() })
+    }
+
+    /// Makes the log go on after `base`. Entries after it that this member holds are kept.
+    pub fn install(&mut self, base: LogBase) -> Result<(), InstallError> {
+        let LogBase { index, term, membership } = base;
+        if index < self.outline().base() {
+            return Err(InstallError::TooOld { state: index, base: self.outline().base() });
+        }
+        let is_held = self.outline().term(index) == Some(term);
+        let is_sound = (1..=index).contains(&membership.0) && term > 0;
+        if !is_sound
+            || Membership::decode(&membership.1).is_none()
+            || !is_held && index <= self.commit()
+        {
+            return Err(InstallError::Foreign);
+        }
+        if self.raft.state != StateRole::Follower && index > self.commit() || term > self.term() {
+            self.raft.become_follower(term.max(self.term()), raft::INVALID_ID);
+            self.postpone_standing();
+        }
+        if is_held {
+            self.raft.raft_log.commit_to(index);
+        } else {
+            self.proposer.truncated(0);
+            self.disk.truncated(0);
+            let outline = Outline::after(index, term, membership, self.ballot());
+            *self.raft.mut_store() = Store::new(outline.clone());
+            let log = &mut self.raft.raft_log;
+            (log.unstable.offset, log.committed) = (index + 1, index);
+            log.persisted = 0;
+            self.start_write(Write::Restart(outline), 0);
+        }
+        self.following.stranded_since = None;
+        self.settle();
+        Ok(())
+    }
+
+    pub(super) fn log_change(&mut self, change: &Change) {
+        let next = self.membership.with(change);
+        if *change == Change::Remove(self.id) {
+            self.start_hand_over(None);
+        } else if next != self.membership && self.could_work(&next) {
+            self.log_membership(next);
+        }
+    }
+
+    /// Removing a working voter while others are down could leave the group without a quorum.
+    fn could_work(&self, next: &Membership) -> bool {
+        let working = next.voters.iter().filter(|&&voter| voter == self.id || self.keeps_up(voter));
+        next.is_valid() && 2 * working.count() > next.voters.len()
+    }
+
+    pub(super) fn promote_learner(&mut self) {
+        let ready = self.membership.learners().find(|&learner| self.keeps_up(learner));
+        if let Some(learner) = ready {
+            let mut next = self.membership.clone();
+            next.voters.insert(learner);
+            self.log_membership(next);
+        }
+    }
+
+    /// One change at a time, and only once this leader has committed: then the majorities of any
+    /// two memberships that can be in force at once overlap.
+    fn log_membership(&mut self, next: Membership) {
+        let is_settled = self.outline().pin(Index::MAX).is_some_and(|pin| pin.0 <= self.commit());
+        if self.leading.is_some()
+            && self.raft.lead_transferee.is_none()
+            && is_settled
+            && self.is_of_this_term(self.commit())
+        {
+            self.append(vec![next.entry()]);
+        }
+    }
+
+    /// Puts the last committed membership in force, and says whether that was news.
+    pub(super) fn apply_membership(&mut self) -> bool {
+        let index = self.outline().pin(self.commit()).map_or(0, |pin| pin.0);
+        if index == self.membership_index {
+            return false;
+        }
+        let mut next = Membership::committed_in(self.outline());
+        self.survivors.take_if(|survivors| next.voters.is_subset(survivors));
+        if let Some(survivors) = &self.survivors {
+            next = next.reduced_to(survivors);
+        }
+        self.disk.commit_matters |= self.membership_index != 0;
+        self.membership_index = index;
+
+        let leaving: Vec<MemberId> = (self.membership.addresses.keys().copied())
+            .filter(|member| !next.addresses.contains_key(member))
+            .collect();
+        if self.leading.is_some() {
+            // Their last chance to learn that they are out.
+            let (term, commit) = (self.term(), self.commit());
+            leaving.iter().for_each(|&member| self.send(member, Body::Commit { term, commit }));
+            if !next.voters.contains(&self.id) {
+                self.resign();
+            }
+        } else if self.raft.state != StateRole::Follower {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+
+        let steps = (next.voters.iter().map(|&voter| (ConfChangeType::AddNode, voter)))
+            .chain(next.learners().map(|learner| (ConfChangeType::AddLearnerNode, learner)))
+            .chain(leaving.iter().map(|&member| (ConfChangeType::RemoveNode, member)));
+        for (change_type, member) in steps {
+            let step = ConfChangeSingle { change_type, node_id: member.0, ..Default::default() };
+            let change = ConfChangeV2 { changes: vec![step].into(), ..Default::default() };
+            self.raft.apply_conf_change(&change).expect("voters are added before any is removed");
+        }
+        if let Some(leading) = &mut self.leading {
+            leading.followers.retain(|member, _| next.addresses.contains_key(member));
+        }
+        self.membership = next;
+        true
+    }
+}

@@ -1,0 +1,176 @@
+//! Writes under way, and what must wait for them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use interlock_logstore::{Ballot, Entry, Outline, Write};
+use interlock_writeset::MemberId;
+
+use super::Node;
+use crate::store::from_raft;
+use crate::{Body, Index, Message};
+
+/// Entries that may wait for a slow disk. Past it, a member takes no more until it has caught up.
+const UNFLUSHED_BYTES_MAX: usize = 64 << 20;
+
+/// Messages that may wait for one write. Only a hung disk gets there; further ones are lost.
+const HELD_MESSAGES_MAX: usize = 256;
+
+pub struct PendingWrite {
+    /// Once it is done, the log is flushed up to here.
+    pub last: Index,
+    pub bytes: usize,
+    /// When the others committed it without this member.
+    pub overtaken_at: Option<Duration>,
+    changes_ballot: bool,
+    held: Vec<(MemberId, Message)>,
+}
+
+pub struct Durability {
+    pub pending: VecDeque<PendingWrite>,
+    pending_bytes: usize,
+    /// As of the last write that was asked for.
+    ballot: Ballot,
+    /// Set when the commit index must be written even if nothing else has to be.
+    pub commit_matters: bool,
+    published: Index,
+    fetching: bool,
+}
+
+impl Durability {
+    pub fn new(outline: &Outline) -> Self {
+        Self {
+            pending: VecDeque::new(),
+            pending_bytes: 0,
+            ballot: outline.ballot,
+            commit_matters: false,
+            published: outline.commit,
+            fetching: false,
+        }
+    }
+
+    pub fn is_ballot_flushed(&self) -> bool {
+        !self.pending.iter().any(|write| write.changes_ballot)
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.pending_bytes > UNFLUSHED_BYTES_MAX
+    }
+
+    /// The entries after `last` that are being written are no longer the log's.
+    pub fn truncated(&mut self, last: Index) {
+        self.pending.iter_mut().for_each(|write| write.last = write.last.min(last));
+    }
+}
+
+impl Node {
+    /// The oldest `count` writes are durable.
+    pub fn flushed(&mut self, count: usize) {
+        for _ in 0..count {
+            let write = self.disk.pending.pop_front().expect("only what was asked for is flushed");
+            self.disk.pending_bytes -= write.bytes;
+            self.output.messages.extend(write.held);
+            if let Some(term) = self.outline().term(write.last) {
+                self.raft.on_persist_entries(write.last, term);
+            }
+        }
+        self.settle();
+    }
+
+    /// Answers [`super::Output::fetch`], with no entries if they could not be read.
+    pub fn fetched(&mut self, entries: Vec<Entry>) {
+        self.disk.fetching = false;
+        if self.leading.is_some() && !entries.is_empty() {
+            self.raft.mut_store().keep_fetched(entries);
+            self.others().into_iter().for_each(|member| self.send_backlog(member));
+        }
+    }
+
+    /// The entries up to `base` are no longer on disk.
+    pub fn trimmed(&mut self, base: Index) {
+        self.raft.mut_store().outline.trim(base);
+    }
+
+    /// Entries up to here are committed, and flushed on this member.
+    pub fn readable(&self) -> Index {
+        self.commit().min(self.raft.raft_log.persisted)
+    }
+
+    /// Ends the suspicion once this member holds a commit of the present term that lies after its
+    /// own first proposal. README.md, "Clearing a suspect", says why that is enough.
+    pub(super) fn clear_suspicion(&mut self) {
+        if !self.trusted && self.proposer.has_committed() && self.is_of_this_term(self.commit()) {
+            let commit = self.commit();
+            let needed = *self.following.clears_at.get_or_insert(commit);
+            self.trusted = needed <= self.readable();
+        }
+    }
+
+    pub(super) fn take_new_entries(&mut self) -> Vec<Entry> {
+        let entries: Vec<Entry> =
+            self.raft.raft_log.unstable_entries().iter().map(from_raft).collect();
+        let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return entries };
+        if first.index <= self.last_index() {
+            self.proposer.truncated(first.index);
+            self.disk.truncated(first.index - 1);
+        }
+        for entry in &entries {
+            self.proposer.appended(entry, self.now);
+            self.raft.mut_store().append(entry.clone());
+        }
+        self.raft.raft_log.stable_entries(last.index, last.term);
+        entries
+    }
+
+    pub(super) fn ballot(&self) -> Ballot {
+        Ballot { term: self.raft.term, vote: self.raft.vote }
+    }
+
+    /// Asks for a write if there is anything to write.
+    pub(super) fn write(&mut self, entries: Vec<Entry>) {
+        let ballot = self.ballot();
+        if !entries.is_empty() || ballot != self.disk.ballot || self.disk.commit_matters {
+            let bytes = entries.iter().map(Entry::weight_bytes).sum();
+            self.start_write(Write::Append { ballot, commit: self.commit(), entries }, bytes);
+        }
+    }
+
+    pub(super) fn start_write(&mut self, write: Write, bytes: usize) {
+        let (ballot, last) = (self.ballot(), self.last_index());
+        let changes_ballot = ballot != self.disk.ballot;
+        let pending =
+            PendingWrite { last, bytes, overtaken_at: None, changes_ballot, held: vec![] };
+        self.disk.pending.push_back(pending);
+        self.disk.pending_bytes += bytes;
+        (self.disk.ballot, self.disk.commit_matters) = (ballot, false);
+        self.output.writes.push(write);
+    }
+
+    /// For a message that promises something about the log or the ballot.
+    pub(super) fn send_when_flushed(&mut self, to: MemberId, body: Body) {
+        let message = self.message(body);
+        match self.disk.pending.back_mut() {
+            None => self.output.messages.push((to, message)),
+            Some(write) if write.held.len() < HELD_MESSAGES_MAX => write.held.push((to, message)),
+            Some(_) => {}
+        }
+    }
+
+    /// Hands out newly readable entries, after which they may leave memory.
+    pub(super) fn publish(&mut self) {
+        let (readable, flushed) = (self.readable(), self.raft.raft_log.persisted);
+        let store = self.raft.mut_store();
+        let fresh = store.recent_after(self.disk.published);
+        self.output.committed.extend(fresh.take_while(|entry| entry.index <= readable).cloned());
+        self.disk.published = readable;
+        // A suspect may be sent any amount that is never committed.
+        store.evict(if self.trusted { readable } else { flushed });
+
+        if let Some(index) = store.missed.take()
+            && !self.disk.fetching
+        {
+            self.disk.fetching = true;
+            self.output.fetch = Some(index);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Noticing that the leader is gone, standing for election, and counting votes.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use interlock_writeset::MemberId;
+use raft::StateRole;
+use raft::eraftpb::MessageType as Kind;
+
+use super::Node;
+use super::translate::raft_message;
+use crate::{Body, Term, Timing, Trust, is_quorum};
+
+/// Members that lose their leader stand one after another, this far apart, so that the first has
+/// usually won before the second starts.
+const STAGGER: Duration = Duration::from_millis(20);
+
+pub struct Election {
+    /// When to stand, if there is no leader by then.
+    stand_at: Duration,
+    /// Terms entered since there was a leader. Waiting grows with it, so that slow disks can vote.
+    attempts: u32,
+    /// The term and kind of vote that `grants` are for.
+    round: (Term, bool),
+    grants: BTreeMap<MemberId, Trust>,
+    random: u64,
+}
+
+impl Election {
+    pub fn new(seed: u64, timing: Timing) -> Self {
+        let (round, grants) = ((0, true), BTreeMap::new());
+        let mut election =
+            Self { stand_at: Duration::ZERO, attempts: 0, round, grants, random: seed };
+        // Long enough for a leader, if there is one, to find this member first.
+        election.stand_at = timing.silence + election.up_to(timing.heartbeat);
+        election
+    }
+
+    pub fn leader_found(&mut self) {
+        self.attempts = 0;
+    }
+
+    fn up_to(&mut self, limit: Duration) -> Duration {
+        self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        limit * (self.random >> 54) as u32 / 1024
+    }
+}
+
+impl Node {
+    /// The connection from `member` has closed. If it was the leader, there is no need to wait for
+    /// its silence: should it be alive after all, the others will ignore this member's canvassing.
+    pub fn disconnected(&mut self, member: MemberId) {
+        if member != self.id && self.leader() == Some(member) {
+            self.raft.leader_id = raft::INVALID_ID;
+            let turn = |voter: MemberId| voter.0.wrapping_sub(member.0);
+            let ahead = self.membership.voters.iter().filter(|&&voter| turn(voter) < turn(self.id));
+            self.election.stand_at = self.now + STAGGER * ahead.count().max(1) as u32;
+        }
+    }
+
+    pub(super) fn election_due(&self) -> Option<Duration> {
+        let due = match self.leader() {
+            Some(leader) if leader == self.id => return None,
+            Some(_) => self.following.heard_at + self.timing.silence,
+            None => self.election.stand_at,
+        };
+        Some(due.max(self.patient_until))
+    }
+
+    pub(super) fn watch_leader(&mut self) {
+        if self.election_due().is_none_or(|due| self.now < due) {
+            return;
+        }
+        if let Some(leader) = self.leader() {
+            return self.disconnected(leader);
+        }
+        self.postpone_standing();
+        if self.may_stand() && self.disk.pending.is_empty() {
+            self.election.grants.clear();
+            self.step(raft_message(Kind::MsgHup, self.id, 0));
+        }
+    }
+
+    fn may_stand(&self) -> bool {
+        self.membership.voters.contains(&self.id)
+    }
+
+    pub(super) fn postpone_standing(&mut self) {
+        let wait = self.timing.heartbeat * (1 << self.election.attempts.min(4));
+        self.election.stand_at = self.now + wait + self.election.up_to(wait);
+    }
+
+    pub(super) fn give_candidate_time(&mut self, trial: bool) {
+        if trial {
+            self.election.stand_at = self.election.stand_at.max(self.now + STAGGER);
+        }
+    }
+
+    pub(super) fn hear_election(&mut self, from: MemberId, trust: Trust, body: Body) {
+        let term_before = self.term();
+        match body {
+            // raft-rs would vote for the same member twice in a term. But that member may have
+            // forgotten that it won, and would then fill one term with two different logs.
+            Body::Canvass { term, .. } if term == self.term() && self.raft.vote == from.0 => {}
+            Body::Grant { term, trial, candidate } => {
+                if candidate == self.incarnation {
+                    self.count_grant(from, trust, term, trial);
+                }
+            }
+            // A sole voter would win on the spot, and may not lead with unflushed entries.
+            Body::Invite { .. } if self.membership.voters.len() < 2 => {}
+            _ => self.deliver(from, body),
+        }
+        if self.term() != term_before {
+            self.election.attempts += 1;
+            self.postpone_standing();
+        }
+    }
+
+    /// raft-rs is shown no vote until together they make a quorum.
+    fn count_grant(&mut self, from: MemberId, trust: Trust, term: Term, trial: bool) {
+        let round = match self.raft.state {
+            StateRole::PreCandidate => (self.term() + 1, true),
+            StateRole::Candidate => (self.term(), false),
+            StateRole::Follower | StateRole::Leader => return,
+        };
+        if mem::replace(&mut self.election.round, round) != round {
+            self.election.grants.clear();
+        }
+        if (term, trial) != round || self.raft.raft_log.persisted < self.last_index() {
+            return;
+        }
+        let own_trust = self.trust();
+        self.election.grants.extend([(from, trust), (self.id, own_trust)]);
+        let voters = &self.membership.voters;
+        let present = voters.iter().filter_map(|voter| self.election.grants.get(voter));
+        // A forced recovery hears every survivor, so that the longest log among them wins.
+        let ceiling = if self.survivors.is_some() { Trust::Suspect } else { Trust::Trusted };
+        if is_quorum(voters.len(), present.map(|&trust| trust.min(ceiling))) {
+            for voter in mem::take(&mut self.election.grants).into_keys() {
+                self.deliver(voter, Body::Grant { term, trial, candidate: self.incarnation });
+            }
+        }
+    }
+}

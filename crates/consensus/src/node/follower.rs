@@ -1,0 +1,113 @@
+//! Following a leader, and sending it this member's commands.
+
+use std::time::Duration;
+
+use interlock_writeset::MemberId;
+
+use super::Node;
+use crate::{Body, Heartbeat, Index, Parcel, Term, Trust};
+
+/// How long commands wait for an acknowledgement to travel with, before they go alone.
+const FORWARD_WAIT_MAX: Duration = Duration::from_millis(2);
+
+#[derive(Default)]
+pub struct Following {
+    pub term: Term,
+    /// Up to here, this incarnation has seen its log match that of this term's leader. What the
+    /// leader remembers of it may date from another disk.
+    pub matched: Index,
+    /// A suspect is cleared once it has flushed this far.
+    pub clears_at: Option<Index>,
+    pub leader_commit: Index,
+    pub heard_at: Duration,
+    /// Since when the leader's log has begun beyond the end of this one.
+    pub stranded_since: Option<Duration>,
+    /// Since when commands have been waiting to be forwarded.
+    gathering_since: Option<Duration>,
+}
+
+impl Following {
+    pub fn start_term(&mut self, term: Term) {
+        (self.term, self.matched, self.clears_at) = (term, 0, None);
+    }
+}
+
+impl Node {
+    pub(super) fn follow(&mut self, from: MemberId, body: Body) {
+        let (term, commit, heartbeat) = match body {
+            Body::Append { .. } if self.trust() == Trust::Blank || self.disk.is_backed_up() => {
+                return;
+            }
+            Body::Append { term, commit, .. } | Body::Commit { term, commit } => {
+                (term, commit, None)
+            }
+            Body::Heartbeat(heartbeat) => (heartbeat.term, heartbeat.commit, Some(heartbeat)),
+            _ => return,
+        };
+        self.deliver(from, body);
+        if term != self.term() || self.leader() != Some(from) {
+            return;
+        }
+        self.following.heard_at = self.now;
+        self.election.leader_found();
+        self.following.leader_commit = self.following.leader_commit.max(commit);
+        let commit = commit.min(self.following.matched).min(self.last_index());
+        self.raft.raft_log.commit_to(commit);
+        if let Some(heartbeat) = heartbeat {
+            self.answer_heartbeat(from, heartbeat);
+        }
+    }
+
+    fn answer_heartbeat(&mut self, leader: MemberId, heartbeat: Heartbeat) {
+        let Heartbeat { term, base: (base, base_term), pulse, working, .. } = heartbeat;
+        if working {
+            self.working_at = Some(self.now);
+        }
+        let stranded = self.commit() < base && self.outline().term(base) != Some(base_term);
+        let since = self.following.stranded_since.unwrap_or(self.now);
+        self.following.stranded_since = stranded.then_some(since);
+        let needs_state = stranded || self.trust() == Trust::Blank;
+        self.send(leader, Body::Alive { term, pulse, needs_state });
+    }
+
+    pub(super) fn tick_follower(&mut self) {
+        // While this log is behind, a proposal may well be in the part that has yet to arrive.
+        if self.leading.is_none()
+            && self.last_index() >= self.following.leader_commit
+            && self.proposer.is_overdue(self.now, self.timing.silence)
+        {
+            self.proposer.resend();
+        }
+    }
+
+    /// Once the log has reached the leader's term, it shows which proposals need sending again.
+    fn forward_target(&self) -> Option<MemberId> {
+        let ready = self.proposer.has_unsent() && self.is_of_this_term(self.last_index());
+        self.leader().filter(|&leader| ready && leader != self.id)
+    }
+
+    pub(super) fn forward_due(&self) -> Option<Duration> {
+        self.following.gathering_since.map(|since| since + FORWARD_WAIT_MAX)
+    }
+
+    /// An idle member sends at once. A busy one sends with its next acknowledgement, which costs
+    /// the leader no extra wake-up.
+    pub(super) fn forward_proposals(&mut self) {
+        let Some(leader) = self.forward_target() else {
+            self.following.gathering_since = None;
+            return;
+        };
+        let since = *self.following.gathering_since.get_or_insert(self.now);
+        let idle = !self.proposer.has_travelling() && self.disk.pending.is_empty();
+        let acknowledging = (self.output.messages.iter())
+            .any(|(_, message)| matches!(message.body, Body::Appended { .. }));
+        if !idle && !acknowledging && self.now < since + FORWARD_WAIT_MAX {
+            return;
+        }
+        self.following.gathering_since = None;
+        for entry in self.proposer.take_unsent(self.now) {
+            let parcel = Parcel { term: 0, head: entry.head, body: entry.body };
+            self.send(leader, Body::Propose(parcel));
+        }
+    }
+}

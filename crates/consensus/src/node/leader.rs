@@ -1,0 +1,255 @@
+//! Leading: keeping track of the followers, and knowing when to stop.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use interlock_writeset::MemberId;
+use raft::ProgressState;
+use raft::eraftpb::MessageType as Kind;
+
+use super::reads::Confirming;
+use super::rounds::Rounds;
+use super::translate::raft_message;
+use super::{APPEND_BYTES_MAX, Node};
+use crate::quorum::reached;
+use crate::{Body, Heartbeat, Index, Trust};
+
+/// A leader whose disk trails the group's commits by this much delays its own clients, who would
+/// be better served if it could refuse them and follow.
+const DISK_LAG_MAX: Duration = Duration::from_millis(30);
+
+/// How many more heartbeats must find the disk trailing than not, before the leader hands over.
+const SLOW_DISK_STRIKES_MAX: u32 = 8;
+
+/// What the leader knows of one incarnation of a follower, from this term alone.
+#[derive(Clone, Copy)]
+pub struct Follower {
+    pub trust: Trust,
+    pub heard_at: Option<Duration>,
+    pub pulse: u64,
+    advanced_at: Duration,
+}
+
+impl Default for Follower {
+    fn default() -> Self {
+        Self { trust: Trust::Blank, heard_at: None, pulse: 0, advanced_at: Duration::ZERO }
+    }
+}
+
+#[derive(Default)]
+pub struct Leading {
+    pub followers: BTreeMap<MemberId, Follower>,
+    pub rounds: Rounds,
+    pub reads: Confirming,
+    since: Duration,
+    handing_over_since: Duration,
+    slow_disk_strikes: u32,
+    /// The commit index at the last heartbeat. A follower that has reached it is keeping up.
+    commit_at_tick: Index,
+}
+
+impl Node {
+    pub(super) fn start_leading(&mut self) {
+        self.leading = Some(Leading { since: self.now, ..Leading::default() });
+        self.election.leader_found();
+        self.tick_at = self.now;
+    }
+
+    fn follower(&self, member: MemberId) -> Follower {
+        let known = self.leading.as_ref().and_then(|leading| leading.followers.get(&member));
+        known.copied().unwrap_or_default()
+    }
+
+    fn matched(&self, member: MemberId) -> Index {
+        self.raft.prs().get(member.0).map_or(0, |progress| progress.matched)
+    }
+
+    /// The highest value that a quorum has reached, if this member has reached `own`.
+    pub(super) fn on_quorum<T: Ord + Copy>(
+        &self,
+        own: T,
+        of: impl Fn(MemberId, Follower) -> T,
+    ) -> Option<T> {
+        let standing = |&voter: &MemberId| {
+            if voter == self.id {
+                return (own, self.trust());
+            }
+            let follower = self.follower(voter);
+            (of(voter, follower), follower.trust)
+        };
+        reached(self.membership.voters.iter().map(standing).collect())
+    }
+
+    pub(super) fn index_on_quorum(&self) -> Index {
+        self.on_quorum(self.raft.raft_log.persisted, |voter, _| self.matched(voter)).unwrap_or(0)
+    }
+
+    /// `member` has restarted, so it may no longer hold what it acknowledged.
+    pub(super) fn forget_progress(&mut self, member: MemberId) {
+        let Some(leading) = &mut self.leading else { return };
+        leading.followers.remove(&member);
+        let next = self.last_index() + 1;
+        if let Some(progress) = self.raft.mut_prs().get_mut(member.0) {
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = next;
+        }
+    }
+
+    pub(super) fn hear_follower(&mut self, from: MemberId, trust: Trust, body: Body) {
+        let (term, index) = match body {
+            Body::Appended { term, index } | Body::Mismatch { term, index, .. } => (term, index),
+            Body::Alive { term, .. } => (term, 0),
+            _ => return,
+        };
+        if term > self.term() {
+            self.deliver(from, body);
+            return self.postpone_standing();
+        }
+        let is_current = term == self.term() && index <= self.last_index();
+        let matched = self.matched(from);
+        let Some(leading) = self.leading.as_mut().filter(|_| is_current) else { return };
+        if !self.membership.addresses.contains_key(&from) {
+            return;
+        }
+        let follower = leading.followers.entry(from).or_default();
+        follower.trust = follower.trust.max(trust);
+        follower.heard_at = Some(self.now);
+        match body {
+            Body::Alive { pulse, needs_state, .. } => {
+                follower.pulse = follower.pulse.max(pulse);
+                if !needs_state && self.now >= follower.advanced_at + self.timing.heartbeat {
+                    follower.advanced_at = self.now;
+                    self.nudge(from, body);
+                }
+            }
+            Body::Appended { .. } => {
+                if index > matched {
+                    follower.advanced_at = self.now;
+                }
+                self.deliver(from, body);
+                self.finish_probe(from, index);
+            }
+            _ => self.deliver(from, body),
+        }
+    }
+
+    /// Finds out whether appends to a follower that makes no progress were lost.
+    fn nudge(&mut self, member: MemberId, alive: Body) {
+        let base = self.outline().base();
+        if let Some(progress) = self.raft.mut_prs().get_mut(member.0)
+            && progress.next_idx <= base
+        {
+            // It does not ask for state, so it has been given some.
+            progress.become_probe();
+            progress.next_idx = base + 1;
+        }
+        self.deliver(member, alive);
+    }
+
+    /// raft-rs ends a probe only on progress, which a probe without entries need not bring.
+    fn finish_probe(&mut self, member: MemberId, index: Index) {
+        if let Some(progress) = self.raft.mut_prs().get_mut(member.0)
+            && progress.state == ProgressState::Probe
+            && index + 1 >= progress.next_idx
+        {
+            progress.become_replicate();
+            self.send_backlog(member);
+        }
+    }
+
+    /// Sends what `member` lacks, as far as its window and the entries in memory go.
+    pub(super) fn send_backlog(&mut self, member: MemberId) {
+        let next = |node: &Self| node.raft.prs().get(member.0).map(|progress| progress.next_idx);
+        while let Some(before) = next(self).filter(|&next| next <= self.last_index()) {
+            self.raft.send_append(member.0);
+            self.settle();
+            if next(self) == Some(before) {
+                break;
+            }
+        }
+    }
+
+    fn is_heard(&self, follower: Follower) -> bool {
+        follower.heard_at.is_some_and(|at| self.now < at + self.timing.silence)
+    }
+
+    pub(super) fn send_heartbeats(&mut self) {
+        let Some(pulse) = self.leading.as_ref().map(|leading| leading.reads.pulse) else { return };
+        let (term, commit, base) = (self.term(), self.commit(), self.outline().base());
+        let base = (base, self.outline().term(base).unwrap_or(0));
+        for member in self.others() {
+            let working = self.is_of_this_term(commit) && self.is_heard(self.follower(member));
+            self.send(member, Body::Heartbeat(Heartbeat { term, commit, base, pulse, working }));
+        }
+    }
+
+    pub(super) fn tick_leader(&mut self) {
+        let wanted: Vec<Index> = self.raft.prs().iter().map(|(_, peer)| peer.next_idx).collect();
+        let is_leader = self.leading.is_some();
+        let is_wanted = |first, last| wanted.iter().any(|next| (first..=last).contains(next));
+        self.raft.mut_store().retain_fetched(|first, last| is_leader && is_wanted(first, last));
+        let Some(leading) = &self.leading else { return };
+
+        let heard_at = self.on_quorum(Some(self.now), |_, follower| follower.heard_at).flatten();
+        let silent_at = heard_at.unwrap_or(leading.since) + self.timing.silence;
+        if self.now >= silent_at.max(self.patient_until) {
+            return self.resign();
+        }
+        if self.now >= leading.handing_over_since + self.timing.silence {
+            self.raft.abort_leader_transfer();
+        }
+        if self.is_of_this_term(self.commit()) {
+            self.working_at = self.working_at.max(heard_at);
+        }
+        self.send_heartbeats();
+        self.watch_own_disk();
+        self.promote_learner();
+        let commit = self.commit();
+        self.leading.iter_mut().for_each(|leading| leading.commit_at_tick = commit);
+    }
+
+    /// Tells the followers, who may still hear this member although it does not hear them.
+    pub(super) fn resign(&mut self) {
+        let term = self.term();
+        self.others().into_iter().for_each(|member| self.send(member, Body::Resign { term }));
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.leading = None;
+        self.postpone_standing();
+    }
+
+    fn watch_own_disk(&mut self) {
+        let is_slow = self.disk.pending.front().is_some_and(|write| {
+            // One huge entry is slow to flush on any disk.
+            write.bytes <= 8 * APPEND_BYTES_MAX
+                && write.overtaken_at.is_some_and(|at| self.now >= at + DISK_LAG_MAX)
+        });
+        let Some(Leading { slow_disk_strikes: strikes, .. }) = &mut self.leading else { return };
+        *strikes = if is_slow { *strikes + 1 } else { strikes.saturating_sub(1) };
+        if *strikes >= SLOW_DISK_STRIKES_MAX {
+            *strikes = 0;
+            self.start_hand_over(None);
+        }
+    }
+
+    /// Whether `member` could vote or lead without holding anyone up.
+    pub(super) fn keeps_up(&self, member: MemberId) -> bool {
+        let follower = self.follower(member);
+        let recent = self.leading.as_ref().map_or(Index::MAX, |leading| leading.commit_at_tick);
+        follower.trust == Trust::Trusted
+            && self.is_heard(follower)
+            && self.matched(member) >= recent
+    }
+
+    pub(super) fn start_hand_over(&mut self, to: Option<MemberId>) {
+        let successor = (self.membership.voters.iter().copied())
+            .filter(|&voter| to.is_none_or(|to| to == voter) && self.keeps_up(voter))
+            .max_by_key(|&voter| (self.matched(voter), self.follower(voter).heard_at));
+        if let (Some(successor), Some(leading)) = (successor, &mut self.leading)
+            && self.raft.lead_transferee.is_none()
+        {
+            leading.handing_over_since = self.now;
+            self.step(raft_message(Kind::MsgTransferLeader, successor, 0));
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! One member's part in the agreement.
+//!
+//! raft-rs keeps terms, votes and log matching, and tracks each follower's progress. It is never
+//! ticked: the timers are ours. So is every count of heads, because it knows nothing of suspects.
+
+mod admin;
+mod durability;
+mod election;
+mod follower;
+mod leader;
+mod reads;
+mod rounds;
+mod status;
+mod translate;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+pub use admin::InstallError;
+use bytes::Bytes;
+use interlock_logstore::{Entry, Outline, Write};
+use interlock_writeset::MemberId;
+use raft::{Raft, StateRole, eraftpb};
+pub use status::{Status, Waiting};
+
+use crate::proposer::Proposer;
+use crate::store::Store;
+use crate::{Body, COMMAND_BYTES_MAX, Index, Membership, Message, Term, Timing, Trust};
+
+/// An append carries entries up to this size, or a single larger one.
+const APPEND_BYTES_MAX: usize = 1 << 20;
+
+/// Appends that may await one follower's answer. Past it, the leader waits and sends larger ones.
+const APPENDS_IN_FLIGHT_MAX: usize = 16;
+
+/// What the shell must do.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// Send these. Any may be lost, delayed or repeated.
+    pub messages: Vec<(MemberId, Message)>,
+    /// Make these durable in order, and call [`Node::flushed`].
+    pub writes: Vec<Write>,
+    /// Read entries from here on, and call [`Node::fetched`].
+    pub fetch: Option<Index>,
+    /// Entries newly covered by [`Node::readable`], if they are in memory. The rest are on disk.
+    pub committed: Vec<Entry>,
+    /// Every read with a ticket up to the first may go ahead once it has applied the second.
+    pub read: Option<(u64, Index)>,
+}
+
+/// The last that was heard from another member.
+#[derive(Clone, Copy)]
+struct Contact {
+    trust: Trust,
+    incarnation: u64,
+    heard_at: Duration,
+}
+
+pub struct Node {
+    id: MemberId,
+    incarnation: u64,
+    timing: Timing,
+    raft: Raft<Store>,
+    trusted: bool,
+    /// The membership in force, and the index of the entry it came from.
+    membership: Membership,
+    membership_index: Index,
+    /// Set during a forced recovery, which overrides the logged membership.
+    survivors: Option<BTreeSet<MemberId>>,
+    contacts: BTreeMap<MemberId, Contact>,
+
+    now: Duration,
+    tick_at: Duration,
+    /// Nobody is taken for silent before this.
+    patient_until: Duration,
+    /// When this member last knew of a leader that could commit.
+    working_at: Option<Duration>,
+
+    following: follower::Following,
+    leading: Option<leader::Leading>,
+    election: election::Election,
+    proposer: Proposer,
+    reads: reads::Asking,
+    disk: durability::Durability,
+    output: Output,
+}
+
+impl Node {
+    /// Starts as a suspect, at time zero. `incarnation` must be fresh and random.
+    pub fn new(id: MemberId, incarnation: u64, outline: Outline, timing: Timing) -> Self {
+        let config = raft::Config {
+            max_size_per_msg: APPEND_BYTES_MAX as u64,
+            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+            // Without ticks, this only makes a member that knows a leader ignore candidates.
+            check_quorum: true,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            ..raft::Config::new(id.0)
+        };
+        let disk = durability::Durability::new(&outline);
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let raft =
+            Raft::new(&config, Store::new(outline), &logger).expect("member ids count from 1");
+        let mut node = Self {
+            id,
+            incarnation,
+            timing,
+            raft,
+            trusted: false,
+            membership: Membership::default(),
+            membership_index: 0,
+            survivors: None,
+            contacts: BTreeMap::new(),
+            now: Duration::ZERO,
+            tick_at: Duration::ZERO,
+            patient_until: Duration::ZERO,
+            working_at: None,
+            following: follower::Following::default(),
+            leading: None,
+            election: election::Election::new(incarnation, timing),
+            proposer: Proposer::new(id, incarnation),
+            reads: reads::Asking::default(),
+            disk,
+            output: Output::default(),
+        };
+        node.settle();
+        node
+    }
+
+    /// Tells the time since the start. Call it on waking, before anything else.
+    pub fn advance(&mut self, now: Duration) {
+        // If this member was stalled, what the others said meanwhile has yet to be read.
+        if now > self.tick_at + self.timing.heartbeat && now > self.now + self.timing.heartbeat {
+            self.patient_until = now + self.timing.heartbeat;
+        }
+        self.now = self.now.max(now);
+    }
+
+    /// Queues a command. It is sent, in order, until it is committed.
+    pub fn propose(&mut self, command: Bytes) {
+        assert!(command.len() <= COMMAND_BYTES_MAX, "command of {} bytes", command.len());
+        self.proposer.push(command);
+    }
+
+    pub fn receive(&mut self, from: MemberId, message: Message) {
+        let Message { incarnation, trust, body } = message;
+        let is_stranger =
+            from == self.id || from.0 == 0 || self.membership.expelled.contains(&from);
+        if is_stranger || !body.is_well_formed() {
+            return;
+        }
+        let previous =
+            self.contacts.insert(from, Contact { incarnation, trust, heard_at: self.now });
+        if previous.is_some_and(|previous| previous.incarnation != incarnation) {
+            self.forget_progress(from);
+        }
+        match body {
+            Body::Append { .. } | Body::Commit { .. } | Body::Heartbeat(_) => {
+                self.follow(from, body)
+            }
+            Body::Appended { .. } | Body::Mismatch { .. } | Body::Alive { .. } => {
+                self.hear_follower(from, trust, body);
+            }
+            Body::Canvass { .. } | Body::Grant { .. } | Body::Deny { .. } | Body::Invite { .. } => {
+                self.hear_election(from, trust, body);
+            }
+            Body::Resign { term } if term == self.raft.term => self.disconnected(from),
+            Body::Propose(parcel) => self.accept_proposal(from, parcel),
+            Body::Read { ticket } => self.accept_read(from, incarnation, ticket),
+            Body::ReadAt { asker, ticket, index } if asker == self.incarnation => {
+                self.finish_read(ticket, index);
+            }
+            Body::Change(change) => self.log_change(&change),
+            Body::HandOver { term, to } if term == self.raft.term => self.start_hand_over(to),
+            Body::Vouch { incarnation } if incarnation == self.incarnation => self.trust_own_disk(),
+            Body::Recover { survivors } => self.recover(survivors),
+            Body::Resign { .. }
+            | Body::ReadAt { .. }
+            | Body::HandOver { .. }
+            | Body::Vouch { .. } => {}
+        }
+        self.settle();
+    }
+
+    /// Acts on all that has happened since the last call.
+    pub fn poll(&mut self) -> Output {
+        if self.now >= self.tick_at {
+            self.tick_at = self.now + self.timing.heartbeat;
+            self.tick_leader();
+            self.tick_follower();
+            self.tick_recovery();
+        }
+        self.watch_leader();
+        self.forward_proposals();
+        self.ask_for_read();
+        self.run_round();
+        self.confirm_reads();
+        self.settle();
+        self.publish();
+        mem::take(&mut self.output)
+    }
+
+    /// When to call [`Node::poll`] at the latest.
+    pub fn deadline(&self) -> Duration {
+        let timers = [self.election_due(), self.round_due(), self.forward_due(), self.pulse_due()];
+        timers.into_iter().flatten().fold(self.tick_at, Duration::min)
+    }
+
+    /// Whether commands are being held for a moment to be sent together. If so, a further one
+    /// need not wake the shell: it can wait for the next poll.
+    pub fn is_gathering(&self) -> bool {
+        self.round_due().is_some() || self.forward_due().is_some()
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// The highest index this member knows to be committed, whether or not it holds it yet.
+    pub fn commit_index(&self) -> Index {
+        self.commit().max(self.following.leader_commit)
+    }
+
+    pub fn last_index(&self) -> Index {
+        self.outline().last()
+    }
+
+    fn outline(&self) -> &Outline {
+        &self.raft.store().outline
+    }
+
+    fn commit(&self) -> Index {
+        self.outline().commit
+    }
+
+    fn term(&self) -> Term {
+        self.raft.term
+    }
+
+    fn leader(&self) -> Option<MemberId> {
+        Some(MemberId(self.raft.leader_id)).filter(|leader| leader.0 != raft::INVALID_ID)
+    }
+
+    fn is_of_this_term(&self, index: Index) -> bool {
+        self.outline().term(index) == Some(self.term())
+    }
+
+    fn trust(&self) -> Trust {
+        match (self.trusted, self.last_index()) {
+            (true, _) => Trust::Trusted,
+            (false, 0) => Trust::Blank,
+            (false, _) => Trust::Suspect,
+        }
+    }
+
+    fn others(&self) -> Vec<MemberId> {
+        self.membership.addresses.keys().copied().filter(|&member| member != self.id).collect()
+    }
+
+    fn message(&self, body: Body) -> Message {
+        Message { incarnation: self.incarnation, trust: self.trust(), body }
+    }
+
+    fn send(&mut self, to: MemberId, body: Body) {
+        let message = self.message(body);
+        self.output.messages.push((to, message));
+    }
+
+    fn step(&mut self, message: eraftpb::Message) {
+        // The only errors are for proposals, which never go this way.
+        let _ = self.raft.step(message);
+        self.settle();
+    }
+
+    /// Takes in whatever raft-rs has just done. Follows every call that changes it.
+    fn settle(&mut self) {
+        self.note_role();
+        let entries = self.take_new_entries();
+        loop {
+            if self.raft.state == StateRole::Leader {
+                // raft-rs counts suspects too, so its opinion is overruled before anyone sees it.
+                self.raft.raft_log.committed = self.commit();
+                let (index, term) = (self.index_on_quorum(), self.term());
+                self.raft.raft_log.maybe_commit(index, term);
+            }
+            let commit = self.raft.raft_log.committed;
+            self.raft.raft_log.applied = commit;
+            self.raft.mut_store().outline.commit = commit;
+            if !self.apply_membership() {
+                break;
+            }
+            self.note_role();
+        }
+        self.proposer.committed(self.commit());
+        self.write(entries);
+        for message in mem::take(&mut self.raft.msgs) {
+            self.dispatch(message);
+        }
+        self.clear_suspicion();
+    }
+
+    fn note_role(&mut self) {
+        if self.following.term != self.term() {
+            self.following.start_term(self.raft.term);
+            self.proposer.resend();
+            self.leading = None;
+        }
+        match (self.raft.state == StateRole::Leader, &self.leading) {
+            (true, None) => self.start_leading(),
+            (false, Some(_)) => self.leading = None,
+            _ => {}
+        }
+    }
+}

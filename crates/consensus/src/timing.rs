@@ -1,0 +1,28 @@
+//! How long a member waits. Only progress depends on these, never safety.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// How often the leader shows that it is alive, and every member looks at its timers.
+    pub heartbeat: Duration,
+    /// A leader that is silent this long is replaced. One that hears no quorum resigns.
+    pub silence: Duration,
+    /// A member reports no quorum after this long without a working leader. It outlasts an
+    /// election, so that a failover delays writes instead of refusing them.
+    pub quorum_grace: Duration,
+    /// The longest a busy leader waits between rounds to make them larger. A round costs every
+    /// member several wake-ups and a flush, however little it carries.
+    pub round_gap: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(100),
+            silence: Duration::from_millis(500),
+            quorum_grace: Duration::from_millis(1500),
+            round_gap: Duration::from_millis(1),
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! Opening a log after a crash, and writing to it.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::frame::Frame;
+use crate::segment::{Name, SegmentReader, preamble};
+use crate::shelf::{Catalog, SPARE, Segment, Spare};
+use crate::{Ballot, Disk, Entry, File, Index, Limits, LogError, Outline, Shelf};
+
+/// Writes stop being merged into a frame at this size, because a frame is read whole.
+const MERGED_FRAME_BYTES_MAX: usize = 4 << 20;
+
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// The entries are consecutive, and replace whatever the log held from the first of them on.
+    Append { ballot: Ballot, commit: Index, entries: Vec<Entry> },
+    /// Drops every entry and starts afresh from this empty outline.
+    Restart(Outline),
+}
+
+/// What had to be cut off the end of the log to open it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Repair {
+    /// A write that a crash cut short. It was never acknowledged.
+    TornTail,
+    /// Flushed data, which may have been acknowledged. The log is now an old copy of itself.
+    Corruption { segment: String },
+}
+
+/// The one writer of a log. After any error it must be dropped.
+pub struct Log {
+    group: u128,
+    shelf: Arc<Shelf>,
+    name: Name,
+    file: Box<dyn File>,
+    offset: u64,
+    capacity_bytes: u64,
+}
+
+impl Log {
+    /// Opens the log, or starts an empty one. If flushed data is corrupt, `may_lose` is shown what
+    /// is left and decides whether to go on with that; if not, nothing on disk is changed.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        group: u128,
+        limits: Limits,
+        may_lose: impl FnOnce(&Outline) -> bool,
+    ) -> Result<(Self, Option<Repair>), LogError> {
+        let mut found = list(&*disk)?;
+        let serial = found.last().map_or(1, |last| last.name.serial + 1);
+        let mut unreadable = Vec::new();
+        let (mut outline, mut repair) = loop {
+            let Some(last) = found.last() else { break (Outline::default(), None) };
+            match replay(&*disk, last.name, Some(group)) {
+                Err(LogError::Corrupt { .. }) => unreadable.extend(found.pop()),
+                result => break result?,
+            }
+        };
+        if let Some(segment) = unreadable.last() {
+            repair = Some(Repair::Corruption { segment: segment.name.to_string() });
+        }
+        if let Some(Repair::Corruption { segment }) = &repair
+            && !may_lose(&outline)
+        {
+            return Err(LogError::Corrupt { segment: segment.clone() });
+        }
+        unreadable.iter().try_for_each(|segment| segment.name.set_aside(&*disk))?;
+
+        // A crash may have come between starting a segment and removing those that it replaces.
+        let mut segments = VecDeque::new();
+        let mut replaced = Vec::new();
+        for segment in found {
+            replaced.extend(take_replaced(&mut segments, segment.name.after, outline.base()));
+            segments.push_back(segment);
+        }
+        replaced.iter().try_for_each(|segment| disk.remove(&segment.name.to_string()))?;
+        if let Some(first) = segments.front() {
+            outline.trim(first.name.after);
+        }
+
+        let catalog = Mutex::new(Catalog { segments, ..Catalog::default() });
+        let shelf = Arc::new(Shelf { disk, limits, catalog, spare: Mutex::new(None) });
+        // Never write on in the old segment: what lies beyond a tear could come back to life.
+        Ok((Self::start_segment(shelf, group, serial, outline)?, repair))
+    }
+
+    /// Reads the outline of a log that nobody is writing, whatever its group, and changes nothing.
+    pub fn inspect(disk: &dyn Disk) -> Result<Outline, LogError> {
+        match list(disk)?.last() {
+            Some(last) => Ok(replay(disk, last.name, None)?.0),
+            None => Ok(Outline::default()),
+        }
+    }
+
+    pub fn shelf(&self) -> &Arc<Shelf> {
+        &self.shelf
+    }
+
+    /// Makes the writes durable, in order, with as few flushes as their size allows.
+    pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), LogError> {
+        let mut merged: Option<Frame> = None;
+        let mut merged_bytes = 0;
+        for write in writes {
+            match write {
+                Write::Append { ballot, commit, entries } => {
+                    let frame = merged.get_or_insert_default();
+                    if let Some(first) = entries.first() {
+                        let kept = frame.entries.partition_point(|old| old.index < first.index);
+                        frame.entries.truncate(kept);
+                    }
+                    merged_bytes += entries.iter().map(Entry::weight_bytes).sum::<usize>();
+                    frame.entries.extend(entries);
+                    (frame.ballot, frame.commit) = (ballot, commit);
+                    if merged_bytes >= MERGED_FRAME_BYTES_MAX {
+                        merged_bytes = 0;
+                        self.flush(merged.take())?;
+                    }
+                }
+                Write::Restart(outline) => {
+                    self.flush(merged.take())?;
+                    self.roll(outline)?;
+                }
+            }
+        }
+        self.flush(merged)
+    }
+
+    fn flush(&mut self, frame: Option<Frame>) -> Result<(), LogError> {
+        let Some(frame) = frame else { return Ok(()) };
+        let first = frame.entries.first().map(|entry| entry.index);
+        if let Some(first) = first
+            && (first <= self.name.after || self.offset >= self.capacity_bytes)
+        {
+            // Keeps the rule that a segment holds only entries after the one in its name.
+            let mut outline = self.shelf.outline();
+            outline.ballot = frame.ballot;
+            outline.truncate(first - 1);
+            self.roll(outline)?;
+        }
+        let end = frame.write(&*self.file, self.offset, self.name.salt())?;
+        self.file.sync()?;
+
+        let mut catalog = self.shelf.catalog.lock();
+        absorb(&mut catalog.outline, &frame);
+        if let Some(first) = first {
+            catalog.frames.push(first, self.offset);
+        }
+        catalog.written_bytes = end;
+        let active = catalog.segments.back_mut().expect("the active segment is never trimmed");
+        active.size_bytes = active.size_bytes.max(end);
+        self.offset = end;
+        Ok(())
+    }
+
+    fn roll(&mut self, outline: Outline) -> Result<(), LogError> {
+        *self = Self::start_segment(self.shelf.clone(), self.group, self.name.serial + 1, outline)?;
+        Ok(())
+    }
+
+    fn start_segment(
+        shelf: Arc<Shelf>,
+        group: u128,
+        serial: u64,
+        mut outline: Outline,
+    ) -> Result<Self, LogError> {
+        let disk = &*shelf.disk;
+        let name = Name { serial, after: outline.last() };
+        let mut spare = shelf.spare.lock();
+        let Spare { file, size_bytes } = match spare.take() {
+            Some(spare) => spare,
+            None => Spare { file: disk.create(SPARE)?, size_bytes: 0 },
+        };
+        // Named only once its preamble is flushed, so a bad preamble is always corruption.
+        let preamble = preamble(group, &outline);
+        file.write_at(&preamble, 0)?;
+        file.sync()?;
+        disk.rename(SPARE, &name.to_string())?;
+        disk.sync()?;
+
+        let offset = preamble.len() as u64;
+        let mut catalog = shelf.catalog.lock();
+        outline.trim(catalog.outline.base());
+        let frames = mem::take(&mut catalog.frames);
+        if let Some(finished) = catalog.segments.back().map(|last| last.name)
+            && catalog.written_bytes > 0
+        {
+            catalog.remember(finished, frames);
+        }
+        let replaced = take_replaced(&mut catalog.segments, name.after, outline.base());
+        catalog.segments.push_back(Segment { name, size_bytes: size_bytes.max(offset) });
+        (catalog.outline, catalog.written_bytes) = (outline, offset);
+        drop((catalog, spare));
+        replaced.iter().try_for_each(|segment| disk.remove(&segment.name.to_string()))?;
+
+        // The frame that crosses this line should still fit in the prepared part of the file.
+        let capacity_bytes = size_bytes.max(shelf.limits.segment_bytes_min) / 64 * 63;
+        Ok(Self { group, shelf, name, file, offset, capacity_bytes })
+    }
+}
+
+fn list(disk: &dyn Disk) -> Result<Vec<Segment>, LogError> {
+    let mut segments: Vec<Segment> = (disk.list()?.into_iter())
+        .filter_map(|(name, size_bytes)| Some(Segment { name: Name::parse(&name)?, size_bytes }))
+        .collect();
+    segments.sort_by_key(|segment| segment.name);
+    Ok(segments)
+}
+
+/// Takes out the segments that hold nothing of use once one that starts after `after` follows.
+fn take_replaced(segments: &mut VecDeque<Segment>, after: Index, base: Index) -> Vec<Segment> {
+    let is_kept = |segment: &Segment| after > base && segment.name.after < after;
+    segments.drain(segments.partition_point(is_kept)..).collect()
+}
+
+fn absorb(outline: &mut Outline, frame: &Frame) {
+    frame.entries.iter().for_each(|entry| outline.append(entry));
+    outline.ballot = frame.ballot;
+    outline.commit = outline.commit.max(frame.commit.min(outline.last()));
+}
+
+/// The log as it stands after the intact frames of one segment.
+fn replay(
+    disk: &dyn Disk,
+    name: Name,
+    group: Option<u128>,
+) -> Result<(Outline, Option<Repair>), LogError> {
+    let file = disk.open(&name.to_string())?;
+    // If only the process died, the last frame may be readable and yet not flushed.
+    file.sync()?;
+    file.drop_cache()?;
+    let mut reader = SegmentReader::new(name, file)?;
+    let (found, mut outline, mut offset) = reader.preamble()?;
+    if let Some(expected) = group.filter(|&expected| expected != found) {
+        return Err(LogError::OtherGroup { found, expected });
+    }
+    while let Some((frame, end)) = reader.frame(offset)? {
+        if frame.entries.first().is_some_and(|first| !outline.accepts(first.index)) {
+            return Err(name.corrupt());
+        }
+        absorb(&mut outline, &frame);
+        offset = end;
+    }
+    let repair = if reader.any_frame_after(offset)? {
+        Some(Repair::Corruption { segment: name.to_string() })
+    } else {
+        reader.header(offset)?.map(|_| Repair::TornTail)
+    };
+    Ok((outline, repair))
+}

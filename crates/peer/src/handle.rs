@@ -1,0 +1,323 @@
+//! The peer as the rest of the member uses it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use bytes::Bytes;
+use interlock_consensus::{Change, MEMBERS_MAX, Node};
+use interlock_logstore::{Log, LogError};
+use interlock_writeset::MemberId;
+use parking_lot::Mutex;
+use tokio::runtime::{self, Runtime};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::time::timeout;
+
+use crate::driver::{Driver, EVENTS_MAX, Event};
+use crate::net::{self, Network};
+use crate::shared::{Inbox, Shared};
+use crate::storage::{self, Storage};
+use crate::{
+    COMMAND_BYTES_MAX, Index, LogBase, LogFigures, PeerConfig, PeerError, PeerStatus, Reader,
+    Stream, offline,
+};
+
+/// A request to the leader is repeated this often until it shows its effect.
+const REPEAT_EVERY: Duration = Duration::from_millis(50);
+
+const HAND_OVER_WAIT_MAX: Duration = Duration::from_secs(3);
+const CHANGE_WAIT_MAX: Duration = Duration::from_secs(20);
+
+/// A running peer. Its futures work on any tokio runtime. It stops once every clone is dropped.
+#[derive(Clone)]
+pub struct Peer {
+    shared: Arc<Shared>,
+    running: Arc<Running>,
+}
+
+struct Running {
+    shared: Arc<Shared>,
+    thread: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.shared.stop.notify_one();
+    }
+}
+
+impl Peer {
+    /// Opens the log, which may take a moment, and joins in as a suspect.
+    pub fn start(config: PeerConfig) -> Result<Self, PeerError> {
+        if config.id.0 == 0 {
+            return Err(PeerError::Invalid("member ids count from 1".into()));
+        }
+        let listener = net::listen(&config)?;
+        let tls = config.tls.as_ref().map(|tls| tls.load(config.id)).transpose()?;
+        let (storage, log) = Storage::open(&config)?;
+        let survivors = offline::read_survivors(&*storage.directory).map_err(LogError::Io)?;
+        let incarnation = rand::random();
+        let mut node = Node::new(config.id, incarnation, storage.shelf.outline(), config.timing);
+        survivors.iter().for_each(|survivors| node.recover(survivors.clone()));
+
+        let runtime = runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name("log-read")
+            .build()
+            .map_err(PeerError::Thread)?;
+        let (events, inbound) = mpsc::channel(EVENTS_MAX);
+        let network = Network::new(&config, incarnation, tls, runtime.handle(), events.clone());
+        let shared = Arc::new(Shared {
+            inbox: Mutex::default(),
+            wake: Notify::new(),
+            stop: Notify::new(),
+            status: watch::Sender::default(),
+            progress: watch::Sender::default(),
+            tail: Mutex::default(),
+            commit_index: 0.into(),
+            last_index: 0.into(),
+            network: network.clone(),
+            storage,
+        });
+        let driver = Driver::new(node, shared.clone(), events.clone());
+        let driver = runtime.spawn(driver.run(inbound));
+        runtime.spawn(network.clone().accept(listener));
+        runtime.spawn(network.consult(config.seeds, shared.status.subscribe()));
+
+        let parts = shared.clone();
+        let thread = thread::Builder::new()
+            .name("consensus".into())
+            .spawn(move || run(&parts, runtime, driver, log, survivors, events))
+            .map_err(PeerError::Thread)?;
+        let running = Running { shared: shared.clone(), thread: Mutex::new(Some(thread)) };
+        Ok(Self { shared, running: Arc::new(running) })
+    }
+
+    /// Drawn at random at each start.
+    pub fn incarnation(&self) -> u64 {
+        self.shared.network.incarnation
+    }
+
+    /// Queues a command, which is then sent until it is committed, after those before it. It never
+    /// blocks: the caller bounds what is in flight.
+    pub fn propose(&self, command: Bytes) {
+        assert!(command.len() <= COMMAND_BYTES_MAX, "command of {} bytes", command.len());
+        let mut inbox = self.shared.inbox.lock();
+        if !inbox.closed {
+            inbox.requests.commands.push(command);
+        }
+        if std::mem::take(&mut inbox.wants_commands) {
+            drop(inbox);
+            self.shared.wake.notify_one();
+        }
+    }
+
+    /// An index that covers every commit acknowledged before the call. Pending without a quorum.
+    pub async fn read_index(&self) -> Index {
+        let (reply, answer) = oneshot::channel();
+        let is_first = {
+            let mut inbox = self.shared.inbox.lock();
+            if !inbox.closed {
+                inbox.requests.reads.push(reply);
+            }
+            inbox.requests.reads.len() == 1
+        };
+        if is_first {
+            self.shared.wake.notify_one();
+        }
+        match answer.await {
+            Ok(index) => index,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    pub fn reader(&self, after: Index) -> Reader {
+        Reader::new(self.shared.clone(), after)
+    }
+
+    pub fn status(&self) -> watch::Receiver<PeerStatus> {
+        self.shared.status.subscribe()
+    }
+
+    /// The highest index known to be committed, which this member may not hold yet.
+    pub fn commit_index(&self) -> Index {
+        self.shared.commit_index.load(Relaxed)
+    }
+
+    pub fn log_figures(&self) -> LogFigures {
+        let Shared { storage, network, progress, last_index, .. } = &*self.shared;
+        LogFigures {
+            base: storage.shelf.base(),
+            last: last_index.load(Relaxed),
+            readable: progress.borrow().readable,
+            size_bytes: storage.shelf.size_bytes(),
+            flushes: storage.flushes.load(Relaxed),
+            flush_micros: storage.flush_micros.load(Relaxed),
+            sent_bytes: network.sent_bytes.load(Relaxed),
+        }
+    }
+
+    /// This member will never read the entries up to `index` again, so they may be trimmed.
+    pub fn release(&self, index: Index) {
+        self.shared.storage.release(index);
+    }
+
+    /// Sends a note outside the log, to one member or to all others. It may be lost.
+    pub fn tell(&self, to: Option<MemberId>, channel: u8, note: Bytes) {
+        self.shared.network.tell(to, channel, &note);
+    }
+
+    /// The notes that arrive on `channel` from now on. It replaces any earlier receiver.
+    pub fn listen(&self, channel: u8) -> mpsc::Receiver<(MemberId, Bytes)> {
+        self.shared.network.listen(channel)
+    }
+
+    /// An authenticated byte stream to another member, on a connection of its own.
+    pub async fn open_stream(&self, to: MemberId) -> Result<Stream, PeerError> {
+        self.shared.network.open_stream(to).await
+    }
+
+    /// The streams that others open from now on. It replaces any earlier receiver.
+    pub fn streams(&self) -> mpsc::Receiver<(MemberId, Stream)> {
+        self.shared.network.streams()
+    }
+
+    /// What a member needs to go on from a copy of the state as of the committed entry `index`.
+    pub async fn base_at(&self, index: Index) -> Result<LogBase, PeerError> {
+        let base = self.call(move |node| node.base_at(index)).await?;
+        Ok(base.ok_or(LogError::Trimmed(index))?)
+    }
+
+    /// Makes the log go on after `base`, durably. The leader then sends what follows.
+    pub async fn install(&self, base: LogBase) -> Result<(), PeerError> {
+        let index = base.index;
+        self.call(|node| node.install(base)).await??;
+        let mut progress = self.shared.progress.subscribe();
+        let is_done = progress.wait_for(|now| now.stopped || now.readable >= index).await;
+        if is_done.is_ok_and(|now| !now.stopped) { Ok(()) } else { Err(self.shared.stopped()) }
+    }
+
+    /// Moves the lead to `to`, or with `None` away from this member, and waits until it has.
+    pub async fn hand_over(&self, to: Option<MemberId>) -> Result<(), PeerError> {
+        let id = self.shared.network.id;
+        let is_eligible = |&voter: &MemberId| to.map_or(voter != id, |to| voter == to);
+        if !self.shared.status.borrow().voters.iter().any(is_eligible) {
+            return Err(PeerError::Invalid("there is no such voter to hand over to".into()));
+        }
+        let is_done = |status: &PeerStatus| status.leader.as_ref().is_some_and(is_eligible);
+        let request = move |node: &mut Node| {
+            if to.is_some() || node.status().leader == Some(id) {
+                node.hand_over(to);
+            }
+        };
+        self.insist("hand over", HAND_OVER_WAIT_MAX, request, is_done).await
+    }
+
+    /// Returns once `id` is a member at `address`. A new one is a learner, and becomes a voter by
+    /// itself when it has caught up.
+    pub async fn add_member(&self, id: MemberId, address: String) -> Result<(), PeerError> {
+        let others = self.shared.status.borrow().addresses.keys().filter(|&&m| m != id).count();
+        if id.0 == 0 || others >= MEMBERS_MAX {
+            let reason = format!("a group has at most {MEMBERS_MAX} members, with ids from 1 up");
+            return Err(PeerError::Invalid(reason));
+        }
+        let change = Change::Add(id, address.clone());
+        let is_done = |status: &PeerStatus| status.addresses.get(&id) == Some(&address);
+        let request = move |node: &mut Node| node.change(change);
+        self.insist("add the member", CHANGE_WAIT_MAX, request, is_done).await
+    }
+
+    /// A leader first hands over. A removal that would leave no working majority is not made.
+    pub async fn remove_member(&self, id: MemberId) -> Result<(), PeerError> {
+        if self.shared.status.borrow().voters == [id] {
+            return Err(PeerError::Invalid("cannot remove the last voter".into()));
+        }
+        let is_done = |status: &PeerStatus| !status.addresses.contains_key(&id);
+        let request = move |node: &mut Node| node.change(Change::Remove(id));
+        self.insist("remove the member", CHANGE_WAIT_MAX, request, is_done).await
+    }
+
+    /// An operator says that neither this disk nor that of any member in touch is an old copy.
+    pub async fn vouch(&self) -> Result<(), PeerError> {
+        self.call(Node::vouch).await
+    }
+
+    /// Silently drops whatever arrives from `members`, in place of those blocked before. For
+    /// rehearsing partitions: a full one is blocked at both ends.
+    pub fn block(&self, members: &[MemberId]) {
+        self.shared.network.block(members);
+    }
+
+    /// Blocks until the threads have ended and the port and the log are free.
+    pub fn shutdown(&self) {
+        self.shared.stop.notify_one();
+        if let Some(thread) = self.running.thread.lock().take() {
+            let _ = thread.join();
+        }
+    }
+
+    async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Node) -> T + Send + 'static,
+    ) -> Result<T, PeerError> {
+        let (reply, answer) = oneshot::channel();
+        self.shared.submit(move |node| drop(reply.send(call(node))));
+        answer.await.map_err(|_| self.shared.stopped())
+    }
+
+    async fn insist(
+        &self,
+        purpose: &'static str,
+        wait_max: Duration,
+        request: impl FnOnce(&mut Node) + Clone + Send + 'static,
+        is_done: impl Fn(&PeerStatus) -> bool,
+    ) -> Result<(), PeerError> {
+        let mut status = self.status();
+        let repeat = async {
+            while !is_done(&status.borrow()) {
+                self.call(request.clone()).await?;
+                let _ = timeout(REPEAT_EVERY, status.wait_for(&is_done)).await;
+            }
+            Ok(())
+        };
+        timeout(wait_max, repeat).await.unwrap_or(Err(PeerError::TimedOut(purpose)))
+    }
+}
+
+/// The core's thread, which also owns the other two.
+fn run(
+    shared: &Shared,
+    runtime: Runtime,
+    driver: tokio::task::JoinHandle<()>,
+    log: Log,
+    survivors: Option<BTreeSet<MemberId>>,
+    events: mpsc::Sender<Event>,
+) {
+    thread::scope(|scope| {
+        let named = |name: &str| thread::Builder::new().name(name.into());
+        let threads = [
+            named("log-write").spawn_scoped(scope, || storage::write_log(shared, log, &events)),
+            named("log-tend").spawn_scoped(scope, || storage::tend_log(shared, survivors)),
+        ];
+        if let Some(Err(error)) = threads.into_iter().find(Result::is_err) {
+            shared.fail(PeerError::Thread(error).to_string());
+        }
+        shared.storage.wake_upkeep();
+        runtime.block_on(async {
+            tokio::select! {
+                () = shared.stop.notified() => {}
+                Err(panic) = driver => shared.fail(panic.to_string()),
+            }
+        });
+        *shared.inbox.lock() = Inbox { closed: true, ..Inbox::default() };
+        shared.status.send_modify(|status| (status.has_quorum, status.leader) = (false, None));
+        shared.progress.send_modify(|progress| progress.stopped = true);
+        // Closes every socket before waiting for the disk, so that the others move on at once.
+        drop(runtime);
+        shared.network.close();
+        shared.storage.close();
+    });
+    shared.storage.finish();
+}

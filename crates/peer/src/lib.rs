@@ -1,0 +1,31 @@
+//! A member's place in its group: sockets, TLS, threads and disk around the consensus core.
+//!
+//! Invariant: the thread that keeps time never waits for a disk, a peer or a caller, so no amount
+//! of data and no slow part can cause an election. Every decision is the core's.
+//!
+//! One thread runs the core and all its sockets, a second flushes the log, and a third trims it.
+
+#![forbid(unsafe_code)]
+
+mod config;
+mod driver;
+mod error;
+mod handle;
+mod net;
+mod offline;
+mod reader;
+mod shared;
+mod status;
+mod storage;
+
+pub use config::{GroupId, PeerConfig};
+pub use error::PeerError;
+pub use handle::Peer;
+pub use interlock_consensus::{
+    COMMAND_BYTES_MAX, Committed, Index, LogBase, Proposal, Repeats, Timing,
+};
+pub use net::Stream;
+pub use net::tls::{Credentials, Tls};
+pub use offline::{Recovery, force_recover, found};
+pub use reader::Reader;
+pub use status::{LogFigures, PeerStatus};

@@ -1,0 +1,176 @@
+//! Accepting connections, deciding who may stay, and receiving from them.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlock_consensus::Lane;
+use interlock_writeset::MemberId;
+use tokio::io::BufReader;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{AbortHandle, JoinHandle};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::frame::{self, Incoming};
+use super::handshake::{self, Answer, HANDSHAKE_WAIT_MAX, Hello, Purpose, Refusal};
+use super::link::PING_EVERY;
+use super::{Network, Stream, tls};
+use crate::driver::Event;
+
+/// Connections that have yet to prove themselves. Past it the oldest is closed, so that strangers
+/// who say nothing cannot keep a member out.
+const HANDSHAKES_MAX: usize = 128;
+
+/// A member that misses this many pings may be replaced by another process with its id.
+const MISSED_PINGS_MAX: u32 = 3;
+
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// The one process that is heard as a given member.
+pub struct Caller {
+    incarnation: u64,
+    heard_at: Instant,
+    lanes: [Option<AbortHandle>; 2],
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        self.lanes.iter().flatten().for_each(AbortHandle::abort);
+    }
+}
+
+impl Network {
+    pub async fn accept(self: Arc<Self>, listener: std::net::TcpListener) {
+        let listener = match TcpListener::from_std(listener) {
+            Ok(listener) => listener,
+            Err(error) => {
+                let reason = format!("could not listen for members: {error}");
+                return drop(self.events.send(Event::Failed(reason)).await);
+            }
+        };
+        let mut handshakes: VecDeque<JoinHandle<()>> = VecDeque::new();
+        loop {
+            let Ok((socket, address)) = listener.accept().await else {
+                // Out of descriptors, most likely. Some will be freed.
+                sleep(Duration::from_millis(50)).await;
+                continue;
+            };
+            handshakes.retain(|handshake| !handshake.is_finished());
+            if handshakes.len() == HANDSHAKES_MAX {
+                handshakes.pop_front().iter().for_each(JoinHandle::abort);
+            }
+            handshakes.push_back(tokio::spawn(self.clone().greet(socket, address)));
+        }
+    }
+
+    async fn greet(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
+        // The caller reports a refusal. Doing so here would let any stranger fill the log.
+        if let Ok(Err(error)) = timeout(HANDSHAKE_WAIT_MAX, self.answer(socket)).await {
+            tracing::debug!("turned away {address}: {error}");
+        }
+    }
+
+    async fn answer(self: &Arc<Self>, socket: TcpStream) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        let (mut stream, certificate) = match &self.tls {
+            Some(tls) => tls.accept(socket).await.map(|(stream, proof)| (stream, Some(proof)))?,
+            None => (Box::new(socket) as Stream, None),
+        };
+        let hello: Hello = match handshake::receive(&mut stream).await {
+            Ok(hello) => hello,
+            Err(error) => {
+                // Even an empty answer shows the caller which version is spoken here.
+                handshake::send(&mut stream, &()).await?;
+                return Err(error);
+            }
+        };
+        let answer = match certificate {
+            Some(proof) if !tls::is_issued_to(&proof, hello.from) => Err(Refusal::WrongCertificate),
+            _ => self.judge(&hello),
+        };
+        handshake::send(&mut stream, &answer).await?;
+        answer.map_err(io::Error::other)?;
+
+        self.hear_of(hello.roster);
+        match hello.purpose {
+            Purpose::Lane(lane) => self.attach(hello.from, hello.incarnation, lane, stream),
+            Purpose::Stream => {
+                let streams = self.state.lock().streams.clone();
+                let _ = streams.map(|streams| streams.try_send((hello.from, stream)));
+            }
+            Purpose::Roster => {}
+        }
+        Ok(())
+    }
+
+    fn judge(&self, hello: &Hello) -> Answer {
+        let state = self.state.lock();
+        let is_rival = |caller: &Caller| {
+            caller.incarnation != hello.incarnation
+                && caller.heard_at.elapsed() < PING_EVERY * MISSED_PINGS_MAX
+        };
+        let is_lane = matches!(hello.purpose, Purpose::Lane(_));
+        if hello.group != self.group {
+            Err(Refusal::OtherGroup(self.group))
+        } else if hello.to.is_some_and(|to| to != self.id) {
+            Err(Refusal::OtherMember(self.id))
+        } else if hello.from == self.id || state.callers.get(&hello.from).is_some_and(is_rival) {
+            Err(Refusal::Duplicate)
+        } else if state.membership.expelled.contains(&hello.from) {
+            Err(Refusal::Expelled)
+        } else if !is_lane && state.blocked.contains(&hello.from) {
+            Err(Refusal::Blocked)
+        } else {
+            Ok(state.membership.clone())
+        }
+    }
+
+    fn attach(self: &Arc<Self>, from: MemberId, incarnation: u64, lane: Lane, stream: Stream) {
+        let task = tokio::spawn(self.clone().receive(from, lane, stream)).abort_handle();
+        let mut state = self.state.lock();
+        state.callers.retain(|&id, caller| id != from || caller.incarnation == incarnation);
+        let fresh = || Caller { incarnation, heard_at: Instant::now(), lanes: [None, None] };
+        let caller = state.callers.entry(from).or_insert_with(fresh);
+        caller.lanes[lane as usize].replace(task).iter().for_each(AbortHandle::abort);
+        state.links.get(&from).iter().for_each(|link| link.redial());
+        drop(state);
+        self.tend_links();
+    }
+
+    async fn receive(self: Arc<Self>, from: MemberId, lane: Lane, stream: Stream) {
+        let mut stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+        while let Ok(incoming) = frame::read(&mut stream, lane).await {
+            if let Some(event) = self.sort(from, incoming) {
+                let _ = self.events.send(event).await;
+            }
+        }
+        let is_blocked = {
+            let mut state = self.state.lock();
+            if let Some(caller) = state.callers.get_mut(&from) {
+                caller.lanes[lane as usize] = None;
+            }
+            state.callers.retain(|_, caller| caller.lanes.iter().any(Option::is_some));
+            state.blocked.contains(&from)
+        };
+        // Either lane may end last, after messages that made the member look alive again.
+        if !is_blocked {
+            let _ = self.events.send(Event::Disconnected(from)).await;
+        }
+    }
+
+    fn sort(&self, from: MemberId, incoming: Incoming) -> Option<Event> {
+        let mut state = self.state.lock();
+        state.callers.get_mut(&from)?.heard_at = Instant::now();
+        match incoming {
+            _ if state.blocked.contains(&from) => None,
+            Incoming::Ping => None,
+            Incoming::Message(message) => Some(Event::Message(from, message)),
+            Incoming::Note(channel, note) => {
+                let _ = state.channels.get(&channel)?.try_send((from, note));
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Connections between members. Each member dials every other twice, once for each lane, and only
+//! sends on the connections it dialled.
+
+mod frame;
+mod handshake;
+mod inbound;
+mod link;
+pub mod tls;
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use bytes::Bytes;
+use interlock_consensus::{Lane, Membership, Message};
+use interlock_writeset::MemberId;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
+
+use self::frame::Outgoing;
+use self::handshake::Purpose;
+use self::link::Link;
+use crate::driver::Event;
+use crate::{GroupId, PeerConfig, PeerError, PeerStatus};
+
+/// Notes on one channel that may wait for their listener. Further ones are dropped.
+const NOTES_MAX: usize = 1024;
+
+/// Streams that may wait to be taken. Further ones are closed.
+const STREAMS_MAX: usize = 32;
+
+/// A longer note takes the bulk lane, so that it cannot delay a heartbeat.
+const CONTROL_NOTE_BYTES_MAX: usize = 64 << 10;
+
+const CONSULT_EVERY: Duration = Duration::from_secs(1);
+
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
+
+/// A connection to a member that has proved who it is. What is written must be flushed.
+pub type Stream = Box<dyn Duplex>;
+
+#[derive(Default)]
+struct State {
+    membership: Membership,
+    /// The group as another member described it. It stands in for an empty or old log.
+    hearsay: Membership,
+    links: BTreeMap<MemberId, Arc<Link>>,
+    callers: BTreeMap<MemberId, inbound::Caller>,
+    blocked: Vec<MemberId>,
+    channels: BTreeMap<u8, mpsc::Sender<(MemberId, Bytes)>>,
+    streams: Option<mpsc::Sender<(MemberId, Stream)>>,
+}
+
+impl State {
+    fn roster(&self) -> &Membership {
+        if self.membership.voters.is_empty() { &self.hearsay } else { &self.membership }
+    }
+}
+
+pub struct Network {
+    pub id: MemberId,
+    pub incarnation: u64,
+    pub sent_bytes: AtomicU64,
+    group: GroupId,
+    tls: Option<tls::Context>,
+    runtime: Handle,
+    events: mpsc::Sender<Event>,
+    state: Mutex<State>,
+}
+
+pub fn listen(config: &PeerConfig) -> Result<TcpListener, PeerError> {
+    if config.tls.is_none() && !config.listen.ip().is_loopback() {
+        return Err(PeerError::TlsRequired(config.listen));
+    }
+    let listener = TcpListener::bind(config.listen);
+    let listener = listener.and_then(|listener| listener.set_nonblocking(true).map(|()| listener));
+    listener.map_err(|error| PeerError::Listen(config.listen, error))
+}
+
+impl Network {
+    pub fn new(
+        config: &PeerConfig,
+        incarnation: u64,
+        tls: Option<tls::Context>,
+        runtime: &Handle,
+        events: mpsc::Sender<Event>,
+    ) -> Arc<Self> {
+        let state = Mutex::new(State { blocked: config.blocked.clone(), ..State::default() });
+        let (id, group, runtime) = (config.id, config.group, runtime.clone());
+        Arc::new(Self { id, incarnation, sent_bytes: 0.into(), group, tls, runtime, events, state })
+    }
+
+    pub fn set_membership(&self, membership: &Membership) {
+        self.state.lock().membership = membership.clone();
+    }
+
+    pub fn roster(&self) -> Membership {
+        self.state.lock().roster().clone()
+    }
+
+    fn hear_of(&self, roster: Membership) {
+        if roster.is_valid() {
+            self.state.lock().hearsay = roster;
+        }
+    }
+
+    /// Where `member` may be found: by this log, and by hearsay in case this log is out of date.
+    fn addresses(&self, member: MemberId) -> Vec<String> {
+        let state = self.state.lock();
+        let known = [&state.membership, &state.hearsay].map(|list| list.addresses.get(&member));
+        let mut addresses: Vec<String> = known.into_iter().flatten().cloned().collect();
+        addresses.dedup();
+        addresses
+    }
+
+    /// Keeps a link to every member, and to any other that is calling this one.
+    pub fn tend_links(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        let members = state.roster().addresses.keys().chain(state.callers.keys());
+        let wanted: Vec<MemberId> = members.copied().filter(|&member| member != self.id).collect();
+        state.links.retain(|member, link| {
+            let is_wanted = wanted.contains(member);
+            if !is_wanted {
+                link.close();
+            }
+            is_wanted
+        });
+        for member in wanted {
+            state.links.entry(member).or_insert_with(|| Link::open(self, member));
+        }
+    }
+
+    /// Why other members turn this one away.
+    pub fn trouble(&self) -> Vec<String> {
+        self.state.lock().links.values().filter_map(|link| link.trouble()).take(1).collect()
+    }
+
+    pub fn send(&self, to: MemberId, message: Message) {
+        if let Some(link) = self.state.lock().links.get(&to) {
+            link.send(message.lane(), Outgoing::message(message));
+        }
+    }
+
+    pub fn tell(&self, to: Option<MemberId>, channel: u8, note: &Bytes) {
+        let lane = if note.len() > CONTROL_NOTE_BYTES_MAX { Lane::Bulk } else { Lane::Control };
+        let state = self.state.lock();
+        for (member, link) in &state.links {
+            if to.map_or(state.roster().addresses.contains_key(member), |to| to == *member) {
+                link.send(lane, Outgoing::note(channel, note.clone()));
+            }
+        }
+    }
+
+    pub fn listen(&self, channel: u8) -> mpsc::Receiver<(MemberId, Bytes)> {
+        let (sender, receiver) = mpsc::channel(NOTES_MAX);
+        self.state.lock().channels.insert(channel, sender);
+        receiver
+    }
+
+    pub fn streams(&self) -> mpsc::Receiver<(MemberId, Stream)> {
+        let (sender, receiver) = mpsc::channel(STREAMS_MAX);
+        self.state.lock().streams = Some(sender);
+        receiver
+    }
+
+    pub async fn open_stream(&self, to: MemberId) -> Result<Stream, PeerError> {
+        if self.state.lock().blocked.contains(&to) {
+            return Err(PeerError::Unreachable(to, "it is blocked".into()));
+        }
+        let stream = self.dial_member(to, Purpose::Stream).await;
+        stream.map_err(|error| PeerError::Unreachable(to, error.to_string()))
+    }
+
+    pub fn block(&self, members: &[MemberId]) {
+        self.state.lock().blocked = members.to_vec();
+    }
+
+    /// Frees what is queued and ends every listener's stream of notes.
+    pub fn close(&self) {
+        *self.state.lock() = State::default();
+    }
+
+    /// Asks the seeds who is in the group, whenever there is no quorum.
+    pub async fn consult(
+        self: Arc<Self>,
+        seeds: Vec<String>,
+        mut status: watch::Receiver<PeerStatus>,
+    ) {
+        for seed in seeds.iter().cycle() {
+            if status.wait_for(|status| !status.has_quorum).await.is_err() {
+                return;
+            }
+            if let Err(error) = self.dial(seed, None, Purpose::Roster).await {
+                tracing::debug!("could not consult {seed}: {error}");
+            }
+            tokio::time::sleep(CONSULT_EVERY).await;
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What a peer says about itself.
+
+use std::collections::BTreeMap;
+
+use interlock_consensus::{Membership, Status, Waiting};
+use interlock_writeset::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::Index;
+
+/// Changes rarely.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub leader: Option<MemberId>,
+    pub term: u64,
+    /// In touch with a leader that can commit. It stays set through an ordinary election.
+    pub has_quorum: bool,
+    /// Restarted, and not yet counted in elections or commits.
+    pub suspect: bool,
+    /// The log cannot bring this member up to date: it needs [`crate::Peer::install`].
+    pub needs_state: bool,
+    /// The log this member holds does not list it: it has been removed, or has yet to be added.
+    pub outsider: bool,
+    /// Why there is no quorum, to follow the words "waiting for".
+    pub waiting_for: Option<String>,
+    /// Why this peer has stopped for good.
+    pub failure: Option<String>,
+    /// While the log is empty, the members are as the others have told.
+    pub voters: Vec<MemberId>,
+    pub learners: Vec<MemberId>,
+    pub addresses: BTreeMap<MemberId, String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogFigures {
+    /// The log holds the entries after this one.
+    pub base: Index,
+    pub last: Index,
+    /// Committed, and flushed here.
+    pub readable: Index,
+    pub size_bytes: u64,
+    /// Since this peer started.
+    pub flushes: u64,
+    pub flush_micros: u64,
+    pub sent_bytes: u64,
+}
+
+impl PeerStatus {
+    pub(crate) fn new(
+        id: MemberId,
+        core: &Status,
+        members: &Membership,
+        trouble: &[String],
+    ) -> Self {
+        let outsider = !members.addresses.contains_key(&id);
+        let waiting_for = (!core.has_quorum).then(|| {
+            let reason = match &core.waiting {
+                Some(waiting) => describe(waiting, core.recovering),
+                None if outsider && !members.voters.is_empty() => "admission to the group".into(),
+                None => "word from a leader".into(),
+            };
+            trouble.iter().fold(reason, |text, trouble| format!("{text}; {trouble}"))
+        });
+        Self {
+            leader: core.leader,
+            term: core.term,
+            has_quorum: core.has_quorum,
+            suspect: core.suspect,
+            needs_state: core.needs_state,
+            outsider,
+            waiting_for,
+            failure: None,
+            voters: members.voters.iter().copied().collect(),
+            learners: members.learners().collect(),
+            addresses: members.addresses.clone(),
+        }
+    }
+}
+
+fn describe(waiting: &Waiting, recovering: bool) -> String {
+    let (Waiting::Majority { absent } | Waiting::Everyone { absent } | Waiting::Leader { absent }) =
+        waiting;
+    let list = absent.iter().map(MemberId::to_string).collect::<Vec<_>>().join(", ");
+    match waiting {
+        _ if recovering && !absent.is_empty() => format!("every survivor (no word from {list})"),
+        Waiting::Majority { .. } => format!("a majority of the members (no word from {list})"),
+        Waiting::Everyone { .. } => format!(
+            "all members (no word from {list}), because too many have restarted and a disk cannot \
+             tell whether it is an old copy; if none is, run `interlock vouch`"
+        ),
+        Waiting::Leader { .. } if absent.is_empty() => "an election".into(),
+        Waiting::Leader { .. } => format!("a leader within reach (no word from {list})"),
+    }
+}

@@ -1,0 +1,206 @@
+//! The threads that touch the disk, and what is done about damage.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use interlock_consensus::Membership;
+use interlock_logstore::{Directory, Entry, Limits, Log, LogError, Repair, Shelf, Write};
+use interlock_writeset::MemberId;
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::mpsc;
+
+use crate::driver::Event;
+use crate::shared::Shared;
+use crate::{Index, PeerConfig, offline};
+
+/// The upkeep thread is woken each time this much has been written.
+const UPKEEP_EVERY_BYTES: usize = 256 << 10;
+
+/// Hands whatever has gathered to one thread, all at once.
+pub struct Mailbox<T> {
+    /// `None` once closed.
+    items: Mutex<Option<Vec<T>>>,
+    filled: Condvar,
+}
+
+impl<T> Mailbox<T> {
+    fn new() -> Self {
+        Self { items: Mutex::new(Some(Vec::new())), filled: Condvar::new() }
+    }
+
+    fn put(&self, fill: impl FnOnce(&mut Vec<T>)) {
+        self.items.lock().as_mut().map(fill);
+        self.filled.notify_one();
+    }
+
+    fn take(&self) -> Option<Vec<T>> {
+        let mut items = self.items.lock();
+        self.filled.wait_while(&mut items, |items| items.as_ref().is_some_and(Vec::is_empty));
+        items.as_mut().map(std::mem::take)
+    }
+
+    fn close(&self) {
+        *self.items.lock() = None;
+        self.filled.notify_one();
+    }
+}
+
+pub struct Storage {
+    pub directory: Arc<Directory>,
+    pub shelf: Arc<Shelf>,
+    /// The core bounds these.
+    writes: Mailbox<Write>,
+    upkeep: Mailbox<()>,
+    released: AtomicU64,
+    /// An entry that is still needed and cannot be read.
+    damaged: Mutex<Option<Index>>,
+    pub flushes: AtomicU64,
+    pub flush_micros: AtomicU64,
+}
+
+impl Storage {
+    pub fn open(config: &PeerConfig) -> Result<(Self, Log), LogError> {
+        let directory = Arc::new(Directory::lock(&config.log_dir)?);
+        let limits = Limits::retaining(config.retention_bytes);
+        // What a sole voter loses, nobody can give back.
+        let has_others = |left: &_| Membership::committed_in(left).voters.len() != 1;
+        let (log, repair) = Log::open(directory.clone(), config.group.0, limits, has_others)?;
+        let last = log.shelf().outline().last();
+        match repair {
+            Some(Repair::TornTail) => tracing::info!("dropped a torn write after log entry {last}"),
+            Some(Repair::Corruption { segment }) => tracing::warn!(
+                "log segment \"{segment}\" is corrupt; what follows entry {last} will be fetched \
+                 from the other members"
+            ),
+            None => {}
+        }
+        let storage = Self {
+            directory,
+            shelf: log.shelf().clone(),
+            writes: Mailbox::new(),
+            upkeep: Mailbox::new(),
+            released: AtomicU64::new(0),
+            damaged: Mutex::new(None),
+            flushes: AtomicU64::new(0),
+            flush_micros: AtomicU64::new(0),
+        };
+        Ok((storage, log))
+    }
+
+    pub fn write(&self, writes: Vec<Write>) {
+        self.writes.put(|queued| queued.extend(writes));
+    }
+
+    pub fn release(&self, index: Index) {
+        self.released.fetch_max(index, Relaxed);
+        self.wake_upkeep();
+    }
+
+    pub fn wake_upkeep(&self) {
+        self.upkeep.put(|calls| calls.resize(1, ()));
+    }
+
+    pub fn close(&self) {
+        self.writes.close();
+        self.upkeep.close();
+    }
+
+    /// Once nothing writes any more: leaves a log that the next start can heal, and unlocks it.
+    pub fn finish(&self) {
+        let has_others = Membership::committed_in(&self.shelf.outline()).voters.len() > 1;
+        if let Some(index) = self.damaged.lock().filter(|_| has_others)
+            && let Err(error) = self.shelf.abandon_from(index)
+        {
+            tracing::error!("could not set the damaged part of the log aside: {error}");
+        }
+        self.directory.unlock();
+    }
+}
+
+/// The flushing thread. A failed flush is never tried again: the kernel may have dropped the data
+/// and would report success the second time.
+pub fn write_log(shared: &Shared, mut log: Log, events: &mpsc::Sender<Event>) {
+    let storage = &shared.storage;
+    let mut bytes = 0;
+    while let Some(writes) = storage.writes.take() {
+        for write in &writes {
+            if let Write::Append { entries, .. } = write {
+                bytes += entries.iter().map(Entry::weight_bytes).sum::<usize>();
+            }
+        }
+        let (count, started) = (writes.len(), Instant::now());
+        if let Err(error) = log.write(writes) {
+            return shared.fail(error.to_string());
+        }
+        storage.flushes.fetch_add(1, Relaxed);
+        storage.flush_micros.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
+        if events.blocking_send(Event::Flushed(count)).is_err() {
+            return;
+        }
+        if bytes >= UPKEEP_EVERY_BYTES {
+            bytes = 0;
+            storage.wake_upkeep();
+        }
+    }
+}
+
+/// The upkeep thread.
+pub fn tend_log(shared: &Shared, mut survivors: Option<BTreeSet<MemberId>>) {
+    let storage = &shared.storage;
+    let mut tend = || -> Result<(), LogError> {
+        let base = storage.shelf.base();
+        if storage.shelf.tend(storage.released.load(Relaxed))? {
+            storage.wake_upkeep();
+        }
+        note_trimming(shared, base);
+        let is_over = |survivors: &mut BTreeSet<_>| {
+            let voters = Membership::committed_in(&storage.shelf.outline()).voters;
+            voters.is_subset(survivors)
+        };
+        if survivors.take_if(is_over).is_some() {
+            offline::remove_survivors(&*storage.directory)?;
+        }
+        Ok(())
+    };
+    while storage.upkeep.take().is_some() {
+        if let Err(error) = tend() {
+            return shared.fail(error.to_string());
+        }
+    }
+}
+
+fn note_trimming(shared: &Shared, base_before: Index) {
+    let base = shared.storage.shelf.base();
+    if base > base_before {
+        shared.submit(move |node| node.trimmed(base));
+    }
+}
+
+/// Reads from disk, blocking. Damage among released entries is trimmed away; any other stops the
+/// peer, whose next start fetches the entries from the other members.
+pub fn read_log(shared: &Shared, from: Index, bytes_max: usize) -> Result<Vec<Entry>, LogError> {
+    let storage = &shared.storage;
+    let error = match storage.shelf.read(from, bytes_max) {
+        Err(error) if !matches!(error, LogError::Trimmed(_)) => error,
+        other => return other,
+    };
+    if shared.inbox.lock().closed {
+        return Err(error);
+    }
+    if matches!(error, LogError::Corrupt { .. }) {
+        let base = storage.shelf.base();
+        let is_gone = storage.shelf.trim_damage(from, storage.released.load(Relaxed));
+        note_trimming(shared, base);
+        if is_gone.is_ok_and(|is_gone| is_gone) {
+            tracing::warn!("{error}; it was no longer needed here, and has been trimmed");
+            return Err(LogError::Trimmed(from));
+        }
+        *storage.damaged.lock() = Some(from);
+        shared.fail(format!("{error}; restart this member to fetch it from the others"));
+    } else {
+        shared.fail(error.to_string());
+    }
+    Err(error)
+}

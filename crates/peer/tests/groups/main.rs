@@ -1,0 +1,4 @@
+//! Groups of real peers, with sockets and disks, in one process.
+
+mod agreement;
+mod group;
