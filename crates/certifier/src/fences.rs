@@ -14,17 +14,11 @@ const FENCES_MAX: usize = 64;
 /// Keys behind one fence, a table each. Further ones are ignored.
 const FENCE_KEYS_MAX: usize = 1 << 16;
 
-/// The process that raised a fence, so that the others can lift it when that process is gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holder {
-    pub member: MemberId,
-    pub incarnation: u64,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fence {
     pub id: FenceId,
-    pub holder: Holder,
+    /// The member that raised it, so that the others can lift it when that member is gone.
+    pub holder: MemberId,
     keys: BTreeSet<Key>,
 }
 
@@ -36,7 +30,7 @@ impl Fences {
         &self.0
     }
 
-    pub fn raise(&mut self, id: FenceId, holder: Holder, keys: &[Key]) {
+    pub fn raise(&mut self, id: FenceId, holder: MemberId, keys: &[Key]) {
         if self.0.len() < FENCES_MAX && self.0.iter().all(|fence| fence.id != id) {
             self.0.push(Fence { id, holder, keys: BTreeSet::new() });
         }

@@ -9,9 +9,9 @@
 mod fences;
 mod window;
 
-pub use fences::{Fence, Holder};
+pub use fences::Fence;
 use interlock_writeset::{
-    Claim, FenceId, Key, Outcome, Position, TransactionId, Verdict, WriteSet,
+    Claim, FenceId, Key, MemberId, Outcome, Position, TransactionId, Verdict, WriteSet,
 };
 use serde::{Deserialize, Serialize};
 pub use window::WindowSize;
@@ -113,7 +113,7 @@ impl Certifier {
     }
 
     /// Turns away other write sets that claim `keys`, until the fence is lifted.
-    pub fn raise_fence(&mut self, id: FenceId, holder: Holder, keys: &[Key]) {
+    pub fn raise_fence(&mut self, id: FenceId, holder: MemberId, keys: &[Key]) {
         self.advance();
         self.fences.raise(id, holder, keys);
     }

@@ -5,7 +5,7 @@
 use std::error::Error;
 
 use goldenscript::{Command, Context, Runner};
-use interlock_certifier::{Certifier, Holder, WindowSize};
+use interlock_certifier::{Certifier, WindowSize};
 use interlock_writeset::{
     Claim, FenceId, Key, MemberId, Position, TransactionId, Verdict, WriteSet,
 };
@@ -51,9 +51,8 @@ impl Runner for Script {
             }
             "settle" => format!("{:?}", self.0.settle(name.ok_or("no name")?)),
             "raise" => {
-                let holder = Holder { member: MemberId(1), incarnation: 1 };
                 let keys: Vec<_> = keys(args.take_key("keys")).collect();
-                self.0.raise_fence(fence.ok_or("no fence")?, holder, &keys);
+                self.0.raise_fence(fence.ok_or("no fence")?, MemberId(1), &keys);
                 "raised".into()
             }
             "lift" => {

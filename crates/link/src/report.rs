@@ -22,7 +22,7 @@ pub enum Report<'a> {
     Deallocate(Option<&'a str>),
     /// An applier is about to wait for the transaction that backend `pid` was running at
     /// `seen_at_nanos` on `CLOCK_MONOTONIC`.
-    Blocked { pid: i32, seen_at_nanos: u64 },
+    Blocked { pid: i32, seen_at_nanos: u64, table: Option<&'a str> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,86 @@
+//! One backend that applies batches, and sees each through to its commit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use interlock_link::{Changes, Report};
+use interlock_writeset::codec;
+
+use super::blockers::{Blockers, Standoff};
+use super::schedule::Batch;
+use crate::Failure;
+use crate::postgres::{Connection, Event, SqlError};
+
+/// How often a batch that is still under way is checked for a lock wait. An applier reports a
+/// wait for a row itself, so this finds the others, and gives short readers time to end.
+const BLOCKER_POLL: Duration = Duration::from_millis(25);
+
+/// Tries at a batch that fails for a passing reason, before the member gives up and says why.
+const TRIES_MAX: u32 = 50;
+const RETRY_STEP: Duration = Duration::from_millis(2);
+
+pub struct Applier {
+    connection: Connection,
+    blockers: Arc<Blockers>,
+}
+
+impl Applier {
+    pub async fn new(mut connection: Connection, blockers: Arc<Blockers>) -> Result<Self, Failure> {
+        connection.prepare("SELECT interlock.apply($1)").await?;
+        Ok(Self { connection, blockers })
+    }
+
+    pub async fn apply(&mut self, mut batch: Batch) -> Result<(), Failure> {
+        let mut tries = 0;
+        loop {
+            let Some(error) = self.attempt(&batch).await? else { return Ok(()) };
+            tries += 1;
+            let what = format!("after position {}: {error}", batch.after);
+            if error.is_corruption() {
+                return Err(Failure::Damaged(what));
+            }
+            if !error.is_transient() || tries == TRIES_MAX {
+                return Err(Failure::Apply(what));
+            }
+            tracing::debug!("applying a batch again {what}");
+            // If it was in the way of an earlier batch, it must now wait for its turn.
+            batch.late.splice(..0, batch.early.drain(..));
+            tokio::time::sleep(RETRY_STEP * tries).await;
+        }
+    }
+
+    /// Sends the batch once. Returns the error that rolled it back, if one did.
+    async fn attempt(&mut self, batch: &Batch) -> Result<Option<SqlError>, Failure> {
+        fn borrow(changes: &[Bytes]) -> Vec<Changes<'_>> {
+            changes.iter().map(|bytes| Changes(bytes)).collect()
+        }
+        let (early, late) = (borrow(&batch.early), borrow(&batch.late));
+        let message = interlock_link::Batch { after: batch.after, upto: batch.upto, early, late };
+        let size: usize = batch.early.iter().chain(&batch.late).map(|it| it.len() + 4).sum();
+        let mut encoded = Vec::with_capacity(size + 32);
+        codec::encode_into(&message, &mut encoded);
+        self.connection.execute(&encoded).await?;
+        drop(encoded);
+
+        let mut failed = None;
+        let mut standoff = Standoff::default();
+        loop {
+            let Ok(event) = tokio::time::timeout(BLOCKER_POLL, self.connection.next()).await else {
+                self.blockers.clear_way(self.connection.pid(), &mut standoff).await?;
+                continue;
+            };
+            match event? {
+                Event::Ready => return Ok(failed),
+                Event::Error(error) => failed = Some(error),
+                Event::Report(bytes) => {
+                    if let Ok(Report::Blocked { pid, seen_at_nanos, table }) = codec::decode(&bytes)
+                    {
+                        self.blockers.preempt(pid, seen_at_nanos, table);
+                    }
+                }
+                Event::Value(_) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The thread that reads the log, certifies it, feeds the appliers and hands out the answers.
+
+mod applier;
+mod blockers;
+mod schedule;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use interlock_peer::{Committed, Index};
+use interlock_writeset::Position;
+pub use schedule::{Task, Work};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+
+use self::applier::Applier;
+use self::blockers::Blockers;
+use self::schedule::{Batch, Next, Schedule};
+use crate::command::{Reply, Ticket};
+use crate::ledger::Ledger;
+use crate::postgres::Connection;
+use crate::shared::{Applied, Shared};
+use crate::{Failure, Tally};
+
+/// Log read at one go. Certifying more than this between batches would leave appliers idle.
+const READ_BYTES: usize = 128 << 10;
+
+/// How often a capped member looks whether it may apply more.
+const CAP_STEP: Duration = Duration::from_millis(5);
+
+/// How long apply stands still for a mark.
+const MARK_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Asks for a copy of the ledger as it stands between two entries.
+pub type LedgerRequests = mpsc::Sender<oneshot::Sender<Ledger>>;
+
+/// Starts the thread, and returns once it has found that PostgreSQL connects with `ledger`.
+pub async fn start(shared: Arc<Shared>, ledger: Ledger) -> Result<LedgerRequests, Failure> {
+    let (requests, requested) = mpsc::channel(1);
+    let (ready, started) = oneshot::channel();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.map_err(|error| Failure::Disk(format!("could not start: {error}")))?;
+    let follow = shared.guard({
+        let shared = shared.clone();
+        async move {
+            let follower = Follower::connect(shared, ledger).await?;
+            let _ = ready.send(());
+            follower.run(requested).await
+        }
+    });
+    std::thread::Builder::new()
+        .name("replicator".into())
+        .spawn(move || runtime.block_on(follow))
+        .map_err(|error| Failure::Disk(format!("could not start a thread: {error}")))?;
+    match started.await {
+        Ok(()) => Ok(requests),
+        Err(_) => Err(shared.failed().await),
+    }
+}
+
+struct Follower {
+    shared: Arc<Shared>,
+    ledger: Ledger,
+    schedule: Schedule,
+    /// Free appliers. The last to come back goes first, because its caches are warm.
+    free: Vec<Applier>,
+    busy: JoinSet<Result<(Applier, Position), Failure>>,
+    /// Entries that are not all applied yet, each with its last position.
+    entries: VecDeque<(Position, Index)>,
+    /// Answers for this process that wait for their position to be applied.
+    replies: VecDeque<(Position, Ticket, Reply)>,
+    tally: Tally,
+    /// Under a cap, the time up to which the allowance has been spent.
+    spent_until: Instant,
+}
+
+impl Follower {
+    async fn connect(shared: Arc<Shared>, ledger: Ledger) -> Result<Self, Failure> {
+        let mut control = Connection::open(&shared.config).await?;
+        let stored = control.position("SELECT interlock.recover()").await?;
+        if stored < ledger.stored {
+            return Err(Failure::Damaged(format!(
+                "PostgreSQL is at position {stored}, but the checkpoint needs {}",
+                ledger.stored
+            )));
+        }
+        let mut connections = Vec::new();
+        for _ in 0..shared.config.appliers.max(1) {
+            connections.push(Connection::open(&shared.config).await?);
+        }
+        let pids = connections.iter().map(Connection::pid).collect();
+        let blockers = Arc::new(Blockers::new(shared.clone(), control, pids));
+        let mut free = Vec::new();
+        for connection in connections {
+            free.push(Applier::new(connection, blockers.clone()).await?);
+        }
+        Ok(Self {
+            shared,
+            schedule: Schedule::new(ledger.certifier.position(), stored),
+            entries: VecDeque::from([(ledger.certifier.position(), ledger.index)]),
+            ledger,
+            free,
+            busy: JoinSet::new(),
+            replies: VecDeque::new(),
+            tally: Tally::default(),
+            spent_until: Instant::now(),
+        })
+    }
+
+    async fn run(
+        mut self,
+        mut requested: mpsc::Receiver<oneshot::Sender<Ledger>>,
+    ) -> Result<(), Failure> {
+        let mut reader = self.shared.peer.reader(self.ledger.index);
+        let mut pace = self.shared.pace.subscribe();
+        loop {
+            self.dispatch().await;
+            let limit = *pace.borrow_and_update();
+            self.publish(limit);
+            let paced = self.replies.front().is_some_and(|&(position, ..)| position > limit);
+            let capped = self.cap() > 0 && self.schedule.has_waiting();
+            tokio::select! {
+                biased;
+                Some(ended) = self.busy.join_next() => {
+                    let (applier, upto) = ended.expect("an applier panicked")?;
+                    self.schedule.committed(upto);
+                    self.free.push(applier);
+                }
+                Some(request) = requested.recv() => drop(request.send(self.ledger.clone())),
+                entries = reader.next(READ_BYTES), if self.schedule.has_room() => {
+                    self.certify(&entries.map_err(|error| Failure::Log(error.to_string()))?)?;
+                }
+                _ = pace.changed(), if paced => {}
+                () = async { tokio::time::sleep(CAP_STEP).await }, if capped => {}
+            }
+        }
+    }
+
+    fn certify(&mut self, entries: &[Committed]) -> Result<(), Failure> {
+        let me = self.shared.peer.incarnation();
+        for entry in entries {
+            let read = self.ledger.read(entry, |step| {
+                self.tally.count(step.reply);
+                self.schedule.push(step.position, step.task);
+                if step.incarnation == me {
+                    self.replies.push_back((step.position, step.ticket, step.reply));
+                }
+            });
+            read.map_err(|error| Failure::Log(format!("entry {}: {error}", entry.index)))?;
+            self.entries.push_back((self.ledger.certifier.position(), entry.index));
+            let commands = entry.proposal.iter().flat_map(|proposal| &proposal.commands);
+            self.tally.log_bytes += commands.map(|bytes| bytes.len() as u64).sum::<u64>();
+        }
+        self.tally.history = self.ledger.certifier.history_len() as u64;
+        self.tally.horizon = self.ledger.certifier.horizon();
+        Ok(())
+    }
+
+    async fn dispatch(&mut self) {
+        while !self.free.is_empty() {
+            let allowance = self.allowance();
+            match self.schedule.next(allowance) {
+                Some(Next::Batch(batch)) => self.hand_out(batch),
+                Some(Next::Mark(token, position)) => {
+                    let hook = (self.shared.hooks.mark)(token, position);
+                    let _ = tokio::time::timeout(MARK_PATIENCE, hook).await;
+                }
+                None => break,
+            }
+        }
+    }
+
+    fn hand_out(&mut self, batch: Batch) {
+        self.tally.batches += 1;
+        if let cap @ 1.. = self.cap() {
+            self.spent_until += Duration::from_secs_f64(batch.commits as f64 / cap as f64);
+        }
+        let mut applier = self.free.pop().expect("batches are cut for free appliers");
+        self.busy.spawn(async move {
+            let upto = batch.upto;
+            applier.apply(batch).await.map(|()| (applier, upto))
+        });
+    }
+
+    fn cap(&self) -> u64 {
+        self.shared.apply_rate.load(Relaxed)
+    }
+
+    /// How many commits the cap allows now. Idle time earns only a short burst.
+    fn allowance(&mut self) -> usize {
+        let cap @ 1.. = self.cap() else { return usize::MAX };
+        let now = Instant::now();
+        let burst = 4 * CAP_STEP + Duration::from_secs_f64(1.0 / cap as f64);
+        self.spent_until = self.spent_until.max(now - burst);
+        (now.saturating_duration_since(self.spent_until).as_secs_f64() * cap as f64) as usize
+    }
+
+    /// Tells the rest of the member what is applied, and answers up to the pace's `limit`.
+    fn publish(&mut self, limit: Position) {
+        let position = self.schedule.applied();
+        let mut index = self.shared.applied.borrow().index;
+        while let Some((_, ended)) = self.entries.pop_front_if(|(last, _)| *last <= position) {
+            index = ended;
+        }
+        let applied = Applied { position, index };
+        self.shared.applied.send_if_modified(|old| std::mem::replace(old, applied) != applied);
+        self.shared.set_fences(self.ledger.certifier.fences());
+        *self.shared.tally.lock() = self.tally;
+
+        let due = self.replies.partition_point(|&(at, ..)| at <= position.min(limit));
+        self.shared.answer(self.replies.drain(..due).map(|(_, ticket, reply)| (ticket, reply)));
+    }
+}

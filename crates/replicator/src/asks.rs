@@ -1,0 +1,108 @@
+//! Answers what running statements ask of the member. See [`interlock_link::Ask`].
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use interlock_link::{ASK_SOCKET_NAME, Answer, Ask};
+use interlock_writeset::{FenceId, codec};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+
+use crate::command::Command;
+use crate::{CommitError, Failure, Replicator};
+
+/// An ask carries at most a small write set.
+const ASK_BYTES_MAX: u32 = 16 << 20;
+
+/// How long to wait when out of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+pub fn listen(socket_dir: &Path) -> Result<UnixListener, Failure> {
+    let path = socket_dir.join(ASK_SOCKET_NAME);
+    let _ = fs::remove_file(&path);
+    // PostgreSQL may run as another user. The directory is what keeps everyone else out.
+    let open =
+        |listener| fs::set_permissions(&path, Permissions::from_mode(0o777)).map(|()| listener);
+    UnixListener::bind(&path)
+        .and_then(open)
+        .map_err(|error| Failure::Disk(format!("could not listen on {}: {error}", path.display())))
+}
+
+/// There is at most one connection for each of PostgreSQL's backends.
+pub async fn serve(replicator: Replicator, listener: UnixListener) -> Result<(), Failure> {
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        let mut backend = Backend { replicator: replicator.clone(), fence: None };
+        replicator.shared.spawn(async move {
+            let _ = backend.converse(socket).await;
+            backend.lift_fence();
+            Ok(())
+        });
+    }
+}
+
+struct Backend {
+    replicator: Replicator,
+    /// The last fence it raised, which may have fallen since.
+    fence: Option<FenceId>,
+}
+
+impl Backend {
+    async fn converse(&mut self, mut socket: UnixStream) -> io::Result<()> {
+        loop {
+            let length = socket.read_u32().await?;
+            if length > ASK_BYTES_MAX {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            let mut frame = vec![0; length as usize];
+            socket.read_exact(&mut frame).await?;
+            let ask = codec::decode(&frame).map_err(io::Error::other)?;
+            let answer = tokio::select! {
+                answer = self.answer(ask) => answer,
+                // A backend says nothing while it waits, so this is its hanging up.
+                _ = socket.read_u8() => return Ok(()),
+            };
+            let body = codec::encode(&answer.unwrap_or_else(|error| Answer::Failed {
+                sqlstate: error.sqlstate().into(),
+                message: error.to_string(),
+            }));
+            socket.write_all(&[&(body.len() as u32).to_be_bytes()[..], &body].concat()).await?;
+        }
+    }
+
+    async fn answer(&mut self, ask: Ask<'_>) -> Result<Answer, CommitError> {
+        Ok(match ask {
+            Ask::Synchronize => match self.replicator.synchronize().await {
+                Ok(()) => Answer::Done,
+                Err(why) => Answer::Failed { sqlstate: "57P03".into(), message: why.to_string() },
+            },
+            Ask::Commit(write_set) => {
+                Answer::Verdict(self.replicator.commit(Bytes::copy_from_slice(write_set)).await?)
+            }
+            Ask::Fence { fence, keys } => {
+                if self.fence != Some(fence) {
+                    self.lift_fence();
+                    self.fence = Some(fence);
+                }
+                self.replicator.shared.submit(Command::RaiseFence(fence, keys)).await?;
+                Answer::Done
+            }
+            Ask::Outcome(name) => Answer::Outcome(self.replicator.outcome(name).await?),
+            Ask::Status => Answer::Status((self.replicator.shared.hooks.status)()),
+        })
+    }
+
+    /// Proposals keep their order, so this lands after the command that raised the fence.
+    fn lift_fence(&mut self) {
+        if let Some(fence) = self.fence.take() {
+            self.replicator.shared.lift_fence(fence);
+        }
+    }
+}

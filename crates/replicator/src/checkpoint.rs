@@ -1,0 +1,142 @@
+//! Saves the ledger, so that the log before it can be trimmed.
+//!
+//! A checkpoint is written only once PostgreSQL has flushed everything before it. So whatever
+//! PostgreSQL forgets in a crash lies after the checkpoint, and is still in the log.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlock_peer::Index;
+use interlock_writeset::codec;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::Failure;
+use crate::apply::LedgerRequests;
+use crate::ledger::Ledger;
+use crate::postgres::Connection;
+use crate::shared::Shared;
+
+const FILE_NAME: &str = "checkpoint";
+
+/// The last byte is the format's version.
+const MAGIC: [u8; 8] = *b"ILCERT\0\x01";
+
+/// How often to look whether enough log has been read for another checkpoint.
+const POLL: Duration = Duration::from_millis(500);
+
+/// The file is flushed in pieces of this size, so that no flush of the log queues behind it all.
+const FLUSH_BYTES: usize = 2 << 20;
+
+pub type Request = oneshot::Sender<(Index, Vec<u8>)>;
+
+/// Takes checkpoints as the log grows, and when asked.
+pub async fn keep(
+    shared: Arc<Shared>,
+    ledgers: LedgerRequests,
+    mut requests: mpsc::Receiver<Request>,
+) -> Result<(), Failure> {
+    let mut read_at_last = 0;
+    loop {
+        let request = tokio::time::timeout(POLL, requests.recv()).await.ok().flatten();
+        let read = shared.tally.lock().log_bytes;
+        if request.is_none() && read - read_at_last < shared.config.checkpoint_bytes {
+            continue;
+        }
+        read_at_last = read;
+        let taken = take(&shared, &ledgers).await?;
+        shared.peer.release(taken.0);
+        if let Some(request) = request {
+            let _ = request.send(taken);
+        }
+    }
+}
+
+async fn take(shared: &Arc<Shared>, ledgers: &LedgerRequests) -> Result<(Index, Vec<u8>), Failure> {
+    let (request, answer) = oneshot::channel();
+    let _ = ledgers.send(request).await;
+    let Ok(ledger) = answer.await else { return Err(shared.failed().await) };
+    shared.applied_through(ledger.index).await;
+    let mut connection = Connection::open(&shared.config).await?;
+    let durable = connection.position("SELECT interlock.flush()").await?;
+    assert!(durable >= ledger.stored, "flushed {durable}, but had applied {}", ledger.stored);
+
+    let dir = shared.config.dir.clone();
+    // Whoever stops the replicator may replace the directory next, so it waits for this write.
+    let running = shared.running();
+    let save = tokio::task::spawn_blocking(move || {
+        let _running = running;
+        let bytes = encode(&ledger);
+        install_checkpoint(&dir, &bytes).map(|()| (ledger.index, bytes))
+    });
+    let saved = save.await.map_err(|_| Failure::Stopped)?;
+    saved.map_err(|error| Failure::Disk(format!("could not write a checkpoint: {error}")))
+}
+
+/// Makes `bytes`, as another member's [`Replicator::checkpoint`](crate::Replicator::checkpoint)
+/// returned them, the checkpoint in `dir`. A crash leaves either the old one or the new.
+pub fn install_checkpoint(dir: &Path, bytes: &[u8]) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    let draft = dir.join(FILE_NAME).with_extension("new");
+    let mut file = File::create(&draft)?;
+    for piece in bytes.chunks(FLUSH_BYTES) {
+        file.write_all(piece)?;
+        file.sync_data()?;
+    }
+    fs::rename(&draft, dir.join(FILE_NAME))?;
+    File::open(dir)?.sync_all()
+}
+
+/// The last checkpoint, or the ledger of an empty log if none was ever taken.
+pub async fn load(dir: &Path) -> Result<Ledger, Failure> {
+    let path = dir.join(FILE_NAME);
+    let load = tokio::task::spawn_blocking(move || match fs::read(&path) {
+        Ok(bytes) => decode(&bytes),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Ledger::default()),
+        Err(error) => Err(Failure::Disk(format!("could not read {}: {error}", path.display()))),
+    });
+    load.await.map_err(|_| Failure::Stopped)?
+}
+
+fn encode(ledger: &Ledger) -> Vec<u8> {
+    let mut bytes = MAGIC.to_vec();
+    codec::encode_into(ledger, &mut bytes);
+    bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+    bytes
+}
+
+fn decode(bytes: &[u8]) -> Result<Ledger, Failure> {
+    let damaged = || Failure::Damaged("the certifier's checkpoint is corrupt".into());
+    let (content, checksum) = bytes.split_last_chunk().ok_or_else(damaged)?;
+    if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) {
+        return Err(damaged());
+    }
+    let body = content.strip_prefix(&MAGIC).ok_or_else(|| {
+        Failure::Disk("the certifier's checkpoint was written by another version".into())
+    })?;
+    codec::decode(body).map_err(|_| damaged())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_checkpoint_comes_back_whole_or_not_at_all() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut ledger = load(dir.path()).await.unwrap();
+        ledger.stored = ledger.certifier.advance();
+        let bytes = encode(&ledger);
+        install_checkpoint(dir.path(), &bytes).unwrap();
+        assert_eq!(load(dir.path()).await.unwrap().stored, ledger.stored);
+
+        for at in 0..bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[at] ^= 1;
+            assert!(matches!(decode(&flipped), Err(Failure::Damaged(_))));
+            assert!(matches!(decode(&bytes[..at]), Err(Failure::Damaged(_))));
+        }
+    }
+}

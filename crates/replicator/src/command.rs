@@ -1,0 +1,40 @@
+//! What members put in the log.
+
+use bytes::Bytes;
+use interlock_writeset::{FenceId, Key, Outcome, TransactionId, Verdict, codec};
+use serde::{Deserialize, Serialize};
+
+/// Tells a member's commands apart, so that each answer finds whoever waits for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// These are stored in the log: add variants at the end only.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command<'a> {
+    /// An encoded write set.
+    Write(#[serde(serialize_with = "codec::as_bytes")] &'a [u8]),
+    RaiseFence(FenceId, Vec<Key>),
+    LiftFence(FenceId),
+    Settle(TransactionId),
+    Mark(u64),
+}
+
+impl<'a> Command<'a> {
+    pub fn encode(&self, ticket: Ticket) -> Bytes {
+        let payload = if let Self::Write(bytes) = self { bytes.len() } else { 0 };
+        let mut out = Vec::with_capacity(payload + 24);
+        codec::encode_into(&(ticket, self), &mut out);
+        out.into()
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Result<(Ticket, Self), codec::Malformed> {
+        codec::decode(bytes)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Verdict(Verdict),
+    Outcome(Outcome),
+    Done,
+}

@@ -1,0 +1,48 @@
+//! What a replicator is given when it starts.
+
+use std::path::PathBuf;
+use std::pin::Pin;
+use std::time::Duration;
+
+use interlock_writeset::{MemberId, Position};
+
+#[derive(Clone, Debug)]
+pub struct ReplicatorConfig {
+    pub member: MemberId,
+    /// Where the certifier's checkpoint is kept.
+    pub dir: PathBuf,
+    /// PostgreSQL's private socket directory, and the port in its socket's name.
+    pub socket_dir: PathBuf,
+    pub port: u16,
+    pub database: String,
+    /// Backends that apply batches side by side.
+    pub appliers: usize,
+    /// Log read between checkpoints. The log cannot be trimmed past the last checkpoint, so this
+    /// should be well under its retention.
+    pub checkpoint_bytes: u64,
+    /// A larger write set is refused.
+    pub write_set_bytes_max: usize,
+    /// How stale a read may be, unless its client asked for local reads. A member that is
+    /// further behind than this refuses writes.
+    pub staleness_max: Duration,
+    /// How long a schema change may keep writers off its tables.
+    pub fence_age_max: Duration,
+}
+
+pub type PreemptHook = Box<dyn Fn(i32, u64, Option<&str>) -> bool + Send + Sync>;
+
+pub type MarkHook =
+    Box<dyn Fn(u64, Position) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
+
+/// How the replicator reaches the rest of the member.
+pub struct Hooks {
+    /// An applier waits for the transaction that the backend with this process id was running at
+    /// this time on `CLOCK_MONOTONIC`: roll it back. The table is named if it is known.
+    /// Returns false if no client has that backend.
+    pub preempt: PreemptHook,
+    /// The member's status as JSON, for the SQL views.
+    pub status: Box<dyn Fn() -> String + Send + Sync>,
+    /// Called with a mark's token and position while exactly the commits before it are visible.
+    /// Nothing is applied until the future ends, so it should take a snapshot and no more.
+    pub mark: MarkHook,
+}

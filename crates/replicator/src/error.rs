@@ -1,0 +1,53 @@
+//! The ways in which the replicator says no.
+
+use crate::Standing;
+
+/// Why a replicator stopped.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// Restarting PostgreSQL and the replicator may help.
+    #[error("lost contact with PostgreSQL: {0}")]
+    PostgresLost(String),
+    /// This member's copy cannot follow the log. Only another member's state can mend it.
+    #[error("this member's data cannot follow the log: {0}")]
+    Damaged(String),
+    /// The log could not be read from where this member's copy stands.
+    #[error("could not read the log: {0}")]
+    Log(String),
+    /// PostgreSQL refused a certified change, for a reason that waiting does not cure.
+    #[error("could not apply a commit: {0}")]
+    Apply(String),
+    #[error("{0}")]
+    Disk(String),
+    #[error("the replicator was stopped")]
+    Stopped,
+}
+
+/// The member cannot vouch for how fresh its data is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this member is {0}")]
+pub struct Unavailable(pub Standing);
+
+/// A commit that got no verdict. After all but `Unknown`, it certainly did not commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommitError {
+    #[error("cannot write on a member that is {0}")]
+    Refused(Standing),
+    #[error("transaction is too large to replicate")]
+    TooLarge,
+    #[error("write set is malformed")]
+    Malformed,
+    #[error("lost contact with the group while the commit was in flight")]
+    Unknown,
+}
+
+impl CommitError {
+    pub fn sqlstate(self) -> &'static str {
+        match self {
+            Self::Refused(_) => "25006",
+            Self::TooLarge => "54000",
+            Self::Malformed => "XX000",
+            Self::Unknown => "08007",
+        }
+    }
+}

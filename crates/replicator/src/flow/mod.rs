@@ -1,0 +1,140 @@
+//! Flow control: members tell each other how far they are, and each decides for itself whether to
+//! serve and how fast to answer its writers. Nothing here bears on a verdict.
+
+mod fences;
+mod monitor;
+mod pace;
+#[cfg(test)]
+mod simulation;
+mod trail;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use interlock_writeset::{MemberId, codec};
+pub use monitor::{Monitor, Standing};
+
+use self::fences::FenceWatch;
+use self::monitor::{Gossip, Observation};
+use self::pace::Pace;
+use crate::Failure;
+use crate::shared::{Shared, has_leader};
+
+/// The peer channel that gossip travels on.
+const GOSSIP_CHANNEL: u8 = 1;
+
+/// A lagging member gives its waiting writers this long before it says their outcome is unknown.
+const LAGGING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How often a lagging leader tries to hand over.
+const HAND_OVER_PAUSE: Duration = Duration::from_secs(2);
+
+pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
+    let mut gossip = shared.peer.listen(GOSSIP_CHANNEL);
+    let mut status = shared.peer.status();
+    let mut applied = shared.applied.subscribe();
+    let mut control = Control::new(shared.clone());
+    let mut barrier = pin!(shared.barrier());
+    let mut barrier_began = Some(shared.now());
+    loop {
+        // Gossip waits for the tick, which saves a wake-up for each message.
+        while let Ok((member, bytes)) = gossip.try_recv() {
+            if let Ok(heard) = codec::decode::<Gossip>(&bytes) {
+                shared.monitor.lock().hear(shared.now(), member, heard);
+            }
+        }
+        let position = applied.borrow().position;
+        let peer = status.borrow_and_update().clone();
+        shared.has_leader.store(has_leader(&peer), Relaxed);
+        let seen = Observation {
+            applied: position,
+            voters: peer.voters.len(),
+            has_quorum: peer.has_quorum,
+            suspect: peer.suspect,
+        };
+        control.tick(seen, peer.leader == Some(shared.config.member));
+
+        let (pause, busy, wants_barrier) = {
+            let monitor = shared.monitor.lock();
+            (monitor.tick_period(), monitor.is_busy(), monitor.wants_barrier())
+        };
+        if wants_barrier && barrier_began.is_none() {
+            barrier_began = Some(shared.now());
+            barrier.set(shared.barrier());
+        }
+        let burst = applied.wait_for(|now| now.position.since(position) > pace::WINDOW_MIN / 4);
+        tokio::select! {
+            () = tokio::time::sleep(pause) => {}
+            Ok(()) = status.changed() => {}
+            _ = burst, if !busy => {}
+            () = &mut barrier, if barrier_began.is_some() => {
+                shared.monitor.lock().confirm(barrier_began.take().unwrap_or_default());
+            }
+        }
+    }
+}
+
+struct Control {
+    shared: Arc<Shared>,
+    pace: Pace,
+    fences: FenceWatch,
+    standing_since: Duration,
+    handed_over_at: Option<Duration>,
+}
+
+impl Control {
+    fn new(shared: Arc<Shared>) -> Self {
+        let fences = FenceWatch::new(shared.config.fence_age_max);
+        let standing_since = shared.now();
+        Self { shared, pace: Pace::default(), fences, standing_since, handed_over_at: None }
+    }
+
+    fn tick(&mut self, seen: Observation, leads: bool) {
+        let shared = self.shared.clone();
+        let now = shared.now();
+        let mut monitor = shared.monitor.lock();
+        let before = monitor.standing();
+        if let Some(reason) = monitor.tick(now, seen) {
+            self.standing_since = now;
+            tracing::info!("now {}: {reason}", monitor.standing());
+        }
+        let standing = monitor.standing();
+        shared.keep_fresh_until(monitor.fresh_until());
+        shared.peer.tell(None, GOSSIP_CHANNEL, codec::encode(&monitor.gossip()).into());
+
+        let limit = self.pace.limit(now, monitor.majority());
+        shared.pace.send_if_modified(|old| std::mem::replace(old, limit) != limit);
+
+        if standing == Standing::Online {
+            // Before it first serves, any fence in this member's name is from an earlier life.
+            let gone = |holder| match holder == shared.config.member {
+                true => before == Standing::Recovering,
+                false => monitor.is_gone(now, holder),
+            };
+            let due = self.fences.due(now, &shared.fences.borrow(), gone);
+            due.into_iter().for_each(|fence| shared.lift_fence(fence));
+        }
+        shared.set_standing(standing);
+
+        let lagging = standing == Standing::Lagging;
+        if standing == Standing::Minority || lagging && now - self.standing_since > LAGGING_PATIENCE
+        {
+            shared.abandon();
+        }
+        if lagging && leads && self.handed_over_at.is_none_or(|at| now - at > HAND_OVER_PAUSE) {
+            self.handed_over_at = Some(now);
+            self.hand_over(monitor.fittest());
+        }
+    }
+
+    fn hand_over(&self, to: Option<MemberId>) {
+        let peer = self.shared.peer.clone();
+        self.shared.spawn(async move {
+            // Tried again while this member still leads.
+            let _ = peer.hand_over(to).await;
+            Ok(())
+        });
+    }
+}

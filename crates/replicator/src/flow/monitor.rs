@@ -1,0 +1,310 @@
+//! Decides whether this member should serve.
+//!
+//! A member lags only in comparison with the majority. When all are slow, or all wait for one
+//! long entry, none of them lags, and it is the pace that holds the writers back.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use interlock_writeset::{MemberId, Position};
+use serde::{Deserialize, Serialize};
+
+use super::trail::Trail;
+use crate::MemberProgress;
+
+/// How often members tick and gossip, while the group is busy and while it is not.
+const BUSY_TICK: Duration = Duration::from_millis(25);
+const QUIET_TICK: Duration = Duration::from_millis(200);
+
+/// Transactions a second from which the group counts as busy.
+const BUSY_RATE: f64 = 500.0;
+
+/// A member that has said nothing for this long is left out of the majority.
+const SILENCE: Duration = Duration::from_millis(700);
+
+/// A member that has said nothing for this long loses its fences.
+const ABSENCE: Duration = Duration::from_secs(2);
+
+/// A member that is fewer transactions behind than this is working through something large, and
+/// gets `LARGE_ENTRY_FACTOR` times as long. Its readers wait meanwhile.
+const LAG_TRANSACTIONS_MIN: u64 = 100;
+const LARGE_ENTRY_FACTOR: u32 = 10;
+
+/// A member can stay within the staleness bound and still spoil every client's latency. Time
+/// counts as strained while it trails the majority by this much, or its tick is this late.
+const STRAINED_LAG: Duration = Duration::from_millis(50);
+const STRAINED_TICK: Duration = Duration::from_millis(15);
+
+/// The strained share of about this long decides: over the upper mark a member lags, if a
+/// majority is under the lower.
+const STRAIN_MEMORY: Duration = Duration::from_secs(3);
+const STRAIN_HIGH: f64 = 0.35;
+const STRAIN_LOW: f64 = 0.1;
+
+/// A lagging member must keep up for this long before it serves again. The time doubles with
+/// each relapse, because a member may keep up only as long as it has no clients.
+const PROBATION_MIN: Duration = Duration::from_millis(250);
+const PROBATION_MAX: Duration = Duration::from_secs(32);
+
+/// After this long online, relapses are forgiven.
+const FORGIVENESS: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It has not yet caught up since PostgreSQL started.
+    Recovering,
+    Online,
+    /// It is too far behind the majority. It still stores the log and votes.
+    Lagging,
+    /// It cannot reach a majority.
+    Minority,
+    Stopped,
+}
+
+impl Standing {
+    /// In the order of their discriminants.
+    pub const ALL: [Self; 5] =
+        [Self::Recovering, Self::Online, Self::Lagging, Self::Minority, Self::Stopped];
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Recovering => "recovering",
+            Self::Online => "online",
+            Self::Lagging => "lagging",
+            Self::Minority => "cut off from the majority",
+            Self::Stopped => "stopped",
+        })
+    }
+}
+
+/// What each member tells the others at every tick.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Gossip {
+    standing: Standing,
+    applied: Position,
+    at_ease: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Observation {
+    pub applied: Position,
+    pub voters: usize,
+    /// Stays set through an ordinary election.
+    pub has_quorum: bool,
+    /// Consensus does not trust this member's disk yet.
+    pub suspect: bool,
+}
+
+#[derive(Debug)]
+pub struct Monitor {
+    staleness_max: Duration,
+    standing: Standing,
+    standing_since: Duration,
+    now: Duration,
+    seen: Observation,
+    others: BTreeMap<MemberId, (Duration, Gossip)>,
+    /// Behind the most advanced member, which is what a reader can notice.
+    behind_front: Trail,
+    behind_majority: Trail,
+    /// The front's position when its rate was last judged, and when that was.
+    rate_sample: (Position, Duration),
+    busy: bool,
+    strain: f64,
+    /// When this member last started, froze or was cut off. It may have missed anything until a
+    /// barrier that began after then has passed.
+    out_of_touch_at: Duration,
+    confirmed: bool,
+    keeping_up_since: Option<Duration>,
+    probation: Duration,
+}
+
+impl Monitor {
+    pub fn new(staleness_max: Duration) -> Self {
+        Self {
+            staleness_max,
+            standing: Standing::Recovering,
+            standing_since: Duration::ZERO,
+            now: Duration::ZERO,
+            seen: Observation::default(),
+            others: BTreeMap::new(),
+            behind_front: Trail::default(),
+            behind_majority: Trail::default(),
+            rate_sample: (Position::default(), Duration::ZERO),
+            busy: false,
+            strain: 0.0,
+            out_of_touch_at: Duration::ZERO,
+            confirmed: false,
+            keeping_up_since: None,
+            probation: PROBATION_MIN / 2,
+        }
+    }
+
+    pub fn hear(&mut self, now: Duration, member: MemberId, gossip: Gossip) {
+        self.others.insert(member, (now, gossip));
+    }
+
+    /// A barrier that began at `began` has passed.
+    pub fn confirm(&mut self, began: Duration) {
+        self.confirmed |= began >= self.out_of_touch_at;
+    }
+
+    /// Takes stock. If the standing changes, says why.
+    pub fn tick(&mut self, now: Duration, seen: Observation) -> Option<&'static str> {
+        let then = std::mem::replace(&mut self.now, now);
+        let late = (now - then).saturating_sub(self.tick_period());
+        let froze = late > self.staleness_max / 2;
+        self.seen = seen;
+        if froze || !seen.has_quorum {
+            (self.out_of_touch_at, self.confirmed) = (now, false);
+        }
+        self.others.retain(|_, (heard_at, _)| now - *heard_at < FORGIVENESS);
+
+        // What is heard after a freeze may have been true since it began.
+        let seen_at = if froze { then } else { now };
+        let front = self.present().map(|(_, it)| it.applied).fold(seen.applied, Position::max);
+        self.behind_front.follow(seen_at, front, seen.applied);
+        self.behind_majority.follow(seen_at, self.majority(), seen.applied);
+
+        let strained = late > STRAINED_TICK || self.behind_majority.age(now) >= STRAINED_LAG;
+        let weight = (now - then).min(QUIET_TICK).div_duration_f64(STRAIN_MEMORY);
+        self.strain += weight * (f64::from(self.busy && strained) - self.strain);
+        self.judge_rate(front);
+
+        let (standing, reason) = self.decide().filter(|&(next, _)| next != self.standing)?;
+        if standing == Standing::Lagging {
+            let forgiven = now - self.standing_since > FORGIVENESS;
+            self.probation = if forgiven { PROBATION_MIN } else { self.probation * 2 };
+            self.probation = self.probation.min(PROBATION_MAX);
+        }
+        (self.standing, self.standing_since, self.keeping_up_since) = (standing, now, None);
+        Some(reason)
+    }
+
+    fn judge_rate(&mut self, front: Position) {
+        let (before, then) = self.rate_sample;
+        let busy = front.since(before) as f64 >= BUSY_RATE * QUIET_TICK.as_secs_f64();
+        if busy || self.now - then >= QUIET_TICK {
+            (self.busy, self.rate_sample) = (busy, (front, self.now));
+        }
+    }
+
+    fn decide(&mut self) -> Option<(Standing, &'static str)> {
+        let lag = self.behind_majority.age(self.now);
+        let in_touch = self.confirmed && self.seen.has_quorum && !self.seen.suspect;
+        let caught_up = in_touch && lag <= self.staleness_max / 5;
+        match self.standing {
+            Standing::Recovering => caught_up.then_some((Standing::Online, "caught up")),
+            _ if !self.seen.has_quorum => {
+                Some((Standing::Minority, "no leader with a majority is in reach"))
+            }
+            Standing::Minority if caught_up => Some((Standing::Online, "the majority is in reach")),
+            _ if self.is_too_stale(lag) => {
+                Some((Standing::Lagging, "it is further behind than the staleness bound allows"))
+            }
+            Standing::Online if self.strain > STRAIN_HIGH && self.majority_is_at_ease() => {
+                Some((Standing::Lagging, "it is often late, and the majority is not"))
+            }
+            Standing::Lagging => {
+                let keeps_up =
+                    caught_up && (self.strain < STRAIN_LOW || !self.majority_is_at_ease());
+                let since = self.keeping_up_since.unwrap_or(self.now);
+                self.keeping_up_since = keeps_up.then_some(since);
+                (keeps_up && self.now - since >= self.probation)
+                    .then_some((Standing::Online, "caught up"))
+            }
+            _ => None,
+        }
+    }
+
+    fn is_too_stale(&self, lag: Duration) -> bool {
+        let many = self.majority().since(self.seen.applied) >= LAG_TRANSACTIONS_MIN;
+        lag > self.staleness_max * if many { 1 } else { LARGE_ENTRY_FACTOR }
+    }
+
+    fn majority_is_at_ease(&self) -> bool {
+        let at_ease = self.present().filter(|(_, it)| it.at_ease).count();
+        2 * at_ease > self.present().count() + 1
+    }
+
+    /// The other members that have spoken lately, and are past their recovery.
+    fn present(&self) -> impl Iterator<Item = (MemberId, &Gossip)> {
+        let present = self.others.iter().filter(|(_, (heard_at, gossip))| {
+            self.now.saturating_sub(*heard_at) < SILENCE && gossip.standing != Standing::Recovering
+        });
+        present.map(|(&member, (_, gossip))| (member, gossip))
+    }
+
+    /// What at least half of the members present have applied.
+    pub fn majority(&self) -> Position {
+        let mut applied: Vec<_> = self.present().map(|(_, it)| it.applied).collect();
+        applied.push(self.seen.applied);
+        applied.sort_unstable();
+        applied[applied.len() / 2]
+    }
+
+    /// Until when a snapshot is known to be within the staleness bound, if nothing more is applied.
+    pub fn fresh_until(&self) -> Duration {
+        if !self.confirmed {
+            return Duration::ZERO;
+        }
+        // Whatever was committed since a majority last spoke may be unknown here.
+        let mut heard: Vec<_> = self.others.values().map(|&(heard_at, _)| heard_at).collect();
+        heard.push(self.now);
+        heard.sort_unstable();
+        let Some(&majority_heard_at) = heard.iter().nth_back(self.seen.voters / 2) else {
+            return Duration::ZERO;
+        };
+        (self.now - self.staleness(self.now)).min(majority_heard_at) + self.staleness_max
+    }
+
+    pub fn staleness(&self, now: Duration) -> Duration {
+        self.behind_front.age(now)
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    pub fn gossip(&self) -> Gossip {
+        let at_ease = self.standing == Standing::Online && self.strain < STRAIN_LOW;
+        Gossip { standing: self.standing, applied: self.seen.applied, at_ease }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.busy
+    }
+
+    pub fn tick_period(&self) -> Duration {
+        if self.busy { BUSY_TICK } else { QUIET_TICK }
+    }
+
+    pub fn wants_barrier(&self) -> bool {
+        !self.confirmed
+    }
+
+    /// The member best placed to lead.
+    pub fn fittest(&self) -> Option<MemberId> {
+        self.present().max_by_key(|(_, it)| (it.at_ease, it.applied)).map(|(member, _)| member)
+    }
+
+    /// Whether a transaction that was running on `member` can no longer commit.
+    pub fn is_gone(&self, now: Duration, member: MemberId) -> bool {
+        let serving = self.others.get(&member).filter(|(_, it)| it.standing != Standing::Minority);
+        let heard_at = serving.map_or(Duration::ZERO, |&(heard_at, _)| heard_at);
+        now - heard_at.max(self.out_of_touch_at) > ABSENCE
+    }
+
+    pub fn others(&self, now: Duration) -> Vec<MemberProgress> {
+        let progress = |(&member, &(heard_at, Gossip { standing, applied, .. }))| MemberProgress {
+            member,
+            standing,
+            applied,
+            silent_for: now.saturating_sub(heard_at),
+        };
+        self.others.iter().map(progress).collect()
+    }
+}

@@ -1,0 +1,212 @@
+//! Runs the real monitor and pace of five members against a model of the rest, a millisecond at a
+//! time. Writers are a closed loop behind a fixed offered rate, and move off a member that refuses.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use interlock_writeset::{MemberId, Position};
+
+use super::monitor::{Monitor, Observation, Standing};
+use super::pace::Pace;
+
+const OFFERED_PER_MS: u64 = 10;
+const WRITERS_PER_MEMBER: usize = 100;
+const STALENESS_MAX: Duration = Duration::from_secs(1);
+
+struct Member {
+    monitor: Monitor,
+    pace: Pace,
+    applied: u64,
+    limit: u64,
+    unanswered: VecDeque<u64>,
+    next_tick: Duration,
+    applies_per_ms: u64,
+    /// Whether it is running in a given millisecond.
+    runs: fn(u64) -> bool,
+    reachable: bool,
+    changes: Vec<Standing>,
+}
+
+struct Group {
+    members: Vec<Member>,
+    ms: u64,
+    log: u64,
+}
+
+impl Group {
+    fn warm() -> Self {
+        let member = |_| Member {
+            monitor: Monitor::new(STALENESS_MAX),
+            pace: Pace::default(),
+            applied: 0,
+            limit: 0,
+            unanswered: VecDeque::new(),
+            next_tick: Duration::ZERO,
+            applies_per_ms: 40,
+            runs: |_| true,
+            reachable: true,
+            changes: Vec::new(),
+        };
+        let mut group = Self { members: (0..5).map(member).collect(), ms: 0, log: 0 };
+        group.run(2_000);
+        assert_eq!(group.changes(), vec![vec![Standing::Online]; 5]);
+        group
+    }
+
+    fn cap(&mut self, members: Range<usize>, per_ms: u64) {
+        self.members[members].iter_mut().for_each(|member| member.applies_per_ms = per_ms);
+    }
+
+    /// Each member's changes of standing since this was last called.
+    fn changes(&mut self) -> Vec<Vec<Standing>> {
+        self.members.iter_mut().map(|member| std::mem::take(&mut member.changes)).collect()
+    }
+
+    /// Returns the commits in each tenth of a second.
+    fn run(&mut self, ms: u64) -> Vec<u64> {
+        let tenth = |_| {
+            let before = self.log;
+            (0..100).for_each(|_| self.step());
+            self.log - before
+        };
+        (0..ms / 100).map(tenth).collect()
+    }
+
+    fn step(&mut self) {
+        self.ms += 1;
+        for turn in 0..OFFERED_PER_MS {
+            let takes = |&at: &usize| {
+                let member = &self.members[at];
+                (member.runs)(self.ms)
+                    && member.reachable
+                    && member.monitor.standing() == Standing::Online
+                    && member.unanswered.len() < WRITERS_PER_MEMBER
+            };
+            if let Some(at) = (0..5).map(|next| (turn as usize + next) % 5).find(takes) {
+                self.log += 1;
+                self.members[at].unanswered.push_back(self.log);
+            }
+        }
+        for at in 0..5 {
+            if (self.members[at].runs)(self.ms) {
+                self.work(at);
+            }
+        }
+    }
+
+    fn work(&mut self, at: usize) {
+        let now = Duration::from_millis(self.ms);
+        let member = &mut self.members[at];
+        if member.reachable {
+            member.applied = self.log.min(member.applied + member.applies_per_ms);
+        }
+        let answered = member.applied.min(member.limit);
+        member.unanswered.retain(|&position| position > answered);
+        if now < member.next_tick {
+            return;
+        }
+        if member.reachable && member.applied == self.log {
+            member.monitor.confirm(now);
+        }
+        let applied = Position(member.applied);
+        let seen = Observation { applied, voters: 5, has_quorum: member.reachable, suspect: false };
+        if member.monitor.tick(now, seen).is_some() {
+            member.changes.push(member.monitor.standing());
+        }
+        member.limit = member.pace.limit(now, member.monitor.majority()).0;
+        member.next_tick = now + member.monitor.tick_period();
+        let (gossip, reachable) = (member.monitor.gossip(), member.reachable);
+        for (to, other) in self.members.iter_mut().enumerate() {
+            if to != at && reachable && other.reachable {
+                other.monitor.hear(now, MemberId(at as u64 + 1), gossip);
+            }
+        }
+    }
+}
+
+fn only_first(changes: &[Standing]) -> Vec<Vec<Standing>> {
+    vec![changes.to_vec(), vec![], vec![], vec![], vec![]]
+}
+
+#[test]
+fn a_slow_member_steps_aside_once_and_comes_back() {
+    let mut group = Group::warm();
+    group.cap(0..1, 8);
+    assert!(group.run(120_000).iter().all(|&commits| commits == 1000));
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
+    assert!(group.members[0].monitor.fresh_until() < Duration::from_millis(group.ms));
+
+    group.cap(0..1, 40);
+    group.run(30_000);
+    assert_eq!(group.changes(), only_first(&[Standing::Online]));
+}
+
+#[test]
+fn a_member_that_is_stopped_half_of_the_time_steps_aside() {
+    let mut group = Group::warm();
+    group.members[0].runs = |ms| ms % 100 < 50;
+    assert!(group.run(60_000).iter().all(|&commits| commits == 1000));
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
+
+    group.members[0].runs = |_| true;
+    group.run(10_000);
+    assert_eq!(group.changes(), only_first(&[Standing::Online]));
+}
+
+#[test]
+fn a_slow_majority_paces_the_writers_evenly() {
+    let mut group = Group::warm();
+    group.cap(0..3, 6);
+    group.run(10_000);
+    let tenths = group.run(60_000);
+    assert!(tenths.iter().all(|commits| (540..=660).contains(commits)), "{tenths:?}");
+    assert!(group.log - group.members[0].applied < 2_500);
+    assert!(group.changes().iter().all(Vec::is_empty));
+}
+
+#[test]
+fn one_long_entry_makes_nobody_lag() {
+    let mut group = Group::warm();
+    group.cap(0..5, 0);
+    group.run(20_000);
+    assert!(group.members[0].monitor.fresh_until() > Duration::from_millis(group.ms));
+    group.cap(0..5, 40);
+    group.run(5_000);
+    assert!(group.changes().iter().all(Vec::is_empty));
+}
+
+#[test]
+fn sales_go_on_when_the_majority_that_is_left_is_far_behind() {
+    let mut group = Group::warm();
+    group.cap(0..2, 8);
+    group.run(60_000);
+    group.members[3..].iter_mut().for_each(|member| member.runs = |_| false);
+    group.run(5_000);
+    assert!(group.run(20_000).iter().all(|&commits| commits > 300));
+}
+
+#[test]
+fn a_member_that_is_cut_off_goes_stale_and_refuses() {
+    let mut group = Group::warm();
+    group.members[0].reachable = false;
+    group.run(1_100);
+    assert!(group.members[0].monitor.fresh_until() < Duration::from_millis(group.ms));
+    assert_eq!(group.changes(), only_first(&[Standing::Minority]));
+
+    group.members[0].reachable = true;
+    group.run(10_000);
+    assert_eq!(group.members[0].monitor.standing(), Standing::Online);
+}
+
+#[test]
+fn a_member_that_was_frozen_is_not_fresh_until_it_has_asked() {
+    let mut group = Group::warm();
+    group.members[0].runs = |_| false;
+    group.run(5_000);
+    group.members[0].runs = |_| true;
+    group.step();
+    assert!(group.members[0].monitor.wants_barrier());
+    assert_eq!(group.members[0].monitor.fresh_until(), Duration::ZERO);
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
+}

@@ -1,0 +1,162 @@
+//! Follows the log: certifies it, applies it to PostgreSQL, and answers those who wait on it.
+//!
+//! Nobody is answered before their position is visible in this member's PostgreSQL, and no entry
+//! is ever skipped: a replicator that cannot go on stops and says why. It reads the log only as
+//! fast as PostgreSQL takes it, so a backlog stays on disk.
+//!
+//! One [`Replicator`] serves one life of PostgreSQL. A restarted PostgreSQL may have forgotten its
+//! last commits, so nothing that was known about the previous life is carried over.
+//!
+//! The decisions are in `ledger`, `apply::schedule`, `flow::monitor` and `flow::pace`, which do no
+//! I/O. `README.md` has the argument.
+
+#![forbid(unsafe_code)]
+
+mod apply;
+mod asks;
+mod checkpoint;
+mod command;
+mod config;
+mod error;
+mod flow;
+mod ledger;
+mod postgres;
+mod shared;
+mod stats;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use checkpoint::install_checkpoint;
+pub use config::{Hooks, MarkHook, PreemptHook, ReplicatorConfig};
+pub use error::{CommitError, Failure, Unavailable};
+pub use flow::Standing;
+use interlock_peer::{Index, Peer};
+use interlock_writeset::{Outcome, TransactionId, Verdict, WriteSet, codec};
+pub use stats::{MemberProgress, Stats, Tally};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::command::{Command, Reply};
+use crate::shared::Shared;
+
+/// How long the news of losing to a fence is held back while that fence stands. A client that
+/// retries at once would otherwise fill the log with losers.
+const FENCE_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Replicator {
+    shared: Arc<Shared>,
+    checkpoints: mpsc::Sender<checkpoint::Request>,
+}
+
+impl Replicator {
+    /// Starts following the log from the last checkpoint. PostgreSQL must be accepting
+    /// connections, and must have served no client yet.
+    pub async fn start(
+        config: ReplicatorConfig,
+        peer: Peer,
+        hooks: Hooks,
+    ) -> Result<Self, Failure> {
+        let ledger = checkpoint::load(&config.dir).await?;
+        let asks = asks::listen(&config.socket_dir)?;
+        let shared = Arc::new(Shared::new(config, peer, hooks));
+        let (checkpoints, requests) = mpsc::channel(1);
+        let replicator = Self { shared: shared.clone(), checkpoints };
+        let ledgers = apply::start(shared.clone(), ledger).await?;
+        shared.spawn(checkpoint::keep(shared.clone(), ledgers, requests));
+        shared.spawn(flow::control(shared.clone()));
+        shared.spawn(asks::serve(replicator.clone(), asks));
+        Ok(replicator)
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.shared.standing()
+    }
+
+    pub fn standings(&self) -> watch::Receiver<Standing> {
+        self.shared.standings.subscribe()
+    }
+
+    /// Whether clients that asked for local reads may read here: this PostgreSQL has passed
+    /// everything that the member could have shown in an earlier life.
+    pub fn readable(&self) -> bool {
+        !matches!(self.standing(), Standing::Recovering | Standing::Stopped)
+    }
+
+    /// Whether a snapshot taken now is within the staleness bound. If not, a transaction that did
+    /// not ask for local reads must [`synchronize`](Self::synchronize) first.
+    pub fn fresh(&self) -> bool {
+        self.shared.fresh()
+    }
+
+    /// Waits until every commit acknowledged anywhere before this call is visible here.
+    pub async fn synchronize(&self) -> Result<(), Unavailable> {
+        tokio::select! {
+            biased;
+            standing = self.shared.out_of_service() => Err(Unavailable(standing)),
+            () = self.shared.barrier() => Ok(()),
+        }
+    }
+
+    /// Puts an encoded write set through the log, and returns its verdict once that position is
+    /// visible here. A loser waits too, so that its retry sees the winner.
+    pub async fn commit(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
+        if write_set.len() > self.shared.config.write_set_bytes_max {
+            return Err(CommitError::TooLarge);
+        }
+        // An entry that no member can read would stop them all.
+        codec::decode::<WriteSet>(&write_set).map_err(|_| CommitError::Malformed)?;
+        let Reply::Verdict(verdict) = self.shared.submit(Command::Write(&write_set)).await? else {
+            unreachable!("a write set is answered with a verdict");
+        };
+        if let Verdict::Fenced { fence, .. } = verdict {
+            let mut fences = self.shared.fences.subscribe();
+            let lifted = fences.wait_for(|standing| standing.iter().all(|&(id, _)| id != fence));
+            let _ = tokio::time::timeout(FENCE_PATIENCE, lifted).await;
+        }
+        Ok(verdict)
+    }
+
+    /// Settles what became of a transaction. One that has not committed now never will.
+    pub async fn outcome(&self, name: TransactionId) -> Result<Outcome, CommitError> {
+        let Reply::Outcome(outcome) = self.shared.submit(Command::Settle(name)).await? else {
+            unreachable!("a question is answered with an outcome");
+        };
+        Ok(outcome)
+    }
+
+    /// Logs a mark, at which every member calls [`Hooks::mark`].
+    pub async fn mark(&self, token: u64) -> Result<(), CommitError> {
+        self.shared.submit(Command::Mark(token)).await.map(drop)
+    }
+
+    /// Caps the transactions applied each second. Zero lifts the cap.
+    pub fn set_apply_rate(&self, per_second: u64) {
+        self.shared.apply_rate.store(per_second, Relaxed);
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats::gather(&self.shared)
+    }
+
+    /// Takes a checkpoint, and returns the index it stands at and its bytes. Any copy of
+    /// PostgreSQL's directory that is begun afterwards can follow the log from there.
+    pub async fn checkpoint(&self) -> Result<(Index, Vec<u8>), Unavailable> {
+        let (request, answer) = oneshot::channel();
+        let _ = self.checkpoints.send(request).await;
+        answer.await.map_err(|_| Unavailable(Standing::Stopped))
+    }
+
+    /// Waits until the replicator stops, and says why.
+    pub async fn failed(&self) -> Failure {
+        self.shared.failed().await
+    }
+
+    /// Stops following the log. Commits in flight end with an unknown outcome.
+    pub async fn stop(&self) {
+        self.shared.fail(Failure::Stopped);
+        self.shared.finished().await;
+    }
+}

@@ -1,0 +1,207 @@
+//! The replicator's own connections to PostgreSQL.
+//!
+//! A stock driver will not do, because appliers send a message type of our own.
+
+use std::fmt;
+use std::io;
+use std::str::FromStr;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use fallible_iterator::FallibleIterator;
+use interlock_link::{REPORT_MESSAGE_TYPE, SYSTEM_ROLE};
+use interlock_writeset::Position;
+use postgres_protocol::IsNull;
+use postgres_protocol::message::backend::{ErrorResponseBody, Header, Message};
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+
+use crate::{Failure, ReplicatorConfig};
+
+/// These override whatever the database's owner may have set with `ALTER DATABASE`. An applier
+/// must never be the one to give up on a lock, nor the one to look for a deadlock and lose it.
+const SETTINGS: [(&str, &str); 11] = [
+    ("application_name", "interlock replicator"),
+    ("client_encoding", "UTF8"),
+    ("deadlock_timeout", "24h"),
+    ("default_transaction_read_only", "off"),
+    ("idle_in_transaction_session_timeout", "0"),
+    ("idle_session_timeout", "0"),
+    ("interlock.applier", "on"),
+    ("lock_timeout", "0"),
+    ("role", "none"),
+    ("search_path", "pg_catalog"),
+    ("statement_timeout", "0"),
+];
+
+pub struct Connection {
+    socket: UnixStream,
+    received: BytesMut,
+    pid: i32,
+}
+
+/// The messages that matter to the replicator.
+pub enum Event {
+    Report(Bytes),
+    /// The first column of a row.
+    Value(Bytes),
+    Error(SqlError),
+    Ready,
+}
+
+#[derive(Debug, Default)]
+pub struct SqlError {
+    code: String,
+    text: String,
+    ends_session: bool,
+}
+
+impl SqlError {
+    fn read(body: &ErrorResponseBody) -> io::Result<Self> {
+        let mut error = Self::default();
+        let mut fields = body.fields();
+        while let Some(field) = fields.next()? {
+            let value = String::from_utf8_lossy(field.value_bytes());
+            match field.type_() {
+                b'C' => error.code = value.into(),
+                b'M' => error.text = value.into(),
+                b'V' => error.ends_session = value != "ERROR",
+                _ => {}
+            }
+        }
+        Ok(error)
+    }
+
+    /// A deadlock, a cancel, a lock or a shortage of memory.
+    pub fn is_transient(&self) -> bool {
+        ["40", "53200", "55006", "55P03", "57014"].iter().any(|code| self.code.starts_with(code))
+    }
+
+    pub fn is_corruption(&self) -> bool {
+        matches!(self.code.as_str(), "XX001" | "XX002")
+    }
+}
+
+impl fmt::Display for SqlError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({})", self.text, self.code)
+    }
+}
+
+fn lost(error: impl fmt::Display) -> Failure {
+    Failure::PostgresLost(error.to_string())
+}
+
+impl Connection {
+    pub async fn open(config: &ReplicatorConfig) -> Result<Self, Failure> {
+        let path = config.socket_dir.join(format!(".s.PGSQL.{}", config.port));
+        let socket = UnixStream::connect(path).await.map_err(lost)?;
+        let mut connection = Self { socket, received: BytesMut::new(), pid: 0 };
+        let login = [("user", SYSTEM_ROLE), ("database", config.database.as_str())];
+        let startup = login.into_iter().chain(SETTINGS);
+        connection.send(|out| frontend::startup_message(startup, out)).await?;
+        connection.values().await?;
+        Ok(connection)
+    }
+
+    pub fn pid(&self) -> i32 {
+        self.pid
+    }
+
+    /// Runs a query, and parses the first column of each row.
+    pub async fn column<T: FromStr>(&mut self, query: &str) -> Result<Vec<T>, Failure> {
+        self.send(|out| frontend::query(query, out)).await?;
+        let parse = |value: &Bytes| str::from_utf8(value).ok()?.parse().ok();
+        let values: Option<_> = self.values().await?.iter().map(parse).collect();
+        values.ok_or_else(|| lost(format_args!("unexpected answer to {query}")))
+    }
+
+    pub async fn position(&mut self, query: &str) -> Result<Position, Failure> {
+        let position = self.column(query).await?.pop().map(Position);
+        position.ok_or_else(|| lost(format_args!("no answer to {query}")))
+    }
+
+    /// Prepares the one statement that [`execute`](Self::execute) runs.
+    pub async fn prepare(&mut self, query: &str) -> Result<(), Failure> {
+        self.send(|out| frontend::parse("it", query, [], out).map(|()| frontend::sync(out)))
+            .await?;
+        self.values().await.map(drop)
+    }
+
+    /// Sends the prepared statement off with one binary argument, as a transaction of its own.
+    pub async fn execute(&mut self, argument: &[u8]) -> Result<(), Failure> {
+        self.send(|out| {
+            out.reserve(argument.len() + 64);
+            let put = |bytes, out: &mut BytesMut| {
+                out.put_slice(bytes);
+                Ok(IsNull::No)
+            };
+            frontend::bind("", "it", [1], [argument], put, [], out)
+                .map_err(|_| io::Error::other("the batch is too large"))?;
+            frontend::execute("", 0, out).map(|()| frontend::sync(out))
+        })
+        .await
+    }
+
+    /// Waits for the next event. Nothing is lost if the wait is cancelled.
+    pub async fn next(&mut self) -> Result<Event, Failure> {
+        loop {
+            match self.take_event().map_err(lost)? {
+                Some(Event::Error(error)) if error.ends_session => return Err(lost(error)),
+                Some(event) => return Ok(event),
+                None => self.received.reserve(1024),
+            }
+            if self.socket.read_buf(&mut self.received).await.map_err(lost)? == 0 {
+                return Err(lost("it closed the connection"));
+            }
+        }
+    }
+
+    async fn send(
+        &mut self,
+        write: impl FnOnce(&mut BytesMut) -> io::Result<()>,
+    ) -> Result<(), Failure> {
+        let mut out = BytesMut::new();
+        write(&mut out).map_err(lost)?;
+        self.socket.write_all(&out).await.map_err(lost)
+    }
+
+    async fn values(&mut self) -> Result<Vec<Bytes>, Failure> {
+        let mut values = Vec::new();
+        loop {
+            match self.next().await? {
+                Event::Value(value) => values.push(value),
+                Event::Error(error) => return Err(lost(error)),
+                Event::Ready => return Ok(values),
+                Event::Report(_) => {}
+            }
+        }
+    }
+
+    fn take_event(&mut self) -> io::Result<Option<Event>> {
+        while let Some(header) = Header::parse(&self.received)? {
+            let length = 1 + header.len() as usize;
+            if self.received.len() < length {
+                break;
+            }
+            if header.tag() == REPORT_MESSAGE_TYPE {
+                let mut frame = self.received.split_to(length).freeze();
+                frame.advance(5);
+                return Ok(Some(Event::Report(frame)));
+            }
+            match Message::parse(&mut self.received)? {
+                Some(Message::ReadyForQuery(_)) => return Ok(Some(Event::Ready)),
+                Some(Message::ErrorResponse(body)) => {
+                    return Ok(Some(Event::Error(SqlError::read(&body)?)));
+                }
+                Some(Message::DataRow(row)) => {
+                    let first = row.ranges().next()?.flatten().unwrap_or_default();
+                    return Ok(Some(Event::Value(row.buffer_bytes().slice(first))));
+                }
+                Some(Message::BackendKeyData(key)) => self.pid = key.process_id(),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+}

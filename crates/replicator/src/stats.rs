@@ -1,0 +1,87 @@
+//! What the replicator can tell about itself and the other members.
+
+use std::time::Duration;
+
+use interlock_writeset::{MemberId, Position, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::Standing;
+use crate::command::Reply;
+use crate::shared::Shared;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stats {
+    pub standing: Standing,
+    pub applied: Position,
+    /// Transactions that another member has applied and this one has not.
+    pub lag: u64,
+    /// How long ago another member first had something that is still missing here.
+    pub staleness: Duration,
+    /// Whether answers to writers are being held back for a slow majority.
+    pub paced: bool,
+    /// This member's commits that wait for their verdict.
+    pub in_flight: usize,
+    pub fences: usize,
+    pub tally: Tally,
+    pub others: Vec<MemberProgress>,
+}
+
+/// The whole group's log as this replicator has read it, since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub commits: u64,
+    pub conflicts: u64,
+    pub fenced: u64,
+    pub too_old: u64,
+    pub disowned: u64,
+    pub batches: u64,
+    pub log_bytes: u64,
+    /// Claims and outcomes that the certifier remembers now.
+    pub history: u64,
+    /// Snapshots before this are too old.
+    pub horizon: Position,
+}
+
+/// What another member last said of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberProgress {
+    pub member: MemberId,
+    pub standing: Standing,
+    pub applied: Position,
+    pub silent_for: Duration,
+}
+
+impl Tally {
+    pub(crate) fn count(&mut self, reply: Reply) {
+        let Reply::Verdict(verdict) = reply else { return };
+        *match verdict {
+            Verdict::Commit => &mut self.commits,
+            Verdict::Conflict { .. } => &mut self.conflicts,
+            Verdict::Fenced { .. } => &mut self.fenced,
+            Verdict::SnapshotTooOld => &mut self.too_old,
+            Verdict::Disowned => &mut self.disowned,
+        } += 1;
+    }
+}
+
+impl Stats {
+    pub(crate) fn gather(shared: &Shared) -> Self {
+        let applied = shared.applied.borrow().position;
+        let now = shared.now();
+        let (others, staleness) = {
+            let monitor = shared.monitor.lock();
+            (monitor.others(now), monitor.staleness(now))
+        };
+        Self {
+            standing: shared.standing(),
+            applied,
+            lag: others.iter().map(|other| other.applied.since(applied)).max().unwrap_or(0),
+            staleness,
+            paced: *shared.pace.borrow() < applied,
+            in_flight: shared.in_flight(),
+            fences: shared.fences.borrow().len(),
+            tally: *shared.tally.lock(),
+            others,
+        }
+    }
+}
