@@ -11,3 +11,22 @@ CREATE TABLE interlock.applied (position int8 NOT NULL) WITH (vacuum_truncate = 
 
 INSERT INTO interlock.applied VALUES (0);
 
+CREATE FUNCTION interlock.capture() RETURNS trigger
+AS 'interlock', 'interlock_capture' LANGUAGE c;
+
+CREATE FUNCTION interlock.recover() RETURNS int8
+AS 'interlock', 'interlock_recover' LANGUAGE c;
+
+CREATE FUNCTION interlock.apply(batch bytea) RETURNS void
+AS 'interlock', 'interlock_apply' LANGUAGE c STRICT;
+
+CREATE FUNCTION interlock.flush() RETURNS int8
+AS 'interlock', 'interlock_flush' LANGUAGE c;
+
+REVOKE ALL ON FUNCTION interlock.capture, interlock.recover, interlock.apply, interlock.flush
+FROM PUBLIC;
+
+-- The position of the caller's snapshot.
+CREATE FUNCTION interlock.position() RETURNS int8
+AS 'interlock', 'interlock_position' LANGUAGE c STABLE;
+

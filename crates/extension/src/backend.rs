@@ -74,6 +74,67 @@ pub unsafe fn text<'a>(text: *const c_char) -> &'a str {
     unsafe { CStr::from_ptr(text) }.to_str().expect("the database's encoding is UTF8")
 }
 
+/// Runs `run` with another search path. After an error, the abort restores the old one.
+pub fn with_search_path<R>(path: &CStr, run: impl FnOnce() -> R) -> R {
+    let (context, source) = (pg_sys::GucContext::PGC_USERSET, pg_sys::GucSource::PGC_S_SESSION);
+    // SAFETY: this is how PostgreSQL runs a function that has a SET clause.
+    unsafe {
+        let level = pg_sys::NewGUCNestLevel();
+        let save = pg_sys::GucAction::GUC_ACTION_SAVE;
+        pg_sys::set_config_option(
+            c"search_path".as_ptr(),
+            path.as_ptr(),
+            context,
+            source,
+            save,
+            true,
+            0,
+            false,
+        );
+        let result = run();
+        pg_sys::AtEOXact_GUC(false, level);
+        result
+    }
+}
+
+/// Memory for one step of a loop. After an error it goes with the transaction.
+#[must_use]
+pub struct Scratch(pg_sys::MemoryContext);
+
+impl Scratch {
+    pub fn new() -> Self {
+        let (first, max) =
+            (pg_sys::ALLOCSET_DEFAULT_INITSIZE as _, pg_sys::ALLOCSET_DEFAULT_MAXSIZE as _);
+        // SAFETY: the name is static.
+        Self(unsafe {
+            pg_sys::AllocSetContextCreateInternal(
+                pg_sys::CurTransactionContext,
+                c"interlock".as_ptr(),
+                0,
+                first,
+                max,
+            )
+        })
+    }
+
+    /// What `run` allocates from PostgreSQL is freed when it returns.
+    pub fn run<R>(&self, run: impl FnOnce() -> R) -> R {
+        // SAFETY: the context lives until `free`, and whoever catches an error switches back.
+        unsafe {
+            let before = pg_sys::MemoryContextSwitchTo(self.0);
+            let result = run();
+            pg_sys::MemoryContextSwitchTo(before);
+            pg_sys::MemoryContextReset(self.0);
+            result
+        }
+    }
+
+    pub fn free(self) {
+        // SAFETY: it is not current outside `run`.
+        unsafe { pg_sys::MemoryContextDelete(self.0) };
+    }
+}
+
 /// Exports `fn $name(pg_sys::FunctionCallInfo) -> pg_sys::Datum` to SQL under the symbol
 /// `$symbol`, as in `CREATE FUNCTION ... AS 'interlock', '$symbol' LANGUAGE c`.
 #[macro_export]

@@ -7,20 +7,29 @@ use pgrx::pg_sys::{SubXactEvent, XactEvent};
 use pgrx::{pg_guard, pg_sys};
 
 use crate::backend::Local;
-use crate::session;
 use crate::settings::is_client;
 use crate::transaction::{self, hand_off};
+use crate::{position, rows, session};
 
 /// The hooks that other libraries installed before ours.
 #[derive(Clone, Copy)]
 struct Previous {
     process_utility: pg_sys::ProcessUtility_hook_type,
     executor_start: pg_sys::ExecutorStart_hook_type,
+    executor_end: pg_sys::ExecutorEnd_hook_type,
     object_access: pg_sys::object_access_hook_type,
+    memory_request: pg_sys::shmem_request_hook_type,
+    memory_startup: pg_sys::shmem_startup_hook_type,
 }
 
-static PREVIOUS: Local<Previous> =
-    Local::new(Previous { process_utility: None, executor_start: None, object_access: None });
+static PREVIOUS: Local<Previous> = Local::new(Previous {
+    process_utility: None,
+    executor_start: None,
+    executor_end: None,
+    object_access: None,
+    memory_request: None,
+    memory_startup: None,
+});
 
 pub fn install() {
     // SAFETY: the postmaster is loading libraries, which is when hooks are to be set.
@@ -28,14 +37,38 @@ pub fn install() {
         PREVIOUS.set(Previous {
             process_utility: pg_sys::ProcessUtility_hook,
             executor_start: pg_sys::ExecutorStart_hook,
+            executor_end: pg_sys::ExecutorEnd_hook,
             object_access: pg_sys::object_access_hook,
+            memory_request: pg_sys::shmem_request_hook,
+            memory_startup: pg_sys::shmem_startup_hook,
         });
         pg_sys::ProcessUtility_hook = Some(process_utility);
         pg_sys::ExecutorStart_hook = Some(executor_start);
         pg_sys::object_access_hook = Some(object_access);
+        pg_sys::ExecutorEnd_hook = Some(executor_end);
+        pg_sys::shmem_request_hook = Some(memory_request);
+        pg_sys::shmem_startup_hook = Some(memory_startup);
         pg_sys::RegisterXactCallback(Some(transaction_event), std::ptr::null_mut());
         pg_sys::RegisterSubXactCallback(Some(subtransaction_event), std::ptr::null_mut());
     }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn memory_request() {
+    if let Some(next) = PREVIOUS.get().memory_request {
+        // SAFETY: it was installed to be called at this point.
+        unsafe { pg_guard_ffi_boundary(|| next()) };
+    }
+    position::request_memory();
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn memory_startup() {
+    if let Some(next) = PREVIOUS.get().memory_startup {
+        // SAFETY: it was installed to be called at this point.
+        unsafe { pg_guard_ffi_boundary(|| next()) };
+    }
+    position::attach_memory();
 }
 
 /// One utility statement on its way to being run. The pointers live as long as the hook's call.
@@ -154,6 +187,22 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             Some(next) => pg_guard_ffi_boundary(|| next(query, flags)),
             None => pg_sys::standard_ExecutorStart(query, flags),
         }
+        if transaction::is_capturing() && flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int == 0 {
+            transaction::guard::check_plan((*query).plannedstmt);
+            rows::locks::watch(query);
+        }
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn executor_end(query: *mut pg_sys::QueryDesc) {
+    // SAFETY: this is the argument that the hook was called with.
+    unsafe {
+        transaction::statement::at_executor_end(query);
+        match PREVIOUS.get().executor_end {
+            Some(next) => pg_guard_ffi_boundary(|| next(query)),
+            None => pg_sys::standard_ExecutorEnd(query),
+        }
     }
 }
 
@@ -173,17 +222,20 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
     match event {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
             session::before_commit();
-            if hand_off::is_needed() || transaction::name().is_some() {
+            if hand_off::is_needed() {
                 hand_off::send(session::before_hand_off());
                 return true;
             }
             session::before_local_commit();
         }
+        XactEvent::XACT_EVENT_PRE_PREPARE => hand_off::refuse_to_prepare(),
         XactEvent::XACT_EVENT_COMMIT => {
+            position::at_commit();
             transaction::end();
             session::after_transaction(true);
         }
         XactEvent::XACT_EVENT_ABORT => {
+            position::at_abort();
             transaction::end();
             session::after_transaction(false);
         }

@@ -5,17 +5,23 @@
 //! applier commits replicated data. Any other commit that changed some is handed off or refused.
 
 // Until the modules that use these interfaces are in place.
-#![allow(dead_code)]
+#![allow(dead_code, unused_imports)]
 
+mod apply;
 mod backend;
 mod compat;
 mod error;
 mod hooks;
+mod isolation;
+mod keys;
 mod link;
+mod position;
 mod rows;
 mod session;
 mod settings;
+mod table;
 mod transaction;
+mod values;
 
 use pgrx::{pg_guard, pg_sys};
 
@@ -29,5 +35,7 @@ pub extern "C-unwind" fn _PG_init() {
     }
     settings::define();
     session::define();
+    isolation::enforce();
+    table::watch_catalog();
     hooks::install();
 }

@@ -1,11 +1,28 @@
 //! Rows on their way out of a client's transaction.
+//!
+//! While statements run, only the places of the versions they wrote or locked are noted. The
+//! values stay in PostgreSQL's pages, where nothing can remove them before the transaction ends,
+//! and are read once, at a cut.
 
-use pgrx::pg_sys;
+mod encode;
+pub mod locks;
+mod trigger;
 
-/// Puts the capture trigger on a table, unless it has one or holds no replicated rows (it is
-/// temporary, or partitioned, or a view). Appliers must do so too, for their own member's clients.
-pub fn attach(_table: pg_sys::Oid) {}
+pub use encode::{Encoder, capture_all};
+use interlock_changes::net::{Place, Write};
+use pgrx::pg_sys::Oid;
+pub use trigger::attach;
 
-/// Captures every row that a table or materialized view holds now as an insert. For one that this
-/// transaction filled inside [`crate::transaction::uncaptured`]; push its creation first.
-pub fn capture_all(_table: pg_sys::Oid) {}
+use crate::keys::Strength;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Event {
+    pub table: Oid,
+    pub action: Action,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Action {
+    Wrote(Write),
+    Locked(Place, Strength),
+}

@@ -1,36 +1,98 @@
 //! The end of a client's transaction: its write set goes to the member, and it rolls back.
 
+use interlock_changes::keys;
 use interlock_link::{HAND_OFF_SQLSTATE, HandOff, Report, Resume, Session};
-use interlock_writeset::{WriteSet, codec};
+use interlock_writeset::{Claim, WriteSet, codec};
+use pgrx::pg_sys;
 
-use super::{cut, visible_position, with};
-use crate::{error, link};
+use super::guard::{self, Occasion};
+use super::statement::{IN_UTILITY, LAST};
+use super::{EXCUSED, encode_events, has_changes, name, room, with};
+use crate::error::{self, refuse};
+use crate::{compat, isolation, link, position};
 
-/// Completes the write set, and says whether there is anything in it to certify.
+/// Whether the transaction that is about to commit must be certified. Refuses it if it can be
+/// neither certified nor committed here.
 pub fn is_needed() -> bool {
-    cut();
-    with(|it| !(it.changes.is_empty() && it.claims.is_empty() && it.late_claims.is_empty()))
+    // SAFETY: a transaction is running. Without an id it has written nothing.
+    let has_written = unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;
+    if has_written && !EXCUSED.get() {
+        guard::check(Occasion::Commit { ran_ddl: with(|it| it.ran_ddl) });
+    }
+    let is_needed = has_changes() || name().is_some();
+    if is_needed && IN_UTILITY.get() {
+        refuse(
+            "cannot commit replicated changes inside a procedure or DO block",
+            "Leave out the COMMIT, or call the procedure once for each transaction.",
+        );
+    }
+    is_needed
+}
+
+pub fn refuse_to_prepare() -> ! {
+    refuse(
+        "cannot prepare a transaction in a group",
+        "Use COMMIT, which is atomic across all members.",
+    )
 }
 
 pub fn send(session: Option<Session>) {
-    let it = with(std::mem::take);
-    let write_set = codec::encode(&WriteSet {
-        snapshot: visible_position(),
-        claims: it.claims,
-        late_claims: it.late_claims.iter().map(|&(position, claim, _)| (position, claim)).collect(),
-        name: it.name,
-        fence: it.fence,
-        alone: it.alone,
-        changes: &it.changes,
+    assert!(isolation::holds(), "a client's transaction escaped snapshot isolation");
+    let snapshot = position::of_transaction();
+    // Names in the write set must be no older than that position.
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::AcceptInvalidationMessages() };
+    encode_events();
+    room().check(0);
+
+    let (write_set, tables) = with(|it| {
+        it.claims.push(Claim::shared(keys::SCHEMA_EPOCH));
+        let set = WriteSet {
+            snapshot,
+            claims: std::mem::take(&mut it.claims),
+            late_claims: it.late_claims.iter().map(|&(from, claim, _)| (from, claim)).collect(),
+            name: it.name,
+            fence: it.fence,
+            alone: it.alone,
+            changes: &it.changes,
+        };
+        let mut bytes =
+            Vec::with_capacity(it.changes.len() + size_of_val(set.claims.as_slice()) + 64);
+        codec::encode_into(&set, &mut bytes);
+        it.claims = set.claims;
+
+        // The epoch belongs to no table, so it is blamed on the last.
+        let mut tables = std::mem::take(&mut it.tables);
+        match tables.last_mut() {
+            Some((length, _)) => *length += 1,
+            None => tables.push((1, "".into())),
+        }
+        tables.extend(it.late_claims.iter().map(|(_, _, table)| (1, table.clone())));
+        (bytes, tables)
     });
-    let tables = it.tables.iter().map(|(length, table)| (*length, &**table)).collect();
-    let resume = Resume::default();
-    link::report(&Report::HandOff(HandOff { write_set: &write_set, tables, resume, session }));
+    let last = LAST.get();
+    let tag = last.tag();
+    link::report(&Report::HandOff(HandOff {
+        write_set: &write_set,
+        tables: tables.iter().map(|(length, table)| (*length, &**table)).collect(),
+        resume: Resume { tag: &tag, rest_at: last.rest_at, chain: last.chain },
+        session,
+    }));
 }
 
+/// Raises the error that rolls the transaction back. It is never logged. Nor is it sent, when
+/// ReadyForQuery is sure to follow: an error is flushed on its own, which wakes the gateway twice.
+///
 /// # Safety
 /// As for [`error::jump`].
 pub unsafe fn roll_back() {
-    // SAFETY: as the caller promises.
-    unsafe { error::jump(error::sqlstate(HAND_OFF_SQLSTATE), c"transaction was handed off") }
+    // SAFETY: as the caller promises. No query string means a Sync or a FunctionCall.
+    unsafe {
+        let is_ready_next = pg_sys::debug_query_string.is_null()
+            || LAST.get().is_simple
+            || compat::next_message() == Some(b'S');
+        let audience =
+            if is_ready_next { error::Audience::Nobody } else { error::Audience::Client };
+        error::jump(error::sqlstate(HAND_OFF_SQLSTATE), c"transaction was handed off", audience);
+    }
 }

@@ -1,17 +1,35 @@
 //! The write set of the running transaction. All but its name and fence follows savepoints.
 
+pub mod guard;
 pub mod hand_off;
 pub mod statement;
 
 use std::rc::Rc;
 
-use interlock_changes::Change;
+use guard::{Ledger, Occasion};
+use interlock_changes::{Change, Rows};
 use interlock_writeset::{Claim, FenceId, Position, TransactionId};
+use pgrx::pg_sys::panic::ErrorReport;
+use pgrx::{PgSqlErrorCode, pg_sys};
 
 use crate::backend::Local;
+use crate::error::raise;
+pub use crate::position::visible as visible_position;
+use crate::rows::{Action, Encoder, Event};
+use crate::settings::{WRITE_SET_BYTES_MAX, is_client};
+use crate::table::Table;
+
+/// Buffers are kept for the next transaction unless they held more than this.
+const KEPT_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Default)]
 struct Transaction {
+    /// Those before `cut_at` are in `changes` and `claims` already. They stay while a rollback to
+    /// a savepoint could undo that cut.
+    events: Vec<Event>,
+    cut_at: usize,
+    ledger: Ledger,
+    ran_ddl: bool,
     changes: Vec<u8>,
     claims: Vec<Claim>,
     /// Runs of `claims`, each by its length and its table.
@@ -21,10 +39,16 @@ struct Transaction {
     name: Option<TransactionId>,
     fence: Option<FenceId>,
     savepoints: Vec<Savepoint>,
+    encoder: Option<Box<Encoder>>,
+    /// The most that it has held.
+    peak_bytes: usize,
 }
 
 /// How far a [`Transaction`] had got.
 struct Savepoint {
+    events: usize,
+    cut_at: usize,
+    ledger: Ledger,
     changes: usize,
     claims: usize,
     tables: usize,
@@ -34,9 +58,51 @@ struct Savepoint {
 
 static CURRENT: Local<Option<Transaction>> = Local::new(None);
 static CAPTURING: Local<bool> = Local::new(true);
+static EXCUSED: Local<bool> = Local::new(false);
+static ROWS_CAPTURED: Local<u64> = Local::new(0);
 
 fn with<R>(use_it: impl FnOnce(&mut Transaction) -> R) -> R {
     CURRENT.with(|current| use_it(current.get_or_insert_default()))
+}
+
+pub fn is_capturing() -> bool {
+    CAPTURING.get() && is_client()
+}
+
+/// Notes a written or locked row, to be read at the next cut.
+pub fn note(event: Event) {
+    if !is_capturing() {
+        return;
+    }
+    let bytes = with(|it| {
+        if let Action::Wrote(write) = event.action {
+            it.ledger.entry(event.table).or_default().add(write);
+            ROWS_CAPTURED.with(|count| *count += 1);
+        }
+        // Many children in a row check the same parent.
+        if it.events[it.cut_at..].last() != Some(&event) {
+            it.events.push(event);
+        }
+        let bytes = size_of_val(it.events.as_slice());
+        it.peak_bytes = it.peak_bytes.max(bytes);
+        bytes
+    });
+    Room::ALL.check(bytes);
+}
+
+/// How many writes this backend has ever captured.
+pub fn rows_captured() -> u64 {
+    ROWS_CAPTURED.get()
+}
+
+/// Whether the transaction has anything that must be certified.
+pub fn has_changes() -> bool {
+    with(|it| {
+        !(it.events.is_empty()
+            && it.changes.is_empty()
+            && it.claims.is_empty()
+            && it.late_claims.is_empty())
+    })
 }
 
 /// Adds a claim that is checked from the transaction's snapshot. `table` is for error messages.
@@ -49,25 +115,95 @@ pub fn claim(claim: Claim, table: &str) {
 
 /// Adds a claim that is checked only against commits that are not yet visible on this member.
 pub fn claim_late(claim: Claim, table: &str) {
-    let position = visible_position();
+    claim_from(visible_position(), claim, table);
+}
+
+/// Adds a claim that is checked only against commits after `position`.
+pub fn claim_from(position: Position, claim: Claim, table: &str) {
     with(|transaction| transaction.late_claims.push((position, claim, table.into())));
 }
 
-/// Adds a change after all rows written so far. If it alters the tables of those rows, they must
-/// have been [`cut`] before it ran.
+/// Adds a change. A schema change comes after all rows written so far; if it alters their tables,
+/// they must have been cut before it ran. The order of other changes and rows does not matter.
 pub fn push(change: &Change) {
-    cut();
+    if !matches!(change, Change::Notify(_)) {
+        cut();
+    }
     with(|transaction| change.write(&mut transaction.changes));
 }
 
-/// Turns the rows written so far into changes, as their tables stand now.
-pub fn cut() {}
+/// Adds a stream of rows, and the claims that go with them.
+pub fn add_rows(table: &Table, rows: &[u8], claims: &[Claim]) {
+    with(|it| {
+        if !rows.is_empty() {
+            Change::Rows(Rows { schema: &table.schema, table: &table.name, rows })
+                .write(&mut it.changes);
+        }
+        it.claims.extend_from_slice(claims);
+        it.tables.push((claims.len() as u32, table.name.clone()));
+        it.peak_bytes = it.peak_bytes.max(it.changes.len());
+    });
+}
 
-/// Cuts, then runs a statement that every member will run again. Whatever it writes or locks is
-/// neither captured nor held against the transaction by the guard.
+/// Turns the rows written so far into changes, as their tables stand now.
+pub fn cut() {
+    if !EXCUSED.get() {
+        guard::check(Occasion::SchemaChange);
+    }
+    encode_events();
+}
+
+fn encode_events() {
+    let pending = with(|it| {
+        if it.cut_at == it.events.len() {
+            return None;
+        }
+        let events = if it.savepoints.is_empty() {
+            it.events.drain(..it.cut_at);
+            std::mem::take(&mut it.events)
+        } else {
+            it.events[it.cut_at..].to_vec()
+        };
+        it.cut_at = it.events.len();
+        Some((events, it.encoder.take().unwrap_or_default()))
+    });
+    let Some((mut events, mut encoder)) = pending else { return };
+    events.sort_unstable_by_key(|event| event.table.to_u32());
+    // SAFETY: a transaction is running. Fetching a TOASTed value needs a snapshot to be active.
+    unsafe { pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot()) };
+    events
+        .chunk_by(|one, other| one.table == other.table)
+        .for_each(|events| encoder.encode(events));
+    // SAFETY: it was pushed above.
+    unsafe { pg_sys::PopActiveSnapshot() };
+    with(|it| {
+        it.encoder = Some(encoder);
+        if it.events.is_empty() {
+            events.clear();
+            it.events = events;
+        }
+    });
+}
+
+/// Cuts, then runs DDL. Rows that it writes are captured as usual, and the guard forgives whatever
+/// else it writes: catalogs, a table that it fills, a materialized view.
+///
+/// Within a statement that is still writing rows there can be no cut. DDL on temporary objects
+/// needs none; any other is refused when its change is pushed.
+pub fn excused<R>(run: impl FnOnce() -> R) -> R {
+    let outstanding = guard::outstanding();
+    if outstanding.is_empty() || EXCUSED.get() {
+        encode_events();
+    }
+    let result = EXCUSED.during(true, run);
+    guard::settle(&outstanding);
+    result
+}
+
+/// As [`excused`], for a statement that every member will run again with the same effect, so that
+/// nothing it writes or locks is captured.
 pub fn uncaptured<R>(run: impl FnOnce() -> R) -> R {
-    cut();
-    CAPTURING.during(false, run)
+    excused(|| CAPTURING.during(false, run))
 }
 
 /// Has the write set applied with no other batch under way.
@@ -92,21 +228,50 @@ pub fn set_fence(fence: FenceId) {
     with(|transaction| transaction.fence = Some(fence));
 }
 
-/// The newest position that this member has made visible.
-pub fn visible_position() -> Position {
-    Position(0)
+/// What is left of `interlock.write_set_bytes_max`.
+#[derive(Clone, Copy)]
+pub struct Room {
+    used_bytes: usize,
+}
+
+pub fn room() -> Room {
+    with(|it| Room { used_bytes: it.changes.len() + size_of_val(it.claims.as_slice()) })
+}
+
+impl Room {
+    const ALL: Self = Self { used_bytes: 0 };
+
+    pub fn check(self, more_bytes: usize) {
+        let limit = WRITE_SET_BYTES_MAX.get() as usize;
+        if self.used_bytes + more_bytes > limit {
+            let code = PgSqlErrorCode::ERRCODE_PROGRAM_LIMIT_EXCEEDED;
+            let report = ErrorReport::new(
+                code,
+                "transaction is too large to replicate",
+                "interlock",
+            )
+            .set_detail(format!("It changes or locks more than {limit} bytes of rows."))
+            .set_hint(
+                "Split it into smaller transactions, or raise interlock.write_set_bytes_max.",
+            );
+            raise(report);
+        }
+    }
 }
 
 pub fn savepoint() {
-    with(|transaction| {
+    with(|it| {
         let savepoint = Savepoint {
-            changes: transaction.changes.len(),
-            claims: transaction.claims.len(),
-            tables: transaction.tables.len(),
-            late_claims: transaction.late_claims.len(),
-            alone: transaction.alone,
+            events: it.events.len(),
+            cut_at: it.cut_at,
+            ledger: it.ledger.clone(),
+            changes: it.changes.len(),
+            claims: it.claims.len(),
+            tables: it.tables.len(),
+            late_claims: it.late_claims.len(),
+            alone: it.alone,
         };
-        transaction.savepoints.push(savepoint);
+        it.savepoints.push(savepoint);
     });
 }
 
@@ -115,16 +280,37 @@ pub fn release_savepoint() {
 }
 
 pub fn roll_back_to_savepoint() {
-    with(|transaction| {
-        let Some(savepoint) = transaction.savepoints.pop() else { return };
-        transaction.changes.truncate(savepoint.changes);
-        transaction.claims.truncate(savepoint.claims);
-        transaction.tables.truncate(savepoint.tables);
-        transaction.late_claims.truncate(savepoint.late_claims);
-        transaction.alone = savepoint.alone;
+    with(|it| {
+        let Some(savepoint) = it.savepoints.pop() else { return };
+        it.events.truncate(savepoint.events);
+        it.cut_at = savepoint.cut_at;
+        it.ledger = savepoint.ledger;
+        it.changes.truncate(savepoint.changes);
+        it.claims.truncate(savepoint.claims);
+        it.tables.truncate(savepoint.tables);
+        it.late_claims.truncate(savepoint.late_claims);
+        it.alone = savepoint.alone;
     });
 }
 
 pub fn end() {
-    CURRENT.set(None);
+    fn emptied<T>(mut buffer: Vec<T>) -> Vec<T> {
+        buffer.clear();
+        buffer
+    }
+    CURRENT.with(|current| {
+        let small = current.take().filter(|it| it.peak_bytes <= KEPT_BYTES_MAX);
+        *current = small.map(|mut old| {
+            old.ledger.clear();
+            Transaction {
+                events: emptied(old.events),
+                ledger: old.ledger,
+                changes: emptied(old.changes),
+                claims: emptied(old.claims),
+                tables: emptied(old.tables),
+                encoder: old.encoder,
+                ..Transaction::default()
+            }
+        });
+    });
 }

@@ -1,0 +1,62 @@
+//! The format of changed rows.
+
+use interlock_writeset::codec::as_bytes;
+use serde::{Deserialize, Serialize};
+
+/// The net effect on one table of a stretch of a transaction without a schema change.
+///
+/// Each row that existed before the stretch appears at most once, and is identified by what it
+/// held then. So the order of the rows does not matter, even where two swap their keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows<'a> {
+    pub schema: &'a str,
+    pub table: &'a str,
+    /// A [`stream`](crate::stream) of [`Row`]s.
+    #[serde(serialize_with = "as_bytes")]
+    pub rows: &'a [u8],
+}
+
+/// Every slice here is a [`stream`](crate::stream) of [`Field`]s in column order.
+///
+/// An `identity` holds the row's primary key or, without one, all its columns that are not null.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Row<'a> {
+    /// Columns that are left out are null.
+    Insert(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    /// Columns that are left out keep their values.
+    Update {
+        #[serde(serialize_with = "as_bytes")]
+        identity: &'a [u8],
+        #[serde(serialize_with = "as_bytes")]
+        changed: &'a [u8],
+    },
+    Delete {
+        #[serde(serialize_with = "as_bytes")]
+        identity: &'a [u8],
+    },
+}
+
+impl<'a> Row<'a> {
+    /// The existing row that this one changes.
+    pub fn identity(&self) -> Option<&'a [u8]> {
+        match *self {
+            Self::Insert(_) => None,
+            Self::Update { identity, .. } | Self::Delete { identity } => Some(identity),
+        }
+    }
+}
+
+/// One column of a row, or one part of an array, a composite or a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Field<'a> {
+    Null {
+        column: u16,
+    },
+    Value {
+        /// Counts from 0, dropped columns included. All members ran the same DDL, so they agree.
+        column: u16,
+        /// In a form that depends on the column's type, and is the same for identical values.
+        #[serde(serialize_with = "as_bytes")]
+        bytes: &'a [u8],
+    },
+}

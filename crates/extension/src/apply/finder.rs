@@ -1,0 +1,196 @@
+//! Finds the rows that certified changes identify.
+
+use std::ptr::null_mut;
+
+use interlock_changes::net::Place;
+use pgrx::pg_sys::{self, Relation, ScanDirection, ScanKeyData, Snapshot};
+use rustc_hash::FxHashMap;
+
+use crate::backend::Scratch;
+use crate::table::{OpenIndexes, Table, Tuple, place_of};
+use crate::values::fields;
+
+/// A scan of a table's best index, reused for every row of a batch; or of the table, if it has none.
+pub struct Finder {
+    scan: Scan,
+    slot: *mut pg_sys::TupleTableSlot,
+    /// A scan allocates as it goes, and what it allocates must last as long as it does.
+    memory: pg_sys::MemoryContext,
+}
+
+enum Scan {
+    Index { scan: pg_sys::IndexScanDesc, columns: Vec<usize>, keys: Vec<ScanKeyData> },
+    Table(pg_sys::TableScanDesc),
+}
+
+impl Finder {
+    /// # Safety
+    /// The relation, its indexes, the snapshot and the current memory context last until `close`.
+    pub unsafe fn open(
+        relation: Relation,
+        table: &Table,
+        indexes: &mut OpenIndexes,
+        snapshot: Snapshot,
+    ) -> Self {
+        // SAFETY: as the caller promises.
+        unsafe {
+            let scan = match table.finder() {
+                Some(at) => {
+                    let (index, _) = indexes.open(table, at);
+                    let keys = scan_keys(table, at, index);
+                    let scan =
+                        pg_sys::index_beginscan(relation, index, snapshot, keys.len() as _, 0);
+                    Scan::Index { scan, columns: table.indexes[at].key_columns().collect(), keys }
+                }
+                None => Scan::Table(pg_sys::table_beginscan_strat(
+                    relation,
+                    snapshot,
+                    0,
+                    null_mut(),
+                    true,
+                    false,
+                )),
+            };
+            Self {
+                scan,
+                slot: pg_sys::table_slot_create(relation, null_mut()),
+                memory: pg_sys::CurrentMemoryContext,
+            }
+        }
+    }
+
+    /// The row with this primary key.
+    pub fn find(&mut self, table: &Table, identity: &[u8]) -> Option<Place> {
+        self.restart(table, identity);
+        self.next()
+    }
+
+    /// For a table whose rows are identified by all their columns: finds as many rows for each
+    /// identity as it is listed. No row is read twice, however many there are to find.
+    pub fn find_all<'a>(
+        &mut self,
+        table: &Table,
+        identities: &[&'a [u8]],
+    ) -> FxHashMap<&'a [u8], Vec<Place>> {
+        let mut wanted: FxHashMap<&[u8], (usize, Vec<Place>)> = FxHashMap::default();
+        identities.iter().for_each(|identity| wanted.entry(identity).or_default().0 += 1);
+        let mut missing = identities.len();
+        let (for_keys, for_row) = (Scratch::new(), Scratch::new());
+        let (mut tuple, mut encoded) = (Tuple::default(), Vec::new());
+        for identity in identities {
+            let (count, found) = &wanted[identity];
+            if found.len() == *count {
+                continue;
+            }
+            for_keys.run(|| {
+                self.restart(table, identity);
+                while missing > 0
+                    && let Some(place) = self.next()
+                {
+                    encoded.clear();
+                    // SAFETY: the slot holds a row of the table until the scan moves on.
+                    for_row.run(|| unsafe {
+                        tuple.deform(
+                            pg_sys::ExecFetchSlotHeapTuple(self.slot, false, null_mut()),
+                            (*self.slot).tts_tupleDescriptor,
+                        );
+                        table.write_identity(&tuple, &mut encoded);
+                    });
+                    if let Some((count, found)) = wanted.get_mut(encoded.as_slice())
+                        && found.len() < *count
+                    {
+                        found.push(place);
+                        missing -= 1;
+                    }
+                }
+            });
+            // A second pass over the same rows could hand one out twice.
+            let (count, found) = &wanted[identity];
+            if found.len() < *count {
+                break;
+            }
+        }
+        for_keys.free();
+        for_row.free();
+        wanted.into_iter().map(|(identity, (_, found))| (identity, found)).collect()
+    }
+
+    /// Starts over with the rows that may have this identity. Allocates in the current context.
+    fn restart(&mut self, table: &Table, identity: &[u8]) {
+        match &mut self.scan {
+            Scan::Index { scan, columns, keys } => {
+                fill_keys(table, columns, identity, keys);
+                // SAFETY: the scan was begun with this many keys.
+                unsafe {
+                    let before = pg_sys::MemoryContextSwitchTo(self.memory);
+                    pg_sys::index_rescan(*scan, keys.as_mut_ptr(), keys.len() as _, null_mut(), 0);
+                    pg_sys::MemoryContextSwitchTo(before);
+                }
+            }
+            // SAFETY: the scan is open.
+            Scan::Table(scan) => unsafe {
+                let before = pg_sys::MemoryContextSwitchTo(self.memory);
+                pg_sys::heap_rescan(*scan, null_mut(), false, false, false, false);
+                pg_sys::MemoryContextSwitchTo(before);
+            },
+        }
+    }
+
+    fn next(&mut self) -> Option<Place> {
+        let forward = ScanDirection::ForwardScanDirection;
+        // SAFETY: the scan is open, and the slot is of its table.
+        unsafe {
+            let before = pg_sys::MemoryContextSwitchTo(self.memory);
+            let found = match self.scan {
+                Scan::Index { scan, .. } => pg_sys::index_getnext_slot(scan, forward, self.slot),
+                Scan::Table(scan) => pg_sys::heap_getnextslot(scan, forward, self.slot),
+            };
+            pg_sys::MemoryContextSwitchTo(before);
+            found.then(|| place_of((*self.slot).tts_tid))
+        }
+    }
+
+    pub fn close(self) {
+        // SAFETY: both were made by `open`.
+        unsafe {
+            pg_sys::ExecDropSingleTupleTableSlot(self.slot);
+            match self.scan {
+                Scan::Index { scan, .. } => pg_sys::index_endscan(scan),
+                Scan::Table(scan) => pg_sys::heap_endscan(scan),
+            }
+        }
+    }
+}
+
+/// An equality condition, as yet without a value, for each key of an index.
+unsafe fn scan_keys(table: &Table, at: usize, index: Relation) -> Vec<ScanKeyData> {
+    let functions = table.indexes[at].lookup.iter().flatten().enumerate();
+    functions
+        .map(|(column, &function)| {
+            let mut key = ScanKeyData::default();
+            // SAFETY: the caller passes the open index, which has this column.
+            unsafe {
+                pg_sys::ScanKeyInit(
+                    &mut key,
+                    column as i16 + 1,
+                    pg_sys::BTEqualStrategyNumber as _,
+                    function,
+                    pg_sys::Datum::null(),
+                );
+                key.sk_collation = *(*index).rd_indcollation.add(column);
+            }
+            key
+        })
+        .collect()
+}
+
+fn fill_keys(table: &Table, columns: &[usize], identity: &[u8], keys: &mut [ScanKeyData]) {
+    keys.iter_mut().for_each(|key| key.sk_flags = (pg_sys::SK_ISNULL | pg_sys::SK_SEARCHNULL) as _);
+    for (column, bytes) in fields(identity) {
+        for (key, _) in keys.iter_mut().zip(columns).filter(|(_, it)| **it == column) {
+            if let Some(value) = table.read_value(column, bytes) {
+                (key.sk_flags, key.sk_argument) = (0, value);
+            }
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! One table that a batch writes. No trigger fires and no constraint is checked: the originating
+//! member ran them all, and certification showed that they still hold.
+
+use std::ffi::CString;
+use std::ptr::null_mut;
+use std::rc::Rc;
+
+use interlock_changes::net::Place;
+use interlock_changes::{Row, stream};
+use pgrx::pg_sys::{self, Oid, Relation, Snapshot};
+
+use super::blockers::{open_relation, report_holders};
+use super::finder::Finder;
+use crate::backend::Scratch;
+use crate::compat;
+use crate::table::{OpenIndexes, Table, Tuple, Version, tid_of};
+use crate::values::{fields, mismatch, well_formed};
+
+pub struct Target {
+    relation: Relation,
+    table: Rc<Table>,
+    indexes: OpenIndexes,
+    finder: Option<Finder>,
+    /// The command that last wrote here.
+    written_by: Option<pg_sys::CommandId>,
+    tuple: Tuple,
+    changed: Vec<usize>,
+}
+
+impl Target {
+    /// # Safety
+    /// The current memory context lasts until [`Self::close`].
+    pub unsafe fn open(schema: &str, name: &str) -> Self {
+        let c_string = |name| CString::new(name).unwrap_or_else(|error| mismatch(error));
+        // SAFETY: the lock keeps the table as it is until the transaction ends.
+        unsafe {
+            let namespace = pg_sys::get_namespace_oid(c_string(schema).as_ptr(), true);
+            let oid = pg_sys::get_relname_relid(c_string(name).as_ptr(), namespace);
+            if oid == Oid::INVALID {
+                mismatch(format_args!("table \"{schema}.{name}\" does not exist"));
+            }
+            let relation = open_relation(oid, pg_sys::RowExclusiveLock);
+            Self {
+                relation,
+                table: Table::of(relation),
+                indexes: OpenIndexes::new(relation, pg_sys::RowExclusiveLock),
+                finder: None,
+                written_by: None,
+                tuple: Tuple::default(),
+                changed: Vec::new(),
+            }
+        }
+    }
+
+    /// Applies a stream of rows as one command, which does not see its own writes. So each row is
+    /// found as it was before, even if another has taken its key meanwhile.
+    ///
+    /// # Safety
+    /// `snapshot` is the applier's own copy, and lasts until [`Self::close_finder`].
+    pub unsafe fn apply(&mut self, rows: &[u8], snapshot: Snapshot, memory: &Scratch) {
+        let table = self.table.clone();
+        // SAFETY: as the caller promises.
+        unsafe {
+            if self.written_by == Some(pg_sys::GetCurrentCommandId(false)) {
+                pg_sys::CommandCounterIncrement();
+            }
+            let command = pg_sys::GetCurrentCommandId(true);
+            (self.written_by, (*snapshot).curcid) = (Some(command), command);
+            table.as_owner(self.relation, || self.apply_rows(&table, rows, snapshot, memory));
+        }
+    }
+
+    unsafe fn apply_rows(
+        &mut self,
+        table: &Table,
+        rows: &[u8],
+        snapshot: Snapshot,
+        memory: &Scratch,
+    ) {
+        let rows = || stream::read::<Row>(rows).map(well_formed);
+        let mut found_ahead = None;
+        for row in rows() {
+            let Some(identity) = row.identity() else {
+                memory.run(|| self.write(None, row));
+                continue;
+            };
+            // SAFETY: the finder is closed before anything that it was opened with.
+            let finder = self.finder.get_or_insert_with(|| unsafe {
+                Finder::open(self.relation, table, &mut self.indexes, snapshot)
+            });
+            let place = if table.identity.is_some() {
+                memory.run(|| finder.find(table, identity))
+            } else {
+                let found = found_ahead.get_or_insert_with(|| {
+                    finder.find_all(
+                        table,
+                        &rows().filter_map(|row| row.identity()).collect::<Vec<_>>(),
+                    )
+                });
+                found.get_mut(identity).and_then(Vec::pop)
+            };
+            let Some(place) = place else {
+                mismatch(format_args!(
+                    "a row of table \"{}.{}\" is missing",
+                    table.schema, table.name
+                ))
+            };
+            memory.run(|| self.write(Some(place), row));
+        }
+    }
+
+    fn write(&mut self, place: Option<Place>, row: Row) {
+        let (relation, table) = (self.relation, &*self.table);
+        // SAFETY: the snapshot sees the version at `place`, and the values read fit the table.
+        unsafe {
+            let old =
+                place.map(|place| (tid_of(place), Version::read(relation, place, &mut self.tuple)));
+            match (row, &old) {
+                (Row::Insert(values), _) => {
+                    self.tuple.clear(table.columns.len());
+                    table.read(values, &mut self.tuple);
+                    let new = self.tuple.form((*relation).rd_att);
+                    pg_sys::heap_insert(
+                        relation,
+                        new,
+                        pg_sys::GetCurrentCommandId(true),
+                        0,
+                        null_mut(),
+                    );
+                    self.add_entries((*new).t_self, false);
+                }
+                (Row::Update { changed, .. }, Some((tid, version))) => {
+                    self.changed.clear();
+                    for (column, bytes) in fields(changed) {
+                        self.tuple.set(column, table.read_value(column, bytes));
+                        self.changed.push(column);
+                    }
+                    // A dropped column keeps its value, TOAST and all, until the row is written again.
+                    let dropped = table.columns.iter().enumerate().filter(|(_, it)| it.is_none());
+                    dropped.for_each(|(column, _)| self.tuple.set(column, None));
+                    let new = self.tuple.form((*relation).rd_att);
+                    report_holders(
+                        version,
+                        &table.name,
+                        table.referable.iter().any(|it| self.changed.contains(it)),
+                    );
+                    if compat::update_version(relation, &mut { *tid }, new) {
+                        self.add_entries((*new).t_self, true);
+                    }
+                }
+                (Row::Delete { .. }, Some((tid, version))) => {
+                    report_holders(version, &table.name, true);
+                    pg_sys::simple_heap_delete(relation, &mut { *tid });
+                }
+                (_, None) => unreachable!("a row with an identity comes with its place"),
+            }
+            if let Some((_, version)) = old {
+                version.release();
+            }
+        }
+    }
+
+    unsafe fn add_entries(&mut self, mut tid: pg_sys::ItemPointerData, is_update: bool) {
+        for (at, index) in self.table.indexes.iter().enumerate() {
+            let Some(mut entry) = self.indexes.entry(&self.table, at, &self.tuple) else {
+                continue;
+            };
+            let (relation, info) = self.indexes.open(&self.table, at);
+            // A hint that lets a B-tree clear out old versions before it splits a page.
+            let is_unchanged = is_update && !index.reads_any(&self.changed);
+            let unchecked = pg_sys::IndexUniqueCheck::UNIQUE_CHECK_NO;
+            // SAFETY: the entry was made for this index, from the version at `tid`.
+            unsafe {
+                pg_sys::index_insert(
+                    relation,
+                    entry.datums.as_mut_ptr(),
+                    entry.nulls.as_mut_ptr(),
+                    &mut tid,
+                    self.relation,
+                    unchecked,
+                    is_unchanged,
+                    info,
+                );
+            }
+        }
+    }
+
+    pub fn close_finder(&mut self) {
+        if let Some(finder) = self.finder.take() {
+            finder.close();
+        }
+    }
+
+    pub fn close(mut self) {
+        self.close_finder();
+        self.indexes.close();
+        // SAFETY: `open` opened it.
+        unsafe { pg_sys::relation_close(self.relation, pg_sys::NoLock as _) };
+    }
+}

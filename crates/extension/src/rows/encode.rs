@@ -1,0 +1,174 @@
+//! Turns what was noted about a table into changes and claims.
+
+use interlock_changes::net::{Place, Write, net_effects};
+use interlock_changes::{Row, keys, stream};
+use interlock_writeset::Claim;
+use pgrx::pg_sys::{self, Oid, Relation};
+
+use super::{Action, Event};
+use crate::backend::Scratch;
+use crate::keys::{Claimant, Strength};
+use crate::table::{OpenIndexes, Table, Tuple, Version};
+use crate::transaction;
+use crate::values::Purpose;
+
+/// Buffers that are kept from one transaction to the next, so that a small one allocates nothing.
+#[derive(Default)]
+pub struct Encoder {
+    writes: Vec<Write>,
+    locks: Vec<(Place, Strength)>,
+    claims: Vec<Claim>,
+    scratch: Vec<u8>,
+    rows: RowWriter,
+}
+
+#[derive(Default)]
+struct RowWriter {
+    old: Tuple,
+    new: Tuple,
+    changed: Vec<usize>,
+    identity: Vec<u8>,
+    fields: Vec<u8>,
+    stream: Vec<u8>,
+}
+
+impl Encoder {
+    /// Adds to the transaction's write set. `events` are all that one table had since the last cut.
+    pub fn encode(&mut self, events: &[Event]) {
+        self.writes.clear();
+        self.locks.clear();
+        self.claims.clear();
+        self.rows.stream.clear();
+        for event in events {
+            match event.action {
+                Action::Wrote(write) => self.writes.push(write),
+                Action::Locked(place, strength) => self.locks.push((place, strength)),
+            }
+        }
+        net_effects(&mut self.writes);
+        self.locks.sort_unstable();
+        self.locks.dedup();
+
+        // SAFETY: the transaction still holds the lock under which it wrote or locked these rows.
+        let table = unsafe {
+            let relation = pg_sys::relation_open(events[0].table, pg_sys::NoLock as _);
+            let table = Table::of(relation);
+            table.as_owner(relation, || self.read_versions(relation, &table));
+            pg_sys::relation_close(relation, pg_sys::NoLock as _);
+            table
+        };
+        self.claims.push(Claim::shared(table.key));
+        self.claims.extend(table.follows_catalog().then_some(Claim::shared(keys::DDL)));
+        self.claims.sort_unstable();
+        // Of two claims on one key, the exclusive one sorts last and covers the other.
+        self.claims.dedup_by(|later, kept| {
+            let repeats = later.key() == kept.key();
+            if repeats {
+                *kept = *later;
+            }
+            repeats
+        });
+        transaction::add_rows(&table, &self.rows.stream, &self.claims);
+    }
+
+    unsafe fn read_versions(&mut self, relation: Relation, table: &Table) {
+        let Self { writes, locks, claims, scratch, rows } = self;
+        let room = transaction::room();
+        let memory = Scratch::new();
+        // SAFETY: the relation is open, and this transaction wrote or locked each version.
+        unsafe {
+            let mut indexes = OpenIndexes::new(relation, pg_sys::AccessShareLock);
+            let mut claimant = Claimant { table, indexes: &mut indexes, claims, scratch };
+            for &(place, strength) in &*locks {
+                let version = Version::read(relation, place, &mut rows.old);
+                memory.run(|| claimant.lock(&rows.old, strength));
+                version.release();
+            }
+            for write in &*writes {
+                let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
+                let new = write.new.map(|place| Version::read(relation, place, &mut rows.new));
+                memory.run(|| match (&old, &new) {
+                    (None, _) => {
+                        rows.insert(table);
+                        claimant.insert(&rows.new);
+                    }
+                    (_, None) => {
+                        rows.delete(table);
+                        claimant.delete(&rows.old);
+                    }
+                    _ => {
+                        rows.update(table);
+                        claimant.update(&rows.old, &rows.new, &rows.changed);
+                    }
+                });
+                old.into_iter().chain(new).for_each(Version::release);
+                room.check(rows.stream.len() + size_of_val(claimant.claims.as_slice()));
+            }
+            indexes.close();
+        }
+        memory.free();
+    }
+}
+
+impl RowWriter {
+    fn insert(&mut self, table: &Table) {
+        self.fields.clear();
+        table.write(&self.new, self.new.filled(), Purpose::Store, &mut self.fields);
+        stream::write(&Row::Insert(&self.fields), &mut self.stream);
+    }
+
+    /// An update that changed nothing still claims its row, but is not sent.
+    fn update(&mut self, table: &Table) {
+        self.changed.clear();
+        self.changed.extend((0..table.columns.len()).filter(|&column| {
+            let (old, new) = (self.old.get(column), self.new.get(column));
+            // SAFETY: both values are from this column.
+            table.columns[column].as_ref().is_some_and(|it| unsafe { !it.is_unchanged(old, new) })
+        }));
+        if !self.changed.is_empty() {
+            self.identify(table);
+            self.fields.clear();
+            table.write(&self.new, self.changed.iter().copied(), Purpose::Store, &mut self.fields);
+            let row = Row::Update { identity: &self.identity, changed: &self.fields };
+            stream::write(&row, &mut self.stream);
+        }
+    }
+
+    fn delete(&mut self, table: &Table) {
+        self.identify(table);
+        stream::write(&Row::Delete { identity: &self.identity }, &mut self.stream);
+    }
+
+    fn identify(&mut self, table: &Table) {
+        self.identity.clear();
+        table.write_identity(&self.old, &mut self.identity);
+    }
+}
+
+/// Captures every row that a table or materialized view holds now as an insert. For one that this
+/// transaction filled inside [`transaction::excused`]; push its creation first. No row is
+/// claimed, since the schema change claims the whole table.
+pub fn capture_all(table: Oid) {
+    let (room, memory, mut rows) = (transaction::room(), Scratch::new(), RowWriter::default());
+    // SAFETY: the table is open and locked while it is scanned, and each row is used before the next.
+    unsafe {
+        let relation = pg_sys::relation_open(table, pg_sys::AccessShareLock as _);
+        let table = Table::of(relation);
+        pg_sys::CommandCounterIncrement();
+        let own = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
+        let scan =
+            pg_sys::table_beginscan_strat(relation, own, 0, std::ptr::null_mut(), true, false);
+        while let Some(row) =
+            pg_sys::heap_getnext(scan, pg_sys::ScanDirection::ForwardScanDirection).as_mut()
+        {
+            rows.new.deform(row, (*relation).rd_att);
+            memory.run(|| rows.insert(&table));
+            room.check(rows.stream.len());
+        }
+        pg_sys::heap_endscan(scan);
+        pg_sys::UnregisterSnapshot(own);
+        pg_sys::relation_close(relation, pg_sys::NoLock as _);
+        transaction::add_rows(&table, &rows.stream, &[]);
+    }
+    memory.free();
+}

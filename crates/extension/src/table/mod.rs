@@ -1,0 +1,210 @@
+//! What capture and apply need to know about a table, worked out once and kept until it changes.
+
+mod index;
+mod tuple;
+
+use std::ffi::CString;
+use std::rc::Rc;
+
+pub use index::{Entry, Index, OpenIndexes};
+use interlock_changes::keys;
+use interlock_writeset::Key;
+use pgrx::pg_sys::{self, Datum, Oid, Relation};
+use pgrx::{PgSqlErrorCode, pg_guard};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+pub use tuple::{Tuple, Version, place_of, tid_of};
+
+use crate::backend::{Local, cells, text, with_search_path};
+use crate::compat;
+use crate::error::fail;
+use crate::values::{Purpose, Type, fields, forget_types, mismatch};
+
+pub struct Table {
+    pub schema: String,
+    pub name: Rc<str>,
+    pub key: Key,
+    /// `None` for a dropped column.
+    pub columns: Vec<Option<Rc<Type>>>,
+    /// Those that take new entries.
+    pub indexes: Vec<Index>,
+    /// The columns of the primary key, in table order, if those are enough to find a row. A
+    /// deferrable key may be held by two rows at a cut.
+    pub identity: Option<Vec<usize>>,
+    /// The columns that a foreign key could refer to.
+    pub referable: Vec<usize>,
+}
+
+struct Cache {
+    tables: FxHashMap<Oid, Rc<Table>>,
+    /// Tells whether a description went stale while it was being made.
+    invalidations: u64,
+}
+
+static CACHE: Local<Cache> =
+    Local::new(Cache { tables: FxHashMap::with_hasher(FxBuildHasher), invalidations: 0 });
+
+pub fn watch_catalog() {
+    #[pg_guard]
+    unsafe extern "C-unwind" fn relation_changed(_argument: Datum, relation: Oid) {
+        forget(Some(relation).filter(|&relation| relation != Oid::INVALID));
+    }
+    #[pg_guard]
+    unsafe extern "C-unwind" fn schema_changed(_argument: Datum, _cache: i32, _hash: u32) {
+        forget(None);
+    }
+    // SAFETY: the callbacks touch nothing of PostgreSQL's.
+    unsafe {
+        pg_sys::CacheRegisterRelcacheCallback(Some(relation_changed), Datum::null());
+        let schemas = pg_sys::SysCacheIdentifier::NAMESPACEOID as _;
+        pg_sys::CacheRegisterSyscacheCallback(schemas, Some(schema_changed), Datum::null());
+    }
+}
+
+fn forget(relation: Option<Oid>) {
+    CACHE.with(|cache| {
+        cache.invalidations += 1;
+        match relation {
+            Some(relation) => drop(cache.tables.remove(&relation)),
+            None => cache.tables.clear(),
+        }
+    });
+    forget_types();
+}
+
+impl Table {
+    /// # Safety
+    /// `relation` is open and locked.
+    pub unsafe fn of(relation: Relation) -> Rc<Self> {
+        // SAFETY: as the caller promises.
+        let oid = unsafe { (*relation).rd_id };
+        loop {
+            let before = match CACHE.with(|it| it.tables.get(&oid).cloned().ok_or(it.invalidations))
+            {
+                Ok(table) => return table,
+                Err(invalidations) => invalidations,
+            };
+            // SAFETY: as the caller promises.
+            let table = Rc::new(unsafe { Self::describe(relation) });
+            CACHE.with(|it| (it.invalidations == before).then(|| it.tables.insert(oid, table)));
+        }
+    }
+
+    unsafe fn describe(relation: Relation) -> Self {
+        // SAFETY: the relation is open, and all that is read from it is copied.
+        unsafe {
+            let name: Rc<str> = text((*(*relation).rd_rel).relname.data.as_ptr()).into();
+            if (*relation).rd_tableam != pg_sys::GetHeapamTableAmRoutine() {
+                let message = format!("cannot replicate table \"{name}\", which is not a heap");
+                fail(PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED, message);
+            }
+            let schema = text(pg_sys::get_namespace_name((*(*relation).rd_rel).relnamespace));
+            let key = keys::table(schema, &name);
+            let declared = compat::attributes((*relation).rd_att).to_vec();
+            let columns: Vec<_> = declared
+                .iter()
+                .map(|it| (!it.attisdropped).then(|| Type::of(it.atttypid)))
+                .collect();
+            let indexes: Vec<_> = cells(pg_sys::RelationGetIndexList(relation))
+                .iter()
+                .filter_map(|cell| Index::describe(cell.oid_value, key, &declared))
+                .collect();
+
+            let columns_of = |wanted: fn(&Index) -> bool| {
+                let mut columns: Vec<_> =
+                    indexes.iter().filter(|it| wanted(it)).flat_map(Index::key_columns).collect();
+                columns.sort_unstable();
+                columns.dedup();
+                columns
+            };
+            let identity = columns_of(|it| it.is_primary && it.is_immediate && it.lookup.is_some());
+            let identity = Some(identity).filter(|columns| !columns.is_empty());
+            let referable = columns_of(|it| it.is_unique && !it.is_computed);
+            Self { schema: schema.to_owned(), name, key, columns, indexes, identity, referable }
+        }
+    }
+
+    /// The index to find a row by.
+    pub fn finder(&self) -> Option<usize> {
+        let usable = self.indexes.iter().enumerate().filter(|(_, index)| index.lookup.is_some());
+        let best =
+            usable.max_by_key(|(_, it)| (it.is_primary, it.is_unique, it.key_columns().count()));
+        best.map(|(at, _)| at)
+    }
+
+    pub fn follows_catalog(&self) -> bool {
+        self.columns.iter().flatten().any(|column| column.follows_catalog)
+    }
+
+    /// Appends the given columns of `tuple`, which must be a row of this table.
+    pub fn write(
+        &self,
+        tuple: &Tuple,
+        columns: impl Iterator<Item = usize>,
+        purpose: Purpose,
+        out: &mut Vec<u8>,
+    ) {
+        for column in columns {
+            if let Some(of_type) = &self.columns[column] {
+                // SAFETY: the value is from that column.
+                unsafe { of_type.write(column as u16, tuple.get(column), purpose, out) };
+            }
+        }
+    }
+
+    /// Appends what tells `tuple` apart, as [`interlock_changes::Row`] describes it.
+    pub fn write_identity(&self, tuple: &Tuple, out: &mut Vec<u8>) {
+        match &self.identity {
+            Some(columns) => self.write(tuple, columns.iter().copied(), Purpose::Compare, out),
+            None => self.write(tuple, tuple.filled(), Purpose::Compare, out),
+        }
+    }
+
+    /// Makes a datum for a column from the bytes of a field.
+    pub fn read_value(&self, column: usize, bytes: Option<&[u8]>) -> Option<Datum> {
+        let Some(Some(of_type)) = self.columns.get(column) else {
+            mismatch(format_args!("table \"{}\" has no column {}", self.name, column + 1))
+        };
+        bytes.map(|bytes| of_type.read(bytes))
+    }
+
+    /// Sets the columns of `tuple` that a stream of fields holds.
+    pub fn read(&self, stream: &[u8], tuple: &mut Tuple) {
+        for (column, bytes) in fields(stream) {
+            tuple.set(column, self.read_value(column, bytes));
+        }
+    }
+
+    /// Runs `run` the way index expressions must run on every member: with no more rights than
+    /// the table's owner has, and with a search path that does not depend on any session.
+    ///
+    /// # Safety
+    /// `relation` is this table, and is open.
+    pub unsafe fn as_owner<R>(&self, relation: Relation, run: impl FnOnce() -> R) -> R {
+        if !self.indexes.iter().any(|index| index.is_computed) {
+            return run();
+        }
+        let (mut user, mut context) = (Oid::INVALID, 0);
+        // SAFETY: if `run` raises an error, the abort restores the user.
+        unsafe {
+            pg_sys::GetUserIdAndSecContext(&mut user, &mut context);
+            let restricted = context | pg_sys::SECURITY_RESTRICTED_OPERATION as i32;
+            pg_sys::SetUserIdAndSecContext((*(*relation).rd_rel).relowner, restricted);
+        }
+        let result = if self.indexes.iter().any(|index| index.runs_user_code) {
+            let path =
+                format!("pg_catalog, \"{}\", public, pg_temp", self.schema.replace('"', "\"\""));
+            // A function that is not as immutable as it says must not write rows uncertified.
+            // SAFETY: a plain global, which an abort restores.
+            let was_read_only = unsafe { (&raw mut pg_sys::XactReadOnly).replace(true) };
+            let result = with_search_path(&CString::new(path).expect("names hold no NUL"), run);
+            // SAFETY: as above.
+            unsafe { pg_sys::XactReadOnly = was_read_only };
+            result
+        } else {
+            run()
+        };
+        // SAFETY: these are the values from before.
+        unsafe { pg_sys::SetUserIdAndSecContext(user, context) };
+        result
+    }
+}

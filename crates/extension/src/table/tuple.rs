@@ -1,0 +1,130 @@
+//! Rows in memory, and the versions on disk that they are read from.
+
+use std::num::NonZeroU64;
+
+use interlock_changes::net::Place;
+use pgrx::itemptr::{item_pointer_to_u64, u64_to_item_pointer};
+use pgrx::pg_sys::{self, Datum, HeapTupleData, ItemPointerData, Relation, TupleDesc};
+
+pub fn place_of(tid: ItemPointerData) -> Place {
+    Place(NonZeroU64::new(item_pointer_to_u64(tid)).expect("offsets count from 1"))
+}
+
+pub fn tid_of(place: Place) -> ItemPointerData {
+    let mut tid = ItemPointerData::default();
+    u64_to_item_pointer(place.0.get(), &mut tid);
+    tid
+}
+
+/// A row as separate values. They point into whatever the row was read from.
+#[derive(Default)]
+pub struct Tuple {
+    datums: Vec<Datum>,
+    nulls: Vec<bool>,
+}
+
+impl Tuple {
+    /// Makes it a row of nulls.
+    pub fn clear(&mut self, columns: usize) {
+        self.datums.resize(columns, Datum::null());
+        self.nulls.clear();
+        self.nulls.resize(columns, true);
+    }
+
+    pub fn get(&self, column: usize) -> Option<Datum> {
+        (!self.nulls[column]).then(|| self.datums[column])
+    }
+
+    pub fn set(&mut self, column: usize, value: Option<Datum>) {
+        self.nulls[column] = value.is_none();
+        self.datums[column] = value.unwrap_or(Datum::null());
+    }
+
+    /// The columns that are not null.
+    pub fn filled(&self) -> impl Iterator<Item = usize> {
+        (0..self.nulls.len()).filter(|&column| !self.nulls[column])
+    }
+
+    /// # Safety
+    /// `tuple` has this layout.
+    pub unsafe fn deform(&mut self, tuple: *mut HeapTupleData, layout: TupleDesc) {
+        // SAFETY: there is room for every column.
+        unsafe {
+            self.clear((*layout).natts as usize);
+            pg_sys::heap_deform_tuple(
+                tuple,
+                layout,
+                self.datums.as_mut_ptr(),
+                self.nulls.as_mut_ptr(),
+            );
+        }
+    }
+
+    /// # Safety
+    /// The values fit this layout.
+    pub unsafe fn form(&mut self, layout: TupleDesc) -> *mut HeapTupleData {
+        // SAFETY: as the caller promises.
+        unsafe {
+            pg_sys::heap_form_tuple(layout, self.datums.as_mut_ptr(), self.nulls.as_mut_ptr())
+        }
+    }
+
+    /// # Safety
+    /// `slot` is a virtual slot whose layout the values fit.
+    pub unsafe fn store(&self, slot: *mut pg_sys::TupleTableSlot) {
+        // SAFETY: the slot has room for every column.
+        unsafe {
+            pg_sys::ExecClearTuple(slot);
+            (*slot).tts_values.copy_from_nonoverlapping(self.datums.as_ptr(), self.datums.len());
+            (*slot).tts_isnull.copy_from_nonoverlapping(self.nulls.as_ptr(), self.nulls.len());
+            pg_sys::ExecStoreVirtualTuple(slot);
+        }
+    }
+}
+
+/// A version of a row whose page is pinned. After an error, the abort unpins it.
+#[must_use]
+pub struct Version {
+    header: pg_sys::HeapTupleHeader,
+    buffer: pg_sys::Buffer,
+}
+
+impl Version {
+    /// Reads the version at `place` into `tuple`, whether or not it is visible.
+    ///
+    /// # Safety
+    /// `relation` is open, and the version cannot have been pruned: this transaction wrote it, or
+    /// holds a snapshot that sees it.
+    pub unsafe fn read(relation: Relation, place: Place, tuple: &mut Tuple) -> Self {
+        let mut found = HeapTupleData { t_self: tid_of(place), ..HeapTupleData::default() };
+        let mut buffer = 0;
+        // SAFETY: the pin keeps the version where it is.
+        unsafe {
+            let any = &raw mut pg_sys::SnapshotAnyData;
+            let exists = pg_sys::heap_fetch(relation, any, &mut found, &mut buffer, false);
+            assert!(exists, "the version of a row at {place:?} is gone");
+            tuple.deform(&mut found, (*relation).rd_att);
+        }
+        Self { header: found.t_data, buffer }
+    }
+
+    /// Whoever last wrote or locked this version and may still be running, with the flags that
+    /// say how.
+    pub fn last_holder(&self) -> Option<(pg_sys::TransactionId, u32)> {
+        // SAFETY: the page is pinned, and the two fields are read together under its lock.
+        let (holder, mask) = unsafe {
+            pg_sys::LockBuffer(self.buffer, pg_sys::BUFFER_LOCK_SHARE as _);
+            let read =
+                ((*self.header).t_choice.t_heap.t_xmax, u32::from((*self.header).t_infomask));
+            pg_sys::LockBuffer(self.buffer, pg_sys::BUFFER_LOCK_UNLOCK as _);
+            read
+        };
+        (mask & pg_sys::HEAP_XMAX_INVALID == 0).then_some((holder, mask))
+    }
+
+    /// The values that were read must not be used after this.
+    pub fn release(self) {
+        // SAFETY: `read` pinned it.
+        unsafe { pg_sys::ReleaseBuffer(self.buffer) };
+    }
+}

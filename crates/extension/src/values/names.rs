@@ -1,0 +1,104 @@
+//! Values that are OIDs underneath, and so travel by name: enums, `reg*` types and `aclitem`.
+
+use std::ffi::{CStr, CString};
+
+use interlock_writeset::codec;
+use pgrx::pg_sys::{self, Datum, Oid};
+
+use super::{Purpose, is_founding, mismatch, well_formed};
+use crate::backend::with_search_path;
+use crate::error::refuse;
+
+/// # Safety
+/// `value` is of an enum type. The result lives in the current memory context.
+pub unsafe fn label<'a>(value: Datum) -> &'a [u8] {
+    // SAFETY: an output function returns a C string.
+    unsafe { CStr::from_ptr(pg_sys::OidOutputFunctionCall(pg_sys::F_ENUM_OUT.into(), value)) }
+        .to_bytes()
+}
+
+pub fn read_label(enum_type: Oid, label: &[u8]) -> Datum {
+    input(pg_sys::F_ENUM_IN.into(), label, enum_type)
+}
+
+fn input(function: Oid, text: &[u8], parameter: Oid) -> Datum {
+    let text = CString::new(text).unwrap_or_else(|error| mismatch(error));
+    // SAFETY: input functions copy what they keep.
+    unsafe { pg_sys::OidInputFunctionCall(function, text.as_ptr().cast_mut(), parameter, -1) }
+}
+
+/// A kind of database object, by the `reg*` type that spells out its whole name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Kind(Oid);
+
+const ROLE: Kind = Kind(pg_sys::REGROLEOID);
+
+impl Kind {
+    pub fn of(base: Oid) -> Option<Self> {
+        match base {
+            // Without their argument types, overloaded names could not be read back.
+            pg_sys::REGPROCOID => Some(Self(pg_sys::REGPROCEDUREOID)),
+            pg_sys::REGOPEROID => Some(Self(pg_sys::REGOPERATOROID)),
+            pg_sys::REGPROCEDUREOID
+            | pg_sys::REGOPERATOROID
+            | pg_sys::REGCLASSOID
+            | pg_sys::REGCOLLATIONOID
+            | pg_sys::REGTYPEOID
+            | pg_sys::REGROLEOID
+            | pg_sys::REGNAMESPACEOID
+            | pg_sys::REGCONFIGOID
+            | pg_sys::REGDICTIONARYOID => Some(Self(base)),
+            _ => None,
+        }
+    }
+
+    /// The object's qualified name, or its OID in digits where all members share that.
+    pub fn name(self, object: Oid, purpose: Purpose) -> Vec<u8> {
+        if is_founding(object) {
+            return object.to_u32().to_string().into();
+        }
+        let name = with_search_path(c"pg_catalog", || {
+            let (mut function, mut is_varlena) = (Oid::INVALID, false);
+            // SAFETY: every `reg*` type has an output function, which returns a C string.
+            unsafe {
+                pg_sys::getTypeOutputInfo(self.0, &mut function, &mut is_varlena);
+                CStr::from_ptr(pg_sys::OidOutputFunctionCall(function, object.into()))
+                    .to_string_lossy()
+            }
+        });
+        let is_gone = name.bytes().all(|byte| byte.is_ascii_digit());
+        let mut words = name.split(['(', ',']);
+        let is_local =
+            words.any(|word| word.starts_with("pg_temp") || word.starts_with("pg_toast"));
+        match purpose {
+            _ if !is_gone && !is_local => name.into_owned().into(),
+            // Each member is left with another number when the object is dropped.
+            Purpose::Compare => b"0".into(),
+            Purpose::Store => refuse(
+                format!("cannot replicate a reference to object {name}"),
+                "Temporary objects, TOAST tables and unused OIDs mean nothing on other members.",
+            ),
+        }
+    }
+
+    pub fn resolve(self, name: &[u8]) -> Oid {
+        let (mut function, mut parameter) = (Oid::INVALID, Oid::INVALID);
+        // SAFETY: a catalog look-up.
+        unsafe { pg_sys::getTypeInputInfo(self.0, &mut function, &mut parameter) };
+        let object = with_search_path(c"pg_catalog", || input(function, name, parameter));
+        Oid::from(object.value() as u32)
+    }
+}
+
+/// An `aclitem` is the grantee, the grantor, and then bits whose width depends on the version.
+pub fn write_privilege(item: &[u8], purpose: Purpose) -> Vec<u8> {
+    let (oids, _) = item.as_chunks::<4>();
+    let role = |at: usize| ROLE.name(u32::from_ne_bytes(oids[at]).into(), purpose);
+    codec::encode(&(role(0), role(1), &item[8..]))
+}
+
+pub fn read_privilege(bytes: &[u8]) -> Vec<u8> {
+    let (grantee, grantor, bits): (&[u8], &[u8], &[u8]) = well_formed(codec::decode(bytes));
+    let role = |name| ROLE.resolve(name).to_u32().to_ne_bytes();
+    [&role(grantee), &role(grantor), bits].concat()
+}
