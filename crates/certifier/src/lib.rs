@@ -7,12 +7,14 @@
 #![forbid(unsafe_code)]
 
 mod fences;
+mod locks;
 mod window;
 
 pub use fences::Fence;
 use interlock_writeset::{
-    Claim, FenceId, Key, MemberId, Outcome, Position, TransactionId, Verdict, WriteSet,
+    Claim, FenceId, HoldId, Key, MemberId, Outcome, Position, TransactionId, Verdict, WriteSet,
 };
+pub use locks::{Hold, Locks};
 use serde::{Deserialize, Serialize};
 pub use window::WindowSize;
 
@@ -39,6 +41,7 @@ pub struct Certifier {
     /// The named transactions that committed, and those that were declared aborted.
     outcomes: Window<TransactionId, Outcome>,
     fences: Fences,
+    locks: Locks,
 }
 
 impl Default for Certifier {
@@ -56,6 +59,7 @@ impl Certifier {
             claims: Window::new(size),
             outcomes: Window::new(size),
             fences: Fences::default(),
+            locks: Locks::default(),
         }
     }
 
@@ -121,6 +125,30 @@ impl Certifier {
     pub fn lift_fence(&mut self, id: FenceId) {
         self.advance();
         self.fences.lift(id);
+    }
+
+    pub fn locks(&self) -> &Locks {
+        &self.locks
+    }
+
+    /// Grants an advisory lock, unless another member is in the way.
+    pub fn lock(&mut self, hold: Hold) -> bool {
+        self.advance();
+        self.locks.take(hold)
+    }
+
+    pub fn unlock(&mut self, id: HoldId) {
+        self.advance();
+        self.locks.release(id);
+    }
+
+    /// Takes a lock from a holder that may not know it. Its write sets claim the lock, so those
+    /// that began before now will lose.
+    pub fn evict(&mut self, id: HoldId) {
+        let at = self.advance();
+        if let Some(hold) = self.locks.release(id) {
+            self.claims.record(at, Claim::exclusive(hold.claim.key()), at);
+        }
     }
 
     /// Consumes a position. On its own, that is all a command of no concern to certification does.

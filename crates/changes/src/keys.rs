@@ -11,6 +11,9 @@ pub const SCHEMA_EPOCH: Key = Key::from_hash(0x9e37_79b9_7f4a_7c14);
 /// Exclusive for every schema change; shared by a write set whose values name database objects.
 pub const DDL: Key = Key::from_hash(0xc2b2_ae3d_27d4_eb4e);
 
+/// The scope of advisory locks. A write set claims those that its session holds.
+pub const ADVISORY: Key = Key::from_hash(0x1656_67b1_9e37_79f8);
+
 /// Shared by every writer of a table or sequence; exclusive for a change to its definition.
 pub fn table(schema: &str, name: &str) -> Key {
     within(Key::from_hash(xxh3_64_with_seed(schema.as_bytes(), 0)), name.as_bytes())

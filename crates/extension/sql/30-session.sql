@@ -12,15 +12,27 @@ WITH fixed (old, new) AS (
 )
 UPDATE pg_depend SET objid = new FROM fixed WHERE classid = 'pg_proc'::regclass AND objid = old;
 
--- No hook sees the arguments of a built-in function, so ours takes its name.
-DELETE FROM pg_description WHERE classoid = 'pg_proc'::regclass AND objoid = 'pg_notify'::regproc;
-
-DELETE FROM pg_proc WHERE oid = 'pg_notify'::regproc;
-
-CREATE FUNCTION pg_catalog.pg_notify(text, text) RETURNS void
-AS 'interlock', 'interlock_notify' LANGUAGE c PARALLEL RESTRICTED;
-
-COMMENT ON FUNCTION pg_notify IS 'send a notification event to every member';
+-- No hook sees the arguments of a built-in function, so ours take the place of those that must
+-- reach the whole group.
+DO $$
+DECLARE
+    old record;
+BEGIN
+    FOR old IN
+        SELECT oid, proname, proisstrict, oid::regprocedure::text AS signature,
+            prorettype::regtype AS result, obj_description(oid, 'pg_proc') AS comment
+        FROM pg_proc WHERE proname ~ '^pg_(notify$|(try_)?advisory_)'
+    LOOP
+        DELETE FROM pg_description WHERE classoid = 'pg_proc'::regclass AND objoid = old.oid;
+        DELETE FROM pg_proc WHERE oid = old.oid;
+        EXECUTE format(
+            'CREATE FUNCTION pg_catalog.%s RETURNS %s AS %L, %L LANGUAGE c PARALLEL RESTRICTED %s',
+            old.signature, old.result, 'interlock', replace(old.proname, 'pg_', 'interlock_'),
+            CASE WHEN old.proisstrict THEN 'STRICT' END);
+        EXECUTE format('COMMENT ON FUNCTION %s IS %L', old.signature, old.comment);
+    END LOOP;
+END
+$$;
 
 CREATE FUNCTION interlock.transaction_id() RETURNS text
 AS 'interlock', 'interlock_transaction_id' LANGUAGE c;

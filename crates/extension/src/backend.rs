@@ -135,6 +135,16 @@ impl Scratch {
     }
 }
 
+/// A number that no other member will draw, nor this one with an old disk.
+pub fn random() -> u64 {
+    let mut number = 0u64;
+    // SAFETY: `number` has room for the bytes asked for.
+    if unsafe { !pg_sys::pg_strong_random((&raw mut number).cast(), size_of::<u64>()) } {
+        pgrx::error!("could not generate random values");
+    }
+    number
+}
+
 /// Exports `fn $name(pg_sys::FunctionCallInfo) -> pg_sys::Datum` to SQL under the symbol
 /// `$symbol`, as in `CREATE FUNCTION ... AS 'interlock', '$symbol' LANGUAGE c`.
 #[macro_export]

@@ -164,3 +164,14 @@ pub fn find_guc(name: &std::ffi::CStr) -> Option<*mut pg_sys::config_generic> {
     let variables = guc_variables();
     variables.binary_search_by(compare).ok().map(|found| variables[found])
 }
+
+/// Whether this backend holds the lock in exactly this mode.
+pub fn is_lock_held(tag: &pg_sys::LOCKTAG, mode: pg_sys::LOCKMODE) -> bool {
+    // SAFETY: a look-up in this backend's own lock table.
+    unsafe {
+        #[cfg(any(feature = "pg15", feature = "pg16"))]
+        return pg_sys::LockHeldByMe(tag, mode);
+        #[cfg(not(any(feature = "pg15", feature = "pg16")))]
+        return pg_sys::LockHeldByMe(tag, mode, false);
+    }
+}

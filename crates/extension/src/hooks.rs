@@ -49,6 +49,10 @@ pub fn install() {
         pg_sys::shmem_request_hook = Some(memory_request);
         pg_sys::shmem_startup_hook = Some(memory_startup);
         pg_sys::RegisterXactCallback(Some(transaction_event), std::ptr::null_mut());
+        pg_sys::RegisterResourceReleaseCallback(
+            Some(session::resources_released),
+            std::ptr::null_mut(),
+        );
         pg_sys::RegisterSubXactCallback(Some(subtransaction_event), std::ptr::null_mut());
     }
 }

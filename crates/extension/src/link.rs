@@ -4,6 +4,7 @@ use std::ffi::{c_char, c_int};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use interlock_link::{ASK_SOCKET_NAME, Answer, Ask, REPORT_MESSAGE_TYPE, Report};
 use interlock_writeset::codec;
@@ -54,14 +55,35 @@ static ASK_SOCKET: Local<Option<UnixStream>> = Local::new(None);
 /// Asks the member and waits, serving interrupts. [`Answer::Failed`] is raised as an error.
 pub fn ask(ask: &Ask) -> Answer {
     // The socket is put back only after a whole exchange, so that an interrupt closes it.
-    let asked = ASK_SOCKET.with(Option::take).map_or_else(connect, Ok).and_then(|socket| {
-        let answer = exchange(&mut Patient(&socket), ask)?;
-        ASK_SOCKET.set(Some(socket));
-        Ok(answer)
-    });
-    match asked {
-        Ok(Answer::Failed { sqlstate, message }) => fail_with(&sqlstate, &message),
-        Ok(answer) => answer,
+    let (answer, socket) = ask_on(ASK_SOCKET.with(Option::take), ask);
+    ASK_SOCKET.set(Some(socket));
+    raise_if_failed(answer)
+}
+
+/// Like [`ask`], but on a new socket that the caller keeps.
+pub fn ask_apart(ask: &Ask) -> (Answer, UnixStream) {
+    let (answer, socket) = ask_on(None, ask);
+    (raise_if_failed(answer), socket)
+}
+
+/// Asks on a socket from [`ask_apart`], where no error may be raised and no interrupt served.
+pub fn ask_briefly(mut socket: &UnixStream, ask: &Ask, patience: Duration) -> io::Result<Answer> {
+    socket.set_nonblocking(false)?;
+    socket.set_read_timeout(Some(patience))?;
+    exchange(&mut socket, ask)
+}
+
+fn raise_if_failed(answer: Answer) -> Answer {
+    match answer {
+        Answer::Failed { sqlstate, message } => fail_with(&sqlstate, &message),
+        answer => answer,
+    }
+}
+
+fn ask_on(socket: Option<UnixStream>, ask: &Ask) -> (Answer, UnixStream) {
+    let asked = socket.map_or_else(connect, Ok);
+    match asked.and_then(|socket| Ok((exchange(&mut Patient(&socket), ask)?, socket))) {
+        Ok(answered) => answered,
         Err(error) => fail(
             PgSqlErrorCode::ERRCODE_CONNECTION_FAILURE,
             format!("could not reach this server's member: {error}"),
@@ -84,7 +106,7 @@ fn connect() -> io::Result<UnixStream> {
     Ok(socket)
 }
 
-fn exchange(socket: &mut Patient, ask: &Ask) -> io::Result<Answer> {
+fn exchange(socket: &mut (impl Read + Write), ask: &Ask) -> io::Result<Answer> {
     let mut frame = vec![0; 4];
     codec::encode_into(ask, &mut frame);
     let length = u32::try_from(frame.len() - 4).map_err(io::Error::other)?;

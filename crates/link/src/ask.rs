@@ -3,7 +3,9 @@
 //! A backend connects when it first needs to. Each frame is a big-endian `u32` length and then
 //! the encoded value. Every ask gets one answer; a backend that stops waiting closes the socket.
 
-use interlock_writeset::{FenceId, Key, Outcome, TransactionId, Verdict, codec};
+use std::time::Duration;
+
+use interlock_writeset::{Claim, FenceId, HoldId, Key, Outcome, TransactionId, Verdict, codec};
 use serde::{Deserialize, Serialize};
 
 /// The socket's name within PostgreSQL's `unix_socket_directories`.
@@ -24,6 +26,13 @@ pub enum Ask<'a> {
     Outcome(TransactionId),
     /// The group as this member sees it.
     Status,
+    /// Take an advisory lock, waiting for it at most this long. The hold falls when this socket
+    /// closes, so a socket has at most one.
+    Lock { hold: HoldId, claim: Claim, patience: Duration },
+    /// Whether this socket's hold still stands.
+    Held,
+    /// End this socket's hold. Answered once the group knows.
+    Unlock,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +40,7 @@ pub enum Answer {
     Done,
     Verdict(Verdict),
     Outcome(Outcome),
+    Held(bool),
     /// The JSON that `interlock status --json` prints.
     Status(String),
     /// The member could not do it. Raise this error.

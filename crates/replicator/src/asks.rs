@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use interlock_link::{ASK_SOCKET_NAME, Answer, Ask};
-use interlock_writeset::{FenceId, codec};
+use interlock_writeset::{FenceId, HoldId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 
 use crate::command::Command;
-use crate::{CommitError, Failure, Replicator};
+use crate::{CommitError, Failure, Replicator, advisory};
 
 /// An ask carries at most a small write set.
 const ASK_BYTES_MAX: u32 = 16 << 20;
@@ -32,17 +32,18 @@ pub fn listen(socket_dir: &Path) -> Result<UnixListener, Failure> {
         .map_err(|error| Failure::Disk(format!("could not listen on {}: {error}", path.display())))
 }
 
-/// There is at most one connection for each of PostgreSQL's backends.
+/// Each of PostgreSQL's backends has one connection, and one more for each advisory lock.
 pub async fn serve(replicator: Replicator, listener: UnixListener) -> Result<(), Failure> {
     loop {
         let Ok((socket, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let mut backend = Backend { replicator: replicator.clone(), fence: None };
+        let mut backend = Backend { replicator: replicator.clone(), fence: None, hold: None };
         replicator.shared.spawn(async move {
             let _ = backend.converse(socket).await;
             backend.lift_fence();
+            backend.let_go();
             Ok(())
         });
     }
@@ -52,6 +53,7 @@ struct Backend {
     replicator: Replicator,
     /// The last fence it raised, which may have fallen since.
     fence: Option<FenceId>,
+    hold: Option<HoldId>,
 }
 
 impl Backend {
@@ -96,7 +98,25 @@ impl Backend {
             }
             Ask::Outcome(name) => Answer::Outcome(self.replicator.outcome(name).await?),
             Ask::Status => Answer::Status((self.replicator.shared.hooks.status)()),
+            Ask::Lock { hold, claim, patience } => {
+                self.let_go();
+                self.hold = Some(hold);
+                Answer::Held(advisory::take(&self.replicator.shared, hold, claim, patience).await?)
+            }
+            Ask::Held => Answer::Held(
+                self.hold.is_some_and(|hold| advisory::is_held(&self.replicator.shared, hold)),
+            ),
+            Ask::Unlock => {
+                if let Some(hold) = self.let_go() {
+                    advisory::ended(&self.replicator.shared, hold).await;
+                }
+                Answer::Done
+            }
         })
+    }
+
+    fn let_go(&mut self) -> Option<HoldId> {
+        self.hold.take().inspect(|&hold| advisory::let_go(&self.replicator.shared, hold))
     }
 
     /// Proposals keep their order, so this lands after the command that raised the fence.

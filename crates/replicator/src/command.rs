@@ -1,7 +1,7 @@
 //! What members put in the log.
 
 use bytes::Bytes;
-use interlock_writeset::{FenceId, Key, Outcome, TransactionId, Verdict, codec};
+use interlock_writeset::{Claim, FenceId, HoldId, Key, Outcome, TransactionId, Verdict, codec};
 use serde::{Deserialize, Serialize};
 
 /// Tells a member's commands apart, so that each answer finds whoever waits for it.
@@ -17,6 +17,9 @@ pub enum Command<'a> {
     LiftFence(FenceId),
     Settle(TransactionId),
     Mark(u64),
+    Lock(HoldId, Claim),
+    Unlock(HoldId),
+    Evict(HoldId),
 }
 
 impl<'a> Command<'a> {
@@ -36,5 +39,6 @@ impl<'a> Command<'a> {
 pub enum Reply {
     Verdict(Verdict),
     Outcome(Outcome),
+    Granted(bool),
     Done,
 }

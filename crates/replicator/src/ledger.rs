@@ -1,7 +1,7 @@
 //! Everything that is a function of the log alone, at one index of it.
 
 use bytes::Bytes;
-use interlock_certifier::Certifier;
+use interlock_certifier::{Certifier, Hold};
 use interlock_peer::{Committed, Index, Repeats};
 use interlock_writeset::{MemberId, Position, Verdict, WriteSet, codec};
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,18 @@ impl Ledger {
             Command::LiftFence(id) => {
                 self.certifier.lift_fence(id);
                 (Reply::Done, None)
+            }
+            Command::Lock(id, claim) => {
+                (Reply::Granted(self.certifier.lock(Hold { id, member: proposer, claim })), None)
+            }
+            Command::Unlock(id) => {
+                self.certifier.unlock(id);
+                (Reply::Done, None)
+            }
+            // This counts as a commit of the lock's claim, so snapshots must move past it.
+            Command::Evict(id) => {
+                self.certifier.evict(id);
+                (Reply::Done, Some(Task::Apply(Work::default())))
             }
             Command::Mark(token) => {
                 self.certifier.advance();

@@ -12,6 +12,7 @@
 
 #![forbid(unsafe_code)]
 
+mod advisory;
 mod apply;
 mod asks;
 mod checkpoint;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
+use crate::advisory::Advisory;
 use crate::command::{Command, Reply, Ticket};
 use crate::flow::Monitor;
 use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
@@ -54,6 +55,7 @@ pub struct Shared {
     /// Writers are answered up to this position.
     pub pace: watch::Sender<Position>,
     pub fences: watch::Sender<Vec<(FenceId, MemberId)>>,
+    pub advisory: Advisory,
     pub standings: watch::Sender<Standing>,
     pub monitor: Mutex<Monitor>,
     pub tally: Mutex<Tally>,
@@ -80,6 +82,7 @@ impl Shared {
             applied: watch::Sender::default(),
             pace: watch::Sender::new(Position(u64::MAX)),
             fences: watch::Sender::default(),
+            advisory: Advisory::default(),
             standings: watch::Sender::new(Standing::Recovering),
             tally: Mutex::default(),
             apply_rate: AtomicU64::new(0),
@@ -208,8 +211,11 @@ impl Shared {
     }
 
     pub fn lift_fence(&self, fence: FenceId) {
-        let ticket = Ticket(NEXT_TICKET.fetch_add(1, Relaxed));
-        self.peer.propose(Command::LiftFence(fence).encode(ticket));
+        self.propose_unanswered(Command::LiftFence(fence));
+    }
+
+    pub fn propose_unanswered(&self, command: Command) {
+        self.peer.propose(command.encode(Ticket(NEXT_TICKET.fetch_add(1, Relaxed))));
     }
 
     pub fn set_fences(&self, fences: &[Fence]) {

@@ -6,6 +6,7 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
 
 use super::notify;
+use crate::backend::random;
 use crate::error::fail;
 use crate::{link, sql_function, transaction};
 
@@ -53,13 +54,9 @@ unsafe fn pg_notify(call: FunctionCallInfo) -> Datum {
 }
 
 fn transaction_id(_: FunctionCallInfo) -> Datum {
-    let name = transaction::name().unwrap_or_else(|| {
-        let mut nonce = 0u64;
-        // SAFETY: `nonce` has room for the bytes asked for.
-        if unsafe { !pg_sys::pg_strong_random((&raw mut nonce).cast(), size_of::<u64>()) } {
-            fail(PgSqlErrorCode::ERRCODE_INTERNAL_ERROR, "could not generate random values");
-        }
-        TransactionId { born: transaction::visible_position(), nonce }
+    let name = transaction::name().unwrap_or_else(|| TransactionId {
+        born: transaction::visible_position(),
+        nonce: random(),
     });
     transaction::set_name(name);
     text(&name.to_string())

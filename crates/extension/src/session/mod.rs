@@ -21,6 +21,8 @@ use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
 
+pub use self::advisory::resources_released;
+pub use self::consistency::before_query;
 use self::settings::Settings;
 use crate::backend::{Local, text};
 use crate::error::fail;
@@ -159,6 +161,7 @@ fn discarded(target: pg_sys::DiscardMode::Type) {
     if target == pg_sys::DiscardMode::DISCARD_ALL {
         SETTINGS_TOUCHED.set(true);
         pins::unlisten(None);
+        advisory::let_go_of_released();
         tell_gateway(&Report::Deallocate(None));
     }
     temporary::touch();
@@ -190,12 +193,10 @@ pub fn before_function(function: pg_sys::Oid) {
         pg_sys::F_SET_CONFIG => SETTINGS_TOUCHED.set(true),
         pg_sys::F_SETSEED => pins::seeded(),
         // Functions in C, such as pg_trgm's `set_limit`, change settings with no statement.
-        oid if oid >= pg_sys::FirstNormalObjectId => {
-            if is_volatile_c(function) {
-                SETTINGS_TOUCHED.set(true);
-            }
+        oid if oid >= pg_sys::FirstNormalObjectId && is_volatile_c(function) => {
+            SETTINGS_TOUCHED.set(true);
         }
-        oid => advisory::refuse_if_advisory(oid),
+        _ => {}
     }
 }
 
@@ -216,10 +217,9 @@ fn is_volatile_c(function: pg_sys::Oid) -> bool {
     }
 }
 
-pub use consistency::before_query;
-
 /// The transaction has reached its commit, and it is not yet decided whether to hand it off.
 pub fn before_commit() {
+    advisory::before_commit();
     notify::add_to_write_set();
     if SETTINGS_TOUCHED.get() {
         if settings::is_seed_set() {
@@ -241,6 +241,7 @@ pub fn before_local_commit() {
 pub fn before_hand_off() -> Option<Session> {
     pins::before_hand_off();
     temporary::before_hand_off();
+    advisory::before_hand_off();
     report_if_stale();
     let settings = BACKEND.with(|backend| {
         let pending = backend.pending.take();

@@ -5,7 +5,7 @@ use std::ffi::{CStr, CString};
 
 use pgrx::pg_sys;
 
-use super::temporary;
+use super::{advisory, temporary};
 use crate::backend::Local;
 use crate::error::refuse;
 
@@ -46,7 +46,7 @@ pub fn any() -> bool {
         let empty = pins.statements.is_empty() && pins.cursors.is_empty();
         pins.seeded || !empty || !pins.channels.is_empty()
     });
-    pinned || temporary::any()
+    pinned || temporary::any() || advisory::any_for_session()
 }
 
 pub fn is_prepared(name: &CStr) -> bool {

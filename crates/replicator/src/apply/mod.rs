@@ -153,6 +153,7 @@ impl Follower {
             let commands = entry.proposal.iter().flat_map(|proposal| &proposal.commands);
             self.tally.log_bytes += commands.map(|bytes| bytes.len() as u64).sum::<u64>();
         }
+        self.shared.advisory.publish(self.ledger.certifier.locks());
         self.tally.history = self.ledger.certifier.history_len() as u64;
         self.tally.horizon = self.ledger.certifier.horizon();
         Ok(())

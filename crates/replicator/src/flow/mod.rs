@@ -19,8 +19,8 @@ pub use monitor::{Monitor, Standing};
 use self::fences::FenceWatch;
 use self::monitor::{Gossip, Observation};
 use self::pace::Pace;
-use crate::Failure;
 use crate::shared::{Shared, has_leader};
+use crate::{Failure, advisory};
 
 /// The peer channel that gossip travels on.
 const GOSSIP_CHANNEL: u8 = 1;
@@ -115,6 +115,8 @@ impl Control {
             };
             let due = self.fences.due(now, &shared.fences.borrow(), gone);
             due.into_iter().for_each(|fence| shared.lift_fence(fence));
+            // A follower may merely be deaf to a member that the leader hears well.
+            advisory::evict_orphans(&shared, |holder| leads && monitor.is_gone(now, holder));
         }
         shared.set_standing(standing);
 

@@ -1,0 +1,106 @@
+//! Advisory locks hold across the group.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use interlock_tests::{Group, Load, Session, wait_until};
+
+/// Whether `session` could take lock 1 just now.
+fn is_free(session: &Session) -> bool {
+    session.value("SELECT pg_try_advisory_xact_lock(1)") == "t"
+}
+
+#[test]
+fn a_lock_excludes_every_member_until_it_ends_in_any_way() {
+    let group = Group::start(3);
+    let (ann, bob) = (group.session(1), group.session(2));
+    for (take, end) in [
+        ("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock(1)"),
+        (
+            "SELECT pg_try_advisory_lock(1), pg_advisory_lock(1), pg_advisory_unlock(1)",
+            "DISCARD ALL",
+        ),
+        ("BEGIN; SELECT pg_advisory_lock_shared(1); ROLLBACK", "SELECT pg_advisory_unlock_all()"),
+        ("BEGIN; SELECT pg_advisory_xact_lock(1)", "COMMIT"),
+        ("BEGIN; SELECT pg_try_advisory_xact_lock_shared(1)", "ROLLBACK"),
+        ("BEGIN; SAVEPOINT s; SELECT pg_advisory_xact_lock(1)", "ROLLBACK TO s"),
+    ] {
+        ann.run(take);
+        assert!(!is_free(&bob) && !is_free(&group.session(1)), "{take}");
+        ann.run(end);
+        assert!(is_free(&bob), "{end}");
+    }
+    ann.run("ROLLBACK");
+
+    ann.run("SELECT pg_advisory_lock_shared(1)");
+    let others = "SELECT pg_try_advisory_xact_lock_shared(1), pg_try_advisory_xact_lock(0, 1)";
+    assert_eq!(bob.value(others), "t|t");
+    bob.fails("SET LOCAL lock_timeout = 50; SELECT pg_advisory_lock(1)", "55P03");
+    assert_eq!(bob.value("SELECT pg_advisory_unlock(1)"), "f");
+    let waiting = bob.send("SELECT pg_advisory_lock(1)");
+    drop(ann);
+    waiting.wait().unwrap();
+    bob.fails("SELECT pg_advisory_xact_lock(n) FROM generate_series(2, 65) n", "54000");
+}
+
+#[test]
+fn a_holder_whose_snapshot_misses_the_last_holder_cannot_write() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (number int)");
+    let (ann, bob) = (group.session(1), group.session(2));
+    let next = "INSERT INTO ticket SELECT count(*) FROM ticket";
+    ann.run("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    bob.run("BEGIN; SELECT 1");
+    ann.run(&format!("{next}; COMMIT"));
+    bob.fails(&format!("SELECT pg_advisory_xact_lock(1); {next}; COMMIT"), "40001");
+}
+
+#[test]
+fn the_locks_of_a_lost_member_fall_and_their_holders_write_no_more() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (number int)");
+    let (ann, bob, cyd) = (group.session(1), group.session(2), group.session(3));
+
+    ann.run("SELECT pg_advisory_lock(1)");
+    group.partition(&[1]);
+    wait_until("the lock has fallen", || bob.try_run("SELECT pg_advisory_lock(1)").is_ok());
+    group.heal();
+    group.wait_online(&[1]);
+    assert!(ann.try_run("INSERT INTO ticket VALUES (1)").is_err());
+    assert!(!is_free(&group.session(1)));
+
+    group.kill(2);
+    wait_until("the lock has fallen", || cyd.try_run("SELECT pg_advisory_lock(1)").is_ok());
+    group.restart(2);
+    group.wait_online(&[2]);
+
+    // This member is never silent, so it must free the lock itself.
+    group.kill_postgres(3);
+    let bob = group.session(2);
+    wait_until("the lock has fallen", || bob.try_run("SELECT pg_advisory_lock(1)").is_ok());
+    assert!(bob.run("TABLE ticket").is_empty());
+}
+
+#[test]
+fn under_load_holders_take_turns_and_each_sees_the_last() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (number int)");
+    let (load, is_taken) = (Load::start(&group), &AtomicBool::new(false));
+    thread::scope(|scope| {
+        for client in 0..6 {
+            let session = group.session(1 + client % 3);
+            scope.spawn(move || {
+                for _ in 0..25 {
+                    session.run("SELECT pg_advisory_lock(1)");
+                    assert!(!is_taken.swap(true, Ordering::SeqCst));
+                    session.run("BEGIN; INSERT INTO ticket SELECT count(*) FROM ticket");
+                    session.run("COMMIT");
+                    is_taken.store(false, Ordering::SeqCst);
+                    session.run("SELECT pg_advisory_unlock(1)");
+                }
+            });
+        }
+    });
+    load.finish(&group);
+    assert_eq!(group.run("SELECT count(*), count(DISTINCT number) FROM ticket"), ["150|150"]);
+}
