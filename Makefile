@@ -13,6 +13,7 @@ build:
 ## Format, lints and all tests, including those against real groups.
 test:
 	@scripts/install-packages build test
+	@scripts/install-node-postgres
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) build --locked -p interlock -p interlock-extension

@@ -1,13 +1,17 @@
 //! Tests against real groups, a module for each topic. The harness is in `../src`.
 
+mod advisory_locks;
+mod applications;
 mod bench;
 mod command_line;
 mod conflicts;
 mod failover;
 mod haproxy;
+mod notifications;
 mod old_disks;
 mod pgbench;
 mod reads;
 mod restarts;
+mod sessions;
 mod status_page;
 mod verify;

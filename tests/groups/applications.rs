@@ -1,0 +1,156 @@
+//! Software that others wrote, unchanged. The programs that drive it are in `../applications`.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use interlock_tests::{Group, run, wait_until};
+
+/// Debian's, which is the one that sees Debian's packages.
+const PYTHON: &str = "/usr/bin/python3";
+
+fn repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(path)
+}
+
+fn python(script: &str) -> Command {
+    let mut python = Command::new(PYTHON);
+    python.arg("-B").arg(repository(script));
+    python
+}
+
+fn java() -> Command {
+    let mut java = Command::new("java");
+    java.args(["-cp", "/usr/share/java/postgresql.jar"]);
+    java.arg(repository("tests/applications/Jdbc.java"));
+    java
+}
+
+fn psql(url: &str) -> Command {
+    let mut psql = Command::new("psql");
+    psql.args(["--no-psqlrc", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1", url]);
+    psql
+}
+
+/// Runs a program that takes the URLs of two members and ends by printing "ok".
+#[track_caller]
+fn passes(group: &Group, mut program: Command) {
+    let printed = run(program.args([group.url(1), group.url(2)])).succeeds();
+    assert!(printed.ends_with("ok\n"), "{printed}");
+    group.assert_identical();
+}
+
+/// One URL that names these members, in this order.
+fn url_of_all(group: &Group, members: &[u64]) -> String {
+    let host = |id| group.url(id).split(['@', '/']).nth(3).unwrap().to_owned();
+    let hosts: Vec<_> = members.iter().copied().map(host).collect();
+    group.url(members[0]).replace(&hosts[0], &hosts.join(","))
+}
+
+#[test]
+fn psycopg() {
+    passes(&Group::start(3), python("tests/applications/with_psycopg.py"));
+}
+
+#[test]
+fn asyncpg() {
+    passes(&Group::start(3), python("tests/applications/with_asyncpg.py"));
+}
+
+#[test]
+fn jdbc() {
+    let mut java = java();
+    java.arg("work");
+    passes(&Group::start(3), java);
+}
+
+#[test]
+fn node_postgres() {
+    let mut node = Command::new("node");
+    let modules = [repository("target/node/node_modules"), "/usr/share/nodejs".into()];
+    node.env("NODE_PATH", std::env::join_paths(modules).unwrap());
+    node.arg(repository("tests/applications/with_node.js"));
+    passes(&Group::start(3), node);
+}
+
+#[test]
+fn django_migrates_and_runs() {
+    passes(&Group::start(3), python("tests/applications/django/run.py"));
+}
+
+#[test]
+fn sqlalchemy_and_alembic_migrate_and_run() {
+    passes(&Group::start(3), python("tests/applications/alembic/run.py"));
+}
+
+#[test]
+fn a_dump_restores_into_another_group_and_dumps_the_same() {
+    let (first, second) = (Group::start(3), Group::start(3));
+    let script = repository("tests/applications/railway.sql");
+    run(psql(&first.url(1)).arg("--file").arg(script)).succeeds();
+    let described = run(psql(&first.url(2)).args(["-c", r"\d+ rail.*", "-c", r"\df rail.*"]));
+    assert!(described.succeeds().contains("booking"));
+
+    // Rows come in the order they lie on disk, and a sequence shows one member's part of it.
+    let dump_as_text = |url: &str| {
+        let text = run(Command::new("pg_dump").arg(url)).succeeds();
+        let varies = |line: &&str| line.contains("setval") || line.contains("restrict ");
+        let mut lines: Vec<_> = text.lines().filter(|l| !varies(l)).map(str::to_owned).collect();
+        lines.sort();
+        lines
+    };
+    let original = dump_as_text(&first.url(2));
+    assert!(!original.iter().any(|line| line.contains("interlock.")), "{original:#?}");
+
+    let archive = first.dir().join("archive");
+    let mut dump = Command::new("pg_dump");
+    run(dump.args(["--format=directory", "--jobs=2", &first.url(3), "--file"]).arg(&archive))
+        .succeeds();
+    for way in [&["--single-transaction"][..], &["--clean"], &["--clean", "--jobs=3"]] {
+        let mut restore = Command::new("pg_restore");
+        restore.args(way).args(["--exit-on-error", "--dbname", &second.url(1)]).arg(&archive);
+        run(&mut restore).succeeds();
+        assert_eq!(dump_as_text(&second.url(2)), original, "restored with {way:?}");
+        second.assert_identical();
+    }
+    // The restored sequences hand out nothing that the restored rows hold.
+    for id in second.members() {
+        second.session(id).run("INSERT INTO rail.passenger (name) SELECT generate_series(1, 200)");
+    }
+}
+
+#[test]
+fn multi_host_strings_pass_over_members_that_cannot_write() {
+    let group = Group::start(5);
+    group.run("CREATE TABLE arrival (member int)");
+    group.kill(1);
+    group.partition(&[2]);
+    wait_until("member 2 turns clients away", || group.try_session(2).is_err());
+    group.session(3).run("INSERT INTO arrival VALUES (0)");
+
+    let url = url_of_all(&group, &[1, 2, 3]);
+    let arrive = "INSERT INTO arrival VALUES (current_setting('interlock.member_id')::int)";
+    run(psql(&format!("{url}?target_session_attrs=read-write")).args(["-c", arrive])).succeeds();
+    // A member on its own lets this one in, but must not pass for writable.
+    let local = "options=-c%20interlock.consistency%3Dlocal&target_session_attrs=read-write";
+    run(psql(&format!("{url}?{local}")).args(["-c", arrive])).succeeds();
+    run(java().args(["run", &url, arrive])).succeeds();
+    assert_eq!(group.run("TABLE arrival ORDER BY 1"), ["0", "3", "3", "3"]);
+}
+
+#[test]
+fn the_example_books_each_seat_once_while_its_member_is_killed() {
+    let group = Group::start(3);
+    let members = [&[group.leader()][..], &group.others(&[group.leader()])].concat();
+    let mut example = python("examples/book_seats.py");
+    example.args([&url_of_all(&group, &members), "1000"]);
+    let watcher = group.session(members[1]);
+    std::thread::scope(|scope| {
+        let booking = scope.spawn(|| run(&mut example).succeeds());
+        let begun = || watcher.try_run("TABLE booking LIMIT 20").is_ok_and(|rows| rows.len() == 20);
+        wait_until("the example is under way", || begun() || booking.is_finished());
+        group.kill(members[0]);
+        booking.join().unwrap();
+    });
+    let booked = "SELECT count(*), count(DISTINCT passenger), min(sold) FROM booking, train";
+    assert_eq!(group.session(members[2]).value(booked), "1000|1000|1000");
+}

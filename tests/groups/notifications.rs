@@ -1,0 +1,80 @@
+//! LISTEN and NOTIFY across the group.
+
+use std::thread;
+
+use interlock_tests::{Group, Load, Session, wait_until};
+
+/// All that `listener` hears up to a last notification sent now.
+fn heard(listener: &Session) -> Vec<String> {
+    wait_until("the last has arrived", || listener.notifications().contains(&"news:end".into()));
+    let mut heard = listener.notifications();
+    assert_eq!(heard.pop().unwrap(), "news:end");
+    heard
+}
+
+fn listeners(group: &Group) -> [Session; 3] {
+    [1, 2, 3].map(|id| {
+        let listener = group.session(id);
+        listener.run("LISTEN news");
+        listener
+    })
+}
+
+#[test]
+fn every_member_hears_what_committed_and_nothing_else() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
+         CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql
+             AS $$BEGIN PERFORM pg_notify('news', NEW.buyer); RETURN NULL; END$$;
+         CREATE TRIGGER tell AFTER INSERT OR UPDATE ON seat FOR EACH ROW EXECUTE FUNCTION tell()",
+    );
+    let listeners = listeners(&group);
+    let (ann, bob) = (&listeners[0], group.synchronized(2));
+    ann.run("NOTIFY news; NOTIFY news, 'twice'; NOTIFY news, 'twice'; NOTIFY other");
+    ann.run("BEGIN; NOTIFY news, 'rolled back'; ROLLBACK");
+    ann.run("BEGIN; SAVEPOINT s; NOTIFY news, 'undone'; ROLLBACK TO s; NOTIFY news, 'kept'; END");
+    ann.run("INSERT INTO seat VALUES (1, 'nobody')");
+    ann.run("BEGIN; UPDATE seat SET buyer = 'ann'");
+    bob.run("UPDATE seat SET buyer = 'bob'");
+    ann.fails("COMMIT", "40001");
+    ann.fails("SELECT pg_notify('news', repeat('x', 8000))", "22023");
+    ann.fails("SELECT pg_notify(NULL, 'x')", "22023");
+    ann.run("SELECT pg_notify(repeat('c', 63), repeat('x', 7999))");
+    bob.run("NOTIFY news, 'end'");
+    for listener in &listeners {
+        assert_eq!(
+            heard(listener),
+            ["news:", "news:twice", "news:kept", "news:nobody", "news:bob"]
+        );
+    }
+}
+
+#[test]
+fn under_load_all_hear_each_notification_once_and_in_one_order() {
+    let group = Group::start(3);
+    let listeners = listeners(&group);
+    let load = Load::start(&group);
+    thread::scope(|scope| {
+        for client in 0..9 {
+            let session = group.session(1 + client % 3);
+            scope.spawn(move || {
+                for round in 0..40 {
+                    session.run(&format!("NOTIFY news, '{client}/{round}'; NOTIFY news, 'same'"));
+                }
+            });
+        }
+    });
+    load.finish(&group);
+    group.run("NOTIFY news, 'end'");
+
+    let [first, second, third] = listeners.each_ref().map(heard);
+    assert_eq!(first, second);
+    assert_eq!(first, third);
+    assert_eq!(first.iter().filter(|news| *news == "news:same").count(), 9 * 40);
+    for client in 0..9 {
+        let prefix = format!("news:{client}/");
+        let rounds = first.iter().filter_map(|news| news.strip_prefix(&prefix)?.parse().ok());
+        assert_eq!(rounds.collect::<Vec<u32>>(), (0..40).collect::<Vec<_>>());
+    }
+}

@@ -1,0 +1,287 @@
+//! What outlives a transaction follows its client between pooled backends, and nobody else.
+
+use std::thread;
+
+use interlock_tests::{Group, Load, Session, SqlError, wait_until};
+
+const SEAT: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text)";
+
+/// Opens transactions on member 1 until one gets the backend that `session` has just used, and
+/// returns them with that one first. While they live, `session` must run elsewhere.
+fn take_backend_of(group: &Group, session: &Session) -> Vec<Session> {
+    let wanted = session.value("SELECT pg_backend_pid()");
+    let mut strangers = Vec::new();
+    wait_until("a stranger has the backend", || {
+        strangers.insert(0, group.session(1));
+        strangers[0].value("BEGIN; SELECT pg_backend_pid()") == wanted
+    });
+    strangers
+}
+
+fn show(session: &Session, names: &[&str]) -> String {
+    let each = names.iter().map(|name| format!("coalesce(current_setting('{name}', true), '')"));
+    session.value(&format!("SELECT {}", each.collect::<Vec<_>>().join(", ")))
+}
+
+#[test]
+fn settings_follow_their_client_however_they_were_made() {
+    let group = Group::start(3);
+    group.run(SEAT);
+    group.run(
+        "CREATE FUNCTION remember() RETURNS void LANGUAGE plpgsql AS $$BEGIN SET app.c = 3; END$$",
+    );
+    let ann = group.session(1);
+    let names = ["work_mem", "TimeZone", "random_page_cost", "app.a", "app.b", "app.c", "app.d"];
+    let fresh = show(&ann, &names);
+
+    ann.run("SET work_mem = '13MB'");
+    ann.run("SET TIME ZONE 'Asia/Tokyo'; SET random_page_cost = 1.25");
+    ann.run("SELECT set_config('app.b', '2', false)");
+    ann.run("SELECT remember()");
+    // The hand-off rolls all of this back in the backend.
+    ann.run("BEGIN; SET app.a = 1; SET LOCAL app.a = 'local'; SET LOCAL work_mem = '1MB'");
+    ann.run("SAVEPOINT s; SET app.b = 'undone'; ROLLBACK TO s; INSERT INTO seat VALUES (1)");
+    ann.run("COMMIT");
+    ann.run("BEGIN; SET app.d = 'undone'; ROLLBACK");
+    ann.fails("SET app.d = 'failed'; SELECT 1 / 0", "22012");
+    let set = "13MB|Asia/Tokyo|1.25|1|2|3|";
+    assert_eq!(show(&ann, &names), set);
+
+    let strangers = take_backend_of(&group, &ann);
+    assert_eq!(show(&strangers[0], &names), fresh);
+    assert_eq!(show(&ann, &names), set);
+    drop(strangers);
+
+    // A transaction that loses keeps none of its settings.
+    ann.run("BEGIN; SET app.d = 'lost'; UPDATE seat SET buyer = 'ann'");
+    group.session(2).run("UPDATE seat SET buyer = 'bob'");
+    ann.fails("COMMIT", "40001");
+    assert_eq!(show(&ann, &names), set);
+
+    // What follows COMMIT in the same string already has them.
+    let sql = "BEGIN; SET app.d = 4; INSERT INTO seat VALUES (2); COMMIT; SHOW app.d";
+    assert_eq!(ann.value(sql), "4");
+
+    ann.run("RESET ALL");
+    assert_eq!(show(&ann, &names), fresh);
+    ann.run("SET work_mem = '13MB'");
+    ann.run("DISCARD ALL");
+    assert_eq!(show(&ann, &names), fresh);
+}
+
+#[test]
+fn defaults_and_roles_are_those_of_each_connection() {
+    let group = Group::start(3);
+    let old = group.session(1);
+    let names = ["work_mem", "app.role", "app.database", "app.client"];
+    let fresh = show(&old, &names);
+    let database = old.value("SELECT current_database()");
+    old.run("ALTER ROLE CURRENT_USER SET work_mem = '9MB'");
+    group.superuser(2).run(&format!(
+        "ALTER ROLE {} SET app.role = 1; ALTER DATABASE {database} SET app.database = 2",
+        old.value("SELECT current_user")
+    ));
+
+    let with_options =
+        |options: &str| Session::connect(&format!("{}?options={options}", group.url(1)));
+    // Connecting reads the catalog as this member has it.
+    group.synchronized(1).run("SELECT 1");
+    let new = with_options("-c%20app.client%3D3").unwrap();
+    new.run("SET work_mem = '1MB'; SET app.client = 4");
+    new.run("RESET work_mem; RESET app.client");
+    assert_eq!(show(&new, &names), "9MB|1|2|3");
+    assert_eq!(show(&old, &names), fresh);
+    let strangers = take_backend_of(&group, &new);
+    assert_eq!(show(&strangers[0], &names), "9MB|1|2|");
+    assert_eq!(show(&new, &names), "9MB|1|2|3");
+    assert_eq!(show(&old, &names), fresh);
+    drop(strangers);
+
+    let refusal = |options| with_options(options).err().map(|error: SqlError| error.code).unwrap();
+    assert_eq!(refusal("-c%20work_mem%3Dplenty"), "22023");
+    assert_eq!(refusal("-c%20session_replication_role%3Dreplica"), "42501");
+    assert_eq!(refusal("-B%201"), "0A000");
+    let applier = format!("{}?options=-c%20Interlock.Applier%3Don", group.superuser_url(1));
+    assert_eq!(Session::connect(&applier).err().unwrap().code, "0A000");
+
+    old.run("CREATE ROLE clerk; GRANT clerk TO CURRENT_USER; CREATE TABLE secret (id int)");
+    old.run("SET ROLE clerk");
+    let strangers = take_backend_of(&group, &old);
+    strangers[0].run("TABLE secret");
+    old.fails("TABLE secret", "42501");
+    old.run("RESET ROLE");
+    old.run("TABLE secret");
+    old.fails("SELECT interlock.adopt('')", "42501");
+    old.fails("SELECT interlock.open_session('')", "42501");
+}
+
+#[test]
+fn sequence_memory_follows_its_client() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (id int GENERATED ALWAYS AS IDENTITY); CREATE SEQUENCE s");
+    let ann = group.session(1);
+    let drawn = ann.value("BEGIN; SELECT nextval('s')");
+    ann.run("ROLLBACK");
+    let id = ann.value("INSERT INTO ticket DEFAULT VALUES RETURNING id");
+
+    let strangers = take_backend_of(&group, &ann);
+    strangers[0].fails("SAVEPOINT s; SELECT lastval()", "55000");
+    strangers[0].fails("ROLLBACK TO s; SELECT currval('s')", "55000");
+    assert_eq!(ann.value("SELECT currval('s'), lastval()"), format!("{drawn}|{id}"));
+    ann.run("DISCARD SEQUENCES");
+    ann.fails("SELECT lastval()", "55000");
+}
+
+#[test]
+fn what_cannot_move_pins_its_backend_until_it_is_gone() {
+    let group = Group::start(3);
+    group.run(SEAT);
+    let ann = group.session(1);
+    let cases = [
+        ("CREATE TEMP TABLE t AS SELECT 7", "TABLE t", "DROP TABLE t"),
+        ("CREATE FUNCTION pg_temp.f() RETURNS int RETURN 7", "SELECT pg_temp.f()", "DISCARD TEMP"),
+        ("PREPARE p AS SELECT 7", "EXECUTE p", "DEALLOCATE p"),
+        ("BEGIN; PREPARE p AS SELECT 7; ROLLBACK", "EXECUTE p", "DEALLOCATE ALL"),
+        ("DECLARE c CURSOR WITH HOLD FOR SELECT 7", "FETCH c", "CLOSE c"),
+        ("LISTEN \"7\"", "SELECT pg_listening_channels()", "UNLISTEN *"),
+        ("PREPARE p AS SELECT 7; CREATE TEMP TABLE t (); LISTEN x", "EXECUTE p", "DISCARD ALL"),
+    ];
+    for (row, (pin, check, unpin)) in cases.into_iter().enumerate() {
+        ann.run(pin);
+        let backend = ann.value("SELECT pg_backend_pid()");
+        ann.run(&format!("SET app.row = {row}; INSERT INTO seat VALUES ({row})"));
+        let strangers = [(); 3].map(|()| group.session(1));
+        for stranger in &strangers {
+            assert_ne!(stranger.value("BEGIN; SELECT pg_backend_pid()"), backend, "{pin}");
+        }
+        assert_eq!(ann.value(check), "7", "{pin}");
+        assert_eq!(ann.value("SHOW app.row"), row.to_string());
+        drop(strangers);
+        ann.run(unpin);
+        take_backend_of(&group, &ann);
+    }
+
+    // A seeded generator stays with its client, and ends with it.
+    let expected = ann.run("SELECT setseed(0.5); SELECT random(); SELECT random()");
+    ann.run("SELECT setseed(0.5)");
+    for value in &expected[1..] {
+        group.session(1).run("SELECT random()");
+        assert_eq!(&ann.value("SELECT random()"), value);
+    }
+    let backend = ann.value("SELECT pg_backend_pid()");
+    drop(ann);
+    let (bob, alive) =
+        (group.session(1), format!("SELECT 1 FROM pg_stat_activity WHERE pid = {backend}"));
+    wait_until("the pinned backend has ended", || bob.run(&alive).is_empty());
+}
+
+#[test]
+fn a_transaction_keeps_both_its_local_and_its_replicated_changes_or_is_refused() {
+    let group = Group::start(3);
+    group.run(SEAT);
+    let ann = group.session(1);
+    ann.run("CREATE TEMP TABLE kept AS SELECT 1 AS id");
+    ann.run("CREATE TEMP TABLE staged (id int) ON COMMIT DELETE ROWS");
+    for local in [
+        "INSERT INTO kept VALUES (2)",
+        "DELETE FROM kept",
+        "TRUNCATE kept",
+        "DROP TABLE kept",
+        "ALTER TABLE staged ADD b int",
+        "CREATE TEMP TABLE more (id int)",
+        "CREATE TEMP VIEW v AS SELECT 1",
+        "LISTEN x",
+        "DECLARE c CURSOR WITH HOLD FOR TABLE seat",
+    ] {
+        ann.fails(&format!("BEGIN; INSERT INTO seat VALUES (0); {local}; COMMIT"), "0A000");
+        ann.run("ROLLBACK");
+    }
+    ann.fails("FETCH c", "34000");
+    assert_eq!(ann.run("TABLE seat; TABLE kept"), ["1"]);
+
+    ann.run("INSERT INTO seat SELECT id FROM kept");
+    ann.run("BEGIN; INSERT INTO staged VALUES (2); INSERT INTO seat TABLE staged; COMMIT");
+    ann.run("BEGIN; CREATE TEMP TABLE t ON COMMIT DROP AS SELECT 3; INSERT INTO seat TABLE t; END");
+    ann.run("BEGIN; CREATE TEMP TABLE t AS SELECT 4; INSERT INTO seat TABLE t; DROP TABLE t; END");
+    assert_eq!(ann.run("TABLE staged; TABLE kept"), ["1"]);
+    assert_eq!(group.session(2).run("SELECT id FROM seat ORDER BY id"), ["1", "2", "3", "4"]);
+    group.assert_identical();
+}
+
+#[test]
+fn synchronized_takes_effect_at_once() {
+    let group = Group::start(3);
+    group.run(SEAT);
+    let (fast, slow) = (group.leader(), group.follower());
+    let (ann, bob) = (group.session(fast), group.session(slow));
+    bob.run("TABLE seat");
+    group.slow(slow, 10);
+    let count = "SELECT count(*) FROM seat";
+    let set = "interlock.consistency = 'synchronized'";
+    let ways = [
+        format!("SET {set}; {count}"),
+        format!("BEGIN; SET LOCAL {set}; {count}; COMMIT"),
+        format!("DO $$BEGIN SET {set}; END$$; COMMIT; {count}"),
+    ];
+    for (round, way) in (1..).zip(ways) {
+        for seat in 0..3 {
+            ann.run(&format!("INSERT INTO seat VALUES ({round}{seat})"));
+        }
+        assert_eq!(bob.number(&way), 3 * round, "{way}");
+        bob.run("RESET interlock.consistency");
+    }
+    bob.fails(&format!("BEGIN; {count}; SET {set}; {count}"), "25001");
+}
+
+#[test]
+fn a_named_transaction_has_one_outcome_for_good() {
+    let group = Group::start(3);
+    group.run(SEAT);
+    let (ann, bob) = (group.session(1), group.session(2));
+    let outcome = |name: &str| bob.value(&format!("SELECT interlock.outcome('{name}')"));
+
+    let name = ann.value("BEGIN; SELECT interlock.transaction_id()");
+    assert_eq!(ann.value("SELECT interlock.transaction_id()"), name);
+    ann.run("INSERT INTO seat VALUES (1); COMMIT");
+    assert_eq!(outcome(&name), "committed");
+    assert_eq!(outcome(&ann.value("SELECT interlock.transaction_id()")), "committed");
+
+    let name = ann.value("BEGIN; INSERT INTO seat VALUES (2); SELECT interlock.transaction_id()");
+    assert_eq!(outcome(&name), "aborted");
+    ann.fails("COMMIT", "40001");
+    assert_eq!(outcome(&name), "aborted");
+    assert_eq!(bob.run("SELECT id FROM seat"), ["1"]);
+    bob.fails("SELECT interlock.outcome('nonsense')", "22P02");
+}
+
+#[test]
+fn under_load_no_client_ever_sees_the_settings_of_another() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE visit (client int, round int, tag text DEFAULT current_setting('app.tag'))",
+    );
+    let load = Load::start(&group);
+    thread::scope(|scope| {
+        for client in 0..24 {
+            let session = group.session(1 + client % 3);
+            scope.spawn(move || {
+                session.run(&format!("SET app.tag = '{client}/0'"));
+                for round in 0..50 {
+                    let next = format!("{client}/{}", round + 1);
+                    let (visit, set) = (
+                        format!("INSERT INTO visit VALUES ({client}, {round})"),
+                        format!("SET app.tag = '{next}'"),
+                    );
+                    match round % 2 {
+                        0 => session.run(&format!("BEGIN; {visit}; {set}; COMMIT")),
+                        _ => [session.run(&visit), session.run(&set)].concat(),
+                    };
+                    assert_eq!(session.value("SHOW app.tag"), next);
+                }
+            });
+        }
+    });
+    load.finish(&group);
+    let right = "SELECT count(*) FROM visit WHERE tag = client || '/' || round";
+    assert_eq!(group.session(1).number(right), 24 * 50);
+}
