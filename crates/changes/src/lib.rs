@@ -7,8 +7,10 @@
 #![forbid(unsafe_code)]
 
 pub mod keys;
+pub mod lease;
 pub mod net;
 mod row;
+pub mod schema;
 pub mod stream;
 
 use interlock_writeset::codec::Malformed;
@@ -22,6 +24,8 @@ pub enum Change<'a> {
     Rows(Rows<'a>),
     #[serde(borrow)]
     Notify(Notification<'a>),
+    Schema(schema::Schema),
+    Sequence(schema::Sequence),
 }
 
 /// One `NOTIFY`, for the listeners on every member.

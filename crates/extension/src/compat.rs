@@ -1,9 +1,11 @@
 //! All that differs between PostgreSQL 15 and 18. Only 15 has been built and tested.
 
-use std::ffi::c_int;
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr::null_mut;
 
-use pgrx::pg_sys;
+use pgrx::PgRelation;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{self, Oid};
 
 use crate::transaction::guard::Counts;
 
@@ -174,4 +176,178 @@ pub fn is_lock_held(tag: &pg_sys::LOCKTAG, mode: pg_sys::LOCKMODE) -> bool {
         #[cfg(not(any(feature = "pg15", feature = "pg16")))]
         return pg_sys::LockHeldByMe(tag, mode, false);
     }
+}
+
+// What schema changes and sequences need, and pgrx does not bind.
+unsafe extern "C-unwind" {
+    #[link_name = "find_all_inheritors"]
+    fn inheritors(table: Oid, lock: c_int, parents: *mut *mut pg_sys::List) -> *mut pg_sys::List;
+    fn nextval_internal(sequence: Oid, check_rights: bool) -> i64;
+    fn SequenceChangePersistence(sequence: Oid, persistence: c_char);
+    fn SetMatViewPopulatedState(view: pg_sys::Relation, populated: bool);
+    fn transformIndexStmt(
+        table: Oid,
+        statement: *mut pg_sys::IndexStmt,
+        source: *const c_char,
+    ) -> *mut pg_sys::IndexStmt;
+    pub fn RangeVarCallbackOwnsRelation(
+        name: *const pg_sys::RangeVar,
+        relation: Oid,
+        former: Oid,
+        argument: *mut c_void,
+    );
+}
+
+/// A list of the OIDs of a table and all that inherit from it. Takes no lock.
+pub fn find_all_inheritors(table: Oid) -> *mut pg_sys::List {
+    // SAFETY: any OID may be looked up.
+    unsafe { pg_guard_ffi_boundary(|| inheritors(table, pg_sys::NoLock as _, null_mut())) }
+}
+
+/// PostgreSQL's own `nextval`, without its check of rights.
+pub fn next_value(sequence: Oid) -> i64 {
+    // SAFETY: it checks that the OID is a sequence's.
+    unsafe { pg_guard_ffi_boundary(|| nextval_internal(sequence, false)) }
+}
+
+/// Moves a sequence's state to a file that a rollback would discard.
+pub fn copy_to_new_file(sequence: Oid) {
+    let persistence = pg_sys::RELPERSISTENCE_PERMANENT as _;
+    // SAFETY: it checks that the OID is a sequence's, and locks it.
+    unsafe { pg_guard_ffi_boundary(|| SequenceChangePersistence(sequence, persistence)) }
+}
+
+/// Gives a relation, which must be locked exclusively, an empty file. From 16 on, the function is
+/// `RelationSetNewRelfilenumber`.
+pub fn set_new_file(relation: &PgRelation) {
+    // SAFETY: the relation is open.
+    unsafe {
+        pg_sys::RelationSetNewRelfilenode(relation.as_ptr(), (*relation.rd_rel).relpersistence)
+    }
+}
+
+/// From 16 on, the second field is `rd_firstRelfilelocatorSubid`.
+pub fn has_file_of_this_transaction(relation: &PgRelation) -> bool {
+    relation.rd_createSubid != 0 || relation.rd_firstRelfilenodeSubid != 0
+}
+
+pub fn set_populated(view: &PgRelation, populated: bool) {
+    // SAFETY: the view is open.
+    unsafe { pg_guard_ffi_boundary(|| SetMatViewPopulatedState(view.as_ptr(), populated)) }
+}
+
+/// Enters an index in the catalogs and leaves its file unwritten. From 16 on, `DefineIndex` also
+/// takes the number of partitions.
+///
+/// # Safety
+/// `statement` was parsed from `source`, and `table` is its table, locked.
+pub unsafe fn define_unbuilt_index(
+    table: Oid,
+    statement: *mut pg_sys::IndexStmt,
+    source: *const c_char,
+) -> Oid {
+    let (none, altering, check, skip_build, quiet) = (Oid::INVALID, false, true, true, false);
+    // SAFETY: as the caller promises.
+    unsafe {
+        let index = pg_guard_ffi_boundary(|| transformIndexStmt(table, statement, source));
+        pg_sys::DefineIndex(
+            table, index, none, none, none, altering, check, check, skip_build, quiet,
+        )
+        .objectId
+    }
+}
+
+/// The process that uses a temporary schema. From 17 on, the number in its name is a `ProcNumber`.
+pub fn owner_of_temporary_schema(schema: Oid) -> Option<i32> {
+    // SAFETY: process records are in shared memory.
+    unsafe { BackendIdGetProc(pg_sys::GetTempNamespaceBackendId(schema)).as_ref().map(|it| it.pid) }
+}
+
+pub type Mutator = unsafe extern "C-unwind" fn(*mut pg_sys::Node, *mut c_void) -> *mut pg_sys::Node;
+
+/// Copies an expression or a query, with `mutator` applied to each child. From 16 on, the
+/// functions end in `_impl` and declare the callback's arguments.
+pub fn mutate_children(node: *mut pg_sys::Node, mutator: Mutator) -> *mut pg_sys::Node {
+    type Undeclared = unsafe extern "C-unwind" fn() -> *mut pg_sys::Node;
+    // SAFETY: PostgreSQL calls the mutator with a node and the context.
+    unsafe {
+        let mutator = Some(std::mem::transmute::<Mutator, Undeclared>(mutator));
+        if pgrx::is_a(node, pg_sys::NodeTag::T_Query) {
+            pg_sys::query_tree_mutator(node.cast(), mutator, null_mut(), 0).cast()
+        } else {
+            pg_sys::expression_tree_mutator(node, mutator, null_mut())
+        }
+    }
+}
+
+/// Enters a table in `COPY`'s range table, and checks the right to insert these columns. From 16
+/// on, the rights are in an `RTEPermissionInfo`.
+///
+/// # Safety
+/// `parser` is a parse state, and `columns` a list of the table's column numbers.
+pub unsafe fn require_insert_rights(
+    parser: *mut pg_sys::ParseState,
+    table: &PgRelation,
+    columns: *mut pg_sys::List,
+) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let (table, lock) = (table.as_ptr(), pg_sys::RowExclusiveLock as _);
+        let item =
+            pg_sys::addRangeTableEntryForRelation(parser, table, lock, null_mut(), false, false);
+        let entry = &mut *(*item).p_rte;
+        entry.requiredPerms = pg_sys::ACL_INSERT;
+        for column in crate::backend::cells(columns) {
+            let bit = column.int_value - pg_sys::FirstLowInvalidHeapAttributeNumber;
+            entry.insertedCols = pg_sys::bms_add_member(entry.insertedCols, bit);
+        }
+        pg_sys::ExecCheckRTPerms((*parser).p_rtable, true);
+    }
+}
+
+/// The defaults that `COPY` will evaluate for each row.
+///
+/// # Safety
+/// `state` came from `BeginCopyFrom`, and outlives the result.
+pub unsafe fn copy_defaults<'a>(state: pg_sys::CopyFromState) -> &'a mut [*mut pg_sys::ExprState] {
+    /// The start of PostgreSQL 15's `CopyFromStateData`. From 16 on, `defaults` is by column.
+    #[repr(C)]
+    struct State {
+        source: c_int,
+        input: [*mut c_void; 2],
+        line_ending: c_int,
+        encoding: c_int,
+        needs_transcoding: bool,
+        conversion: Oid,
+        table: pg_sys::Relation,
+        columns_and_file: [*mut c_void; 2],
+        is_program: bool,
+        callback: *mut c_void,
+        options: pg_sys::CopyFormatOptions,
+        filters: [*mut c_void; 2],
+        table_name: *const c_char,
+        line_number: u64,
+        column_and_value: [*const c_char; 2],
+        memory: pg_sys::MemoryContext,
+        default_count: i16,
+        inputs_and_map: [*mut c_void; 3],
+        defaults: *mut *mut pg_sys::ExprState,
+    }
+    // SAFETY: as the caller promises; the assertion catches a layout that has moved.
+    unsafe {
+        let state = &*state.cast::<State>();
+        let name = (*(*state.table).rd_rel).relname.data.as_ptr();
+        assert_eq!(state.table_name, name, "COPY's state is not laid out as expected");
+        std::slice::from_raw_parts_mut(state.defaults, state.default_count as usize)
+    }
+}
+
+/// Has SIGTERM end a background worker at its next safe point, as it does a backend. From 18 on,
+/// the function is `pqsignal_be`.
+pub fn serve_sigterm_at_interrupts() {
+    unsafe extern "C-unwind" {
+        fn die(signal: c_int);
+    }
+    // SAFETY: `die` is PostgreSQL's own handler.
+    unsafe { pg_sys::pqsignal(libc::SIGTERM, Some(die)) };
 }

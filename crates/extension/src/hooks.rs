@@ -10,6 +10,7 @@ use crate::backend::Local;
 use crate::settings::is_client;
 use crate::transaction::{self, hand_off};
 use crate::{position, rows, session};
+use crate::{schema, sequences};
 
 /// The hooks that other libraries installed before ours.
 #[derive(Clone, Copy)]
@@ -18,6 +19,7 @@ struct Previous {
     executor_start: pg_sys::ExecutorStart_hook_type,
     executor_end: pg_sys::ExecutorEnd_hook_type,
     object_access: pg_sys::object_access_hook_type,
+    planner: pg_sys::planner_hook_type,
     memory_request: pg_sys::shmem_request_hook_type,
     memory_startup: pg_sys::shmem_startup_hook_type,
 }
@@ -27,6 +29,7 @@ static PREVIOUS: Local<Previous> = Local::new(Previous {
     executor_start: None,
     executor_end: None,
     object_access: None,
+    planner: None,
     memory_request: None,
     memory_startup: None,
 });
@@ -39,12 +42,14 @@ pub fn install() {
             executor_start: pg_sys::ExecutorStart_hook,
             executor_end: pg_sys::ExecutorEnd_hook,
             object_access: pg_sys::object_access_hook,
+            planner: pg_sys::planner_hook,
             memory_request: pg_sys::shmem_request_hook,
             memory_startup: pg_sys::shmem_startup_hook,
         });
         pg_sys::ProcessUtility_hook = Some(process_utility);
         pg_sys::ExecutorStart_hook = Some(executor_start);
         pg_sys::object_access_hook = Some(object_access);
+        pg_sys::planner_hook = Some(planner);
         pg_sys::ExecutorEnd_hook = Some(executor_end);
         pg_sys::shmem_request_hook = Some(memory_request);
         pg_sys::shmem_startup_hook = Some(memory_startup);
@@ -64,6 +69,8 @@ unsafe extern "C-unwind" fn memory_request() {
         unsafe { pg_guard_ffi_boundary(|| next()) };
     }
     position::request_memory();
+    sequences::request_memory();
+    schema::worker::request_memory();
 }
 
 #[pg_guard]
@@ -73,6 +80,8 @@ unsafe extern "C-unwind" fn memory_startup() {
         unsafe { pg_guard_ffi_boundary(|| next()) };
     }
     position::attach_memory();
+    sequences::attach_memory();
+    schema::worker::attach_memory();
 }
 
 /// One utility statement on its way to being run. The pointers live as long as the hook's call.
@@ -161,7 +170,7 @@ unsafe extern "C-unwind" fn process_utility(
         completion,
     };
     transaction::statement::around_utility(&utility, || {
-        session::around_utility(&utility, || utility.run());
+        session::around_utility(&utility, || schema::run(&utility));
     });
 }
 
@@ -179,6 +188,24 @@ unsafe extern "C-unwind" fn object_access(
     }
     if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE && is_client() {
         session::before_function(object);
+    }
+    schema::on_object_access(access, catalog, object, part);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn planner(
+    query: *mut pg_sys::Query,
+    source: *const c_char,
+    options: c_int,
+    params: pg_sys::ParamListInfo,
+) -> *mut pg_sys::PlannedStmt {
+    // SAFETY: these are the arguments that the hook was called with.
+    unsafe {
+        let query = sequences::identity::redirect(query);
+        match PREVIOUS.get().planner {
+            Some(next) => pg_guard_ffi_boundary(|| next(query, source, options, params)),
+            None => pg_sys::standard_planner(query, source, options, params),
+        }
     }
 }
 
@@ -225,9 +252,11 @@ unsafe extern "C-unwind" fn transaction_event(event: XactEvent::Type, _: *mut c_
 fn on_transaction_event(event: XactEvent::Type) -> bool {
     match event {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
+            sequences::private::ship_changed();
             session::before_commit();
             if hand_off::is_needed() {
                 hand_off::send(session::before_hand_off());
+                schema::claims::on_hand_off();
                 return true;
             }
             session::before_local_commit();
@@ -236,11 +265,15 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         XactEvent::XACT_EVENT_COMMIT => {
             position::at_commit();
             transaction::end();
+            schema::claims::on_transaction_end();
+            sequences::private::on_transaction_end();
             session::after_transaction(true);
         }
         XactEvent::XACT_EVENT_ABORT => {
             position::at_abort();
             transaction::end();
+            schema::claims::on_transaction_end();
+            sequences::private::on_transaction_end();
             session::after_transaction(false);
         }
         _ => {}
@@ -260,6 +293,8 @@ unsafe extern "C-unwind" fn subtransaction_event(
         SubXactEvent::SUBXACT_EVENT_COMMIT_SUB => transaction::release_savepoint(),
         SubXactEvent::SUBXACT_EVENT_ABORT_SUB => {
             transaction::roll_back_to_savepoint();
+            schema::claims::on_savepoint_rollback();
+            sequences::private::on_savepoint_rollback();
             session::after_savepoint_rollback(id);
         }
         _ => {}

@@ -17,6 +17,8 @@ mod keys;
 mod link;
 mod position;
 mod rows;
+mod schema;
+mod sequences;
 mod session;
 mod settings;
 mod table;
@@ -37,5 +39,6 @@ pub extern "C-unwind" fn _PG_init() {
     session::define();
     isolation::enforce();
     table::watch_catalog();
+    schema::worker::register();
     hooks::install();
 }

@@ -15,7 +15,7 @@ use target::Target;
 use crate::backend::Scratch;
 use crate::settings::require_applier;
 use crate::values::{mismatch, well_formed};
-use crate::{position, session, sql_function};
+use crate::{position, schema, sequences, session, sql_function};
 
 sql_function!("interlock_apply", apply);
 
@@ -62,6 +62,11 @@ impl<'a> Applier<'a> {
         for change in write_sets.iter().flat_map(|changes| Change::read_all(changes.0)) {
             match well_formed(change) {
                 Change::Rows(rows) => self.apply_rows(rows),
+                Change::Schema(change) => {
+                    self.prepare_for_schema_change();
+                    schema::apply(&change);
+                }
+                Change::Sequence(change) => sequences::apply(&change),
                 Change::Notify(notification) => session::notify::apply(&notification),
             }
         }

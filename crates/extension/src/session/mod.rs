@@ -28,12 +28,14 @@ use crate::backend::{Local, text};
 use crate::error::fail;
 use crate::hooks::Utility;
 use crate::link;
+use crate::sequences::memory::{self, Memory};
 use crate::settings::is_client;
 
 /// What travels.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct State {
     settings: Settings,
+    sequences: Memory,
 }
 
 struct Backend {
@@ -75,11 +77,12 @@ fn open(startup_packet: &[u8]) {
 /// Continues a client's session on this backend.
 fn adopt(bytes: &[u8]) {
     let state = match bytes {
-        [] => State { settings: Settings::NONE },
+        [] => State { settings: Settings::NONE, sequences: Memory::default() },
         _ => codec::decode(bytes).unwrap_or_else(|error| {
             fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
         }),
     };
+    memory::restore(state.sequences);
     if forget().as_ref() != Some(&state.settings) {
         state.settings.install();
         consistency::changed_client();
@@ -163,6 +166,9 @@ fn discarded(target: pg_sys::DiscardMode::Type) {
         pins::unlisten(None);
         advisory::let_go_of_released();
         tell_gateway(&Report::Deallocate(None));
+    }
+    if matches!(target, pg_sys::DiscardMode::DISCARD_ALL | pg_sys::DiscardMode::DISCARD_SEQUENCES) {
+        memory::discard();
     }
     temporary::touch();
     consistency::after_set();
@@ -273,7 +279,7 @@ pub fn after_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
 
 /// Reports what has changed whatever becomes of the transaction.
 fn report_if_stale() {
-    if BACKEND.with(|backend| backend.known.1) != pins::any() {
+    if memory::take_changed() || BACKEND.with(|backend| backend.known.1) != pins::any() {
         report_if_changed();
     }
 }
@@ -293,6 +299,6 @@ fn describe(settings: Settings) -> Session {
         consistency: consistency::of(&settings),
         retries: consistency::retries_of(&settings),
         pinned: pins::any(),
-        state: codec::encode(&State { settings }),
+        state: codec::encode(&State { settings, sequences: memory::saved() }),
     }
 }

@@ -95,6 +95,11 @@ pub fn rows_captured() -> u64 {
     ROWS_CAPTURED.get()
 }
 
+/// Whether it has written or locked rows of this table since the last cut.
+pub fn has_uncut_rows(table: pg_sys::Oid) -> bool {
+    with(|it| it.events[it.cut_at..].iter().any(|event| event.table == table))
+}
+
 /// Whether the transaction has anything that must be certified.
 pub fn has_changes() -> bool {
     with(|it| {
@@ -126,7 +131,7 @@ pub fn claim_from(position: Position, claim: Claim, table: &str) {
 /// Adds a change. A schema change comes after all rows written so far; if it alters their tables,
 /// they must have been cut before it ran. The order of other changes and rows does not matter.
 pub fn push(change: &Change) {
-    if !matches!(change, Change::Notify(_)) {
+    if !matches!(change, Change::Notify(_) | Change::Sequence(_)) {
         cut();
     }
     with(|transaction| change.write(&mut transaction.changes));

@@ -1,0 +1,64 @@
+//! Changes to the schema, and to the state of sequences.
+
+use std::fmt;
+
+use interlock_writeset::{Key, MemberId};
+use serde::{Deserialize, Serialize};
+
+use crate::keys;
+
+/// A table, materialized view or sequence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Name {
+    pub schema: String,
+    pub relation: String,
+}
+
+impl Name {
+    pub fn key(&self) -> Key {
+        keys::table(&self.schema, &self.relation)
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.schema, self.relation)
+    }
+}
+
+/// A write set that holds one of these is applied in a batch of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Schema {
+    /// Run this statement again.
+    Statement(Box<Statement>),
+    /// Empty this one table, with no trigger and no check of foreign keys.
+    Truncate(Name),
+    /// Empty this materialized view. If it is populated, its rows follow.
+    Refresh { view: Name, populated: bool },
+    /// Advice to vacuum or analyze these tables soon, unless this member already has.
+    Maintain { tables: Vec<Name>, vacuum: bool, analyze: bool, done_by: Option<MemberId> },
+}
+
+/// A statement, with all that its meaning depends on besides the schema.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    pub text: String,
+    pub session_role: String,
+    pub role: String,
+    pub settings: Vec<(String, String)>,
+    /// For `now()` and literals such as `'today'`, in PostgreSQL's microseconds.
+    pub transaction_start: i64,
+    pub statement_start: i64,
+    /// Added columns whose default must not be evaluated again, each with the value it gave.
+    pub fills: Vec<(String, Option<String>)>,
+}
+
+/// A sequence's new state, as `setval` takes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequence {
+    pub name: Name,
+    pub last_value: i64,
+    pub is_called: bool,
+    /// Members must give up the values they have leased. False for a lease itself.
+    pub voids_leases: bool,
+}

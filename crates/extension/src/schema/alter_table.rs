@@ -1,0 +1,250 @@
+//! `ALTER TABLE` evaluates expressions over rows. Appliers must not repeat those that could come
+//! out differently, so their results travel instead.
+
+use std::ffi::c_void;
+
+use interlock_changes::schema::Statement;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, AlterTableType, ConstrType, Oid};
+
+use super::catalog::{self, Class, null};
+use super::targets::{self, Targets};
+use super::tree::{self, Tree, all, c_text, each, word};
+use super::watch::Effects;
+use crate::error::refuse;
+
+fn commands(tree: Tree) -> Vec<Tree> {
+    tree.get::<pg_sys::AlterTableStmt>().into_iter().flat_map(|it| each(it.cmds)).collect()
+}
+
+/// The statement's commands of one kind.
+pub fn of_kind<'a>(tree: Tree, kind: AlterTableType::Type) -> Vec<&'a pg_sys::AlterTableCmd> {
+    let commands = commands(tree).into_iter().filter_map(Tree::get::<pg_sys::AlterTableCmd>);
+    commands.filter(|command| command.subtype == kind).collect()
+}
+
+fn has(tree: Tree, kind: AlterTableType::Type) -> bool {
+    !of_kind(tree, kind).is_empty()
+}
+
+fn added_columns<'a>(tree: Tree) -> impl Iterator<Item = &'a pg_sys::ColumnDef> {
+    of_kind(tree, AlterTableType::AT_AddColumn).into_iter().filter_map(|it| Tree(it.def).get())
+}
+
+fn declares(column: &pg_sys::ColumnDef, kind: ConstrType::Type) -> bool {
+    all::<pg_sys::Constraint>(column.constraints).any(|constraint| constraint.contype == kind)
+}
+
+/// Changes a statement in the same way on every member, the originating one included.
+pub fn adjust(tree: Tree) {
+    // These forms commit on the way, so they cannot be handed off.
+    tree.edit::<pg_sys::IndexStmt>(|it| it.concurrent = false);
+    tree.edit::<pg_sys::DropStmt>(|it| it.concurrent = false);
+    for command in commands(tree) {
+        command.edit::<pg_sys::AlterTableCmd>(|command| {
+            use AlterTableType as Kind;
+            Tree(command.def).edit::<pg_sys::PartitionCmd>(|it| it.concurrent = false);
+            match command.subtype {
+                Kind::AT_EnableTrigAll => command.subtype = Kind::AT_EnableTrigUser,
+                Kind::AT_DisableTrigAll => {
+                    refuse_disabling_foreign_keys(tree);
+                    command.subtype = Kind::AT_DisableTrigUser;
+                }
+                Kind::AT_EnableTrig
+                | Kind::AT_EnableAlwaysTrig
+                | Kind::AT_EnableReplicaTrig
+                | Kind::AT_DisableTrig => {
+                    Targets::of(tree).protect_trigger(word(command.name));
+                }
+                _ => {}
+            }
+        });
+    }
+}
+
+fn refuse_disabling_foreign_keys(tree: Tree) {
+    let sql = c"SELECT oid FROM pg_trigger
+                WHERE tgrelid = ANY ($1) AND tgisinternal AND tgconstraint <> 0";
+    if !catalog::query(sql, &Targets::of(tree).relations).is_empty() {
+        refuse(
+            "cannot disable the triggers that enforce constraints",
+            "Use DISABLE TRIGGER USER, and defer or drop the constraints.",
+        );
+    }
+}
+
+pub fn refuse_impure_bounds() -> ! {
+    refuse(
+        "cannot replicate partition bounds that call a function which is not immutable",
+        "Write the bounds as constants.",
+    )
+}
+
+/// How things stood before an `ALTER TABLE` ran.
+pub struct Before {
+    family: Vec<Oid>,
+    tables: Vec<Class>,
+    /// Columns that it will add, rather than skip because they exist.
+    new_columns: Vec<String>,
+}
+
+impl Before {
+    pub fn of(tree: Tree, targets: &Targets) -> Option<Self> {
+        tree.get::<pg_sys::AlterTableStmt>()?;
+        let &target = targets.relations.first()?;
+        let mut family = targets.families();
+        let typed = c"SELECT oid FROM pg_class
+                      WHERE reloftype IN (SELECT reltype FROM pg_class WHERE oid = $1[1])";
+        if Class::of(target)?.is(pg_sys::RELKIND_COMPOSITE_TYPE) {
+            family
+                .extend(catalog::query_oids(typed, &family).into_iter().flat_map(catalog::family));
+        }
+        // SAFETY: the name is a C string.
+        let is_new =
+            |it: &&pg_sys::ColumnDef| unsafe { pg_sys::get_attnum(target, it.colname) == 0 };
+        let new_columns = added_columns(tree).filter(is_new).map(|it| word(it.colname).into());
+        let mut tables = catalog::replicated(family.iter().copied());
+        tables.retain(|table| table.is(pg_sys::RELKIND_RELATION));
+        Some(Self { family, tables, new_columns: new_columns.collect() })
+    }
+
+    /// Records the defaults that must not be evaluated again. Returns the tables that appliers
+    /// must empty first, so that there is nothing to evaluate, and then fill with our rows.
+    pub fn values_to_ship(
+        self,
+        tree: Tree,
+        effects: &Effects,
+        statement: &mut Statement,
+    ) -> Vec<Class> {
+        use AlterTableType::*;
+        let numbers_rows = added_columns(tree).any(|it| declares(it, ConstrType::CONSTR_IDENTITY));
+        if !(effects.impure || numbers_rows || converts_with_system_columns(tree)) {
+            return Vec::new();
+        }
+        if has(tree, AT_AttachPartition) {
+            refuse_impure_bounds();
+        }
+        let Some(sample) = self.tables.first() else { return Vec::new() };
+        let new =
+            added_columns(tree).filter(|it| self.new_columns.contains(&word(it.colname).into()));
+        statement.fills = new.filter_map(|column| fill(sample.0.oid, column)).collect();
+
+        let file = |table: &Class| Class::of(table.0.oid).map(|now| now.0.relfilenode);
+        let rewritten = self.tables.iter().any(|table| file(table) != Some(table.0.relfilenode));
+        if !(rewritten || has(tree, AT_AlterColumnType) || has(tree, AT_ValidateConstraint)) {
+            return Vec::new();
+        }
+        let mut tables = self.family;
+        if has(tree, AT_AlterColumnType) {
+            // Their foreign keys are checked again, and would not hold against an empty table.
+            let locked = catalog::locked_against_writers();
+            tables.extend(targets::referencing(&tables).iter().filter(|it| locked.contains(it)));
+        }
+        super::claims::fence(tables.iter().copied());
+        let tables = catalog::replicated(tables);
+        tables.iter().for_each(|table| drop(catalog::open(table.0.oid, pg_sys::ShareLock)));
+        tables
+    }
+}
+
+/// What a new column's default gave the existing rows; null if the rows themselves travel.
+fn fill(table: Oid, column: &pg_sys::ColumnDef) -> Option<(String, Option<String>)> {
+    if declares(column, ConstrType::CONSTR_IDENTITY)
+        || declares(column, ConstrType::CONSTR_GENERATED)
+    {
+        return None;
+    }
+    let exact = [("DateStyle", "ISO"), ("extra_float_digits", "3"), ("search_path", "")];
+    // SAFETY: the column was just added, and its value is of its own type.
+    unsafe {
+        let number = pg_sys::get_attnum(table, column.colname);
+        let kind = pg_sys::get_atttype(table, number);
+        if !declares(column, ConstrType::CONSTR_DEFAULT) && pg_sys::getBaseType(kind) == kind {
+            return None;
+        }
+        let (relation, mut is_null) = (catalog::open(table, pg_sys::NoLock), false);
+        let value = pg_sys::getmissingattr(relation.rd_att, number.into(), &mut is_null);
+        let text = (!is_null).then(|| {
+            let mut output = Oid::INVALID;
+            pg_sys::getTypeOutputInfo(kind, &mut output, &mut false);
+            catalog::with_settings(&exact, || {
+                word(pg_sys::OidOutputFunctionCall(output, value)).into()
+            })
+        });
+        Some((word(column.colname).into(), text))
+    }
+}
+
+/// `USING ctid` calls no function, yet differs between members.
+fn converts_with_system_columns(tree: Tree) -> bool {
+    #[pg_guard]
+    unsafe extern "C-unwind" fn visit(node: *mut pg_sys::Node, context: *mut c_void) -> bool {
+        const SYSTEM_COLUMNS: [&str; 6] = ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"];
+        if let Some(column) = Tree(node).get::<pg_sys::ColumnRef>() {
+            return each(column.fields)
+                .filter_map(Tree::string)
+                .any(|it| SYSTEM_COLUMNS.contains(&it));
+        }
+        // SAFETY: the node is part of a raw expression.
+        unsafe { pg_sys::raw_expression_tree_walker(node, Some(visit), context) }
+    }
+    let columns = of_kind(tree, AlterTableType::AT_AlterColumnType).into_iter();
+    let mut columns = columns.filter_map(|it| Tree(it.def).get::<pg_sys::ColumnDef>());
+    // SAFETY: `raw_default` holds the `USING` expression, if any.
+    columns.any(|column| unsafe { visit(column.raw_default, null()) })
+}
+
+/// Prepares a statement for an applier: new constraints are not validated again, and defaults
+/// give way to the values they gave. Returns a statement that then puts the defaults back.
+pub fn spare_evaluation(tree: Tree, fills: &[(String, Option<String>)]) -> Option<Tree> {
+    let trust =
+        |constraint: Tree| constraint.edit::<pg_sys::Constraint>(|it| it.skip_validation = true);
+    of_kind(tree, AlterTableType::AT_AddConstraint).iter().for_each(|it| trust(Tree(it.def)));
+    added_columns(tree).flat_map(|column| each(column.constraints)).for_each(trust);
+
+    let mut restorations = null();
+    for command in of_kind(tree, AlterTableType::AT_AddColumn) {
+        Tree(command.def).edit::<pg_sys::ColumnDef>(|column| {
+            let name = word(column.colname);
+            let Some((_, value)) = fills.iter().find(|(filled, _)| filled == name) else { return };
+            let default = swap_default(column, value.as_deref());
+            if of_kind(tree, AlterTableType::AT_ColumnDefault)
+                .iter()
+                .all(|it| word(it.name) != name)
+            {
+                let restore = tree::make::<pg_sys::AlterTableCmd>(|it| {
+                    (it.subtype, it.name) = (AlterTableType::AT_ColumnDefault, column.colname);
+                    it.def = default.0;
+                });
+                restorations = tree::append(restorations, restore);
+            }
+        });
+    }
+    let alter = tree.get::<pg_sys::AlterTableStmt>().filter(|_| !restorations.is_null())?;
+    Some(tree::make(|it| *it = pg_sys::AlterTableStmt { cmds: restorations, ..*alter }).copy())
+}
+
+/// Makes `value` the column's default, and returns the one it had.
+fn swap_default(column: &mut pg_sys::ColumnDef, value: Option<&str>) -> Tree {
+    let literal = tree::make::<pg_sys::A_Const>(|it| {
+        (it.isnull, it.location) = (value.is_none(), -1);
+        it.val.sval = pg_sys::String {
+            type_: pg_sys::NodeTag::T_String,
+            sval: c_text(value.unwrap_or_default()),
+        };
+    });
+    if !declares(column, ConstrType::CONSTR_DEFAULT) {
+        let default =
+            tree::make::<pg_sys::Constraint>(|it| it.contype = ConstrType::CONSTR_DEFAULT);
+        column.constraints = tree::append(column.constraints, default);
+    }
+    let mut former = null();
+    for constraint in each(column.constraints) {
+        constraint.edit::<pg_sys::Constraint>(|it| {
+            if it.contype == ConstrType::CONSTR_DEFAULT {
+                former = std::mem::replace(&mut it.raw_expr, literal.0);
+            }
+        });
+    }
+    Tree(former)
+}

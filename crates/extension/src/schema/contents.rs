@@ -1,0 +1,167 @@
+//! Statements that replace what a table holds. Their triggers and queries run once, here; the
+//! other members get the outcome.
+
+use interlock_changes::schema::{Name, Schema};
+use interlock_writeset::Claim;
+use pgrx::PgRelation;
+use pgrx::pg_sys::{self, Oid};
+
+use super::catalog::{self, Class, null};
+use super::statement::{self, push};
+use super::targets::Targets;
+use super::tree::Tree;
+use super::watch::{Effects, watch};
+use super::{claims, temporary};
+use crate::error::refuse;
+use crate::hooks::Utility;
+use crate::{compat, rows, sequences, transaction};
+
+/// A lock that keeps out this member's writers must keep out the other members' too.
+pub fn lock(utility: &Utility) {
+    let tree = Tree(utility.node());
+    if tree.get::<pg_sys::LockStmt>().is_none_or(|lock| lock.mode < pg_sys::ShareLock as _) {
+        return utility.run();
+    }
+    claims::fence(Targets::of(tree).families());
+    utility.run();
+    // From the snapshot, since that is what the holder goes on to read.
+    for table in catalog::replicated(catalog::locked_against_writers()) {
+        let name = table.name();
+        transaction::claim(Claim::exclusive(name.key()), &name.relation);
+    }
+}
+
+fn run_watched(utility: &Utility) -> Effects {
+    statement::refuse_if_nested(Tree(utility.node()));
+    transaction::excused(|| watch(|| utility.run()))
+}
+
+pub fn truncate(utility: &Utility) {
+    let tree = Tree(utility.node());
+    claims::fence(Targets::of(tree).tables_at_stake(tree));
+    let seen = claims::settled_position();
+    let tables = catalog::replicated(run_watched(utility).truncated);
+    if tables.is_empty() {
+        return;
+    }
+    if tables.iter().any(|table| transaction::has_uncut_rows(table.0.oid)) {
+        refuse(
+            "cannot replicate a TRUNCATE whose trigger writes to a table being truncated",
+            "Write those rows in a statement of their own.",
+        );
+    }
+    push_truncations(&tables);
+    // Rows that a trigger put back can have been cut already, ahead of the truncation.
+    tables.iter().for_each(|table| rows::capture_all(table.0.oid));
+    sequences::private::note_changed(&catalog::locked_against_writers());
+    claims::rely_on_schema(seen);
+    claims::claim_locked(&[]);
+}
+
+pub fn push_truncations(tables: &[Class]) {
+    tables.iter().for_each(|table| push(Schema::Truncate(table.name())));
+}
+
+/// `CREATE TABLE AS`, `SELECT INTO` and `CREATE MATERIALIZED VIEW`.
+pub fn create_as(utility: &Utility) {
+    let tree = Tree(utility.node());
+    let seen = claims::settled_position();
+    let created = run_watched(utility).created;
+    let Some(class) = catalog::replicated(created.iter().copied()).pop() else { return };
+    let table = class.0.oid;
+    statement::refuse_unlogged();
+
+    let is_view = class.is(pg_sys::RELKIND_MATVIEW);
+    let text = if is_view { statement::source_text(utility) } else { definition_of(table) };
+    let mention = if is_view { temporary::mentioned_in(&text, tree) } else { None };
+    if mention.is_some() || has_temporary_column_type(table) {
+        statement::refuse_temporary(tree, mention);
+    }
+    transaction::excused(|| rows::attach(table));
+    push(Schema::Statement(Box::new(statement::describe(text, tree))));
+    if is_view {
+        push(Schema::Refresh { view: class.name(), populated: class.0.relispopulated });
+    }
+    rows::capture_all(table);
+    claims::claim_schema(seen);
+    claims::claim_locked(&created);
+}
+
+fn has_temporary_column_type(table: Oid) -> bool {
+    let sql = c"
+        SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+        LEFT JOIN pg_collation c ON c.oid = attcollation
+        WHERE attrelid = $1[1] AND pg_my_temp_schema() IN (typnamespace, collnamespace)";
+    !catalog::query(sql, &[table]).is_empty()
+}
+
+/// The query may have parameters or read temporary tables, so its text cannot travel.
+fn definition_of(table: Oid) -> String {
+    let sql = c"
+        SELECT format('CREATE TABLE %s (%s) USING %I%s', c.oid::regclass, columns, amname,
+                      ' WITH (' || options || ')')
+        FROM pg_class c JOIN pg_am ON pg_am.oid = relam,
+        LATERAL (
+            SELECT string_agg(format('%I %s%s', attname, qualified, collated), ', ' ORDER BY attnum)
+            FROM pg_attribute, format_type(atttypid, atttypmod) qualified,
+            LATERAL (SELECT ' COLLATE ' || nullif(attcollation, 0)::regcollation) _(collated)
+            WHERE attrelid = c.oid AND attnum > 0) a(columns),
+        LATERAL (
+            SELECT string_agg(format('%s%I = %L', prefix, option_name, option_value), ', ')
+            FROM (VALUES ('', c.oid), ('toast.', c.reltoastrelid)) parts(prefix, part)
+            JOIN pg_class ON oid = part, pg_options_to_table(reloptions)) o(options)
+        WHERE c.oid = $1[1]";
+    catalog::query(sql, &[table]).pop().expect("the table was just created")
+}
+
+pub fn refresh(utility: &Utility) {
+    let tree = Tree(utility.node());
+    let seen = claims::settled_position();
+    // SAFETY: a plain global. The concurrent form's scratch tables are gone when it ends.
+    let flags = unsafe { pg_sys::MyXactFlags };
+    run_watched(utility);
+    // SAFETY: as above.
+    unsafe { pg_sys::MyXactFlags &= flags | !(pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32) };
+    let Some(view) = catalog::replicated(Targets::of(tree).relations).pop() else {
+        refuse("cannot replicate a temporary materialized view", "Use a temporary table.")
+    };
+    push(Schema::Refresh { view: view.name(), populated: view.0.relispopulated });
+    rows::capture_all(view.0.oid);
+    claims::rely_on_schema(seen);
+    claims::claim_locked(&[]);
+}
+
+pub fn apply_truncate(name: &Name) {
+    discard_storage(&catalog::open_named(name, pg_sys::AccessExclusiveLock));
+}
+
+fn discard_storage(table: &PgRelation) {
+    compat::set_new_file(table);
+    // SAFETY: the table is open and locked exclusively; these are the steps of `TRUNCATE`.
+    unsafe {
+        let toast = (*table.rd_rel).reltoastrelid;
+        if toast != Oid::INVALID {
+            compat::set_new_file(&catalog::open(toast, pg_sys::AccessExclusiveLock));
+        }
+        let flags = pg_sys::REINDEX_REL_PROCESS_TOAST as _;
+        pg_sys::reindex_relation(table.oid(), flags, &mut pg_sys::ReindexParams::default());
+        pg_sys::pgstat_count_truncate(table.as_ptr());
+    }
+}
+
+/// Rows are deleted one by one, so that readers are not disturbed and never find the view empty.
+pub fn apply_refresh(name: &Name, populated: bool) {
+    let view = catalog::open_named(name, pg_sys::ExclusiveLock);
+    // SAFETY: the view is open and locked against other writers, and stored as a heap.
+    unsafe {
+        let scan = pg_sys::table_beginscan(view.as_ptr(), pg_sys::GetActiveSnapshot(), 0, null());
+        let forward = pg_sys::ScanDirection::ForwardScanDirection;
+        while let Some(row) = pg_sys::heap_getnext(scan, forward).as_mut() {
+            pg_sys::simple_heap_delete(view.as_ptr(), &mut row.t_self);
+        }
+        pg_sys::table_endscan(scan);
+        if (*view.rd_rel).relispopulated != populated {
+            compat::set_populated(&view, populated);
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! `CREATE INDEX CONCURRENTLY` without stopping writes.
+//!
+//! The log creates the index empty, maintained by every writer but not yet valid. So from that
+//! position on, a row that cannot be indexed fails in its own transaction. Each member then adds
+//! the older rows in the background, and marks the index valid for itself.
+
+use std::ffi::{c_char, c_void};
+
+use interlock_changes::schema::Schema;
+use interlock_changes::{Change, keys};
+use interlock_writeset::{Claim, Verdict, WriteSet};
+use pgrx::PgSqlErrorCode;
+use pgrx::pg_sys::{self, AlterTableType, Oid, SysCacheIdentifier};
+
+use super::catalog::{self, Class, null, resolve};
+use super::targets::Targets;
+use super::tree::Tree;
+use super::{alter_table, claims, replay, statement, temporary, worker};
+use crate::error::{fail, refuse};
+use crate::hooks::Utility;
+use crate::{compat, transaction};
+
+/// A unique index is built the ordinary way: uniqueness is certified against a complete index.
+pub fn is_built_in_background(tree: Tree) -> bool {
+    tree.get::<pg_sys::IndexStmt>().is_some_and(|index| {
+        let table = || resolve(Tree::of(index.relation)).and_then(Class::of);
+        index.concurrent && !index.unique && table().is_some_and(|table| table.is_replicated())
+    })
+}
+
+pub fn create_concurrently(utility: &Utility) {
+    let tree = Tree(utility.node());
+    let command = c"CREATE INDEX CONCURRENTLY".as_ptr();
+    // SAFETY: both only raise an error or return.
+    unsafe {
+        pg_sys::PreventCommandIfReadOnly(command);
+        pg_sys::PreventInTransactionBlock(utility.is_top_level(), command);
+    }
+    let text = statement::source_text(utility);
+    statement::parse_again(&text, tree);
+    if let Some(name) = temporary::mentioned_in(&text, tree) {
+        statement::refuse_temporary(tree, Some(name));
+    }
+    let tables = Targets::of(tree).relations;
+    claims::fence(tables.iter().copied());
+    let seen = claims::settled_position();
+
+    // A rehearsal finds the errors and the name. Its locks must be gone before the appliers start.
+    let rehearse = || {
+        let index = transaction::excused(|| create_empty(tree.copy(), utility.source))?;
+        Some((Class::of(index)?.name(), Class::of(catalog::table_of(index))?.name()))
+    };
+    let Some((index, table)) = replay::subtransaction(rehearse, |_| false) else { return };
+
+    let change = Change::Schema(Schema::Statement(Box::new(statement::describe(text, tree))));
+    let late_claims = [keys::DDL, table.key()].map(|key| (seen, Claim::exclusive(key))).into();
+    let (snapshot, fence) = (seen, transaction::fence());
+    let set = WriteSet { snapshot, late_claims, fence, alone: true, ..WriteSet::default() };
+    if claims::commit_apart(&change, set) != Verdict::Commit {
+        fail(
+            PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
+            "could not serialize access due to a concurrent change on another member",
+        );
+    }
+    claims::settled_position();
+    if let Some(index) = catalog::find(&index) {
+        transaction::excused(|| finish(index));
+    }
+}
+
+/// Returns the new index, unless one by that name exists and the statement allows for that.
+pub fn create_empty(tree: Tree, source: *const c_char) -> Option<Oid> {
+    tree.edit::<pg_sys::IndexStmt>(|it| it.concurrent = false);
+    // SAFETY: `tree` is an `IndexStmt`. These are the steps of `CREATE INDEX`, without the scan.
+    unsafe {
+        let table = pg_sys::RangeVarGetRelidExtended(
+            (*tree.0.cast::<pg_sys::IndexStmt>()).relation,
+            pg_sys::ShareLock as _,
+            0,
+            Some(compat::RangeVarCallbackOwnsRelation),
+            null(),
+        );
+        let index = compat::define_unbuilt_index(table, tree.0.cast(), source);
+        if index == Oid::INVALID {
+            return None;
+        }
+        pg_sys::CommandCounterIncrement();
+        build_empty(table, index);
+        set_valid(index, false);
+        worker::wake();
+        Some(index)
+    }
+}
+
+/// Has the index's access method build it, from a stand-in for the table that shows no rows.
+fn build_empty(table: Oid, index: Oid) {
+    #[allow(clippy::too_many_arguments)]
+    extern "C-unwind" fn scan_nothing(
+        _: pg_sys::Relation,
+        _: pg_sys::Relation,
+        _: *mut pg_sys::IndexInfo,
+        _: bool,
+        _: bool,
+        _: bool,
+        _: pg_sys::BlockNumber,
+        _: pg_sys::BlockNumber,
+        _: pg_sys::IndexBuildCallback,
+        _: *mut c_void,
+        _: pg_sys::TableScanDesc,
+    ) -> f64 {
+        0.0
+    }
+    let table = catalog::open(table, pg_sys::NoLock);
+    let index = catalog::open(index, pg_sys::AccessExclusiveLock);
+    // SAFETY: the stand-in lives only for the call, while the real table is open and locked. It
+    // gets no file handle, which belongs to one owner, and any that it opens is closed.
+    unsafe {
+        let methods = pg_sys::TableAmRoutine {
+            index_build_range_scan: Some(scan_nothing),
+            ..*table.rd_tableam
+        };
+        let mut stand_in =
+            pg_sys::RelationData { rd_tableam: &methods, rd_smgr: null(), ..*table.as_ptr() };
+        struct Close(*mut pg_sys::RelationData);
+        impl Drop for Close {
+            fn drop(&mut self) {
+                // SAFETY: the stand-in outlives this guard.
+                unsafe {
+                    if !(*self.0).rd_smgr.is_null() {
+                        pg_sys::smgrclose((*self.0).rd_smgr);
+                    }
+                }
+            }
+        }
+        let stand_in = Close(&raw mut stand_in);
+        let build = (*index.rd_indam).ambuild.expect("every index can be built");
+        let info = pg_sys::BuildIndexInfo(index.as_ptr());
+        pg_sys::ffi::pg_guard_ffi_boundary(|| build(stand_in.0, index.as_ptr(), info));
+    }
+}
+
+/// A valid index is also withheld from snapshots older than this transaction, whose rows it may
+/// lack. That spares us waiting for them.
+fn set_valid(index: Oid, valid: bool) {
+    let indexes = catalog::open(pg_sys::IndexRelationId, pg_sys::RowExclusiveLock);
+    // SAFETY: the index exists and is locked; we change our own copy of its row.
+    unsafe {
+        let (cache, none) = (SysCacheIdentifier::INDEXRELID as _, pg_sys::Datum::null());
+        let row = pg_sys::SearchSysCacheCopy(cache, index.into(), none, none, none);
+        let form = &mut *pg_sys::GETSTRUCT(row).cast::<pg_sys::FormData_pg_index>();
+        (form.indisvalid, form.indcheckxmin) = (valid, valid);
+        pg_sys::CatalogTupleUpdate(indexes.as_ptr(), &mut (*row).t_self, row);
+        pg_sys::CacheInvalidateRelcacheByRelid(form.indrelid);
+        pg_sys::CommandCounterIncrement();
+    }
+}
+
+/// Adds the rows that an index lacks and marks it valid, unless someone else has.
+pub fn finish(index: Oid) {
+    let state = || catalog::row::<pg_sys::FormData_pg_index>(SysCacheIdentifier::INDEXRELID, index);
+    let Some(table) = state().map(|it| it.indrelid) else { return };
+    // SAFETY: the index is looked up again once its table is locked.
+    unsafe {
+        pg_sys::LockRelationOid(table, pg_sys::ShareUpdateExclusiveLock as _);
+        if state().is_none_or(|it| it.indisvalid) {
+            return;
+        }
+        pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
+        let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot());
+        pg_sys::validate_index(table, index, snapshot);
+        pg_sys::UnregisterSnapshot(snapshot);
+        pg_sys::PopActiveSnapshot();
+    }
+    set_valid(index, true);
+}
+
+/// The unfinished indexes on these tables, or on any if none is given.
+pub fn unfinished(tables: &[Oid]) -> Vec<Oid> {
+    let sql = c"
+        SELECT indexrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+        WHERE NOT indisvalid AND indisready AND relkind = 'i' AND relpersistence = 'p'
+          AND (cardinality($1) = 0 OR indrelid = ANY ($1))";
+    catalog::query_oids(sql, tables)
+}
+
+/// Members finish an index at different times, and a few statements treat an invalid index
+/// differently. The originating member insists on valid ones, and the appliers catch up.
+fn relied_on(tree: Tree) -> Vec<Oid> {
+    let attached = alter_table::of_kind(tree, AlterTableType::AT_AttachPartition);
+    let partitioned = |index: &pg_sys::IndexStmt| {
+        let table = resolve(Tree::of(index.relation)).and_then(Class::of);
+        table.is_some_and(|table| table.is(pg_sys::RELKIND_PARTITIONED_TABLE))
+    };
+    if attached.is_empty()
+        && alter_table::of_kind(tree, AlterTableType::AT_ClusterOn).is_empty()
+        && tree.tag() != pg_sys::NodeTag::T_ClusterStmt
+        && !tree.get().is_some_and(partitioned)
+    {
+        return Vec::new();
+    }
+    let partitions =
+        attached.into_iter().filter_map(|it| Tree(it.def).get::<pg_sys::PartitionCmd>());
+    let partitions = partitions.filter_map(|it| resolve(Tree::of(it.name))).map(catalog::table_of);
+    let mut tables = Targets::of(tree).families();
+    tables.extend(partitions.flat_map(catalog::family));
+    if tables.is_empty() { tables } else { unfinished(&tables) }
+}
+
+pub fn refuse_if_relying_on_unfinished(tree: Tree) {
+    if let Some(index) = relied_on(tree).pop().and_then(Class::of) {
+        refuse(
+            format!("cannot replicate this while index \"{}\" is invalid", index.name().relation),
+            "Wait until the index is built, or drop it.",
+        );
+    }
+}
+
+pub fn finish_those_relied_on(tree: Tree) {
+    relied_on(tree).into_iter().for_each(finish);
+}

@@ -1,0 +1,72 @@
+//! Schema changes: each is replicated so that every member can apply it, or refused.
+//! README.md has the argument.
+
+mod alter_table;
+pub mod catalog;
+pub mod claims;
+mod contents;
+mod index;
+mod kinds;
+mod maintenance;
+mod replay;
+mod roles;
+mod statement;
+mod targets;
+mod temporary;
+pub mod tree;
+mod watch;
+pub mod worker;
+
+use interlock_changes::schema::Schema;
+use pgrx::pg_sys;
+
+use self::kinds::Kind;
+use self::tree::Tree;
+pub use self::watch::on_object_access;
+use crate::hooks::Utility;
+use crate::sequences;
+use crate::settings::is_client;
+
+/// Runs a utility statement, and adds to the write set whatever the other members need of it.
+pub fn run(utility: &Utility) {
+    let is_part = utility.context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND;
+    // SAFETY: a plain global.
+    if !is_client() || is_part || unsafe { pg_sys::creating_extension } {
+        return utility.run();
+    }
+    match Kind::of(Tree(utility.node())) {
+        Kind::Local => utility.run(),
+        Kind::Copy => sequences::identity::copy(utility),
+        Kind::Lock => contents::lock(utility),
+        Kind::Vacuum => maintenance::vacuum(utility),
+        Kind::Reindex => maintenance::reindex(utility),
+        Kind::Truncate => contents::truncate(utility),
+        Kind::CreateAs => contents::create_as(utility),
+        Kind::Refresh => contents::refresh(utility),
+        Kind::ConcurrentIndex => index::create_concurrently(utility),
+        Kind::Definition => statement::define(utility),
+    }
+}
+
+/// Applies a certified change.
+pub fn apply(change: &Schema) {
+    claims::lock_replay(pg_sys::ExclusiveLock);
+    // SAFETY: we are in the applier's transaction; after an error, the abort pops the snapshot.
+    unsafe {
+        pg_sys::CommandCounterIncrement();
+        pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
+    }
+    match change {
+        Schema::Statement(statement) => replay::statement(statement),
+        Schema::Truncate(table) => contents::apply_truncate(table),
+        Schema::Refresh { view, populated } => contents::apply_refresh(view, *populated),
+        Schema::Maintain { tables, vacuum, analyze, done_by } => {
+            maintenance::apply(tables, *vacuum, *analyze, *done_by);
+        }
+    }
+    // SAFETY: pushed above.
+    unsafe {
+        pg_sys::PopActiveSnapshot();
+        pg_sys::CommandCounterIncrement();
+    }
+}

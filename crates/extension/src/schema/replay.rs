@@ -1,0 +1,189 @@
+//! Running a certified statement again, as its author and never as the applier's superuser.
+
+use std::ffi::{CStr, c_char};
+use std::panic::AssertUnwindSafe;
+
+use interlock_changes::schema::Statement;
+use pgrx::pg_sys::panic::CaughtError;
+use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_sys};
+
+use super::catalog::{self, null};
+use super::statement::{as_role, lock_on_role, stored_settings};
+use super::tree::{self, Tree, all, c_text, word};
+use super::watch::watch;
+use super::{alter_table, index, temporary};
+use crate::rows;
+
+/// The statement succeeded once against this very schema and data. If it fails here, something
+/// that only this member has is in the way: clear that, starting with the least disruptive step.
+pub fn statement(statement: &Statement) {
+    let remedies: [fn(); 3] = [
+        || temporary::dependent_schemas().into_iter().for_each(temporary::evict),
+        end_older_snapshots,
+        || temporary::occupied_schemas().into_iter().for_each(temporary::evict),
+    ];
+    for remedy in remedies {
+        if attempt(statement) {
+            return;
+        }
+        remedy();
+    }
+    run(statement);
+}
+
+/// An index build includes deleted rows that an old snapshot can still see, and may fail on one.
+fn end_older_snapshots() {
+    let sql = c"
+        SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_activity
+        WHERE backend_type = 'client backend' AND backend_xmin IS NOT NULL AND xact_start < now()
+          AND usename <> session_user";
+    catalog::query(sql, &[]);
+}
+
+fn attempt(statement: &Statement) -> bool {
+    in_subtransaction(|| {
+        run(statement);
+        true
+    })
+    .unwrap_or_else(|error| {
+        pgrx::log!("could not replay a schema change, clearing local obstacles: {error}");
+        false
+    })
+}
+
+/// Runs `run` in a subtransaction, which is kept if it returns true. An error that is not a
+/// cancel or a lost wait for a lock rolls the subtransaction back, and is returned.
+fn in_subtransaction(run: impl FnOnce() -> bool) -> Result<bool, String> {
+    use PgSqlErrorCode::*;
+    let run = AssertUnwindSafe(run);
+    subtransaction(
+        || {
+            PgTryBuilder::new(|| Ok({ run }.0()))
+                .catch_others(|error| match &error {
+                    CaughtError::PostgresError(report)
+                        if !matches!(
+                            report.sql_error_code(),
+                            ERRCODE_QUERY_CANCELED
+                                | ERRCODE_T_R_DEADLOCK_DETECTED
+                                | ERRCODE_LOCK_NOT_AVAILABLE
+                        ) =>
+                    {
+                        Err(report.message().to_owned())
+                    }
+                    _ => error.rethrow(),
+                })
+                .execute()
+        },
+        |result| *result == Ok(true),
+    )
+}
+
+/// Runs `run` in a subtransaction, which is rolled back unless `keep` likes the result.
+pub fn subtransaction<R>(run: impl FnOnce() -> R, keep: impl FnOnce(&R) -> bool) -> R {
+    // SAFETY: this is the sequence that PL/pgSQL uses. An error that escapes aborts all levels.
+    unsafe {
+        let (memory, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
+        pg_sys::BeginInternalSubTransaction(null());
+        pg_sys::CurrentMemoryContext = memory;
+        let result = run();
+        if keep(&result) {
+            pg_sys::ReleaseCurrentSubTransaction();
+        } else {
+            pg_sys::RollbackAndReleaseCurrentSubTransaction();
+        }
+        (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner) = (memory, owner);
+        result
+    }
+}
+
+fn run(statement: &Statement) {
+    let mut settings = vec![
+        // Bodies were checked once, and may refer to their author's temporary tables.
+        ("check_function_bodies", "off"),
+        ("client_min_messages", "error"),
+        // No ordinary event trigger fires.
+        ("session_replication_role", "replica"),
+    ];
+    settings.extend(statement.settings.iter().map(|(name, value)| (&**name, &**value)));
+    let effects = catalog::with_settings(&settings, || {
+        let source = c_text(&statement.text);
+        let raw = tree::parse(source).expect("the originating member parsed this text");
+        let tree = tree::statement_of(raw);
+        load_libraries_for(tree);
+        // With the session's role changed too, not even RESET ROLE leads back to the superuser.
+        catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
+            watch(|| as_author(statement, tree, || execute(statement, raw, source)))
+        })
+    });
+    effects.created.into_iter().for_each(rows::attach);
+}
+
+fn as_author(statement: &Statement, tree: Tree, run: impl FnOnce()) {
+    struct RestoreClock(i64, i64);
+    impl Drop for RestoreClock {
+        fn drop(&mut self) {
+            // SAFETY: it only sets two globals.
+            unsafe { pg_sys::SetParallelStartTimestamps(self.0, self.1) };
+        }
+    }
+    // SAFETY: as above; the names are C strings.
+    unsafe {
+        let _restore = RestoreClock(
+            pg_sys::GetCurrentTransactionStartTimestamp(),
+            pg_sys::GetCurrentStatementStartTimestamp(),
+        );
+        pg_sys::SetParallelStartTimestamps(statement.transaction_start, statement.statement_start);
+        let session_role = pg_sys::get_role_oid(c_text(&statement.session_role), false);
+        assert_eq!(pg_sys::GetSessionUserId(), session_role, "still the applier's session");
+        let restrictions = match lock_on_role(tree) {
+            0 => 0,
+            // Nor may it leave anything behind in this session for the superuser to trip over.
+            lock => lock | pg_sys::SECURITY_RESTRICTED_OPERATION,
+        };
+        as_role(pg_sys::get_role_oid(c_text(&statement.role), false), restrictions, run);
+    }
+}
+
+fn execute(statement: &Statement, raw: *mut pg_sys::RawStmt, source: *const c_char) {
+    let tree = tree::statement_of(raw);
+    if index::is_built_in_background(tree) {
+        index::create_empty(tree, source);
+        return;
+    }
+    index::finish_those_relied_on(tree);
+    alter_table::adjust(tree);
+    let restoration = alter_table::spare_evaluation(tree, &statement.fills);
+    // SAFETY: a `CreateTableAsStmt` always has a target. Its rows follow as changes.
+    tree.edit::<pg_sys::CreateTableAsStmt>(|it| unsafe { (*it.into).skipData = true });
+
+    // SAFETY: `raw` was parsed from `source`, and has no parameters.
+    let queries =
+        unsafe { pg_sys::pg_analyze_and_rewrite_fixedparams(raw, source, null(), 0, null()) };
+    let analyzed = all::<pg_sys::Query>(queries).map(|query| Tree(query.utilityStmt));
+    for tree in analyzed.chain(restoration) {
+        let planned = tree::make::<pg_sys::PlannedStmt>(|it| {
+            (it.commandType, it.utilityStmt) = (pg_sys::CmdType::CMD_UTILITY, tree.0);
+        });
+        let context = pg_sys::ProcessUtilityContext::PROCESS_UTILITY_QUERY;
+        // SAFETY: this is how SPI runs a utility statement.
+        unsafe {
+            let (planned, output) = (planned.0.cast(), pg_sys::None_Receiver);
+            pg_sys::ProcessUtility(planned, source, false, context, null(), null(), output, null());
+        }
+    }
+}
+
+/// Only a superuser may store a setting that is unknown, as a library's are until it is loaded.
+/// The author's backend may have had it loaded.
+fn load_libraries_for(tree: Tree) {
+    for setting in stored_settings(tree) {
+        let Some((library, _)) = word(setting.name).split_once('.') else { continue };
+        // SAFETY: PostgreSQL set the path at start.
+        let directory = unsafe { CStr::from_ptr((&raw const pg_sys::pkglib_path).cast()) };
+        let path = format!("{}/{library}.so", directory.to_string_lossy());
+        if !library.contains('/') && std::fs::exists(&path).unwrap_or(false) {
+            // SAFETY: it is one of the server's own libraries.
+            unsafe { pg_sys::load_file(c_text(&path), false) };
+        }
+    }
+}

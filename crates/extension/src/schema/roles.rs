@@ -1,0 +1,67 @@
+//! Roles: no clear password reaches the log, and no client reaches a member's machine.
+
+use interlock_changes::schema::Statement;
+use pgrx::pg_sys::{self, SysCacheIdentifier};
+
+use super::catalog;
+use super::tree::{Tree, all, word};
+use crate::error::refuse;
+
+/// PostgreSQL 15 lets anyone with `CREATEROLE` join these. Each leads to the member's files, and
+/// so to its superuser and to writes that nobody certified.
+const MACHINE_ROLES: [&str; 3] =
+    ["pg_execute_server_program", "pg_read_server_files", "pg_write_server_files"];
+
+fn options<'a>(tree: Tree) -> Vec<&'a pg_sys::DefElem> {
+    let list = (tree.get::<pg_sys::CreateRoleStmt>().map(|it| it.options))
+        .or(tree.get::<pg_sys::AlterRoleStmt>().map(|it| it.options));
+    list.into_iter().flat_map(all).collect()
+}
+
+pub fn refuse_escalation(tree: Tree) {
+    let mut joined: Vec<&str> = Vec::new();
+    if let Some(grant) = tree.get::<pg_sys::GrantRoleStmt>().filter(|it| it.is_grant) {
+        joined.extend(all::<pg_sys::AccessPriv>(grant.granted_roles).map(|it| word(it.priv_name)));
+    }
+    for option in options(tree).into_iter().filter(|it| word(it.defname) == "addroleto") {
+        joined.extend(all::<pg_sys::RoleSpec>(option.arg.cast()).map(|it| word(it.rolename)));
+    }
+    if let Some(alter) = tree.get::<pg_sys::AlterRoleStmt>() {
+        joined.extend(Tree::of(alter.role).get::<pg_sys::RoleSpec>().map(|it| word(it.rolename)));
+    }
+    if let Some(role) = joined.into_iter().find(|role| MACHINE_ROLES.contains(role)) {
+        refuse(
+            format!("cannot grant role \"{role}\""),
+            "It gives access to one member's machine. Use \\copy to read or write files.",
+        );
+    }
+}
+
+/// Replaces a password in the statement by the verifier just stored for it. Each member would
+/// otherwise draw its own salt. `parsed` is the tree of `statement.text`.
+pub fn conceal_password(statement: &mut Statement, parsed: Tree) {
+    let options = options(parsed);
+    let Some(at) = options.iter().position(|it| word(it.defname) == "password") else { return };
+    let start = options[at].location as usize;
+    let end = options.get(at + 1).map_or(statement.text.len(), |next| next.location as usize);
+
+    // SAFETY: the statement has just created or altered this role; the column is text.
+    let verifier = unsafe {
+        let role = match parsed.get::<pg_sys::CreateRoleStmt>() {
+            Some(create) => pg_sys::get_role_oid(create.role, false),
+            None => {
+                pg_sys::get_rolespec_oid((*parsed.0.cast::<pg_sys::AlterRoleStmt>()).role, false)
+            }
+        };
+        let cache = SysCacheIdentifier::AUTHOID;
+        catalog::with_row(cache, role, |row| {
+            let (column, mut is_null) = (pg_sys::Anum_pg_authid_rolpassword as _, false);
+            let value = pg_sys::SysCacheGetAttr(cache as _, row, column, &mut is_null);
+            (!is_null).then(|| {
+                word(pg_sys::quote_literal_cstr(pg_sys::text_to_cstring(value.cast_mut_ptr())))
+            })
+        })
+    };
+    let replacement = format!("PASSWORD {} ", verifier.flatten().unwrap_or("NULL"));
+    statement.text.replace_range(start..end, &replacement);
+}

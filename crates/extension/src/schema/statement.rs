@@ -1,0 +1,279 @@
+//! A statement that every member runs again, on its way out of a client's transaction.
+
+use std::ffi::CStr;
+
+use interlock_changes::Change;
+use interlock_changes::schema::{Schema, Statement};
+use pgrx::pg_sys::{self, NodeTag, ObjectType, Oid};
+
+use super::catalog::{self, Class};
+use super::kinds::command;
+use super::targets::{self, Targets};
+use super::tree::{self, Tree, all, c_text, word};
+use super::watch::{Effects, watch};
+use super::{alter_table, claims, contents, index, roles, temporary};
+use crate::backend::Local;
+use crate::error::refuse;
+use crate::hooks::Utility;
+use crate::{rows, sequences, transaction};
+
+/// The settings that can change what a statement means.
+const SETTINGS: [&str; 20] = [
+    "search_path",
+    "standard_conforming_strings",
+    "backslash_quote",
+    "array_nulls",
+    "transform_null_equals",
+    "DateStyle",
+    "IntervalStyle",
+    "TimeZone",
+    "timezone_abbreviations",
+    "lc_monetary",
+    "lc_numeric",
+    "lc_time",
+    "bytea_output",
+    "extra_float_digits",
+    "xmlbinary",
+    "xmloption",
+    "default_text_search_config",
+    "default_table_access_method",
+    "default_toast_compression",
+    "row_security",
+];
+
+/// A statement that will be run again is running, so nothing inside it may be logged too.
+static DEFINING: Local<bool> = Local::new(false);
+
+pub fn define(utility: &Utility) {
+    let original = Tree(utility.node());
+    refuse_if_nested(original);
+    roles::refuse_escalation(original);
+    let source = source_text(utility);
+    let parsed = parse_again(&source, original);
+
+    let targets = Targets::of(original);
+    claims::fence(targets.tables_at_stake(original));
+    let seen = claims::settled_position();
+    index::refuse_if_relying_on_unfinished(original);
+    let before = alter_table::Before::of(original, &targets);
+    let mention = temporary::mentioned_in(&source, original);
+    let mut places = targets.places();
+    let mut statement = describe(source, original);
+    sequences::private::ship_changed();
+
+    let planned = Tree::of(utility.planned).copy();
+    let utility = Utility { planned: planned.0.cast(), read_only_tree: false, ..*utility };
+    alter_table::adjust(Tree(utility.node()));
+    let mut effects = Effects::default();
+    places.temporary |= temporary::is_opened_by(|| effects = run_tentatively(&utility));
+    places.add(effects.places);
+
+    let owned = [NodeTag::T_DropOwnedStmt, NodeTag::T_ReassignOwnedStmt];
+    if places.temporary && !places.permanent && !owned.contains(&original.tag()) {
+        return;
+    }
+    if original.tag() == NodeTag::T_DropStmt && !effects.dropped_any {
+        return;
+    }
+    if places.temporary || mention.is_some() {
+        refuse_temporary(original, mention);
+    }
+    refuse_unlogged();
+
+    roles::conceal_password(&mut statement, parsed);
+    let reloaded = match before {
+        Some(before) => before.values_to_ship(original, &effects, &mut statement),
+        None => {
+            refuse_impure(original, &effects);
+            Vec::new()
+        }
+    };
+    contents::push_truncations(&reloaded);
+    push(Schema::Statement(Box::new(statement)));
+    reloaded.iter().for_each(|table| rows::capture_all(table.0.oid));
+    sequences::private::note_changed(&effects.created);
+
+    claims::claim_schema(seen);
+    claims::claim_former_names(&effects);
+    claims::claim_locked(&effects.created);
+    if invalidates_rows_in_flight(original, &targets, &effects) {
+        claims::move_epoch();
+    }
+}
+
+pub fn push(change: Schema) {
+    transaction::push(&Change::Schema(change));
+    transaction::set_alone();
+}
+
+/// Runs the statement as the appliers will, so that what would fail there fails here first.
+fn run_tentatively(utility: &Utility) -> Effects {
+    let tree = Tree(utility.node());
+    let run = || {
+        // SAFETY: a plain global.
+        let role = unsafe { pg_sys::GetUserId() };
+        let effects = watch(|| as_role(role, lock_on_role(tree), || utility.run()));
+        effects.created.iter().for_each(|&table| rows::attach(table));
+        effects
+    };
+    if matches!(tree.tag(), NodeTag::T_CreateExtensionStmt | NodeTag::T_AlterExtensionStmt) {
+        return DEFINING.during(true, || transaction::uncaptured(run));
+    }
+    let rows_before = transaction::rows_captured();
+    let effects = DEFINING.during(true, || transaction::excused(run));
+    if transaction::rows_captured() != rows_before {
+        refuse(
+            format!("cannot replicate {} that calls a function which writes rows", command(tree)),
+            "Write the rows in a statement of their own.",
+        );
+    }
+    effects
+}
+
+/// The flag that stops code within a statement from changing role. Storing a setting for a role
+/// or a database runs no code, and the flag would forbid storing `role` itself.
+pub fn lock_on_role(tree: Tree) -> u32 {
+    match tree.tag() {
+        NodeTag::T_AlterRoleSetStmt | NodeTag::T_AlterDatabaseSetStmt => 0,
+        _ => pg_sys::SECURITY_LOCAL_USERID_CHANGE,
+    }
+}
+
+pub fn as_role(role: Oid, restrictions: u32, run: impl FnOnce()) {
+    let (mut former, mut context) = (Oid::INVALID, 0);
+    // SAFETY: after an error, the abort restores both.
+    unsafe {
+        pg_sys::GetUserIdAndSecContext(&mut former, &mut context);
+        pg_sys::SetUserIdAndSecContext(role, context | restrictions as i32);
+        run();
+        pg_sys::SetUserIdAndSecContext(former, context);
+    }
+}
+
+pub fn refuse_if_nested(tree: Tree) {
+    if DEFINING.get() {
+        refuse(
+            format!("cannot replicate {} within another schema change", command(tree)),
+            "Run it as a statement of its own.",
+        );
+    }
+}
+
+/// This statement's part of the query string.
+pub fn source_text(utility: &Utility) -> String {
+    // SAFETY: PostgreSQL always passes both.
+    let (planned, source) = unsafe { (&*utility.planned, CStr::from_ptr(utility.source)) };
+    let rest = source.to_bytes().get(planned.stmt_location.max(0) as usize..).unwrap_or_default();
+    let length = if planned.stmt_len > 0 { planned.stmt_len as usize } else { rest.len() };
+    String::from_utf8_lossy(rest.get(..length).unwrap_or(rest)).into_owned()
+}
+
+/// The text is what travels, so it must mean what is about to run. It may not, if a setting has
+/// changed since it was parsed, or if C code built the statement.
+pub fn parse_again(text: &str, original: Tree) -> Tree {
+    let quiet = [("client_min_messages", "error")];
+    let parsed = catalog::with_settings(&quiet, || tree::parse(c_text(text)));
+    // SAFETY: both are parse trees.
+    let is_same = |it: &Tree| unsafe { pg_sys::equal(it.0.cast(), original.0.cast()) };
+    parsed.map(tree::statement_of).filter(is_same).unwrap_or_else(|| {
+        refuse(
+            format!("cannot replicate {} whose text has changed its meaning", command(original)),
+            "Send it apart from any change to standard_conforming_strings.",
+        )
+    })
+}
+
+/// Adds to a statement's text all else that it depends on.
+pub fn describe(text: String, tree: Tree) -> Statement {
+    let copied = stored_settings(tree)
+        .into_iter()
+        .filter(|set| set.kind == pg_sys::VariableSetKind::VAR_SET_CURRENT)
+        .map(|set| word(set.name));
+    // SAFETY: the names are C strings, and the values are copied at once.
+    unsafe {
+        let settings = SETTINGS.into_iter().chain(copied).filter_map(|name| {
+            let value = pg_sys::GetConfigOptionByName(c_text(name), catalog::null(), true);
+            (!value.is_null()).then(|| (name.to_owned(), word(value).to_owned()))
+        });
+        let name_of = |role| word(pg_sys::GetUserNameFromId(role, false)).to_owned();
+        Statement {
+            text,
+            session_role: name_of(pg_sys::GetSessionUserId()),
+            role: name_of(pg_sys::GetUserId()),
+            settings: settings.collect(),
+            transaction_start: pg_sys::GetCurrentTransactionStartTimestamp(),
+            statement_start: pg_sys::GetCurrentStatementStartTimestamp(),
+            fills: Vec::new(),
+        }
+    }
+}
+
+/// The settings that a statement stores with a function, a role or the database.
+pub fn stored_settings<'a>(tree: Tree) -> Vec<&'a pg_sys::VariableSetStmt> {
+    let options = (tree.get::<pg_sys::CreateFunctionStmt>().map(|it| it.options))
+        .or(tree.get::<pg_sys::AlterFunctionStmt>().map(|it| it.actions));
+    let single = (tree.get::<pg_sys::AlterRoleSetStmt>().map(|it| it.setstmt))
+        .or(tree.get::<pg_sys::AlterDatabaseSetStmt>().map(|it| it.setstmt));
+    let listed = options.into_iter().flat_map(all::<pg_sys::DefElem>).map(|it| Tree(it.arg));
+    listed.chain(single.map(Tree::of)).filter_map(Tree::get).collect()
+}
+
+pub fn refuse_temporary(tree: Tree, name: Option<String>) -> ! {
+    let what = name.map_or("a temporary object".into(), |it| format!("temporary object \"{it}\""));
+    refuse(
+        format!("cannot replicate {} that involves {what}", command(tree)),
+        "Drop the temporary object first, or use a connection that has none by that name.",
+    )
+}
+
+pub fn refuse_unlogged() {
+    let mut locked = catalog::locked_against_writers().into_iter().filter_map(Class::of);
+    if locked.any(|it| it.0.relpersistence as u8 == pg_sys::RELPERSISTENCE_UNLOGGED) {
+        refuse(
+            "cannot replicate unlogged relations",
+            "A crash would empty them on one member only. Leave out UNLOGGED.",
+        );
+    }
+}
+
+/// Outside `ALTER TABLE`, only a domain's check and a partition's bounds are evaluated without
+/// having to be immutable.
+fn refuse_impure(tree: Tree, effects: &Effects) {
+    if !effects.impure {
+        return;
+    }
+    if tree.tag() == NodeTag::T_AlterDomainStmt {
+        refuse(
+            "cannot validate a domain constraint that calls a function which is not immutable",
+            "Add the constraint NOT VALID, or declare it in CREATE DOMAIN.",
+        );
+    }
+    if tree.get::<pg_sys::CreateStmt>().is_some_and(|create| !create.partbound.is_null()) {
+        alter_table::refuse_impure_bounds();
+    }
+}
+
+/// Whether rows captured before the statement could be unreadable or invalid after it, in tables
+/// that it did not lock.
+fn invalidates_rows_in_flight(tree: Tree, targets: &Targets, effects: &Effects) -> bool {
+    use NodeTag::*;
+    let renamed = tree.get::<pg_sys::RenameStmt>().map(|it| it.renameType);
+    if renamed == Some(ObjectType::OBJECT_SCHEMA) {
+        claims::note_renamed_schema();
+        return true;
+    }
+    let reshapes = match tree.tag() {
+        T_AlterDomainStmt
+        | T_AlterExtensionStmt
+        | T_AlterTypeStmt
+        | T_AlterOpFamilyStmt
+        | T_AlterTSDictionaryStmt
+        | T_AlterTSConfigurationStmt => true,
+        T_AlterEnumStmt => {
+            tree.get::<pg_sys::AlterEnumStmt>().is_some_and(|it| !it.oldVal.is_null())
+        }
+        T_AlterTableStmt => targets::row_type_is_used(&targets.families()),
+        _ => false,
+    };
+    reshapes || effects.changed_immutable
+}

@@ -1,0 +1,237 @@
+//! What a statement names, and which tables it is about to lock.
+
+use pgrx::pg_sys::{self, AlterTableType, NodeTag, ObjectAddress, ObjectType, Oid};
+
+use super::catalog::{self, Class, family, null, resolve};
+use super::temporary::Places;
+use super::tree::{Tree, all, each, word};
+use crate::error::refuse;
+
+/// The existing objects that a statement acts on.
+#[derive(Default)]
+pub struct Targets {
+    pub relations: Vec<Oid>,
+    others: Vec<ObjectAddress>,
+}
+
+impl Targets {
+    pub fn of(tree: Tree) -> Self {
+        let mut targets = Self::default();
+        targets.relations.extend(named_relations(tree).into_iter().filter_map(resolve));
+        if let Some(drop) = tree.get::<pg_sys::DropStmt>() {
+            each(drop.objects).for_each(|object| targets.add(drop.removeType, object));
+        } else if let Some(comment) = tree.get::<pg_sys::CommentStmt>() {
+            targets.add(comment.objtype, Tree(comment.object));
+        } else if let Some(domain) = tree.get::<pg_sys::AlterDomainStmt>() {
+            targets.add(ObjectType::OBJECT_DOMAIN, Tree::of(domain.typeName));
+        } else if let Some(grant) = tree.get::<pg_sys::GrantStmt>() {
+            let inner = [NodeTag::T_ObjectWithArgs, NodeTag::T_List];
+            let objects = each(grant.objects).filter(|object| inner.contains(&object.tag()));
+            objects.for_each(|object| targets.add(grant.objtype, object));
+        } else if let Some(rename) = tree.get::<pg_sys::RenameStmt>()
+            && rename.renameType == ObjectType::OBJECT_TRIGGER
+        {
+            targets.protect_trigger(word(rename.subname));
+        } else if let Some(depends) = tree.get::<pg_sys::AlterObjectDependsStmt>()
+            && depends.objectType == ObjectType::OBJECT_TRIGGER
+        {
+            targets.protect_trigger(last_name(Tree(depends.object)));
+        }
+        targets
+    }
+
+    fn add(&mut self, kind: ObjectType::Type, mut object: Tree) {
+        use ObjectType::*;
+        // SAFETY: `object` has the form that the grammar gives to `kind`.
+        unsafe {
+            match kind {
+                OBJECT_TABLE | OBJECT_INDEX | OBJECT_VIEW | OBJECT_MATVIEW | OBJECT_SEQUENCE => {
+                    let name = pg_sys::makeRangeVarFromNameList(object.0.cast());
+                    return self.relations.extend(resolve(Tree::of(name)));
+                }
+                OBJECT_COLUMN | OBJECT_TRIGGER | OBJECT_RULE | OBJECT_POLICY
+                | OBJECT_TABCONSTRAINT => {
+                    let names = pg_sys::list_copy(object.0.cast());
+                    let table = pg_sys::list_truncate(names, (*names).length - 1);
+                    if !table.is_null() {
+                        self.add(OBJECT_TABLE, Tree::of(table));
+                    }
+                    if kind == OBJECT_TRIGGER {
+                        self.protect_trigger(last_name(object));
+                    }
+                    return;
+                }
+                OBJECT_TYPE | OBJECT_DOMAIN if object.tag() == NodeTag::T_List => {
+                    object = Tree::of(pg_sys::makeTypeNameFromNameList(object.0.cast()));
+                }
+                _ => {}
+            }
+            let lock = pg_sys::AccessShareLock as _;
+            let address = pg_sys::get_object_address(kind, object.0, &mut null(), lock, true);
+            if address.objectId != Oid::INVALID {
+                self.others.push(address);
+            }
+        }
+    }
+
+    /// Internal triggers capture rows, or have names that differ between members.
+    pub fn protect_trigger(&self, name: &str) {
+        let internal = c"SELECT tgname FROM pg_trigger WHERE tgrelid = ANY ($1) AND tgisinternal";
+        if catalog::query(internal, &self.relations).iter().any(|trigger| trigger == name) {
+            refuse(
+                format!("cannot change internal trigger \"{name}\""),
+                "Replication and foreign keys depend on internal triggers.",
+            );
+        }
+    }
+
+    pub fn places(&self) -> Places {
+        let mut places = Places::default();
+        for &relation in &self.relations {
+            places.add(Places::of(pg_sys::RelationRelationId, relation));
+        }
+        for object in &self.others {
+            places.add(Places::of(object.classId, object.objectId));
+        }
+        places
+    }
+
+    /// The target tables, with all that inherit from them.
+    pub fn families(&self) -> Vec<Oid> {
+        self.relations.iter().flat_map(|&relation| family(catalog::table_of(relation))).collect()
+    }
+
+    /// The tables that the statement will probably lock against writers. A miss may cost it a
+    /// conflict, never correctness: its claims come from the locks it really took.
+    pub fn tables_at_stake(&self, tree: Tree) -> Vec<Oid> {
+        if self.places().temporary {
+            return Vec::new();
+        }
+        let mut tables = self.families();
+        let mut related = Vec::new();
+        match tree.tag() {
+            NodeTag::T_GrantStmt | NodeTag::T_CommentStmt | NodeTag::T_CreateStatsStmt => {
+                return Vec::new();
+            }
+            NodeTag::T_DropStmt | NodeTag::T_AlterDomainStmt => related = self.dependents(tree),
+            _ => {}
+        }
+        if let Some(alter) = tree.get::<pg_sys::AlterTableStmt>() {
+            use AlterTableType::*;
+            // SAFETY: these are the statement's own commands.
+            let lock = unsafe { pg_sys::AlterTableGetLockLevel(alter.cmds) };
+            let commands = || all::<pg_sys::AlterTableCmd>(alter.cmds);
+            let has = |kinds: &[_]| commands().any(|command| kinds.contains(&command.subtype));
+            if lock < pg_sys::ShareLock as _ && !has(&[AT_AttachPartition, AT_DetachPartition]) {
+                return Vec::new();
+            }
+            related.extend(commands().flat_map(|command| referred_to(Tree(command.def))));
+            if has(&[AT_DropConstraint, AT_DropColumn, AT_AlterColumnType])
+                || has(&[AT_AttachPartition, AT_DetachPartition])
+            {
+                related.extend(referenced_by(&tables));
+                related.extend(referencing(&tables));
+            }
+        } else if let Some(create) = tree.get::<pg_sys::CreateStmt>() {
+            if create_is_temporary(create) {
+                return Vec::new();
+            }
+            related.extend(each(create.tableElts).flat_map(referred_to));
+            if !create.partbound.is_null() {
+                let parents: Vec<Oid> = each(create.inhRelations).filter_map(resolve).collect();
+                related.extend(referenced_by(&parents));
+                related.extend(parents);
+            }
+        } else if let Some(truncate) = tree.get::<pg_sys::TruncateStmt>()
+            && truncate.behavior == pg_sys::DropBehavior::DROP_CASCADE
+        {
+            related = referencing(&tables);
+        }
+        tables.extend(related.into_iter().flat_map(family));
+        tables
+    }
+
+    /// The tables that lose something, or are checked, if the targets go or change.
+    fn dependents(&self, tree: Tree) -> Vec<Oid> {
+        use ObjectType::*;
+        let drop = tree.get::<pg_sys::DropStmt>();
+        let of_a_table = [OBJECT_TRIGGER, OBJECT_RULE, OBJECT_POLICY];
+        if drop.is_some_and(|drop| of_a_table.contains(&drop.removeType)) {
+            return Vec::new();
+        }
+        let relations = self.relations.iter().flat_map(|&it| [pg_sys::RelationRelationId, it]);
+        let others = self.others.iter().flat_map(|it| [it.classId, it.objectId]);
+        let sql = c"
+            WITH RECURSIVE reached(classid, objid) AS (
+                SELECT $1[i], $1[i + 1] FROM generate_series(1, cardinality($1), 2) i
+                UNION
+                SELECT d.classid, d.objid FROM reached r
+                JOIN pg_depend d ON (d.refclassid, d.refobjid) = (r.classid, r.objid))
+            SELECT DISTINCT relation FROM reached, LATERAL (
+                SELECT objid WHERE classid = 'pg_class'::regclass
+                UNION ALL SELECT indrelid FROM pg_index WHERE indexrelid = objid
+                UNION ALL SELECT tgrelid FROM pg_trigger WHERE (tableoid, oid) = (classid, objid)
+                UNION ALL SELECT conrelid FROM pg_constraint WHERE (tableoid, oid) = (classid, objid)
+                UNION ALL SELECT adrelid FROM pg_attrdef WHERE (tableoid, oid) = (classid, objid)
+            ) owners(relation) WHERE relation <> 0";
+        catalog::query_oids(sql, &relations.chain(others).collect::<Vec<_>>())
+    }
+}
+
+fn last_name<'a>(names: Tree) -> &'a str {
+    each(names.0.cast()).last().and_then(Tree::string).unwrap_or_default()
+}
+
+fn create_is_temporary(create: &pg_sys::CreateStmt) -> bool {
+    let name = Tree::of(create.relation).get::<pg_sys::RangeVar>();
+    name.is_some_and(|name| name.relpersistence as u8 == pg_sys::RELPERSISTENCE_TEMP)
+}
+
+fn named_relations(tree: Tree) -> Vec<Tree> {
+    macro_rules! fields {
+        ($($node:ident.$field:ident),*; $($list_node:ident.$list:ident),*) => {
+            $(if let Some(it) = tree.get::<pg_sys::$node>() { return vec![Tree::of(it.$field)]; })*
+            $(if let Some(it) = tree.get::<pg_sys::$list_node>() { return each(it.$list).collect(); })*
+        };
+    }
+    fields!(
+        AlterTableStmt.relation, IndexStmt.relation, CreateTrigStmt.relation, RuleStmt.relation,
+        CreatePolicyStmt.table, AlterPolicyStmt.table, ClusterStmt.relation, AlterSeqStmt.sequence,
+        RenameStmt.relation, AlterObjectSchemaStmt.relation, AlterObjectDependsStmt.relation,
+        ReindexStmt.relation, RefreshMatViewStmt.relation;
+        CreateStatsStmt.relations, TruncateStmt.relations, LockStmt.relations, GrantStmt.objects
+    );
+    Vec::new()
+}
+
+/// The tables that a column, a constraint or a partition command refers to.
+fn referred_to(part: Tree) -> Vec<Oid> {
+    if let Some(column) = part.get::<pg_sys::ColumnDef>() {
+        return each(column.constraints).flat_map(referred_to).collect();
+    }
+    let referenced = part.get::<pg_sys::Constraint>().map(|it| it.pktable);
+    let partition = part.get::<pg_sys::PartitionCmd>().map(|it| it.name);
+    referenced.or(partition).map(Tree::of).and_then(resolve).into_iter().collect()
+}
+
+fn referenced_by(tables: &[Oid]) -> Vec<Oid> {
+    let sql = c"SELECT confrelid FROM pg_constraint WHERE conrelid = ANY ($1) AND contype = 'f'";
+    catalog::query_oids(sql, tables)
+}
+
+/// The tables with a foreign key to one of these.
+pub fn referencing(tables: &[Oid]) -> Vec<Oid> {
+    catalog::query_oids(c"SELECT conrelid FROM pg_constraint WHERE confrelid = ANY ($1)", tables)
+}
+
+/// Whether a column somewhere holds rows of one of these tables or composite types.
+pub fn row_type_is_used(relations: &[Oid]) -> bool {
+    let types: Vec<Oid> =
+        relations.iter().filter_map(|&it| Class::of(it)).map(|it| it.0.reltype).collect();
+    let sql = c"
+        SELECT t.oid FROM pg_type t JOIN pg_depend d
+        ON d.refclassid = t.tableoid AND d.refobjid IN (t.oid, t.typarray)
+        WHERE t.oid = ANY ($1) AND deptype = 'n'
+          AND classid IN ('pg_class'::regclass, 'pg_type'::regclass)";
+    !catalog::query(sql, &types).is_empty()
+}

@@ -1,0 +1,185 @@
+//! The values that this member has leased. They are kept in shared memory only, so no crash, old
+//! disk or copied directory can bring back a lease that was already used.
+
+use std::time::Duration;
+
+use interlock_changes::lease::Lease;
+use interlock_changes::schema::Sequence;
+use interlock_changes::{Change, keys};
+use interlock_writeset::{Claim, Position, Verdict, WriteSet};
+use pgrx::pg_sys::{self, Oid};
+use pgrx::{PGRXSharedMemory, PgLwLock, PgRelation, PgSharedMemoryInitialization, PgSqlErrorCode};
+
+use super::{class_of, limits, private, stored};
+use crate::backend::random;
+use crate::error::fail;
+use crate::schema::claims;
+
+/// Sequences in use at once, in sets of [`WAYS`]. Past it the oldest lease goes, leaving a gap.
+const SETS: usize = 256;
+const WAYS: usize = 8;
+
+/// How long to keep asking while other members' leases or a schema change come first.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    sequence: Oid,
+    /// `ALTER SEQUENCE` gives the sequence a new file, and so ends its leases.
+    file: Oid,
+    lease: Lease,
+}
+
+struct Leases {
+    sets: [[Slot; WAYS]; SETS],
+    /// Counts voidings, so that a lease granted just before one is not installed just after.
+    voidings: u64,
+}
+
+// SAFETY: plain data.
+unsafe impl PGRXSharedMemory for Leases {}
+
+// SAFETY: the name is ours alone.
+static LEASES: PgLwLock<Leases> = unsafe { PgLwLock::new(c"interlock_leases") };
+
+pub fn request_memory() {
+    // SAFETY: called from the hook that is meant for it.
+    unsafe { LEASES.on_shmem_request() };
+}
+
+pub fn attach_memory() {
+    // SAFETY: called from the hook that is meant for it.
+    unsafe {
+        LEASES.on_shmem_startup(Leases { sets: [[Slot::default(); WAYS]; SETS], voidings: 0 })
+    };
+}
+
+impl Leases {
+    /// The sequence's slot, or else the one that is to make room for it.
+    fn slot(&mut self, sequence: Oid) -> &mut Slot {
+        let set = self.sets[sequence.to_u32() as usize % SETS].iter_mut();
+        set.min_by_key(|slot| (slot.sequence != sequence, slot.lease.granted_at()))
+            .expect("WAYS > 0")
+    }
+
+    fn lease(&mut self, sequence: &PgRelation) -> Option<&mut Lease> {
+        let slot = self.slot(sequence.oid());
+        let is_its =
+            (slot.sequence, slot.file) == (sequence.oid(), class_of(sequence).0.relfilenode);
+        is_its.then_some(&mut slot.lease)
+    }
+}
+
+fn now() -> Duration {
+    let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it fills in `now`. Unlike `Instant`, the result means the same in every backend.
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut now) };
+    Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+}
+
+/// The next value; none if the sequence had to be made private to this transaction instead.
+pub fn draw(sequence: &PgRelation) -> Option<i64> {
+    if let Some(value) = draw_leased(sequence) {
+        return Some(value);
+    }
+    if private::take_if_out_of_reach(sequence) {
+        return None;
+    }
+    // One backend asks, and the others wait here for what it gets.
+    let mode = pg_sys::ExclusiveLock as _;
+    // SAFETY: the sequence is open. After an error, the abort releases the lock.
+    unsafe {
+        pg_sys::LockDatabaseObject(pg_sys::RelationRelationId, sequence.oid(), 0, mode);
+        let value = draw_leased(sequence).unwrap_or_else(|| lease_more(sequence));
+        pg_sys::UnlockDatabaseObject(pg_sys::RelationRelationId, sequence.oid(), 0, mode);
+        Some(value)
+    }
+}
+
+fn draw_leased(sequence: &PgRelation) -> Option<i64> {
+    let now = now();
+    if let Some(fresh) = LEASES.exclusive().lease(sequence).filter(|it| !it.is_stale(now)) {
+        return fresh.draw();
+    }
+    let mark = stored(sequence);
+    LEASES.exclusive().lease(sequence).filter(|it| mark == (it.last(), true))?.draw()
+}
+
+fn lease_more(sequence: &PgRelation) -> i64 {
+    let limits = limits(sequence);
+    let wanted = LEASES.exclusive().lease(sequence).map_or(1, |lease| lease.wanted_next(now()));
+    persevere(sequence, |seen| {
+        let voidings = LEASES.share().voidings;
+        let Some(mut lease) = Lease::after(stored(sequence), limits, wanted, now()) else {
+            let (end, value) = if limits.increment > 0 {
+                ("maximum", limits.max)
+            } else {
+                ("minimum", limits.min)
+            };
+            fail(
+                PgSqlErrorCode::ERRCODE_SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                format!(
+                    "nextval: reached {end} value of sequence \"{}\" ({value})",
+                    sequence.name()
+                ),
+            )
+        };
+        publish(sequence, seen, (lease.last(), true), false).then(|| {
+            let value = lease.draw().expect("no lease is empty");
+            let file = class_of(sequence).0.relfilenode;
+            let mut leases = LEASES.exclusive();
+            if leases.voidings == voidings {
+                *leases.slot(sequence.oid()) = Slot { sequence: sequence.oid(), file, lease };
+            }
+            value
+        })
+    })
+}
+
+/// `setval` for the whole group. As on one server, a rollback does not undo it. False if the
+/// sequence had to be made private to this transaction instead.
+pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> bool {
+    if private::take_if_out_of_reach(sequence) {
+        return false;
+    }
+    persevere(sequence, |seen| {
+        publish(sequence, seen, (last_value, is_called), true).then_some(true)
+    })
+}
+
+/// Repeats `attempt` until it wins. It gets a position that the page is at least as new as.
+fn persevere<R>(sequence: &PgRelation, mut attempt: impl FnMut(Position) -> Option<R>) -> R {
+    let start = now();
+    loop {
+        if let Some(result) = attempt(claims::settled_position()) {
+            return result;
+        }
+        let waited = now() - start;
+        if waited > PATIENCE {
+            let message = format!("could not reserve values of sequence \"{}\"", sequence.name());
+            fail(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE, message);
+        }
+        // A random pause keeps the member nearest the leader from winning every time.
+        let pause_micros = random() % (waited.as_micros() as u64).clamp(1, 20_000) / 2;
+        // SAFETY: it only sleeps.
+        unsafe { pg_sys::pg_usleep(pause_micros as _) };
+        pgrx::check_for_interrupts!();
+    }
+}
+
+fn publish(sequence: &PgRelation, seen: Position, state: (i64, bool), voids_leases: bool) -> bool {
+    let name = class_of(sequence).name();
+    let claims = vec![Claim::exclusive(name.key()), Claim::shared(keys::SCHEMA_EPOCH)];
+    let change = Sequence { name, last_value: state.0, is_called: state.1, voids_leases };
+    let set = WriteSet { snapshot: seen, claims, ..WriteSet::default() };
+    claims::commit_apart(&Change::Sequence(change), set) == Verdict::Commit
+}
+
+pub fn void(sequence: Oid) {
+    let mut leases = LEASES.exclusive();
+    leases.voidings += 1;
+    let slot = leases.slot(sequence);
+    if slot.sequence == sequence {
+        *slot = Slot::default();
+    }
+}

@@ -1,0 +1,190 @@
+//! Sequences that never repeat a committed value, whichever member draws it.
+//! README.md has the argument.
+
+pub mod identity;
+mod leases;
+pub mod memory;
+pub mod private;
+
+use interlock_changes::lease::Limits;
+use interlock_changes::schema::Sequence;
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid, SysCacheIdentifier};
+use pgrx::{PgRelation, PgSqlErrorCode};
+
+pub use self::leases::{attach_memory, request_memory};
+use crate::error::fail;
+use crate::schema::catalog::{self, Class};
+use crate::schema::tree::Tree;
+use crate::settings::is_client;
+use crate::sql_function;
+
+sql_function!("interlock_nextval", nextval);
+sql_function!("interlock_setval", setval);
+sql_function!("interlock_currval", currval);
+sql_function!("interlock_lastval", lastval);
+
+fn arguments<'a>(call: FunctionCallInfo) -> &'a [pg_sys::NullableDatum] {
+    // SAFETY: PostgreSQL made the call record. The functions are strict.
+    unsafe { (*call).args.as_slice((*call).nargs as _) }
+}
+
+fn sequence_argument(call: FunctionCallInfo) -> PgRelation {
+    open(Oid::from(arguments(call)[0].value.value() as u32))
+}
+
+/// Like PostgreSQL, keeps `ALTER SEQUENCE` out until the transaction ends.
+fn open(sequence: Oid) -> PgRelation {
+    let sequence = catalog::open(sequence, pg_sys::RowExclusiveLock);
+    if !sequence.is_sequence() {
+        let message = format!("\"{}\" is not a sequence", sequence.name());
+        fail(PgSqlErrorCode::ERRCODE_WRONG_OBJECT_TYPE, message);
+    }
+    sequence
+}
+
+fn class_of(sequence: &PgRelation) -> Class {
+    // SAFETY: an open relation has its row.
+    Class(unsafe { *sequence.rd_rel })
+}
+
+fn require(sequence: &PgRelation, any_of: u32) {
+    // SAFETY: the sequence is open.
+    let verdict = unsafe { pg_sys::pg_class_aclcheck(sequence.oid(), pg_sys::GetUserId(), any_of) };
+    if verdict != pg_sys::AclResult::ACLCHECK_OK {
+        let message = format!("permission denied for sequence {}", sequence.name());
+        fail(PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE, message);
+    }
+}
+
+/// Whether other transactions, on any member, draw from this same state.
+fn is_shared(sequence: &PgRelation, function: &std::ffi::CStr) -> bool {
+    let is_shared = is_client() && !sequence.rd_islocaltemp && !private::is_private(sequence);
+    if is_shared {
+        // SAFETY: both only raise an error or return.
+        unsafe {
+            pg_sys::PreventCommandIfReadOnly(function.as_ptr());
+            pg_sys::PreventCommandIfParallelMode(function.as_ptr());
+        }
+    }
+    is_shared
+}
+
+fn nextval(call: FunctionCallInfo) -> Datum {
+    let sequence = sequence_argument(call);
+    // SAFETY: PostgreSQL made the call record.
+    let expression = unsafe { (*call).flinfo.as_ref() }.map(|function| Tree(function.fn_expr));
+    if !expression.is_some_and(identity::is_for_identity) {
+        require(&sequence, pg_sys::ACL_USAGE | pg_sys::ACL_UPDATE);
+    }
+    let leased = is_shared(&sequence, c"nextval()").then(|| leases::draw(&sequence)).flatten();
+    let value = leased.unwrap_or_else(|| {
+        private::note_changed(&[sequence.oid()]);
+        crate::compat::next_value(sequence.oid())
+    });
+    memory::remember(sequence.oid(), value, true);
+    value.into()
+}
+
+fn setval(call: FunctionCallInfo) -> Datum {
+    let sequence = sequence_argument(call);
+    let value = arguments(call)[1].value.value() as i64;
+    let is_called = arguments(call).get(2).is_none_or(|flag| flag.value.value() != 0);
+    require(&sequence, pg_sys::ACL_UPDATE);
+    let Limits { min, max, .. } = limits(&sequence);
+    if !(min..=max).contains(&value) {
+        let name = sequence.name();
+        fail(
+            PgSqlErrorCode::ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE,
+            format!(
+                "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
+            ),
+        );
+    }
+    if !(is_shared(&sequence, c"setval()") && leases::set(&sequence, value, is_called)) {
+        private::note_changed(&[sequence.oid()]);
+        store(&sequence, value, is_called);
+    }
+    if is_called {
+        memory::remember(sequence.oid(), value, false);
+    }
+    value.into()
+}
+
+fn currval(call: FunctionCallInfo) -> Datum {
+    let sequence = sequence_argument(call);
+    require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
+    memory::current(sequence.oid()).map(Datum::from).unwrap_or_else(|| {
+        fail(
+            PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
+            format!(
+                "currval of sequence \"{}\" is not yet defined in this session",
+                sequence.name()
+            ),
+        )
+    })
+}
+
+fn lastval(_: FunctionCallInfo) -> Datum {
+    let Some((sequence, value)) = memory::last().filter(|&(it, _)| Class::of(it).is_some()) else {
+        let code = PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE;
+        fail(code, "lastval is not yet defined in this session")
+    };
+    require(&open(sequence), pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
+    value.into()
+}
+
+fn limits(sequence: &PgRelation) -> Limits {
+    /// `FormData_pg_sequence`, which pgrx does not bind.
+    #[repr(C)]
+    struct Definition {
+        relation: Oid,
+        kind: Oid,
+        start: i64,
+        increment: i64,
+        max: i64,
+        min: i64,
+        cache: i64,
+        cycle: bool,
+    }
+    let Definition { increment, max, min, cycle, .. } =
+        catalog::row(SysCacheIdentifier::SEQRELID, sequence.oid()).expect("the sequence is open");
+    Limits { increment, min, max, cycle }
+}
+
+/// `last_value` and `is_called`, as the sequence's one page has them.
+fn stored(sequence: &PgRelation) -> (i64, bool) {
+    /// `FormData_pg_sequence_data`, which pgrx does not bind.
+    #[repr(C)]
+    struct State {
+        last_value: i64,
+        log_count: i64,
+        is_called: bool,
+    }
+    // SAFETY: a sequence has one page with one tuple, which we read under the page's lock.
+    unsafe {
+        let buffer = pg_sys::ReadBuffer(sequence.as_ptr(), 0);
+        pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as _);
+        let page = pg_sys::BufferGetPage(buffer);
+        let tuple = pg_sys::PageGetItem(page, pg_sys::PageGetItemId(page, 1));
+        let header = (*tuple.cast::<pg_sys::HeapTupleHeaderData>()).t_hoff;
+        let state = tuple.add(header.into()).cast::<State>().read();
+        pg_sys::UnlockReleaseBuffer(buffer);
+        (state.last_value, state.is_called)
+    }
+}
+
+/// PostgreSQL's own `setval`.
+fn store(sequence: &PgRelation, last_value: i64, is_called: bool) {
+    let arguments = [sequence.oid().into(), last_value.into(), is_called.into()].map(Some);
+    // SAFETY: the arguments are of the types that it takes.
+    unsafe { pgrx::direct_function_call_as_datum(pg_sys::setval3_oid, &arguments) };
+}
+
+/// Applies a certified change. The page is written in place, so doing it again does no harm.
+pub fn apply(change: &Sequence) {
+    let sequence = catalog::open_named(&change.name, pg_sys::RowExclusiveLock);
+    store(&sequence, change.last_value, change.is_called);
+    if change.voids_leases {
+        leases::void(sequence.oid());
+    }
+}
