@@ -14,7 +14,7 @@ pub enum Severity {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]
 pub struct Diagnostic {
-    pub sqlstate: String,
+    pub sqlstate: Box<str>,
     pub message: String,
     pub detail: Option<String>,
     pub hint: Option<&'static str>,
@@ -26,7 +26,7 @@ pub struct Diagnostic {
 
 impl Diagnostic {
     pub fn new(sqlstate: &str, message: impl Into<String>) -> Self {
-        let (sqlstate, message) = (sqlstate.to_owned(), message.into());
+        let (sqlstate, message) = (sqlstate.into(), message.into());
         Self { sqlstate, message, detail: None, hint: None, table: None, routine: None }
     }
 

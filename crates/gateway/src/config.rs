@@ -1,0 +1,74 @@
+//! What a gateway is given when it starts.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct GatewayConfig {
+    pub listen: SocketAddr,
+    /// PostgreSQL's private socket directory, and the port in its socket's name.
+    pub socket_dir: PathBuf,
+    pub port: u16,
+    /// The one database that clients may ask for.
+    pub database: String,
+    /// Event loops, each a thread with its own clients and backends.
+    pub loops: usize,
+    /// Cores that the loops take in turn, each with its backends. Empty means no pinning.
+    pub cores: Vec<usize>,
+    pub limits: Limits,
+    pub tls: Option<Tls>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Tls {
+    /// PEM files.
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    /// Turn away clients that do not ask for TLS.
+    pub required: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Backends of all loops together. At the limit transactions queue, and then sessions that
+    /// sit on a backend without using it are rolled back.
+    pub backends_max: usize,
+    /// Short statements that one loop has running at once before new transactions queue. More
+    /// would only share the same core, with older snapshots and colder caches.
+    pub running_max: usize,
+    /// Commits of all loops that await their verdict. Past it new transactions queue, so that a
+    /// paced group makes clients wait before they take a snapshot, not after.
+    pub committing_max: usize,
+    /// Clients that have logged in. Further ones get 53300.
+    pub clients_max: usize,
+    /// Connections that have not logged in yet, each worth at most some tens of kilobytes.
+    /// Further ones are closed.
+    pub logins_max: usize,
+    /// How long a connection may take to log in before it is closed.
+    pub login_time_max: Duration,
+    /// A transaction that has queued this long gets 53000, unless the queue is short.
+    pub queue_wait_max: Duration,
+    /// A queue of up to this many, over all loops, is busy clients and not overload. Nobody in it
+    /// is shed, however long they wait.
+    pub queue_spared: usize,
+    /// The longest message a client may send, since each is held whole. A longer one ends the
+    /// connection.
+    pub message_bytes_max: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            backends_max: 192,
+            running_max: 4,
+            committing_max: 1024,
+            clients_max: 25_000,
+            logins_max: 16_384,
+            login_time_max: Duration::from_secs(10),
+            queue_wait_max: Duration::from_millis(500),
+            queue_spared: 512,
+            message_bytes_max: 256 << 20,
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! What the gateway knows of one backend. It travels with the backend from client to client.
+
+use std::rc::Rc;
+
+use interlock_link::Session;
+use interlock_wire::backend::{Status, put_parameter_status};
+use interlock_wire::{Frame, Violation};
+use rustc_hash::FxHashMap;
+
+use super::buffers::{Outbox, shrink};
+use super::statements::Digest;
+
+/// `interlock.open_session` and `interlock.adopt`.
+pub const OPEN_SESSION_OID: u32 = 16001;
+pub const ADOPT_OID: u32 = 16002;
+
+/// Prepared statements in one backend, at tens of kilobytes of plan each. Past it the least
+/// recently used is closed.
+const SLOTS_MAX: usize = 512;
+
+/// How the names of the gateway's own statements start.
+pub const SLOT_PREFIX: &[u8] = b"interlock/";
+
+/// The name of a statement that the gateway prepared. A backend never uses one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot([u8; 20]);
+
+impl Slot {
+    /// Holds a plain BEGIN.
+    pub const BEGIN: Self = Self(*b"interlock/begin-----");
+    /// Names no statement and no portal.
+    pub const NOTHING: Self = Self(*b"interlock/nothing---");
+
+    pub fn name(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// A statement's digest, and the settings it was parsed under.
+pub type SlotKey = (Digest, u64);
+
+pub struct Backend {
+    pub outgoing: Outbox,
+    /// The start of a message that has not arrived in full.
+    pub partial: Vec<u8>,
+    /// The session it last adopted or reported, if that is known.
+    pub session: Option<Rc<Session>>,
+    pub parameters: Parameters,
+    /// As of its last ReadyForQuery.
+    pub status: Status,
+    pub has_begin: bool,
+    /// Slots to close before the next statement is prepared.
+    pub unwanted: Vec<Slot>,
+    slots: FxHashMap<SlotKey, (Slot, u64)>,
+    /// Ticks with every use or creation of a slot.
+    clock: u64,
+    created: u64,
+}
+
+impl Backend {
+    pub fn new() -> Self {
+        Self {
+            outgoing: Outbox::default(),
+            partial: Vec::new(),
+            session: None,
+            parameters: Parameters::default(),
+            status: Status::Idle,
+            has_begin: false,
+            unwanted: Vec::new(),
+            slots: FxHashMap::default(),
+            clock: 0,
+            created: 0,
+        }
+    }
+
+    pub fn new_slot(&mut self) -> Slot {
+        self.created += 1;
+        let mut slot = Slot::NOTHING;
+        slot.0[SLOT_PREFIX.len()..].copy_from_slice(format!("{:010x}", self.created).as_bytes());
+        slot
+    }
+
+    pub fn find(&mut self, key: SlotKey) -> Option<Slot> {
+        let (slot, used) = self.slots.get_mut(&key)?;
+        self.clock += 1;
+        *used = self.clock;
+        Some(*slot)
+    }
+
+    /// An equal statement that is here already stays, since it has learned its plan.
+    pub fn keep(&mut self, key: SlotKey, slot: Slot) {
+        if self.find(key).is_some() {
+            return self.unwanted.push(slot);
+        }
+        if self.slots.len() >= SLOTS_MAX {
+            let oldest = self.slots.iter().min_by_key(|(_, (_, used))| used).map(|(&key, _)| key);
+            self.unwanted.extend(oldest.and_then(|key| self.slots.remove(&key)).map(|it| it.0));
+        }
+        self.clock += 1;
+        self.slots.insert(key, (slot, self.clock));
+    }
+
+    pub fn discard_slots(&mut self) {
+        self.has_begin = false;
+        self.unwanted.extend(self.slots.drain().map(|(_, (slot, _))| slot));
+    }
+
+    pub(super) fn shrink(&mut self) {
+        self.outgoing.shrink();
+        shrink(&mut self.partial);
+    }
+}
+
+/// The settings that PostgreSQL reports, as ParameterStatus messages in the order of their names.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Parameters(Rc<[u8]>);
+
+impl Parameters {
+    pub fn update(&mut self, report: Frame) -> Result<(), Violation> {
+        let mut fields = report.fields();
+        self.set(fields.string()?, fields.string()?);
+        Ok(())
+    }
+
+    pub fn set(&mut self, name: &[u8], value: &[u8]) {
+        let mut bytes = Vec::with_capacity(self.0.len() + name.len() + value.len() + 7);
+        let others = self.messages().map(|it| (it.fields().string().unwrap_or_default(), it));
+        let (before, after): (Vec<_>, Vec<_>) =
+            others.filter(|other| other.0 != name).partition(|other| other.0 < name);
+        before.iter().for_each(|(_, message)| bytes.extend(message.bytes()));
+        put_parameter_status(&mut bytes, name, value);
+        after.iter().for_each(|(_, message)| bytes.extend(message.bytes()));
+        self.0 = bytes.into();
+    }
+
+    /// Appends what a client that knows `known` has yet to hear.
+    pub fn put_news(&self, known: &Self, out: &mut Vec<u8>) {
+        let news = self.messages().filter(|&it| known.messages().all(|known| known != it));
+        news.for_each(|message| out.extend(message.bytes()));
+    }
+
+    fn messages(&self) -> impl Iterator<Item = Frame<'_>> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let frame = Frame::first(rest, usize::MAX).ok()??;
+            rest = &rest[frame.bytes().len()..];
+            Some(frame)
+        })
+    }
+}

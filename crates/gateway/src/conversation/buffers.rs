@@ -1,0 +1,114 @@
+//! The bytes from the client, which can be read again, and those for it, which can be taken back.
+
+use interlock_wire::Frame;
+
+/// What an idle client's buffer may keep allocated.
+const IDLE_CAPACITY_BYTES_MAX: usize = 4 << 10;
+
+/// A place in all that the client has sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Place {
+    /// Where a message starts.
+    pub at: u64,
+    /// If it is a Query, how many bytes of its text are done with.
+    pub skip: usize,
+}
+
+impl Place {
+    pub fn start_of(at: u64) -> Self {
+        Self { at, skip: 0 }
+    }
+}
+
+/// What the client has sent, from the oldest message that may have to be sent again.
+#[derive(Default)]
+pub struct Tape {
+    bytes: Vec<u8>,
+    /// The place of `bytes[0]`.
+    start: u64,
+}
+
+impl Tape {
+    pub fn append(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    pub fn end(&self) -> u64 {
+        self.start + self.bytes.len() as u64
+    }
+
+    pub fn from(&self, at: u64) -> &[u8] {
+        &self.bytes[(at - self.start) as usize..]
+    }
+
+    /// Whether the message at `at` is within the limit so far, and needs more bytes.
+    pub fn is_incomplete(&self, at: u64, limit: usize) -> bool {
+        matches!(Frame::first(self.from(at), limit), Ok(None))
+    }
+
+    /// Takes out `length` bytes at `at`, so that what follows moves up.
+    pub fn cut(&mut self, at: u64, length: usize) {
+        let at = (at - self.start) as usize;
+        self.bytes.drain(at..at + length);
+    }
+
+    /// Says that nothing before `at` will be read again.
+    pub fn release(&mut self, at: u64) {
+        let done = (at - self.start) as usize;
+        // Waiting until half is done keeps the copying linear.
+        if done > 0 && done >= self.bytes.len() / 2 {
+            self.bytes.drain(..done);
+            self.start = at;
+        }
+    }
+
+    pub fn shrink(&mut self) {
+        shrink(&mut self.bytes);
+    }
+}
+
+/// Bytes for a socket. Only those that have been shown may be written.
+#[derive(Default)]
+pub struct Outbox {
+    pub bytes: Vec<u8>,
+    written: usize,
+    shown: usize,
+}
+
+impl Outbox {
+    pub fn show(&mut self) {
+        self.shown = self.bytes.len();
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.len() - self.shown
+    }
+
+    /// Takes back all but the first `keep` bytes that are held.
+    pub fn retract(&mut self, keep: usize) {
+        self.bytes.truncate(self.shown + keep);
+    }
+
+    pub fn writable(&self) -> &[u8] {
+        &self.bytes[self.written..self.shown]
+    }
+
+    pub fn wrote(&mut self, count: usize) {
+        self.written += count;
+        if self.written >= self.bytes.len() / 2 {
+            self.bytes.drain(..self.written);
+            self.shown -= self.written;
+            self.written = 0;
+        }
+    }
+
+    pub fn shrink(&mut self) {
+        shrink(&mut self.bytes);
+    }
+}
+
+pub fn shrink(bytes: &mut Vec<u8>) {
+    if bytes.is_empty() && bytes.capacity() > IDLE_CAPACITY_BYTES_MAX {
+        *bytes = Vec::new();
+    }
+}

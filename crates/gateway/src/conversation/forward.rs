@@ -1,0 +1,275 @@
+//! Sends a client's message to its backend, with whatever must go before it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target, put_function_call};
+use interlock_wire::{Diagnostic, put_message};
+
+use super::backend::{ADOPT_OID, OPEN_SESSION_OID, SLOT_PREFIX, Slot, SlotKey};
+use super::replies::{Expected, Preparation, Reply};
+use super::requests::{Message, Step};
+use super::statements::{Form, Statement};
+use super::{Conversation, Need, Running, Transaction};
+use crate::errors;
+use crate::sql::Kind;
+
+/// How long a lone COMMIT or ROLLBACK is left to free its locks by itself.
+const CLOSING_GRACE: Duration = Duration::from_millis(20);
+
+/// Fails in any state, and so stands in for an error that the gateway has found.
+pub const POISON: Request = Request::Execute { portal: b"interlock/refusal", rows_max: 0 };
+
+/// What a client's name for a statement comes to on this backend.
+enum Resolved {
+    Slot(Slot),
+    /// The unnamed statement, or one that SQL prepared.
+    Same,
+    Refused(Diagnostic),
+    /// It is being prepared.
+    Later,
+}
+
+impl Conversation {
+    pub(super) fn forward(&mut self, message: Message, now: Duration) -> Step {
+        let Message { request, at, .. } = message;
+        if !self.is_running() {
+            self.start_running(now);
+        }
+        match request {
+            Request::Query { text } => self.query(text, message, now),
+            Request::Parse { name: b"", text, types } => {
+                self.statements.set(at, b"", Some(Rc::new(Statement::new(text, types))));
+                self.running().has_unnamed = true;
+                self.send(request, Reply::Parse);
+            }
+            Request::Parse { name, text, types } => {
+                if self.statements.get(name).is_some() {
+                    // A DEALLOCATE may be on its way.
+                    if !self.expected.is_empty() {
+                        return self.stall();
+                    }
+                    self.send_refusal(errors::duplicate_statement(name));
+                } else if self.statements.is_full() {
+                    self.send_refusal(errors::too_many_statements());
+                } else {
+                    let statement = Rc::new(Statement::new(text, types));
+                    self.statements.set(at, name, Some(statement.clone()));
+                    self.prepare(statement);
+                }
+            }
+            Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name)) => {
+                match self.resolve(name) {
+                    Resolved::Slot(slot) => self.use_statement(slot.name(), message, now),
+                    Resolved::Same => self.use_statement(name, message, now),
+                    Resolved::Refused(error) => self.send_refusal(error),
+                    Resolved::Later => return self.stall(),
+                }
+            }
+            Request::Describe(Target::Portal(_)) => self.send(request, Reply::Describe),
+            Request::Execute { .. } => {
+                self.running().executed = true;
+                self.send(request, Reply::Execute);
+                if self.running().copy_bound {
+                    // Whatever followed it would be read as part of the COPY.
+                    self.stall();
+                }
+            }
+            Request::Close(target) => self.close_target(target),
+            Request::FunctionCall { function: OPEN_SESSION_OID | ADOPT_OID, .. } => {
+                if !self.expected.is_empty() {
+                    return self.stall();
+                }
+                self.turn_away(Kind::Other, None, errors::forbidden_function());
+                return Step::Again;
+            }
+            Request::FunctionCall { .. } => {
+                self.note_statement(Kind::Other, now);
+                self.send(request, Reply::Call);
+            }
+            Request::Sync => self.send(request, Reply::Sync),
+            Request::Flush => {
+                self.show();
+                self.flush();
+            }
+            Request::CopyData(_)
+            | Request::CopyDone
+            | Request::CopyFail { .. }
+            | Request::Terminate => {
+                unreachable!("these are passed over")
+            }
+        }
+        Step::Consumed(message.length)
+    }
+
+    /// Queues the session and the deferred BEGIN, so that they leave in one write with the first
+    /// statement. BEGIN goes without a Sync, so its reply comes back with that statement's too.
+    pub(super) fn start_running(&mut self, now: Duration) {
+        let deferred = matches!(self.transaction, Transaction::Deferred);
+        self.transaction =
+            Transaction::Running(Running { began: now, deferred, ..Running::default() });
+        self.adopt();
+        if !deferred {
+            self.begin = None;
+            return;
+        }
+        let backend = self.backend.as_mut().expect("a transaction starts on a backend");
+        let out = &mut backend.outgoing.bytes;
+        let name = if self.begin.is_some() { b"" } else { Slot::BEGIN.name() };
+        if self.begin.is_some() || !backend.has_begin {
+            let text = self.begin.as_deref().unwrap_or(b"BEGIN");
+            Request::Close(Target::Statement(name)).put(out);
+            Request::Parse { name, text, types: NO_TYPES }.put(out);
+        }
+        Request::Bind { portal: b"", statement: name, values: NO_VALUES }.put(out);
+        let plain = self.begin.is_none();
+        self.send(Request::Execute { portal: b"", rows_max: 0 }, Reply::Begin { plain });
+    }
+
+    /// Makes the backend this client's session, unless it is that already.
+    pub(super) fn adopt(&mut self) {
+        let backend = self.backend.as_mut().expect("a session is adopted by a backend");
+        let same = |it: &Rc<_>| Rc::ptr_eq(it, &self.session) || it.state == self.session.state;
+        if !backend.session.as_ref().is_some_and(same) {
+            put_function_call(&mut backend.outgoing.bytes, ADOPT_OID, &self.session.state);
+            backend.session = Some(self.session.clone());
+            self.expected.push_back(Expected { at: self.cursor.at, reply: Reply::Adopt });
+        }
+    }
+
+    /// Sends a message on behalf of the one at the cursor.
+    pub(super) fn send(&mut self, request: Request, reply: Reply) {
+        request.put(&mut self.backend().outgoing.bytes);
+        self.expect(reply);
+    }
+
+    /// Nothing is sent past a message that ends in ReadyForQuery until that has come: if the
+    /// transaction is handed off, the next one must not start before the verdict.
+    fn expect(&mut self, reply: Reply) {
+        let (last, running) = (reply.ends_in_ready(), self.running());
+        (running.unsynced, running.unflushed, running.stalled) = (!last, !last, last);
+        self.expected.push_back(Expected { at: self.cursor.at, reply });
+    }
+
+    /// Sends nothing more until the backend has answered all that it has been sent.
+    pub(super) fn stall(&mut self) -> Step {
+        self.running().stalled = true;
+        self.flush();
+        Step::Wait(Need::Nothing)
+    }
+
+    fn flush(&mut self) {
+        if std::mem::take(&mut self.running().unflushed) {
+            Request::Flush.put(&mut self.backend().outgoing.bytes);
+        }
+    }
+
+    pub(super) fn end_copy(&mut self, request: Request) {
+        request.put(&mut self.backend().outgoing.bytes);
+        self.running().copying = false;
+        self.running().unflushed = self.running().unsynced;
+        self.flush();
+    }
+
+    /// The backend is made to fail at this very point, so that its transaction, its savepoints
+    /// and the rest of the pipeline fare as they would after an error of its own.
+    fn send_refusal(&mut self, error: Diagnostic) {
+        self.send(POISON, Reply::Refusal(Box::new(error)));
+    }
+
+    /// What is done with is blanked instead of cut, so that offsets still mean the same.
+    fn query(&mut self, text: &[u8], message: Message, now: Duration) {
+        self.note_statement(message.head.alone(), now);
+        self.statements.set(message.at, b"", None);
+        self.running().has_unnamed = false;
+        let blanks = vec![b' '; self.cursor.skip];
+        put_message(&mut self.backend().outgoing.bytes, b'Q', &[&blanks, text, b"\0"]);
+        self.expect(Reply::Query);
+    }
+
+    fn use_statement(&mut self, name: &[u8], message: Message, now: Duration) {
+        if let Request::Bind { portal, values, .. } = message.request {
+            self.note_statement(message.head.kind, now);
+            self.running().copy_bound |= message.head.kind == Kind::Copy;
+            self.send(Request::Bind { portal, statement: name, values }, Reply::Bind);
+        } else {
+            self.send(Request::Describe(Target::Statement(name)), Reply::Describe);
+        }
+    }
+
+    fn note_statement(&mut self, kind: Kind, now: Duration) {
+        let closing = kind.ends_block();
+        let alone = closing && !self.expected.iter().any(|it| matches!(it.reply, Reply::Execute));
+        let running = self.running();
+        running.executed = true;
+        running.has_snapshot &= !running.closing;
+        running.closing = closing;
+        running.spared_until = if alone { now + CLOSING_GRACE } else { Duration::ZERO };
+    }
+
+    /// The slot stays, for other clients. Closing something that does not exist gets the reply
+    /// into its place among the others.
+    fn close_target(&mut self, mut target: Target) {
+        if let Target::Statement(name) = target {
+            if self.statements.get(name).is_some() || name.starts_with(SLOT_PREFIX) {
+                target = Target::Statement(Slot::NOTHING.name());
+            }
+            self.statements.set(self.cursor.at, name, None);
+        }
+        self.send(Request::Close(target), Reply::Close);
+    }
+
+    fn resolve(&mut self, name: &[u8]) -> Resolved {
+        let Some(statement) = self.statements.get(name).cloned() else {
+            // What the backend has under these names is not this client's.
+            if name.is_empty() || name.starts_with(SLOT_PREFIX) {
+                return Resolved::Refused(errors::unknown_statement(name));
+            }
+            return Resolved::Same;
+        };
+        if name.is_empty() {
+            if !std::mem::replace(&mut self.running().has_unnamed, true) {
+                let (text, types) = (&*statement.text, &*statement.declared);
+                self.send(Request::Parse { name, text, types }, Reply::Reload);
+            }
+            return Resolved::Same;
+        }
+        let Some(form) = statement.form.get() else {
+            let slot = self.expected.iter().find_map(|expected| match &expected.reply {
+                Reply::Prepare(it) if Rc::ptr_eq(&it.statement, &statement) => Some(it.slot),
+                _ => None,
+            });
+            return Resolved::Slot(slot.expect("a statement without a form is being prepared"));
+        };
+        if std::mem::take(&mut self.running().shape_changed) {
+            return Resolved::Refused(errors::result_type_changed());
+        }
+        // A slot from before a SET will do, as the client's own statement would have.
+        let keys = [self.slot_key(form), (form.digest, self.session.parsing)];
+        if let Some(slot) = keys.into_iter().find_map(|key| self.backend().find(key)) {
+            return Resolved::Slot(slot);
+        }
+        self.prepare(statement);
+        Resolved::Later
+    }
+
+    /// Where a statement belongs if it is parsed now.
+    pub(super) fn slot_key(&mut self, form: &Form) -> SlotKey {
+        let unsettled = self.running().unsettled.filter(|_| form.has_literal);
+        (form.digest, unsettled.unwrap_or(self.session.parsing))
+    }
+
+    /// Parses a statement in a new slot, and asks what it has become. A client's own Parse always
+    /// comes here, even if an equal text is at hand, because the schema may have changed.
+    fn prepare(&mut self, statement: Rc<Statement>) {
+        while let Some(slot) = self.backend().unwanted.pop() {
+            self.send(Request::Close(Target::Statement(slot.name())), Reply::Evict(slot));
+        }
+        let slot = self.backend().new_slot();
+        let types = statement.form.get().map_or(&statement.declared, |form| &form.types);
+        let parse = Request::Parse { name: slot.name(), text: &statement.text, types };
+        parse.put(&mut self.backend().outgoing.bytes);
+        let preparation = Box::new(Preparation { statement, slot, types: Vec::new() });
+        self.send(Request::Describe(Target::Statement(slot.name())), Reply::Prepare(preparation));
+    }
+}

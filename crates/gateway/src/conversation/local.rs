@@ -1,0 +1,178 @@
+//! Answers what needs no backend: BEGIN, the end of a transaction that has not started or is
+//! already rolled back, and everything that such a transaction refuses.
+
+use std::rc::Rc;
+
+use interlock_wire::backend::{self, put_command_complete};
+use interlock_wire::frontend::{NO_TYPES, Request, Target};
+use interlock_wire::{Diagnostic, Fields, Violation, put_message};
+
+use super::requests::{Message, Step};
+use super::statements::Statement;
+use super::{Conversation, Need, Transaction};
+use crate::errors;
+use crate::sql::{Control, Kind};
+
+impl Conversation {
+    /// `None` if the message must go to a backend. No transaction is running on one.
+    pub(super) fn answer_locally(&mut self, message: Message) -> Option<Step> {
+        let rolled_back =
+            matches!(self.transaction, Transaction::Doomed { .. } | Transaction::Failed(_));
+        match message.request {
+            Request::Flush => self.show(),
+            Request::Sync => match self.transaction {
+                Transaction::Doomed { in_block: false, .. } => return Some(self.reject(message)),
+                _ => self.ready(),
+            },
+            // Only a backend that the session has kept can have anything else to close.
+            Request::Close(target) if rolled_back || self.backend.is_none() => {
+                if let Target::Statement(name) = target {
+                    self.statements.set(message.at, name, None);
+                }
+                self.reply(backend::CLOSE_COMPLETE);
+            }
+            Request::Query { .. } if rolled_back && message.head.kind == Kind::Empty => {
+                self.reply(backend::EMPTY_QUERY_RESPONSE);
+                self.ready();
+            }
+            _ => {
+                // PostgreSQL checks the syntax of a whole string before it runs any of it, so a
+                // string is split here only if nothing can be lost by that.
+                let kind = if rolled_back { message.head.kind } else { message.head.alone() };
+                let step = self.allowed_control(kind).and_then(|it| self.control(it, message));
+                return step.or_else(|| rolled_back.then(|| self.reject(message)));
+            }
+        }
+        Some(Step::Consumed(message.length))
+    }
+
+    fn allowed_control(&self, kind: Kind) -> Option<Control> {
+        let Kind::Control(control) = kind else { return None };
+        let in_block = !matches!(
+            self.transaction,
+            Transaction::None | Transaction::Doomed { in_block: false, .. }
+        );
+        let allowed = match control {
+            Control::Begin { .. } => matches!(self.transaction, Transaction::None),
+            Control::Commit { .. } | Control::Rollback { .. } => in_block,
+        };
+        allowed.then_some(control)
+    }
+
+    fn control(&mut self, control: Control, message: Message) -> Option<Step> {
+        match message.request {
+            Request::Parse { name, text, types: NO_TYPES } => {
+                let statement = Statement::new(text, NO_TYPES);
+                if !name.is_empty() {
+                    if self.statements.get(name).is_some() || self.statements.is_full() {
+                        return None;
+                    }
+                    statement.form.get_or_init(|| statement.describe(NO_TYPES, &[], 0));
+                }
+                self.statements.set(message.at, name, Some(Rc::new(statement)));
+                self.reply(backend::PARSE_COMPLETE);
+            }
+            Request::Describe(Target::Statement(name)) => {
+                self.parameterless(name)?;
+                put_message(&mut self.output.bytes, backend::PARAMETER_DESCRIPTION, &[NO_TYPES]);
+                self.reply(backend::NO_DATA);
+            }
+            Request::Bind { .. } => return self.bind_and_execute(control, message),
+            Request::Query { text } => {
+                if !self.execute(control, text, message) {
+                    return Some(Step::Again);
+                }
+                if let Some(rest_at) = message.head.rest_at {
+                    self.cursor.skip += rest_at;
+                    return Some(Step::Again);
+                }
+                self.statements.set(message.at, b"", None);
+                self.ready();
+            }
+            _ => return None,
+        }
+        Some(Step::Consumed(message.length))
+    }
+
+    /// The gateway keeps no portals, so it takes a Bind only together with its Execute. Waiting
+    /// for that is allowed, since no reply is due before a Flush or a Sync.
+    fn bind_and_execute(&mut self, control: Control, message: Message) -> Option<Step> {
+        let Request::Bind { portal, statement, values } = message.request else { return None };
+        let statement =
+            self.parameterless(statement).filter(|_| is_empty_bind(values) == Ok(true))?;
+        let (mut length, mut described) = (0, false);
+        loop {
+            let next = Request::first(&message.following[length..], 0).ok()?;
+            let Some((request, its_length)) = next else { return Some(Step::Wait(Need::Nothing)) };
+            length += its_length;
+            match request {
+                Request::Describe(Target::Portal(it)) if it == portal && !described => {
+                    described = true;
+                }
+                Request::Execute { portal: it, .. } if it == portal => break,
+                _ => return None,
+            }
+        }
+        self.reply(backend::BIND_COMPLETE);
+        if described {
+            self.reply(backend::NO_DATA);
+        }
+        let done = self.execute(control, &statement.text, message);
+        Some(if done { Step::Consumed(message.length + length) } else { Step::Again })
+    }
+
+    fn parameterless(&self, name: &[u8]) -> Option<Rc<Statement>> {
+        self.statements.get(name).filter(|statement| *statement.declared == *NO_TYPES).cloned()
+    }
+
+    /// Returns false if it failed.
+    fn execute(&mut self, control: Control, text: &[u8], message: Message) -> bool {
+        let (tag, in_block) = match (control, &self.transaction) {
+            (Control::Begin { tag, plain }, _) => {
+                self.begin = (!plain).then(|| text.into());
+                (tag, true)
+            }
+            (Control::Commit { .. }, Transaction::Doomed { error, .. }) => {
+                self.fail(message.at, Diagnostic::clone(error), false);
+                return false;
+            }
+            (Control::Commit { chain }, Transaction::Deferred) => ("COMMIT", chain),
+            (Control::Commit { chain } | Control::Rollback { chain }, _) => ("ROLLBACK", chain),
+        };
+        self.transaction = if in_block { Transaction::Deferred } else { Transaction::None };
+        put_command_complete(&mut self.output.bytes, tag);
+        true
+    }
+
+    /// Fails a message of a transaction that has been rolled back. Its savepoints are gone too,
+    /// and going back to one gets the first error again, which a retry loop will recognize.
+    fn reject(&mut self, message: Message) -> Step {
+        match std::mem::replace(&mut self.transaction, Transaction::None) {
+            Transaction::Doomed { error, in_block } => self.fail(message.at, *error, in_block),
+            Transaction::Failed(cause) => {
+                let error = match message.head.kind {
+                    Kind::RollbackToSavepoint => Diagnostic::clone(&cause),
+                    _ => errors::in_failed_block(),
+                };
+                self.fail(message.at, error, false);
+                self.transaction = Transaction::Failed(cause);
+            }
+            _ => unreachable!("only a transaction that was rolled back rejects messages"),
+        }
+        Step::Again
+    }
+
+    fn reply(&mut self, tag: u8) {
+        put_message(&mut self.output.bytes, tag, &[]);
+    }
+}
+
+/// Whether a Bind is well formed and carries no parameters.
+fn is_empty_bind(values: &[u8]) -> Result<bool, Violation> {
+    let mut fields = Fields(values);
+    let formats = fields.u16()?;
+    fields.take(2 * usize::from(formats))?;
+    let (parameters, result_formats) = (fields.u16()?, fields.u16()?);
+    fields.take(2 * usize::from(result_formats))?;
+    fields.end().map(|()| formats <= 1 && parameters == 0)
+}

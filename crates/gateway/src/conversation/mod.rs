@@ -1,0 +1,415 @@
+//! One client's session as a state machine: bytes and events go in, bytes and a [`Need`] come out.
+//!
+//! - `requests` walks the client's messages, and decides when each may go ahead.
+//! - `local` answers those that need no backend; `forward` sends the others to one.
+//! - `replies` matches what the backend says with what was sent.
+//! - `ending` deals with transactions that do not simply run to their end: hand-off, pre-emption,
+//!   and running a unit again.
+
+mod backend;
+mod buffers;
+mod ending;
+mod forward;
+mod local;
+mod replies;
+mod requests;
+mod statements;
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub use backend::{ADOPT_OID, Backend, OPEN_SESSION_OID, Parameters};
+use interlock_link::Session;
+use interlock_replicator::Standing;
+use interlock_wire::Diagnostic;
+use interlock_wire::backend::{Status, put_ready_for_query};
+
+use self::buffers::{Outbox, Place, Tape};
+use self::ending::{Ending, HandedOff};
+use self::replies::{Expected, Reply};
+use self::statements::Statements;
+use crate::pool::Activity;
+use crate::stats::Loss;
+
+/// Unread input past which the client's socket is left alone, unless one message is longer.
+const INPUT_BYTES_MAX: usize = 64 << 10;
+
+/// Unwritten output past which the socket that feeds it is left alone.
+const OUTPUT_BYTES_MAX: usize = 128 << 10;
+
+/// What the shell must get for the conversation, besides moving bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    Nothing,
+    /// A read barrier, and then [`Conversation::synchronized`].
+    Barrier,
+    /// [`Conversation::lease`] or [`Conversation::refuse`]. No snapshot has been taken yet, so
+    /// this is where a transaction can be made to wait at no cost.
+    Backend,
+    /// [`Conversation::release`].
+    Release,
+    /// The verdict on [`Conversation::write_set`], and then [`Conversation::decided`].
+    Verdict,
+    /// Write what is left and hang up. A backend that was not released is not fit for reuse.
+    Close,
+}
+
+/// The world outside the conversation.
+#[derive(Clone, Copy, Debug)]
+pub struct Conditions {
+    /// On `CLOCK_MONOTONIC`.
+    pub now: Duration,
+    pub standing: Standing,
+    /// Whether clients that asked for local reads may read here.
+    pub readable: bool,
+    /// Whether a snapshot taken now is within the staleness bound.
+    pub fresh: bool,
+    pub drain: Drain,
+}
+
+/// How far the member has got with sending its clients away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Drain {
+    No,
+    /// A new transaction is answered with 57P01, which tells its client that it did not run.
+    Refusing,
+    /// Idle clients are closed as well.
+    Closing,
+}
+
+/// The client's transaction.
+enum Transaction {
+    None,
+    /// BEGIN has been answered, and will be sent with the first statement.
+    Deferred,
+    /// A backend has it, or has messages that its next ReadyForQuery will account for.
+    Running(Running),
+    /// It has been rolled back, and its next statement is to be told why.
+    Doomed {
+        error: Box<Diagnostic>,
+        in_block: bool,
+    },
+    /// It has been rolled back, and the client knows. Only ending the block is allowed.
+    Failed(Box<Diagnostic>),
+}
+
+#[derive(Default)]
+struct Running {
+    /// No later than its first message was written.
+    began: Duration,
+    /// It began as [`Transaction::Deferred`].
+    deferred: bool,
+    /// A statement has been bound or has failed, so there is something that the client could have seen.
+    executed: bool,
+    /// A statement that takes a snapshot has completed.
+    has_snapshot: bool,
+    /// The last statement sent was COMMIT or ROLLBACK.
+    closing: bool,
+    /// It is left alone until then, being about to end by itself.
+    spared_until: Duration,
+    /// A COPY has been bound, so an Execute may turn out to read from the client.
+    copy_bound: bool,
+    /// The backend is reading COPY data.
+    copying: bool,
+    /// Settings have changed, and the session has not been reported since. The number stands for
+    /// them where statements are shared.
+    unsettled: Option<u64>,
+    /// The backend's unnamed statement is the client's.
+    has_unnamed: bool,
+    /// The statement at the cursor was prepared again, and its result has changed.
+    shape_changed: bool,
+    /// The backend needs a Sync before it will say ReadyForQuery.
+    unsynced: bool,
+    /// The backend may keep replies to itself until it gets a Flush.
+    unflushed: bool,
+    /// Nothing more is sent until all that was sent has been answered.
+    stalled: bool,
+    /// The client has been sent an error since the last ReadyForQuery.
+    errored: bool,
+}
+
+/// Work of which the client has seen nothing, so that it can be run again from its start. While
+/// there is a unit, its messages stay on the tape and its replies are held back.
+#[derive(Default)]
+struct Unit {
+    start: Place,
+    /// Output that was held already, and is not the unit's.
+    output_before: usize,
+    /// It starts inside a deferred BEGIN.
+    deferred: bool,
+    retries: u32,
+    /// A long statement's notices report its progress, so they are not held back.
+    has_notice: bool,
+    is_long: bool,
+}
+
+enum Phase {
+    Serving,
+    /// The backend is being brought back to idle, and the client sees none of it.
+    Unwinding(Box<Ending>),
+    Certifying(HandedOff),
+    Closed,
+}
+
+/// Messages that are passed over instead of served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Skip {
+    Nothing,
+    /// The one at the cursor has had its answer, but for ReadyForQuery.
+    Answered,
+    /// Likewise, but the answer was an error, so what follows it is skipped as in PostgreSQL.
+    Failed,
+    UntilSync,
+}
+
+pub struct Conversation {
+    input: Tape,
+    /// The next message to serve.
+    cursor: Place,
+    skip: Skip,
+    message_bytes_max: usize,
+    output: Outbox,
+    phase: Phase,
+    transaction: Transaction,
+    /// The BEGIN to send for a deferred transaction, unless it is a plain one.
+    begin: Option<Box<[u8]>>,
+    unit: Option<Unit>,
+
+    session: Rc<Session>,
+    /// The session's reported settings, and what the client has been told of them.
+    parameters: Parameters,
+    parameters_told: Parameters,
+    statements: Statements,
+    /// The source of numbers that no other client has.
+    unique: u64,
+    /// No transaction has read anything yet, so by default the next one is synchronized.
+    first: bool,
+    /// Messages that start before this had arrived when the last barrier began.
+    synchronized_before: u64,
+
+    backend: Option<Box<Backend>>,
+    /// The backend has come for the message at the cursor, and is not to be released unused.
+    just_leased: bool,
+    /// The replies that the backend owes, in order.
+    expected: VecDeque<Expected>,
+    interrupt: bool,
+    /// What the last [`Self::advance`] returned.
+    need: Need,
+    losses: Vec<Loss>,
+}
+
+impl Conversation {
+    /// Starts by ending a login: `greeting`, the settings, and ReadyForQuery. `unique` is random.
+    pub fn new(
+        greeting: Vec<u8>,
+        session: Rc<Session>,
+        parameters: Parameters,
+        message_bytes_max: usize,
+        unique: u64,
+    ) -> Self {
+        let mut conversation = Self {
+            input: Tape::default(),
+            cursor: Place::default(),
+            skip: Skip::Nothing,
+            message_bytes_max,
+            output: Outbox::default(),
+            phase: Phase::Serving,
+            transaction: Transaction::None,
+            begin: None,
+            unit: None,
+            session,
+            parameters,
+            parameters_told: Parameters::default(),
+            statements: Statements::default(),
+            unique,
+            first: true,
+            synchronized_before: 0,
+            backend: None,
+            just_leased: false,
+            expected: VecDeque::new(),
+            interrupt: false,
+            need: Need::Nothing,
+            losses: Vec::new(),
+        };
+        conversation.output.bytes = greeting;
+        conversation.ready();
+        conversation
+    }
+
+    /// Does all that can be done without the shell. Call it after every input.
+    pub fn advance(&mut self, conditions: &Conditions) -> Need {
+        self.need = loop {
+            let need = match self.phase {
+                Phase::Unwinding(_) => self.unwind(),
+                _ if self.can_release() => Some(Need::Release),
+                Phase::Serving => self.serve(conditions),
+                Phase::Certifying(_) => Some(Need::Verdict),
+                Phase::Closed => Some(Need::Close),
+            };
+            if let Some(need) = need {
+                break need;
+            }
+        };
+        if self.unit.is_none() {
+            self.output.show();
+        }
+        if let Some(backend) = &mut self.backend {
+            backend.outgoing.show();
+        }
+        self.need
+    }
+
+    pub fn wants_client_bytes(&self) -> bool {
+        self.input.from(self.cursor.at).len() < INPUT_BYTES_MAX
+            || self.input.is_incomplete(self.cursor.at, self.message_bytes_max)
+    }
+
+    pub fn receive_from_client(&mut self, bytes: &[u8]) {
+        self.input.append(bytes);
+    }
+
+    pub fn for_client(&mut self) -> &mut Outbox {
+        &mut self.output
+    }
+
+    /// A backend that is being unwound is drained, however slowly the client reads.
+    pub fn wants_backend_bytes(&self) -> bool {
+        !self.is_output_full() || matches!(self.phase, Phase::Unwinding(_))
+    }
+
+    pub fn for_backend(&mut self) -> Option<&mut Outbox> {
+        self.backend.as_mut().map(|backend| &mut backend.outgoing)
+    }
+
+    /// How far the client has got. Read it before a barrier begins, for [`Self::synchronized`].
+    pub fn received(&self) -> u64 {
+        self.input.end()
+    }
+
+    pub fn synchronized(&mut self, received: u64) {
+        self.synchronized_before = received;
+    }
+
+    pub fn lease(&mut self, backend: Box<Backend>) {
+        assert!(self.backend.replace(backend).is_none(), "a client has one backend at a time");
+        self.just_leased = true;
+    }
+
+    pub fn release(&mut self) -> Box<Backend> {
+        assert!(self.can_release(), "the backend is in use");
+        let mut backend = self.backend.take().expect("there is one to release");
+        backend.shrink();
+        backend
+    }
+
+    pub fn activity(&self) -> Activity {
+        match &self.transaction {
+            Transaction::Running(running) => {
+                let owed = !self.expected.is_empty() && !running.unflushed;
+                let unsent = self.backend.as_ref().is_some_and(|it| !it.outgoing.bytes.is_empty());
+                let busy = unsent || owed && !running.copying;
+                if busy && self.wants_backend_bytes() {
+                    Activity::Executing
+                } else {
+                    Activity::AwaitingClient
+                }
+            }
+            _ => Activity::Pinned,
+        }
+    }
+
+    /// Whether the session keeps its backend between transactions.
+    pub fn is_pinned(&self) -> bool {
+        self.session.pinned
+    }
+
+    pub fn is_copying(&self) -> bool {
+        matches!(self.transaction, Transaction::Running(Running { copying: true, .. }))
+    }
+
+    /// Whether to send the backend SIGINT now. Never while it adopts a session, which must not
+    /// fail, and never once it has answered, when it may be about to serve someone else.
+    pub fn take_interrupt(&mut self) -> bool {
+        match self.expected.front() {
+            Some(Expected { reply: Reply::Adopt, .. }) => false,
+            owed => std::mem::take(&mut self.interrupt) && owed.is_some(),
+        }
+    }
+
+    pub fn take_loss(&mut self) -> Option<Loss> {
+        self.losses.pop()
+    }
+
+    /// The running statement has turned out to be long.
+    pub fn linger(&mut self) {
+        if matches!(self.phase, Phase::Serving) {
+            self.unit.take_if(|unit| {
+                unit.is_long = true;
+                unit.has_notice
+            });
+        } else {
+            self.interrupt_again();
+        }
+    }
+
+    fn can_release(&self) -> bool {
+        let pinned = match &self.phase {
+            Phase::Certifying(handed_off) => self.session.pinned || handed_off.pins,
+            _ => self.session.pinned,
+        };
+        self.backend.is_some() && !pinned && !self.just_leased && !self.is_running()
+    }
+
+    fn is_running(&self) -> bool {
+        matches!(self.transaction, Transaction::Running(_))
+    }
+
+    fn running(&mut self) -> &mut Running {
+        match &mut self.transaction {
+            Transaction::Running(running) => running,
+            _ => unreachable!("the backend is addressed only for a running transaction"),
+        }
+    }
+
+    fn backend(&mut self) -> &mut Backend {
+        self.backend.as_mut().expect("a running transaction has a backend")
+    }
+
+    fn is_output_full(&self) -> bool {
+        self.output.writable().len() >= OUTPUT_BYTES_MAX
+    }
+
+    fn draw_unique(&mut self) -> u64 {
+        self.unique = self.unique.wrapping_add(1);
+        self.unique
+    }
+
+    /// Sends ReadyForQuery, after which the client has seen everything.
+    fn ready(&mut self) {
+        if self.parameters != self.parameters_told {
+            self.parameters.put_news(&self.parameters_told, &mut self.output.bytes);
+            self.parameters_told = self.parameters.clone();
+        }
+        let status = match self.transaction {
+            Transaction::None | Transaction::Doomed { in_block: false, .. } => Status::Idle,
+            Transaction::Deferred | Transaction::Doomed { .. } => Status::InBlock,
+            Transaction::Running(_) => self.backend().status,
+            Transaction::Failed(_) => Status::FailedBlock,
+        };
+        put_ready_for_query(&mut self.output.bytes, status);
+        self.show();
+    }
+
+    /// Lets the client see what has been held back, which ends the unit.
+    fn show(&mut self) {
+        self.unit = None;
+        self.output.show();
+    }
+
+    /// Goes back to a message, as if neither it nor any after it had been served.
+    fn rewind(&mut self, place: Place) {
+        self.statements.undo_from(place.at);
+        (self.cursor, self.skip) = (place, Skip::Nothing);
+    }
+}

@@ -1,0 +1,343 @@
+//! Matches what the backend says with what it was sent.
+
+use std::rc::Rc;
+
+use interlock_link::{REPORT_MESSAGE_TYPE, Report};
+use interlock_wire::backend::*;
+use interlock_wire::{Diagnostic, Frame, Severity, Violation, diagnostic_field, put_message};
+use interlock_writeset::codec;
+
+use super::backend::{SLOT_PREFIX, Slot};
+use super::statements::Statement;
+use super::{Conversation, Phase, Skip, Transaction};
+use crate::sql::Kind;
+use crate::{Cause, errors};
+
+/// Replies held back for a unit. Past it they flow, and the unit cannot be run again.
+const HELD_BYTES_MAX: usize = 64 << 10;
+
+/// A reply that the backend owes.
+pub struct Expected {
+    /// The client's message that it is for.
+    pub at: u64,
+    pub reply: Reply,
+}
+
+pub enum Reply {
+    // To the client's own messages. Parse is of the unnamed statement.
+    Parse,
+    Bind,
+    Describe,
+    Execute,
+    Close,
+    Sync,
+    Query,
+    Call,
+    // To the gateway's. The client sees only their errors.
+    /// A Parse and a Describe.
+    Prepare(Box<Preparation>),
+    /// The client's unnamed statement, parsed again.
+    Reload,
+    Evict(Slot),
+    /// All the messages of a deferred BEGIN.
+    Begin {
+        plain: bool,
+    },
+    Adopt,
+    /// An error, to be replaced with this one.
+    Refusal(Box<Diagnostic>),
+}
+
+pub struct Preparation {
+    pub statement: Rc<Statement>,
+    pub slot: Slot,
+    pub types: Vec<u8>,
+}
+
+impl Reply {
+    pub fn ends_in_ready(&self) -> bool {
+        matches!(self, Self::Sync | Self::Query | Self::Call | Self::Adopt)
+    }
+
+    fn is_ended_by(&self, tag: u8) -> bool {
+        match self {
+            Self::Parse | Self::Reload => tag == PARSE_COMPLETE,
+            Self::Bind => tag == BIND_COMPLETE,
+            Self::Describe | Self::Prepare(_) => matches!(tag, ROW_DESCRIPTION | NO_DATA),
+            Self::Execute | Self::Begin { .. } => {
+                matches!(tag, COMMAND_COMPLETE | EMPTY_QUERY_RESPONSE | PORTAL_SUSPENDED)
+            }
+            Self::Close | Self::Evict(_) => tag == CLOSE_COMPLETE,
+            Self::Sync | Self::Query | Self::Call | Self::Adopt | Self::Refusal(_) => false,
+        }
+    }
+
+    fn is_for_client(&self) -> bool {
+        use Reply::*;
+        matches!(self, Parse | Bind | Describe | Execute | Close | Sync | Query | Call)
+    }
+}
+
+impl Conversation {
+    pub fn receive_from_backend(&mut self, bytes: &[u8]) {
+        let Some(backend) = &mut self.backend else { return };
+        let mut partial = std::mem::take(&mut backend.partial);
+        let taken = if partial.is_empty() {
+            self.take_replies(bytes).map(|taken| partial.extend_from_slice(&bytes[taken..]))
+        } else {
+            partial.extend_from_slice(bytes);
+            self.take_replies(&partial).map(|taken| drop(partial.drain(..taken)))
+        };
+        match (taken, &mut self.backend) {
+            (Ok(()), Some(backend)) => backend.partial = partial,
+            (Ok(()), None) => {}
+            (Err(_), _) => self.terminate(&errors::backend_lost()),
+        }
+        if self.output.held_bytes() > HELD_BYTES_MAX && matches!(self.phase, Phase::Serving) {
+            self.show();
+        }
+    }
+
+    /// Returns how many bytes were whole messages.
+    fn take_replies(&mut self, bytes: &[u8]) -> Result<usize, Violation> {
+        let mut taken = 0;
+        while self.backend.is_some()
+            && let Some(frame) = Frame::first(&bytes[taken..], usize::MAX)?
+        {
+            taken += frame.bytes().len();
+            match frame.tag() {
+                REPORT_MESSAGE_TYPE => self.on_report(frame.body())?,
+                PARAMETER_STATUS => {
+                    self.backend().parameters.update(frame)?;
+                    self.unsettle();
+                }
+                NOTIFICATION_RESPONSE => self.output.bytes.extend_from_slice(frame.bytes()),
+                NOTICE_RESPONSE => self.on_notice(frame),
+                ERROR_RESPONSE => self.on_error(frame),
+                READY_FOR_QUERY => self.on_ready(frame)?,
+                _ => self.on_result(frame)?,
+            }
+        }
+        Ok(taken)
+    }
+
+    fn is_serving(&self) -> bool {
+        matches!(self.phase, Phase::Serving)
+    }
+
+    fn on_report(&mut self, body: &[u8]) -> Result<(), Violation> {
+        match codec::decode(body).map_err(|_| Violation::Format)? {
+            Report::HandOff(hand_off) => self.on_hand_off(body, &hand_off)?,
+            Report::Session(session) => {
+                self.session = Rc::new(session);
+                self.backend().session = Some(self.session.clone());
+                if self.session.pinned {
+                    self.show();
+                }
+            }
+            Report::Deallocate(name) => {
+                let name = name.map(str::as_bytes);
+                if name.is_none_or(|name| name.starts_with(SLOT_PREFIX)) {
+                    self.backend().discard_slots();
+                }
+                let at = self.expected.front().ok_or(Violation::Format)?.at;
+                self.statements.deallocate(at, name);
+                self.show();
+            }
+            Report::Blocked { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn on_notice(&mut self, frame: Frame) {
+        let wanted = match self.expected.front().map(|expected| &expected.reply) {
+            Some(Reply::Prepare(preparation)) => preparation.statement.form.get().is_none(),
+            reply => reply.is_none_or(Reply::is_for_client),
+        };
+        if wanted && self.is_serving() {
+            self.output.bytes.extend_from_slice(frame.bytes());
+            self.unit.take_if(|unit| {
+                unit.has_notice = true;
+                unit.is_long
+            });
+        }
+    }
+
+    fn on_result(&mut self, frame: Frame) -> Result<(), Violation> {
+        let (tag, serving) = (frame.tag(), self.is_serving());
+        let reply = &mut self.expected.front_mut().ok_or(Violation::Type(tag))?.reply;
+        let ended = reply.is_ended_by(tag);
+        if let (Reply::Prepare(preparation), PARAMETER_DESCRIPTION) = (&mut *reply, tag) {
+            preparation.types = frame.body().to_vec();
+        } else if reply.is_for_client() {
+            if serving {
+                self.output.bytes.extend_from_slice(frame.bytes());
+            }
+            match tag {
+                COMMAND_COMPLETE => self.on_command(frame.fields().string()?),
+                COPY_IN_RESPONSE if self.expected.len() > 1 => return Err(Violation::Type(tag)),
+                COPY_IN_RESPONSE => {
+                    self.running().copying = true;
+                    if serving {
+                        self.show();
+                    }
+                }
+                _ => {}
+            }
+        }
+        if ended {
+            match self.pop_expected() {
+                Reply::Prepare(preparation) => self.on_prepared(*preparation, frame.body()),
+                Reply::Begin { plain } => self.backend().has_begin |= plain,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn pop_expected(&mut self) -> Reply {
+        let expected = self.expected.pop_front().expect("the caller has looked at it");
+        self.running().stalled &= !self.expected.is_empty();
+        expected.reply
+    }
+
+    fn on_command(&mut self, tag: &[u8]) {
+        match tag {
+            b"SET" | b"RESET" => self.unsettle(),
+            b"COMMIT" | b"ROLLBACK" => {
+                self.running().has_snapshot = false;
+                // Something has ended for good, and must not happen twice.
+                if self.is_serving() {
+                    self.show();
+                }
+            }
+            _ if matches!(tag.get(..6), Some(b"SELECT" | b"INSERT" | b"UPDATE" | b"DELETE")) => {
+                self.running().has_snapshot = true;
+                self.first &= !self.is_serving();
+            }
+            _ => {}
+        }
+    }
+
+    fn unsettle(&mut self) {
+        let unique = self.draw_unique();
+        if let (Transaction::Running(running), Some(expected)) =
+            (&mut self.transaction, self.expected.front())
+            && expected.reply.is_for_client()
+        {
+            running.unsettled = Some(unique);
+        }
+    }
+
+    fn on_prepared(&mut self, preparation: Preparation, columns: &[u8]) {
+        let Preparation { statement, slot, types } = preparation;
+        let found = statement.describe(&types, columns, self.draw_unique());
+        if statement.form.get().is_none() && self.is_serving() {
+            put_message(&mut self.output.bytes, PARSE_COMPLETE, &[]);
+        }
+        let form = statement.form.get_or_init(|| found.clone());
+        // PostgreSQL holds only queries to their first result type, not FETCH or EXECUTE.
+        if form.shape != found.shape && matches!(statement.kind, Kind::Select | Kind::Modify) {
+            self.running().shape_changed = true;
+            self.backend().unwanted.push(slot);
+        } else {
+            let key = self.slot_key(form);
+            self.backend().keep(key, slot);
+        }
+    }
+
+    fn on_ready(&mut self, frame: Frame) -> Result<(), Violation> {
+        let owed = self.expected.front().is_some_and(|expected| expected.reply.ends_in_ready());
+        let status = Status::decode(frame.body()).filter(|_| owed).ok_or(Violation::Format)?;
+        self.backend().status = status;
+        let adopted = matches!(self.pop_expected(), Reply::Adopt);
+        if !self.is_serving() || adopted && !self.expected.is_empty() {
+            return Ok(());
+        }
+        self.parameters = self.backend().parameters.clone();
+        let running = self.running();
+        running.has_snapshot &= !running.closing;
+        (running.errored, running.closing) = (false, false);
+        if status == Status::Idle {
+            self.transaction = Transaction::None;
+        }
+        if !adopted {
+            self.ready();
+        }
+        Ok(())
+    }
+
+    fn on_error(&mut self, frame: Frame) {
+        let field = |code| diagnostic_field(frame.body(), code);
+        let front = self.expected.front();
+        if field(b'V') != Some(b"ERROR") || front.is_some_and(|it| matches!(it.reply, Reply::Adopt))
+        {
+            // What was sent after a failed adoption runs as someone else. None of it is shown,
+            // and no hand-off of it is submitted.
+            return self.terminate(&Diagnostic::decode(frame.body()));
+        }
+        let Some(&Expected { at, ref reply }) = front else { return };
+        let (was_begin, was_parse) =
+            (matches!(reply, Reply::Begin { .. }), matches!(reply, Reply::Parse));
+        let refusal = match reply {
+            Reply::Refusal(error) => Some(Diagnostic::clone(error)),
+            _ => None,
+        };
+        let skipped = self.skip_to_sync();
+        if field(b'R') == Some(errors::REVALIDATING_ROUTINE.as_bytes()) {
+            self.backend().discard_slots();
+        }
+        if !self.is_serving() {
+            return;
+        }
+        let conflict = field(b'C') == Some(b"40001") && field(b'R') != Some(b"exec_stmt_raise");
+        if was_begin || conflict && self.can_retry() {
+            let mut error = Diagnostic::decode(frame.body());
+            error.table = field(b't').map(|table| String::from_utf8_lossy(table).into_owned());
+            return self.abort(
+                Some(at),
+                conflict.then_some(Cause::LocalConflict),
+                error,
+                was_begin,
+            );
+        }
+        if conflict {
+            let table = field(b't').map(|table| String::from_utf8_lossy(table).into_owned());
+            self.count_loss(Cause::LocalConflict, table, false);
+        }
+        match refusal {
+            Some(error) => error.put(&mut self.output.bytes, Severity::Error),
+            None => self.output.bytes.extend_from_slice(frame.bytes()),
+        }
+        self.show();
+        (self.running().errored, self.running().executed) = (true, true);
+        if skipped {
+            self.statements.undo_from(at);
+            if was_parse {
+                self.statements.forget_unnamed();
+            }
+            if self.expected.is_empty() {
+                self.skip = Skip::UntilSync;
+            }
+        }
+    }
+
+    /// After an error in an extended query, PostgreSQL ignores all messages up to the next Sync.
+    /// Forgets their replies, and returns false if the error was not of that sort.
+    pub(super) fn skip_to_sync(&mut self) -> bool {
+        self.running().copying = false;
+        if self.expected.front().is_none_or(|expected| expected.reply.ends_in_ready()) {
+            return false;
+        }
+        while self.expected.front().is_some_and(|it| !matches!(it.reply, Reply::Sync)) {
+            match self.pop_expected() {
+                Reply::Prepare(preparation) => self.backend().unwanted.push(preparation.slot),
+                Reply::Evict(slot) => self.backend().unwanted.push(slot),
+                _ => {}
+            }
+        }
+        let (unsynced, running) = (self.expected.is_empty(), self.running());
+        (running.unsynced, running.has_unnamed) = (unsynced, false);
+        true
+    }
+}

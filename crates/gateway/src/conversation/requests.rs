@@ -1,0 +1,296 @@
+//! Walks the client's messages, and decides when each may go ahead.
+
+use interlock_link::Consistency;
+use interlock_replicator::Standing;
+use interlock_wire::frontend::{Request, Target};
+use interlock_wire::{Diagnostic, Violation};
+
+use super::buffers::{Place, Tape};
+use super::{Conditions, Conversation, Drain, Need, OUTPUT_BYTES_MAX, Phase, Skip};
+use super::{Transaction, Unit};
+use crate::sql::{Head, Kind};
+use crate::{Cause, errors};
+
+/// Messages kept because they may have to be sent again. Past it a unit can no longer be run
+/// again, and a pipeline waits for its replies.
+const KEPT_BYTES_MAX: u64 = 256 << 10;
+
+/// The message at the cursor.
+#[derive(Clone, Copy)]
+pub struct Message<'a> {
+    /// A Query's text is only what is still to run.
+    pub request: Request<'a>,
+    pub at: u64,
+    pub length: usize,
+    /// What has arrived after it.
+    pub following: &'a [u8],
+    /// How its statement starts, if it has or names one.
+    pub head: Head,
+}
+
+/// What came of looking at a message.
+pub enum Step {
+    /// So many bytes of input are done with.
+    Consumed(usize),
+    /// Something else has changed, so look again.
+    Again,
+    Wait(Need),
+}
+
+impl Conversation {
+    /// Serves messages until one must wait. `None` means that the caller should look again.
+    pub(super) fn serve(&mut self, conditions: &Conditions) -> Option<Need> {
+        let mut input = std::mem::take(&mut self.input);
+        let need = loop {
+            let step = if self.is_copying() {
+                self.relay_copy(&mut input)
+            } else {
+                self.step(&input, conditions)
+            };
+            match step {
+                Step::Consumed(length) => {
+                    self.cursor = Place::start_of(self.cursor.at + length as u64);
+                }
+                Step::Again => {}
+                Step::Wait(need) => break Some(need),
+            }
+            if !matches!(self.phase, Phase::Serving) || self.can_release() {
+                break None;
+            }
+        };
+        self.input = input;
+        if std::mem::take(&mut self.just_leased) && self.can_release() {
+            return None;
+        }
+        if need.is_some() {
+            self.tidy();
+        }
+        need
+    }
+
+    fn step(&mut self, input: &Tape, conditions: &Conditions) -> Step {
+        if self.is_output_full() || self.is_held_up() {
+            return Step::Wait(Need::Nothing);
+        }
+        let message = match self.message(input) {
+            Ok(Some(message)) => message,
+            Ok(None) if conditions.drain == Drain::Closing && self.is_between_transactions() => {
+                return self.close_in_turn(Some(errors::shutting_down()));
+            }
+            Ok(None) => return Step::Wait(Need::Nothing),
+            Err(violation) => return self.close_in_turn(Some(errors::violation(violation))),
+        };
+        if let Some(step) = self.pass_over(message) {
+            return step;
+        }
+        if conditions.drain >= Drain::Refusing && self.is_between_transactions() {
+            return self.close_in_turn(Some(errors::shutting_down()));
+        }
+        if !self.is_running()
+            && let Some(step) = self.answer_locally(message)
+        {
+            return step;
+        }
+        self.begin_unit(message);
+        if let Some(step) = self.check_freshness(message, conditions) {
+            return step;
+        }
+        if self.backend.is_none() {
+            return Step::Wait(Need::Backend);
+        }
+        self.forward(message, conditions.now)
+    }
+
+    fn message<'a>(&self, input: &'a Tape) -> Result<Option<Message<'a>>, Violation> {
+        let (at, unread) = (self.cursor.at, input.from(self.cursor.at));
+        let Some((mut request, length)) = Request::first(unread, self.message_bytes_max)? else {
+            return Ok(None);
+        };
+        let mut head = Head { kind: Kind::Other, rest_at: None };
+        match &mut request {
+            Request::Query { text } => {
+                *text = text.get(self.cursor.skip..).unwrap_or_default();
+                head = Head::of(text);
+            }
+            Request::Parse { text, .. } => head.kind = Head::of(text).alone(),
+            Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name)) => {
+                head.kind = self.statements.get(name).map_or(Kind::Other, |it| it.kind);
+            }
+            _ => {}
+        }
+        Ok(Some(Message { request, at, length, following: &unread[length..], head }))
+    }
+
+    /// Whether the backend must catch up before it is sent anything more.
+    fn is_held_up(&mut self) -> bool {
+        if self.cursor.at - self.oldest_needed() > KEPT_BYTES_MAX {
+            self.show();
+            if !self.expected.is_empty() {
+                self.stall();
+            }
+        }
+        matches!(&self.transaction, Transaction::Running(running) if running.stalled)
+            || self.is_backend_full()
+    }
+
+    fn is_backend_full(&self) -> bool {
+        self.backend.as_ref().is_some_and(|it| it.outgoing.bytes.len() >= OUTPUT_BYTES_MAX)
+    }
+
+    fn is_between_transactions(&self) -> bool {
+        matches!(self.transaction, Transaction::None)
+            && self.unit.is_none()
+            && self.skip == Skip::Nothing
+            && self.cursor.skip == 0
+    }
+
+    /// Ends the conversation once the messages before this one have had their replies.
+    fn close_in_turn(&mut self, error: Option<Diagnostic>) -> Step {
+        if !self.expected.is_empty() {
+            return self.stall();
+        }
+        self.close(error.as_ref());
+        Step::Again
+    }
+
+    /// Deals with messages that are not to be served.
+    fn pass_over(&mut self, message: Message) -> Option<Step> {
+        use Request::*;
+        let finished = self.cursor.skip > 0 && message.head.kind == Kind::Empty;
+        match (self.skip, message.request) {
+            (_, Terminate) => return Some(self.close_in_turn(None)),
+            (Skip::Answered | Skip::Failed, Query { .. } | FunctionCall { .. } | Sync) => {
+                self.skip = Skip::Nothing;
+                self.ready();
+            }
+            (Skip::Answered, _) => self.skip = Skip::Nothing,
+            (Skip::Failed, _) => self.skip = Skip::UntilSync,
+            (Skip::UntilSync, Sync) => {
+                self.skip = Skip::Nothing;
+                return None;
+            }
+            // PostgreSQL too ignores what is left of a COPY that failed.
+            (Skip::UntilSync, _) | (_, CopyData(_) | CopyDone | CopyFail { .. }) => {}
+            // Passing this Flush on would only cost the unit its chance of being run again.
+            (_, Flush) if message.following.starts_with(b"S\0\0\0\x04") => {}
+            (_, Query { .. }) if finished => self.ready(),
+            _ => return None,
+        }
+        Some(Step::Consumed(message.length))
+    }
+
+    /// A pinned session has state that a rollback does not undo, so nothing of it is run twice.
+    fn begin_unit(&mut self, message: Message) {
+        let deferred = match &self.transaction {
+            Transaction::None => false,
+            Transaction::Deferred => true,
+            Transaction::Running(running) if !running.executed => running.deferred,
+            _ => return,
+        };
+        if self.unit.is_none()
+            && self.expected.is_empty()
+            && self.session.retries > 0
+            && !self.session.pinned
+            && !matches!(message.request, Request::Sync | Request::Flush)
+        {
+            let (start, output_before) = (self.cursor, self.output.held_bytes());
+            self.unit = Some(Unit { start, output_before, deferred, ..Unit::default() });
+        }
+    }
+
+    /// Stops a message that may take a snapshot staler than its client is promised. Parse takes
+    /// one too.
+    fn check_freshness(&mut self, message: Message, conditions: &Conditions) -> Option<Step> {
+        use Request::*;
+        let kind = message.head.alone();
+        let takes_none = matches!(message.request, Execute { .. } | Close(_) | Flush | Sync)
+            || matches!(message.request, Describe(Target::Portal(_)))
+            || kind.ends_block();
+        if takes_none
+            || matches!(&self.transaction, Transaction::Running(it) if it.has_snapshot && !it.closing)
+        {
+            return None;
+        }
+        let wants_barrier = match self.session.consistency {
+            Some(Consistency::Local) => false,
+            Some(Consistency::Synchronized) => true,
+            None => self.first || !conditions.fresh,
+        };
+        let needs_barrier = wants_barrier && message.at >= self.synchronized_before;
+        if !self.expected.is_empty() {
+            // Only the replies can tell whether a snapshot has been taken.
+            return needs_barrier.then(|| self.stall());
+        }
+        if conditions.standing == Standing::Online {
+            return needs_barrier.then_some(Step::Wait(Need::Barrier));
+        }
+        let local = self.session.consistency == Some(Consistency::Local) && conditions.readable;
+        if local || kind == Kind::Setting {
+            return None;
+        }
+        let error = errors::unavailable(conditions.standing, kind == Kind::Select);
+        self.turn_away(kind, Some(Cause::Unavailable), error);
+        Some(Step::Again)
+    }
+
+    /// Fails the message that waits for a barrier or a backend.
+    pub fn refuse(&mut self, cause: Option<Cause>, error: impl FnOnce(Kind) -> Diagnostic) {
+        let message = self.message(&self.input).ok().flatten();
+        let kind = message.expect("a need comes from a whole message").head.alone();
+        self.turn_away(kind, cause, error(kind));
+    }
+
+    /// Passes COPY data on. It is never sent twice, so it leaves the tape at once.
+    fn relay_copy(&mut self, input: &mut Tape) -> Step {
+        let (unread, mut done) = (input.from(self.cursor.at), 0);
+        let step = loop {
+            if self.is_backend_full() {
+                break Step::Wait(Need::Nothing);
+            }
+            let (request, length) = match Request::first(&unread[done..], self.message_bytes_max) {
+                Ok(Some(found)) => found,
+                Ok(None) => break Step::Wait(Need::Nothing),
+                Err(violation) => {
+                    self.close(Some(&errors::violation(violation)));
+                    break Step::Again;
+                }
+            };
+            let tag = unread[done];
+            done += length;
+            match request {
+                // PostgreSQL ignores these during COPY, unless it has just failed. Dropping them
+                // here keeps the number of replies from depending on that race.
+                Request::Flush | Request::Sync => {}
+                Request::CopyData(_) => request.put(&mut self.backend().outgoing.bytes),
+                Request::CopyDone | Request::CopyFail { .. } => {
+                    self.end_copy(request);
+                    break Step::Again;
+                }
+                _ => {
+                    self.close(Some(&errors::violation(Violation::Type(tag))));
+                    break Step::Again;
+                }
+            }
+        };
+        input.cut(self.cursor.at, done);
+        self.synchronized_before = self.synchronized_before.min(self.cursor.at);
+        step
+    }
+
+    fn oldest_needed(&self) -> u64 {
+        let unanswered = self.expected.front().map_or(self.cursor.at, |expected| expected.at);
+        self.unit.as_ref().map_or(unanswered, |unit| unit.start.at)
+    }
+
+    fn tidy(&mut self) {
+        let oldest = self.oldest_needed();
+        self.input.release(oldest);
+        self.statements.settle_before(oldest);
+        if self.expected.is_empty() {
+            self.input.shrink();
+            self.output.shrink();
+            self.statements.shrink();
+            self.expected.shrink_to(16);
+        }
+    }
+}

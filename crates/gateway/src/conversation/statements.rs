@@ -1,0 +1,162 @@
+//! A client's prepared statements, which belong to no backend.
+
+use std::cell::OnceCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use interlock_wire::{Fields, Violation};
+use ring::digest;
+use rustc_hash::FxHashMap;
+
+use crate::sql::{self, Head, Kind};
+
+/// The text of one client's statements. Past it, Parse fails with 54000.
+const STATEMENT_BYTES_MAX: usize = 64 << 20;
+
+/// What a statement counts for beyond its text, which bounds their number too.
+const STATEMENT_OVERHEAD_BYTES: usize = 256;
+
+/// Stands for something of any length. Equal digests mean equal things.
+pub type Digest = [u8; 16];
+
+fn digest_of(parts: &[&[u8]]) -> Digest {
+    let mut context = digest::Context::new(&digest::SHA256);
+    parts.iter().for_each(|part| context.update(part));
+    *context.finish().as_ref().first_chunk().expect("SHA-256 gives 32 bytes")
+}
+
+pub struct Statement {
+    pub text: Box<[u8]>,
+    /// The parameter types as the client declared them.
+    pub declared: Box<[u8]>,
+    pub kind: Kind,
+    /// Set for a named statement once PostgreSQL has described it.
+    pub form: OnceCell<Form>,
+}
+
+/// What PostgreSQL made of a statement when the client prepared it. The client relies on this for
+/// as long as it keeps the statement, whichever backend runs it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Form {
+    /// The parameter types, all resolved.
+    pub types: Box<[u8]>,
+    /// The names and types of the result's columns.
+    pub shape: Digest,
+    /// Of the text, the types and the shape. Statements that agree on it are interchangeable.
+    pub digest: Digest,
+    /// Whether the text has a literal, whose value may depend on the session's settings.
+    pub has_literal: bool,
+}
+
+impl Statement {
+    pub fn new(text: &[u8], declared: &[u8]) -> Self {
+        let kind = Head::of(text).alone();
+        Self { text: text.into(), declared: declared.into(), kind, form: OnceCell::new() }
+    }
+
+    /// `columns` is the body of a RowDescription, or empty. `unique` keeps a statement that has
+    /// the time of its parsing built in from being shared.
+    pub fn describe(&self, types: &[u8], columns: &[u8], unique: u64) -> Form {
+        let shape = shape_of(columns).unwrap_or_else(|_| digest_of(&[]));
+        let salt = if sql::may_read_the_clock(&self.text) { unique } else { 0 };
+        let digest = digest_of(&[&salt.to_le_bytes(), &shape, &self.text, b"\0", types]);
+        let has_literal = self.text.iter().any(|&byte| byte == b'\'' || !byte.is_ascii());
+        Form { types: types.into(), shape, digest, has_literal }
+    }
+
+    fn bytes(&self) -> usize {
+        self.text.len() + self.declared.len() + STATEMENT_OVERHEAD_BYTES
+    }
+}
+
+/// Leaves out which table a column came from, as PostgreSQL does when it compares results.
+fn shape_of(columns: &[u8]) -> Result<Digest, Violation> {
+    let (mut fields, mut parts) = (Fields(columns), Vec::new());
+    for _ in 0..fields.u16()? {
+        let (name, column) = (fields.string()?, fields.take(18)?);
+        parts.extend([name, b"\0", &column[6..16]]);
+    }
+    Ok(digest_of(&parts))
+}
+
+/// Statements by name; the unnamed one has the empty name.
+///
+/// A change takes effect when its message is sent, since later messages of a pipeline depend on
+/// it. So it is undone if that message fails, is skipped, or is to be sent again.
+#[derive(Default)]
+pub struct Statements {
+    by_name: FxHashMap<Box<[u8]>, Rc<Statement>>,
+    bytes: usize,
+    changes: VecDeque<Change>,
+}
+
+struct Change {
+    at: u64,
+    name: Box<[u8]>,
+    before: Option<Rc<Statement>>,
+}
+
+impl Statements {
+    pub fn get(&self, name: &[u8]) -> Option<&Rc<Statement>> {
+        self.by_name.get(name)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= STATEMENT_BYTES_MAX
+    }
+
+    /// Defines or removes a statement for the message at `at`.
+    pub fn set(&mut self, at: u64, name: &[u8], statement: Option<Rc<Statement>>) {
+        let defines = statement.is_some();
+        let before = self.replace(name, statement);
+        if defines || before.is_some() {
+            self.changes.push_back(Change { at, name: name.into(), before });
+        }
+    }
+
+    /// Undoes what the messages from `at` on did.
+    pub fn undo_from(&mut self, at: u64) {
+        while let Some(change) = self.changes.pop_back_if(|change| change.at >= at) {
+            self.replace(&change.name, change.before);
+        }
+    }
+
+    /// Says that the messages before `at` will never be undone.
+    pub fn settle_before(&mut self, at: u64) {
+        while self.changes.pop_front_if(|change| change.at < at).is_some() {}
+    }
+
+    /// Removes one statement or all named ones, as of the message at `at`. Those that later
+    /// messages defined are not yet described, and stay.
+    pub fn deallocate(&mut self, at: u64, name: Option<&[u8]>) {
+        let names: Vec<Box<[u8]>> = match name {
+            Some(name) => vec![name.into()],
+            None => self.by_name.keys().cloned().collect(),
+        };
+        for name in names {
+            if self.get(&name).is_some_and(|statement| statement.form.get().is_some()) {
+                self.replace(&name, None);
+            }
+        }
+        let gone = |it: &Change| !it.name.is_empty() && name.is_none_or(|name| *it.name == *name);
+        self.changes.iter_mut().filter(|it| it.at > at && gone(it)).for_each(|it| it.before = None);
+    }
+
+    pub fn forget_unnamed(&mut self) {
+        self.replace(b"", None);
+    }
+
+    pub fn shrink(&mut self) {
+        self.changes.shrink_to(4);
+    }
+
+    fn replace(&mut self, name: &[u8], new: Option<Rc<Statement>>) -> Option<Rc<Statement>> {
+        self.bytes += new.as_ref().map_or(0, |statement| statement.bytes());
+        let old = match new {
+            Some(statement) => self.by_name.insert(name.into(), statement),
+            None => self.by_name.remove(name),
+        };
+        self.bytes -= old.as_ref().map_or(0, |statement| statement.bytes());
+        old
+    }
+}

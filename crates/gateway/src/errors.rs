@@ -1,0 +1,137 @@
+//! Every error that the gateway itself gives a client who has logged in.
+//!
+//! Where PostgreSQL has an error for the same situation, the code and wording are its own.
+
+use interlock_replicator::{CommitError, Standing};
+use interlock_wire::{Diagnostic, Violation};
+
+const RETRY: &str = "Retry the transaction.";
+const ELSEWHERE: &str = "Connect to another member.";
+
+fn serialization_failure(reason: &str, detail: String, table: Option<&str>) -> Diagnostic {
+    let error = Diagnostic::new("40001", format!("could not serialize access due to {reason}"));
+    Diagnostic { table: table.map(str::to_owned), ..error.detail(detail).hint(RETRY) }
+}
+
+fn describe(table: Option<&str>) -> String {
+    table.map_or("an object".to_owned(), |table| format!("table \"{table}\""))
+}
+
+pub fn conflict(table: Option<&str>) -> Diagnostic {
+    let what = describe(table);
+    let detail = format!("Another transaction committed a conflicting change to {what} first.");
+    serialization_failure("concurrent update", detail, table)
+}
+
+pub fn preempted(table: Option<&str>) -> Diagnostic {
+    let what = describe(table);
+    let detail = format!("A change to {what} committed first, and needed this transaction's lock.");
+    serialization_failure("concurrent update", detail, table)
+}
+
+pub fn fenced(table: Option<&str>) -> Diagnostic {
+    let detail = format!("A schema change to {} is under way.", describe(table));
+    serialization_failure("concurrent schema change", detail, table)
+}
+
+pub fn snapshot_too_old() -> Diagnostic {
+    let detail = "The group no longer remembers all that committed since this transaction began.";
+    serialization_failure("an old snapshot", detail.to_owned(), None)
+}
+
+pub fn disowned() -> Diagnostic {
+    let detail = "Someone asked for this transaction's outcome, and was told that it had aborted.";
+    serialization_failure("an earlier outcome", detail.to_owned(), None)
+}
+
+pub fn evicted() -> Diagnostic {
+    Diagnostic::new("40001", "transaction was rolled back to free its backend")
+        .detail("It had held the backend for long, and no other was left for waiting clients.")
+        .hint("Retry the transaction, and keep transactions short.")
+}
+
+pub fn overloaded() -> Diagnostic {
+    Diagnostic::new("53000", "could not start the transaction because this member is overloaded")
+        .detail("It waited in the queue up to its deadline. Nothing of it has run.")
+        .hint("Retry after a pause.")
+}
+
+/// Nothing has run, so a statement that may write is refused as a write.
+pub fn unavailable(standing: Standing, only_reads: bool) -> Diagnostic {
+    if only_reads {
+        Diagnostic::new("57P03", format!("could not read on a member that is {standing}"))
+            .hint("Connect to another member, or set interlock.consistency to local.")
+    } else {
+        no_verdict(CommitError::Refused(standing))
+    }
+}
+
+pub fn no_verdict(error: CommitError) -> Diagnostic {
+    let diagnostic = Diagnostic::new(error.sqlstate(), error.to_string());
+    match error {
+        CommitError::Refused(_) => diagnostic.hint(ELSEWHERE),
+        CommitError::TooLarge => diagnostic.hint("Split it into smaller transactions."),
+        CommitError::Malformed => diagnostic,
+        CommitError::Unknown => diagnostic
+            .detail("The transaction may or may not have committed.")
+            .hint("Ask any member with interlock.outcome()."),
+    }
+}
+
+pub fn canceled() -> Diagnostic {
+    Diagnostic::new("57014", "canceling statement due to user request")
+}
+
+pub fn in_failed_block() -> Diagnostic {
+    let message = "current transaction is aborted, commands ignored until end of transaction block";
+    Diagnostic::new("25P02", message)
+}
+
+pub fn duplicate_statement(name: &[u8]) -> Diagnostic {
+    let name = String::from_utf8_lossy(name);
+    Diagnostic::new("42P05", format!("prepared statement \"{name}\" already exists"))
+}
+
+pub fn unknown_statement(name: &[u8]) -> Diagnostic {
+    let message = match String::from_utf8_lossy(name) {
+        name if name.is_empty() => "unnamed prepared statement does not exist".to_owned(),
+        name => format!("prepared statement \"{name}\" does not exist"),
+    };
+    Diagnostic::new("26000", message)
+}
+
+pub fn too_many_statements() -> Diagnostic {
+    Diagnostic::new("54000", "cannot keep any more prepared statements for this session")
+        .hint("Deallocate those that are no longer needed.")
+}
+
+/// JDBC and asyncpg look for this routine's name, and then prepare the statement again.
+pub const REVALIDATING_ROUTINE: &str = "RevalidateCachedQuery";
+
+pub fn result_type_changed() -> Diagnostic {
+    let error = Diagnostic::new("0A000", "cached plan must not change result type");
+    Diagnostic { routine: Some(REVALIDATING_ROUTINE), ..error }
+}
+
+pub fn forbidden_function() -> Diagnostic {
+    Diagnostic::new("42501", "cannot call a function that is reserved for the gateway")
+}
+
+pub fn violation(violation: Violation) -> Diagnostic {
+    let sqlstate = if matches!(violation, Violation::TooLong { .. }) { "54000" } else { "08P01" };
+    Diagnostic::new(sqlstate, violation.to_string())
+}
+
+pub fn shutting_down() -> Diagnostic {
+    Diagnostic::new("57P01", "terminating connection because this member is shutting down")
+        .hint(ELSEWHERE)
+}
+
+pub fn backend_lost() -> Diagnostic {
+    Diagnostic::new("08006", "terminating connection because contact with its backend was lost")
+}
+
+pub fn too_many_pinned() -> Diagnostic {
+    Diagnostic::new("53300", "terminating connection because too many sessions keep a backend")
+        .detail("Temporary tables, held cursors, PREPARE and LISTEN each keep one.")
+}

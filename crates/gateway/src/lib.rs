@@ -1,0 +1,21 @@
+//! The front door: speaks PostgreSQL's protocol to clients, runs their transactions on pooled
+//! backends, and takes each hand-off to the replicator.
+//!
+//! A client sees what a backend of its own would have shown it, or an error from `errors`. It is
+//! told that a write committed only after the verdict, and a transaction is run again only if the
+//! client has seen nothing of it.
+//!
+//! The decisions are in `conversation` and `pool`, which do no I/O; `shell` feeds them.
+//! `README.md` has the argument.
+
+mod config;
+mod conversation;
+mod errors;
+mod pool;
+mod shell;
+mod sql;
+mod stats;
+
+pub use config::{GatewayConfig, Limits, Tls};
+pub use shell::{Gateway, StartError};
+pub use stats::{Cause, Histogram, PoolStats, Stage, Stats};

@@ -1,0 +1,307 @@
+//! One loop's backends, and the queue in front of them.
+//!
+//! A transaction is admitted when the loop's core has room for it, which the pool judges by how
+//! many short statements are running. A backend that waits for its client, for a lock or on a long
+//! statement takes no room, so the pool grows past those, up to its limit. At the limit, those
+//! that stall others are evicted. Times are read from any one monotonic clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use slab::Slab;
+
+use crate::PoolStats;
+
+/// A statement that has run this long is waiting for something, or is long enough for the kernel
+/// to share the core fairly. It stops counting as running.
+const SHORT_STATEMENT_MAX: Duration = Duration::from_millis(5);
+
+/// A statement that has run this long is better off on any core than on the loop's.
+const LINGER_AFTER: Duration = Duration::from_millis(50);
+
+/// Starting a backend costs milliseconds of CPU, so a burst must not start dozens at once.
+const CONNECTING_MAX: usize = 2;
+
+/// In a full pool, a transaction that has waited this long for its client is evicted in favor of
+/// one that has queued for [`STARVED_AFTER`].
+const STALLED_AFTER: Duration = Duration::from_secs(1);
+const STARVED_AFTER: Duration = Duration::from_millis(100);
+
+/// If a full pool has admitted nobody for this long, its youngest transaction is evicted whatever
+/// it is doing. It has the least to lose.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+
+/// A backend unused for this long is closed, unless it is the last.
+const IDLE_MAX: Duration = Duration::from_secs(30);
+
+/// Backends with equal keys are interchangeable.
+pub type RoleKey = u64;
+
+#[derive(Clone, Copy, Debug)]
+pub struct PoolLimits {
+    pub backends_max: usize,
+    pub running_max: usize,
+    pub committing_max: usize,
+    pub queue_wait_max: Duration,
+    pub queue_spared: usize,
+}
+
+/// What a leased backend is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    Connecting,
+    Executing,
+    /// In a transaction, waiting for the client to send or to read.
+    AwaitingClient,
+    /// Kept by its session between transactions.
+    Pinned,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LeaseId(usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+/// The right to one backend. If there is none in it, the holder starts one.
+pub struct Grant<B> {
+    pub lease: LeaseId,
+    pub backend: Option<B>,
+}
+
+/// What the pool asks of a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// It has lost its place in the queue.
+    Shed,
+    /// Roll back and release the backend.
+    Evict,
+    /// Its statement has turned out to be a long one.
+    Linger,
+}
+
+struct Idle<B> {
+    role: RoleKey,
+    backend: B,
+    since: Duration,
+}
+
+struct Waiter<C> {
+    role: RoleKey,
+    client: C,
+    since: Duration,
+}
+
+struct Lease<C> {
+    role: RoleKey,
+    client: C,
+    granted: Duration,
+    activity: Activity,
+    since: Duration,
+    running: bool,
+    lingering: bool,
+    pinned: bool,
+    evicted: bool,
+}
+
+/// `B` is a backend, closed by dropping it, and `C` is a way to reach a client.
+pub struct Pool<B, C> {
+    limits: PoolLimits,
+    /// The most recently used is last, and is taken first while its caches are warm.
+    idle: Vec<Idle<B>>,
+    leases: Slab<Lease<C>>,
+    queue: BTreeMap<Ticket, Waiter<C>>,
+    next_ticket: u64,
+    /// How many leases are running, connecting and pinned.
+    running: usize,
+    connecting: usize,
+    pinned: usize,
+    committing: usize,
+    last_progress: Duration,
+}
+
+impl<B, C: Clone> Pool<B, C> {
+    pub fn new(limits: PoolLimits) -> Self {
+        Self {
+            limits,
+            idle: Vec::new(),
+            leases: Slab::new(),
+            queue: BTreeMap::new(),
+            next_ticket: 0,
+            running: 0,
+            connecting: 0,
+            pinned: 0,
+            committing: 0,
+            last_progress: Duration::ZERO,
+        }
+    }
+
+    /// Grants a backend at once, or queues the client for [`Self::next_grant`].
+    pub fn request(&mut self, role: RoleKey, client: C, now: Duration) -> Result<Grant<B>, Ticket> {
+        if self.queue.is_empty() && self.has_room_for(role) {
+            return Ok(self.grant(role, client, now));
+        }
+        let ticket = Ticket(self.next_ticket);
+        self.next_ticket += 1;
+        self.queue.insert(ticket, Waiter { role, client, since: now });
+        Err(ticket)
+    }
+
+    pub fn withdraw(&mut self, ticket: Ticket) {
+        self.queue.remove(&ticket);
+    }
+
+    /// Admits the head of the queue if there is room. Call it after every change.
+    pub fn next_grant(&mut self, now: Duration) -> Option<(C, Grant<B>)> {
+        if !self.has_room_for(self.queue.first_key_value()?.1.role) {
+            return None;
+        }
+        let (_, Waiter { role, client, .. }) = self.queue.pop_first()?;
+        Some((client.clone(), self.grant(role, client, now)))
+    }
+
+    /// Ends a lease, and keeps its backend if that is fit for another client.
+    pub fn release(&mut self, id: LeaseId, backend: Option<B>, now: Duration) {
+        self.set_activity(id, Activity::AwaitingClient, now);
+        let lease = self.leases.remove(id.0);
+        self.pinned -= usize::from(lease.pinned);
+        self.idle.extend(backend.map(|backend| Idle { role: lease.role, backend, since: now }));
+    }
+
+    /// Also says that the lease has just made progress.
+    pub fn set_activity(&mut self, id: LeaseId, activity: Activity, now: Duration) {
+        let lease = &mut self.leases[id.0];
+        self.running -= usize::from(lease.running);
+        self.connecting -= usize::from(lease.activity == Activity::Connecting);
+        (lease.activity, lease.since) = (activity, now);
+        lease.running = activity == Activity::Executing;
+        lease.evicted &= activity != Activity::Pinned;
+        self.running += usize::from(lease.running);
+        self.connecting += usize::from(activity == Activity::Connecting);
+    }
+
+    /// Lets a session keep its backend between transactions, while half the pool is left to others.
+    pub fn pin(&mut self, id: LeaseId) -> bool {
+        let lease = &mut self.leases[id.0];
+        if !lease.pinned && self.pinned < self.limits.backends_max / 2 {
+            lease.pinned = true;
+            self.pinned += 1;
+        }
+        lease.pinned
+    }
+
+    pub fn begin_commit(&mut self) {
+        self.committing += 1;
+    }
+
+    pub fn end_commit(&mut self) {
+        self.committing -= 1;
+    }
+
+    pub fn close_idle(&mut self) {
+        self.idle.clear();
+    }
+
+    pub fn clients(&self) -> impl Iterator<Item = &C> {
+        self.leases.iter().map(|(_, lease)| &lease.client)
+    }
+
+    /// Whether [`Self::tick`] should be called every few milliseconds, and not just now and then.
+    pub fn is_busy(&self) -> bool {
+        let watched = |(_, it): (_, &Lease<C>)| it.activity == Activity::Executing && !it.lingering;
+        !self.queue.is_empty() || self.running > 0 || self.leases.iter().any(watched)
+    }
+
+    pub fn tick(&mut self, now: Duration) -> Vec<(C, Order)> {
+        let mut orders = Vec::new();
+        for (_, lease) in self.leases.iter_mut().filter(|it| it.1.activity == Activity::Executing) {
+            let age = now.saturating_sub(lease.since);
+            if age >= SHORT_STATEMENT_MAX && std::mem::take(&mut lease.running) {
+                self.running -= 1;
+            }
+            if age >= LINGER_AFTER && !std::mem::replace(&mut lease.lingering, true) {
+                orders.push((lease.client.clone(), Order::Linger));
+            }
+        }
+        while self.queue.len() > self.limits.queue_spared
+            && self.longest_wait(now) >= self.limits.queue_wait_max
+        {
+            orders.extend(self.queue.pop_first().map(|(_, waiter)| (waiter.client, Order::Shed)));
+        }
+        if let Some(victim) = self.victim(now) {
+            self.leases[victim].evicted = true;
+            self.last_progress = now;
+            orders.push((self.leases[victim].client.clone(), Order::Evict));
+        }
+        let expired = self.idle.partition_point(|idle| now.saturating_sub(idle.since) >= IDLE_MAX);
+        self.idle.drain(..expired.min(self.idle.len().saturating_sub(1)));
+        orders
+    }
+
+    pub fn stats(&self) -> PoolStats {
+        PoolStats {
+            backends: (self.idle.len() + self.leases.len()) as u64,
+            idle: self.idle.len() as u64,
+            pinned: self.pinned as u64,
+            queued: self.queue.len() as u64,
+            committing: self.committing as u64,
+        }
+    }
+
+    fn has_room_for(&self, role: RoleKey) -> bool {
+        self.running < self.limits.running_max
+            && self.committing < self.limits.committing_max
+            && self.leases.len() < self.limits.backends_max
+            && (self.connecting < CONNECTING_MAX || self.idle.iter().any(|it| it.role == role))
+    }
+
+    fn grant(&mut self, role: RoleKey, client: C, now: Duration) -> Grant<B> {
+        let found = self.idle.iter().rposition(|idle| idle.role == role);
+        let backend = found.map(|at| self.idle.remove(at).backend);
+        if self.idle.len() + self.leases.len() >= self.limits.backends_max {
+            // Another role's backend makes way.
+            self.idle.remove(0);
+        }
+        let lease = LeaseId(self.leases.insert(Lease {
+            role,
+            client,
+            granted: now,
+            activity: Activity::AwaitingClient,
+            since: now,
+            running: false,
+            lingering: false,
+            pinned: false,
+            evicted: false,
+        }));
+        let activity = if backend.is_some() { Activity::Executing } else { Activity::Connecting };
+        self.set_activity(lease, activity, now);
+        self.last_progress = now;
+        Grant { lease, backend }
+    }
+
+    fn longest_wait(&self, now: Duration) -> Duration {
+        self.queue.first_key_value().map_or(Duration::ZERO, |it| now.saturating_sub(it.1.since))
+    }
+
+    fn victim(&self, now: Duration) -> Option<usize> {
+        let waited = self.longest_wait(now);
+        let leaving = || self.leases.iter().filter(|(_, lease)| lease.evicted).count();
+        if self.leases.len() < self.limits.backends_max
+            || waited < STARVED_AFTER
+            || leaving() >= self.queue.len()
+        {
+            return None;
+        }
+        let candidates = || self.leases.iter().filter(|(_, it)| !it.pinned && !it.evicted);
+        let stalled = candidates()
+            .filter(|(_, lease)| lease.activity == Activity::AwaitingClient)
+            .filter(|(_, lease)| now.saturating_sub(lease.since) >= STALLED_AFTER)
+            .min_by_key(|(_, lease)| lease.since);
+        let stuck = waited.min(now.saturating_sub(self.last_progress)) >= STUCK_AFTER;
+        let youngest = || candidates().filter(|_| stuck).max_by_key(|(_, lease)| lease.granted);
+        stalled.or_else(youngest).map(|(key, _)| key)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,192 @@
+//! The socket to one backend, and the process behind it.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use interlock_link::{REPORT_MESSAGE_TYPE, Report};
+use interlock_wire::backend::{AUTHENTICATION, BACKEND_KEY_DATA, ERROR_RESPONSE};
+use interlock_wire::backend::{PARAMETER_STATUS, READY_FOR_QUERY};
+use interlock_wire::startup::Startup;
+use interlock_wire::{Diagnostic, Frame, Violation};
+use interlock_writeset::codec;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use super::Shared;
+use super::affinity::Affinity;
+use super::event_loop::EventLoop;
+use crate::conversation::Backend;
+
+pub struct BackendSocket {
+    /// Watched for reading only. A Unix socket is reported writable each time its peer reads from
+    /// it, which would wake the loop once more for every statement.
+    reader: AsyncFd<UnixStream>,
+    /// The same socket, watched for writing while it is full.
+    writer: Option<AsyncFd<UnixStream>>,
+    pub pid: i32,
+    affinity: Option<Affinity>,
+    roaming: bool,
+    shared: Arc<Shared>,
+}
+
+fn unreachable(error: impl std::fmt::Display) -> Diagnostic {
+    Diagnostic::new("57P03", format!("could not reach this member's PostgreSQL: {error}"))
+}
+
+fn watch(socket: UnixStream, interest: Interest) -> io::Result<AsyncFd<UnixStream>> {
+    // SAFETY: the stream owns its descriptor, and is neither replaced nor closed while watched.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
+}
+
+impl BackendSocket {
+    /// Starts a backend. The private socket asks for no password.
+    pub async fn open(home: &EventLoop, role: &str) -> Result<(Self, Box<Backend>), Diagnostic> {
+        let config = &home.shared.config;
+        let path = config.socket_dir.join(format!(".s.PGSQL.{}", config.port));
+        let stream = tokio::net::UnixStream::connect(path).await.and_then(|it| it.into_std());
+        let reader = stream.and_then(|it| watch(it, Interest::READABLE));
+        let (reader, shared) = (reader.map_err(unreachable)?, home.shared.clone());
+        let mut socket =
+            Self { reader, writer: None, pid: 0, affinity: home.affinity, roaming: true, shared };
+
+        let (mut backend, mut packet) = (Box::new(Backend::new()), Vec::new());
+        Startup::new(&[("user", role), ("database", &config.database)]).put(&mut packet);
+        socket.exchange(&packet, 1, &mut backend).await?;
+        if socket.pid <= 0 {
+            return Err(unreachable("it gave no process id"));
+        }
+        socket.shared.backends.lock().insert(socket.pid, home.index);
+        socket.come_home();
+        Ok((socket, backend))
+    }
+
+    /// Sends the gateway's own messages, and reads up to the `ready_count`th ReadyForQuery. After
+    /// an error the backend must be dropped.
+    pub async fn exchange(
+        &mut self,
+        mut messages: &[u8],
+        mut ready_count: usize,
+        backend: &mut Backend,
+    ) -> Result<(), Diagnostic> {
+        while !messages.is_empty() {
+            let written = poll_fn(|cx| self.poll_write(cx, messages)).await.map_err(unreachable)?;
+            messages = &messages[written..];
+        }
+        let (mut received, mut chunk) = (Vec::new(), vec![0; 2048]);
+        while ready_count > 0 {
+            let Some(frame) = Frame::first(&received, usize::MAX).map_err(unreachable)? else {
+                let count =
+                    poll_fn(|cx| self.poll_read(cx, &mut chunk)).await.map_err(unreachable)?;
+                received.extend_from_slice(&chunk[..count]);
+                continue;
+            };
+            match frame.tag() {
+                ERROR_RESPONSE => return Err(Diagnostic::decode(frame.body())),
+                READY_FOR_QUERY => ready_count -= 1,
+                _ => self.learn(frame, backend).map_err(unreachable)?,
+            }
+            received.drain(..frame.bytes().len());
+        }
+        backend.partial = received;
+        Ok(())
+    }
+
+    fn learn(&mut self, frame: Frame, backend: &mut Backend) -> Result<(), Violation> {
+        match frame.tag() {
+            AUTHENTICATION if frame.fields().u32()? != 0 => {
+                return Err(Violation::Type(AUTHENTICATION));
+            }
+            BACKEND_KEY_DATA => self.pid = frame.fields().u32()? as i32,
+            PARAMETER_STATUS => backend.parameters.update(frame)?,
+            REPORT_MESSAGE_TYPE => {
+                if let Ok(Report::Session(session)) = codec::decode(frame.body()) {
+                    backend.session = Some(session.into());
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The end of the stream is an error, since a backend never hangs up for a good reason.
+    pub fn poll_read(&self, cx: &mut Context, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        loop {
+            let mut guard = ready!(self.reader.poll_read_ready(cx))?;
+            match self.reader.get_ref().read(buffer) {
+                Ok(0) => return Poll::Ready(Err(ErrorKind::UnexpectedEof.into())),
+                Ok(count) => {
+                    // A short read has emptied the socket, which saves asking again.
+                    if count < buffer.len() {
+                        guard.clear_ready();
+                    }
+                    return Poll::Ready(Ok(count));
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => guard.clear_ready(),
+                Err(error) => return Poll::Ready(Err(error)),
+            }
+        }
+    }
+
+    pub fn poll_write(&mut self, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        loop {
+            let guard = match &self.writer {
+                Some(writer) => Some(ready!(writer.poll_write_ready(cx))?),
+                None => None,
+            };
+            match (self.reader.get_ref().write(bytes), guard) {
+                (Err(error), Some(mut guard)) if error.kind() == ErrorKind::WouldBlock => {
+                    guard.clear_ready();
+                }
+                (Err(error), None) if error.kind() == ErrorKind::WouldBlock => {
+                    let copy = self.reader.get_ref().try_clone()?;
+                    self.writer = Some(watch(copy, Interest::WRITABLE)?);
+                }
+                (written, _) => {
+                    self.writer = None;
+                    return Poll::Ready(written);
+                }
+            }
+        }
+    }
+
+    /// An idle backend speaks only to say that it is being terminated. This costs no system call
+    /// unless it has.
+    pub fn is_silent(&self) -> bool {
+        let read = self.reader.try_io(Interest::READABLE, |mut socket| socket.read(&mut [0]));
+        read.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    }
+
+    /// Cancels the running statement. The signal is pending by the time this returns, so the
+    /// backend handles it before any message that is written afterwards, and an idle backend
+    /// forgets it. PostgreSQL's own cancel request makes no such promise.
+    pub fn interrupt(&self) {
+        let _ = kill(Pid::from_raw(self.pid), Signal::SIGINT);
+    }
+
+    pub fn roam(&mut self) {
+        if let Some(affinity) = &self.affinity
+            && !std::mem::replace(&mut self.roaming, true)
+        {
+            affinity.let_roam(self.pid);
+        }
+    }
+
+    pub fn come_home(&mut self) {
+        if let Some(affinity) = &self.affinity
+            && std::mem::take(&mut self.roaming)
+        {
+            affinity.bring_home(self.pid);
+        }
+    }
+}
+
+impl Drop for BackendSocket {
+    fn drop(&mut self) {
+        self.shared.backends.lock().remove(&self.pid);
+    }
+}

@@ -1,0 +1,289 @@
+//! One client's task: moves bytes for its conversation, and gets it what it needs.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use interlock_replicator::Unavailable;
+use interlock_writeset::Verdict;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::event_loop::{EventLoop, Seat};
+use super::lease::{Committing, Lease, PoolRole, Refusal};
+use super::login::{self, Admitted, Stream};
+use super::{Attachment, Counted, now};
+use crate::conversation::{Conditions, Conversation, Need};
+use crate::sql::Kind;
+use crate::{Cause, Stage, errors};
+
+/// How long a client that is being closed may take to read its last bytes.
+const FAREWELL_TIME_MAX: Duration = Duration::from_secs(2);
+
+pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
+    let limits = &home.shared.config.limits;
+    let Some(logging_in) = Counted::under(limits.logins_max, &home.shared.logging_in) else {
+        return;
+    };
+    let Ok(socket) = TcpStream::from_std(socket) else { return };
+    let seat = Seat::take(home.clone()).await;
+    // Boxed, or every idle client would carry the room that a login takes.
+    let login = Box::pin(timeout(limits.login_time_max, login::log_in(&seat, socket)));
+    let Ok(Some(admitted)) = login.await else { return };
+    drop(logging_in);
+
+    let Admitted { stream, attachment, role, opened, greeting, places: _places } = admitted;
+    let conversation = Conversation::new(
+        greeting,
+        opened.session,
+        opened.parameters,
+        limits.message_bytes_max,
+        rand::random(),
+    );
+    let mut client = Client {
+        seat: &seat,
+        attachment: &attachment,
+        stream,
+        conversation,
+        lease: None,
+        reading: true,
+        writing: true,
+        unflushed: false,
+    };
+    client.run(&role).await;
+    if let Some(lease) = client.lease.take() {
+        lease.socket.interrupt();
+    }
+    let _ = Box::pin(timeout(FAREWELL_TIME_MAX, client.say_farewell())).await;
+}
+
+struct Client<'a> {
+    seat: &'a Seat,
+    attachment: &'a Attachment,
+    stream: Stream,
+    conversation: Conversation,
+    lease: Option<Lease>,
+    /// Which halves of the client's socket still work.
+    reading: bool,
+    writing: bool,
+    /// TLS may be holding on to bytes that it took.
+    unflushed: bool,
+}
+
+impl Client<'_> {
+    async fn run(&mut self, role: &PoolRole) {
+        let (seat, replicator) = (self.seat, &self.attachment.replicator);
+        loop {
+            match poll_fn(|cx| self.poll_until_not(Need::Nothing, cx)).await {
+                Need::Barrier => {
+                    let (received, began) = (self.conversation.received(), now());
+                    match self.during(Need::Barrier, Box::pin(replicator.synchronize())).await {
+                        Some(Ok(())) => self.conversation.synchronized(received),
+                        Some(Err(Unavailable(standing))) => {
+                            let error = |kind| errors::unavailable(standing, kind == Kind::Select);
+                            self.conversation.refuse(Some(Cause::Unavailable), error);
+                        }
+                        None => {}
+                    }
+                    seat.home.record(Stage::Barrier, now() - began);
+                }
+                Need::Backend => {
+                    match self.during(Need::Backend, pin!(Lease::take(seat, role))).await {
+                        Some(Ok((lease, backend))) => {
+                            self.lease = Some(lease);
+                            self.conversation.lease(backend);
+                        }
+                        Some(Err(Refusal::Shed)) => {
+                            self.conversation.refuse(Some(Cause::Shed), |_| errors::overloaded());
+                        }
+                        Some(Err(Refusal::Failed(error))) => self.conversation.close(Some(&error)),
+                        None => {}
+                    }
+                }
+                Need::Verdict => {
+                    let _committing = Committing::begin(&seat.home);
+                    let commit = pin!(replicator.commit(self.conversation.write_set()));
+                    if let Some(outcome) = self.during(Need::Verdict, commit).await {
+                        seat.home.stats().commits += u64::from(outcome == Ok(Verdict::Commit));
+                        self.conversation.decided(outcome, now());
+                    }
+                }
+                Need::Close => return,
+                Need::Nothing | Need::Release => unreachable!("these are dealt with while polling"),
+            }
+        }
+    }
+
+    /// Awaits `work` while serving the sockets. Gives it up if it stops being what is needed.
+    async fn during<F: Future + Unpin>(&mut self, need: Need, mut work: F) -> Option<F::Output> {
+        poll_fn(|cx| match Pin::new(&mut work).poll(cx) {
+            Poll::Ready(output) => Poll::Ready(Some(output)),
+            Poll::Pending => self.poll_until_not(need, cx).map(|_| None),
+        })
+        .await
+    }
+
+    /// Moves bytes until none will move, or until the conversation needs something else.
+    fn poll_until_not(&mut self, current: Need, cx: &mut Context) -> Poll<Need> {
+        let replicator = &self.attachment.replicator;
+        let conditions = Conditions {
+            now: now(),
+            standing: replicator.standing(),
+            readable: replicator.readable(),
+            fresh: replicator.fresh(),
+            drain: self.seat.home.shared.drain(),
+        };
+        let mut progressed = self.read_backend(cx);
+        self.read_client(cx);
+        self.read_mailbox(conditions.now);
+        let need = loop {
+            let need = self.conversation.advance(&conditions);
+            if need == Need::Release {
+                self.give_back();
+                continue;
+            }
+            if need != current && need != Need::Nothing {
+                return Poll::Ready(need);
+            }
+            let with_backend = self.write_backend(cx) | self.read_backend(cx);
+            progressed |= with_backend;
+            if !(with_backend | self.write_client(cx) | self.read_client(cx) | self.check_pin()) {
+                break need;
+            }
+        };
+        if let Some(lease) = &mut self.lease {
+            lease.report(self.conversation.activity(), progressed, conditions.now);
+        }
+        while let Some(loss) = self.conversation.take_loss() {
+            self.seat.home.stats().record_loss(loss);
+        }
+        if need == current { Poll::Pending } else { Poll::Ready(need) }
+    }
+
+    fn read_mailbox(&mut self, now: Duration) {
+        let (mailbox, conversation) = (&self.seat.mailbox, &mut self.conversation);
+        if self.attachment.ended.load(SeqCst) {
+            conversation.terminate(&errors::shutting_down());
+        }
+        if let Some((seen_at, table)) = mailbox.preempt.take() {
+            conversation.preempt(seen_at, table.as_deref(), now);
+        }
+        if mailbox.evict.take() {
+            conversation.evict();
+        }
+        if mailbox.cancel.take() {
+            conversation.cancel();
+        }
+        if mailbox.linger.take() {
+            conversation.linger();
+            self.lease.iter_mut().for_each(|lease| lease.socket.roam());
+        }
+    }
+
+    fn give_back(&mut self) {
+        let (lease, backend) = (self.lease.take(), self.conversation.release());
+        lease.expect("the conversation's backend came with a lease").give_back(backend);
+    }
+
+    /// Returns true if the session had to be closed.
+    fn check_pin(&mut self) -> bool {
+        let kept = self.lease.as_ref().filter(|_| self.conversation.is_pinned());
+        let refused = kept.is_some_and(|lease| !lease.pin());
+        if refused {
+            self.conversation.terminate(&errors::too_many_pinned());
+        }
+        refused
+    }
+
+    // Each of the four below returns whether anything happened.
+
+    fn read_backend(&mut self, cx: &mut Context) -> bool {
+        let Some(lease) = self.lease.as_mut().filter(|_| self.conversation.wants_backend_bytes())
+        else {
+            return false;
+        };
+        let mut scratch = self.seat.home.scratch.borrow_mut();
+        match lease.socket.poll_read(cx, &mut scratch) {
+            Poll::Ready(Ok(count)) => self.conversation.receive_from_backend(&scratch[..count]),
+            Poll::Ready(Err(_)) => self.conversation.terminate(&errors::backend_lost()),
+            Poll::Pending => return false,
+        }
+        if self.conversation.is_copying() {
+            lease.socket.roam();
+        }
+        true
+    }
+
+    fn write_backend(&mut self, cx: &mut Context) -> bool {
+        let Some(lease) = &mut self.lease else { return false };
+        if self.conversation.take_interrupt() {
+            lease.socket.interrupt();
+        }
+        let Some(outbox) = self.conversation.for_backend().filter(|it| !it.writable().is_empty())
+        else {
+            return false;
+        };
+        match lease.socket.poll_write(cx, outbox.writable()) {
+            Poll::Ready(Ok(count)) => outbox.wrote(count),
+            // The backend is gone. Reading will tell, and may find its last words first.
+            Poll::Ready(Err(_)) => outbox.wrote(outbox.writable().len()),
+            Poll::Pending => return false,
+        }
+        true
+    }
+
+    fn read_client(&mut self, cx: &mut Context) -> bool {
+        if !self.reading || !self.conversation.wants_client_bytes() {
+            return false;
+        }
+        let mut scratch = self.seat.home.scratch.borrow_mut();
+        let mut buffer = ReadBuf::new(&mut scratch);
+        match Pin::new(&mut self.stream).poll_read(cx, &mut buffer) {
+            Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
+                self.conversation.receive_from_client(buffer.filled());
+            }
+            Poll::Ready(_) => {
+                self.reading = false;
+                self.conversation.hang_up();
+            }
+            Poll::Pending => return false,
+        }
+        true
+    }
+
+    fn write_client(&mut self, cx: &mut Context) -> bool {
+        let (outbox, mut stream) = (self.conversation.for_client(), Pin::new(&mut self.stream));
+        let mut written = 0;
+        if !outbox.writable().is_empty() {
+            let result = if self.writing {
+                stream.as_mut().poll_write(cx, outbox.writable())
+            } else {
+                Poll::Ready(Ok(0))
+            };
+            written = match result {
+                Poll::Ready(Ok(count @ 1..)) => count,
+                Poll::Ready(_) => {
+                    self.writing = false;
+                    outbox.writable().len()
+                }
+                Poll::Pending => 0,
+            };
+            outbox.wrote(written);
+            self.unflushed = self.writing;
+        }
+        self.unflushed = self.unflushed && stream.poll_flush(cx).is_pending();
+        if !self.writing && written > 0 {
+            self.conversation.hang_up();
+        }
+        written > 0
+    }
+
+    async fn say_farewell(&mut self) -> std::io::Result<()> {
+        self.stream.write_all(self.conversation.for_client().writable()).await?;
+        self.stream.shutdown().await
+    }
+}

@@ -1,0 +1,244 @@
+//! One thread, its clients and its pool.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Waker;
+use std::time::Duration;
+
+use interlock_wire::startup::CancelKey;
+use parking_lot::MutexGuard;
+use slab::Slab;
+use tokio::runtime::{Builder, LocalOptions};
+use tokio::sync::{Notify, mpsc, oneshot};
+
+use super::affinity::Affinity;
+use super::lease::Pooled;
+use super::login::Openings;
+use super::{LoopHandle, Shared, client, now};
+use crate::pool::{Grant, Order, Pool, PoolLimits};
+use crate::{Stage, Stats};
+
+/// A cancel key's process id is the loop's index and then the client's number in that loop.
+pub const LOOPS_MAX: usize = 255;
+const CLIENT_BITS: u32 = 23;
+
+/// How often the pool is looked over while it has work, and otherwise.
+const BUSY_TICK: Duration = Duration::from_millis(5);
+const QUIET_TICK: Duration = Duration::from_secs(1);
+
+/// The most that one read takes from a socket.
+const READ_BYTES: usize = 64 << 10;
+
+pub enum Command {
+    Serve(std::net::TcpStream),
+    Preempt {
+        pid: i32,
+        seen_at: Duration,
+        table: Option<String>,
+    },
+    /// The sender is dropped once the client has been told.
+    Cancel(CancelKey, oneshot::Sender<()>),
+}
+
+/// How the rest of the loop reaches a client's task. Signals of one kind merge, so it is bounded.
+pub struct Mailbox {
+    waker: Waker,
+    secret: u32,
+    /// The process id of the backend it holds.
+    pub backend: Cell<Option<i32>>,
+    /// Its turn in the queue, or `None` inside if it was shed.
+    pub turn: Cell<Option<Option<Grant<Pooled>>>>,
+    pub cancel: Cell<bool>,
+    pub evict: Cell<bool>,
+    pub linger: Cell<bool>,
+    pub preempt: Cell<Option<(Duration, Option<String>)>>,
+}
+
+pub struct EventLoop {
+    pub shared: Arc<Shared>,
+    pub index: usize,
+    pub affinity: Option<Affinity>,
+    pub pool: RefCell<Pool<Pooled, Rc<Mailbox>>>,
+    pub openings: RefCell<Openings>,
+    /// Every socket is read into this, so that an idle client needs no buffer.
+    pub scratch: RefCell<Vec<u8>>,
+    mailboxes: RefCell<Slab<Rc<Mailbox>>>,
+    quiet: Cell<bool>,
+    stirred: Notify,
+}
+
+pub fn start(shared: Arc<Shared>, index: usize, inbox: mpsc::Receiver<Command>) -> io::Result<()> {
+    let (report, started) = std::sync::mpsc::sync_channel(1);
+    std::thread::Builder::new().name(format!("gateway-{index}")).spawn(move || {
+        match Builder::new_current_thread().enable_all().build_local(LocalOptions::default()) {
+            Ok(runtime) => {
+                let _ = report.send(Ok(()));
+                let event_loop = Rc::new(EventLoop::new(shared, index));
+                runtime.spawn_local(event_loop.clone().keep_house());
+                runtime.block_on(event_loop.obey(inbox));
+            }
+            Err(error) => drop(report.send(Err(error))),
+        }
+    })?;
+    started.recv().map_err(io::Error::other)?
+}
+
+impl EventLoop {
+    fn new(shared: Arc<Shared>, index: usize) -> Self {
+        let (config, limits) = (&shared.config, shared.config.limits);
+        let core = config.cores.iter().cycle().nth(index);
+        let pool = Pool::new(PoolLimits {
+            backends_max: (limits.backends_max / config.loops).max(2),
+            running_max: limits.running_max.max(1),
+            committing_max: limits.committing_max.div_ceil(config.loops).max(1),
+            queue_wait_max: limits.queue_wait_max,
+            queue_spared: limits.queue_spared.div_ceil(config.loops),
+        });
+        Self {
+            index,
+            affinity: core.and_then(|&core| Affinity::settle_on(core)),
+            pool: RefCell::new(pool),
+            openings: RefCell::default(),
+            scratch: RefCell::new(vec![0; READ_BYTES]),
+            mailboxes: RefCell::default(),
+            quiet: Cell::new(false),
+            stirred: Notify::new(),
+            shared,
+        }
+    }
+
+    fn handle(&self) -> &LoopHandle {
+        &self.shared.loops[self.index]
+    }
+
+    pub fn stats(&self) -> MutexGuard<'_, Stats> {
+        self.handle().stats.lock()
+    }
+
+    pub fn record(&self, stage: Stage, time: Duration) {
+        self.stats().latency.entry(stage).or_default().record(time);
+    }
+
+    /// Call it after any change to the pool.
+    pub fn admit(&self, now: Duration) {
+        let mut pool = self.pool.borrow_mut();
+        while let Some((client, grant)) = pool.next_grant(now) {
+            client.turn.set(Some(Some(grant)));
+            client.waker.wake_by_ref();
+        }
+        if self.quiet.take() {
+            self.stirred.notify_one();
+        }
+    }
+
+    async fn obey(self: Rc<Self>, mut inbox: mpsc::Receiver<Command>) {
+        loop {
+            tokio::select! {
+                Some(command) = inbox.recv() => self.carry_out(command),
+                () = self.handle().trim.notified() => self.pool.borrow_mut().close_idle(),
+                () = self.handle().rouse.notified() => {
+                    self.mailboxes.borrow().iter().for_each(|(_, it)| it.waker.wake_by_ref());
+                }
+            }
+        }
+    }
+
+    fn carry_out(self: &Rc<Self>, command: Command) {
+        match command {
+            Command::Serve(socket) => {
+                let this = self.clone();
+                tokio::task::spawn_local(async move {
+                    client::serve(&this, socket).await;
+                    this.handle().connections.fetch_sub(1, Relaxed);
+                });
+            }
+            Command::Preempt { pid, seen_at, table } => {
+                if let Some(client) =
+                    self.pool.borrow().clients().find(|it| it.backend.get() == Some(pid))
+                {
+                    // A repeat may not know the table.
+                    let known = client.preempt.take().and_then(|(_, table)| table);
+                    client.preempt.set(Some((seen_at, table.or(known))));
+                    client.waker.wake_by_ref();
+                }
+            }
+            Command::Cancel(key, _done) => {
+                let number = (key.pid & ((1 << CLIENT_BITS) - 1)) as usize;
+                if let Some(client) = self.mailboxes.borrow().get(number)
+                    && client.secret == key.secret
+                {
+                    client.cancel.set(true);
+                    client.waker.wake_by_ref();
+                }
+            }
+        }
+    }
+
+    /// Returns only when the request has arrived. A driver waits for that, so that its cancel
+    /// cannot hit its own next statement.
+    pub async fn cancel(&self, key: CancelKey) {
+        let index = ((key.pid >> CLIENT_BITS) as usize).wrapping_sub(1);
+        if let Some(handle) = self.shared.loops.get(index) {
+            let (done, arrived) = oneshot::channel();
+            let _ = handle.commands.send(Command::Cancel(key, done)).await;
+            let _ = arrived.await;
+        }
+    }
+
+    async fn keep_house(self: Rc<Self>) {
+        loop {
+            let now = now();
+            let orders = self.pool.borrow_mut().tick(now);
+            for (client, order) in orders {
+                match order {
+                    Order::Shed => client.turn.set(Some(None)),
+                    Order::Evict => client.evict.set(true),
+                    Order::Linger => client.linger.set(true),
+                }
+                client.waker.wake_by_ref();
+            }
+            self.quiet.set(false);
+            self.admit(now);
+            self.stats().pool = self.pool.borrow().stats();
+            if !self.pool.borrow().is_busy() {
+                self.quiet.set(true);
+                let _ = tokio::time::timeout(QUIET_TICK, self.stirred.notified()).await;
+            }
+            tokio::time::sleep(BUSY_TICK).await;
+        }
+    }
+}
+
+/// A client's place in its loop, which it keeps until this is dropped.
+pub struct Seat {
+    pub home: Rc<EventLoop>,
+    pub mailbox: Rc<Mailbox>,
+    number: usize,
+}
+
+impl Seat {
+    /// Must be called by the task that is to be woken.
+    pub async fn take(home: Rc<EventLoop>) -> Self {
+        let waker = std::future::poll_fn(|cx| std::task::Poll::Ready(cx.waker().clone())).await;
+        let (backend, turn, cancel, evict, linger, preempt) = Default::default();
+        let secret = rand::random();
+        let mailbox =
+            Rc::new(Mailbox { waker, secret, backend, turn, cancel, evict, linger, preempt });
+        let number = home.mailboxes.borrow_mut().insert(mailbox.clone());
+        Self { home, mailbox, number }
+    }
+
+    pub fn cancel_key(&self) -> CancelKey {
+        let pid = (self.home.index as u32 + 1) << CLIENT_BITS | self.number as u32;
+        CancelKey { pid, secret: self.mailbox.secret }
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.home.mailboxes.borrow_mut().remove(self.number);
+    }
+}

@@ -1,0 +1,162 @@
+//! Waiting for a backend, and holding it. Both can be dropped at any point.
+
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use interlock_wire::Diagnostic;
+
+use super::backend_socket::BackendSocket;
+use super::event_loop::{EventLoop, Mailbox, Seat};
+use super::now;
+use crate::Stage;
+use crate::conversation::Backend;
+use crate::pool::{Activity, Grant, LeaseId, RoleKey, Ticket};
+
+/// PostgreSQL may be at a connection limit only because backends are idle in other loops, or have
+/// not quite exited. So they are closed, and it is asked this many times, this far apart.
+const CONNECT_TRIES: usize = 100;
+const CONNECT_PAUSE: Duration = Duration::from_millis(20);
+
+pub type Pooled = (BackendSocket, Box<Backend>);
+
+/// The backends that a client can use.
+pub struct PoolRole {
+    pub name: String,
+    pub key: RoleKey,
+}
+
+pub enum Refusal {
+    Shed,
+    /// No backend could be started.
+    Failed(Diagnostic),
+}
+
+/// A place in the pool. Dropping it closes the backend, unless that was given back.
+struct Place {
+    home: Rc<EventLoop>,
+    mailbox: Rc<Mailbox>,
+    id: LeaseId,
+    since: Duration,
+    given_back: Option<Pooled>,
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let now = now();
+        self.mailbox.backend.set(None);
+        // These were meant for this lease, and must not hit the next.
+        self.mailbox.evict.set(false);
+        self.mailbox.linger.set(false);
+        self.home.pool.borrow_mut().release(self.id, self.given_back.take(), now);
+        self.home.admit(now);
+        self.home.record(Stage::Execute, now - self.since);
+    }
+}
+
+pub struct Lease {
+    pub socket: BackendSocket,
+    place: Place,
+    activity: Activity,
+}
+
+impl Lease {
+    pub async fn take(seat: &Seat, role: &PoolRole) -> Result<(Self, Box<Backend>), Refusal> {
+        let (home, asked) = (&seat.home, now());
+        let requested = home.pool.borrow_mut().request(role.key, seat.mailbox.clone(), asked);
+        home.admit(asked);
+        let (Grant { lease: id, backend }, since) = match requested {
+            Ok(grant) => (grant, asked),
+            Err(ticket) => (Queued { seat, ticket }.turn().await.ok_or(Refusal::Shed)?, now()),
+        };
+        home.record(Stage::Queue, since - asked);
+        let (home, mailbox) = (home.clone(), seat.mailbox.clone());
+        let place = Place { home, mailbox, id, since, given_back: None };
+        let ((socket, backend), activity) = match backend.filter(|(socket, _)| socket.is_silent()) {
+            Some(pooled) => (pooled, Activity::Executing),
+            None => (Box::pin(connect(&seat.home, role)).await?, Activity::Connecting),
+        };
+        seat.mailbox.backend.set(Some(socket.pid));
+        Ok((Self { socket, place, activity }, backend))
+    }
+
+    pub fn give_back(self, backend: Box<Backend>) {
+        let Self { mut socket, mut place, .. } = self;
+        socket.come_home();
+        place.given_back = Some((socket, backend));
+    }
+
+    /// `progressed` says that the backend has just been written to or read from.
+    pub fn report(&mut self, activity: Activity, progressed: bool, now: Duration) {
+        let changed = std::mem::replace(&mut self.activity, activity) != activity;
+        if changed || progressed && activity == Activity::AwaitingClient {
+            self.place.home.pool.borrow_mut().set_activity(self.place.id, activity, now);
+            self.place.home.admit(now);
+        }
+    }
+
+    /// Whether the session may keep the backend between its transactions.
+    pub fn pin(&self) -> bool {
+        self.place.home.pool.borrow_mut().pin(self.place.id)
+    }
+}
+
+async fn connect(home: &EventLoop, role: &PoolRole) -> Result<Pooled, Refusal> {
+    let mut tries = 1;
+    loop {
+        match BackendSocket::open(home, &role.name).await {
+            Err(error) if &*error.sqlstate == "53300" && tries < CONNECT_TRIES => {
+                home.shared.trim();
+                tokio::time::sleep(CONNECT_PAUSE).await;
+                tries += 1;
+            }
+            opened => return opened.map_err(Refusal::Failed),
+        }
+    }
+}
+
+struct Queued<'a> {
+    seat: &'a Seat,
+    ticket: Ticket,
+}
+
+impl Queued<'_> {
+    async fn turn(self) -> Option<Grant<Pooled>> {
+        poll_fn(|_| self.seat.mailbox.turn.take().map_or(Poll::Pending, Poll::Ready)).await
+    }
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        let home = &self.seat.home;
+        home.pool.borrow_mut().withdraw(self.ticket);
+        if let Some(Some(Grant { lease, backend })) = self.seat.mailbox.turn.take() {
+            let now = now();
+            home.pool.borrow_mut().release(lease, backend, now);
+            home.admit(now);
+        }
+    }
+}
+
+/// Counts towards the commits in flight until it is dropped.
+pub struct Committing<'a> {
+    home: &'a EventLoop,
+    since: Duration,
+}
+
+impl<'a> Committing<'a> {
+    pub fn begin(home: &'a EventLoop) -> Self {
+        home.pool.borrow_mut().begin_commit();
+        Self { home, since: now() }
+    }
+}
+
+impl Drop for Committing<'_> {
+    fn drop(&mut self) {
+        let now = now();
+        self.home.pool.borrow_mut().end_commit();
+        self.home.admit(now);
+        self.home.record(Stage::Commit, now - self.since);
+    }
+}

@@ -1,0 +1,95 @@
+//! Accepts connections, and deals them out to the loops.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle};
+use tokio_rustls::TlsAcceptor;
+
+use super::Shared;
+use super::event_loop::Command;
+use crate::Tls;
+
+/// As many as the kernel allows, so that a stampede of reconnections waits instead of timing out.
+const BACKLOG: i32 = 65_535;
+
+/// Notices within two minutes that a client's machine is gone.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(6));
+
+/// How long to wait when the process is out of file descriptors or memory.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Accepted sockets inherit the options set here.
+pub fn bind(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&KEEPALIVE)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket)
+}
+
+pub fn load_tls(tls: &Tls) -> Result<TlsAcceptor, String> {
+    let chain = CertificateDer::pem_file_iter(&tls.certificate).and_then(Iterator::collect);
+    let chain = chain.map_err(|error| format!("{}: {error}", tls.certificate.display()))?;
+    let key = PrivateKeyDer::from_pem_file(&tls.key);
+    let key = key.map_err(|error| format!("{}: {error}", tls.key.display()))?;
+    #[allow(deprecated, reason = "ring has no post-quantum exchange, but builds everywhere")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(|error| error.to_string())?;
+    config.alpn_protocols = vec![b"postgresql".to_vec()];
+    // PostgreSQL's drivers do not resume sessions.
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config).into())
+}
+
+/// Starts the thread, and returns its runtime for other light work.
+pub fn start(shared: Arc<Shared>, socket: Socket) -> io::Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let socket = {
+        let _entered = handle.enter();
+        TcpListener::from_std(socket.into())?
+    };
+    let thread = std::thread::Builder::new().name("gateway-accept".to_owned());
+    thread.spawn(move || runtime.block_on(accept(&shared, socket)))?;
+    Ok(handle)
+}
+
+async fn accept(shared: &Shared, socket: TcpListener) {
+    let (mut last, mut failing) = (0, false);
+    loop {
+        match socket.accept().await.and_then(|(client, _)| client.into_std()) {
+            Ok(client) => {
+                failing = false;
+                // Ties go round in turn, so that clients who arrive together are spread out.
+                let in_turn =
+                    (1..=shared.loops.len()).map(|step| (last + step) % shared.loops.len());
+                let load = |&index: &usize| shared.loops[index].connections.load(Relaxed);
+                last = in_turn.min_by_key(load).expect("there is at least one loop");
+                shared.loops[last].connections.fetch_add(1, Relaxed);
+                let _ = shared.loops[last].commands.send(Command::Serve(client)).await;
+            }
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                if !std::mem::replace(&mut failing, true) {
+                    tracing::warn!("could not accept a client: {error}");
+                }
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The threads, sockets and clocks around the conversations and the pools.
+//!
+//! One thread accepts connections and looks up roles. Each event loop is a thread of its own,
+//! which shares nothing on the path of a statement with the others.
+
+mod affinity;
+mod backend_socket;
+mod client;
+mod event_loop;
+mod lease;
+mod listener;
+mod login;
+mod roles;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use interlock_replicator::Replicator;
+use nix::time::ClockId;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, mpsc};
+use tokio_rustls::TlsAcceptor;
+
+use self::event_loop::Command;
+use self::roles::Roles;
+use crate::conversation::Drain;
+use crate::{GatewayConfig, Stats};
+
+/// While draining, how long an idle client is given to speak. If it does, it is told that its
+/// statement did not run; if it is closed just as it speaks, its driver cannot tell.
+const DRAIN_GRACE: Duration = Duration::from_millis(300);
+
+/// How long transactions in flight are given to finish before they are rolled back.
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// Commands that wait for one loop. Past it, connections wait in the kernel's backlog, and a
+/// pre-emption waits to be repeated.
+const COMMANDS_MAX: usize = 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("could not listen for clients on {0}: {1}")]
+    Listen(std::net::SocketAddr, io::Error),
+    #[error("could not load the certificate and key for clients: {0}")]
+    Tls(String),
+    #[error("could not start the gateway's threads: {0}")]
+    Threads(io::Error),
+    #[error("the gateway needs 1 to {} event loops", event_loop::LOOPS_MAX)]
+    Loops,
+}
+
+/// Its threads run for as long as the process.
+#[derive(Clone)]
+pub struct Gateway {
+    shared: Arc<Shared>,
+    control: tokio::runtime::Handle,
+}
+
+struct Shared {
+    config: GatewayConfig,
+    tls: Option<TlsAcceptor>,
+    loops: Vec<LoopHandle>,
+    attachment: RwLock<Option<Arc<Attachment>>>,
+    attachments: AtomicU64,
+    drain: AtomicU8,
+    /// Which loop has the backend with each process id.
+    backends: Mutex<FxHashMap<i32, usize>>,
+    logging_in: AtomicUsize,
+    clients: AtomicUsize,
+    /// Clients of each role, by OID.
+    clients_by_role: Mutex<FxHashMap<u32, usize>>,
+}
+
+struct LoopHandle {
+    commands: mpsc::Sender<Command>,
+    /// Tells the loop to close its idle backends.
+    trim: Notify,
+    /// Tells the loop to have every client look at the gateway's state again.
+    rouse: Notify,
+    connections: AtomicUsize,
+    stats: Mutex<Stats>,
+}
+
+/// One life of PostgreSQL. Clients and backends end with it.
+struct Attachment {
+    replicator: Replicator,
+    roles: Roles,
+    number: u64,
+    ended: AtomicBool,
+}
+
+impl Gateway {
+    /// Starts to listen. Clients are turned away until [`attach`](Self::attach).
+    pub fn start(config: GatewayConfig) -> Result<Self, StartError> {
+        if !(1..=event_loop::LOOPS_MAX).contains(&config.loops) {
+            return Err(StartError::Loops);
+        }
+        let tls =
+            config.tls.as_ref().map(listener::load_tls).transpose().map_err(StartError::Tls)?;
+        let socket =
+            listener::bind(config.listen).map_err(|it| StartError::Listen(config.listen, it))?;
+        let channel = |_| {
+            let (commands, inbox) = mpsc::channel(COMMANDS_MAX);
+            let (trim, rouse, connections, stats) = Default::default();
+            (LoopHandle { commands, trim, rouse, connections, stats }, inbox)
+        };
+        let (loops, inboxes): (Vec<_>, Vec<_>) = (0..config.loops).map(channel).unzip();
+        let shared = Arc::new(Shared {
+            config,
+            tls,
+            loops,
+            attachment: RwLock::default(),
+            attachments: AtomicU64::new(0),
+            drain: AtomicU8::new(Drain::No as u8),
+            backends: Mutex::default(),
+            logging_in: AtomicUsize::new(0),
+            clients: AtomicUsize::new(0),
+            clients_by_role: Mutex::default(),
+        });
+        for (index, inbox) in inboxes.into_iter().enumerate() {
+            event_loop::start(shared.clone(), index, inbox).map_err(StartError::Threads)?;
+        }
+        let control = listener::start(shared.clone(), socket).map_err(StartError::Threads)?;
+        Ok(Self { shared, control })
+    }
+
+    /// Serves clients from the PostgreSQL that this replicator follows.
+    pub fn attach(&self, replicator: Replicator) {
+        let roles = Roles::start(&self.control, self.shared.config.clone(), replicator.clone());
+        let number = self.shared.attachments.fetch_add(1, Relaxed);
+        let attachment = Attachment { replicator, roles, number, ended: AtomicBool::new(false) };
+        self.replace_attachment(Some(Arc::new(attachment)));
+    }
+
+    /// Closes all clients and backends.
+    pub fn detach(&self) {
+        self.replace_attachment(None);
+    }
+
+    fn replace_attachment(&self, new: Option<Arc<Attachment>>) {
+        let old = std::mem::replace(&mut *self.shared.attachment.write(), new);
+        if let Some(old) = old {
+            old.ended.store(true, SeqCst);
+            self.shared.rouse();
+            self.shared.trim();
+        }
+    }
+
+    /// Rolls back the transaction that backend `pid` was running at that time on
+    /// `CLOCK_MONOTONIC`, if it still is. `table` is for the client's error. Returns false if the
+    /// backend is not the gateway's. A request may be lost, so repeat it while the wait lasts.
+    pub fn preempt(&self, pid: i32, seen_at_nanos: u64, table: Option<&str>) -> bool {
+        let Some(index) = self.shared.backends.lock().get(&pid).copied() else { return false };
+        let (seen_at, table) = (Duration::from_nanos(seen_at_nanos), table.map(str::to_owned));
+        let _ =
+            self.shared.loops[index].commands.try_send(Command::Preempt { pid, seen_at, table });
+        true
+    }
+
+    /// Turns new clients away, lets transactions in flight finish, and closes every client with
+    /// 57P01. It cannot be undone.
+    pub async fn drain(&self) {
+        for (drain, patience) in [(Drain::Refusing, DRAIN_GRACE), (Drain::Closing, DRAIN_TIME_MAX)]
+        {
+            self.shared.drain.fetch_max(drain as u8, SeqCst);
+            self.shared.rouse();
+            self.wait_for_no_clients(patience).await;
+        }
+        self.detach();
+        self.wait_for_no_clients(DRAIN_GRACE).await;
+    }
+
+    async fn wait_for_no_clients(&self, patience: Duration) {
+        let deadline = now() + patience;
+        while self.shared.clients.load(Relaxed) > 0 && now() < deadline {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    pub fn stats(&self) -> Stats {
+        let mut total =
+            Stats { clients: self.shared.clients.load(Relaxed) as u64, ..Stats::default() };
+        self.shared.loops.iter().for_each(|handle| total.add(&handle.stats.lock()));
+        total
+    }
+}
+
+impl Shared {
+    fn drain(&self) -> Drain {
+        [Drain::No, Drain::Refusing, Drain::Closing][usize::from(self.drain.load(SeqCst))]
+    }
+
+    fn rouse(&self) {
+        self.loops.iter().for_each(|handle| handle.rouse.notify_one());
+    }
+
+    fn trim(&self) {
+        self.loops.iter().for_each(|handle| handle.trim.notify_one());
+    }
+}
+
+/// Holds one place under a limit until it is dropped.
+struct Counted<'a>(&'a AtomicUsize);
+
+impl<'a> Counted<'a> {
+    fn under(limit: usize, count: &'a AtomicUsize) -> Option<Self> {
+        let taken =
+            count.fetch_update(Relaxed, Relaxed, |count| (count < limit).then_some(count + 1));
+        taken.ok().map(|_| Self(count))
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+/// The clock that backends stamp their reports with.
+fn now() -> Duration {
+    ClockId::CLOCK_MONOTONIC.now().expect("every Linux has this clock").into()
+}

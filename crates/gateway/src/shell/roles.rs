@@ -1,0 +1,148 @@
+//! Looks up roles in `pg_authid` for logins.
+//!
+//! Nothing is cached, so a changed password or a dropped role counts at once, on every member.
+//! Instead, all logins that wait share one barrier and one query, which makes a stampede cheap.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use interlock_link::SYSTEM_ROLE;
+use interlock_replicator::Replicator;
+use interlock_wire::scram::Verifier;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+use tokio_postgres::{Client, Error, NoTls, Statement};
+
+use crate::GatewayConfig;
+
+/// Logins in one query, and as many again that wait for the next.
+const BATCH_MAX: usize = 4096;
+
+/// These override whatever the database's owner may have set with `ALTER DATABASE`.
+const OPTIONS: &str = "-c interlock.applier=on -c search_path=pg_catalog,pg_temp -c role=none \
+    -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 \
+    -c default_transaction_isolation=repeatable\\ read";
+
+const LOOKUP: &str = "
+    SELECT rolname::text, oid, rolcanlogin,
+           CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil >= now() THEN rolpassword END,
+           CASE WHEN rolsuper THEN -1 ELSE rolconnlimit END,
+           has_database_privilege(oid, current_database(), 'CONNECT'),
+           (SELECT coalesce(string_agg(setting::text, ' ' ORDER BY setdatabase, setrole), '')
+              FROM pg_db_role_setting setting WHERE setrole IN (0, pg_authid.oid)) || rolsuper
+      FROM pg_authid WHERE rolname = ANY ($1::text[]::name[])";
+
+/// Known to no outsider, and the same on every member and after a restart, as real salts are.
+const DECOY_SECRET: &str = "
+    SELECT system_identifier || coalesce(
+           (SELECT rolpassword FROM pg_authid WHERE rolpassword IS NOT NULL ORDER BY oid LIMIT 1), '')
+      FROM pg_control_system()";
+
+pub struct Role {
+    pub oid: u32,
+    pub can_log_in: bool,
+    pub can_connect: bool,
+    pub connections_max: Option<usize>,
+    /// What a backend reads only when it starts, such as `ALTER ROLE ... SET`.
+    pub defaults: String,
+}
+
+/// What a name comes to. A name without a usable password has a decoy and no role.
+pub struct Account {
+    pub verifier: Verifier,
+    pub role: Option<Role>,
+}
+
+type Request = (String, oneshot::Sender<Arc<Account>>);
+
+pub struct Roles(mpsc::Sender<Request>);
+
+impl Roles {
+    /// The task ends when this is dropped.
+    pub fn start(runtime: &Handle, config: GatewayConfig, replicator: Replicator) -> Self {
+        let (requests, inbox) = mpsc::channel(BATCH_MAX);
+        runtime.spawn(serve(config, replicator, inbox));
+        Self(requests)
+    }
+
+    /// `None` if PostgreSQL could not be asked.
+    pub async fn look_up(&self, name: &str) -> Option<Arc<Account>> {
+        let (reply, account) = oneshot::channel();
+        self.0.send((name.to_owned(), reply)).await.ok()?;
+        account.await.ok()
+    }
+}
+
+async fn serve(config: GatewayConfig, replicator: Replicator, mut inbox: mpsc::Receiver<Request>) {
+    let (mut catalog, mut batch) = (None::<Catalog>, Vec::new());
+    while inbox.recv_many(&mut batch, BATCH_MAX).await > 0 {
+        // A member that is not online lets in only clients that accept stale data.
+        let _ = replicator.synchronize().await;
+        let mut names: Vec<&str> = batch.iter().map(|(name, _)| name.as_str()).collect();
+        names.sort_unstable();
+        names.dedup();
+        let found = async {
+            let open = match catalog.take().filter(|it| !it.client.is_closed()) {
+                Some(open) => open,
+                None => Catalog::open(&config).await?,
+            };
+            catalog.insert(open).look_up(&names).await
+        };
+        match found.await {
+            Ok(accounts) => {
+                batch.drain(..).for_each(|(name, reply)| drop(reply.send(accounts[&name].clone())));
+            }
+            Err(error) => tracing::warn!("could not look up roles: {error:?}"),
+        }
+        batch.clear();
+    }
+}
+
+struct Catalog {
+    client: Client,
+    lookup: Statement,
+    decoy_secret: String,
+}
+
+impl Catalog {
+    async fn open(config: &GatewayConfig) -> Result<Self, Error> {
+        let (client, connection) = tokio_postgres::Config::new()
+            .host_path(&config.socket_dir)
+            .port(config.port)
+            .user(SYSTEM_ROLE)
+            .dbname(&config.database)
+            .application_name("interlock gateway")
+            .options(OPTIONS)
+            .connect(NoTls)
+            .await?;
+        tokio::spawn(connection);
+        let decoy_secret = client.query_one(DECOY_SECRET, &[]).await?.try_get(0)?;
+        Ok(Self { lookup: client.prepare(LOOKUP).await?, client, decoy_secret })
+    }
+
+    /// Has an entry for every name.
+    async fn look_up(&self, names: &[&str]) -> Result<HashMap<String, Arc<Account>>, Error> {
+        let mut accounts = HashMap::new();
+        for row in self.client.query(&self.lookup, &[&names]).await? {
+            let name: String = row.try_get(0)?;
+            let verifier = row.try_get::<_, Option<&str>>(3)?.and_then(Verifier::parse);
+            let role = Role {
+                oid: row.try_get(1)?,
+                can_log_in: row.try_get(2)?,
+                connections_max: row.try_get::<_, i32>(4)?.try_into().ok(),
+                can_connect: row.try_get::<_, Option<bool>>(5)?.unwrap_or(false),
+                defaults: row.try_get(6)?,
+            };
+            if let Some(verifier) = verifier.filter(|_| name != SYSTEM_ROLE) {
+                accounts.insert(name, Arc::new(Account { verifier, role: Some(role) }));
+            }
+        }
+        for &name in names {
+            accounts.entry(name.to_owned()).or_insert_with(|| {
+                let verifier = Verifier::decoy(self.decoy_secret.as_bytes(), name.as_bytes());
+                Arc::new(Account { verifier, role: None })
+            });
+        }
+        Ok(accounts)
+    }
+}

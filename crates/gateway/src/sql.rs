@@ -1,0 +1,257 @@
+//! The little that the gateway reads of SQL: a statement's first words.
+//!
+//! Only what matches a grammar below in full is answered without PostgreSQL. For the rest, the
+//! kind is a hint that chooses an error code or a precaution, never what gets replicated.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Control(Control),
+    /// A BEGIN that only PostgreSQL can judge.
+    OtherBegin,
+    RollbackToSavepoint,
+    /// SET, SHOW and the like, with no statement after it, so nothing is read.
+    Setting,
+    Copy,
+    Select,
+    /// INSERT, UPDATE, DELETE, MERGE, or WITH, which may hide any of them.
+    Modify,
+    Empty,
+    Other,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Control {
+    /// `plain` if it has no modes, so that any spelling of it will do.
+    Begin {
+        tag: &'static str,
+        plain: bool,
+    },
+    Commit {
+        chain: bool,
+    },
+    Rollback {
+        chain: bool,
+    },
+}
+
+impl Kind {
+    pub fn begins_block(self) -> bool {
+        matches!(self, Self::OtherBegin | Self::Control(Control::Begin { .. }))
+    }
+
+    pub fn ends_block(self) -> bool {
+        matches!(self, Self::Control(Control::Commit { .. } | Control::Rollback { .. }))
+    }
+}
+
+/// How a query string starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Head {
+    pub kind: Kind,
+    /// Where the statements after a [`Kind::Control`] begin, if there are any.
+    pub rest_at: Option<usize>,
+}
+
+impl Head {
+    pub fn of(text: &[u8]) -> Self {
+        let mut words = Words(text);
+        words.skip_empty_statements();
+        let kind = words.kind();
+        words.skip_empty_statements();
+        let more = matches!(kind, Kind::Control(_)) && !words.0.is_empty();
+        Self { kind, rest_at: more.then(|| text.len() - words.0.len()) }
+    }
+
+    /// The kind of the string as a whole.
+    pub fn alone(self) -> Kind {
+        match self.rest_at {
+            None => self.kind,
+            Some(_) if self.kind.begins_block() => Kind::OtherBegin,
+            Some(_) => Kind::Other,
+        }
+    }
+}
+
+/// Whether parsing may turn a literal in `text` into the current time.
+pub fn may_read_the_clock(text: &[u8]) -> bool {
+    text.split(|&byte| byte == b'\'').skip(1).any(|literal| {
+        let mut words = Words(literal);
+        ["now", "today", "tomorrow", "yesterday"].iter().any(|word| words.take(word))
+    })
+}
+
+/// The text that is still to be read.
+#[derive(Clone, Copy)]
+struct Words<'a>(&'a [u8]);
+
+impl<'a> Words<'a> {
+    fn kind(&mut self) -> Kind {
+        match self.0.first() {
+            None => return Kind::Empty,
+            Some(b'(') => return Kind::Select,
+            Some(_) => {}
+        }
+        let first = self.word();
+        let is = |words: &[&str]| words.iter().any(|it| first.eq_ignore_ascii_case(it.as_bytes()));
+        if is(&["select", "values", "table"]) {
+            Kind::Select
+        } else if is(&["insert", "update", "delete", "merge", "with"]) {
+            Kind::Modify
+        } else if is(&["begin"]) {
+            self.skip_noise();
+            self.begin("BEGIN")
+        } else if is(&["start"]) && self.take("transaction") {
+            self.begin("START TRANSACTION")
+        } else if is(&["commit", "end"]) {
+            self.ending().map_or(Kind::Other, |chain| Kind::Control(Control::Commit { chain }))
+        } else if is(&["rollback", "abort"]) {
+            match self.ending() {
+                Some(chain) => Kind::Control(Control::Rollback { chain }),
+                None if self.take("to") => Kind::RollbackToSavepoint,
+                None => Kind::Other,
+            }
+        } else if is(&["copy"]) {
+            Kind::Copy
+        } else if is(&["set", "reset", "show", "discard", "deallocate"]) && self.is_last() {
+            Kind::Setting
+        } else {
+            Kind::Other
+        }
+    }
+
+    /// SERIALIZABLE is left to the extension, which may refuse it.
+    fn begin(&mut self, tag: &'static str) -> Kind {
+        const MODES: [&str; 4] = [
+            "isolation level repeatable read",
+            "isolation level read committed",
+            "read write",
+            "read only",
+        ];
+        let mut plain = true;
+        while !self.at_end() {
+            if !plain && self.0[0] == b',' {
+                self.0 = &self.0[1..];
+            }
+            if !MODES.iter().any(|mode| self.take(mode)) {
+                return Kind::OtherBegin;
+            }
+            plain = false;
+        }
+        Kind::Control(Control::Begin { tag, plain })
+    }
+
+    /// Reads what may follow COMMIT or ROLLBACK, and says whether it chains.
+    fn ending(&mut self) -> Option<bool> {
+        self.skip_noise();
+        let chain = !self.take("and no chain") && self.take("and chain");
+        self.at_end().then_some(chain)
+    }
+
+    fn skip_noise(&mut self) {
+        let _ = self.take("work") || self.take("transaction");
+    }
+
+    /// Reads all of these words, or none.
+    fn take(&mut self, phrase: &str) -> bool {
+        let mut ahead = *self;
+        let found =
+            phrase.split(' ').all(|word| ahead.word().eq_ignore_ascii_case(word.as_bytes()));
+        if found {
+            *self = ahead;
+        }
+        found
+    }
+
+    fn word(&mut self) -> &'a [u8] {
+        self.skip_blanks();
+        let in_word = |&&it: &&u8| it.is_ascii_alphanumeric() || matches!(it, b'_' | b'$' | 128..);
+        let (word, rest) = self.0.split_at(self.0.iter().take_while(in_word).count());
+        self.0 = rest;
+        word
+    }
+
+    fn at_end(&mut self) -> bool {
+        self.skip_blanks();
+        matches!(self.0, [] | [b';', ..])
+    }
+
+    /// A semicolon inside a literal counts too, which errs on the safe side.
+    fn is_last(&self) -> bool {
+        let mut rest = Self(&self.0[self.0.iter().take_while(|&&byte| byte != b';').count()..]);
+        rest.skip_empty_statements();
+        rest.0.is_empty()
+    }
+
+    fn skip_empty_statements(&mut self) {
+        while self.at_end() && !self.0.is_empty() {
+            self.0 = &self.0[1..];
+        }
+    }
+
+    /// Stops at a comment that never ends, so that PostgreSQL gets to complain about it.
+    fn skip_blanks(&mut self) {
+        loop {
+            self.0 = self.0.trim_ascii_start();
+            let length = match self.0 {
+                [b'-', b'-', ..] => self.0.iter().take_while(|it| !b"\n\r".contains(it)).count(),
+                [b'/', b'*', ..] if let Some(length) = comment_length(self.0) => length,
+                _ => return,
+            };
+            self.0 = &self.0[length..];
+        }
+    }
+}
+
+fn comment_length(text: &[u8]) -> Option<usize> {
+    let (mut depth, mut at) = (1, 2);
+    while depth > 0 {
+        (depth, at) = match text.get(at..at + 2)? {
+            b"/*" => (depth + 1, at + 2),
+            b"*/" => (depth - 1, at + 2),
+            _ => (depth, at + 1),
+        };
+    }
+    Some(at)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_words_decide_the_kind() {
+        let begin = |tag, plain| Kind::Control(Control::Begin { tag, plain });
+        let commit = |chain| Kind::Control(Control::Commit { chain });
+        let cases = [
+            ("BEGIN", begin("BEGIN", true)),
+            (" /* a /* b */ */ begin -- c\n work;; ", begin("BEGIN", true)),
+            ("start transaction read only, read write", begin("START TRANSACTION", false)),
+            ("BEGIN ISOLATION LEVEL SERIALIZABLE", Kind::OtherBegin),
+            ("BEGIN READ ONLY,", Kind::OtherBegin),
+            ("BEGIN , READ ONLY", Kind::OtherBegin),
+            ("BEGIN /* open", Kind::OtherBegin),
+            ("BEGIN; SELECT 1", Kind::OtherBegin),
+            ("beginning", Kind::Other),
+            ("END TRANSACTION AND CHAIN", commit(true)),
+            ("commit and no chain;", commit(false)),
+            ("COMMIT PREPARED 'a'", Kind::Other),
+            ("COMMIT; SELECT 1", Kind::Other),
+            ("ROLLBACK WORK TO a", Kind::RollbackToSavepoint),
+            ("SET a = 1; -- b", Kind::Setting),
+            ("SET a = 1; SELECT 1", Kind::Other),
+            (";COPY t FROM STDIN", Kind::Copy),
+            ("(select 1)", Kind::Select),
+            ("; -- nothing", Kind::Empty),
+        ];
+        for (text, kind) in cases {
+            assert_eq!(Head::of(text.as_bytes()).alone(), kind, "{text}");
+        }
+        assert_eq!(Head::of(b"ROLLBACK; BEGIN").rest_at, Some(10));
+    }
+
+    #[test]
+    fn only_a_literal_reads_the_clock_while_parsing() {
+        assert!(may_read_the_clock(b"SELECT ' Now'::timestamp"));
+        assert!(!may_read_the_clock(b"SELECT now(), 'nowhere'"));
+    }
+}

@@ -1,0 +1,174 @@
+//! What the gateway counts. Each loop keeps its own figures, and a reader adds them up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Tables counted by name in one loop. Conflicts on further ones count only by cause.
+const TABLES_MAX: usize = 256;
+
+/// Counters run from the start of the process; `clients` and `pool` are as of now.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stats {
+    pub clients: u64,
+    pub logins: u64,
+    pub logins_refused: u64,
+    /// Write sets from this member's clients that committed.
+    pub commits: u64,
+    /// Every attempt that failed, whether or not its client was told.
+    pub aborts: BTreeMap<Cause, u64>,
+    pub conflicts_by_table: BTreeMap<String, u64>,
+    /// Aborts that the gateway ran again, unseen by the client.
+    pub retries: u64,
+    pub latency: BTreeMap<Stage, Histogram>,
+    pub pool: PoolStats,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// The certifier found an earlier commit to the same key.
+    Conflict,
+    /// PostgreSQL itself found that a row had changed since the snapshot.
+    LocalConflict,
+    /// An applier needed one of its locks.
+    Preempted,
+    Fenced,
+    SnapshotTooOld,
+    Disowned,
+    /// It sat on a backend that others were waiting for.
+    Evicted,
+    Shed,
+    /// The member was not online.
+    Unavailable,
+    TooLarge,
+    /// Contact was lost, so it may have committed after all.
+    Unknown,
+}
+
+impl Cause {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Conflict => "conflict",
+            Self::LocalConflict => "local_conflict",
+            Self::Preempted => "preempted",
+            Self::Fenced => "fenced",
+            Self::SnapshotTooOld => "snapshot_too_old",
+            Self::Disowned => "disowned",
+            Self::Evicted => "evicted",
+            Self::Shed => "shed",
+            Self::Unavailable => "unavailable",
+            Self::TooLarge => "too_large",
+            Self::Unknown => "unknown",
+        }
+    }
+
+    /// Whether the same work is likely to succeed if it is run again at once.
+    pub(crate) fn invites_retry(self) -> bool {
+        use Cause::*;
+        matches!(self, Conflict | LocalConflict | Preempted | Fenced | SnapshotTooOld)
+    }
+}
+
+/// Where a transaction spends its time, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// Waiting for this member to catch up before a synchronized read.
+    Barrier,
+    /// Waiting for a backend.
+    Queue,
+    /// Holding a backend, the client's own pauses included.
+    Execute,
+    /// From hand-off until the verdict is applied here.
+    Commit,
+}
+
+impl Stage {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Barrier => "barrier",
+            Self::Queue => "queue",
+            Self::Execute => "execute",
+            Self::Commit => "commit",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Histogram {
+    /// How many fell at or under each of [`Self::BOUNDS_MICROS`] and above the one before. The
+    /// last counts the rest.
+    pub counts: [u64; 18],
+    pub sum_micros: u64,
+}
+
+impl Histogram {
+    pub const BOUNDS_MICROS: [u64; 17] = [
+        50, 100, 200, 500, 1_000, 2_000, 3_000, 5_000, 10_000, 20_000, 30_000, 50_000, 100_000,
+        200_000, 500_000, 1_000_000, 5_000_000,
+    ];
+
+    pub(crate) fn record(&mut self, time: Duration) {
+        let micros = time.as_micros() as u64;
+        self.counts[Self::BOUNDS_MICROS.partition_point(|&bound| bound < micros)] += 1;
+        self.sum_micros += micros;
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolStats {
+    pub backends: u64,
+    pub idle: u64,
+    /// Kept by a session between its transactions.
+    pub pinned: u64,
+    /// Transactions that wait for a backend.
+    pub queued: u64,
+    /// Transactions that wait for their verdict.
+    pub committing: u64,
+}
+
+/// An attempt that did not commit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Loss {
+    pub cause: Cause,
+    pub table: Option<String>,
+    pub retried: bool,
+}
+
+impl Stats {
+    pub(crate) fn record_loss(&mut self, loss: Loss) {
+        *self.aborts.entry(loss.cause).or_default() += 1;
+        self.retries += u64::from(loss.retried);
+        let tables = &mut self.conflicts_by_table;
+        if let Some(table) = loss.table
+            && (tables.len() < TABLES_MAX || tables.contains_key(&table))
+        {
+            *tables.entry(table).or_default() += 1;
+        }
+    }
+
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.logins += other.logins;
+        self.logins_refused += other.logins_refused;
+        self.commits += other.commits;
+        self.retries += other.retries;
+        for (&cause, count) in &other.aborts {
+            *self.aborts.entry(cause).or_default() += count;
+        }
+        for (table, count) in &other.conflicts_by_table {
+            *self.conflicts_by_table.entry(table.clone()).or_default() += count;
+        }
+        for (&stage, theirs) in &other.latency {
+            let ours = self.latency.entry(stage).or_default();
+            ours.counts.iter_mut().zip(theirs.counts).for_each(|(ours, theirs)| *ours += theirs);
+            ours.sum_micros += theirs.sum_micros;
+        }
+        self.pool.backends += other.pool.backends;
+        self.pool.idle += other.pool.idle;
+        self.pool.pinned += other.pool.pinned;
+        self.pool.queued += other.pool.queued;
+        self.pool.committing += other.pool.committing;
+    }
+}
