@@ -62,7 +62,7 @@ pub fn is_held(shared: &Shared, id: HoldId) -> bool {
 /// Ends a hold. Proposals keep their order, so this lands after the command that asked for it,
 /// and before the needless eviction that [`evict_orphans`] may propose meanwhile.
 pub fn let_go(shared: &Shared, id: HoldId) {
-    shared.propose_unanswered(Command::Unlock(id));
+    shared.announce(Command::Unlock(id));
     shared.advisory.live.lock().remove(&id);
 }
 
@@ -81,7 +81,7 @@ pub fn evict_orphans(shared: &Shared, gone: impl Fn(MemberId) -> bool) {
         let is_ours = hold.member == shared.config.member;
         let is_orphan = if is_ours { !live.contains(&hold.id) } else { gone(hold.member) };
         if is_orphan && evicted.insert(hold.id) {
-            shared.propose_unanswered(Command::Evict(hold.id));
+            shared.announce(Command::Evict(hold.id));
         }
     }
 }

@@ -8,12 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use interlock_link::{ASK_SOCKET_NAME, Answer, Ask};
-use interlock_writeset::{FenceId, HoldId, codec};
+use interlock_writeset::{HoldId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 
-use crate::command::Command;
-use crate::{CommitError, Failure, Replicator, advisory};
+use crate::{CommitError, Failure, Fence, Replicator, advisory};
 
 /// An ask carries at most a small write set.
 const ASK_BYTES_MAX: u32 = 16 << 20;
@@ -42,7 +41,6 @@ pub async fn serve(replicator: Replicator, listener: UnixListener) -> Result<(),
         let mut backend = Backend { replicator: replicator.clone(), fence: None, hold: None };
         replicator.shared.spawn(async move {
             let _ = backend.converse(socket).await;
-            backend.lift_fence();
             backend.let_go();
             Ok(())
         });
@@ -52,7 +50,7 @@ pub async fn serve(replicator: Replicator, listener: UnixListener) -> Result<(),
 struct Backend {
     replicator: Replicator,
     /// The last fence it raised, which may have fallen since.
-    fence: Option<FenceId>,
+    fence: Option<Fence>,
     hold: Option<HoldId>,
 }
 
@@ -89,11 +87,9 @@ impl Backend {
                 Answer::Verdict(self.replicator.commit(Bytes::copy_from_slice(write_set)).await?)
             }
             Ask::Fence { fence, keys } => {
-                if self.fence != Some(fence) {
-                    self.lift_fence();
-                    self.fence = Some(fence);
-                }
-                self.replicator.shared.submit(Command::RaiseFence(fence, keys)).await?;
+                self.fence.take_if(|old| old.id() != fence);
+                let shared = &self.replicator.shared;
+                self.fence.get_or_insert_with(|| Fence::new(shared, fence)).enclose(keys).await?;
                 Answer::Done
             }
             Ask::Outcome(name) => Answer::Outcome(self.replicator.outcome(name).await?),
@@ -117,12 +113,5 @@ impl Backend {
 
     fn let_go(&mut self) -> Option<HoldId> {
         self.hold.take().inspect(|&hold| advisory::let_go(&self.replicator.shared, hold))
-    }
-
-    /// Proposals keep their order, so this lands after the command that raised the fence.
-    fn lift_fence(&mut self) {
-        if let Some(fence) = self.fence.take() {
-            self.replicator.shared.lift_fence(fence);
-        }
     }
 }

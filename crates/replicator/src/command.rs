@@ -8,6 +8,13 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
+/// Whoever waits for a command: a ticket, and the process that drew it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    pub incarnation: u64,
+    pub ticket: Ticket,
+}
+
 /// These are stored in the log: add variants at the end only.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command<'a> {
@@ -20,6 +27,11 @@ pub enum Command<'a> {
     Lock(HoldId, Claim),
     Unlock(HoldId),
     Evict(HoldId),
+    /// Answered when the turn comes.
+    JoinQueue(Key),
+    /// Names the ticket that joined.
+    LeaveQueue(Key, Ticket),
+    EvictHolder(Key, Caller),
 }
 
 impl<'a> Command<'a> {
@@ -41,4 +53,6 @@ pub enum Reply {
     Outcome(Outcome),
     Granted(bool),
     Done,
+    /// A turn has come that others had before.
+    Waited,
 }

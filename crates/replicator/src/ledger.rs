@@ -7,7 +7,8 @@ use interlock_writeset::{MemberId, Position, Verdict, WriteSet, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::apply::{Task, Work};
-use crate::command::{Command, Reply, Ticket};
+use crate::command::{Caller, Command, Reply};
+use crate::turns::Turns;
 
 /// The state a checkpoint holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -18,17 +19,24 @@ pub struct Ledger {
     /// commits that reading on from `index` would not bring back.
     pub stored: Position,
     pub certifier: Certifier,
+    pub turns: Turns,
     repeats: Repeats,
 }
 
 /// What one command came to.
 pub struct Step {
     pub position: Position,
-    /// The incarnation of the process that proposed it.
-    pub incarnation: u64,
-    pub ticket: Ticket,
-    pub reply: Reply,
+    pub caller: Caller,
+    pub effect: Effect,
+}
+
+#[derive(Default)]
+pub struct Effect {
+    /// Nothing, if the caller is to go on waiting or does not wait.
+    pub reply: Option<Reply>,
     pub task: Option<Task>,
+    /// Callers of earlier commands, whose wait for a turn is over.
+    pub released: Vec<Caller>,
 }
 
 impl Ledger {
@@ -45,63 +53,78 @@ impl Ledger {
         };
         for bytes in &proposal.commands {
             let (ticket, command) = Command::decode(bytes)?;
-            let (reply, task) = self.decide(proposal.member, command, bytes)?;
+            let caller = Caller { incarnation: proposal.incarnation, ticket };
+            let effect = self.decide(proposal.member, caller, command, bytes)?;
             let position = self.certifier.position();
-            if matches!(task, Some(Task::Apply(_))) {
+            if matches!(effect.task, Some(Task::Apply(_))) {
                 self.stored = position;
             }
-            each(Step { position, incarnation: proposal.incarnation, ticket, reply, task });
+            each(Step { position, caller, effect });
         }
         Ok(())
     }
 
     fn decide(
         &mut self,
-        proposer: MemberId,
+        member: MemberId,
+        caller: Caller,
         command: Command,
         bytes: &Bytes,
-    ) -> Result<(Reply, Option<Task>), codec::Malformed> {
-        Ok(match command {
+    ) -> Result<Effect, codec::Malformed> {
+        let mut effect = Effect::default();
+        match command {
             Command::Write(encoded) => {
                 let set: WriteSet = codec::decode(encoded)?;
                 let certified = self.certifier.certify(&set);
+                effect.reply = Some(Reply::Verdict(certified.verdict));
                 // A commit that only locked rows is applied too. Until snapshots have moved past
                 // it, every writer of those rows would lose to it.
-                let work = (certified.verdict == Verdict::Commit).then(|| Work {
-                    changes: bytes.slice_ref(set.changes),
-                    depends_on: certified.depends_on,
-                    alone: set.alone,
+                effect.task = (certified.verdict == Verdict::Commit).then(|| {
+                    let changes = bytes.slice_ref(set.changes);
+                    Task::Apply(Work {
+                        changes,
+                        depends_on: certified.depends_on,
+                        alone: set.alone,
+                    })
                 });
-                (Reply::Verdict(certified.verdict), work.map(Task::Apply))
             }
-            // Names are born at the stored position, which must keep ahead of what is forgotten.
             Command::Settle(name) => {
-                (Reply::Outcome(self.certifier.settle(name)), Some(Task::Apply(Work::default())))
+                effect.reply = Some(Reply::Outcome(self.certifier.settle(name)));
+                // Names are born at the stored position, which must keep ahead of what is forgotten.
+                effect.task = Some(Task::Apply(Work::default()));
             }
             Command::RaiseFence(id, keys) => {
-                self.certifier.raise_fence(id, proposer, &keys);
-                (Reply::Done, None)
+                self.certifier.raise_fence(id, member, &keys);
+                effect.reply = Some(Reply::Done);
             }
-            Command::LiftFence(id) => {
-                self.certifier.lift_fence(id);
-                (Reply::Done, None)
-            }
+            Command::LiftFence(id) => self.certifier.lift_fence(id),
             Command::Lock(id, claim) => {
-                (Reply::Granted(self.certifier.lock(Hold { id, member: proposer, claim })), None)
+                effect.reply =
+                    Some(Reply::Granted(self.certifier.lock(Hold { id, member, claim })));
             }
-            Command::Unlock(id) => {
-                self.certifier.unlock(id);
-                (Reply::Done, None)
-            }
+            Command::Unlock(id) => self.certifier.unlock(id),
             // This counts as a commit of the lock's claim, so snapshots must move past it.
             Command::Evict(id) => {
                 self.certifier.evict(id);
-                (Reply::Done, Some(Task::Apply(Work::default())))
+                effect.task = Some(Task::Apply(Work::default()));
             }
             Command::Mark(token) => {
                 self.certifier.advance();
-                (Reply::Done, Some(Task::Mark(token)))
+                (effect.reply, effect.task) = (Some(Reply::Done), Some(Task::Mark(token)));
             }
-        })
+            Command::JoinQueue(key) => {
+                self.certifier.advance();
+                effect.reply = self.turns.join(key, caller).then_some(Reply::Done);
+            }
+            Command::LeaveQueue(key, ticket) => {
+                self.certifier.advance();
+                effect.released = self.turns.leave(key, Caller { ticket, ..caller });
+            }
+            Command::EvictHolder(key, holder) => {
+                self.certifier.advance();
+                effect.released = self.turns.evict(key, holder);
+            }
+        }
+        Ok(effect)
     }
 }

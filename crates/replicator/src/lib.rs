@@ -20,10 +20,12 @@ mod command;
 mod config;
 mod error;
 mod flow;
+mod guards;
 mod ledger;
 mod postgres;
 mod shared;
 mod stats;
+mod turns;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,13 +36,14 @@ pub use checkpoint::install_checkpoint;
 pub use config::{Hooks, MarkHook, PreemptHook, ReplicatorConfig};
 pub use error::{CommitError, Failure, Unavailable};
 pub use flow::Standing;
+pub use guards::{Fence, Turn};
 use interlock_peer::{Index, Peer};
-use interlock_writeset::{Outcome, TransactionId, Verdict, WriteSet, codec};
+use interlock_writeset::{FenceId, Key, Outcome, TransactionId, Verdict, WriteSet, codec};
 pub use stats::{MemberProgress, Stats, Tally};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::command::{Command, Reply};
-use crate::shared::Shared;
+use crate::shared::{Shared, next_ticket};
 
 /// How long the news of losing to a fence is held back while that fence stands. A client that
 /// retries at once would otherwise fill the log with losers.
@@ -104,12 +107,23 @@ impl Replicator {
     /// Puts an encoded write set through the log, and returns its verdict once that position is
     /// visible here. A loser waits too, so that its retry sees the winner.
     pub async fn commit(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
+        self.commit_in_turn(write_set, Vec::new()).await
+    }
+
+    /// Like [`commit`](Self::commit), and passes `turns` on right behind the write set.
+    pub async fn commit_in_turn(
+        &self,
+        write_set: Bytes,
+        turns: Vec<Turn>,
+    ) -> Result<Verdict, CommitError> {
         if write_set.len() > self.shared.config.write_set_bytes_max {
             return Err(CommitError::TooLarge);
         }
         // An entry that no member can read would stop them all.
         codec::decode::<WriteSet>(&write_set).map_err(|_| CommitError::Malformed)?;
-        let Reply::Verdict(verdict) = self.shared.submit(Command::Write(&write_set)).await? else {
+        let reply = self.shared.propose(next_ticket(), Command::Write(&write_set)).await?;
+        drop((write_set, turns));
+        let Reply::Verdict(verdict) = reply.await.map_err(|_| CommitError::Unknown)? else {
             unreachable!("a write set is answered with a verdict");
         };
         if let Verdict::Fenced { fence, .. } = verdict {
@@ -118,6 +132,16 @@ impl Replicator {
             let _ = tokio::time::timeout(FENCE_PATIENCE, lifted).await;
         }
         Ok(verdict)
+    }
+
+    /// Waits for a turn at the row with this key. A snapshot taken then sees all earlier turns.
+    pub async fn turn(&self, key: Key) -> Result<Turn, CommitError> {
+        Turn::take(&self.shared, key).await
+    }
+
+    /// A fence around nothing yet. `id` must be drawn at random.
+    pub fn fence(&self, id: FenceId) -> Fence {
+        Fence::new(&self.shared, id)
     }
 
     /// Settles what became of a transaction. One that has not committed now never will.

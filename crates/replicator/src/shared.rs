@@ -43,6 +43,10 @@ struct InFlight {
     _room: OwnedSemaphorePermit,
 }
 
+pub fn next_ticket() -> Ticket {
+    Ticket(NEXT_TICKET.fetch_add(1, Relaxed))
+}
+
 pub fn has_leader(status: &PeerStatus) -> bool {
     status.has_quorum && status.leader.is_some()
 }
@@ -146,7 +150,15 @@ impl Shared {
 
     /// Proposes a command, and waits until it is applied here.
     pub async fn submit(&self, command: Command<'_>) -> Result<Reply, CommitError> {
-        let ticket = Ticket(NEXT_TICKET.fetch_add(1, Relaxed));
+        self.propose(next_ticket(), command).await?.await.map_err(|_| CommitError::Unknown)
+    }
+
+    /// Proposes a command. The receiver fails if its fate can no longer be learned.
+    pub async fn propose(
+        &self,
+        ticket: Ticket,
+        command: Command<'_>,
+    ) -> Result<oneshot::Receiver<Reply>, CommitError> {
         let bytes = command.encode(ticket);
         let room = self.admit(bytes.len()).await.map_err(CommitError::Refused)?;
         let (waiter, reply) = oneshot::channel();
@@ -160,7 +172,7 @@ impl Shared {
             in_flight.insert(ticket, InFlight { waiter: Some(waiter), _room: room });
         }
         self.peer.propose(bytes);
-        reply.await.map_err(|_| CommitError::Unknown)
+        Ok(reply)
     }
 
     /// Waits for room, and for a leader: a command that was never proposed can be refused
@@ -210,12 +222,9 @@ impl Shared {
         self.in_flight.lock().len()
     }
 
-    pub fn lift_fence(&self, fence: FenceId) {
-        self.propose_unanswered(Command::LiftFence(fence));
-    }
-
-    pub fn propose_unanswered(&self, command: Command) {
-        self.peer.propose(command.encode(Ticket(NEXT_TICKET.fetch_add(1, Relaxed))));
+    /// Proposes a command that nobody waits for. Each undoes one that had to wait for room.
+    pub fn announce(&self, command: Command) {
+        self.peer.propose(command.encode(next_ticket()));
     }
 
     pub fn set_fences(&self, fences: &[Fence]) {

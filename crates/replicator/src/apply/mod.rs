@@ -10,16 +10,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use interlock_peer::{Committed, Index};
-use interlock_writeset::Position;
+use interlock_writeset::{Key, Position};
 pub use schedule::{Task, Work};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
 
 use self::applier::Applier;
 use self::blockers::Blockers;
 use self::schedule::{Batch, Next, Schedule};
-use crate::command::{Reply, Ticket};
-use crate::ledger::Ledger;
+use crate::command::{Caller, Command, Reply, Ticket};
+use crate::ledger::{Ledger, Step};
 use crate::postgres::Connection;
 use crate::shared::{Applied, Shared};
 use crate::{Failure, Tally};
@@ -32,6 +33,9 @@ const CAP_STEP: Duration = Duration::from_millis(5);
 
 /// How long apply stands still for a mark.
 const MARK_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Whoever holds a turn at two looks this far apart loses it.
+const TURN_LOOK: Duration = Duration::from_millis(50);
 
 /// Asks for a copy of the ledger as it stands between two entries.
 pub type LedgerRequests = mpsc::Sender<oneshot::Sender<Ledger>>;
@@ -115,6 +119,9 @@ impl Follower {
     ) -> Result<(), Failure> {
         let mut reader = self.shared.peer.reader(self.ledger.index);
         let mut pace = self.shared.pace.subscribe();
+        let mut looks = tokio::time::interval(TURN_LOOK);
+        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut holders = Vec::new();
         loop {
             self.dispatch().await;
             let limit = *pace.borrow_and_update();
@@ -132,6 +139,7 @@ impl Follower {
                 entries = reader.next(READ_BYTES), if self.schedule.has_room() => {
                     self.certify(&entries.map_err(|error| Failure::Log(error.to_string()))?)?;
                 }
+                _ = looks.tick(), if !self.ledger.turns.is_empty() => self.evict(&mut holders),
                 _ = pace.changed(), if paced => {}
                 () = async { tokio::time::sleep(CAP_STEP).await }, if capped => {}
             }
@@ -141,11 +149,16 @@ impl Follower {
     fn certify(&mut self, entries: &[Committed]) -> Result<(), Failure> {
         let me = self.shared.peer.incarnation();
         for entry in entries {
-            let read = self.ledger.read(entry, |step| {
-                self.tally.count(step.reply);
-                self.schedule.push(step.position, step.task);
-                if step.incarnation == me {
-                    self.replies.push_back((step.position, step.ticket, step.reply));
+            let read = self.ledger.read(entry, |Step { position, caller, effect }| {
+                self.schedule.push(position, effect.task);
+                let released = effect.released.into_iter().map(|other| (other, Reply::Waited));
+                for (caller, reply) in
+                    effect.reply.map(|it| (caller, it)).into_iter().chain(released)
+                {
+                    self.tally.count(reply);
+                    if caller.incarnation == me {
+                        self.replies.push_back((position, caller.ticket, reply));
+                    }
                 }
             });
             read.map_err(|error| Failure::Log(format!("entry {}: {error}", entry.index)))?;
@@ -157,6 +170,19 @@ impl Follower {
         self.tally.history = self.ledger.certifier.history_len() as u64;
         self.tally.horizon = self.ledger.certifier.horizon();
         Ok(())
+    }
+
+    /// Takes the turn from those of `holders` that still keep this member's contenders waiting,
+    /// and notes who holds the turns now.
+    fn evict(&self, holders: &mut Vec<(Key, Caller)>) {
+        let now: Vec<_> = self.ledger.turns.in_the_way_of(self.shared.peer.incarnation()).collect();
+        let before = std::mem::replace(holders, now);
+        for &(key, holder) in holders.iter() {
+            let found = before.binary_search_by_key(&key, |&(key, _)| key);
+            if found.is_ok_and(|at| before[at].1 == holder) {
+                self.shared.announce(Command::EvictHolder(key, holder));
+            }
+        }
     }
 
     async fn dispatch(&mut self) {

@@ -19,6 +19,7 @@ pub use monitor::{Monitor, Standing};
 use self::fences::FenceWatch;
 use self::monitor::{Gossip, Observation};
 use self::pace::Pace;
+use crate::command::Command;
 use crate::shared::{Shared, has_leader};
 use crate::{Failure, advisory};
 
@@ -114,7 +115,7 @@ impl Control {
                 false => monitor.is_gone(now, holder),
             };
             let due = self.fences.due(now, &shared.fences.borrow(), gone);
-            due.into_iter().for_each(|fence| shared.lift_fence(fence));
+            due.into_iter().for_each(|fence| shared.announce(Command::LiftFence(fence)));
             // A follower may merely be deaf to a member that the leader hears well.
             advisory::evict_orphans(&shared, |holder| leads && monitor.is_gone(now, holder));
         }
