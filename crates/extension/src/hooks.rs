@@ -9,7 +9,7 @@ use pgrx::{pg_guard, pg_sys};
 use crate::backend::Local;
 use crate::settings::is_client;
 use crate::transaction::{self, hand_off};
-use crate::{position, rows, session};
+use crate::{position, rows, session, wal_writer};
 use crate::{schema, sequences};
 
 /// The hooks that other libraries installed before ours.
@@ -69,6 +69,7 @@ unsafe extern "C-unwind" fn memory_request() {
         unsafe { pg_guard_ffi_boundary(|| next()) };
     }
     position::request_memory();
+    wal_writer::request_memory();
     sequences::request_memory();
     schema::worker::request_memory();
 }
@@ -80,6 +81,7 @@ unsafe extern "C-unwind" fn memory_startup() {
         unsafe { pg_guard_ffi_boundary(|| next()) };
     }
     position::attach_memory();
+    wal_writer::attach_memory();
     sequences::attach_memory();
     schema::worker::attach_memory();
 }

@@ -24,6 +24,7 @@ mod settings;
 mod table;
 mod transaction;
 mod values;
+mod wal_writer;
 
 use pgrx::{pg_guard, pg_sys};
 

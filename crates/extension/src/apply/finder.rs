@@ -115,6 +115,25 @@ impl Finder {
         wanted.into_iter().map(|(identity, (_, found))| (identity, found)).collect()
     }
 
+    /// Asks for the page of the first row that the index has under this identity.
+    pub fn prefetch(&mut self, table: &Table, identity: &[u8]) {
+        self.restart(table, identity);
+        let Scan::Index { scan, .. } = self.scan else { return };
+        // SAFETY: the scan is open.
+        unsafe {
+            let before = pg_sys::MemoryContextSwitchTo(self.memory);
+            if let Some(&tid) =
+                pg_sys::index_getnext_tid(scan, ScanDirection::ForwardScanDirection).as_ref()
+            {
+                super::prefetch::page(
+                    (*scan).heapRelation,
+                    pgrx::itemptr::item_pointer_get_both(tid).0,
+                );
+            }
+            pg_sys::MemoryContextSwitchTo(before);
+        }
+    }
+
     /// Starts over with the rows that may have this identity. Allocates in the current context.
     fn restart(&mut self, table: &Table, identity: &[u8]) {
         match &mut self.scan {

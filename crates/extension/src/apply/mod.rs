@@ -2,26 +2,29 @@
 
 mod blockers;
 mod finder;
+mod prefetch;
 mod target;
 
 pub use blockers::open_relation;
-use interlock_changes::{Change, Rows};
+use interlock_changes::{Change, Row, Rows, stream};
 use interlock_link::{Batch, Changes};
 use interlock_writeset::codec;
 use pgrx::pg_sys::{self, Datum};
+use prefetch::Walk;
 use rustc_hash::FxHashMap;
 use target::Target;
 
 use crate::backend::Scratch;
 use crate::settings::require_applier;
 use crate::values::{mismatch, well_formed};
-use crate::{position, schema, sequences, session, sql_function};
+use crate::{position, schema, sequences, session, sql_function, wal_writer};
 
 sql_function!("interlock_apply", apply);
 
 /// Everything happens in the caller's transaction, so after an error nothing has.
 unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
     require_applier("interlock.apply()");
+    wal_writer::leave_asleep();
     // SAFETY: the function is strict, and its one argument is a `bytea` that outlives the call.
     let bytes = unsafe {
         let argument = (*call).args.as_slice(1)[0].value;
@@ -32,6 +35,10 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
     if position::visible() < batch.upto {
         let mut applier =
             Applier { targets: FxHashMap::default(), snapshot: None, memory: Scratch::new() };
+        if prefetch::is_worthwhile() {
+            applier.prefetch(&batch, Walk::Leaves);
+            applier.prefetch(&batch, Walk::Rows);
+        }
         applier.apply_all(&batch.early);
         position::wait_for(batch.after);
         if position::visible() != batch.after {
@@ -72,15 +79,40 @@ impl<'a> Applier<'a> {
         }
     }
 
-    fn apply_rows(&mut self, Rows { schema, table, rows }: Rows<'a>) {
-        // SAFETY: registering copies the snapshot, and it is kept until the finders are closed.
+    fn apply_rows(&mut self, rows: Rows<'a>) {
+        let (target, snapshot, memory) = self.target(rows);
+        // SAFETY: the snapshot is a copy, and is kept until the finders are closed.
+        unsafe { target.apply(rows.rows, snapshot, memory) };
+    }
+
+    /// Stops at the first change that is not to rows, as tables may be different after it.
+    fn prefetch(&mut self, batch: &Batch<'a>, walk: Walk) {
+        let changes = batch.early.iter().chain(&batch.late).flat_map(|it| Change::read_all(it.0));
+        let tables = changes.map_while(|change| match change {
+            Ok(Change::Rows(rows)) => Some(rows),
+            _ => None,
+        });
+        let rows =
+            tables.flat_map(|table| stream::read::<Row>(table.rows).map(move |row| (table, row)));
+        for (table, row) in rows.take(prefetch::ROWS_MAX) {
+            let (target, snapshot, memory) = self.target(table);
+            // SAFETY: as in `apply_rows`.
+            unsafe { target.prefetch(well_formed(row), walk, snapshot, memory) };
+        }
+    }
+
+    fn target(
+        &mut self,
+        Rows { schema, table, .. }: Rows<'a>,
+    ) -> (&mut Target, pg_sys::Snapshot, &Scratch) {
+        // SAFETY: a transaction is running, and the caller's memory outlasts the batch.
         unsafe {
             let snapshot = *self
                 .snapshot
                 .get_or_insert_with(|| pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot()));
             let target =
                 self.targets.entry((schema, table)).or_insert_with(|| Target::open(schema, table));
-            target.apply(rows, snapshot, &self.memory);
+            (target, snapshot, &self.memory)
         }
     }
 

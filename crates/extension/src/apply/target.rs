@@ -11,6 +11,7 @@ use pgrx::pg_sys::{self, Oid, Relation, Snapshot};
 
 use super::blockers::{open_relation, report_holders};
 use super::finder::Finder;
+use super::prefetch::{self, Walk};
 use crate::backend::Scratch;
 use crate::compat;
 use crate::table::{OpenIndexes, Table, Tuple, Version, tid_of};
@@ -181,6 +182,46 @@ impl Target {
                     is_unchanged,
                     info,
                 );
+            }
+        }
+    }
+
+    /// Asks for the pages that applying `row` will read. Indexes that must be computed are left
+    /// out, and so are the new entries of an update, which mostly needs none.
+    ///
+    /// # Safety
+    /// As for [`Self::apply`].
+    pub unsafe fn prefetch(&mut self, row: Row, walk: Walk, snapshot: Snapshot, memory: &Scratch) {
+        let table = &*self.table;
+        let (known, only) = match (row, table.finder()) {
+            (Row::Insert(values), _) => (values, None),
+            (Row::Update { identity, .. } | Row::Delete { identity }, Some(at)) => {
+                (identity, Some(at))
+            }
+            (_, None) => return,
+        };
+        // SAFETY: the relation and its indexes are open, and the finder is closed before them.
+        unsafe {
+            match walk {
+                Walk::Leaves => memory.run(|| {
+                    self.tuple.clear(table.columns.len());
+                    table.read(known, &mut self.tuple);
+                    for (at, index) in table.indexes.iter().enumerate() {
+                        if index.lookup.is_some()
+                            && only.is_none_or(|only| only == at)
+                            && let Some(mut entry) = self.indexes.entry(table, at, &self.tuple)
+                        {
+                            prefetch::leaf(self.indexes.open(table, at).0, &mut entry);
+                        }
+                    }
+                }),
+                Walk::Rows if only.is_some() => {
+                    let finder = self.finder.get_or_insert_with(|| {
+                        Finder::open(self.relation, table, &mut self.indexes, snapshot)
+                    });
+                    memory.run(|| finder.prefetch(table, known));
+                }
+                Walk::Rows => {}
             }
         }
     }

@@ -1,0 +1,115 @@
+//! Asks the disk for a batch's pages all at once, when the data does not fit in memory.
+//!
+//! Applying reads one page at a time: an index leaf, then the row it points to. With a disk behind
+//! each, that is a few thousand rows a second however much the disk could do side by side. So the
+//! batch is walked twice beforehand. The first walk asks for the leaves, and the second, which
+//! finds those arriving, asks for the rows. Both are only hints, and cannot change what is applied.
+
+use std::ffi::c_int;
+
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{self, BlockNumber, Relation};
+
+use crate::backend::Local;
+use crate::compat::{self, BtreePage};
+use crate::table::Entry;
+
+/// Rows of one batch that are prefetched. More would push the first pages out again, and a
+/// transaction that large mostly writes neighbouring rows.
+pub const ROWS_MAX: usize = 4096;
+
+/// Batches that go on prefetching after the last one that read from the disk. In memory the extra
+/// walks only cost time, but a quiet batch or two says little.
+const PATIENCE_BATCHES: u32 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Walk {
+    Leaves,
+    Rows,
+}
+
+#[derive(Clone, Copy)]
+struct History {
+    buffer_misses: i64,
+    disk_reads: i64,
+    batches_left: u32,
+}
+
+static HISTORY: Local<History> =
+    Local::new(History { buffer_misses: 0, disk_reads: 0, batches_left: 0 });
+
+/// Whether this applier has lately had to go to the disk. Call it once for each batch.
+pub fn is_worthwhile() -> bool {
+    HISTORY.with(|history| {
+        history.batches_left = history.batches_left.saturating_sub(1);
+        // SAFETY: a plain global.
+        let buffer_misses = unsafe { pg_sys::pgBufferUsage.shared_blks_read };
+        // A miss in PostgreSQL's buffers may still be a hit in the kernel's, so the kernel is asked.
+        if std::mem::replace(&mut history.buffer_misses, buffer_misses) != buffer_misses {
+            // SAFETY: zeroes are a valid record, and the call writes only to it.
+            let disk_reads = unsafe {
+                let mut usage = std::mem::zeroed::<libc::rusage>();
+                libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+                usage.ru_inblock
+            };
+            if std::mem::replace(&mut history.disk_reads, disk_reads) != disk_reads {
+                history.batches_left = PATIENCE_BATCHES;
+            }
+        }
+        history.batches_left > 0
+    })
+}
+
+/// # Safety
+/// `relation` is open.
+pub unsafe fn page(relation: Relation, block: BlockNumber) {
+    // SAFETY: as the caller promises.
+    unsafe { pg_sys::PrefetchBuffer(relation, pg_sys::ForkNumber::MAIN_FORKNUM, block) };
+}
+
+/// Asks for the leaf of a B-tree where `entry` belongs. The pages above it are few, and are read.
+///
+/// # Safety
+/// `index` is an open B-tree, and `entry` was made for it.
+pub unsafe fn leaf(index: Relation, entry: &mut Entry) {
+    // SAFETY: each page is locked while it is read. Following a link to a page that has since been
+    // split or deleted finds the wrong leaf, which is harmless.
+    unsafe {
+        let tuple = pg_sys::index_form_tuple(
+            (*index).rd_att,
+            entry.datums.as_mut_ptr(),
+            entry.nulls.as_mut_ptr(),
+        );
+        // A key ends in the place of its row. That is not known yet, and new rows mostly go last.
+        pgrx::itemptr::item_pointer_set_all(&mut (*tuple).t_tid, BlockNumber::MAX - 1, 1);
+        let key = pg_guard_ffi_boundary(|| compat::_bt_mkscankey(index, tuple));
+        let shared = pg_sys::BUFFER_LOCK_SHARE as c_int;
+        let mut buffer = pg_guard_ffi_boundary(|| compat::_bt_getroot(index, shared));
+        while buffer != pg_sys::InvalidBuffer as pg_sys::Buffer {
+            let inner = pg_sys::BufferGetPage(buffer);
+            let step = BtreePage::inner(inner).map(|BtreePage { level, children }| {
+                // The first child has no lower bound, so the search is among the others.
+                let (mut low, mut high) = (*children.start(), *children.end());
+                while low < high {
+                    let middle = high - (high - low) / 2;
+                    if pg_guard_ffi_boundary(|| compat::_bt_compare(index, key, inner, middle)) >= 0
+                    {
+                        low = middle;
+                    } else {
+                        high = middle - 1;
+                    }
+                }
+                let link = pg_sys::PageGetItem(inner, pg_sys::PageGetItemId(inner, low))
+                    .cast::<pg_sys::IndexTupleData>();
+                (level, pgrx::itemptr::item_pointer_get_block_number_no_check((*link).t_tid))
+            });
+            pg_sys::UnlockReleaseBuffer(buffer);
+            let Some((level, child)) = step else { return };
+            if level == 1 {
+                return page(index, child);
+            }
+            buffer = pg_sys::ReadBuffer(index, child);
+            pg_sys::LockBuffer(buffer, shared);
+        }
+    }
+}
