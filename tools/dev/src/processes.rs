@@ -178,43 +178,19 @@ impl Family {
     /// Kills every process before any can react to the death of another.
     pub fn kill(&self) -> Result<()> {
         let processes = self.pause();
-        let segments: BTreeSet<_> = processes.iter().flat_map(|&p| shared_memory(p)).collect();
+        let segments: BTreeSet<_> = processes.iter().filter_map(|&p| shared_memory(p)).collect();
         processes.iter().for_each(|process| process.signal(Signal::SIGKILL));
-        segments.into_iter().for_each(Segment::remove);
+        for segment in segments {
+            // SAFETY: IPC_RMID does not use the buffer.
+            unsafe { libc::shmctl(segment, libc::IPC_RMID, std::ptr::null_mut()) };
+        }
         processes.into_iter().try_for_each(Process::wait_for_exit)
     }
 }
 
-/// Shared memory that outlives a killed PostgreSQL. A machine has room for only a few thousand.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Segment {
-    SystemV(i32),
-    Posix(String),
-}
-
-fn shared_memory(process: Process) -> Vec<Segment> {
-    let maps = fs::read_to_string(format!("/proc/{}/maps", process.pid)).unwrap_or_default();
-    let segment = |line: &str| {
-        let mut fields = line.split_whitespace().skip(4);
-        match (fields.next()?, fields.next()?) {
-            (id, path) if path.starts_with("/SYSV") => id.parse().ok().map(Segment::SystemV),
-            (_, path) if path.starts_with("/dev/shm/PostgreSQL.") => {
-                Some(Segment::Posix(path.to_owned()))
-            }
-            _ => None,
-        }
-    };
-    maps.lines().filter_map(segment).collect()
-}
-
-impl Segment {
-    fn remove(self) {
-        match self {
-            Self::SystemV(id) => {
-                // SAFETY: IPC_RMID does not use the buffer.
-                unsafe { libc::shmctl(id, libc::IPC_RMID, std::ptr::null_mut()) };
-            }
-            Self::Posix(path) => drop(fs::remove_file(path)),
-        }
-    }
+/// The System V segment that a process of PostgreSQL has attached. It would outlive a kill, and a
+/// machine has room for only a few thousand.
+fn shared_memory(process: Process) -> Option<i32> {
+    let maps = fs::read_to_string(format!("/proc/{}/maps", process.pid)).ok()?;
+    maps.lines().find(|line| line.contains(" /SYSV"))?.split_whitespace().nth(4)?.parse().ok()
 }
