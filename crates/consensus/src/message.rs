@@ -102,7 +102,9 @@ pub enum Body {
     Resign {
         term: Term,
     },
-    Propose(Parcel),
+    Propose {
+        entries: Vec<Parcel>,
+    },
     Read {
         ticket: u64,
     },
@@ -138,8 +140,7 @@ pub enum Lane {
 impl Body {
     fn parcels_mut(&mut self) -> &mut [Parcel] {
         match self {
-            Self::Append { entries, .. } => entries,
-            Self::Propose(parcel) => std::slice::from_mut(parcel),
+            Self::Append { entries, .. } | Self::Propose { entries } => entries,
             _ => &mut [],
         }
     }
@@ -157,9 +158,8 @@ impl Body {
                     && [after.1].into_iter().chain(terms).chain([*term]).is_sorted()
                     && entries.iter().all(is_readable)
             }
-            Self::Propose(parcel) => {
-                is_readable(parcel) && Head::peek_proposal(&parcel.head).is_some()
-            }
+            Self::Propose { entries } => (entries.iter())
+                .all(|parcel| is_readable(parcel) && Head::peek_proposal(&parcel.head).is_some()),
             Self::Mismatch { term, index, hint } => {
                 is_term(term) && *index < COUNTER_MAX && hint.0 <= *index
             }
@@ -191,7 +191,7 @@ impl Message {
             | Body::Appended { .. }
             | Body::Mismatch { .. }
             | Body::Commit { .. }
-            | Body::Propose(_) => Lane::Bulk,
+            | Body::Propose { .. } => Lane::Bulk,
             _ => Lane::Control,
         }
     }

@@ -79,7 +79,10 @@ impl PeerStatus {
 
 fn describe(waiting: &Waiting, recovering: bool) -> String {
     let (Waiting::Majority { absent } | Waiting::Everyone { absent } | Waiting::Leader { absent }) =
-        waiting;
+        waiting
+    else {
+        return "the leader to commit, and to hear this member".into();
+    };
     let list = absent.iter().map(MemberId::to_string).collect::<Vec<_>>().join(", ");
     match waiting {
         _ if recovering && !absent.is_empty() => format!("every survivor (no word from {list})"),
@@ -88,7 +91,7 @@ fn describe(waiting: &Waiting, recovering: bool) -> String {
             "all members (no word from {list}), because too many have restarted and a disk cannot \
              tell whether it is an old copy; if none is, run `interlock vouch`"
         ),
-        Waiting::Leader { .. } if absent.is_empty() => "an election".into(),
-        Waiting::Leader { .. } => format!("a leader within reach (no word from {list})"),
+        _ if absent.is_empty() => "an election".into(),
+        _ => format!("a leader within reach (no word from {list})"),
     }
 }

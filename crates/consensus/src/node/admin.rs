@@ -72,7 +72,10 @@ impl Node {
 
     /// What a member needs to go on from a copy of the state at the committed entry `index`.
     pub fn base_at(&self, index: Index) -> Option<LogBase> {
-        let term = self.outline().term(index).filter(|_| index <= self.commit())?;
+        // After a restart the state may be ahead of the commit index that was flushed, and the
+        // group may need this very transfer to commit again. A leader's log has all commits.
+        let is_sure = self.leading.is_some() || index <= self.commit().max(self.following.matched);
+        let term = self.outline().term(index).filter(|_| is_sure)?;
         Some(LogBase { index, term, membership: self.outline().pin(index)?.clone() })
     }
 

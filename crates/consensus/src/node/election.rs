@@ -102,7 +102,14 @@ impl Node {
         match body {
             // raft-rs would vote for the same member twice in a term. But that member may have
             // forgotten that it won, and would then fill one term with two different logs.
-            Body::Canvass { term, .. } if term == self.term() && self.raft.vote == from.0 => {}
+            Body::Canvass { term, trial, .. }
+                if term == self.term() && self.raft.vote == from.0 =>
+            {
+                if trial {
+                    // It learns from this that it has used the term already.
+                    self.send(from, Body::Deny { term, trial, commit: (0, 0) });
+                }
+            }
             Body::Grant { term, trial, candidate } => {
                 if candidate == self.incarnation {
                     self.count_grant(from, trust, term, trial);

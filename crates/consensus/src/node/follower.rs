@@ -1,10 +1,11 @@
 //! Following a leader, and sending it this member's commands.
 
+use std::mem;
 use std::time::Duration;
 
 use interlock_writeset::MemberId;
 
-use super::Node;
+use super::{APPEND_BYTES_MAX, Node};
 use crate::{Body, Heartbeat, Index, Parcel, Term, Trust};
 
 /// How long commands wait for an acknowledgement to travel with, before they go alone.
@@ -105,9 +106,16 @@ impl Node {
             return;
         }
         self.following.gathering_since = None;
+        // In as few messages as possible: all that follow a lost or late one are wasted.
+        let (mut entries, mut bytes) = (Vec::new(), 0);
         for entry in self.proposer.take_unsent(self.now) {
-            let parcel = Parcel { term: 0, head: entry.head, body: entry.body };
-            self.send(leader, Body::Propose(parcel));
+            if bytes > APPEND_BYTES_MAX {
+                bytes = 0;
+                self.send(leader, Body::Propose { entries: mem::take(&mut entries) });
+            }
+            bytes += entry.weight_bytes();
+            entries.push(Parcel { term: 0, head: entry.head, body: entry.body });
         }
+        self.send(leader, Body::Propose { entries });
     }
 }

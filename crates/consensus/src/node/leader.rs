@@ -8,6 +8,7 @@ use raft::ProgressState;
 use raft::eraftpb::MessageType as Kind;
 
 use super::reads::Confirming;
+use super::roll_call::RollCall;
 use super::rounds::Rounds;
 use super::translate::raft_message;
 use super::{APPEND_BYTES_MAX, Node};
@@ -27,12 +28,20 @@ pub struct Follower {
     pub trust: Trust,
     pub heard_at: Option<Duration>,
     pub pulse: u64,
+    /// Its acknowledgements count although it may still be a suspect.
+    pub answered_roll: bool,
     advanced_at: Duration,
 }
 
 impl Default for Follower {
     fn default() -> Self {
-        Self { trust: Trust::Blank, heard_at: None, pulse: 0, advanced_at: Duration::ZERO }
+        Self {
+            trust: Trust::Blank,
+            heard_at: None,
+            pulse: 0,
+            answered_roll: false,
+            advanced_at: Duration::ZERO,
+        }
     }
 }
 
@@ -41,6 +50,7 @@ pub struct Leading {
     pub followers: BTreeMap<MemberId, Follower>,
     pub rounds: Rounds,
     pub reads: Confirming,
+    pub roll_call: RollCall,
     since: Duration,
     handing_over_since: Duration,
     slow_disk_strikes: u32,
@@ -70,12 +80,14 @@ impl Node {
         own: T,
         of: impl Fn(MemberId, Follower) -> T,
     ) -> Option<T> {
+        let passed = self.leading.as_ref().is_some_and(|leading| leading.roll_call.passed);
+        let raised = |trust, answered_roll| if answered_roll { Trust::Trusted } else { trust };
         let standing = |&voter: &MemberId| {
             if voter == self.id {
-                return (own, self.trust());
+                return (own, raised(self.trust(), passed));
             }
             let follower = self.follower(voter);
-            (of(voter, follower), follower.trust)
+            (of(voter, follower), raised(follower.trust, follower.answered_roll))
         };
         reached(self.membership.voters.iter().map(standing).collect())
     }
@@ -112,6 +124,9 @@ impl Node {
         if !self.membership.addresses.contains_key(&from) {
             return;
         }
+        if !leading.followers.contains_key(&from) {
+            leading.roll_call.pulse = None;
+        }
         let follower = leading.followers.entry(from).or_default();
         follower.trust = follower.trust.max(trust);
         follower.heard_at = Some(self.now);
@@ -122,6 +137,7 @@ impl Node {
                     follower.advanced_at = self.now;
                     self.nudge(from, body);
                 }
+                self.finish_roll_call();
             }
             Body::Appended { .. } => {
                 if index > matched {
@@ -202,6 +218,7 @@ impl Node {
         if self.is_of_this_term(self.commit()) {
             self.working_at = self.working_at.max(heard_at);
         }
+        self.start_roll_call();
         self.send_heartbeats();
         self.watch_own_disk();
         self.promote_learner();

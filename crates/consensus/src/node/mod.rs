@@ -9,6 +9,7 @@ mod election;
 mod follower;
 mod leader;
 mod reads;
+mod roll_call;
 mod rounds;
 mod status;
 mod translate;
@@ -166,7 +167,7 @@ impl Node {
                 self.hear_election(from, trust, body);
             }
             Body::Resign { term } if term == self.raft.term => self.disconnected(from),
-            Body::Propose(parcel) => self.accept_proposal(from, parcel),
+            Body::Propose { entries } => self.accept_proposals(from, entries),
             Body::Read { ticket } => self.accept_read(from, incarnation, ticket),
             Body::ReadAt { asker, ticket, index } if asker == self.incarnation => {
                 self.finish_read(ticket, index);

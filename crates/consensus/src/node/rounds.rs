@@ -35,11 +35,14 @@ pub struct Rounds {
 }
 
 impl Node {
-    pub(super) fn accept_proposal(&mut self, from: MemberId, parcel: Parcel) {
+    pub(super) fn accept_proposals(&mut self, from: MemberId, parcels: Vec<Parcel>) {
         let Some(rounds) = self.leading.as_mut().map(|leading| &mut leading.rounds) else { return };
-        if self.membership.addresses.contains_key(&from)
-            && rounds.gathered_bytes < GATHERED_BYTES_MAX
+        if !self.membership.addresses.contains_key(&from)
+            || rounds.gathered_bytes > GATHERED_BYTES_MAX
         {
+            return;
+        }
+        for parcel in parcels {
             let entry = Entry { head: parcel.head, body: parcel.body, ..Entry::default() };
             rounds.gathered_bytes += entry.weight_bytes();
             rounds.gathered.push(entry);

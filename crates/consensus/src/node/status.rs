@@ -29,6 +29,8 @@ pub enum Waiting {
     Everyone { absent: Vec<MemberId> },
     /// A majority is in touch, and has elected nobody that this member can reach.
     Leader { absent: Vec<MemberId> },
+    /// This member hears a leader that cannot commit yet, or that does not hear this member.
+    Commit,
 }
 
 impl Node {
@@ -52,6 +54,9 @@ impl Node {
     }
 
     fn waiting(&self) -> Waiting {
+        if self.leader().is_some_and(|leader| leader != self.id) {
+            return Waiting::Commit;
+        }
         let is_heard = |voter: &MemberId| {
             let contact = self.contacts.get(voter);
             contact

@@ -1,0 +1,80 @@
+//! Runs the simulation, the fuzzers or the model for longer than the tests do.
+
+use std::process::ExitCode;
+
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use interlock_simulation::model::Restarts;
+use interlock_simulation::{Bug, Tally, fuzz, run_seeds, simulate};
+
+#[derive(Parser)]
+struct Cli {
+    #[arg(long, global = true, default_value_t = 4)]
+    threads: usize,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs groups under random faults, and checks the promises.
+    Faults {
+        #[command(flatten)]
+        seeds: Seeds,
+        /// Plants a bug, which should then be caught.
+        #[arg(long, value_enum)]
+        plant: Option<Bug>,
+        /// Prints every fault and message.
+        #[arg(long)]
+        trace: bool,
+    },
+    /// Feeds running members garbled messages.
+    FuzzPeers(Seeds),
+    /// Opens and reads damaged logs.
+    FuzzLog(Seeds),
+    /// Checks the rule for restarted members exhaustively.
+    Model(Restarts),
+}
+
+#[derive(Args)]
+struct Seeds {
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    #[arg(long, default_value_t = 1000)]
+    count: u64,
+    /// Stops after this many seeds have failed.
+    #[arg(long, default_value_t = 1)]
+    failures: usize,
+}
+
+fn main() -> ExitCode {
+    let Cli { threads, command } = Cli::parse();
+    let passed = match command {
+        Command::Faults { seeds, plant, trace } => {
+            let planted = plant.and_then(|bug| bug.to_possible_value());
+            let mode =
+                planted.map_or("faults".into(), |bug| format!("faults --plant {}", bug.get_name()));
+            run(&mode, &seeds, threads, |seed| simulate(seed, plant, trace))
+        }
+        Command::FuzzPeers(seeds) => run("fuzz-peers", &seeds, threads, fuzz::peer_protocol),
+        Command::FuzzLog(seeds) => run("fuzz-log", &seeds, threads, fuzz::log_reader),
+        Command::Model(model) => {
+            let verdict = model.check(threads);
+            println!(
+                "{} states; a forgetful member can be cleared: {}",
+                verdict.states, verdict.heals
+            );
+            verdict.counterexample.iter().flatten().for_each(|step| println!("unsafe: {step:?}"));
+            verdict.counterexample.is_none()
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(mode: &str, seeds: &Seeds, threads: usize, each: impl Fn(u64) -> Tally + Sync) -> bool {
+    let range = seeds.first..seeds.first.saturating_add(seeds.count);
+    let (tally, failures) = run_seeds(range, threads, seeds.failures, each);
+    print!("{tally}");
+    failures.iter().for_each(|failure| println!("{}", failure.report(mode)));
+    println!("{} of {} seeds failed", failures.len(), tally.get("seeds"));
+    failures.is_empty()
+}

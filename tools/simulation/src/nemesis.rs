@@ -1,0 +1,278 @@
+//! One seed: a group under load and random faults, then calm, in which it must come right.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use interlock_consensus::Change;
+use interlock_writeset::MemberId;
+
+use crate::{Backup, Bug, Dice, Tally, Weather, World};
+
+const FAULTS: usize = 30;
+
+/// Time enough for the longest backoff, stragglers, and a state transfer or two.
+const RECOVERY_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fault {
+    Kill,
+    PowerCut,
+    PowerCutEverywhere,
+    Restart,
+    Pause,
+    Partition,
+    OneWay,
+    Links,
+    Rollback,
+    /// A rollback that is put where it hurts: the member comes back on the side that was behind.
+    RollbackAcross,
+    Wipe,
+    Corrupt,
+    DiskFailure,
+    SlowDisk,
+    Membership,
+    HandOver,
+}
+
+const ALL_FAULTS: [Fault; 16] = {
+    use Fault::*;
+    [
+        Kill,
+        PowerCut,
+        PowerCutEverywhere,
+        Restart,
+        Pause,
+        Partition,
+        OneWay,
+        Links,
+        Rollback,
+        RollbackAcross,
+        Wipe,
+        Corrupt,
+        DiskFailure,
+        SlowDisk,
+        Membership,
+        HandOver,
+    ]
+};
+
+struct Nemesis {
+    world: World,
+    /// Every member there may ever be.
+    machines: Vec<u64>,
+    /// Those that may be added and removed. The others keep the group from getting too small for
+    /// the number of disks that go back in time.
+    transient: Vec<u64>,
+    backups: BTreeMap<u64, Backup>,
+    /// The two sides of the last partition.
+    sides: (Vec<u64>, Vec<u64>),
+    request_gap: Duration,
+    large_percent: u64,
+}
+
+/// Panics if a promise is broken.
+pub fn simulate(seed: u64, bug: Option<Bug>, trace: bool) -> Tally {
+    let mut dice = Dice::new(!seed);
+    let weather = Weather::draw(&mut dice);
+    let mut nemesis = Nemesis::new(seed, weather, bug);
+    nemesis.world.trace = trace;
+    nemesis.rage();
+    nemesis.relent()
+}
+
+/// Only the faults, under the given weather.
+pub(crate) fn storm(seed: u64, weather: Weather) -> Tally {
+    let mut nemesis = Nemesis::new(seed, weather, None);
+    nemesis.rage();
+    nemesis.world.tally
+}
+
+impl Nemesis {
+    fn new(seed: u64, weather: Weather, bug: Option<Bug>) -> Self {
+        let mut dice = Dice::new(seed.rotate_left(32) ^ 1);
+        let founders = dice.pick(&[1, 2, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 7, 9]);
+        let machines: Vec<u64> = (1..=(founders + dice.pick(&[0, 0, 2, 4])).min(9)).collect();
+        let permanent = if dice.percent(70) { founders } else { dice.within(1..=founders) };
+        let mut world = World::new(seed, founders, weather, bug);
+        world.forgetful_max = (permanent as usize - 1) / 2;
+        Self {
+            world,
+            transient: machines[permanent as usize..].to_vec(),
+            machines,
+            backups: BTreeMap::new(),
+            sides: Default::default(),
+            request_gap: Duration::from_millis(dice.pick(&[30, 100, 400])),
+            large_percent: u64::from(dice.percent(2)),
+        }
+    }
+
+    fn rage(&mut self) {
+        // Each run leaves some faults out, so that the others get to go deep.
+        let dice = &mut self.world.dice;
+        let mut faults: Vec<Fault> = ALL_FAULTS.into_iter().filter(|_| dice.percent(50)).collect();
+        faults.push(Fault::Partition);
+        let (gap, mend_percent) = (dice.pick(&[300, 1000, 2500]), dice.pick(&[20, 50]));
+        self.work_for(Duration::from_secs(1));
+        for _ in 0..FAULTS {
+            let member = self.world.dice.pick(&self.machines);
+            if !self.backups.contains_key(&member) || self.world.dice.percent(50) {
+                self.backups.insert(member, self.world.back_up(member));
+            }
+            if self.world.dice.percent(mend_percent) {
+                self.mend();
+            }
+            let fault = self.world.dice.pick(&faults);
+            self.inflict(fault);
+            let gap = self.world.dice.up_to(Duration::from_millis(gap));
+            self.work_for(gap);
+        }
+    }
+
+    fn work_for(&mut self, duration: Duration) {
+        let end = self.world.now() + duration;
+        while self.world.now() < end {
+            let world = &mut self.world;
+            let member = world.dice.pick(&self.machines);
+            for _ in 0..world.dice.pick(&[1, 1, 1, 2, 14]) {
+                let is_large = world.dice.percent(self.large_percent) && world.dice.percent(20);
+                world.write(member, if is_large { 1100 << 10 } else { 0 });
+            }
+            let reader = world.dice.pick(&self.machines);
+            world.read(reader);
+            let gap = world.dice.up_to(self.request_gap);
+            world.run_for(gap);
+        }
+    }
+
+    fn mend(&mut self) {
+        self.world.heal();
+        for &member in &self.machines {
+            self.world.set_flush(member, None);
+            self.world.start(member);
+        }
+    }
+
+    /// The leader more often than others.
+    fn victim(&mut self) -> u64 {
+        let (anyone, leader) = (self.world.dice.pick(&self.machines), self.world.leader());
+        leader.filter(|_| self.world.dice.percent(40)).unwrap_or(anyone)
+    }
+
+    fn split(&mut self, victim: u64) -> (Vec<u64>, Vec<u64>) {
+        let mut others: Vec<u64> = self.machines.iter().copied().filter(|&m| m != victim).collect();
+        self.world.dice.shuffle(&mut others);
+        let size = self.world.dice.within(0..=others.len() as u64 / 2) as usize;
+        let side = others.drain(..size).chain([victim]).collect();
+        (side, others)
+    }
+
+    fn inflict(&mut self, fault: Fault) {
+        let victim = self.victim();
+        let (side, rest) = self.split(victim);
+        let world = &mut self.world;
+        match fault {
+            Fault::Kill => world.kill(victim),
+            Fault::PowerCut => world.cut_power(victim),
+            Fault::PowerCutEverywhere => {
+                self.machines.iter().for_each(|&member| world.cut_power(member));
+                self.machines.iter().for_each(|&member| world.start(member));
+            }
+            Fault::Restart => {
+                world.cut_power(victim);
+                world.start(victim);
+            }
+            Fault::Pause => {
+                let duration = world.dice.up_to(Duration::from_secs(3));
+                world.pause(victim, duration);
+            }
+            Fault::Partition => {
+                world.heal();
+                world.partition(&side, &rest);
+                self.sides = (side, rest);
+            }
+            Fault::OneWay if world.dice.percent(50) => world.cut(&side, &rest),
+            Fault::OneWay => world.cut(&rest, &side),
+            Fault::Links => world.partition(&[victim], &side),
+            Fault::Rollback | Fault::Wipe => self.roll_back(victim, fault == Fault::Wipe),
+            Fault::RollbackAcross => self.roll_back_across(),
+            Fault::Corrupt if world.may_forget(victim) => {
+                world.corrupt(victim);
+                world.start(victim);
+            }
+            Fault::Corrupt => {}
+            Fault::DiskFailure => world.fail_disk_soon(victim),
+            Fault::SlowDisk => world.set_flush(victim, Some(Duration::from_millis(700))),
+            Fault::Membership if self.transient.is_empty() => {}
+            Fault::Membership => self.change_membership(victim),
+            Fault::HandOver => world.order(victim, |node| node.hand_over(None)),
+        }
+    }
+
+    fn roll_back(&mut self, victim: u64, wipe: bool) {
+        if self.world.may_forget(victim) {
+            let empty = Backup::default();
+            self.world
+                .restore(victim, self.backups.get(&victim).filter(|_| !wipe).unwrap_or(&empty));
+            self.world.start(victim);
+        }
+    }
+
+    fn roll_back_across(&mut self) {
+        let (mut side, mut rest) = std::mem::take(&mut self.sides);
+        while side.len() <= rest.len()
+            && let Some(victim) = rest.pop()
+        {
+            self.roll_back(victim, false);
+            side.push(victim);
+        }
+        self.world.heal();
+        self.world.partition(&side, &rest);
+    }
+
+    /// Asks for two changes in quick succession, since they are only safe one at a time.
+    fn change_membership(&mut self, through: u64) {
+        for _ in 0..2 {
+            let member = MemberId(self.world.dice.pick(&self.transient));
+            self.world.start(member.0);
+            self.world.order(through, |node| {
+                match node.membership().addresses.contains_key(&member) {
+                    true => node.change(Change::Remove(member)),
+                    false => node.change(Change::Add(member, String::new())),
+                }
+            });
+            let gap = self.world.dice.up_to(self.request_gap);
+            self.world.run_for(gap);
+        }
+    }
+
+    fn relent(mut self) -> Tally {
+        self.world.weather = Weather { limits: self.world.weather.limits, ..Weather::calm() };
+        let members = |world: &World| -> Vec<u64> {
+            let membership = world.leader().map(|leader| world.node(leader).membership());
+            membership.iter().flat_map(|it| it.addresses.keys()).map(|member| member.0).collect()
+        };
+        let is_over =
+            |world: &World| !members(world).is_empty() && world.is_settled(&members(world));
+        let end = self.world.now() + RECOVERY_MAX;
+        // Twice, so that a group that only looks settled has to do some work too.
+        for _ in 0..2 {
+            self.work_for(self.request_gap);
+            while !is_over(&self.world) {
+                assert!(self.world.now() < end, "the group is stuck:{}", self.world.describe());
+                self.mend();
+                self.world.run_for(Duration::from_millis(200));
+            }
+        }
+        let mut world = self.world;
+        let leader = world.leader().expect("a settled group has a leader");
+        let counts = [
+            ("entries committed", world.acknowledged()),
+            ("transactions committed", world.commits(leader)),
+            ("leaders elected", world.elections()),
+            ("seconds simulated", world.now().as_secs()),
+            ("membership changes", world.memberships()),
+        ];
+        counts.into_iter().for_each(|(what, count)| world.tally.add(what, count));
+        world.tally
+    }
+}

@@ -1,0 +1,248 @@
+//! The simulated shell: it delivers events to members and carries out what their cores ask for.
+
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use interlock_consensus::{Body, Index, LogBase, Membership, Message, Output, Trust};
+use interlock_logstore::LogError;
+use interlock_writeset::MemberId;
+
+use super::World;
+use crate::ledger::Ledger;
+use crate::process::Process;
+use crate::{Bug, fuzz};
+
+const CHORES_EVERY: Duration = Duration::from_millis(600);
+const STRAGGLER_DELAY: Duration = Duration::from_secs(4);
+
+pub enum Event {
+    /// For whichever process runs there by then.
+    Message {
+        from: u64,
+        bytes: Bytes,
+    },
+    Disconnected {
+        from: u64,
+    },
+    /// For one incarnation only.
+    Local(u64, Local),
+}
+
+pub enum Local {
+    Timer,
+    Flushed,
+    Fetched(Index),
+    Chores,
+    Transferred(Box<(Ledger, LogBase)>),
+}
+
+impl World {
+    pub(super) fn schedule(&mut self, delay: Duration, id: u64, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((self.now + delay, self.scheduled), (id, event));
+    }
+
+    pub(super) fn schedule_local(&mut self, delay: Duration, id: u64, local: Local) {
+        if let Some(process) = self.process(id) {
+            self.schedule(delay, id, Event::Local(process.incarnation, local));
+        }
+    }
+
+    pub(super) fn happen(&mut self, id: u64, event: Event) {
+        let Some(process) = self.process(id) else { return };
+        if process.paused_until > self.now {
+            return self.schedule(process.paused_until - self.now, id, event);
+        }
+        match event {
+            Event::Message { from, bytes } => {
+                let Some(message) = Message::decode(&bytes) else { return };
+                if self.trace {
+                    let text = format!("{:?} {:?}", message.trust, message.body);
+                    println!("{:>12.6?} {id} <- {from} {text:.160}", self.now);
+                }
+                self.order(id, |node| node.receive(MemberId(from), message));
+            }
+            Event::Disconnected { from } => {
+                self.order(id, |node| node.disconnected(MemberId(from)))
+            }
+            Event::Local(incarnation, _) if incarnation != process.incarnation => {}
+            Event::Local(_, Local::Timer) if process.wake_at > self.now => {}
+            Event::Local(_, Local::Timer) => {
+                self.act(id, |process| process.wake_at = Duration::MAX)
+            }
+            Event::Local(_, Local::Flushed) => self.flush(id),
+            Event::Local(_, Local::Fetched(from)) => {
+                let read = process.log.shelf().read(from, 2048);
+                self.tally.add("reads from disk for followers", 1);
+                let entries = self.unless_damaged(id, from, read).unwrap_or_default();
+                self.order(id, |node| node.fetched(entries));
+            }
+            Event::Local(_, Local::Chores) => self.do_chores(id),
+            Event::Local(_, Local::Transferred(state)) => self.install(id, state.0, state.1),
+        }
+    }
+
+    pub(super) fn act(&mut self, id: u64, action: impl FnOnce(&mut Process)) {
+        let now = self.now;
+        let machine = self.machines.get_mut(&id);
+        let Some(machine) =
+            machine.filter(|m| m.process.as_ref().is_some_and(|p| p.paused_until <= now))
+        else {
+            return;
+        };
+        let process = machine.process.as_mut().expect("it was just seen to run");
+        process.node.advance(now - process.started_at);
+        action(process);
+        let Output { messages, writes, fetch, committed, read } = process.node.poll();
+        process.writes.extend(writes);
+        let status = process.node.status();
+        machine.forgetful &= status.suspect;
+
+        let mut applied = Ok(());
+        if self.weather.garble_percent == 0 {
+            // A sole voter leads before its term is flushed, but tells nobody until it is.
+            if status.leader == Some(MemberId(id)) && process.node.membership().voters.len() > 1 {
+                self.oracle.leads(status.term, process.incarnation);
+            }
+            read.into_iter().for_each(|(ticket, index)| process.finish_reads(ticket, index));
+            applied =
+                process.apply(committed, &mut self.oracle, self.bug != Some(Bug::NoRepeatCheck));
+        }
+        let unapplied = process.ledger.index + 1;
+
+        let flush = machine.flush.unwrap_or(self.weather.flush);
+        let starts_flush = process.flushing.is_empty() && !process.writes.is_empty();
+        if starts_flush {
+            process.flushing = mem::take(&mut process.writes);
+        }
+        // Timers are never quite punctual, which also keeps one from firing twice at one instant.
+        let deadline =
+            (process.started_at + process.node.deadline()).max(now) + Duration::from_micros(20);
+        if deadline < process.wake_at {
+            process.wake_at = deadline;
+            self.schedule_local(deadline - now, id, Local::Timer);
+        }
+        for local in
+            starts_flush.then_some(Local::Flushed).into_iter().chain(fetch.map(Local::Fetched))
+        {
+            let delay = self.dice.up_to(flush);
+            self.schedule_local(delay, id, local);
+        }
+        messages.into_iter().for_each(|(to, message)| self.transmit(id, to.0, message));
+        self.unless_damaged(id, unapplied, applied);
+    }
+
+    fn transmit(&mut self, from: u64, to: u64, mut message: Message) {
+        self.tally.add("messages", 1);
+        if self.cuts.contains(&(from, to)) || self.dice.percent(self.weather.loss_percent) {
+            return;
+        }
+        if let (Some(Bug::SuspectsVote), Body::Grant { .. })
+        | (Some(Bug::SuspectsAcknowledge), Body::Appended { .. }) = (self.bug, &message.body)
+        {
+            message.trust = Trust::Trusted;
+        }
+        let mut bytes = message.encode().concat();
+        if self.dice.percent(self.weather.garble_percent) {
+            self.tally.add("garbled messages", 1);
+            fuzz::garble(&mut bytes, &mut self.dice);
+        }
+        let bytes = Bytes::from(bytes);
+        for _ in 0..=u8::from(self.dice.percent(self.weather.repeat_percent)) {
+            let straggles = self.dice.percent(self.weather.straggler_percent);
+            let delay =
+                self.dice.up_to(if straggles { STRAGGLER_DELAY } else { self.weather.latency });
+            self.schedule(delay, to, Event::Message { from, bytes: bytes.clone() });
+        }
+    }
+
+    fn flush(&mut self, id: u64) {
+        let Some(process) = self.process_mut(id) else { return };
+        let writes = mem::take(&mut process.flushing);
+        let count = writes.len();
+        if process.log.write(writes).is_err() {
+            return self.stop_for_disk(id);
+        }
+        self.tally.add("flushes", 1);
+        self.order(id, |node| node.flushed(count));
+    }
+
+    fn stop_for_disk(&mut self, id: u64) {
+        self.note("stops for a failed disk", id);
+        self.kill(id);
+    }
+
+    /// Does with a failed read what the real shell does.
+    fn unless_damaged<T>(&mut self, id: u64, index: Index, read: Result<T, LogError>) -> Option<T> {
+        if let Ok(_) | Err(LogError::Trimmed(_)) = read {
+            return read.ok();
+        }
+        let machine = self.machines.get_mut(&id)?;
+        assert!(
+            machine.disk.was_tampered_with(),
+            "member {id} cannot read {index}: {:?}",
+            read.err()
+        );
+        let shelf = machine.process.as_ref()?.log.shelf().clone();
+        if shelf.trim_damage(index, machine.checkpoint.index).is_ok_and(|is_gone| is_gone) {
+            self.note("corrupt segments trimmed", id);
+            self.order(id, |node| node.trimmed(shelf.base()));
+        } else {
+            // Healing turns the log into an old copy, which takes room in the budget for those.
+            let has_others = Membership::committed_in(&shelf.outline()).voters.len() > 1;
+            if has_others && self.may_forget(id) {
+                self.machines.get_mut(&id)?.forgetful = true;
+                self.note("corrupt segments abandoned", id);
+                let _ = shelf.abandon_from(index);
+            }
+            self.kill(id);
+        }
+        None
+    }
+
+    /// Takes a checkpoint, trims the log, and fetches state if need be.
+    fn do_chores(&mut self, id: u64) {
+        let delay = self.dice.up_to(CHORES_EVERY);
+        self.schedule_local(delay, id, Local::Chores);
+        let Some(machine) = self.machines.get_mut(&id) else { return };
+        let Some(process) = &machine.process else { return };
+        machine.checkpoint = process.ledger.clone();
+        let (shelf, needs_state) = (process.log.shelf().clone(), process.needs_state());
+        loop {
+            match shelf.tend(machine.checkpoint.index) {
+                Ok(true) => {}
+                Ok(false) => break,
+                Err(_) => return self.stop_for_disk(id),
+            }
+        }
+        self.order(id, |node| node.trimmed(shelf.base()));
+
+        let running = self.running();
+        let donor =
+            self.dice.pick(if running.is_empty() { std::slice::from_ref(&id) } else { &running });
+        if needs_state
+            && donor != id
+            && !self.cuts.contains(&(donor, id))
+            && let Some(donor) = self.process(donor)
+            && let Some(base) = donor.node.base_at(donor.ledger.index)
+        {
+            let state = Box::new((donor.ledger.clone(), base));
+            self.schedule_local(delay / 2, id, Local::Transferred(state));
+        }
+    }
+
+    fn install(&mut self, id: u64, ledger: Ledger, base: LogBase) {
+        let mut is_installed = false;
+        self.act(id, |process| {
+            is_installed =
+                ledger.index >= process.ledger.index && process.node.install(base).is_ok();
+            if is_installed {
+                process.ledger = ledger;
+            }
+        });
+        if is_installed {
+            self.note("state transfers", id);
+        }
+    }
+}

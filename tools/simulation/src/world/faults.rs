@@ -1,0 +1,174 @@
+//! What can be done to a member, its disk and its links.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlock_consensus::{Node, Timing};
+use interlock_logstore::{Log, LogError, Repair};
+use interlock_writeset::MemberId;
+
+use super::events::{Event, Local};
+use super::{GROUP, Machine, World};
+use crate::ledger::Ledger;
+use crate::process::Process;
+use crate::{Bug, MemoryDisk};
+
+/// A copy of all that a member stores. The default is an empty disk.
+#[derive(Default)]
+pub struct Backup(MemoryDisk, Ledger);
+
+impl World {
+    /// Starts `id` unless it runs. A member that was never seen has an empty disk.
+    pub fn start(&mut self, id: u64) {
+        let machine = self.machines.entry(id).or_default();
+        if machine.process.is_some() {
+            return;
+        }
+        let disk = Arc::new(machine.disk.clone());
+        let (log, repair) = match Log::open(disk, GROUP, self.weather.limits, |_| true) {
+            Err(LogError::Io(_)) => return machine.disk.fail_after(None),
+            opened => opened.expect("a log opens after any crash"),
+        };
+        if matches!(repair, Some(Repair::Corruption { .. })) {
+            assert!(machine.disk.was_tampered_with(), "a crash of {id} was taken for corruption");
+        }
+        let incarnation = self.dice.roll();
+        let mut node =
+            Node::new(MemberId(id), incarnation, log.shelf().outline(), Timing::default());
+        let mut ledger = machine.checkpoint.clone();
+        match self.bug {
+            Some(Bug::NoSuspects) => node.vouch(),
+            Some(Bug::HistoryNotSaved) => ledger.forget_history(),
+            _ => {}
+        }
+        machine.process = Some(Process {
+            id,
+            incarnation,
+            node,
+            log,
+            ledger,
+            started_at: self.now,
+            paused_until: Duration::ZERO,
+            wake_at: self.now,
+            writes: Vec::new(),
+            flushing: Vec::new(),
+            proposed: 0,
+            reads: VecDeque::new(),
+        });
+        self.note("starts", id);
+        self.tally.add("torn tails repaired", u64::from(repair == Some(Repair::TornTail)));
+        self.schedule_local(Duration::ZERO, id, Local::Timer);
+        self.schedule_local(Duration::ZERO, id, Local::Chores);
+    }
+
+    /// The process dies, perhaps in the middle of a write, and its connections close.
+    pub fn kill(&mut self, id: u64) {
+        if self.halt(id) {
+            self.note("kills", id);
+            for other in self.running() {
+                if !self.cuts.contains(&(id, other)) {
+                    self.schedule(self.weather.latency, other, Event::Disconnected { from: id });
+                }
+            }
+        }
+    }
+
+    /// The machine dies without a word, and its disk keeps only what was flushed.
+    pub fn cut_power(&mut self, id: u64) {
+        self.halt(id);
+        self.note("power cuts", id);
+        self.machines.entry(id).or_default().disk.cut_power(&mut self.dice);
+    }
+
+    fn halt(&mut self, id: u64) -> bool {
+        let Machine { disk, process, .. } = self.machines.entry(id).or_default();
+        let Some(mut process) = process.take() else { return false };
+        if !disk.is_failing() {
+            disk.fail_after(Some(self.dice.within(0..=6)));
+            let _ = process.log.write(mem::take(&mut process.flushing));
+        }
+        disk.fail_after(None);
+        true
+    }
+
+    pub fn pause(&mut self, id: u64, duration: Duration) {
+        let until = self.now + duration;
+        self.process_mut(id).into_iter().for_each(|process| process.paused_until = until);
+        self.note("pauses", id);
+    }
+
+    pub fn back_up(&mut self, id: u64) -> Backup {
+        let machine = self.machines.entry(id).or_default();
+        Backup(machine.disk.copy(), machine.checkpoint.clone())
+    }
+
+    /// Kills `id` and puts an old or empty disk in place of its own.
+    pub fn restore(&mut self, id: u64, backup: &Backup) {
+        self.kill(id);
+        self.note(if backup.0.segments().is_empty() { "wipes" } else { "disk rollbacks" }, id);
+        let (disk, checkpoint) = (backup.0.copy(), backup.1.clone());
+        disk.fail_after(None);
+        self.machines
+            .insert(id, Machine { disk, checkpoint, forgetful: true, ..Machine::default() });
+    }
+
+    /// Kills `id` and flips a bit in one of its segments.
+    pub fn corrupt(&mut self, id: u64) {
+        self.kill(id);
+        let machine = self.machines.entry(id).or_default();
+        let segments = machine.disk.segments();
+        let Some(name) = segments.get(self.dice.below(segments.len().max(1))) else { return };
+        machine.forgetful = true;
+        machine.disk.tamper(name, |bytes| {
+            let at = self.dice.below(bytes.len());
+            bytes[at] ^= 1;
+        });
+        self.note("bits flipped", id);
+    }
+
+    /// Whether `id` may lose flushed data now, with no more members forgetful than are tolerated.
+    pub fn may_forget(&self, id: u64) -> bool {
+        let others = self.machines.iter().filter(|&(&other, m)| other != id && m.forgetful);
+        others.count() < self.forgetful_max
+    }
+
+    pub fn fail_disk_soon(&mut self, id: u64) {
+        let operations = self.dice.within(0..=12);
+        self.machines.entry(id).or_default().disk.fail_after(Some(operations));
+    }
+
+    pub fn set_flush(&mut self, id: u64, flush: Option<Duration>) {
+        self.machines.entry(id).or_default().flush = flush;
+    }
+
+    /// Loses what any of `from` sends to any of `to`.
+    pub fn cut(&mut self, from: &[u64], to: &[u64]) {
+        self.cuts.extend(from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))));
+        if self.trace {
+            println!("{:>12.6?} == cut {from:?} -> {to:?}", self.now);
+        }
+    }
+
+    pub fn partition(&mut self, side: &[u64], other_side: &[u64]) {
+        self.tally.add("partitions", 1);
+        self.cut(side, other_side);
+        self.cut(other_side, side);
+    }
+
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+        self.note("heals", 0);
+    }
+
+    /// What an operator does when all but `survivors` are gone for good.
+    pub fn force_recovery(&mut self, survivors: &[u64]) {
+        let longest = survivors.iter().map(|&id| self.node(id).last_index()).max();
+        self.oracle.forget_after(longest.unwrap_or(0));
+        self.kill(survivors[0]);
+        self.start(survivors[0]);
+        let members: BTreeSet<MemberId> = survivors.iter().copied().map(MemberId).collect();
+        self.order(survivors[0], |node| node.recover(members));
+    }
+}

@@ -1,0 +1,218 @@
+//! A group, its network and its clock. Tests and the nemesis act on it; it checks every step.
+
+mod events;
+mod faults;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use faults::Backup;
+use interlock_consensus::{Index, Membership, Node, Status};
+use interlock_logstore::Log;
+use interlock_writeset::MemberId;
+
+use self::events::Event;
+use crate::ledger::{Ledger, ROWS};
+use crate::oracle::Oracle;
+use crate::process::Process;
+use crate::{Bug, Dice, MemoryDisk, Tally, Weather};
+
+const GROUP: u128 = 1;
+
+/// What outlasts a process.
+#[derive(Default)]
+struct Machine {
+    disk: MemoryDisk,
+    checkpoint: Ledger,
+    process: Option<Process>,
+    /// It has lost flushed data, and has not been cleared of suspicion since.
+    forgetful: bool,
+    /// In place of the weather's.
+    flush: Option<Duration>,
+}
+
+pub struct World {
+    pub dice: Dice,
+    pub weather: Weather,
+    pub tally: Tally,
+    /// Prints every event.
+    pub trace: bool,
+    /// How many members may have lost flushed data at once: a minority of any membership.
+    pub forgetful_max: usize,
+    bug: Option<Bug>,
+    now: Duration,
+    /// By time, and then in the order in which they were scheduled.
+    events: BTreeMap<(Duration, u64), (u64, Event)>,
+    scheduled: u64,
+    machines: BTreeMap<u64, Machine>,
+    /// What the first sends to the second is lost.
+    cuts: BTreeSet<(u64, u64)>,
+    oracle: Oracle,
+}
+
+impl World {
+    /// Founds a group of members 1 to `founders`, and starts them.
+    pub fn new(seed: u64, founders: u64, weather: Weather, bug: Option<Bug>) -> Self {
+        let mut world = Self {
+            dice: Dice::new(seed),
+            weather,
+            tally: Tally::default(),
+            trace: false,
+            forgetful_max: (founders as usize - 1) / 2,
+            bug,
+            now: Duration::ZERO,
+            events: BTreeMap::new(),
+            scheduled: 0,
+            machines: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+            oracle: Oracle::default(),
+        };
+        let members: Vec<_> = (1..=founders).map(|id| (MemberId(id), String::new())).collect();
+        for id in 1..=founders {
+            let disk =
+                if bug == Some(Bug::NoFlush) { MemoryDisk::lying() } else { MemoryDisk::default() };
+            let (mut log, _) = Log::open(Arc::new(disk.clone()), GROUP, weather.limits, |_| false)
+                .expect("an empty disk opens");
+            log.write([Membership::of_voters(&members).founding_write()]).expect("the disk works");
+            world.machines.insert(id, Machine { disk, ..Machine::default() });
+            world.start(id);
+        }
+        world
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn running(&self) -> Vec<u64> {
+        self.machines.keys().copied().filter(|&id| self.process(id).is_some()).collect()
+    }
+
+    fn process(&self, id: u64) -> Option<&Process> {
+        self.machines.get(&id)?.process.as_ref()
+    }
+
+    fn process_mut(&mut self, id: u64) -> Option<&mut Process> {
+        self.machines.get_mut(&id)?.process.as_mut()
+    }
+
+    pub fn node(&self, id: u64) -> &Node {
+        &self.process(id).expect("the member runs").node
+    }
+
+    pub fn status(&self, id: u64) -> Status {
+        self.node(id).status()
+    }
+
+    /// The running member that leads in the highest term.
+    pub fn leader(&self) -> Option<u64> {
+        let leads = |&id: &u64| self.status(id).leader == Some(MemberId(id));
+        self.running().into_iter().filter(leads).max_by_key(|&id| self.status(id).term)
+    }
+
+    pub fn applied(&self, id: u64) -> Index {
+        self.process(id).map_or(0, |process| process.ledger.index)
+    }
+
+    pub fn commits(&self, id: u64) -> u64 {
+        self.process(id).map_or(0, |process| process.ledger.commits)
+    }
+
+    pub fn acknowledged(&self) -> Index {
+        self.oracle.acknowledged()
+    }
+
+    pub fn elections(&self) -> u64 {
+        self.oracle.elections()
+    }
+
+    pub fn memberships(&self) -> u64 {
+        self.oracle.memberships
+    }
+
+    /// Whether every transaction and read on `id` has been answered.
+    pub fn is_idle(&self, id: u64) -> bool {
+        self.process(id).is_some_and(Process::is_idle)
+    }
+
+    /// Whether `members` are trusted, have answered everything and have applied everything.
+    pub fn is_settled(&self, members: &[u64]) -> bool {
+        members.iter().all(|&id| {
+            self.is_idle(id)
+                && self.status(id).has_quorum
+                && !self.status(id).suspect
+                && self.applied(id) == self.acknowledged()
+        })
+    }
+
+    /// Calls the core of `id`, if it is running and awake, and carries out what follows.
+    pub fn order(&mut self, id: u64, order: impl FnOnce(&mut Node)) {
+        self.act(id, |process| order(&mut process.node));
+    }
+
+    /// Starts a transaction on `id`.
+    pub fn write(&mut self, id: u64, padding_bytes: usize) {
+        let row = self.dice.below(ROWS);
+        self.act(id, |process| {
+            let Process { ledger, incarnation, proposed, .. } = process;
+            process.node.propose(ledger.raise(*incarnation, *proposed, row, padding_bytes));
+            *proposed += 1;
+        });
+    }
+
+    /// Starts a synchronized read on `id`.
+    pub fn read(&mut self, id: u64) {
+        let (needed, is_unconfirmed) =
+            (self.acknowledged(), self.bug == Some(Bug::UnconfirmedReads));
+        self.tally.add("synchronized reads", 1);
+        self.act(id, |process| {
+            let ticket = process.node.read();
+            process.reads.push_back((ticket, needed));
+            if is_unconfirmed && process.node.status().leader == Some(MemberId(id)) {
+                process.finish_reads(ticket, process.node.commit_index());
+            }
+        });
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(duration, |_| false);
+    }
+
+    /// Says whether `is_done` came true within `limit`.
+    pub fn run_until(&mut self, limit: Duration, mut is_done: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.now + limit;
+        while !is_done(self) {
+            let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) else {
+                self.now = end;
+                return false;
+            };
+            let ((at, _), (id, event)) = next.remove_entry();
+            self.now = at;
+            self.happen(id, event);
+        }
+        true
+    }
+
+    /// One line for each running member, for when something has gone wrong.
+    pub fn describe(&self) -> String {
+        let describe = |id| {
+            let node = self.node(id);
+            let (applied, readable, last) = (self.applied(id), node.readable(), node.last_index());
+            let (idle, voters) = (self.is_idle(id), &node.membership().voters);
+            let voters: Vec<u64> = voters.iter().map(|voter| voter.0).collect();
+            format!(
+                "\n{id}: {applied}/{readable}/{last} idle={idle} {voters:?} {:?}",
+                node.status()
+            )
+        };
+        self.running().into_iter().map(describe).collect()
+    }
+
+    fn note(&mut self, what: &'static str, id: u64) {
+        self.tally.add(what, 1);
+        if self.trace {
+            println!("{:>12.6?} {id} == {what}", self.now);
+        }
+    }
+}
