@@ -10,6 +10,7 @@ mod haproxy;
 mod notifications;
 mod old_disks;
 mod pgbench;
+mod protocol_fuzz;
 mod reads;
 mod restarts;
 mod sessions;

@@ -21,7 +21,9 @@
 mod group;
 mod load;
 mod ordeal;
+mod plain;
 mod programs;
+mod raw;
 mod session;
 
 use std::fmt::Debug;
@@ -34,6 +36,8 @@ pub use interlock_member::{State, Status};
 pub use load::{Load, LoadReport};
 pub use ordeal::Ordeal;
 pub use programs::{Output, executable, interlock, run, scratch_dir};
+pub use plain::Plain;
+pub use raw::{Raw, requests};
 pub use session::{Pending, Session, SqlError};
 use tokio::runtime::Runtime;
 

@@ -1,0 +1,200 @@
+//! Random conversations with the gateway. `INTERLOCK_FUZZ=N` multiplies their number.
+
+use std::net::Shutdown;
+use std::thread;
+
+use interlock_tests::requests::*;
+use interlock_tests::{Group, Load, Plain, Raw};
+use interlock_wire::frontend::{NO_VALUES, Target};
+use rand::prelude::*;
+
+const CLIENTS: u64 = 6;
+
+fn budget(usual: u64) -> u64 {
+    usual * std::env::var("INTERLOCK_FUZZ").map_or(1, |it| it.parse().expect("a whole number"))
+}
+
+/// Every client has a table `t` in a schema of its own, so equal texts mean different things.
+const STATEMENTS: &[&str] = &[
+    "BEGIN",
+    "BEGIN",
+    "START TRANSACTION READ ONLY",
+    "COMMIT",
+    "COMMIT",
+    "COMMIT AND CHAIN",
+    "ROLLBACK",
+    "ROLLBACK AND CHAIN",
+    "SAVEPOINT a",
+    "ROLLBACK TO a",
+    "RELEASE a",
+    "SELECT * FROM t ORDER BY id",
+    "SELECT * FROM t ORDER BY id",
+    "SELECT timestamptz '2000-01-01 00:00+00'::text",
+    "SELECT 1 / (count(*) % 2) FROM t",
+    "INSERT INTO t SELECT coalesce(max(id), 0) + 1, 0 FROM t RETURNING id",
+    "INSERT INTO t VALUES (1, 0)",
+    "UPDATE t SET n = n + 1",
+    "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n",
+    "DELETE FROM t WHERE id > 3",
+    "COPY (SELECT id FROM t ORDER BY id) TO STDOUT",
+    "SET TimeZone = 'Asia/Tokyo'",
+    "RESET TimeZone",
+    "SHOW TimeZone",
+    "DO 'BEGIN RAISE NOTICE ''hello''; END'",
+    "SELECT * FROM missing",
+    "not sql",
+    "",
+];
+
+/// Returns the messages of one conversation. Only one client changes the schema, since any two
+/// such changes conflict.
+fn script(random: &mut StdRng, changes_schema: bool) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let mut send = |requests: &[Request]| requests.iter().for_each(|it| it.put(&mut bytes));
+    for _ in 0..random.random_range(1..16) {
+        let sql = *STATEMENTS.choose(random).unwrap();
+        let name = *["", "a", "b", "c"].choose(random).unwrap();
+        let portal = ["", "p"].choose(random).unwrap().as_bytes();
+        match random.random_range(0..32) {
+            0..6 => send(&[query(sql)]),
+            6..9 => {
+                let several: Vec<_> = STATEMENTS.choose_multiple(random, 4).copied().collect();
+                send(&[query(&several.join("; "))]);
+            }
+            9..13 => send(&pipeline(&[sql])),
+            13..15 => send(&[parse("", sql), bind(""), EXECUTE, Sync]),
+            15 => send(&[parse(name, sql)]),
+            16 | 17 => send(&[Request::Close(Target::Statement(name.as_bytes())), parse(name, sql), Sync]),
+            18 | 19 => send(&[bind(name), EXECUTE]),
+            20 | 21 => send(&[bind(name), Request::Describe(Target::Portal(b"")), EXECUTE, Sync]),
+            22 => send(&[describe(name)]),
+            23 => send(&[Request::Bind { portal: b"p", statement: name.as_bytes(), values: NO_VALUES }]),
+            24 => send(&[Request::Execute { portal: b"p", rows_max: 1 }]),
+            25 => send(&[Request::Close(Target::Portal(portal)), Flush]),
+            26 => send(&[Flush]),
+            27 => {
+                let (sql, row) = ("COPY t (id, n) FROM STDIN", ["7\t0\n", "bad\n"].choose(random).unwrap());
+                let start = if random.random() { vec![query(sql)] } else { pipeline(&[sql]) };
+                send(&start);
+                send(&[CopyData(row.as_bytes()), CopyDone, Sync]);
+            }
+            28 if changes_schema => {
+                let change = ["ADD IF NOT EXISTS extra int", "DROP IF EXISTS extra"].choose(random).unwrap();
+                send(&[Sync, query(&format!("ALTER TABLE t {change}"))]);
+            }
+            29 if random.random_ratio(1, 4) => send(&[Sync, query("DEALLOCATE ALL")]),
+            _ => send(&[Sync]),
+        }
+    }
+    send(&[Sync, query("ROLLBACK"), query("SELECT 'the end'")]);
+    bytes
+}
+
+fn spell_out(mut script: &[u8]) -> String {
+    let mut lines = String::new();
+    while let Ok(Some((_, length))) = Request::first(script, usize::MAX) {
+        lines += &format!("{} {}\n", char::from(script[0]), script[5..length].escape_ascii());
+        script = &script[length..];
+    }
+    lines
+}
+
+/// The script arrives in random pieces, so the gateway sees it cut anywhere.
+fn play(client: &mut Raw, script: &[u8], random: &mut StdRng) -> String {
+    for piece in script.chunks(*[7, 40, script.len()].choose(random).unwrap()) {
+        client.write(piece);
+        thread::yield_now();
+    }
+    let replies = client.replies_through("D:the end") + &client.replies_through("Z");
+    format!("{replies}, TimeZone={}", client.parameters["TimeZone"])
+}
+
+#[test]
+fn any_conversation_gets_the_replies_that_plain_postgresql_gives() {
+    let (group, plain) = (Group::start_with(1, &["clients.loops=1"]), Plain::start());
+    let urls = [group.url(1), plain.url.clone()];
+    let connect = |client: u64| {
+        let schema = format!("s{client}");
+        urls.each_ref().map(|url| {
+            let pairs = [("search_path", &*schema), ("TimeZone", "UTC")];
+            let mut raw = Raw::try_connect(url, &pairs).unwrap();
+            let kind = ["int", "bigint"][client as usize % 2];
+            let made = raw.query(&format!("CREATE SCHEMA {schema}; CREATE TABLE t (id int PRIMARY KEY, n {kind})"));
+            assert_eq!(made, "C:CREATE SCHEMA, C:CREATE TABLE, Z:I");
+            raw
+        })
+    };
+    let clients: Vec<_> = (0..CLIENTS).map(connect).collect();
+    thread::scope(|scope| {
+        for (client, mut pair) in (0..).zip(clients) {
+            scope.spawn(move || {
+                let mut random = StdRng::seed_from_u64(client);
+                for round in 0..budget(500) {
+                    let script = script(&mut random, client == 0);
+                    let [ours, theirs] = pair.each_mut().map(|raw| play(raw, &script, &mut random));
+                    assert!(
+                        ours == theirs,
+                        "client {client}, round {round}:\n{}gateway: {ours}\nplain:   {theirs}",
+                        spell_out(&script)
+                    );
+                }
+            });
+        }
+    });
+}
+
+fn damage(bytes: &mut Vec<u8>, random: &mut StdRng) {
+    for _ in 0..random.random_range(1..4) {
+        let at = random.random_range(0..bytes.len());
+        match random.random_range(0..5) {
+            0 => bytes[at] = random.random(),
+            1 => bytes[at] = *b"\0\xff\x7fQPBDECFHSdcfXi".choose(random).unwrap(),
+            2 => bytes.insert(at, random.random()),
+            3 => bytes.truncate(at + 1),
+            _ => bytes.extend_from_within(at..),
+        }
+    }
+}
+
+/// Says no more, and reads until the gateway hangs up.
+fn finish(mut raw: Raw) {
+    let _ = raw.socket().shutdown(Shutdown::Write);
+    while raw.bytes(1).is_some() {}
+}
+
+#[test]
+fn damaged_input_harms_nobody_but_its_sender() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE t (id int PRIMARY KEY, n int)");
+    let (load, url, before) = (Load::start(&group), group.url(1), group.status(1).postgres_pid);
+    let login = |raw: &mut Vec<u8>| {
+        let pairs = [("user", "nobody"), ("database", "none"), ("options", "-c a=b")];
+        interlock_wire::startup::Startup::new(&pairs).put(raw);
+        raw.extend(b"p\0\0\0\x21SCRAM-SHA-256\0\0\0\0\x0bn,,n=,r=abcp\0\0\0\x15c=biws,r=abc,p=AA");
+    };
+    thread::scope(|scope| {
+        for client in 0..CLIENTS {
+            let url = &url;
+            scope.spawn(move || {
+                let mut random = StdRng::seed_from_u64(client);
+                for round in 0..budget(400) {
+                    let (mut raw, mut bytes) = (None, Vec::new());
+                    if round % 2 == 0 {
+                        login(&mut bytes);
+                    } else {
+                        (raw, bytes) = (Some(Raw::connect(url)), script(&mut random, false));
+                    }
+                    damage(&mut bytes, &mut random);
+                    // A goodbye has the gateway serve all that comes before it.
+                    Request::Terminate.put(&mut bytes);
+                    let mut raw = raw.unwrap_or_else(|| Raw::dial(url));
+                    raw.write(&bytes);
+                    finish(raw);
+                }
+            });
+        }
+    });
+    load.finish(&group);
+    assert_eq!(group.status(1).postgres_pid, before);
+    group.assert_identical();
+}
