@@ -1,0 +1,93 @@
+//! More clients than backends.
+
+use interlock_tests::requests::*;
+use interlock_tests::{Group, Raw, wait_until};
+
+fn group_with_backends(count: usize) -> Group {
+    let group = Group::start_with(1, &["clients.loops=1", &format!("clients.backends_max={count}")]);
+    group.run("CREATE TABLE t (id serial PRIMARY KEY)");
+    group
+}
+
+fn clients(group: &Group, count: usize) -> Vec<Raw> {
+    let url = group.url(1);
+    (0..count).map(|_| Raw::connect(&url)).collect()
+}
+
+fn wait_for_all_backends_taken(group: &Group, count: u64) {
+    wait_until("every backend is taken", || {
+        let pool = group.status(1).gateway.pool;
+        pool.backends - pool.idle == count
+    });
+}
+
+#[test]
+fn sessions_that_sit_on_backends_cannot_keep_others_out() {
+    let group = group_with_backends(4);
+    let (mut sitters, mut other) = (clients(&group, 4), Raw::connect(&group.url(1)));
+    let endless = "SELECT repeat('x', 1000), generate_series(1, 1000000000)";
+    for sql in ["INSERT INTO t DEFAULT VALUES", endless, "SELECT pg_sleep(1000)"] {
+        for sitter in &mut sitters {
+            sitter.query("BEGIN");
+            sitter.send(&[query(sql)]);
+        }
+        wait_for_all_backends_taken(&group, 4);
+        assert_eq!(other.query("INSERT INTO t DEFAULT VALUES"), "C:INSERT 0 1, Z:I");
+        // Clients that vanish give their backends back, whatever those were doing.
+        sitters.clear();
+        wait_for_all_backends_taken(&group, 0);
+        sitters = clients(&group, 4);
+    }
+    assert_eq!(other.query("SELECT count(*) FROM t"), "T:count, D:3, C:SELECT 1, Z:I");
+}
+
+#[test]
+fn only_half_of_the_backends_can_be_kept_between_transactions() {
+    let group = group_with_backends(4);
+    let mut clients = clients(&group, 3);
+    assert_eq!(clients[0].query("PREPARE p AS SELECT 1"), "C:PREPARE, Z:I");
+    assert_eq!(clients[1].query("PREPARE p AS SELECT 1"), "C:PREPARE, Z:I");
+    clients[2].send(&[query("PREPARE p AS SELECT 1")]);
+    assert!(clients[2].replies_through("closed").ends_with("E:53300, closed"));
+}
+
+#[test]
+fn a_crowd_is_shed_before_it_runs_and_a_few_hundred_wait() {
+    const SPARED: usize = 512;
+    let group = group_with_backends(2);
+    let (mut sleepers, mut crowd) = (clients(&group, 2), clients(&group, SPARED + 40));
+    sleepers.iter_mut().for_each(|it| it.send(&[query("SELECT pg_sleep(1000)")]));
+    wait_for_all_backends_taken(&group, 2);
+    crowd.iter_mut().for_each(|it| it.send(&[query("INSERT INTO t DEFAULT VALUES")]));
+    wait_until("the excess is shed", || group.status(1).gateway.aborts.values().sum::<u64>() >= 40);
+
+    // A cancel finds a client in the queue too.
+    let mut last = crowd.pop().unwrap();
+    last.canceller(false)();
+    let mut replies = vec![last.replies_through("Z")];
+    drop(sleepers);
+    replies.extend(crowd.iter_mut().map(|it| it.replies_through("Z")));
+    let count = |wanted: &str| replies.iter().filter(|it| *it == wanted).count();
+    let done = count("C:INSERT 0 1, Z:I");
+    assert_eq!((count("E:53000, Z:I"), done + count("E:57014, Z:I")), (40, SPARED));
+    assert_eq!(group.session(1).number("SELECT count(*) FROM t"), done as i64);
+}
+
+#[test]
+fn statements_outlive_the_backend_cache_and_sql_cannot_break_it() {
+    let group = group_with_backends(2);
+    let (mut ann, mut bob) = (Raw::connect(&group.url(1)), Raw::connect(&group.url(1)));
+    let names: Vec<_> = (0..1200).map(|n| n.to_string()).collect();
+    for name in &names {
+        assert_eq!(ann.exchange(&[parse(name, &format!("SELECT {name}")), Sync]), "1, Z:I");
+    }
+    let kept = group.session(1).number("SELECT count(*) FROM pg_prepared_statements");
+    assert!(kept < 600, "the backend has {kept} statements");
+    bob.query("DEALLOCATE ALL");
+    for name in &names {
+        assert_eq!(ann.exchange(&[bind(name), EXECUTE, Sync]), format!("2, D:{name}, C:SELECT 1, Z:I"));
+    }
+    assert_eq!(ann.query("DEALLOCATE \"7\""), "C:DEALLOCATE, Z:I");
+    assert_eq!(ann.exchange(&[bind("7"), Sync]), "E:26000, Z:I");
+    assert_eq!(bob.exchange(&[bind("8"), Sync]), "E:26000, Z:I");
+}
