@@ -4,7 +4,8 @@ use interlock_tests::requests::*;
 use interlock_tests::{Group, Raw, wait_until};
 
 fn group_with_backends(count: usize) -> Group {
-    let group = Group::start_with(1, &["clients.loops=1", &format!("clients.backends_max={count}")]);
+    let group =
+        Group::start_with(1, &["clients.loops=1", &format!("clients.backends_max={count}")]);
     group.run("CREATE TABLE t (id serial PRIMARY KEY)");
     group
 }
@@ -85,7 +86,10 @@ fn statements_outlive_the_backend_cache_and_sql_cannot_break_it() {
     assert!(kept < 600, "the backend has {kept} statements");
     bob.query("DEALLOCATE ALL");
     for name in &names {
-        assert_eq!(ann.exchange(&[bind(name), EXECUTE, Sync]), format!("2, D:{name}, C:SELECT 1, Z:I"));
+        assert_eq!(
+            ann.exchange(&[bind(name), EXECUTE, Sync]),
+            format!("2, D:{name}, C:SELECT 1, Z:I")
+        );
     }
     assert_eq!(ann.query("DEALLOCATE \"7\""), "C:DEALLOCATE, Z:I");
     assert_eq!(ann.exchange(&[bind("7"), Sync]), "E:26000, Z:I");

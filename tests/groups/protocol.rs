@@ -50,7 +50,10 @@ fn a_loser_is_run_again_only_if_its_client_has_seen_nothing() {
 
     let whole = [pipeline(&["BEGIN", update, "COMMIT"]), vec![Sync]].concat();
     let replies = outdone(&mut loser, &whole);
-    assert_eq!(replies, format!("1, 2, C:BEGIN, 1, 2, D:{}, C:UPDATE 1, 1, 2, C:COMMIT, Z:I", row()));
+    assert_eq!(
+        replies,
+        format!("1, 2, C:BEGIN, 1, 2, D:{}, C:UPDATE 1, 1, 2, C:COMMIT, Z:I", row())
+    );
 
     // Here the client has seen a row, so the conflict is its to deal with.
     loser.query("BEGIN");
@@ -152,20 +155,27 @@ fn large_messages_and_long_pipelines_pass_both_ways() {
     let group = group_with_a_row(1);
     let mut client = Raw::connect(&group.url(1));
     let long = "x".repeat(20 << 20);
-    assert!(client.query(&format!("SELECT '{long}' AS it")) == format!("T:it, D:{long}, C:SELECT 1, Z:I"));
+    assert!(
+        client.query(&format!("SELECT '{long}' AS it"))
+            == format!("T:it, D:{long}, C:SELECT 1, Z:I")
+    );
 
     // More than any buffer holds, with commits in the middle and one Sync at the end.
     let inserts: Vec<_> = (2..20_002).map(|id| format!("INSERT INTO t VALUES ({id})")).collect();
     let mut bytes = Vec::new();
     for batch in inserts.chunks(4_000) {
-        let statements = ["BEGIN"].into_iter().chain(batch.iter().map(String::as_str)).chain(["COMMIT"]);
+        let statements =
+            ["BEGIN"].into_iter().chain(batch.iter().map(String::as_str)).chain(["COMMIT"]);
         pipeline(&statements.collect::<Vec<_>>()).iter().for_each(|it| it.put(&mut bytes));
     }
     Sync.put(&mut bytes);
     let mut socket = client.socket().try_clone().unwrap();
     std::thread::spawn(move || std::io::Write::write_all(&mut socket, &bytes));
     let replies = client.replies_through("Z");
-    assert_eq!((replies.matches("C:INSERT 0 1").count(), replies.matches("C:COMMIT").count()), (20_000, 5));
+    assert_eq!(
+        (replies.matches("C:INSERT 0 1").count(), replies.matches("C:COMMIT").count()),
+        (20_000, 5)
+    );
 
     // libpq sends a Sync before it knows that the statement is a COPY.
     client.send(&[pipeline(&["COPY t (id) FROM STDIN"]), vec![Sync]].concat());
@@ -191,7 +201,10 @@ fn a_client_may_call_any_function_but_the_gateways_own() {
         client.write(&bytes);
         client.replies_through("Z")
     };
-    assert_eq!([16001, 16002, MD5_OF_BYTEA].map(&mut call), ["E:42501, Z:I", "E:42501, Z:I", "V, Z:I"]);
+    assert_eq!(
+        [16001, 16002, MD5_OF_BYTEA].map(&mut call),
+        ["E:42501, Z:I", "E:42501, Z:I", "V, Z:I"]
+    );
 }
 
 #[test]

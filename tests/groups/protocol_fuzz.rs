@@ -64,22 +64,30 @@ fn script(random: &mut StdRng, changes_schema: bool) -> Vec<u8> {
             9..13 => send(&pipeline(&[sql])),
             13..15 => send(&[parse("", sql), bind(""), EXECUTE, Sync]),
             15 => send(&[parse(name, sql)]),
-            16 | 17 => send(&[Request::Close(Target::Statement(name.as_bytes())), parse(name, sql), Sync]),
+            16 | 17 => {
+                send(&[Request::Close(Target::Statement(name.as_bytes())), parse(name, sql), Sync])
+            }
             18 | 19 => send(&[bind(name), EXECUTE]),
             20 | 21 => send(&[bind(name), Request::Describe(Target::Portal(b"")), EXECUTE, Sync]),
             22 => send(&[describe(name)]),
-            23 => send(&[Request::Bind { portal: b"p", statement: name.as_bytes(), values: NO_VALUES }]),
+            23 => send(&[Request::Bind {
+                portal: b"p",
+                statement: name.as_bytes(),
+                values: NO_VALUES,
+            }]),
             24 => send(&[Request::Execute { portal: b"p", rows_max: 1 }]),
             25 => send(&[Request::Close(Target::Portal(portal)), Flush]),
             26 => send(&[Flush]),
             27 => {
-                let (sql, row) = ("COPY t (id, n) FROM STDIN", ["7\t0\n", "bad\n"].choose(random).unwrap());
+                let (sql, row) =
+                    ("COPY t (id, n) FROM STDIN", ["7\t0\n", "bad\n"].choose(random).unwrap());
                 let start = if random.random() { vec![query(sql)] } else { pipeline(&[sql]) };
                 send(&start);
                 send(&[CopyData(row.as_bytes()), CopyDone, Sync]);
             }
             28 if changes_schema => {
-                let change = ["ADD IF NOT EXISTS extra int", "DROP IF EXISTS extra"].choose(random).unwrap();
+                let change =
+                    ["ADD IF NOT EXISTS extra int", "DROP IF EXISTS extra"].choose(random).unwrap();
                 send(&[Sync, query(&format!("ALTER TABLE t {change}"))]);
             }
             29 if random.random_ratio(1, 4) => send(&[Sync, query("DEALLOCATE ALL")]),
@@ -119,7 +127,9 @@ fn any_conversation_gets_the_replies_that_plain_postgresql_gives() {
             let pairs = [("search_path", &*schema), ("TimeZone", "UTC")];
             let mut raw = Raw::try_connect(url, &pairs).unwrap();
             let kind = ["int", "bigint"][client as usize % 2];
-            let made = raw.query(&format!("CREATE SCHEMA {schema}; CREATE TABLE t (id int PRIMARY KEY, n {kind})"));
+            let made = raw.query(&format!(
+                "CREATE SCHEMA {schema}; CREATE TABLE t (id int PRIMARY KEY, n {kind})"
+            ));
             assert_eq!(made, "C:CREATE SCHEMA, C:CREATE TABLE, Z:I");
             raw
         })

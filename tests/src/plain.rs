@@ -26,7 +26,8 @@ pub struct Plain {
 impl Plain {
     pub fn start() -> Self {
         let (dir, is_root) = (scratch_dir(), Uid::effective().is_root());
-        let programs = PathBuf::from(run(Command::new("pg_config").arg("--bindir")).succeeds().trim());
+        let programs =
+            PathBuf::from(run(Command::new("pg_config").arg("--bindir")).succeeds().trim());
         let program = |name: &str| {
             let mut command = Command::new(programs.join(name));
             command.current_dir(dir.path()).args(["-D", "data"]);
@@ -38,7 +39,17 @@ impl Plain {
         if is_root {
             std::os::unix::fs::chown(dir.path(), Some(NOBODY), None).expect("root can do this");
         }
-        run(program("initdb").args(["-U", "plain", "-A", "trust", "-E", "UTF8", "--locale=C", "-N"])).succeeds();
+        run(program("initdb").args([
+            "-U",
+            "plain",
+            "-A",
+            "trust",
+            "-E",
+            "UTF8",
+            "--locale=C",
+            "-N",
+        ]))
+        .succeeds();
 
         let free = TcpListener::bind("127.0.0.1:0").and_then(|it| it.local_addr());
         let port = free.expect("no port is free").port();
@@ -48,7 +59,9 @@ impl Plain {
         // SAFETY: the closure makes one system call, and touches no memory.
         unsafe { server.pre_exec(|| Ok(set_pdeathsig(Signal::SIGQUIT)?)) };
         let mut server = server.stderr(Stdio::piped()).spawn().expect("could not start PostgreSQL");
-        let mut log = BufReader::new(server.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
+        let mut log = BufReader::new(server.stderr.take().expect("it is piped"))
+            .lines()
+            .map_while(Result::ok);
         assert!(log.any(|line| line.contains("ready to accept")), "PostgreSQL did not start");
         std::thread::spawn(move || log.for_each(drop));
         Self { server, url: format!("postgresql://plain@127.0.0.1:{port}/postgres"), _dir: dir }

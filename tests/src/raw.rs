@@ -30,7 +30,10 @@ impl Raw {
     pub fn dial(url: &str) -> Self {
         let config: tokio_postgres::Config = url.parse().expect("a bad URL");
         let Host::Tcp(host) = &config.get_hosts()[0] else { panic!("{url} is not for TCP") };
-        Self::dial_address(SocketAddr::new(host.parse().expect("no address"), config.get_ports()[0]))
+        Self::dial_address(SocketAddr::new(
+            host.parse().expect("no address"),
+            config.get_ports()[0],
+        ))
     }
 
     fn dial_address(address: SocketAddr) -> Self {
@@ -47,7 +50,8 @@ impl Raw {
     /// `pairs` follow those of the URL in the startup packet. Fails with the reply that refused.
     pub fn try_connect(url: &str, pairs: &[(&str, &str)]) -> Result<Self, String> {
         let config: tokio_postgres::Config = url.parse().expect("a bad URL");
-        let (user, database) = (config.get_user().expect("a user"), config.get_dbname().expect("a name"));
+        let (user, database) =
+            (config.get_user().expect("a user"), config.get_dbname().expect("a name"));
         let (mut raw, mut packet) = (Self::dial(url), Vec::new());
         Startup::new(&[&[("user", user), ("database", database)], pairs].concat()).put(&mut packet);
         raw.write(&packet);
@@ -60,7 +64,10 @@ impl Raw {
         loop {
             let (tag, body) = self.message().ok_or("closed")?;
             let mut answer = Vec::new();
-            match (tag, body.split_first_chunk().map(|(code, rest)| (u32::from_be_bytes(*code), rest))) {
+            match (
+                tag,
+                body.split_first_chunk().map(|(code, rest)| (u32::from_be_bytes(*code), rest)),
+            ) {
                 (b'R', Some((10, _))) => {
                     let length = (scram.message().len() as u32).to_be_bytes();
                     put_message(&mut answer, b'p', &[b"SCRAM-SHA-256\0", &length, scram.message()]);
@@ -69,7 +76,9 @@ impl Raw {
                     scram.update(challenge).expect("a malformed challenge");
                     put_message(&mut answer, b'p', &[scram.message()]);
                 }
-                (b'R', Some((12, proof))) => scram.finish(proof).expect("the server's proof is wrong"),
+                (b'R', Some((12, proof))) => {
+                    scram.finish(proof).expect("the server's proof is wrong")
+                }
                 (b'K', _) => self.cancel_key = body,
                 (b'E', _) => return Err(describe(tag, &body)),
                 (b'Z', _) => return Ok(()),
@@ -181,9 +190,9 @@ fn list(mut fields: Fields, item: impl Fn(&mut Fields) -> Option<String>) -> Opt
 
 /// Short ways to write requests.
 pub mod requests {
-    use interlock_wire::frontend::{NO_TYPES, NO_VALUES};
     pub use interlock_wire::frontend::Request::{self, CopyData, CopyDone, Flush, Sync};
     use interlock_wire::frontend::Target;
+    use interlock_wire::frontend::{NO_TYPES, NO_VALUES};
 
     pub const EXECUTE: Request = Request::Execute { portal: b"", rows_max: 0 };
 

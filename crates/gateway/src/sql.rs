@@ -80,6 +80,11 @@ pub fn may_read_the_clock(text: &[u8]) -> bool {
     })
 }
 
+pub fn asks_if_read_only(text: &[u8]) -> bool {
+    let mut words = Words(text);
+    words.take("show transaction_read_only") && words.at_end() && words.is_last()
+}
+
 /// The text that is still to be read.
 #[derive(Clone, Copy)]
 struct Words<'a>(&'a [u8]);

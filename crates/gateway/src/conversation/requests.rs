@@ -8,7 +8,7 @@ use interlock_wire::{Diagnostic, Violation};
 use super::buffers::{Place, Tape};
 use super::{Conditions, Conversation, Drain, Need, OUTPUT_BYTES_MAX, Phase, Skip};
 use super::{Transaction, Unit};
-use crate::sql::{Head, Kind};
+use crate::sql::{self, Head, Kind};
 use crate::{Cause, errors};
 
 /// Messages kept because they may have to be sent again. Past it a unit can no longer be run
@@ -26,6 +26,19 @@ pub struct Message<'a> {
     pub following: &'a [u8],
     /// How its statement starts, if it has or names one.
     pub head: Head,
+}
+
+impl Message<'_> {
+    /// JDBC and older libpq ask this to find a server that takes writes, and PostgreSQL does not
+    /// know that this member will refuse them.
+    fn admit_to_being_read_only(&mut self) {
+        if let Request::Query { text } | Request::Parse { name: b"", text, .. } = &mut self.request
+            && sql::asks_if_read_only(text)
+        {
+            *text = b"SELECT 'on' AS transaction_read_only";
+            self.head.kind = Kind::Select;
+        }
+    }
 }
 
 /// What came of looking at a message.
@@ -72,7 +85,7 @@ impl Conversation {
         if self.is_output_full() || self.is_held_up() {
             return Step::Wait(Need::Nothing);
         }
-        let message = match self.message(input) {
+        let mut message = match self.message(input) {
             Ok(Some(message)) => message,
             Ok(None) if conditions.drain == Drain::Closing && self.is_between_transactions() => {
                 return self.close_in_turn(Some(errors::shutting_down()));
@@ -90,6 +103,9 @@ impl Conversation {
             && let Some(step) = self.answer_locally(message)
         {
             return step;
+        }
+        if conditions.standing != Standing::Online {
+            message.admit_to_being_read_only();
         }
         self.begin_unit(message);
         if let Some(step) = self.check_freshness(message, conditions) {
