@@ -20,6 +20,7 @@
 
 mod group;
 mod load;
+mod machine;
 mod ordeal;
 mod plain;
 mod programs;
@@ -34,6 +35,7 @@ pub use group::Group;
 pub use interlock_dev::MemberId;
 pub use interlock_member::{State, Status};
 pub use load::{Load, LoadReport};
+pub use machine::{Machine, processes_in};
 pub use ordeal::Ordeal;
 pub use plain::Plain;
 pub use programs::{Output, executable, interlock, run, scratch_dir};

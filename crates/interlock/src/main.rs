@@ -1,11 +1,14 @@
 //! The command line. It parses arguments and prints results; the work is done in libraries.
 
+mod operator;
+mod status;
+
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Args, Parser, Subcommand};
-use interlock_member::Config;
+use interlock_member::{Config, admin};
 use tracing_subscriber::EnvFilter;
 
 /// Five to nine PostgreSQL servers as one database, in which every member accepts writes.
@@ -18,8 +21,25 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Create a group, with this machine as its first member
+    Init(operator::Init),
+    /// Set up this machine as a member that was invited
+    Join(operator::Join),
     /// Run a member in the foreground, until SIGTERM
     Run(ConfigFile),
+    /// Show the members and their states
+    Status(status::StatusArgs),
+    /// Add, remove or replace members while the group runs
+    #[command(subcommand)]
+    Member(operator::MemberCommand),
+    /// Compare all members' schema and rows at one position, while writes go on
+    Check(operator::Check),
+    /// Copy the database of the member on this machine, while writes go on
+    Backup(operator::Backup),
+    /// Declare that no running member's disk is an old copy, so that they may vote again
+    Vouch(ConfigFile),
+    /// Go on from the survivors, when a majority is gone for good
+    Recover(operator::Recover),
     /// Run groups on this machine, and inflict faults on them
     Dev(interlock_dev::cli::DevArgs),
     /// Put a group through random faults under load, and check that it keeps its promises
@@ -38,6 +58,10 @@ struct ConfigFile {
 impl ConfigFile {
     fn load(&self) -> anyhow::Result<Config> {
         Ok(Config::load(&self.config)?)
+    }
+
+    fn client(&self) -> anyhow::Result<admin::Client> {
+        Ok(admin::Client::for_member(&self.load()?)?)
     }
 }
 
@@ -63,7 +87,15 @@ fn main() -> ExitCode {
 
 fn execute(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Init(init) => init.run(),
+        Command::Join(join) => join.run(),
         Command::Run(file) => Ok(interlock_member::run(file.load()?)?),
+        Command::Status(status) => status.run(),
+        Command::Member(command) => command.run(),
+        Command::Check(check) => check.run(),
+        Command::Backup(backup) => backup.run(),
+        Command::Vouch(file) => operator::vouch(&file),
+        Command::Recover(recover) => recover.run(),
         Command::Dev(args) => interlock_dev::cli::run(args),
         Command::Verify(verify) => verify.run(),
         Command::Bench(args) => interlock_bench::cli::run(args),

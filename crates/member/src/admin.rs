@@ -10,7 +10,7 @@ use ureq::http::Response;
 use ureq::{Agent, Body};
 
 use crate::error::{Error, Result, failed};
-use crate::{Config, Status};
+use crate::{CheckReport, Config, Listing, Status};
 
 /// A frozen member still accepts connections, so only a deadline tells that it is gone.
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -28,12 +28,16 @@ pub(crate) enum Call {
     AddMember { id: MemberId, address: String },
     RemoveMember { id: MemberId },
     Vouch,
+    Check,
+    Synchronize,
 }
 
 impl Call {
     pub(crate) fn wait_max(&self) -> Duration {
         match self {
             Self::Slow { .. } | Self::Block { .. } => Duration::from_secs(1),
+            // It reads every row, and notices by itself when a member falls silent.
+            Self::Check => Duration::from_secs(7 * 24 * 3600),
             _ => CALL_WAIT_MAX,
         }
     }
@@ -53,19 +57,29 @@ impl Client {
 
     /// A client for the member on this machine that `config` describes.
     pub fn for_member(config: &Config) -> Result<Self> {
+        let token = config.http.admin_token_file.as_deref().map(crate::secret::read_token);
+        Ok(Self { token: token.transpose()?, ..Self::reader_for(config) })
+    }
+
+    /// The same for a user who may not read the token.
+    pub fn reader_for(config: &Config) -> Self {
         let mut address = config.http.listen;
         match address.ip() {
             IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
             IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
             _ => {}
         }
-        let token = config.http.admin_token_file.as_deref().map(crate::secret::read_token);
-        Ok(Self::new(address.to_string(), token.transpose()?))
+        Self::new(address.to_string(), None)
     }
 
     pub fn status(&self) -> Result<Status> {
         let body = self.get("/status")?;
         serde_json::from_str(&body).map_err(failed("read the member's status"))
+    }
+
+    /// Every member's status, as this one gathers them.
+    pub fn group(&self) -> Result<Vec<Listing>> {
+        serde_json::from_str(&self.get("/group")?).map_err(failed("read the group's status"))
     }
 
     /// The body of a page that answers 200, such as `/ready` or `/metrics`.
@@ -95,9 +109,19 @@ impl Client {
         self.call(&Call::RemoveMember { id })
     }
 
-    /// Declares that this member's disk is not an old copy.
+    /// Declares that neither this member's disk nor that of any in touch with it is an old copy.
     pub fn vouch(&self) -> Result<()> {
         self.call(&Call::Vouch)
+    }
+
+    /// Compares all members' schema and rows at one position.
+    pub fn check(&self) -> Result<CheckReport> {
+        self.call(&Call::Check)
+    }
+
+    /// Waits until this member holds every commit that was acknowledged before now.
+    pub fn synchronize(&self) -> Result<()> {
+        self.call(&Call::Synchronize)
     }
 
     fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {

@@ -3,35 +3,31 @@
 //!
 //! Clients reach PostgreSQL only while a replicator that was started on that very postmaster is
 //! attached, and no PostgreSQL outlives its member.
+//!
+//! Start reading at `supervisor`. The operator's offline commands are in [`setup`].
 
 pub mod admin;
+mod check;
 pub mod config;
+mod data_dir;
 mod error;
+mod files;
+mod found;
+mod http;
+mod member;
+mod postgres;
+mod process;
 pub mod secret;
+pub mod setup;
 mod status;
+mod supervisor;
+mod transfer;
+mod visit;
+mod wiring;
 
+pub use check::{CheckReport, Difference};
 pub use config::Config;
 pub use error::{Error, Result};
-pub use status::{State, Status, Transfer};
-
-/// What a new group starts with.
-pub struct Founding {
-    /// Owns the database, and may create schemas and roles.
-    pub owner: Login,
-    pub superuser: Option<Login>,
-}
-
-pub struct Login {
-    pub role: String,
-    pub password: String,
-}
-
-/// Makes the data directories of a new group, one for each of `members`. Blocks.
-pub fn found(_members: &[Config], _founding: &Founding) -> Result<()> {
-    Err(Error::Refused("cannot found a group with this build".into()))
-}
-
-/// Runs a member until SIGTERM or SIGINT. Blocks.
-pub fn run(_config: Config) -> Result<()> {
-    Err(Error::Refused("cannot run a member with this build".into()))
-}
+pub use found::{Founding, Login, found};
+pub use process::run;
+pub use status::{Listing, State, Status, Transfer};

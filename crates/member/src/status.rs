@@ -1,5 +1,6 @@
 //! What a member says about itself and its group.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use interlock_writeset::{MemberId, Position};
@@ -20,10 +21,33 @@ pub struct Status {
     pub leader: bool,
     pub leader_id: Option<MemberId>,
     pub term: u64,
+    /// It has restarted, and does not vote until the group has shown that its disk is not old.
+    pub suspect: bool,
+    pub voters: Vec<MemberId>,
+    /// Members that were added, and will vote once they have caught up.
+    pub learners: Vec<MemberId>,
+    /// Where each member listens for the others.
+    pub addresses: BTreeMap<MemberId, String>,
     pub applied: Position,
-    /// Transactions committed in the group's log and not yet applied here.
+    /// Transactions that another member has applied and this one has not.
     pub lag: u64,
     pub transfer: Option<Transfer>,
+    pub donating_to: Option<MemberId>,
+    /// How often something local has stopped it serving since its process started.
+    pub failures: u64,
+    pub disk_free_bytes: u64,
+    pub log: interlock_peer::LogFigures,
+    /// Absent while PostgreSQL is down.
+    pub replication: Option<interlock_replicator::Stats>,
+    pub gateway: interlock_gateway::Stats,
+}
+
+/// One member in the body of `GET /group`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub id: MemberId,
+    /// Absent if that member did not answer.
+    pub status: Option<Status>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

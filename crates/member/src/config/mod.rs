@@ -1,6 +1,8 @@
 //! A member's one settings file. `template.toml` explains each setting to the operator.
 
 mod size;
+mod sizing;
+mod validate;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -9,6 +11,8 @@ use std::path::{Path, PathBuf};
 use interlock_writeset::MemberId;
 use serde::{Deserialize, Serialize};
 pub use size::Size;
+pub(crate) use sizing::Sizing;
+pub(crate) use validate::{is_address, is_name};
 
 use crate::error::{Context, Error, Result};
 
@@ -60,6 +64,10 @@ pub struct Clients {
     pub connections_max: Option<usize>,
     /// Over all loops.
     pub backends_max: Option<usize>,
+    /// Short statements that one loop runs at once.
+    pub running_max: Option<usize>,
+    /// How long a transaction may wait for a backend before it is shed.
+    pub queue_wait_max_ms: Option<u64>,
 }
 
 impl Default for Clients {
@@ -73,6 +81,8 @@ impl Default for Clients {
             pin_to_cores: Vec::new(),
             connections_max: None,
             backends_max: None,
+            running_max: None,
+            queue_wait_max_ms: None,
         }
     }
 }
@@ -136,6 +146,10 @@ pub struct Replication {
     pub write_set_max: Size,
     /// What a state transfer may send each second.
     pub transfer_rate: Size,
+    /// A member that is further behind refuses writes, and reads that did not ask to be local.
+    pub staleness_max_ms: u64,
+    /// How long a schema change may keep writers off its tables.
+    pub fence_max_ms: u64,
 }
 
 impl Default for Replication {
@@ -145,6 +159,8 @@ impl Default for Replication {
             appliers: None,
             write_set_max: Size::megabytes(256),
             transfer_rate: Size::megabytes(200),
+            staleness_max_ms: 1000,
+            fence_max_ms: 60_000,
         }
     }
 }
@@ -192,6 +208,7 @@ impl Config {
         })?;
         let file = std::path::absolute(path).on("resolve", path)?;
         config.anchor_paths(file.parent().unwrap_or(&file));
+        config.validate()?;
         Ok(config)
     }
 

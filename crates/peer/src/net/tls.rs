@@ -67,12 +67,27 @@ impl Credentials {
 
     /// Makes a member's credentials, given the key of `group`'s authority.
     pub fn member(group: GroupId, authority_key: &str, id: MemberId) -> Result<Self, PeerError> {
-        let authority_key = KeyPair::from_pem(authority_key).map_err(invalid)?;
-        let issuer = Issuer::new(authority_params(group), authority_key);
         let mut params = CertificateParams::new([name(Some(id)), name(None)]).map_err(invalid)?;
         params.distinguished_name.push(DnType::CommonName, format!("Interlock member {id}"));
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        Self::sign(group, authority_key, params)
+    }
+
+    /// Makes what the member on `host` shows to PostgreSQL clients. It admits nobody to the group.
+    pub fn for_clients(group: GroupId, authority_key: &str, host: &str) -> Result<Self, PeerError> {
+        let names = [host, "localhost", "127.0.0.1"].map(String::from);
+        let mut params = CertificateParams::new(names).map_err(invalid)?;
+        params.distinguished_name.push(DnType::CommonName, host);
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        // Strict verifiers, such as Python's, insist on it.
+        params.use_authority_key_identifier_extension = true;
+        Self::sign(group, authority_key, params)
+    }
+
+    fn sign(group: GroupId, authority: &str, params: CertificateParams) -> Result<Self, PeerError> {
+        let authority_key = KeyPair::from_pem(authority).map_err(invalid)?;
+        let issuer = Issuer::new(authority_params(group), authority_key);
         let key = KeyPair::generate().map_err(invalid)?;
         let certificate = params.signed_by(&key, &issuer).map_err(invalid)?;
         Ok(Self { certificate: certificate.pem(), key: key.serialize_pem() })

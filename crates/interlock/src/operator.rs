@@ -1,0 +1,250 @@
+//! The commands that set up a group and look after it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use interlock_member::setup::{self, Invitation, Origin, Place, Recovery};
+use interlock_member::{Founding, Login, secret};
+use interlock_writeset::MemberId;
+
+use crate::ConfigFile;
+
+#[derive(Args)]
+pub struct PlaceArgs {
+    #[command(flatten)]
+    file: ConfigFile,
+    /// Where the member keeps its database and its log
+    #[arg(long, default_value = "/var/lib/interlock")]
+    data_dir: PathBuf,
+    /// The port for PostgreSQL clients
+    #[arg(long, default_value_t = 5432)]
+    port: u16,
+    /// Where to serve /ready, /metrics and /status
+    #[arg(long, default_value = "127.0.0.1:8432")]
+    http: SocketAddr,
+}
+
+impl PlaceArgs {
+    fn place(self) -> Place {
+        let Self { file, data_dir, port, http } = self;
+        Place { config_file: file.config, data_dir, client_port: port, http }
+    }
+}
+
+#[derive(Args)]
+pub struct Init {
+    /// The HOST:PORT at which other members will reach this one
+    #[arg(long)]
+    address: String,
+    /// The database to create, or with --from the one to replicate
+    #[arg(long)]
+    database: String,
+    /// The role that owns the new database [default: named as the database]
+    #[arg(long, conflicts_with = "from")]
+    owner: Option<String>,
+    /// Start from a copy of a backup, or of the data directory of a PostgreSQL that is shut down
+    #[arg(long, value_name = "DIR")]
+    from: Option<PathBuf>,
+    #[command(flatten)]
+    place: PlaceArgs,
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let place = self.place.place();
+        let login = |role: String| Login { role, password: secret::draw() };
+        let origin = self.from.map_or_else(
+            || {
+                let owner = login(self.owner.unwrap_or_else(|| self.database.clone()));
+                let superuser = (owner.role != "postgres").then(|| login("postgres".into()));
+                Origin::Empty(Founding { owner, superuser })
+            },
+            Origin::Existing,
+        );
+        for finding in setup::init(&place, &self.address, &self.database, &origin)? {
+            println!("note: {finding}");
+        }
+        println!("Member 1 of a new group is set up.");
+        if let Origin::Empty(Founding { owner, superuser }) = &origin {
+            println!("These passwords are not shown again:");
+            let logins = [("owner", Some(owner)), ("superuser", superuser.as_ref())];
+            for (kind, login) in logins.iter().filter_map(|&(kind, it)| Some((kind, it?))) {
+                println!("  {kind} {}: {}", login.role, login.password);
+            }
+        }
+        println!("Start it with: interlock run --config {}", place.config_file.display());
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Join {
+    /// The file that `interlock member add` wrote
+    invitation: PathBuf,
+    #[command(flatten)]
+    place: PlaceArgs,
+}
+
+impl Join {
+    pub fn run(self) -> Result<()> {
+        let place = self.place.place();
+        setup::join(&place, &Invitation::load(&self.invitation)?)?;
+        println!("The member is set up. Delete every copy of {}.", self.invitation.display());
+        println!("Start it with: interlock run --config {}", place.config_file.display());
+        Ok(())
+    }
+}
+
+#[derive(Subcommand)]
+pub enum MemberCommand {
+    /// Add a member, and write the invitation that `interlock join` needs on its machine
+    Add(Newcomer),
+    /// Remove a member for good, running or not
+    Remove {
+        id: u64,
+        #[command(flatten)]
+        file: ConfigFile,
+    },
+    /// Remove a member and add another in its place
+    Replace {
+        old_id: u64,
+        #[command(flatten)]
+        newcomer: Newcomer,
+    },
+    /// Make a member the leader
+    Lead {
+        id: u64,
+        #[command(flatten)]
+        file: ConfigFile,
+    },
+}
+
+#[derive(Args)]
+pub struct Newcomer {
+    /// A number that no member of this group has had
+    id: u64,
+    /// The HOST:PORT at which the others will reach it
+    #[arg(long)]
+    address: String,
+    /// The file to write. It holds the key to the group
+    #[arg(long, value_name = "FILE")]
+    invitation: PathBuf,
+    #[command(flatten)]
+    file: ConfigFile,
+}
+
+impl MemberCommand {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Add(newcomer) => newcomer.admit(None),
+            Self::Replace { old_id, newcomer } => newcomer.admit(Some(MemberId(old_id))),
+            Self::Remove { id, file } => remove(&file, MemberId(id)),
+            Self::Lead { id, file } => Ok(file.client()?.hand_over(Some(MemberId(id)))?),
+        }
+    }
+}
+
+fn remove(file: &ConfigFile, id: MemberId) -> Result<()> {
+    file.client()?.remove_member(id)?;
+    println!("Member {id} is removed. Stop it, and delete its settings and its data.");
+    Ok(())
+}
+
+impl Newcomer {
+    fn admit(self, instead_of: Option<MemberId>) -> Result<()> {
+        let (id, path) = (MemberId(self.id), &self.invitation);
+        ensure!(
+            instead_of != Some(id),
+            "a replacement needs a new id; to keep the old one, \
+            just start that member on an empty data directory"
+        );
+        // Written first, so that a bad path leaves the group as it was.
+        Invitation::new(&self.file.load()?, id, &self.address)?.save(path)?;
+        let change = || -> Result<()> {
+            instead_of.map_or(Ok(()), |old| remove(&self.file, old))?;
+            Ok(self.file.client()?.add_member(id, &self.address)?)
+        };
+        change().inspect_err(|_| drop(std::fs::remove_file(path)))?;
+        println!("Member {id} is added, and will vote once it has caught up.");
+        println!("Copy {} to its machine, and run there: interlock join FILE", path.display());
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Check {
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    file: ConfigFile,
+}
+
+impl Check {
+    pub fn run(self) -> Result<()> {
+        let report = self.file.client()?.check()?;
+        match self.json {
+            true => println!("{}", serde_json::to_string_pretty(&report)?),
+            false => println!("{report}"),
+        }
+        ensure!(report.differences.is_empty(), "the members differ");
+        ensure!(report.passed(), "not every member was checked");
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Backup {
+    /// A directory that is empty or does not exist
+    target: PathBuf,
+    #[command(flatten)]
+    file: ConfigFile,
+}
+
+impl Backup {
+    pub fn run(self) -> Result<()> {
+        setup::back_up(&self.file.load()?, &self.target)?;
+        println!(
+            "Restore it into a new group with: interlock init --from {}",
+            self.target.display()
+        );
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Recover {
+    /// The members that are left, this one included
+    #[arg(long, value_name = "ID,ID", value_delimiter = ',', required = true)]
+    survivors: Vec<u64>,
+    /// Go ahead, though acknowledged commits may be lost
+    #[arg(long)]
+    accept_loss: bool,
+    #[command(flatten)]
+    file: ConfigFile,
+}
+
+impl Recover {
+    pub fn run(self) -> Result<()> {
+        ensure!(
+            self.accept_loss,
+            "acknowledged commits that reached none of the survivors may be lost: normally those of \
+             the last moment, but all since the survivors were cut off or fell behind, if they did. \
+             Make sure that the other members stay down, and repeat this with --accept-loss"
+        );
+        let survivors: Vec<_> = self.survivors.into_iter().map(MemberId).collect();
+        let Recovery { last, expelled } = setup::recover(&self.file.load()?, &survivors)?;
+        let expelled: Vec<_> = expelled.iter().map(MemberId::to_string).collect();
+        println!("Expelled from the group: {}. Never start those again.", expelled.join(", "));
+        println!("This member's log ends at entry {last}. Whatever was committed past the end");
+        println!("of the survivors' longest log is lost. Now start every survivor.");
+        Ok(())
+    }
+}
+
+pub fn vouch(file: &ConfigFile) -> Result<()> {
+    file.client()?.vouch()?;
+    println!("Vouched for this member and those in touch with it.");
+    Ok(())
+}

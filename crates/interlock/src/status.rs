@@ -1,0 +1,103 @@
+//! `interlock status`.
+
+use std::io::{IsTerminal, Write};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::Args;
+use interlock_member::admin::Client;
+use interlock_member::config::Size;
+use interlock_member::{Listing, Status};
+
+use crate::ConfigFile;
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(Args)]
+pub struct StatusArgs {
+    /// Ask the member with this HTTP address, instead of the one on this machine
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
+    /// Print all that each member says
+    #[arg(long)]
+    json: bool,
+    /// Print again every second
+    #[arg(long)]
+    watch: bool,
+    #[command(flatten)]
+    file: ConfigFile,
+}
+
+impl StatusArgs {
+    pub fn run(self) -> Result<()> {
+        let client = match &self.http {
+            Some(address) => Client::new(address.trim_start_matches("http://"), None),
+            None => Client::reader_for(&self.file.load()?),
+        };
+        let mut out = std::io::stdout();
+        if !self.watch {
+            return Ok(writeln!(out, "{}", self.render(&client.group()?)?)?);
+        }
+        let clear = if out.is_terminal() && !self.json { CLEAR_SCREEN } else { "" };
+        loop {
+            let began = Instant::now();
+            let text = match client.group() {
+                Ok(group) => self.render(&group)?,
+                Err(error) if self.json => {
+                    serde_json::json!({"error": error.to_string()}).to_string()
+                }
+                Err(error) => error.to_string(),
+            };
+            writeln!(out, "{clear}{text}")?;
+            std::thread::sleep(WATCH_INTERVAL.saturating_sub(began.elapsed()));
+        }
+    }
+
+    fn render(&self, group: &[Listing]) -> Result<String> {
+        Ok(match (self.json, self.watch) {
+            (true, true) => serde_json::to_string(group)?,
+            (true, false) => serde_json::to_string_pretty(group)?,
+            (false, _) => table(group),
+        })
+    }
+}
+
+fn table(group: &[Listing]) -> String {
+    let line = |[id, state, role, applied, lag, note]: [&str; 6]| {
+        format!("{id:>6}  {state:<12}  {role:<8}  {applied:>12}  {lag:>8}  {note}")
+    };
+    let row = |Listing { id, status }: &Listing| match status {
+        Some(it) => {
+            let (state, applied) = (it.state.to_string(), it.applied.to_string());
+            line([&id.to_string(), &state, role(it), &applied, &it.lag.to_string(), &note(it)])
+        }
+        None => line([&id.to_string(), "unreachable", "", "", "", ""]),
+    };
+    let head = line(["MEMBER", "STATE", "ROLE", "APPLIED", "LAG", ""]);
+    let lines = [head].into_iter().chain(group.iter().map(row));
+    lines.map(|line| line.trim_end().to_owned()).collect::<Vec<_>>().join("\n")
+}
+
+fn role(status: &Status) -> &'static str {
+    match status {
+        Status { leader: true, .. } => "leader",
+        _ if status.learners.contains(&status.id) => "learner",
+        Status { suspect: true, .. } => "suspect",
+        _ => "follower",
+    }
+}
+
+fn note(status: &Status) -> String {
+    if let Some(transfer) = &status.transfer {
+        let [done, total] = [transfer.bytes_done, transfer.bytes_total].map(|n| Size(n).rounded());
+        let left = transfer.seconds_left.map(|seconds| format!(", {seconds} s left"));
+        return format!(
+            "{done} of {total} from member {}{}",
+            transfer.donor,
+            left.unwrap_or_default()
+        );
+    }
+    let donating = status.donating_to.map(|id| format!("sending the database to member {id}"));
+    status.reason.clone().or(donating).unwrap_or_default()
+}

@@ -1,0 +1,66 @@
+//! Digests of one member's schema and rows, as of one snapshot.
+
+use std::collections::BTreeMap;
+
+use tokio_postgres::{Client, Error};
+
+/// For each object, by name, a text that is equal exactly where the object is.
+pub type Digests = BTreeMap<String, String>;
+
+/// The start of the names under which rows are digested.
+pub const ROWS_PREFIX: &str = "table ";
+
+const SCHEMA: &str = include_str!("schema.sql");
+
+/// Rows are digested as text, which must not depend on one member's settings.
+const SETTINGS: &str = "SET timezone = 'UTC'; SET datestyle = 'iso, ymd'; SET lc_monetary = 'C'; \
+    SET intervalstyle = 'postgres'; SET extra_float_digits = 1; SET bytea_output = 'hex'; \
+    SET max_parallel_workers_per_gather = 0";
+
+const TABLES: &str = "SELECT c.oid::regclass::text FROM pg_class c \
+    JOIN pg_namespace n ON n.oid = relnamespace \
+    WHERE relkind IN ('r', 'm') AND relispopulated AND relpersistence = 'p' \
+    AND nspname NOT IN ('pg_catalog', 'information_schema', 'interlock')";
+
+pub struct Examiner {
+    client: Client,
+    tables: Vec<String>,
+    digests: Digests,
+}
+
+impl Examiner {
+    /// Does beforehand all that need not be done while the applier waits.
+    pub async fn prepare(client: Client) -> Result<Self, Error> {
+        client.batch_execute(SETTINGS).await?;
+        Ok(Self { client, tables: Vec::new(), digests: Digests::new() })
+    }
+
+    /// Takes the snapshot, and does the two things that a snapshot does not make safe to do
+    /// later: definitions are printed from the newest catalog, and a table that is truncated or
+    /// rewritten looks empty to an older snapshot.
+    pub async fn freeze(&mut self) -> Result<(), Error> {
+        self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+        self.tables = self.client.query(TABLES, &[]).await?.iter().map(|row| row.get(0)).collect();
+        // LOCK TABLE would refuse a materialized view.
+        let locks = self.tables.iter().map(|table| format!("SELECT FROM ONLY {table} LIMIT 0;"));
+        self.client.batch_execute(&locks.collect::<String>()).await?;
+        let objects = self.client.query(SCHEMA, &[]).await?;
+        self.digests.extend(objects.iter().map(|row| (row.get(0), row.get(1))));
+        Ok(())
+    }
+
+    /// Reads every row. The sum makes the digest independent of their physical order.
+    pub async fn finish(mut self) -> Result<Digests, Error> {
+        for table in &self.tables {
+            // A cast to text could be the table owner's function, and would run as a superuser.
+            let query = format!(
+                "SELECT count(*) || ' rows, digest ' || to_hex(coalesce(\
+                   sum(hashtextextended(textin(record_out(t.*)) COLLATE \"C\", 0)) \
+                   % 9223372036854775807, 0)::int8) FROM ONLY {table} t"
+            );
+            let digest = self.client.query_one(&query, &[]).await?.get(0);
+            self.digests.insert(format!("{ROWS_PREFIX}{table}"), digest);
+        }
+        Ok(self.digests)
+    }
+}

@@ -1,0 +1,275 @@
+//! A member's data directory.
+//!
+//! ```text
+//! member.toml   whose directory this is, and in which format
+//! pg/           the database; whole whenever it exists
+//! incoming/     a database on its way to becoming pg/
+//! log/          the group's log
+//! certifier/    the replicator's checkpoint
+//! lib/ etc/     the extension and PostgreSQL's settings, written at each start
+//! run/          private sockets
+//! ```
+
+use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use interlock_writeset::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Context, Error, Result};
+use crate::postgres::Account;
+use crate::{Config, files};
+
+/// Raised whenever a build could misread what an earlier one stored.
+const FORMAT: u32 = 1;
+
+const LABEL: &str = "member.toml";
+pub const PG: &str = "pg";
+pub const INCOMING: &str = "incoming";
+pub const LOG: &str = "log";
+pub const CERTIFIER: &str = "certifier";
+pub const LIB: &str = "lib";
+pub const ETC: &str = "etc";
+pub const RUN: &str = "run";
+
+/// A socket's path may have 107 bytes, and the names under the root take up to 30.
+const DIRECT_PATH_BYTES_MAX: usize = 75;
+
+/// A member that was killed a moment ago may still be letting go of its lock.
+const LOCK_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// Less room than this counts as a full disk: it is four segments of PostgreSQL's WAL.
+const FREE_BYTES_MIN: u64 = 64 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Label {
+    format: u32,
+    group: String,
+    id: MemberId,
+    /// Tells the directory `pg` that this member ran on from a copy of it.
+    database: Option<String>,
+}
+
+pub struct DataDir {
+    root: PathBuf,
+    group: String,
+    id: MemberId,
+    account: Account,
+    /// The open root, if PostgreSQL must reach it through this descriptor.
+    doorway: Option<File>,
+    _lock: Option<File>,
+}
+
+impl DataDir {
+    /// Takes the directory for this process alone, making it if it is missing.
+    pub fn claim(config: &Config) -> Result<Self> {
+        let path = &config.data_dir;
+        fs::create_dir_all(path).on("create the data directory", path)?;
+        let lock = lock(path)?;
+        let dir = Self { _lock: Some(lock), ..Self::visit(config)? };
+        if dir.label()?.is_none() {
+            dir.require_empty()?;
+            dir.write_label(None)?;
+        }
+        files::make_dir(&dir.root, if dir.account == Account::Same { 0o700 } else { 0o711 })?;
+        for (name, mode) in [(LOG, 0o700), (CERTIFIER, 0o700), (LIB, 0o755), (ETC, 0o755)] {
+            files::make_dir(&dir.path(name), mode)?;
+        }
+        dir.make_private(RUN)?;
+        Ok(dir)
+    }
+
+    /// Looks at the directory of a member that may be running.
+    pub fn visit(config: &Config) -> Result<Self> {
+        let account = Account::find(config.postgres.user.as_deref())?;
+        let root = fs::canonicalize(&config.data_dir).on("open", &config.data_dir)?;
+        // Others would need quoting in each of PostgreSQL's several kinds of list.
+        let plain = |letter: char| letter.is_ascii_alphanumeric() || "/._-".contains(letter);
+        let direct = root.parent().is_some_and(|parent| account.reaches(parent))
+            && root
+                .to_str()
+                .is_some_and(|text| text.len() <= DIRECT_PATH_BYTES_MAX && text.chars().all(plain));
+        let doorway = (!direct).then(|| File::open(&root)).transpose().on("open", &root)?;
+        Ok(Self { root, group: config.group.clone(), id: config.id, account, doorway, _lock: None })
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.root.join(name)
+    }
+
+    /// A path that is short enough for a socket, and that works both here and in the programs
+    /// we start. It may lead through an inherited descriptor, which gets PostgreSQL's user into
+    /// this one directory without opening up any of those above it.
+    pub fn shared_path(&self, name: &str) -> PathBuf {
+        match self.doorway() {
+            Some(descriptor) => format!("/proc/self/fd/{descriptor}/{name}").into(),
+            None => self.path(name),
+        }
+    }
+
+    pub fn doorway(&self) -> Option<RawFd> {
+        self.doorway.as_ref().map(File::as_raw_fd)
+    }
+
+    pub fn account(&self) -> Account {
+        self.account
+    }
+
+    /// Makes a directory, or mends one that was copied carelessly, for PostgreSQL's user alone.
+    pub fn make_private(&self, name: &str) -> Result<()> {
+        files::make_dir(&self.path(name), 0o700)?;
+        self.account.give(&self.path(name))
+    }
+
+    pub fn has_database(&self) -> bool {
+        self.path(PG).exists()
+    }
+
+    /// Whether `pg` was copied or restored here since this member last ran on it.
+    pub fn database_is_a_copy(&self) -> Result<bool> {
+        Ok(self.label()?.and_then(|label| label.database) != Some(self.fingerprint(PG)?))
+    }
+
+    pub fn accept_database(&self) -> Result<()> {
+        self.write_label(Some(self.fingerprint(PG)?))
+    }
+
+    /// Makes the flushed directory `incoming` the database.
+    pub fn promote_incoming(&self) -> Result<()> {
+        self.write_label(Some(self.fingerprint(INCOMING)?))?;
+        files::rename(&self.path(INCOMING), &self.path(PG))
+    }
+
+    /// Renames before it removes, so that a crash cannot leave half a database as `pg`.
+    pub fn discard_database(&self) -> Result<()> {
+        files::remove(&self.path(INCOMING))?;
+        if self.has_database() {
+            files::rename(&self.path(PG), &self.path(INCOMING))?;
+        }
+        files::remove(&self.path(INCOMING))
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        let disk = nix::sys::statvfs::statvfs(&self.root);
+        disk.map_or(u64::MAX, |disk| disk.blocks_available() * disk.fragment_size())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.free_bytes() < FREE_BYTES_MIN
+    }
+
+    /// Inode numbers are reused, and not every file system keeps a time of birth, so take both.
+    fn fingerprint(&self, name: &str) -> Result<String> {
+        let metadata = fs::metadata(self.path(name)).on("read", &self.path(name))?;
+        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(format!("{}-{}", metadata.ino(), born.unwrap_or_default().as_nanos()))
+    }
+
+    fn label(&self) -> Result<Option<Label>> {
+        let path = self.path(LABEL);
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            text => text.on("read", &path)?,
+        };
+        let format = text.parse::<toml::Table>().ok().and_then(|it| it.get("format")?.as_integer());
+        let objection = match (format, toml::from_str::<Label>(&text)) {
+            (Some(format), _) if format != i64::from(FORMAT) => {
+                format!("it is in format {format}, and this build reads format {FORMAT}")
+            }
+            (_, Err(_)) => format!("its {LABEL} is damaged"),
+            (_, Ok(label)) if label.group != self.group => {
+                format!("it belongs to group {}, not to group {}", label.group, self.group)
+            }
+            (_, Ok(label)) if label.id != self.id => {
+                format!("it belongs to member {}, not to member {}", label.id, self.id)
+            }
+            (_, Ok(label)) => return Ok(Some(label)),
+        };
+        Err(self.unusable(&objection))
+    }
+
+    fn write_label(&self, database: Option<String>) -> Result<()> {
+        let label = Label { format: FORMAT, group: self.group.clone(), id: self.id, database };
+        let text = toml::to_string(&label).expect("a label is plain data");
+        files::replace(&self.path(LABEL), text.as_bytes())
+    }
+
+    /// A mistyped path must not cost someone their files.
+    fn require_empty(&self) -> Result<()> {
+        let mut entries = fs::read_dir(&self.root).on("read", &self.root)?.flatten();
+        match entries.find(|it| it.file_name() != "lost+found" && it.file_name() != "member.new") {
+            Some(entry) => Err(self.unusable(&format!(
+                "it holds \"{}\" but no {LABEL}, so it is not a member's",
+                entry.file_name().display()
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn unusable(&self, objection: &str) -> Error {
+        let root = self.root.display();
+        Error::Refused(format!("cannot use the data directory \"{root}\": {objection}"))
+    }
+}
+
+fn lock(path: &Path) -> Result<File> {
+    let file = File::open(path).on("open the data directory", path)?;
+    let started = Instant::now();
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::Error(error)) => return Err(error).on("lock", path),
+            Err(TryLockError::WouldBlock) if started.elapsed() > LOCK_WAIT_MAX => {
+                return Err(Error::Refused(format!(
+                    "cannot use the data directory \"{}\": another member is running in it",
+                    path.display()
+                )));
+            }
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(20)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn member(id: u64, group: &str, path: &Path) -> Config {
+        Config::new(MemberId(id), group, "app", path.to_owned())
+    }
+
+    fn objection(config: &Config) -> String {
+        DataDir::claim(config).err().expect("the directory is refused").to_string()
+    }
+
+    #[test]
+    fn a_directory_serves_one_member_of_one_group_in_one_format() {
+        let place = tempfile::tempdir().unwrap();
+        let path = place.path();
+        drop(DataDir::claim(&member(1, "a", path)).unwrap());
+        assert!(objection(&member(2, "a", path)).contains("belongs to member 1"));
+        assert!(objection(&member(1, "b", path)).contains("belongs to group a"));
+        fs::write(path.join(LABEL), "format = 2").unwrap();
+        assert!(objection(&member(1, "a", path)).contains("it is in format 2"));
+        fs::remove_file(path.join(LABEL)).unwrap();
+        assert!(objection(&member(1, "a", path)).contains("is not a member's"));
+    }
+
+    #[test]
+    fn a_copy_of_the_database_is_told_from_the_original() {
+        let place = tempfile::tempdir().unwrap();
+        let dir = DataDir::claim(&member(1, "a", place.path())).unwrap();
+        dir.make_private(INCOMING).unwrap();
+        dir.promote_incoming().unwrap();
+        assert!(!dir.database_is_a_copy().unwrap());
+
+        files::copy_tree(&dir.path(PG), &dir.path("copy")).unwrap();
+        dir.discard_database().unwrap();
+        fs::rename(dir.path("copy"), dir.path(PG)).unwrap();
+        assert!(dir.database_is_a_copy().unwrap());
+    }
+}

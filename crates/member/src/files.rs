@@ -1,0 +1,95 @@
+//! File operations that survive a power cut, and walks over a tree.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use crate::error::{Context, Error, Result};
+
+/// Makes a directory if it is missing, and gives it exactly this mode whatever the umask.
+pub fn make_dir(path: &Path, mode: u32) -> Result<()> {
+    fs::create_dir_all(path).on("create the directory", path)?;
+    fs::set_permissions(path, Permissions::from_mode(mode)).on("set the mode of", path)
+}
+
+/// Replaces a file in one step, so that a process that has the old one mapped is unharmed.
+pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    // Besides saving a flush, this lets a member start on a disk that is nearly full.
+    if fs::read(path).is_ok_and(|present| present == bytes) {
+        return fs::set_permissions(path, Permissions::from_mode(0o644)).on("write", path);
+    }
+    let draft = path.with_extension("new");
+    let write = || {
+        let mut file = File::create(&draft)?;
+        file.set_permissions(Permissions::from_mode(0o644))?;
+        file.write_all(bytes)?;
+        file.sync_all()
+    };
+    write().on("write", path)?;
+    rename(&draft, path)
+}
+
+/// Renames within one directory, durably.
+pub fn rename(from: &Path, to: &Path) -> Result<()> {
+    fs::rename(from, to).on("rename", from)?;
+    sync(to.parent().unwrap_or(to))
+}
+
+pub fn sync(path: &Path) -> Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).on("flush", path)
+}
+
+/// Removes a file or a tree, if it is there.
+pub fn remove(path: &Path) -> Result<()> {
+    let removed = match fs::symlink_metadata(path) {
+        Ok(metadata) if metadata.is_dir() => fs::remove_dir_all(path),
+        Ok(_) => fs::remove_file(path),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+    };
+    removed.on("remove", path)
+}
+
+/// Visits everything under `root`, children before their directory. Follows no links.
+pub fn walk(root: &Path, visit: &mut impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
+    if fs::symlink_metadata(root)?.is_dir() {
+        for entry in fs::read_dir(root)? {
+            walk(&entry?.path(), visit)?;
+        }
+    }
+    visit(root)
+}
+
+/// Copies a tree, following links, so that a `pg_wal` kept elsewhere comes along. Not flushed.
+pub fn copy_tree(from: &Path, to: &Path) -> Result<()> {
+    make_dir(to, 0o700)?;
+    for entry in fs::read_dir(from).on("read", from)? {
+        let entry = entry.on("read", from)?;
+        let (source, target) = (entry.path(), to.join(entry.file_name()));
+        if source.is_dir() {
+            copy_tree(&source, &target)?;
+        } else {
+            fs::copy(&source, &target).on("copy", &source)?;
+        }
+    }
+    Ok(())
+}
+
+/// Flushes a tree. All writes are started before any is waited for, which for PostgreSQL's
+/// thousand small files is many times faster than flushing them one by one.
+pub fn sync_tree(root: &Path) -> Result<()> {
+    let mut start_writing = |path: &Path| {
+        let advice = nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
+        Ok(nix::fcntl::posix_fadvise(File::open(path)?, 0, 0, advice)?)
+    };
+    walk(root, &mut start_writing).on("flush", root)?;
+    walk(root, &mut |path| File::open(path)?.sync_all()).on("flush", root)
+}
+
+/// Runs slow file work off the thread that answers HTTP and watches PostgreSQL.
+pub async fn in_background<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Error::Failed(error.to_string()))?
+}

@@ -1,0 +1,107 @@
+//! Makes the data directories of a new group.
+
+use std::sync::Arc;
+
+use interlock_link::SYSTEM_ROLE;
+
+use crate::config::is_name;
+use crate::data_dir::{DataDir, INCOMING, LOG};
+use crate::error::{Context, Error, Result, failed};
+use crate::postgres::{Postgres, quote_literal, quote_name};
+use crate::{Config, files, wiring};
+
+pub(crate) const EXTENSION_SQL: &str = include_str!(concat!(env!("OUT_DIR"), "/extension.sql"));
+
+/// What a new group starts with.
+pub struct Founding {
+    /// Owns the database, and may create schemas and roles.
+    pub owner: Login,
+    pub superuser: Option<Login>,
+}
+
+pub struct Login {
+    pub role: String,
+    pub password: String,
+}
+
+/// Makes the data directories of a new group with an empty database, one for each of `members`.
+pub fn found(members: &[Config], founding: &Founding) -> Result<()> {
+    found_with(members, |postgres, _| {
+        let database = &members[0].database;
+        let script = founding.script(database)?;
+        postgres.initdb()?;
+        postgres.run_script("template1", &script)?;
+        postgres.run_script(database, EXTENSION_SQL).map(drop)
+    })
+}
+
+/// Founds a group on the database that `build` leaves in the first member's `incoming`.
+pub(crate) fn found_with<T>(
+    members: &[Config],
+    build: impl FnOnce(&Postgres, &DataDir) -> Result<T>,
+) -> Result<T> {
+    let first = members.first().ok_or(Error::Refused("a group needs a member".into()))?;
+    let dirs = members.iter().map(claim_unused).collect::<Result<Vec<_>>>()?;
+    let postgres = Postgres::find(first, dirs[0].clone())?;
+    postgres.configure(first)?;
+    dirs[0].make_private(INCOMING)?;
+    let built = build(&postgres, &dirs[0])?;
+
+    for dir in &dirs[1..] {
+        files::copy_tree(&dirs[0].path(INCOMING), &dir.path(INCOMING))?;
+        dir.make_private(INCOMING)?;
+    }
+    let addresses: Vec<_> = members.iter().map(|it| (it.id, it.peers.address())).collect();
+    let finish = |dir: &DataDir| {
+        files::sync_tree(&dir.path(INCOMING))?;
+        interlock_peer::found(&dir.path(LOG), wiring::group_id(first), &addresses)
+            .map_err(failed("write the founding log"))?;
+        dir.promote_incoming()
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = dirs.iter().map(|dir| scope.spawn(|| finish(dir))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("founding does not panic"))
+    })?;
+    Ok(built)
+}
+
+fn claim_unused(config: &Config) -> Result<Arc<DataDir>> {
+    config.validate()?;
+    let dir = DataDir::claim(config)?;
+    let log = dir.path(LOG);
+    if dir.has_database() || std::fs::read_dir(&log).on("read", &log)?.next().is_some() {
+        let path = config.data_dir.display();
+        return Err(Error::Refused(format!("cannot found a group in \"{path}\": it holds data")));
+    }
+    files::remove(&dir.path(INCOMING))?;
+    Ok(Arc::new(dir))
+}
+
+impl Founding {
+    fn script(&self, database: &str) -> Result<String> {
+        let mut script = self.owner.creation("CREATEROLE")?;
+        if let Some(superuser) = &self.superuser {
+            script += &superuser.creation("SUPERUSER")?;
+        }
+        let (name, owner) = (quote_name(database), quote_name(&self.owner.role));
+        // No client can reach a second database, so the one that initdb made will do.
+        if database != "postgres" {
+            script += &format!("ALTER DATABASE postgres RENAME TO {name};\n\n");
+        }
+        script += &format!("COMMENT ON DATABASE {name} IS NULL;\n\n");
+        Ok(script + &format!("ALTER DATABASE {name} OWNER TO {owner};\n\n"))
+    }
+}
+
+impl Login {
+    fn creation(&self, rights: &str) -> Result<String> {
+        if !is_name(&self.role) || self.role == SYSTEM_ROLE {
+            return Err(Error::Refused(format!("cannot name a role \"{}\"", self.role)));
+        }
+        if self.password.is_empty() {
+            return Err(Error::Refused(format!("role \"{}\" needs a password", self.role)));
+        }
+        let (role, password) = (quote_name(&self.role), quote_literal(&self.password));
+        Ok(format!("CREATE ROLE {role} LOGIN {rights} PASSWORD {password};\n\n"))
+    }
+}

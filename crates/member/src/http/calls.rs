@@ -1,0 +1,40 @@
+//! Carries out administrative calls.
+
+use serde_json::Value;
+
+use crate::admin::Call;
+use crate::check;
+use crate::config::is_address;
+use crate::error::{Error, Result, failed};
+use crate::member::Member;
+
+pub async fn carry_out(member: &Member, call: Call) -> Result<Value> {
+    tracing::info!("administrative call: {}", serde_json::json!(call));
+    let limit = call.wait_max();
+    tokio::time::timeout(limit, answer(member, call)).await.map_err(|_| {
+        Error::Failed(format!("the group did not act within {limit:?}, though it may yet do so"))
+    })?
+}
+
+async fn answer(member: &Member, call: Call) -> Result<Value> {
+    match call {
+        Call::Slow { apply_rate } => member.slow(apply_rate),
+        Call::Block { members } => member.block(members),
+        Call::HandOver { to } => member.peer()?.hand_over(to).await.map_err(failed("hand over"))?,
+        Call::AddMember { id, address } => {
+            if id.0 == 0 || !is_address(&address) {
+                return Err(Error::Refused("a member needs an id from 1, and a host:port".into()));
+            }
+            member.peer()?.add_member(id, address).await.map_err(failed("add the member"))?;
+        }
+        Call::RemoveMember { id } => {
+            member.peer()?.remove_member(id).await.map_err(failed("remove the member"))?;
+        }
+        Call::Vouch => member.peer()?.vouch().await.map_err(failed("vouch for this disk"))?,
+        Call::Synchronize => {
+            member.replicator()?.synchronize().await.map_err(failed("catch up with the group"))?;
+        }
+        Call::Check => return Ok(serde_json::json!(check::check_group(member).await?)),
+    }
+    Ok(Value::Null)
+}

@@ -1,0 +1,130 @@
+//! A member's status in Prometheus's text format.
+//!
+//! The parts keep their own counts, so there is no registry: each scrape renders a fresh status.
+
+use std::fmt::{Display, Write};
+
+use interlock_gateway::{Histogram, Stats as GatewayStats};
+use interlock_replicator::Stats as ReplicationStats;
+
+use crate::Status;
+
+pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+pub fn render(status: &Status) -> String {
+    let mut page = Page::default();
+    member(&mut page, status);
+    if let Some(stats) = &status.replication {
+        replication(&mut page, stats);
+    }
+    gateway(&mut page, &status.gateway);
+    page.0
+}
+
+fn member(page: &mut Page, status: &Status) {
+    let flag = u8::from;
+    page.each("state", "The member's state.", "state", [(status.state, 1)]);
+    page.one("ready", "Whether it takes writes.", flag(status.state == crate::State::Online));
+    page.one("leader", "Whether it leads.", flag(status.leader));
+    page.one("has_leader", "Whether it knows a leader.", flag(status.leader_id.is_some()));
+    page.one("suspect", "Whether it may not vote yet after a restart.", flag(status.suspect));
+    page.one("term", "Rises with each election.", status.term);
+    page.one("voters", "Members that vote.", status.voters.len());
+    page.one("failures_total", "Local failures that stopped it serving.", status.failures);
+    page.one("disk_free_bytes", "Room left under its data directory.", status.disk_free_bytes);
+    page.one("log_bytes", "The size of its log on disk.", status.log.size_bytes);
+    page.one("log_flushes_total", "Flushes of its log.", status.log.flushes);
+    page.one("log_flush_seconds_total", "Their duration.", status.log.flush_micros as f64 / 1e6);
+    page.one("peer_sent_bytes_total", "Sent to other members.", status.log.sent_bytes);
+    page.one("applied_position", "How much of the log is visible here.", status.applied);
+    page.one("lag_transactions", "Applied by another member but not here.", status.lag);
+    page.one("donating", "Whether it is sending its database.", flag(status.donating_to.is_some()));
+    if let Some(transfer) = &status.transfer {
+        page.one("transfer_done_bytes", "Received of the transfer under way.", transfer.bytes_done);
+        page.one("transfer_size_bytes", "Expected of that transfer.", transfer.bytes_total);
+    }
+}
+
+fn replication(page: &mut Page, stats: &ReplicationStats) {
+    let tally = &stats.tally;
+    let verdicts = [
+        ("commit", tally.commits),
+        ("conflict", tally.conflicts),
+        ("fenced", tally.fenced),
+        ("snapshot_too_old", tally.too_old),
+        ("disowned", tally.disowned),
+    ];
+    page.each("verdicts_total", "Verdicts on the whole group's write sets.", "verdict", verdicts);
+    page.one("batches_total", "Batches applied.", tally.batches);
+    page.one("log_read_bytes_total", "Log that was certified.", tally.log_bytes);
+    page.one("history_entries", "Claims and outcomes that the certifier holds.", tally.history);
+    page.one("lag_seconds", "The age of what is still to apply.", stats.staleness.as_secs_f64());
+    page.one("paced", "Whether writers are held back for a slow majority.", u8::from(stats.paced));
+    page.one("fences", "Schema changes that keep writers off their tables.", stats.fences);
+}
+
+fn gateway(page: &mut Page, stats: &GatewayStats) {
+    let (pool, aborts) = (&stats.pool, stats.aborts.iter().map(|(cause, n)| (cause.name(), n)));
+    page.one("clients", "Clients that are logged in.", stats.clients);
+    page.one("logins_total", "Logins that succeeded.", stats.logins);
+    page.one("logins_refused_total", "Logins that did not.", stats.logins_refused);
+    page.one("commits_total", "Commits by this member's clients.", stats.commits);
+    page.each("aborts_total", "Their attempts that failed.", "cause", aborts);
+    page.each("conflicts_total", "Their conflicts.", "table", &stats.conflicts_by_table);
+    page.one("retries_total", "Aborts that were run again unseen.", stats.retries);
+    page.one("pool_backends", "Backends in the pools.", pool.backends);
+    page.one("pool_idle_backends", "Backends that no session is using.", pool.idle);
+    page.one("pool_pinned_backends", "Backends kept between transactions.", pool.pinned);
+    page.one("queued_transactions", "Transactions that wait for a backend.", pool.queued);
+    page.one("committing_transactions", "Transactions that wait for a verdict.", pool.committing);
+
+    page.heading("latency_seconds", "Where transactions spend their time.", "histogram");
+    for (stage, histogram) in &stats.latency {
+        let stage = format!("stage=\"{}\"", stage.name());
+        let bounds = Histogram::BOUNDS_MICROS.map(|micros| (micros as f64 / 1e6).to_string());
+        let mut count = 0;
+        for (bound, more) in bounds.into_iter().chain(["+Inf".into()]).zip(histogram.counts) {
+            count += more;
+            page.sample(&format!("latency_seconds_bucket{{{stage},le=\"{bound}\"}}"), count);
+        }
+        page.sample(&format!("latency_seconds_sum{{{stage}}}"), histogram.sum_micros as f64 / 1e6);
+        page.sample(&format!("latency_seconds_count{{{stage}}}"), count);
+    }
+}
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    fn one(&mut self, name: &str, help: &str, value: impl Display) {
+        self.heading(name, help, kind_of(name));
+        self.sample(name, value);
+    }
+
+    fn each(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        samples: impl IntoIterator<Item = (impl Display, impl Display)>,
+    ) {
+        self.heading(name, help, kind_of(name));
+        for (key, value) in samples {
+            // A table's name may hold anything.
+            let key = key.to_string().replace('\\', "\\\\").replace('"', "\\\"");
+            self.sample(&format!("{name}{{{label}=\"{}\"}}", key.replace('\n', "\\n")), value);
+        }
+    }
+
+    fn heading(&mut self, name: &str, help: &str, kind: &str) {
+        let _ = writeln!(self.0, "# HELP interlock_{name} {help}\n# TYPE interlock_{name} {kind}");
+    }
+
+    fn sample(&mut self, series: &str, value: impl Display) {
+        let _ = writeln!(self.0, "interlock_{series} {value}");
+    }
+}
+
+fn kind_of(name: &str) -> &'static str {
+    if name.ends_with("_total") { "counter" } else { "gauge" }
+}

@@ -1,0 +1,140 @@
+//! The member's HTTP address. Anyone who can reach it may look; only the machine itself, with the
+//! token, may give orders.
+
+mod calls;
+mod metrics;
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use subtle::ConstantTimeEq;
+use tokio::net::TcpListener;
+use tokio::sync::{Mutex, Semaphore};
+
+use crate::State;
+use crate::member::Member;
+
+/// Further connections wait in the kernel's queue.
+const CONNECTIONS_MAX: usize = 512;
+
+/// A connection serves one request, which must arrive within this time and size.
+const REQUEST_WAIT_MAX: Duration = Duration::from_secs(5);
+const REQUEST_BYTES_MAX: usize = 16 << 10;
+
+/// `/group` visits every member, so callers without a credential must not set its pace.
+const GROUP_AGE_MAX: Duration = Duration::from_millis(200);
+
+const TEXT: &str = "text/plain; charset=utf-8";
+const JSON: &str = "application/json";
+
+type Response = hyper::Response<Full<Bytes>>;
+
+struct Site {
+    member: Arc<Member>,
+    token: Option<String>,
+    group: Mutex<Option<(Instant, Bytes)>>,
+}
+
+pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<String>) {
+    let site = Arc::new(Site { member, token, group: Mutex::default() });
+    let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    while let Ok(place) = room.clone().acquire_owned().await {
+        let Ok((socket, from)) = listener.accept().await else {
+            // Out of descriptors, most likely.
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let site = site.clone();
+        tokio::spawn(async move {
+            let answer = |request| async { Ok::<_, Infallible>(site.answer(request, from).await) };
+            let _ = http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(REQUEST_WAIT_MAX)
+                .max_buf_size(REQUEST_BYTES_MAX)
+                .keep_alive(false)
+                .serve_connection(TokioIo::new(socket), service_fn(answer))
+                .await;
+            drop(place);
+        });
+    }
+}
+
+impl Site {
+    async fn answer(&self, request: Request<Incoming>, from: SocketAddr) -> Response {
+        let member = &self.member;
+        match (request.method().as_str(), request.uri().path()) {
+            // HAProxy checks with OPTIONS unless it is told otherwise.
+            ("GET" | "HEAD" | "OPTIONS", "/ready") => self.verdict(|state| state == State::Online),
+            ("GET" | "HEAD" | "OPTIONS", "/health") => {
+                self.verdict(|state| state != State::Stopped)
+            }
+            ("GET", "/status") => respond(StatusCode::OK, JSON, member.status_json()),
+            ("GET", "/group") => respond(StatusCode::OK, JSON, self.group().await),
+            ("GET", "/metrics") => {
+                respond(StatusCode::OK, metrics::CONTENT_TYPE, metrics::render(&member.status()))
+            }
+            ("POST", "/admin") => self.admin(request, from).await,
+            _ => respond(StatusCode::NOT_FOUND, TEXT, "try /status, /ready or /metrics\n"),
+        }
+    }
+
+    fn verdict(&self, good: impl Fn(State) -> bool) -> Response {
+        let state = self.member.state();
+        let code = if good(state) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+        respond(code, TEXT, format!("{state}\n"))
+    }
+
+    async fn group(&self) -> Bytes {
+        let mut last = self.group.lock().await;
+        if let Some((when, json)) = &*last
+            && when.elapsed() < GROUP_AGE_MAX
+        {
+            return json.clone();
+        }
+        let json = serde_json::to_vec(&self.member.group().await).expect("a status is plain data");
+        last.insert((Instant::now(), json.into())).1.clone()
+    }
+
+    async fn admin(&self, request: Request<Incoming>, from: SocketAddr) -> Response {
+        // From anywhere else, the token would have crossed the network in the clear.
+        if !from.ip().to_canonical().is_loopback() {
+            let refusal = "administrative calls must come from the member's own machine\n";
+            return respond(StatusCode::FORBIDDEN, TEXT, refusal);
+        }
+        let offered = request.headers().get(AUTHORIZATION);
+        let offered = offered.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+        let expected = self.token.as_ref().map(String::as_bytes);
+        if !expected.zip(offered).is_some_and(|(token, offered)| token.ct_eq(offered).into()) {
+            let refusal = "administrative calls need the token in http.admin_token_file\n";
+            return respond(StatusCode::UNAUTHORIZED, TEXT, refusal);
+        }
+        let body = Limited::new(request.into_body(), REQUEST_BYTES_MAX).collect();
+        let Ok(Ok(body)) = tokio::time::timeout(REQUEST_WAIT_MAX, body).await else {
+            return respond(StatusCode::BAD_REQUEST, TEXT, "could not read the call\n");
+        };
+        let call = match serde_json::from_slice(&body.to_bytes()) {
+            Ok(call) => call,
+            Err(error) => return respond(StatusCode::BAD_REQUEST, TEXT, format!("{error}\n")),
+        };
+        match calls::carry_out(&self.member, call).await {
+            Ok(answer) => respond(StatusCode::OK, JSON, answer.to_string()),
+            Err(error) => respond(StatusCode::CONFLICT, TEXT, format!("{error}\n")),
+        }
+    }
+}
+
+fn respond(code: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Response {
+    let response = hyper::Response::builder().status(code).header(CONTENT_TYPE, content_type);
+    let response = response.header(CACHE_CONTROL, "no-store").body(Full::new(body.into()));
+    response.expect("the headers are constants")
+}

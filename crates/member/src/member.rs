@@ -1,0 +1,225 @@
+//! The parts of a running member as they stand now. The supervisor changes them; others look.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use interlock_gateway::Gateway;
+use interlock_peer::{Peer, PeerStatus};
+use interlock_replicator::{Replicator, Standing};
+use interlock_writeset::{MemberId, Position};
+use parking_lot::Mutex;
+
+use crate::check::Marks;
+use crate::data_dir::DataDir;
+use crate::error::{Error, Result, failed};
+use crate::postgres::Postgres;
+use crate::transfer::Donations;
+use crate::visit::{self, Request};
+use crate::{Config, Listing, State, Status, Transfer};
+
+/// Within the time that a client gives its own member.
+const STATUS_WAIT_MAX: Duration = Duration::from_secs(1);
+
+pub struct Member {
+    pub config: Config,
+    pub dir: Arc<DataDir>,
+    pub postgres: Postgres,
+    pub gateway: Gateway,
+    pub donations: Donations,
+    pub marks: Marks,
+    parts: Mutex<Parts>,
+}
+
+#[derive(Clone, Default)]
+struct Parts {
+    peer: Option<Peer>,
+    replicator: Option<Replicator>,
+    postgres_pid: Option<u32>,
+    /// While this is set, the supervisor speaks for the member; otherwise the replicator does.
+    phase: Option<(State, String)>,
+    transfer: Option<Transfer>,
+    /// Where the last replicator got to.
+    applied: Position,
+    failures: u64,
+    /// Rehearsed faults, which outlast the part that they were given to.
+    apply_rate: u64,
+    blocked: Vec<MemberId>,
+}
+
+impl Member {
+    pub fn new(config: Config, dir: Arc<DataDir>, postgres: Postgres, gateway: Gateway) -> Self {
+        let parts = Parts {
+            phase: Some((State::Starting, "opening the log".into())),
+            blocked: config.peers.blocked.clone(),
+            ..Parts::default()
+        };
+        let (donations, marks) = Default::default();
+        Self { config, dir, postgres, gateway, donations, marks, parts: Mutex::new(parts) }
+    }
+
+    pub fn peer(&self) -> Result<Peer> {
+        let peer = self.parts.lock().peer.clone();
+        peer.ok_or_else(|| self.not_now())
+    }
+
+    pub fn replicator(&self) -> Result<Replicator> {
+        let replicator = self.parts.lock().replicator.clone();
+        replicator.ok_or_else(|| self.not_now())
+    }
+
+    fn not_now(&self) -> Error {
+        Error::Failed(format!("member {} is {}", self.config.id, self.state()))
+    }
+
+    pub fn replace_peer(&self, peer: Option<Peer>) -> Option<Peer> {
+        let mut parts = self.parts.lock();
+        peer.iter().for_each(|peer| peer.block(&parts.blocked));
+        std::mem::replace(&mut parts.peer, peer)
+    }
+
+    pub fn replace_replicator(&self, replicator: Option<Replicator>) -> Option<Replicator> {
+        let mut parts = self.parts.lock();
+        replicator.iter().for_each(|replicator| replicator.set_apply_rate(parts.apply_rate));
+        let last = std::mem::replace(&mut parts.replicator, replicator)?;
+        parts.applied = last.stats().applied;
+        Some(last)
+    }
+
+    pub fn set_postgres_pid(&self, pid: Option<u32>) {
+        self.parts.lock().postgres_pid = pid;
+    }
+
+    pub fn count_failure(&self) {
+        self.parts.lock().failures += 1;
+    }
+
+    pub fn slow(&self, apply_rate: u64) {
+        let mut parts = self.parts.lock();
+        parts.apply_rate = apply_rate;
+        parts.replicator.iter().for_each(|replicator| replicator.set_apply_rate(apply_rate));
+    }
+
+    pub fn blocked(&self) -> Vec<MemberId> {
+        self.parts.lock().blocked.clone()
+    }
+
+    pub fn block(&self, members: Vec<MemberId>) {
+        let mut parts = self.parts.lock();
+        parts.peer.iter().for_each(|peer| peer.block(&members));
+        parts.blocked = members;
+    }
+
+    /// Says what the supervisor is busy with, in the status and, if it is news, in the log.
+    pub fn enter(&self, state: State, reason: &str) {
+        let phase = Some((state, reason.to_owned()));
+        let mut parts = self.parts.lock();
+        parts.transfer = None;
+        if std::mem::replace(&mut parts.phase, phase.clone()) == phase {
+            return;
+        }
+        drop(parts);
+        match state {
+            State::Stopped => tracing::error!("{state}: {reason}"),
+            _ => tracing::info!("{state}: {reason}"),
+        }
+    }
+
+    /// Leaves it to the replicator to say what state the member is in.
+    pub fn serve(&self) {
+        self.parts.lock().phase = None;
+    }
+
+    pub fn show_transfer(&self, transfer: Transfer) {
+        self.parts.lock().transfer = Some(transfer);
+    }
+
+    pub fn state(&self) -> State {
+        self.parts.lock().state()
+    }
+
+    /// The other members, as far as this one knows them.
+    pub fn others(&self) -> Vec<MemberId> {
+        let Ok(peer) = self.peer() else { return Vec::new() };
+        let group = peer.status().borrow().clone();
+        group.addresses.into_keys().filter(|&id| id != self.config.id).collect()
+    }
+
+    pub fn status(&self) -> Status {
+        let parts = self.parts.lock().clone();
+        let group = parts.peer.as_ref().map(|peer| peer.status().borrow().clone());
+        let group = group.unwrap_or_default();
+        let replication = parts.replicator.as_ref().map(Replicator::stats);
+        Status {
+            id: self.config.id,
+            group: self.config.group.clone(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            pid: std::process::id(),
+            postgres_pid: parts.postgres_pid,
+            state: parts.state(),
+            reason: parts.reason(&group),
+            leader: group.leader == Some(self.config.id),
+            leader_id: group.leader,
+            term: group.term,
+            suspect: group.suspect,
+            voters: group.voters,
+            learners: group.learners,
+            addresses: group.addresses,
+            applied: replication.as_ref().map_or(parts.applied, |stats| stats.applied),
+            lag: replication.as_ref().map_or(0, |stats| stats.lag),
+            transfer: parts.transfer,
+            donating_to: self.donations.recipient(),
+            failures: parts.failures,
+            disk_free_bytes: self.dir.free_bytes(),
+            log: parts.peer.as_ref().map(Peer::log_figures).unwrap_or_default(),
+            replication,
+            gateway: self.gateway.stats(),
+        }
+    }
+
+    pub fn status_json(&self) -> String {
+        serde_json::to_string(&self.status()).expect("a status is plain data")
+    }
+
+    /// Asks every member for its status.
+    pub async fn group(&self) -> Vec<Listing> {
+        let ask = async |id| {
+            let mut stream = visit::begin(&self.peer()?, id, Request::Status).await?;
+            let json: String = visit::receive(&mut stream).await?;
+            serde_json::from_str(&json).map_err(failed("understand it"))
+        };
+        let listing =
+            async |id| Listing { id, status: visit::within(STATUS_WAIT_MAX, ask(id)).await.ok() };
+        let mut group = join_all(self.others().into_iter().map(listing)).await;
+        group.push(Listing { id: self.config.id, status: Some(self.status()) });
+        group.sort_by_key(|listing| listing.id);
+        group
+    }
+}
+
+impl Parts {
+    fn state(&self) -> State {
+        match (&self.phase, self.replicator.as_ref().map(Replicator::standing)) {
+            (Some((state, _)), _) => *state,
+            (None, Some(Standing::Recovering)) => State::Recovering,
+            (None, Some(Standing::Online)) => State::Online,
+            (None, Some(Standing::Lagging)) => State::Lagging,
+            (None, Some(Standing::Minority)) => State::Minority,
+            (None, Some(Standing::Stopped) | None) => State::Stopped,
+        }
+    }
+
+    fn reason(&self, group: &PeerStatus) -> Option<String> {
+        let own = match (&self.phase, self.state()) {
+            (Some((_, reason)), _) => reason,
+            (None, State::Recovering) if group.has_quorum => "replaying the log",
+            (None, State::Recovering | State::Minority) => "not in touch with a majority",
+            (None, State::Lagging) => "applying more slowly than the group commits",
+            _ => return None,
+        };
+        Some(match &group.waiting_for {
+            Some(awaited) => format!("{own}; waiting for {awaited}"),
+            None => own.to_owned(),
+        })
+    }
+}

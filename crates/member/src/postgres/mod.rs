@@ -1,0 +1,184 @@
+//! The stock PostgreSQL that a member runs: finding it, configuring it, starting its programs.
+
+mod account;
+mod offline;
+mod output;
+mod server;
+pub(crate) mod settings;
+mod watchdog;
+
+use std::fs;
+use std::os::fd::RawFd;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+pub use account::Account;
+use interlock_link::SYSTEM_ROLE;
+use nix::sys::signal::Signal;
+pub use offline::{quote_literal, quote_name, run_to_end};
+pub use output::Cause;
+pub use server::Server;
+pub use watchdog::watch_for_hang;
+
+use crate::data_dir::{DataDir, ETC, LIB, PG, RUN};
+use crate::error::{Context, Error, Result, failed};
+use crate::{Config, files};
+
+/// Only names the socket, which is in a directory of the member's own.
+pub const PORT: u16 = 5432;
+
+const EXTENSION_FILE: &str = "libinterlock_extension.so";
+
+#[derive(Clone)]
+pub struct Postgres {
+    bin_dir: PathBuf,
+    database: String,
+    dir: Arc<DataDir>,
+}
+
+impl Postgres {
+    pub fn find(config: &Config, dir: Arc<DataDir>) -> Result<Self> {
+        let bin_dir = config.postgres.bin_dir.clone().or_else(default_bin_dir);
+        match bin_dir.filter(|dir| dir.join("postgres").is_file()) {
+            Some(bin_dir) => Ok(Self { bin_dir, database: config.database.clone(), dir }),
+            None => Err(Error::Refused(
+                "cannot find PostgreSQL: install its server package, or name the directory that \
+                 holds \"postgres\" in postgres.bin_dir"
+                    .into(),
+            )),
+        }
+    }
+
+    /// Writes PostgreSQL's settings, and copies the extension to where its user can read it.
+    pub fn configure(&self, config: &Config) -> Result<()> {
+        let source = extension(config)?;
+        let library = fs::read(&source).on("read the extension", &source)?;
+        files::replace(&self.dir.path(LIB).join("interlock.so"), &library)?;
+        let etc = self.dir.path(ETC);
+        files::replace(&etc.join("pg_hba.conf"), settings::pg_hba_conf().as_bytes())?;
+        let conf = settings::postgresql_conf(config, &self.dir);
+        files::replace(&etc.join("postgresql.conf"), conf.as_bytes())
+    }
+
+    /// One of PostgreSQL's programs, run as its user. It is sent `farewell` when the thread that
+    /// spawns it ends, so spawn it only from a thread that stays as long as it should.
+    pub fn program(&self, name: &str, farewell: Signal) -> Command {
+        let mut command = self.program_as_caller(name, farewell);
+        if let Account::Other { uid, gid } = self.dir.account() {
+            command.uid(uid).gid(gid);
+        }
+        command
+    }
+
+    pub fn program_as_caller(&self, name: &str, farewell: Signal) -> Command {
+        let mut command = Command::new(self.bin_dir.join(name));
+        // PG* variables and the locale would make members differ.
+        let kept = ["PATH", "LD_LIBRARY_PATH"];
+        command.env_clear().envs(std::env::vars_os().filter(|(n, _)| kept.iter().any(|k| n == k)));
+        // In a group of its own, so that Ctrl-C reaches the member alone, which then drains.
+        command.current_dir("/").process_group(0).stdin(Stdio::null());
+        if let Some(doorway) = self.dir.doorway() {
+            bequeath(&mut command, doorway);
+        }
+        let parent = nix::unistd::getpid();
+        let die_with_parent = move || {
+            // This runs after the change of user, which would have cleared the request.
+            nix::sys::prctl::set_pdeathsig(farewell)?;
+            if nix::unistd::getppid() == parent { Ok(()) } else { Err(nix::Error::ESRCH.into()) }
+        };
+        // SAFETY: the closure only makes system calls, so it is sound between fork and exec.
+        unsafe { command.pre_exec(die_with_parent) };
+        command
+    }
+
+    /// The `postgres` program on the database under `name`, with the member's settings.
+    pub fn server_program(&self, mode: &[&str], name: &str) -> Command {
+        let conf = self.dir.shared_path(ETC).join("postgresql.conf");
+        // SIGQUIT is PostgreSQL's immediate shutdown, which takes its backends along.
+        let mut command = self.program("postgres", Signal::SIGQUIT);
+        command.args(mode).arg("-D").arg(self.dir.shared_path(name));
+        command.arg("-c").arg(format!("config_file={}", conf.display()));
+        command
+    }
+
+    /// Whether the last postmaster shut down in order, so that its files are at rest.
+    pub fn is_at_rest(&self) -> bool {
+        let mut command = self.program_as_caller("pg_controldata", Signal::SIGKILL);
+        command.arg(self.dir.path(PG)).output().is_ok_and(|output| {
+            String::from_utf8_lossy(&output.stdout).lines().any(|line| line.ends_with(" shut down"))
+        })
+    }
+
+    pub fn socket_dir(&self) -> PathBuf {
+        self.dir.shared_path(RUN)
+    }
+
+    pub fn socket(&self) -> PathBuf {
+        socket_in(&self.socket_dir(), PORT)
+    }
+
+    /// A connection of the member's own: a superuser's, and not captured.
+    pub async fn connect(&self) -> Result<tokio_postgres::Client> {
+        let (client, connection) = tokio_postgres::Config::new()
+            .host_path(self.socket_dir())
+            .port(PORT)
+            .user(SYSTEM_ROLE)
+            .dbname(&self.database)
+            .application_name("interlock member")
+            // Whatever the database's owner has set must not apply to a superuser.
+            .options(
+                "-c interlock.applier=on -c search_path=pg_catalog,pg_temp -c role=none \
+                 -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 \
+                 -c idle_in_transaction_session_timeout=0 -c row_security=off \
+                 -c default_transaction_read_only=off -c exit_on_error=off",
+            )
+            .connect(tokio_postgres::NoTls)
+            .await
+            .map_err(failed("connect to PostgreSQL"))?;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+}
+
+pub fn socket_in(dir: &Path, port: u16) -> PathBuf {
+    dir.join(format!(".s.PGSQL.{port}"))
+}
+
+/// Leaves a descriptor open in the program, under the same number.
+fn bequeath(command: &mut Command, descriptor: RawFd) {
+    // SAFETY: the closure makes one system call, so it is sound between fork and exec. If the
+    // descriptor were closed by then, the call would merely fail.
+    unsafe {
+        command.pre_exec(move || match libc::fcntl(descriptor, libc::F_SETFD, 0) {
+            -1 => Err(std::io::Error::last_os_error()),
+            _ => Ok(()),
+        })
+    };
+}
+
+/// The PostgreSQL that the extension was built for, or else the one that `pg_config` names.
+fn default_bin_dir() -> Option<PathBuf> {
+    let built_for = Some(PathBuf::from(env!("INTERLOCK_POSTGRES_BIN_DIR")));
+    built_for.filter(|dir| dir.join("postgres").is_file()).or_else(|| {
+        let output = Command::new("pg_config").arg("--bindir").output().ok()?;
+        Some(String::from_utf8(output.stdout).ok()?.trim().into())
+    })
+}
+
+fn extension(config: &Config) -> Result<PathBuf> {
+    if let Some(path) = &config.postgres.extension {
+        return Ok(path.clone());
+    }
+    let executable = std::env::current_exe().doing("find this executable")?;
+    let places = [executable.with_file_name(""), "/usr/lib/interlock".into()];
+    places.iter().map(|dir| dir.join(EXTENSION_FILE)).find(|path| path.is_file()).ok_or_else(|| {
+        Error::Refused(format!(
+            "cannot find {EXTENSION_FILE} in \"{}\" or \"{}\": run `make build`, or name it in \
+             postgres.extension",
+            places[0].display(),
+            places[1].display()
+        ))
+    })
+}

@@ -1,0 +1,65 @@
+//! Work on a database that no server has open yet, in `incoming`.
+
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use interlock_link::SYSTEM_ROLE;
+use nix::sys::signal::Signal;
+
+use super::Postgres;
+use crate::data_dir::INCOMING;
+use crate::error::{Context, Error, Result};
+
+impl Postgres {
+    /// Makes an empty database. Flushing it is left to the caller.
+    pub fn initdb(&self) -> Result<()> {
+        let mut command = self.program("initdb", Signal::SIGKILL);
+        command.arg("--pgdata").arg(self.dir.shared_path(INCOMING));
+        command.args(["--username", SYSTEM_ROLE, "--auth=reject", "--no-sync", "--data-checksums"]);
+        // Byte order is the one collation that no upgrade of a member's C library can change.
+        command.args(["--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8"]);
+        run_to_end(command.env("TZ", "UTC"), "").map(drop)
+    }
+
+    /// Runs a script with PostgreSQL in single-user mode, after any recovery that is due. A
+    /// command ends at a semicolon and an empty line. Returns the values that it selected.
+    pub fn run_script(&self, database: &str, script: &str) -> Result<Vec<String>> {
+        let mut command = self.server_program(&["--single", "-j"], INCOMING);
+        for setting in ["exit_on_error=on", "fsync=off", "shared_buffers=64MB", "role=none"] {
+            command.args(["-c", setting]);
+        }
+        let output = run_to_end(command.arg("--").arg(database), script)?;
+        let value = |line: &str| {
+            let (_, rest) = line.strip_prefix("\t 1: ")?.split_once(" = \"")?;
+            Some(rest.rsplit_once("\"\t(typeid")?.0.to_owned())
+        };
+        Ok(output.lines().filter_map(value).collect())
+    }
+}
+
+/// Feeds a program its input, and returns its output if it succeeds.
+pub fn run_to_end(command: &mut Command, input: &str) -> Result<String> {
+    let action = format!("run {}", command.get_program().display());
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().doing(&action)?;
+    let mut stdin = child.stdin.take().expect("its input is piped");
+    let output = std::thread::scope(|scope| {
+        // A program that stops reading has failed, and says why.
+        scope.spawn(move || stdin.write_all(input.as_bytes()));
+        child.wait_with_output().doing(&action)
+    })?;
+    if output.status.success() {
+        return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
+    }
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    Err(Error::Failed(format!("could not {action}: {}\n{}", output.status, complaint.trim_end())))
+}
+
+pub fn quote_name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// Never spans lines, so it cannot end a command of single-user mode.
+pub fn quote_literal(text: &str) -> String {
+    format!("E'{}'", text.replace('\\', "\\\\").replace('\'', "''").replace('\n', "\\n"))
+}

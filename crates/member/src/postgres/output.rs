@@ -1,0 +1,132 @@
+//! Reads what PostgreSQL prints: passes on what an operator needs, and remembers why it died.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
+
+/// A longer line is passed on in pieces.
+const LINE_BYTES_MAX: u64 = 8 << 10;
+
+/// Classes of SQLSTATE that one session brings on itself, and that its client is told about:
+/// connection, bad data, authorization, unknown database, syntax or access, and intervention.
+const SESSION_CLASSES: [&str; 6] = ["08", "22", "28", "3D", "42", "57"];
+
+/// How the postmaster words a data directory that it cannot even begin with.
+const DAMAGE_PHRASES: [&str; 4] =
+    ["control file", "pg_control", "not a valid data directory", "could not open directory \"pg_"];
+
+/// Why PostgreSQL ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cause {
+    pub message: String,
+    /// Its files are at fault, so a copy from another member would help.
+    pub damage: bool,
+    /// A signal ended one of its processes, which says nothing about its files or settings.
+    pub killed: bool,
+}
+
+#[derive(Default)]
+pub struct Output {
+    /// Off while PostgreSQL starts and stops, when all it says is routine or ends up as a cause.
+    pub relay: AtomicBool,
+    cause: Mutex<Option<Cause>>,
+}
+
+impl Output {
+    pub fn cause(&self) -> Option<Cause> {
+        self.cause.lock().clone()
+    }
+
+    pub async fn follow(self: Arc<Self>, pipe: impl AsyncRead + Unpin) {
+        let mut pipe = BufReader::new(pipe);
+        let mut bytes = Vec::new();
+        while let Ok(1..) = (&mut pipe).take(LINE_BYTES_MAX).read_until(b'\n', &mut bytes).await {
+            let text = String::from_utf8_lossy(&bytes);
+            let line = Line::parse(text.trim_end());
+            if let Some(cause) = line.cause() {
+                // What follows the first cause is its consequence.
+                self.cause.lock().get_or_insert(cause);
+                tracing::debug!("PostgreSQL: {}", line.text);
+            } else if self.relay.load(Ordering::Relaxed) && !line.is_routine() {
+                tracing::info!("PostgreSQL: {}", line.text);
+            } else {
+                tracing::debug!("PostgreSQL: {}", line.text);
+            }
+            bytes.clear();
+        }
+    }
+}
+
+struct Line<'a> {
+    process: &'a str,
+    sqlstate: &'a str,
+    text: &'a str,
+}
+
+impl<'a> Line<'a> {
+    fn parse(line: &'a str) -> Self {
+        match line.splitn(3, '|').collect::<Vec<_>>()[..] {
+            [process, sqlstate, text] if sqlstate.len() == 5 => Self { process, sqlstate, text },
+            _ => Self { process: "", sqlstate: "", text: line },
+        }
+    }
+
+    fn cause(&self) -> Option<Cause> {
+        let (severity, message) = self.text.split_once(":  ").unwrap_or(("", self.text));
+        let ends_server = match (self.process, severity) {
+            (_, "PANIC") | ("" | "postmaster" | "startup", "FATAL") => true,
+            ("postmaster", "LOG") => message.contains("was terminated by signal"),
+            ("", "") => message.starts_with("postgres: "),
+            _ => false,
+        };
+        // Class 53 is a lack of disk or memory, which another copy would not cure.
+        let recovery_failed = self.process == "startup" && !self.sqlstate.starts_with("53");
+        let damage = recovery_failed
+            || message == "postgres: could not find the database system"
+            || DAMAGE_PHRASES.iter().any(|phrase| message.contains(phrase));
+        ends_server.then(|| Cause {
+            message: message.to_owned(),
+            damage,
+            killed: severity == "LOG",
+        })
+    }
+
+    fn is_routine(&self) -> bool {
+        // Conflicts and hand-offs are errors too. Only a lack of resources (53), a failing
+        // system (58) and corruption (XX) are the operator's business.
+        let clients_error = self.text.starts_with("ERROR")
+            && self.process == "client backend"
+            && !["53", "58", "XX"].iter().any(|class| self.sqlstate.starts_with(class));
+        clients_error
+            || self.process == "postmaster"
+            || SESSION_CLASSES.iter().any(|class| self.sqlstate.starts_with(class))
+            || self.text.contains("to client")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_bad_files_count_as_damage() {
+        let cases = [
+            ("startup|XX000|PANIC:  could not locate a valid checkpoint record", Some(true)),
+            ("FATAL:  incorrect checksum in control file", Some(true)),
+            ("postgres: could not find the database system", Some(true)),
+            ("startup|53100|FATAL:  could not extend file: No space left on device", Some(false)),
+            ("postmaster|XX000|FATAL:  could not map anonymous shared memory", Some(false)),
+            (
+                "postmaster|00000|LOG:  server process (PID 7) was terminated by signal 9",
+                Some(false),
+            ),
+            ("client backend|57P01|FATAL:  terminating connection", None),
+            ("client backend|00000|LOG:  FATAL:  control file", None),
+        ];
+        for (line, damage) in cases {
+            assert_eq!(Line::parse(line).cause().map(|cause| cause.damage), damage, "{line}");
+        }
+    }
+}

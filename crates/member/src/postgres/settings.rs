@@ -1,0 +1,149 @@
+//! The `postgresql.conf` and `pg_hba.conf` that a member writes at each start.
+
+use std::collections::BTreeMap;
+
+use interlock_link::SYSTEM_ROLE;
+use toml::Value;
+
+use super::PORT;
+use crate::config::{Config, Size, Sizing};
+use crate::data_dir::{DataDir, ETC, LIB, RUN};
+
+/// What the promises rest on, and so cannot be overridden.
+const FIXED: &[(&str, &str)] = &[
+    // Only the gateway may reach it.
+    ("listen_addresses", ""),
+    ("unix_socket_permissions", "0700"),
+    // The log is trimmed to what PostgreSQL says it has flushed.
+    ("fsync", "on"),
+    ("full_page_writes", "on"),
+    // A crash forgets asynchronous commits, so the member must be the one to restart it.
+    ("restart_after_crash", "off"),
+    ("default_transaction_isolation", "repeatable read"),
+    // The extension finds uncaptured writes by these counts.
+    ("track_counts", "on"),
+    ("max_prepared_transactions", "0"),
+    // State transfer is a base backup.
+    ("wal_level", "replica"),
+    ("max_wal_senders", "10"),
+    ("max_replication_slots", "10"),
+    // The member reads PostgreSQL's output; see `output.rs`.
+    ("log_destination", "stderr"),
+    ("logging_collector", "off"),
+    ("log_min_messages", "error"),
+    ("log_error_verbosity", "terse"),
+    ("log_line_prefix", "%b|%e|"),
+    ("lc_messages", "C"),
+];
+
+/// Fixed too, with values that depend on the member, or at PostgreSQL's default.
+const RESERVED: &[&str] = &[
+    "port",
+    "unix_socket_directories",
+    "data_directory",
+    "config_file",
+    "hba_file",
+    "ident_file",
+    "dynamic_library_path",
+    "synchronous_standby_names",
+    "include",
+    "include_dir",
+    "include_if_exists",
+    "interlock.applier",
+    "interlock.database",
+    "interlock.member_id",
+    "interlock.write_set_bytes_max",
+];
+
+const DEFAULTS: &[(&str, &str)] = &[
+    // The log is the durable copy.
+    ("synchronous_commit", "off"),
+    // What initdb would write, but the same on every machine.
+    ("timezone", "UTC"),
+    ("datestyle", "iso, mdy"),
+    ("default_text_search_config", "pg_catalog.english"),
+    // Compiling takes longer than a whole transaction here.
+    ("jit", "off"),
+    ("update_process_title", "off"),
+    // Files in the data directory, which unlike /dev/shm cannot outlive it.
+    ("dynamic_shared_memory_type", "mmap"),
+    // Statements may hold passwords and row data.
+    ("log_min_error_statement", "panic"),
+    ("log_checkpoints", "off"),
+    ("log_autovacuum_min_duration", "-1"),
+    ("checkpoint_warning", "0"),
+    // Every write leaves a tentative row behind as well as the applied one.
+    ("autovacuum_naptime", "20s"),
+    ("autovacuum_vacuum_scale_factor", "0.05"),
+    ("autovacuum_vacuum_cost_limit", "2000"),
+    // The default would force a pass over every table each few hours at full load.
+    ("autovacuum_freeze_max_age", "1000000000"),
+    // One batch holds the locks of many transactions.
+    ("max_locks_per_transaction", "256"),
+];
+
+/// The member's own connections, beside the pools and the appliers.
+const SPARE_CONNECTIONS: usize = 32;
+
+/// Why an override cannot be accepted, if it cannot.
+pub fn objection(name: &str, value: &Value) -> Option<String> {
+    let plain = |letter: char| letter.is_ascii_alphanumeric() || "._".contains(letter);
+    let mut taken = FIXED.iter().map(|(name, _)| name).chain(RESERVED);
+    let objection = if name.is_empty() || !name.chars().all(plain) {
+        "is not the name of a setting"
+    } else if taken.any(|taken| taken.eq_ignore_ascii_case(name)) {
+        "cannot be changed, because the member depends on it"
+    } else if value.is_table() || value.is_array() {
+        "must be a string, a number or a boolean (quote a name that has a dot in it)"
+    } else {
+        return None;
+    };
+    Some(format!("postgres.settings.{name} {objection}"))
+}
+
+pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
+    let Sizing { memory, appliers, backends_max, .. } = Sizing::of(config);
+    let share = |divisor: u64, least_mb: u64, most_mb: u64| {
+        Size::megabytes(((memory.0 >> 20) / divisor).clamp(least_mb, most_mb)).to_string()
+    };
+    let path = |name: &str| dir.shared_path(name).display().to_string();
+    let derived = [
+        ("cluster_name", format!("interlock-{}", config.id)),
+        ("port", PORT.to_string()),
+        ("unix_socket_directories", path(RUN)),
+        ("hba_file", format!("{}/pg_hba.conf", path(ETC))),
+        ("ident_file", "/dev/null".to_owned()),
+        ("dynamic_library_path", format!("{}:$libdir", path(LIB))),
+        ("interlock.database", config.database.clone()),
+        ("interlock.member_id", config.id.to_string()),
+        ("interlock.write_set_bytes_max", config.replication.write_set_max.0.to_string()),
+        ("max_connections", (backends_max + appliers + SPARE_CONNECTIONS).to_string()),
+        ("shared_buffers", share(4, 16, 1 << 20)),
+        ("effective_cache_size", share(2, 32, 1 << 22)),
+        ("maintenance_work_mem", share(32, 16, 1024)),
+        ("wal_buffers", share(128, 1, 64)),
+        // Crash recovery replays up to this much before the member can even start catching up.
+        ("max_wal_size", share(4, 256, 2048)),
+    ];
+    let listed = FIXED.iter().chain(DEFAULTS).map(|&(name, value)| (name, value.to_owned()));
+    let mut settings: BTreeMap<String, String> =
+        listed.chain(derived).map(|(name, value)| (name.to_owned(), value)).collect();
+    for (name, value) in &config.postgres.settings {
+        let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        settings.insert(name.to_ascii_lowercase(), text);
+    }
+    let libraries = settings.entry("shared_preload_libraries".to_owned()).or_default();
+    *libraries = format!("interlock,{libraries}").trim_end_matches(',').to_owned();
+
+    let mut text = "# Rewritten at each start. Use [postgres.settings] instead.\n".to_owned();
+    for (name, value) in settings {
+        let value = value.replace('\\', "\\\\").replace('\'', "''").replace('\n', "\\n");
+        text += &format!("{name} = '{value}'\n");
+    }
+    text
+}
+
+/// The gateway has authenticated whoever it connects as, and nobody else can reach the socket.
+pub fn pg_hba_conf() -> String {
+    format!("local all all trust\nlocal replication {SYSTEM_ROLE} trust\n")
+}

@@ -1,0 +1,81 @@
+//! The member's process, from its first checks to its orderly end.
+
+use std::sync::Arc;
+
+use interlock_gateway::Gateway;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::data_dir::DataDir;
+use crate::error::{Context, Result, failed};
+use crate::member::Member;
+use crate::postgres::Postgres;
+use crate::supervisor::Supervisor;
+use crate::{Config, http, secret, wiring};
+
+/// The gateway, the peer and the applier have threads of their own. These do everything else, and
+/// are two so that a state transfer does not hold up flow control.
+const THREADS: usize = 2;
+
+/// Runs a member until SIGTERM or SIGINT. Call it from the main thread: PostgreSQL is tied to the
+/// thread that starts it. Returns an error only for what no restart from within could cure.
+pub fn run(config: Config) -> Result<()> {
+    config.validate()?;
+    abort_on_panic();
+    // Each client is a descriptor, and the usual soft limit is 1024.
+    if let Ok((_, most)) = getrlimit(Resource::RLIMIT_NOFILE) {
+        let _ = setrlimit(Resource::RLIMIT_NOFILE, most, most);
+    }
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(THREADS).thread_name("member").enable_all();
+    let runtime = runtime.build().doing("start threads")?;
+    let ended = runtime.block_on(run_until_signalled(config));
+    runtime.shutdown_background();
+    ended
+}
+
+async fn run_until_signalled(config: Config) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate()).doing("catch SIGTERM")?;
+    let mut interrupt = signal(SignalKind::interrupt()).doing("catch SIGINT")?;
+    // Whatever is wrong with the surroundings should show before PostgreSQL starts.
+    let dir = Arc::new(DataDir::claim(&config)?);
+    let postgres = Postgres::find(&config, dir.clone())?;
+    postgres.configure(&config)?;
+    let token = config.http.admin_token_file.as_deref().map(secret::read_token).transpose()?;
+    let listener = TcpListener::bind(config.http.listen).await;
+    let listener = listener.doing(format!("listen for HTTP on {}", config.http.listen))?;
+    let gateway = Gateway::start(wiring::gateway(&config, &postgres)?);
+    let gateway = gateway.map_err(failed("start the gateway"))?;
+
+    tracing::info!(
+        "member {} of group {} is starting: version {}, clients on {}, peers on {}, HTTP on {}",
+        config.id,
+        config.group,
+        env!("CARGO_PKG_VERSION"),
+        config.clients.listen,
+        config.peers.listen,
+        config.http.listen,
+    );
+    let member = Arc::new(Member::new(config, dir, postgres, gateway));
+    tokio::spawn(http::serve(member.clone(), listener, token));
+
+    let mut supervisor = Supervisor::new(member);
+    let ended = tokio::select! {
+        error = supervisor.keep_running() => Err(error),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    };
+    supervisor.shut_down().await;
+    ended
+}
+
+/// A member that has lost one thread is worse than one that is down. The workspace must unwind,
+/// for the extension's sake, so the profile cannot say this.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}

@@ -1,0 +1,181 @@
+//! What an operator does to a machine before a member runs on it, or while it is stopped.
+
+mod existing;
+mod invitation;
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub use existing::Finding;
+use interlock_link::SYSTEM_ROLE;
+pub use interlock_peer::Recovery;
+use interlock_writeset::MemberId;
+pub use invitation::Invitation;
+use nix::sys::signal::Signal;
+
+use crate::config::is_address;
+use crate::data_dir::{DataDir, LOG};
+use crate::error::{Context, Error, Result, failed};
+use crate::postgres::{PORT, Postgres, run_to_end};
+use crate::{Config, Founding, admin, files, secret};
+
+const TEMPLATE: &str = include_str!("../config/template.toml");
+
+/// Where on this machine a new member goes.
+pub struct Place {
+    /// The certificates and the token are written beside this file.
+    pub config_file: PathBuf,
+    pub data_dir: PathBuf,
+    pub client_port: u16,
+    pub http: SocketAddr,
+}
+
+/// What a new group's database is made from.
+pub enum Origin {
+    Empty(Founding),
+    /// A backup, or the data directory of a PostgreSQL that was shut down. It is only read.
+    Existing(PathBuf),
+}
+
+/// Creates a group whose one member is at `place`, and is reached by later members at `address`.
+/// Returns what an existing database holds that will not work as it did.
+pub fn init(place: &Place, address: &str, database: &str, origin: &Origin) -> Result<Vec<Finding>> {
+    settle(place, &Invitation::to_found(database, address)?, |config| {
+        let was_empty = std::fs::read_dir(&config.data_dir).map_or(true, |it| it.count() == 0);
+        let founded = match origin {
+            Origin::Empty(founding) => {
+                crate::found(std::slice::from_ref(config), founding).map(|()| Vec::new())
+            }
+            Origin::Existing(source) => existing::found_on(config, source),
+        };
+        // What is left would belong to a group that never was, and block the next try.
+        founded.inspect_err(|_| {
+            let left = std::fs::read_dir(&config.data_dir).into_iter().flatten().flatten();
+            left.filter(|_| was_empty).for_each(|entry| drop(files::remove(&entry.path())));
+        })
+    })
+}
+
+/// Prepares this machine for the member that was invited. It fetches the database when it runs.
+pub fn join(place: &Place, invitation: &Invitation) -> Result<()> {
+    settle(place, invitation, |config| DataDir::claim(config).map(drop))
+}
+
+/// Writes a member's settings and credentials, and takes them back if `prepare` fails.
+fn settle<T>(
+    place: &Place,
+    invitation: &Invitation,
+    prepare: impl FnOnce(&Config) -> Result<T>,
+) -> Result<T> {
+    let file = std::path::absolute(&place.config_file).on("resolve", &place.config_file)?;
+    let dir = file.parent().unwrap_or(&file);
+    let contents = invitation.credentials()?.into_iter().map(|(name, text)| (dir.join(name), text));
+    let contents: Vec<_> = contents.chain([(file.clone(), settings(place, invitation)?)]).collect();
+    if let Some((path, _)) = contents.iter().find(|(path, _)| path.exists()) {
+        let path = path.display();
+        return Err(Error::Refused(format!("cannot set up a member here: \"{path}\" exists")));
+    }
+
+    std::fs::create_dir_all(dir).on("create the directory", dir)?;
+    let write = |(path, text): &(PathBuf, String)| match path.extension() {
+        Some(kind) if kind == "key" || kind == "token" => secret::write(path, text),
+        _ => files::replace(path, text.as_bytes()),
+    };
+    let settled = contents.iter().try_for_each(write).and_then(|()| prepare(&Config::load(&file)?));
+    settled.inspect_err(|_| contents.iter().for_each(|(path, _)| drop(files::remove(path))))
+}
+
+fn settings(place: &Place, invitation: &Invitation) -> Result<String> {
+    let (host, port) = split_address(&invitation.address)?;
+    let interface: IpAddr = match host.parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    let data_dir = std::path::absolute(&place.data_dir).on("resolve", &place.data_dir)?;
+    let values: [(&str, toml::Value); 10] = [
+        ("id", invitation.id.0.cast_signed().into()),
+        ("group", invitation.group.as_str().into()),
+        ("database", invitation.database.as_str().into()),
+        ("data_dir", data_dir.display().to_string().into()),
+        ("clients", SocketAddr::new(interface, place.client_port).to_string().into()),
+        ("require_tls", (!interface.is_loopback()).into()),
+        ("peers", SocketAddr::new(interface, port).to_string().into()),
+        ("advertise", invitation.address.as_str().into()),
+        ("seeds", invitation.seeds.clone().into()),
+        ("http", place.http.to_string().into()),
+    ];
+    let fill = |text: String, (name, value): &(&str, toml::Value)| {
+        text.replace(&format!("= {{{name}}}"), &format!("= {value}"))
+    };
+    Ok(values.iter().fold(TEMPLATE.to_owned(), fill))
+}
+
+fn split_address(address: &str) -> Result<(&str, u16)> {
+    let parts = address.rsplit_once(':').filter(|_| is_address(address));
+    let parts = parts.and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    let invalid = || Error::Refused(format!("invalid address \"{address}\": write host:port"));
+    parts.map(|(host, port)| (host.trim_matches(['[', ']']), port)).ok_or_else(invalid)
+}
+
+/// Copies the database of the member that runs on this machine into the new directory `target`.
+/// The copy holds every commit that was acknowledged anywhere before this call.
+pub fn back_up(config: &Config, target: &Path) -> Result<()> {
+    admin::Client::for_member(config)?.synchronize()?;
+    let target = std::path::absolute(target).on("resolve", target)?;
+    let postgres = Postgres::find(config, Arc::new(DataDir::visit(config)?))?;
+    let mut command = postgres.program_as_caller("pg_basebackup", Signal::SIGKILL);
+    command.arg("--host").arg(postgres.socket_dir()).arg(format!("--port={PORT}"));
+    command.arg(format!("--max-rate={}k", config.replication.transfer_rate.0 >> 10));
+    command.args(["--username", SYSTEM_ROLE, "--wal-method=stream", "--checkpoint=fast"]);
+    run_to_end(command.arg("--pgdata").arg(&target), "")?;
+    files::make_dir(&target, 0o700)
+}
+
+/// Makes `survivors` the whole group in the log of this member, which must be stopped.
+pub fn recover(config: &Config, survivors: &[MemberId]) -> Result<Recovery> {
+    if !survivors.contains(&config.id) {
+        return Err(Error::Refused("this member must be among the survivors".into()));
+    }
+    let dir = DataDir::claim(config)?;
+    interlock_peer::force_recover(&dir.path(LOG), survivors).map_err(failed("recover"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn written() -> String {
+        let place = Place {
+            config_file: "interlock.toml".into(),
+            data_dir: "/var/lib/interlock".into(),
+            client_port: 5432,
+            http: (Ipv4Addr::LOCALHOST, 8432).into(),
+        };
+        let invitation = Invitation::to_found("app", "db1.example:7432").unwrap();
+        settings(&place, &invitation).unwrap()
+    }
+
+    #[test]
+    fn a_member_beyond_loopback_is_set_up_to_encrypt() {
+        let config: Config = toml::from_str(&written()).unwrap();
+        config.validate().unwrap();
+        assert!(config.clients.require_tls && config.peers.authority.is_some());
+        assert!(config.http.listen.ip().is_loopback());
+    }
+
+    #[test]
+    fn every_example_in_the_template_is_a_setting_and_the_defaults_are_true() {
+        let uncomment = |line: &str| match line.strip_prefix('#') {
+            Some(setting) if !setting.starts_with(' ') => format!("{setting}\n"),
+            _ => format!("{line}\n"),
+        };
+        let text: String = written().lines().map(uncomment).collect();
+        let mut config: Config = toml::from_str(&text).unwrap();
+        config.validate().unwrap();
+        config.replication.appliers = None;
+        assert_eq!(config.replication, Default::default());
+    }
+}

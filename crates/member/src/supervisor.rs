@@ -1,0 +1,307 @@
+//! Keeps a member's parts running, and mends what can be mended.
+//!
+//! Each attempt opens the log if it is closed, fetches the database if the local one will not do,
+//! starts PostgreSQL and a replicator, and serves until something fails. The failure says what the
+//! next attempt must do differently. The log stays open meanwhile, so the member goes on voting.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use interlock_peer::Peer;
+use interlock_replicator::{Failure, Replicator};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::data_dir::PG;
+use crate::error::{Error, Result, failed};
+use crate::files::in_background;
+use crate::member::Member;
+use crate::postgres::{Cause, Server, watch_for_hang};
+use crate::transfer::{self, Fetched};
+use crate::{State, visit, wiring};
+
+/// The pause after a failure doubles from the first of these to the second.
+const PAUSE_MIN: Duration = Duration::from_millis(50);
+const PAUSE_MAX: Duration = Duration::from_secs(10);
+
+/// An attempt that lasted this long has cleared the record.
+const STEADY_AFTER: Duration = Duration::from_secs(30);
+
+/// An entry that fails to apply in this many lives of PostgreSQL is not a passing trouble.
+const APPLY_FAILURES_MAX: u32 = 3;
+
+/// A leader that cannot find a successor in this time leaves anyway.
+const HAND_OVER_WAIT_MAX: Duration = Duration::from_secs(3);
+
+const TOO_FAR_BEHIND: &str = "the group's log does not reach back to this member";
+
+/// How an attempt ended.
+enum Trouble {
+    /// Starting PostgreSQL and the replicator again may be enough.
+    Passing(String),
+    /// Only another member's database helps.
+    Database(String),
+    /// The log must be closed and opened again.
+    Log(String),
+    /// Only the operator can help.
+    Fatal(Error),
+}
+
+pub struct Supervisor {
+    member: Arc<Member>,
+    server: Option<Server>,
+    /// What runs for as long as the log is open.
+    errands: JoinSet<()>,
+    /// Why the database must be replaced, if the last attempt showed that it must.
+    need: Option<String>,
+    apply_failures: u32,
+    /// Until a part has started once, its failure is taken for a mistake in the settings.
+    log_has_opened: bool,
+    postgres_has_started: bool,
+}
+
+impl Supervisor {
+    pub fn new(member: Arc<Member>) -> Self {
+        Self {
+            member,
+            server: None,
+            errands: JoinSet::new(),
+            need: None,
+            apply_failures: 0,
+            log_has_opened: false,
+            postgres_has_started: false,
+        }
+    }
+
+    /// May be cancelled at any point, to be followed by [`Self::shut_down`].
+    pub async fn keep_running(&mut self) -> Error {
+        let mut pause = PAUSE_MIN;
+        loop {
+            let began = Instant::now();
+            let Err(trouble) = self.attempt().await;
+            self.member.gateway.detach();
+            if began.elapsed() > STEADY_AFTER {
+                (pause, self.apply_failures) = (PAUSE_MIN, 0);
+            }
+            let (mut reason, reopen_log) = match trouble {
+                Trouble::Fatal(error) => return error,
+                Trouble::Passing(reason) => (reason, false),
+                Trouble::Log(reason) => (reason, true),
+                Trouble::Database(need) => (self.need.insert(need).clone(), false),
+            };
+            if let Some(replicator) = self.member.replace_replicator(None) {
+                replicator.stop().await;
+            }
+            // The replicator often notices a crash first, but only PostgreSQL knows its cause.
+            if let Some(server) = self.take_server()
+                && let Some(cause) = server.quit().await
+                && !reason.contains(&cause.message)
+            {
+                reason = format!("PostgreSQL crashed: {}", cause.message);
+            }
+            self.member.count_failure();
+            self.member.enter(State::Stopped, &reason);
+            if reopen_log {
+                self.close_log().await;
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(PAUSE_MAX);
+            while self.member.dir.is_full() {
+                self.member.enter(State::Stopped, &format!("the disk is full ({reason})"));
+                sleep(Duration::from_millis(500)).await;
+            }
+        }
+    }
+
+    async fn attempt(&mut self) -> Result<Infallible, Trouble> {
+        let peer = self.open_log().await?;
+        let mut group = peer.status();
+        tokio::select! {
+            biased;
+            group = group.wait_for(|group| group.failure.is_some()) => {
+                let failure = group.ok().and_then(|group| group.failure.clone());
+                Err(Trouble::Log(failure.unwrap_or_else(|| "the log closed".into())))
+            }
+            ended = self.run_database(&peer) => ended,
+        }
+    }
+
+    async fn run_database(&mut self, peer: &Peer) -> Result<Infallible, Trouble> {
+        self.secure_database(peer).await.map_err(|error| Trouble::Passing(error.to_string()))?;
+        let mut group = peer.status();
+        tokio::select! {
+            _ = group.wait_for(|group| group.needs_state) => Err(Trouble::Database(TOO_FAR_BEHIND.into())),
+            ended = self.serve(peer) => ended,
+        }
+    }
+
+    async fn open_log(&mut self) -> Result<Peer, Trouble> {
+        if let Ok(peer) = self.member.peer() {
+            return Ok(peer);
+        }
+        let member = self.member.clone();
+        let start = move || Peer::start(wiring::peer(&member)?).map_err(failed("join the group"));
+        let peer = match in_background(start).await {
+            Ok(peer) => peer,
+            Err(error) if self.log_has_opened || self.member.dir.is_full() => {
+                return Err(Trouble::Log(error.to_string()));
+            }
+            Err(error) => return Err(Trouble::Fatal(error)),
+        };
+        self.log_has_opened = true;
+        self.member.replace_peer(Some(peer.clone()));
+        self.errands.spawn(visit::receive_visits(self.member.clone(), peer.clone()));
+        Ok(peer)
+    }
+
+    async fn close_log(&mut self) {
+        self.errands.shutdown().await;
+        if let Some(peer) = self.member.replace_peer(None) {
+            let _ = tokio::task::spawn_blocking(move || peer.shutdown()).await;
+        }
+    }
+
+    /// Returns once `pg` holds a database that the log can be applied to.
+    async fn secure_database(&mut self, peer: &Peer) -> Result<()> {
+        let member = self.member.clone();
+        Server::clear_leftovers(&member.dir).await?;
+        if let Some(need) = self.find_need(peer)? {
+            // Should this transfer fail, the next attempt must know why there was one.
+            self.need = Some(need.clone());
+            if let Fetched::KeptOwn = transfer::fetch(&member, peer, &need).await? {
+                tracing::warn!("no member has a better database, so going on with this one");
+            }
+            (self.need, self.apply_failures) = (None, 0);
+        }
+        in_background(move || {
+            member.dir.make_private(PG)?;
+            member.dir.accept_database()
+        })
+        .await
+    }
+
+    fn find_need(&self, peer: &Peer) -> Result<Option<String>> {
+        let Member { dir, postgres, .. } = &*self.member;
+        let reason = if self.need.is_some() {
+            return Ok(self.need.clone());
+        } else if !dir.has_database() {
+            "this member has no database"
+        } else if peer.status().borrow().needs_state {
+            TOO_FAR_BEHIND
+        } else if dir.database_is_a_copy()? && !postgres.is_at_rest() {
+            // Files that were copied one by one while they changed can be wrong in ways that
+            // PostgreSQL's recovery does not notice.
+            "the database here is a copy that was taken without a shutdown"
+        } else {
+            return Ok(None);
+        };
+        Ok(Some(reason.into()))
+    }
+
+    async fn serve(&mut self, peer: &Peer) -> Result<Infallible, Trouble> {
+        let member = self.member.clone();
+        self.start_postgres().await?;
+        let server = self.server.as_mut().expect("PostgreSQL has started");
+        let replicating = async {
+            let config = wiring::replicator(&member);
+            let replicator =
+                match Replicator::start(config, peer.clone(), wiring::hooks(&member)).await {
+                    Ok(replicator) => replicator,
+                    Err(failure) => return failure,
+                };
+            member.replace_replicator(Some(replicator.clone()));
+            member.gateway.attach(replicator.clone());
+            member.serve();
+            replicator.failed().await
+        };
+        let silent = |silent| match silent {
+            true => member.enter(State::Stopped, "PostgreSQL is not answering"),
+            false => member.serve(),
+        };
+        Err(tokio::select! {
+            cause = server.ended() => postgres_trouble("PostgreSQL crashed", cause),
+            hang = watch_for_hang(&member.postgres, silent) => Trouble::Passing(hang),
+            failure = replicating => self.replicator_trouble(&failure),
+        })
+    }
+
+    async fn start_postgres(&mut self) -> Result<(), Trouble> {
+        let member = &self.member;
+        member.enter(State::Starting, "waiting for PostgreSQL");
+        let first = !self.postgres_has_started && !member.dir.is_full();
+        let undiagnosed = |reason: String| match first {
+            true => Trouble::Fatal(Error::Refused(reason)),
+            false => Trouble::Passing(reason),
+        };
+        let server = Server::spawn(&member.postgres).await;
+        let server = self.server.insert(server.map_err(|error| undiagnosed(error.to_string()))?);
+        member.set_postgres_pid(Some(server.pid()));
+        if let Err(cause) = server.ready().await {
+            let blameless = cause.killed;
+            return Err(match postgres_trouble("could not start PostgreSQL", cause) {
+                Trouble::Passing(reason) if !blameless => undiagnosed(reason),
+                trouble => trouble,
+            });
+        }
+        self.postgres_has_started = true;
+        Ok(())
+    }
+
+    fn replicator_trouble(&mut self, failure: &Failure) -> Trouble {
+        let reason = failure.to_string();
+        self.apply_failures += u32::from(matches!(failure, Failure::Apply(_)));
+        match failure {
+            Failure::Log(_) | Failure::Damaged(_) => Trouble::Database(reason),
+            // If the entry is at fault and not this copy, no member is online to give another.
+            Failure::Apply(_)
+                if self.apply_failures >= APPLY_FAILURES_MAX && !self.member.dir.is_full() =>
+            {
+                Trouble::Database(reason)
+            }
+            _ => Trouble::Passing(reason),
+        }
+    }
+
+    fn take_server(&mut self) -> Option<Server> {
+        self.member.set_postgres_pid(None);
+        self.server.take()
+    }
+
+    /// Leaves without costing a transaction here, or a pause anywhere else.
+    pub async fn shut_down(mut self) {
+        let member = self.member.clone();
+        if member.replicator().is_ok() {
+            member.enter(State::Draining, "asked to shut down");
+            tokio::join!(hand_over(&member), member.gateway.drain());
+        }
+        member.gateway.detach();
+        if let Some(replicator) = member.replace_replicator(None) {
+            replicator.stop().await;
+        }
+        if let Some(server) = self.take_server() {
+            server.shut_down().await;
+        }
+        // It may have been elected again meanwhile.
+        hand_over(&member).await;
+        self.close_log().await;
+        tracing::info!("shut down");
+    }
+}
+
+async fn hand_over(member: &Member) {
+    if let Ok(peer) = member.peer()
+        && peer.status().borrow().leader == Some(member.config.id)
+        && !member.others().is_empty()
+    {
+        let _ = timeout(HAND_OVER_WAIT_MAX, peer.hand_over(None)).await;
+    }
+}
+
+fn postgres_trouble(what: &str, cause: Cause) -> Trouble {
+    let reason = format!("{what}: {}", cause.message);
+    match cause.damage {
+        true => Trouble::Database(reason),
+        false => Trouble::Passing(reason),
+    }
+}

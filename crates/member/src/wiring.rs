@@ -1,0 +1,95 @@
+//! Turns a member's settings into what each of its parts is started with.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlock_gateway::{GatewayConfig, Limits};
+use interlock_peer::{GroupId, PeerConfig, Timing, Tls};
+use interlock_replicator::{Hooks, ReplicatorConfig};
+
+use crate::config::{Config, Sizing};
+use crate::data_dir::{CERTIFIER, LOG};
+use crate::error::Result;
+use crate::member::Member;
+use crate::postgres::{PORT, Postgres};
+use crate::secret;
+
+/// A restart certifies at most this much log again. Each checkpoint writes the whole history, so
+/// it should not come much more often.
+const CHECKPOINT_BYTES_MAX: u64 = 256 << 20;
+
+pub fn group_id(config: &Config) -> GroupId {
+    GroupId(config.group_id().expect("the settings were validated"))
+}
+
+pub fn peer(member: &Member) -> Result<PeerConfig> {
+    let Member { config, dir, .. } = member;
+    let peers = &config.peers;
+    peers.key.as_deref().map(secret::read).transpose()?;
+    let files = peers.authority.clone().zip(peers.certificate.clone()).zip(peers.key.clone());
+    Ok(PeerConfig {
+        id: config.id,
+        group: group_id(config),
+        log_dir: dir.path(LOG),
+        listen: peers.listen,
+        seeds: peers.seeds.clone(),
+        tls: files.map(|((authority, certificate), key)| Tls { authority, certificate, key }),
+        retention_bytes: config.replication.log_retention.0,
+        timing: Timing::default(),
+        blocked: member.blocked(),
+    })
+}
+
+pub fn replicator(member: &Member) -> ReplicatorConfig {
+    let Config { replication, .. } = &member.config;
+    ReplicatorConfig {
+        member: member.config.id,
+        dir: member.dir.path(CERTIFIER),
+        socket_dir: member.postgres.socket_dir(),
+        port: PORT,
+        database: member.config.database.clone(),
+        appliers: Sizing::of(&member.config).appliers,
+        checkpoint_bytes: (replication.log_retention.0 / 4).clamp(1, CHECKPOINT_BYTES_MAX),
+        write_set_bytes_max: replication.write_set_max.0 as usize,
+        staleness_max: Duration::from_millis(replication.staleness_max_ms),
+        fence_age_max: Duration::from_millis(replication.fence_max_ms),
+    }
+}
+
+/// The member holds the replicator and these hold the member, until the supervisor lets go.
+pub fn hooks(member: &Arc<Member>) -> Hooks {
+    let (gateway, asked, marked) = (member.gateway.clone(), member.clone(), member.clone());
+    Hooks {
+        preempt: Box::new(move |pid, seen_at, table| gateway.preempt(pid, seen_at, table)),
+        status: Box::new(move || asked.status_json()),
+        mark: Box::new(move |token, position| Box::pin(marked.marks.reached(token, position))),
+    }
+}
+
+pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
+    let (clients, sizing, defaults) = (&config.clients, Sizing::of(config), Limits::default());
+    let tls = clients.certificate.clone().zip(clients.key.clone());
+    clients.key.as_deref().map(secret::read).transpose()?;
+    Ok(GatewayConfig {
+        listen: clients.listen,
+        socket_dir: postgres.socket_dir(),
+        port: PORT,
+        database: config.database.clone(),
+        loops: sizing.loops,
+        cores: clients.pin_to_cores.clone(),
+        limits: Limits {
+            backends_max: sizing.backends_max,
+            running_max: clients.running_max.unwrap_or(defaults.running_max),
+            clients_max: clients.connections_max.unwrap_or(defaults.clients_max),
+            queue_wait_max: clients
+                .queue_wait_max_ms
+                .map_or(defaults.queue_wait_max, Duration::from_millis),
+            ..defaults
+        },
+        tls: tls.map(|(certificate, key)| interlock_gateway::Tls {
+            certificate,
+            key,
+            required: clients.require_tls,
+        }),
+    })
+}

@@ -1,0 +1,246 @@
+//! The operator's commands, as `docs/operations.md` gives them.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use interlock_member::admin;
+use interlock_tests::{
+    Group, Load, Machine, MemberId, Session, State, interlock, run, scratch_dir, wait_until,
+};
+use nix::sys::signal::Signal;
+
+fn config_of(group: &Group, id: u64) -> String {
+    group.dev().config_path(MemberId(id)).display().to_string()
+}
+
+/// A group of `N` members that encrypt, and its owner's password.
+fn set_up<const N: usize>() -> ([Machine; N], String) {
+    let mut machines = [(); N].map(|()| Machine::bare());
+    let printed = machines[0].init(&["--owner", "app"]).succeeds();
+    let password = printed.lines().find_map(|line| line.strip_prefix("  owner app: ")).unwrap();
+    machines[0].start();
+    machines[0].wait_for_state(State::Online);
+    for at in 1..N {
+        // Each is invited by the one before, so none depends on the first.
+        machines[at].join(&machines[at - 1], &["add", &(at + 1).to_string()]);
+        machines[at].start();
+        machines[at].wait_for_state(State::Online);
+    }
+    for machine in &machines {
+        wait_until("all vote", || machine.admin().status().unwrap().voters.len() == N);
+    }
+    (machines, password.to_owned())
+}
+
+#[test]
+fn a_group_is_set_up_from_nothing_and_a_dead_member_is_replaced() {
+    let ([mut first, second, third], password) = set_up();
+    first.session(&password).run("CREATE TABLE seat AS SELECT generate_series(1, 10) AS id");
+    let authority = third.path("authority.crt");
+    let url =
+        format!("{}?sslmode=verify-full&sslrootcert={}", third.url(&password), authority.display());
+    let count = run(Command::new("psql").args(["-XAtc", "SELECT count(*) FROM seat", &url]));
+    assert_eq!(count.succeeds(), "10\n");
+
+    for name in ["admin.token", "authority.key", "member.key", "clients.key", "invitation"] {
+        assert_eq!(fs::metadata(second.path(name)).unwrap().mode() & 0o077, 0, "{name}");
+    }
+    let token = fs::read_to_string(first.path("admin.token")).unwrap();
+    assert!(!first.log().contains(&token) && !first.log().contains(&password));
+
+    first.end(Signal::SIGKILL);
+    assert!(second.interlock(&["status"]).succeeds().contains("1  unreachable"));
+    let mut fourth = Machine::bare();
+    fourth.join(&third, &["replace", "1", "4"]);
+    fourth.start();
+    fourth.session(&password).run("INSERT INTO seat VALUES (11)");
+    assert!(fourth.interlock(&["check"]).succeeds().starts_with("3 members agree"));
+}
+
+#[test]
+fn a_lone_survivor_goes_on_only_when_told_to() {
+    let ([mut survivor, second, third], password) = set_up();
+    let session = survivor.session(&password);
+    session.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)");
+    drop((second, third));
+    survivor.wait_for_state(State::Minority);
+
+    let recover = ["recover", "--survivors", "1", "--accept-loss"];
+    survivor.interlock(&recover).fails_with("another member is running");
+    survivor.end(Signal::SIGTERM);
+    survivor.interlock(&recover[..3]).fails_with("may be lost");
+    survivor.interlock(&recover).succeeds();
+    survivor.start();
+    let session = survivor.session(&password);
+    session.run("INSERT INTO seat VALUES (2)");
+    assert_eq!(session.number("SELECT count(*) FROM seat"), 2);
+
+    let mut fourth = Machine::bare();
+    fourth.join(&survivor, &["add", "4"]);
+    fourth.start();
+    assert_eq!(fourth.session(&password).number("SELECT count(*) FROM seat"), 2);
+}
+
+#[test]
+fn restarted_members_wait_for_the_missing_one_until_they_are_vouched_for() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE seat (id int)");
+    group.assert_identical();
+    group.members().into_iter().for_each(|id| group.kill(id));
+    [1, 2].into_iter().for_each(|id| group.restart(id));
+    wait_until("it names the command", || {
+        group.status(1).reason.is_some_and(|reason| reason.contains("interlock vouch"))
+    });
+    interlock(&["vouch", "--config", &config_of(&group, 1)]).succeeds();
+    group.run("INSERT INTO seat VALUES (1)");
+}
+
+#[test]
+fn check_passes_under_load_and_names_a_table_that_was_tampered_with() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TYPE class AS ENUM ('first', 'second');
+         CREATE TABLE fare (t class PRIMARY KEY, pence int CHECK (pence > 0));
+         CREATE VIEW dear AS SELECT * FROM fare WHERE pence > 500;
+         INSERT INTO fare VALUES ('first', 900), ('second', 400)",
+    );
+    let load = Load::start(&group);
+    for id in group.members().repeat(3) {
+        load.wait_for_commits(20);
+        let report = group.admin(id).check().unwrap();
+        assert!(report.passed() && report.tables == 3, "{report}");
+    }
+
+    let socket_dir = group.data_dir(2).join("run");
+    let mut psql = Command::new("psql");
+    psql.env("PGOPTIONS", "-c interlock.applier=on").arg("-Xh").arg(socket_dir);
+    psql.args(["-p5432", "-U", "interlock_system", "interlock", "-c"]);
+    run(psql.arg("UPDATE fare SET pence = 901 WHERE t = 'first'")).succeeds();
+    let output = interlock(&["check", "--config", &config_of(&group, 1)]);
+    assert!(
+        output.stdout.starts_with("table public.fare differs:\n  on 1, 3: 2 rows"),
+        "{output:?}"
+    );
+    assert_eq!(output.stdout.matches("differs").count(), 1);
+    output.fails_with("the members differ");
+
+    group.kill(2);
+    interlock(&["check", "--config", &config_of(&group, 1)]).fails_with("not every member");
+}
+
+#[test]
+fn a_backup_taken_under_load_becomes_a_new_group() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (id serial PRIMARY KEY)");
+    let sell =
+        |session: Session| session.run("INSERT INTO ticket SELECT FROM generate_series(1, 9)");
+    group.members().into_iter().for_each(|id| drop(sell(group.session(id))));
+    let load = Load::start(&group);
+    load.wait_for_commits(100);
+    let [mut first, mut second] = [(); 2].map(|()| Machine::bare());
+    let backup = first.path("backup").display().to_string();
+    let acknowledged = load.commits() as i64;
+    interlock(&["backup", &backup, "--config", &config_of(&group, 2)]).succeeds();
+    load.finish(&group);
+
+    first.init(&["--from", &backup]).succeeds();
+    first.start();
+    first.wait_for_state(State::Online);
+    second.join(&first, &["add", "2"]);
+    second.start();
+    let url = group.url(1);
+    let password = url.split([':', '@']).nth(2).unwrap();
+    let restored = second.session(password);
+    assert!(restored.number("SELECT count(*) FROM load_receipt") >= acknowledged);
+    let unbalanced = "SELECT id FROM load_account a WHERE balance <>
+        (SELECT count(*) FILTER (WHERE payee = a.id) - count(*) FILTER (WHERE payer = a.id)
+         FROM load_receipt)";
+    assert_eq!(restored.run(unbalanced), [""; 0]);
+    sell(restored);
+    sell(first.session(password));
+    first.interlock(&["check"]).succeeds();
+}
+
+/// Runs one of PostgreSQL's own programs, as the owner of `dir`.
+fn plain_postgres(dir: &Path, program: &str, arguments: &[&str], script: &str) {
+    let bin_dir = run(Command::new("pg_config").arg("--bindir")).succeeds();
+    let owner = fs::metadata(dir).unwrap();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"echo "$0" | "$@""#, script]).arg(Path::new(bin_dir.trim()).join(program));
+    shell.args(arguments).env("PGDATA", dir).current_dir("/").uid(owner.uid()).gid(owner.gid());
+    run(&mut shell).succeeds();
+}
+
+#[test]
+fn a_plain_postgres_becomes_the_first_member_once_its_obstacles_are_gone() {
+    let scratch = scratch_dir();
+    let plain = scratch.path().join("plain");
+    fs::create_dir(&plain).unwrap();
+    fs::set_permissions(&plain, fs::Permissions::from_mode(0o700)).unwrap();
+    if nix::unistd::geteuid().is_root() {
+        run(Command::new("chown").arg("postgres:").arg(&plain)).succeeds();
+    }
+    let sql = |database, script| {
+        plain_postgres(
+            &plain,
+            "postgres",
+            &["--single", "-j", "-c", "exit_on_error=on", database],
+            script,
+        );
+    };
+    plain_postgres(&plain, "initdb", &["--no-sync", "--encoding=UTF8", "--locale=C"], "");
+    sql(
+        "postgres",
+        "CREATE ROLE app LOGIN PASSWORD 'secret';\n\nCREATE DATABASE interlock OWNER app",
+    );
+    sql(
+        "interlock",
+        "SET ROLE app; SELECT lo_create(0); CREATE UNLOGGED TABLE cache (id int);
+         CREATE TABLE seat (id serial PRIMARY KEY, buyer text);
+         INSERT INTO seat (buyer) SELECT 'old' FROM generate_series(1, 100)",
+    );
+
+    let [mut first, mut second] = [(); 2].map(|()| Machine::bare());
+    let from = ["--from", plain.to_str().unwrap()];
+    first.init(&from).fails_with("table public.cache is unlogged");
+    sql("interlock", "ALTER TABLE cache SET LOGGED");
+    assert!(first.init(&from).succeeds().contains("1 large objects can be read"));
+    first.start();
+    first.wait_for_state(State::Online);
+    second.join(&first, &["add", "2"]);
+    second.start();
+    second.session("secret").run("INSERT INTO seat (buyer) VALUES ('new')");
+    first.session("secret").run("UPDATE seat SET buyer = 'both'; INSERT INTO seat DEFAULT VALUES");
+    assert_eq!(
+        second.session("secret").value("SELECT count(*), count(buyer) FROM seat"),
+        "102|101"
+    );
+    first.interlock(&["check"]).succeeds();
+}
+
+#[test]
+fn anyone_may_look_but_orders_need_the_token() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    load.wait_for_commits(200);
+    let quiet = group.log(1);
+    load.wait_for_commits(500);
+    assert_eq!(group.log(1), quiet, "the log grows while all is well");
+
+    let http = group.dev().config(MemberId(1)).unwrap().http.listen.to_string();
+    for token in [None, Some("0".repeat(32))] {
+        let stranger = admin::Client::new(&http, token);
+        assert_eq!(stranger.get("/ready").unwrap(), "online\n");
+        assert!(stranger.get("/metrics").unwrap().contains("\ninterlock_ready 1\n"));
+        assert!(stranger.slow(1).unwrap_err().to_string().contains("need the token"));
+    }
+    let table = interlock(&["status", "--http", &http]).succeeds();
+    assert_eq!((table.matches("online").count(), table.matches("leader").count()), (3, 1));
+
+    group.partition(&[1]);
+    group.wait_for_state(1, State::Minority);
+    assert!(group.admin(1).get("/ready").is_err() && group.admin(1).get("/health").is_ok());
+}

@@ -1,0 +1,179 @@
+//! A member whose disk will not do takes the database from another, while writes go on.
+
+use std::fs;
+use std::process::Command;
+
+use interlock_member::Transfer;
+use interlock_tests::{Group, Load, MemberId, State, eventually, run, wait_until};
+
+/// So slow that a test can count on catching the transfer under way.
+const CRAWL: &str = "replication.transfer_rate=32kB";
+const FULL_SPEED: &str = "replication.transfer_rate=200MB";
+
+fn set(group: &Group, id: u64, setting: &str) {
+    group.dev().set(MemberId(id), &setting.parse().unwrap()).unwrap();
+}
+
+fn transfer_under_way(group: &Group, id: u64) -> Transfer {
+    eventually(|| group.status(id).transfer.filter(|it| it.bytes_done > 0).ok_or("no progress"))
+}
+
+fn was_transferred(group: &Group, id: u64) -> bool {
+    group.log(id).contains("received")
+}
+
+#[test]
+fn a_wiped_member_takes_the_database_from_a_follower() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (id serial PRIMARY KEY)");
+    let sell = |id| group.session(id).run("INSERT INTO ticket SELECT FROM generate_series(1, 50)");
+    group.members().into_iter().for_each(|id| drop(sell(id)));
+    let load = Load::start(&group);
+    let wiped = group.follower();
+    group.wipe(wiped);
+    load.wait_for_commits(100);
+
+    group.restart(wiped);
+    load.wait_for_commits_on(&[wiped], 20);
+    // The donor's sequences came along, and must not repeat what it draws next.
+    group.members().into_iter().for_each(|id| drop(sell(id)));
+    let donor = group.others(&[wiped, group.leader()])[0];
+    assert!(group.log(wiped).contains(&format!("from member {donor} in")));
+
+    // It counts again: the group needs it once another is gone.
+    wait_until("it votes", || !group.status(wiped).suspect);
+    group.kill(donor);
+    load.wait_for_commits_on(&[wiped], 20);
+    group.restart(donor);
+    load.finish(&group);
+}
+
+#[test]
+fn a_member_replays_the_log_while_that_reaches_back_and_is_transferred_once_not() {
+    let group = Group::start_with(3, &["replication.log_retention=1MB"]);
+    let away = group.follower();
+    group.run("CREATE TABLE bulk (filler text)");
+    group.kill(away);
+    group.run("INSERT INTO bulk VALUES ('a little')");
+    group.restart(away);
+    group.assert_identical();
+    assert!(!was_transferred(&group, away));
+
+    let load = Load::start(&group);
+    group.kill(away);
+    let passed = group.status(group.leader()).log.last;
+    let present = group.others(&[away]);
+    wait_until("the others have trimmed their logs", || {
+        group
+            .run("INSERT INTO bulk SELECT repeat(md5(n::text), 30) FROM generate_series(1, 500) n");
+        present.iter().all(|&id| group.status(id).log.base > passed)
+    });
+    group.restart(away);
+    load.wait_for_commits_on(&[away], 20);
+    assert!(was_transferred(&group, away));
+    load.finish(&group);
+}
+
+#[test]
+fn a_transfer_outlives_two_donors_and_its_own_crash() {
+    let group = Group::start(5);
+    let load = Load::start(&group);
+    let wiped = group.follower();
+    group.wipe(wiped);
+    set(&group, wiped, CRAWL);
+    group.restart(wiped);
+
+    let first = transfer_under_way(&group, wiped);
+    assert!(first.bytes_total > first.bytes_done && first.seconds_left.is_some());
+    assert_eq!(group.try_session(wiped).err().map(|error| error.code).as_deref(), Some("57P03"));
+    let next_donor = |last: MemberId| {
+        wait_until("another donates", || transfer_under_way(&group, wiped).donor != last);
+        transfer_under_way(&group, wiped).donor
+    };
+    group.kill(first.donor.0);
+    let second = next_donor(first.donor);
+    group.restart(first.donor.0);
+    group.wait_online(&[first.donor.0]);
+    group.pause(second.0);
+    next_donor(second);
+    group.resume(second.0);
+
+    group.kill(wiped);
+    set(&group, wiped, FULL_SPEED);
+    group.restart(wiped);
+    load.wait_for_commits_on(&[wiped], 20);
+    load.finish(&group);
+    for id in group.members() {
+        let slots = || group.superuser(id).number("SELECT count(*) FROM pg_replication_slots");
+        wait_until("no donor keeps WAL for anyone", || slots() == 0);
+    }
+}
+
+#[test]
+fn a_copy_taken_file_by_file_from_a_busy_member_can_be_put_back() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    let id = group.follower();
+    let (data, copy) = (group.data_dir(id), group.dir().join("copy"));
+    load.wait_for_commits(100);
+    // It may well complain of files that vanish. Without -a it also loses owners and modes.
+    run(Command::new("cp").arg("-r").args([&data, &copy]));
+    load.wait_for_commits(100);
+
+    group.kill(id);
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&copy, &data).unwrap();
+    group.restart(id);
+    load.wait_for_commits_on(&[id], 20);
+    assert!(group.log(id).contains("a copy that was taken without a shutdown"));
+    load.finish(&group);
+}
+
+#[test]
+fn a_group_whose_disks_were_all_moved_after_a_crash_goes_on_with_them() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    load.wait_for_commits(100);
+    group.members().into_iter().for_each(|id| group.kill(id));
+    for id in group.members() {
+        let (data, old) = (group.data_dir(id), group.dir().join("old"));
+        fs::rename(&data, &old).unwrap();
+        run(Command::new("cp").arg("-a").args([&old, &data])).succeeds();
+        fs::remove_dir_all(&old).unwrap();
+    }
+    group.members().into_iter().for_each(|id| group.restart(id));
+    load.wait_for_commits_on(&group.members(), 20);
+    load.finish(&group);
+}
+
+#[test]
+fn damaged_files_are_healed_from_another_member() {
+    let group = Group::start_with(3, &["replication.log_retention=1MB"]);
+    let load = Load::start(&group);
+    let id = group.follower();
+    let data = group.data_dir(id);
+    let flip_a_byte = |path: std::path::PathBuf, at: usize| {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[at] ^= 0xff;
+        fs::write(path, bytes).unwrap();
+    };
+    let oldest_segment = || {
+        let files = fs::read_dir(data.join("log")).unwrap().map(|entry| entry.unwrap().path());
+        files.filter(|path| fs::metadata(path).unwrap().len() > 4096).min().unwrap()
+    };
+    let injuries: [(&str, &dyn Fn()); 4] = [
+        ("is corrupt; what follows", &|| flip_a_byte(oldest_segment(), 2000)),
+        ("control file", &|| flip_a_byte(data.join("pg/global/pg_control"), 40)),
+        ("checkpoint is corrupt", &|| flip_a_byte(data.join("certifier/checkpoint"), 12)),
+        ("pg_wal", &|| fs::remove_dir_all(data.join("pg/pg_wal")).unwrap()),
+    ];
+    for (message, injure) in injuries {
+        load.wait_for_commits_on(&[id], 100);
+        group.kill(id);
+        injure();
+        group.restart(id);
+        group.wait_for_state(id, State::Online);
+        assert!(group.log(id).contains(message), "{message:?} is not in its log");
+    }
+    load.finish(&group);
+}

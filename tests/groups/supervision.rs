@@ -1,0 +1,148 @@
+//! A member keeps its PostgreSQL running, and never leaves it running alone.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use interlock_tests::{Group, Load, Machine, State, eventually, processes_in, run, wait_until};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+fn postmaster(group: &Group, id: u64) -> u32 {
+    eventually(|| group.status(id).postgres_pid.ok_or("PostgreSQL is down"))
+}
+
+fn signal(pid: u32, signal: Signal) {
+    kill(Pid::from_raw(pid.cast_signed()), signal).unwrap();
+}
+
+#[test]
+fn a_crashed_postgres_is_restarted_and_what_it_forgot_is_replayed() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    let id = group.leader();
+    let member = group.status(id).pid;
+    let a_backend = || group.session(id).number("SELECT pg_backend_pid()") as u32;
+    let victims: [&dyn Fn() -> u32; 2] = [&a_backend, &|| postmaster(&group, id)];
+    for victim in victims {
+        load.wait_for_commits_on(&[id], 50);
+        let (before, client) = (postmaster(&group, id), group.session(id));
+        let seen = client.number("SELECT count(*) FROM load_receipt");
+        signal(victim(), Signal::SIGKILL);
+        wait_until("it has a new PostgreSQL", || postmaster(&group, id) != before);
+        assert!(client.try_run("SELECT 1").is_err(), "a client outlived its PostgreSQL");
+        assert!(group.local(id).number("SELECT count(*) FROM load_receipt") >= seen);
+    }
+    assert_eq!(group.status(id).pid, member);
+    assert!(group.log(id).contains("was terminated by signal 9"));
+    load.finish(&group);
+}
+
+#[test]
+fn a_hung_postgres_is_reported_and_then_replaced() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    let id = group.follower();
+    let hung = postmaster(&group, id);
+    signal(hung, Signal::SIGSTOP);
+    wait_until("it is not ready", || group.admin(id).get("/ready").is_err());
+    load.wait_for_commits_on(&group.others(&[id]), 20);
+
+    wait_until("it has a new PostgreSQL", || postmaster(&group, id) != hung);
+    load.wait_for_commits_on(&[id], 20);
+    assert!(!Path::new(&format!("/proc/{hung}")).exists());
+    load.finish(&group);
+}
+
+#[test]
+fn postgres_dies_with_its_member_and_leaves_nothing_in_the_way() {
+    let mut machine = Machine::bare();
+    machine.init(&[]).succeeds();
+    for _ in 0..2 {
+        machine.start();
+        machine.wait_for_state(State::Online);
+        machine.interlock(&["run"]).fails_with("another member is running");
+        let postmaster = machine.admin().status().unwrap().postgres_pid.unwrap();
+
+        machine.end(Signal::SIGKILL);
+        wait_until("PostgreSQL is gone", || processes_in(&machine.data_dir()) == 0);
+        let segments = fs::read_to_string("/proc/sysvipc/shm").unwrap_or_default();
+        let creator = |line: &str| line.split_whitespace().nth(4)?.parse().ok();
+        assert!(!segments.lines().any(|line| creator(line) == Some(postmaster)));
+    }
+    machine.start();
+    machine.wait_for_state(State::Online);
+    assert_eq!(machine.end(Signal::SIGTERM), Some(0));
+    assert_eq!(processes_in(&machine.data_dir()), 0);
+}
+
+#[test]
+fn a_mistake_in_the_settings_ends_the_member_and_costs_no_data() {
+    let machine = Machine::bare();
+    machine.init(&[]).succeeds();
+    machine.init(&[]).fails_with("exists");
+    let mistakes = [
+        ("#work_mem", "work_mum", "unrecognized configuration parameter \"work_mum\""),
+        ("#loops", "hoops", "unknown field `hoops`"),
+        ("#bin_dir = \"", "bin_dir = \"/nowhere", "cannot find PostgreSQL"),
+        ("\nid = 1", "\nid = 2", "it belongs to member 1"),
+        ("\"admin.token\"", "\"/etc/passwd\"", "everyone has access"),
+        ("\ndata_dir = \"", "\ndata_dir = \"/proc/nowhere", "could not create the data directory"),
+    ];
+    for (right, wrong, complaint) in mistakes {
+        machine.edit(right, wrong);
+        machine.interlock(&["run"]).fails_with(complaint);
+        machine.edit(wrong, right);
+    }
+    assert_eq!(processes_in(&machine.data_dir()), 0);
+    assert!(machine.data_dir().join("pg/PG_VERSION").exists());
+}
+
+/// A small file system of its own, where this user may mount one.
+struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    fn mount(at: &Path) -> Option<Self> {
+        let mut mount = Command::new("mount");
+        let mounted = run(mount.args(["-t", "tmpfs", "-o", "size=400m", "tmpfs"]).arg(at));
+        (mounted.code == Some(0)).then(|| Self(at.to_owned()))
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        run(Command::new("umount").arg("--lazy").arg(&self.0));
+    }
+}
+
+#[test]
+fn a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room() {
+    let group = Group::start(3);
+    let id = group.follower();
+    group.wipe(id);
+    fs::create_dir_all(group.data_dir(id)).unwrap();
+    let Some(_disk) = SmallDisk::mount(&group.data_dir(id)) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    group.restart(id);
+    let load = Load::start(&group);
+    group.run("CREATE TABLE bulk (filler text)");
+    load.wait_for_commits_on(&[id], 20);
+
+    let filler = group.data_dir(id).join("filler");
+    let mut file = fs::File::create(&filler).unwrap();
+    while file.write_all(&[1; 1 << 16]).is_ok() {}
+    let writer = group.session(group.others(&[id])[0]);
+    wait_until("it says that its disk is full", || {
+        writer.run("INSERT INTO bulk SELECT md5(n::text) FROM generate_series(1, 1000) n");
+        group.status(id).reason.is_some_and(|reason| reason.contains("the disk is full"))
+    });
+    assert!(group.admin(id).get("/health").is_err());
+    load.wait_for_commits_on(&group.others(&[id]), 20);
+
+    drop(file);
+    fs::remove_file(filler).unwrap();
+    load.wait_for_commits_on(&[id], 20);
+    load.finish(&group);
+}
