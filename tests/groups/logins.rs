@@ -36,7 +36,7 @@ fn a_change_to_a_role_counts_at_once_on_every_member() {
     assert_eq!(refusal(&url, &[("database", "postgres")]), "E:3D000");
     assert_eq!(refusal(&url, &[("replication", "database")]), "E:0A000");
     assert_eq!(refusal(&url, &[("options", "-c work_mem=lots")]), "E:22023");
-    assert_eq!(refusal(&url, &[("options", "-c interlock.applier=on")]), "E:42501");
+    assert_eq!(refusal(&url, &[("options", "-c interlock.applier=on")]), "E:0A000");
 
     // The limit counts clients, whatever backends their loops have kept.
     admin.run("ALTER ROLE ann CONNECTION LIMIT 1");

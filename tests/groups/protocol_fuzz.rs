@@ -69,7 +69,9 @@ fn script(random: &mut StdRng, changes_schema: bool) -> Vec<u8> {
             }
             18 | 19 => send(&[bind(name), EXECUTE]),
             20 | 21 => send(&[bind(name), Request::Describe(Target::Portal(b"")), EXECUTE, Sync]),
-            22 => send(&[describe(name)]),
+            // In a failed block, a statement cannot be prepared again just to describe it.
+            22 if random.random() => send(&[Sync, query("ROLLBACK"), describe(name)]),
+            22 => send(&[parse(name, sql), describe(name)]),
             23 => send(&[Request::Bind {
                 portal: b"p",
                 statement: name.as_bytes(),
@@ -84,6 +86,8 @@ fn script(random: &mut StdRng, changes_schema: bool) -> Vec<u8> {
                 let start = if random.random() { vec![query(sql)] } else { pipeline(&[sql]) };
                 send(&start);
                 send(&[CopyData(row.as_bytes()), CopyDone, Sync]);
+                // Binding it again would start a COPY that gets no data.
+                send(&[Request::Close(Target::Statement(b""))]);
             }
             28 if changes_schema => {
                 let change =
@@ -114,6 +118,8 @@ fn play(client: &mut Raw, script: &[u8], random: &mut StdRng) -> String {
         thread::yield_now();
     }
     let replies = client.replies_through("D:the end") + &client.replies_through("Z");
+    // A statement whose result type has changed may be refused before its parameters are described.
+    let replies = replies.replace("t:, E:0A000", "E:0A000");
     format!("{replies}, TimeZone={}", client.parameters["TimeZone"])
 }
 

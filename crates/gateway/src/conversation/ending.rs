@@ -8,17 +8,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_link::{HandOff, Report};
+use interlock_link::{HandOff, Report, Resume};
 use interlock_replicator::CommitError;
-use interlock_wire::backend::{Status, put_command_complete};
+use interlock_wire::backend::{EMPTY_QUERY_RESPONSE, Status, put_command_complete};
 use interlock_wire::frontend::Request;
-use interlock_wire::{Diagnostic, Severity, Violation};
+use interlock_wire::{Diagnostic, Severity, Violation, put_message};
 use interlock_writeset::{Verdict, codec};
 
 use super::buffers::Place;
 use super::forward::POISON;
 use super::replies::Reply;
-use super::{Conversation, Need, Parameters, Phase, Running, Skip, Transaction};
+use super::{Begin, Conversation, Need, Parameters, Phase, Running, Skip, Transaction};
 use crate::sql::Kind;
 use crate::stats::Loss;
 use crate::{Cause, errors};
@@ -48,6 +48,7 @@ pub struct HandedOff {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CutShort {
     Query,
+    EmptyQuery,
     Execute,
     Nothing,
 }
@@ -69,7 +70,8 @@ impl Conversation {
     pub(super) fn on_hand_off(&mut self, body: &[u8], hand_off: &HandOff) -> Result<(), Violation> {
         let expected = self.expected.front().ok_or(Violation::Format)?;
         let (at, cut_short) = match expected.reply {
-            Reply::Query => (expected.at, CutShort::Query),
+            Reply::Query { empty: false } => (expected.at, CutShort::Query),
+            Reply::Query { empty: true } => (expected.at, CutShort::EmptyQuery),
             Reply::Execute => (expected.at, CutShort::Execute),
             Reply::Sync | Reply::Call => (expected.at, CutShort::Nothing),
             _ => return Err(Violation::Format),
@@ -130,9 +132,15 @@ impl Conversation {
 
     /// Makes up for what the rollback cut short, and carries on after the commit.
     fn resume(&mut self, handed_off: &HandedOff, hand_off: HandOff, now: Duration) {
-        let HandOff { resume, session, .. } = hand_off;
-        if handed_off.cut_short != CutShort::Nothing {
+        let HandOff { mut resume, session, .. } = hand_off;
+        if matches!(handed_off.cut_short, CutShort::Query | CutShort::Execute) {
             put_command_complete(&mut self.output.bytes, resume.tag);
+        } else {
+            // No statement was running, so this describes an earlier one, maybe another client's.
+            resume = Resume::default();
+        }
+        if handed_off.cut_short == CutShort::EmptyQuery {
+            put_message(&mut self.output.bytes, EMPTY_QUERY_RESPONSE, &[]);
         }
         self.show();
         self.first = false;
@@ -151,7 +159,7 @@ impl Conversation {
             None => self.parameters = handed_off.parameters.clone(),
         }
         if let Some(chain) = resume.chain {
-            self.begin = Some(chain.as_bytes().into());
+            self.begin = Some(Begin { text: chain.as_bytes().into(), chained: true });
             self.transaction = Transaction::Deferred;
         } else if self.backend.is_some() && self.session.pinned {
             // A LISTEN must take effect now, and not when the client next speaks.
@@ -267,7 +275,7 @@ impl Conversation {
                 (abort.in_block, abort.rolling_back) = (true, true);
             }
             self.interrupt = false;
-            self.send(Request::Query { text: b"ROLLBACK" }, Reply::Query);
+            self.send(Request::Query { text: b"ROLLBACK" }, Reply::Query { empty: false });
         } else {
             self.conclude();
             return None;

@@ -49,6 +49,10 @@ impl Conversation {
                     if !self.expected.is_empty() {
                         return self.stall();
                     }
+                    // PostgreSQL complains about the text before it complains about the name.
+                    let slot = self.new_slot();
+                    self.send(Request::Parse { name: slot.name(), text, types }, Reply::Reload);
+                    self.backend().unwanted.push(slot);
                     self.send_refusal(errors::duplicate_statement(name));
                 } else if self.statements.is_full() {
                     self.send_refusal(errors::too_many_statements());
@@ -109,20 +113,33 @@ impl Conversation {
         self.transaction =
             Transaction::Running(Running { began: now, deferred, ..Running::default() });
         self.adopt();
-        if !deferred {
-            self.begin = None;
-            return;
+        match self.begin.take() {
+            _ if !deferred => {}
+            None => {
+                let has_begin = self.backend().has_begin;
+                self.send_begin(Slot::BEGIN.name(), (!has_begin).then_some(b"BEGIN"));
+            }
+            Some(begin) => {
+                self.send_begin(b"", Some(&begin.text));
+                if begin.chained {
+                    // PostgreSQL keeps the modes of a chained transaction through an error, but
+                    // not those that BEGIN gave.
+                    self.send_begin(b"", Some(b"COMMIT AND CHAIN"));
+                }
+                self.begin = Some(begin);
+            }
         }
-        let backend = self.backend.as_mut().expect("a transaction starts on a backend");
-        let out = &mut backend.outgoing.bytes;
-        let name = if self.begin.is_some() { b"" } else { Slot::BEGIN.name() };
-        if self.begin.is_some() || !backend.has_begin {
-            let text = self.begin.as_deref().unwrap_or(b"BEGIN");
+    }
+
+    /// Runs the statement with this name, which is first prepared from `text` if that is given.
+    fn send_begin(&mut self, name: &[u8], text: Option<&[u8]>) {
+        let out = &mut self.backend().outgoing.bytes;
+        if let Some(text) = text {
             Request::Close(Target::Statement(name)).put(out);
             Request::Parse { name, text, types: NO_TYPES }.put(out);
         }
         Request::Bind { portal: b"", statement: name, values: NO_VALUES }.put(out);
-        let plain = self.begin.is_none();
+        let plain = !name.is_empty();
         self.send(Request::Execute { portal: b"", rows_max: 0 }, Reply::Begin { plain });
     }
 
@@ -184,7 +201,7 @@ impl Conversation {
         self.running().has_unnamed = false;
         let blanks = vec![b' '; self.cursor.skip];
         put_message(&mut self.backend().outgoing.bytes, b'Q', &[&blanks, text, b"\0"]);
-        self.expect(Reply::Query);
+        self.expect(Reply::Query { empty: message.head.kind == Kind::Empty });
     }
 
     fn use_statement(&mut self, name: &[u8], message: Message, now: Duration) {
@@ -259,13 +276,18 @@ impl Conversation {
         (form.digest, unsettled.unwrap_or(self.session.parsing))
     }
 
-    /// Parses a statement in a new slot, and asks what it has become. A client's own Parse always
-    /// comes here, even if an equal text is at hand, because the schema may have changed.
-    fn prepare(&mut self, statement: Rc<Statement>) {
+    /// First closes the slots that are no longer wanted, which bounds their number.
+    fn new_slot(&mut self) -> Slot {
         while let Some(slot) = self.backend().unwanted.pop() {
             self.send(Request::Close(Target::Statement(slot.name())), Reply::Evict(slot));
         }
-        let slot = self.backend().new_slot();
+        self.backend().new_slot()
+    }
+
+    /// Parses a statement in a new slot, and asks what it has become. A client's own Parse always
+    /// comes here, even if an equal text is at hand, because the schema may have changed.
+    fn prepare(&mut self, statement: Rc<Statement>) {
+        let slot = self.new_slot();
         let types = statement.form.get().map_or(&statement.declared, |form| &form.types);
         let parse = Request::Parse { name: slot.name(), text: &statement.text, types };
         parse.put(&mut self.backend().outgoing.bytes);

@@ -9,7 +9,7 @@ use interlock_wire::{Diagnostic, Fields, Violation, put_message};
 
 use super::requests::{Message, Step};
 use super::statements::Statement;
-use super::{Conversation, Need, Transaction};
+use super::{Begin, Conversation, Need, Transaction};
 use crate::errors;
 use crate::sql::{Control, Kind};
 
@@ -129,7 +129,7 @@ impl Conversation {
     fn execute(&mut self, control: Control, text: &[u8], message: Message) -> bool {
         let (tag, in_block) = match (control, &self.transaction) {
             (Control::Begin { tag, plain }, _) => {
-                self.begin = (!plain).then(|| text.into());
+                self.begin = (!plain).then(|| Begin { text: text.into(), chained: false });
                 (tag, true)
             }
             (Control::Commit { .. }, Transaction::Doomed { error, .. }) => {
@@ -139,6 +139,9 @@ impl Conversation {
             (Control::Commit { chain }, Transaction::Deferred) => ("COMMIT", chain),
             (Control::Commit { chain } | Control::Rollback { chain }, _) => ("ROLLBACK", chain),
         };
+        if let Some(begin) = &mut self.begin {
+            begin.chained = !matches!(control, Control::Begin { .. });
+        }
         self.transaction = if in_block { Transaction::Deferred } else { Transaction::None };
         put_command_complete(&mut self.output.bytes, tag);
         true

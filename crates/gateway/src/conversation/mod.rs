@@ -94,6 +94,13 @@ enum Transaction {
     Failed(Box<Diagnostic>),
 }
 
+/// A BEGIN with modes.
+struct Begin {
+    text: Box<[u8]>,
+    /// It stands for the AND CHAIN of an earlier transaction.
+    chained: bool,
+}
+
 #[derive(Default)]
 struct Running {
     /// No later than its first message was written.
@@ -173,7 +180,7 @@ pub struct Conversation {
     phase: Phase,
     transaction: Transaction,
     /// The BEGIN to send for a deferred transaction, unless it is a plain one.
-    begin: Option<Box<[u8]>>,
+    begin: Option<Begin>,
     unit: Option<Unit>,
 
     session: Rc<Session>,

@@ -31,12 +31,14 @@ pub enum Reply {
     Execute,
     Close,
     Sync,
-    Query,
+    Query {
+        empty: bool,
+    },
     Call,
     // To the gateway's. The client sees only their errors.
     /// A Parse and a Describe.
     Prepare(Box<Preparation>),
-    /// The client's unnamed statement, parsed again.
+    /// A Parse alone, such as of the client's unnamed statement on a new backend.
     Reload,
     Evict(Slot),
     /// All the messages of a deferred BEGIN.
@@ -56,7 +58,7 @@ pub struct Preparation {
 
 impl Reply {
     pub fn ends_in_ready(&self) -> bool {
-        matches!(self, Self::Sync | Self::Query | Self::Call | Self::Adopt)
+        matches!(self, Self::Sync | Self::Query { .. } | Self::Call | Self::Adopt)
     }
 
     fn is_ended_by(&self, tag: u8) -> bool {
@@ -68,13 +70,13 @@ impl Reply {
                 matches!(tag, COMMAND_COMPLETE | EMPTY_QUERY_RESPONSE | PORTAL_SUSPENDED)
             }
             Self::Close | Self::Evict(_) => tag == CLOSE_COMPLETE,
-            Self::Sync | Self::Query | Self::Call | Self::Adopt | Self::Refusal(_) => false,
+            Self::Sync | Self::Query { .. } | Self::Call | Self::Adopt | Self::Refusal(_) => false,
         }
     }
 
     fn is_for_client(&self) -> bool {
         use Reply::*;
-        matches!(self, Parse | Bind | Describe | Execute | Close | Sync | Query | Call)
+        matches!(self, Parse | Bind | Describe | Execute | Close | Sync | Query { .. } | Call)
     }
 }
 
