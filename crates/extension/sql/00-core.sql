@@ -23,7 +23,11 @@ AS 'interlock', 'interlock_apply' LANGUAGE c STRICT;
 CREATE FUNCTION interlock.flush() RETURNS int8
 AS 'interlock', 'interlock_flush' LANGUAGE c;
 
-REVOKE ALL ON FUNCTION interlock.capture, interlock.recover, interlock.apply, interlock.flush
+CREATE FUNCTION interlock.enlist(relation oid) RETURNS void
+AS 'interlock', 'interlock_enlist' LANGUAGE c STRICT;
+
+REVOKE ALL ON FUNCTION
+    interlock.capture, interlock.recover, interlock.apply, interlock.flush, interlock.enlist
 FROM PUBLIC;
 
 -- The position of the caller's snapshot.

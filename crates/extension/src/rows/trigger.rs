@@ -36,6 +36,18 @@ unsafe fn capture(call: pg_sys::FunctionCallInfo) -> Datum {
     Datum::null()
 }
 
+sql_function!("interlock_enlist", enlist);
+
+/// For the tables of a database that was made without Interlock.
+unsafe fn enlist(call: pg_sys::FunctionCallInfo) -> Datum {
+    if crate::settings::is_client() {
+        crate::settings::require_applier("interlock.enlist()");
+    }
+    // SAFETY: the function is declared strict, with one argument of type oid.
+    attach(Oid::from(unsafe { pgrx::pg_getarg_datum_raw(call, 0) }.value() as u32));
+    Datum::null()
+}
+
 /// Puts the capture trigger on a table, unless it has one or holds no replicated rows (it is
 /// temporary, or partitioned, or a view). Appliers must do so too, for their own member's clients.
 pub fn attach(table: Oid) {

@@ -25,7 +25,9 @@ impl Postgres {
     /// command ends at a semicolon and an empty line. Returns the values that it selected.
     pub fn run_script(&self, database: &str, script: &str) -> Result<Vec<String>> {
         let mut command = self.server_program(&["--single", "-j"], INCOMING);
-        for setting in ["exit_on_error=on", "fsync=off", "shared_buffers=64MB", "role=none"] {
+        // An existing database's owner may have set defaults, which must not steer a superuser.
+        let own = ["search_path=pg_catalog,pg_temp", "default_transaction_read_only=off"];
+        for setting in ["exit_on_error=on", "fsync=off", "shared_buffers=64MB"].iter().chain(&own) {
             command.args(["-c", setting]);
         }
         let output = run_to_end(command.arg("--").arg(database), script)?;

@@ -12,6 +12,9 @@ use crate::{Config, files};
 
 const SURVEY: &str = include_str!("survey.sql");
 
+const TABLES: &str = "SELECT oid FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p'
+    AND relnamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema', 'interlock')";
+
 /// Whatever tied the copy to the server it came from.
 const TIES: [&str; 4] =
     ["standby.signal", "recovery.signal", "postgresql.auto.conf", "backup_manifest"];
@@ -40,10 +43,12 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
         if !obstacles.is_empty() {
             return Err(refuse(&format!("\n  {}", obstacles.join("\n  "))));
         }
-        if run("SELECT 1 FROM pg_catalog.pg_extension WHERE extname = 'interlock'")?.is_empty() {
+        if run("SELECT 1 FROM pg_extension WHERE extname = 'interlock'")?.is_empty() {
             run(&format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION"))?;
-            run(&format!("SET search_path = pg_catalog, pg_temp;\n\n{EXTENSION_SQL}"))?;
-            run("SELECT interlock.enlist()")?;
+            run(EXTENSION_SQL)?;
+            // One transaction each, because there may be more tables than room for locks.
+            let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
+            run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
         }
         // The new group's log starts from nothing.
         run("UPDATE interlock.applied SET position = 0")?;

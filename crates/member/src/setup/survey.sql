@@ -1,7 +1,5 @@
 -- What an existing database holds that a group cannot replicate, a line for each finding. A line
 -- that starts with "!" is an obstacle: going on would let members differ.
-SET search_path = pg_catalog, pg_temp;
-
 SELECT finding FROM (
     SELECT format('!the encoding is %s; dump the database and restore it as UTF8',
                   getdatabaseencoding())

@@ -72,7 +72,6 @@ pub async fn donate(member: &Member, recipient: MemberId, mut stream: Stream) ->
         loop {
             send(&mut stream, &()).await?;
             within(SILENCE_MAX, receive::<()>(&mut stream)).await?;
-            tokio::time::sleep(HEARTBEAT).await;
         }
     };
     tokio::select! {

@@ -7,7 +7,7 @@ use interlock_writeset::MemberId;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::{Offer, SILENCE_MAX, Willingness, base_backup};
+use super::{HEARTBEAT, Offer, SILENCE_MAX, Willingness, base_backup};
 use crate::config::Size;
 use crate::data_dir::{CERTIFIER, INCOMING};
 use crate::error::{Context, Error, Result, failed};
@@ -88,6 +88,7 @@ async fn answer_heartbeats(stream: &mut Stream) -> Error {
     loop {
         let beat = async {
             receive::<()>(stream).await?;
+            sleep(HEARTBEAT).await;
             send(stream, &()).await
         };
         if let Err(error) = within(SILENCE_MAX, beat).await {
