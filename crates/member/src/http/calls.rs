@@ -3,10 +3,10 @@
 use serde_json::Value;
 
 use crate::admin::Call;
-use crate::check;
 use crate::config::is_address;
 use crate::error::{Error, Result, failed};
 use crate::member::Member;
+use crate::{State, check};
 
 pub async fn carry_out(member: &Member, call: Call) -> Result<Value> {
     tracing::info!("administrative call: {}", serde_json::json!(call));
@@ -28,6 +28,12 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
             member.peer()?.add_member(id, address).await.map_err(failed("add the member"))?;
         }
         Call::RemoveMember { id } => {
+            // A newcomer votes as soon as it has the log, which may be hours before it has the data.
+            let mut others = member.group().await.into_iter().filter_map(|listing| listing.status);
+            if !others.any(|other| other.id != id && other.state == State::Online) {
+                let refusal = format!("cannot remove member {id} while no other is online");
+                return Err(Error::Refused(refusal));
+            }
             member.peer()?.remove_member(id).await.map_err(failed("remove the member"))?;
         }
         Call::Vouch => member.peer()?.vouch().await.map_err(failed("vouch for this disk"))?,

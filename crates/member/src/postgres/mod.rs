@@ -100,6 +100,8 @@ impl Postgres {
         let mut command = self.program("postgres", Signal::SIGQUIT);
         command.args(mode).arg("-D").arg(self.dir.shared_path(name));
         command.arg("-c").arg(format!("config_file={}", conf.display()));
+        // Not in the file, so that it holds for complaints about the file too.
+        command.arg("-c").arg(format!("log_line_prefix={}", output::LINE_PREFIX));
         command
     }
 

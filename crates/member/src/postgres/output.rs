@@ -6,6 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 
+/// The kind of process, and the SQLSTATE.
+pub const LINE_PREFIX: &str = "%b|%e|";
+
 /// A longer line is passed on in pieces.
 const LINE_BYTES_MAX: u64 = 8 << 10;
 
@@ -75,9 +78,12 @@ impl<'a> Line<'a> {
 
     fn cause(&self) -> Option<Cause> {
         let (severity, message) = self.text.split_once(":  ").unwrap_or(("", self.text));
+        let killed = message.contains("was terminated by signal");
+        // The FATAL that follows these says only that the file has errors.
+        let bad_setting = ["42704", "22023"].contains(&self.sqlstate);
         let ends_server = match (self.process, severity) {
             (_, "PANIC") | ("" | "postmaster" | "startup", "FATAL") => true,
-            ("postmaster", "LOG") => message.contains("was terminated by signal"),
+            ("postmaster", "LOG") => killed || bad_setting,
             ("", "") => message.starts_with("postgres: "),
             _ => false,
         };
@@ -86,11 +92,7 @@ impl<'a> Line<'a> {
         let damage = recovery_failed
             || message == "postgres: could not find the database system"
             || DAMAGE_PHRASES.iter().any(|phrase| message.contains(phrase));
-        ends_server.then(|| Cause {
-            message: message.to_owned(),
-            damage,
-            killed: severity == "LOG",
-        })
+        ends_server.then(|| Cause { message: message.to_owned(), damage, killed })
     }
 
     fn is_routine(&self) -> bool {

@@ -111,9 +111,9 @@ impl Server {
             let _ = timeout(Duration::from_millis(200), &mut self.following).await;
         }
         self.output.cause().unwrap_or_else(|| Cause {
+            killed: status.as_ref().is_ok_and(|status| status.code().is_none()),
             message: status.map_or_else(|error| error.to_string(), |status| status.to_string()),
             damage: false,
-            killed: true,
         })
     }
 

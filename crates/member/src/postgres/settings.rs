@@ -32,12 +32,12 @@ const FIXED: &[(&str, &str)] = &[
     ("logging_collector", "off"),
     ("log_min_messages", "error"),
     ("log_error_verbosity", "terse"),
-    ("log_line_prefix", "%b|%e|"),
     ("lc_messages", "C"),
 ];
 
 /// Fixed too, with values that depend on the member, or at PostgreSQL's default.
 const RESERVED: &[&str] = &[
+    "log_line_prefix",
     "port",
     "unix_socket_directories",
     "data_directory",

@@ -46,6 +46,7 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
         if run("SELECT 1 FROM pg_extension WHERE extname = 'interlock'")?.is_empty() {
             run(&format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION"))?;
             run(EXTENSION_SQL)?;
+            run(include_str!("repoint.sql"))?;
             // One transaction each, because there may be more tables than room for locks.
             let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
             run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
