@@ -3,6 +3,7 @@
 
 mod calls;
 mod metrics;
+mod page;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
-use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE};
+use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, StatusCode};
@@ -84,7 +85,10 @@ impl Site {
                 respond(StatusCode::OK, metrics::CONTENT_TYPE, metrics::render(&member.status()))
             }
             ("POST", "/admin") => self.admin(request, from).await,
-            _ => respond(StatusCode::NOT_FOUND, TEXT, "try /status, /ready or /metrics\n"),
+            ("GET", path) if let Some((content_type, body)) = page::file(path) => {
+                respond(StatusCode::OK, content_type, body)
+            }
+            _ => respond(StatusCode::NOT_FOUND, TEXT, "try /, /status, /ready or /metrics\n"),
         }
     }
 
@@ -135,6 +139,7 @@ impl Site {
 
 fn respond(code: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Response {
     let response = hyper::Response::builder().status(code).header(CONTENT_TYPE, content_type);
+    let response = response.header(CONTENT_SECURITY_POLICY, page::SECURITY_POLICY);
     let response = response.header(CACHE_CONTROL, "no-store").body(Full::new(body.into()));
     response.expect("the headers are constants")
 }

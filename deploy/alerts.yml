@@ -1,0 +1,119 @@
+# Prometheus alert rules. They expect each group to be a job whose name starts with "interlock",
+# which scrapes /metrics on every member's HTTP address.
+#
+# "page" means that clients are affected, or that one more failure would stop the group. "ticket"
+# can wait for the morning. `interlock status` gives the reason behind any member's state.
+groups:
+  - name: interlock
+    rules:
+      - alert: InterlockTakesNoWrites
+        expr: count by (job) (up{job=~"interlock.*"}) unless on (job) interlock_ready == 1
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: No member of {{ $labels.job }} takes writes
+          description: >-
+            A majority is down or cut off, or the group is waiting for members after a power cut.
+            `interlock status` says which, and what to run.
+
+      - alert: InterlockHasNoMemberToSpare
+        expr: >-
+          sum by (job) (interlock_has_leader * (1 - interlock_suspect))
+          == floor(max by (job) (interlock_voters > 2) / 2) + 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: One more failure would stop {{ $labels.job }}
+          description: Only {{ $value }} members vote. Restart none of them; bring the others back.
+
+      - alert: InterlockMemberStopped
+        expr: interlock_state{state="stopped"} == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has stopped serving"
+          description: Something local failed, and it has not healed by itself. Its log says what.
+
+      - alert: InterlockShedsLoad
+        expr: sum by (job) (rate(interlock_aborts_total{cause="shed"}[1m])) > 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.job }} is turning transactions away"
+          description: >-
+            {{ $value | humanize }} a second get 53000. More is offered than the group can do, or
+            long transactions are holding the pools.
+
+      - alert: InterlockDiskFilling
+        expr: predict_linear(interlock_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 30m
+        labels: { severity: page }
+        annotations:
+          summary: The disk of {{ $labels.instance }} will be full within four hours
+          description: All members store the same data, so the others may be close behind.
+
+      - alert: InterlockMemberDown
+        expr: up{job=~"interlock.*"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: Once the log no longer reaches back to it, it must fetch the whole database.
+
+      - alert: InterlockMemberTakesNoWrites
+        expr: interlock_ready == 0 unless interlock_transfer_done_bytes
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but takes no writes"
+          description: It is lagging, recovering or cut off from the majority.
+
+      - alert: InterlockTransferStalled
+        expr: changes(interlock_transfer_done_bytes[10m]) == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The state transfer to {{ $labels.instance }} makes no progress
+          description: Check its donor, and the network between them.
+
+      - alert: InterlockMemberKeepsFailing
+        expr: increase(interlock_failures_total[1h]) > 2
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps failing and healing"
+          description: Its log names each failure. Suspect its disk or its memory.
+
+      - alert: InterlockElectionsRepeat
+        expr: max by (job) (changes(interlock_term[15m])) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} keeps changing its leader"
+          description: Each election pauses writes. Look for a bad link or a stalling disk.
+
+      - alert: InterlockWritersPaced
+        expr: max by (job) (avg_over_time(interlock_paced[5m])) > 0.5
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: A majority of {{ $labels.job }} cannot apply as fast as clients write
+          description: Commits are being held back, so that lag stays bounded.
+
+      - alert: InterlockCommitsSlow
+        expr: >-
+          histogram_quantile(0.99,
+            sum by (job, le) (rate(interlock_latency_seconds_bucket{stage="commit"}[5m]))) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The slowest 1% of commits on {{ $labels.job }} take over 100 ms
+          description: Compare interlock_log_flush_seconds_total and interlock_lag_seconds by member.
+
+      - alert: InterlockManyConflicts
+        expr: >-
+          sum by (job, table) (rate(interlock_conflicts_total[5m]))
+          > on (job) group_left clamp_min(sum by (job) (rate(interlock_commits_total[5m])), 10)
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: Table {{ $labels.table }} has more conflicts than {{ $labels.job }} has commits
+          description: Send the transactions that write its hot rows as one statement or pipeline.
