@@ -84,8 +84,6 @@ fn defaults_and_roles_are_those_of_each_connection() {
 
     let with_options =
         |options: &str| Session::connect(&format!("{}?options={options}", group.url(1)));
-    // Connecting reads the catalog as this member has it.
-    group.synchronized(1).run("SELECT 1");
     let new = with_options("-c%20app.client%3D3").unwrap();
     new.run("SET work_mem = '1MB'; SET app.client = 4");
     new.run("RESET work_mem; RESET app.client");
@@ -104,15 +102,17 @@ fn defaults_and_roles_are_those_of_each_connection() {
     let applier = format!("{}?options=-c%20Interlock.Applier%3Don", group.superuser_url(1));
     assert_eq!(Session::connect(&applier).err().unwrap().code, "0A000");
 
-    old.run("CREATE ROLE clerk; GRANT clerk TO CURRENT_USER; CREATE TABLE secret (id int)");
-    old.run("SET ROLE clerk");
-    let strangers = take_backend_of(&group, &old);
+    // Connections share backends only if they were made under the same defaults.
+    let ann = group.session(1);
+    ann.run("CREATE ROLE clerk; GRANT clerk TO CURRENT_USER; CREATE TABLE secret (id int)");
+    ann.run("SET ROLE clerk");
+    let strangers = take_backend_of(&group, &ann);
     strangers[0].run("TABLE secret");
-    old.fails("TABLE secret", "42501");
-    old.run("RESET ROLE");
-    old.run("TABLE secret");
-    old.fails("SELECT interlock.adopt('')", "42501");
-    old.fails("SELECT interlock.open_session('')", "42501");
+    ann.fails("TABLE secret", "42501");
+    ann.run("RESET ROLE");
+    ann.run("TABLE secret");
+    ann.fails("SELECT interlock.adopt('')", "42501");
+    ann.fails("SELECT interlock.open_session('')", "42501");
 }
 
 #[test]
@@ -284,4 +284,45 @@ fn under_load_no_client_ever_sees_the_settings_of_another() {
     load.finish(&group);
     let right = "SELECT count(*) FROM visit WHERE tag = client || '/' || round";
     assert_eq!(group.session(1).number(right), 24 * 50);
+}
+
+#[test]
+fn views_show_the_group_and_its_conflicts() {
+    let group = Group::start(3);
+    group.run(SEAT);
+    let ann = group.session(1);
+    ann.run("BEGIN; INSERT INTO seat VALUES (1)");
+    group.session(2).run("INSERT INTO seat VALUES (1)");
+    ann.fails("COMMIT", "40001");
+
+    assert_eq!(ann.value("SELECT id, state, reason FROM interlock.this_member"), "1|online|NULL");
+    assert_eq!(
+        ann.value(
+            "SELECT num_nulls(paced, history, backends, commits, term) FROM interlock.this_member"
+        ),
+        "0"
+    );
+    let members = "SELECT count(*), sum(is_leader::int) FROM interlock.members
+                   WHERE is_voter AND state = 'online' AND applied > 0 AND silent_for IS NOT NULL";
+    wait_until("all have been heard from", || ann.value(members) == "3|1");
+    assert_eq!(ann.value("SELECT count FROM interlock.conflicts WHERE table_name ~ 'seat'"), "1");
+    assert_eq!(ann.value("SELECT sum(count) FROM interlock.aborts"), "1");
+}
+
+#[test]
+fn the_timeouts_and_lost_rights_of_one_client_harm_no_other() {
+    let group = Group::start_with(3, &["clients.loops=1"]);
+    group.run("CREATE ROLE clerk; GRANT clerk TO CURRENT_USER");
+    let (ann, bob, cyd) = (group.session(1), group.session(1), group.session(1));
+    ann.run("SET idle_session_timeout = 1; SET statement_timeout = 1");
+    bob.run("SELECT set_config('app.s' || n, '', false) FROM generate_series(1, 2000) n");
+    for _ in 0..100 {
+        let _ = ann.try_run("SELECT 1");
+        bob.run("SELECT 1");
+    }
+
+    cyd.run("SET ROLE clerk");
+    bob.run("DROP ROLE clerk");
+    assert!(cyd.try_run("SELECT 1").is_err());
+    bob.run("SELECT 1");
 }

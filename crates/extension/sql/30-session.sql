@@ -44,8 +44,3 @@ AS 'interlock', 'interlock_outcome' LANGUAGE c STRICT;
 
 COMMENT ON FUNCTION interlock.outcome IS 'settle for good whether a named transaction committed';
 
-CREATE FUNCTION interlock.status() RETURNS json
-AS 'interlock', 'interlock_status' LANGUAGE c;
-
-COMMENT ON FUNCTION interlock.status IS 'the group as this member sees it';
-

@@ -36,7 +36,8 @@ pub struct HandOff<'a> {
     pub tables: Vec<(u32, &'a str)>,
     #[serde(borrow)]
     pub resume: Resume<'a>,
-    /// The session's state if the verdict is to commit, where the rollback would lose it.
+    /// The session's state if the verdict is to commit, where the rollback would lose it. The
+    /// ParameterStatus messages up to this report then describe that state.
     pub session: Option<Session>,
 }
 

@@ -1,4 +1,4 @@
-//! The SQL functions of `sql/30-session.sql`.
+//! The SQL functions of `sql/30-session.sql` and `sql/40-status.sql`.
 
 use interlock_link::{Answer, Ask};
 use interlock_writeset::{Outcome, TransactionId};

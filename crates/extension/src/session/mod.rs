@@ -94,6 +94,13 @@ fn adopt(bytes: &[u8]) {
 }
 
 fn forget() -> Option<Settings> {
+    // SAFETY: the timer is the previous client's, and so is a cancel that it has caused.
+    unsafe {
+        if pg_sys::StatementTimeout > 0 {
+            unbound::disable_timeout(unbound::STATEMENT_TIMEOUT, false);
+            pg_sys::QueryCancelPending = 0;
+        }
+    }
     BACKEND.with(|backend| {
         backend.pooled = true;
         backend.known.0.clear();
@@ -253,11 +260,13 @@ pub fn before_hand_off() -> Option<Session> {
         let pending = backend.pending.take();
         pending.filter(|pending| backend.pooled && Some(pending) != backend.settings.as_ref())
     });
-    settings.map(describe)
+    settings.inspect(Settings::announce).map(describe)
 }
 
 /// The transaction has committed here, or has been rolled back.
 pub fn after_transaction(committed: bool) {
+    // SAFETY: a plain global. It would end the backend just as another client is given it.
+    unsafe { pg_sys::IdleSessionTimeout = 0 };
     SETTINGS_TOUCHED.set(false);
     notify::clear();
     consistency::after_transaction();

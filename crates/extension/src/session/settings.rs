@@ -119,6 +119,28 @@ impl Settings {
         }
     }
 
+    /// Sends the ParameterStatus messages that a commit leaving these settings would have sent.
+    pub fn announce(&self) {
+        let is_news = |variable: &&config_generic| {
+            let is_reported = variable.flags & pg_sys::GUC_REPORT as i32 != 0;
+            let name = name_of(variable);
+            // `is_superuser` is reported too, and follows the role.
+            let is_settable = variable.context == pg_sys::GucContext::PGC_USERSET;
+            (is_reported || name == c"role") && is_settable && !variable.stack.is_null()
+        };
+        let mut names: Vec<_> = variables().filter(is_news).map(name_of).collect();
+        names.sort_by_key(|&name| name != AUTHORIZATION);
+        // SAFETY: this is how PostgreSQL runs a function that has a SET clause.
+        unsafe {
+            let level = pg_sys::NewGUCNestLevel();
+            for name in names {
+                assign(name, self.sets.get(name), GucSource::PGC_S_SESSION);
+            }
+            pg_sys::ReportChangedGUCOptions();
+            pg_sys::AtEOXact_GUC(false, level);
+        }
+    }
+
     /// Equal for sessions that would parse every statement alike.
     pub fn parsing(&self) -> u64 {
         let mut hasher = DefaultHasher::new();
@@ -267,9 +289,9 @@ fn withdraw_default(name: &CStr) {
 
 fn assign(name: &CStr, value: Option<&Value>, source: GucSource::Type) {
     // A value can go stale, as when it names a tablespace that is gone, and that should not end
-    // the session. But carrying on with the wrong rights must.
+    // the session. But nothing may run with the wrong rights, not even what is already sent.
     let decides_rights = name == c"role" || name == AUTHORIZATION;
-    let level = if decides_rights { pg_sys::PGERROR } else { pg_sys::WARNING };
+    let level = if decides_rights { pg_sys::FATAL } else { pg_sys::WARNING };
     // SAFETY: both strings outlive the call, which copies them.
     unsafe {
         pg_sys::set_config_option_ext(

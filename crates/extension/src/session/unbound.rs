@@ -2,10 +2,12 @@
 
 #![allow(non_snake_case)]
 
-use std::ffi::c_char;
+use std::ffi::{c_char, c_int};
 
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{GucSource, Oid, Relation, Snapshot};
+
+pub const STATEMENT_TIMEOUT: c_int = 3;
 
 macro_rules! bind {
     ($($name:ident($($argument:ident: $type:ty),*);)*) => {$(
@@ -21,5 +23,6 @@ macro_rules! bind {
 
 bind! {
     ApplySetting(snapshot: Snapshot, database: Oid, role: Oid, catalog: Relation, source: GucSource::Type);
+    disable_timeout(id: c_int, keep_indicator: bool);
     Async_Notify(channel: *const c_char, payload: *const c_char);
 }

@@ -83,6 +83,9 @@ impl Conversation {
             let start = hand_off.write_set.as_ptr().addr() - body.as_ptr().addr();
             let write_set = report.slice(start..start + hand_off.write_set.len());
             let pins = hand_off.session.as_ref().is_some_and(|session| session.pinned);
+            if hand_off.session.is_some() {
+                self.parameters = self.backend().parameters.clone();
+            }
             let parameters = self.parameters.clone();
             let handed_off = HandedOff { report, write_set, at, cut_short, pins, parameters };
             self.phase = Phase::Unwinding(Box::new(Ending::Submit(handed_off)));
@@ -153,8 +156,7 @@ impl Conversation {
             _ => (Place::start_of(handed_off.at), Skip::Answered),
         };
         match session {
-            // The settings that the client last heard of are nearer the truth than the rolled
-            // back ones, and the next adoption puts them right.
+            // Its reported settings came with the hand-off.
             Some(session) => self.session = Rc::new(session),
             None => self.parameters = handed_off.parameters.clone(),
         }

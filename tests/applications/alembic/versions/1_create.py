@@ -13,7 +13,7 @@ def upgrade():
     op.create_table(
         "ticket",
         sa.Column("id", sa.Integer, sa.Identity(), primary_key=True),
-        sa.Column("train_id", sa.ForeignKey("train.id", ondelete="CASCADE"), nullable=False),
+        sa.Column("train_id", sa.Integer, sa.ForeignKey("train.id", ondelete="CASCADE"), nullable=False),
         sa.Column("seat", sa.String),
         sa.Column("kind", sa.Enum("single", "return", name="kind"), server_default="single"),
     )
