@@ -60,3 +60,32 @@ pub enum Field<'a> {
         bytes: &'a [u8],
     },
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Change, stream};
+
+    proptest! {
+        #[test]
+        fn a_row_survives_the_trip(table: String, values: Vec<(u16, Option<Vec<u8>>)>) {
+            let fields = values.iter().map(|&(column, ref value)| match value {
+                Some(bytes) => Field::Value { column, bytes },
+                None => Field::Null { column },
+            });
+            let (mut changed, mut rows, mut changes) = (Vec::new(), Vec::new(), Vec::new());
+            fields.clone().for_each(|field| stream::write(&field, &mut changed));
+            let row = Row::Update { identity: &[], changed: &changed };
+            stream::write(&row, &mut rows);
+            let change = Change::Rows(Rows { schema: "public", table: &table, rows: &rows });
+            change.write(&mut changes);
+
+            prop_assert!(Change::read_all(&changes).map(Result::unwrap).eq([change]));
+            prop_assert!(stream::read::<Row>(&rows).map(Result::unwrap).eq([row]));
+            prop_assert!(stream::read::<Field>(&changed).map(Result::unwrap).eq(fields));
+            prop_assert!(Change::read_all(&changes[..changes.len() - 1]).all(|it| it.is_err()));
+        }
+    }
+}

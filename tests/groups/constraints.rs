@@ -1,0 +1,294 @@
+//! Constraints and row locks hold across members.
+//!
+//! Each pair of statements is raced in both orders, and each order in two ways. Left alone, the
+//! second member applies the winner and rolls back whoever is in its way, which would hide a
+//! missing claim. So the race is also run with that member's applier held back.
+
+use interlock_tests::{Group, Session, wait_until};
+
+/// Two statements, and what happens when they overlap.
+enum Pair {
+    /// The second to commit gets 40001. Trying again gives it the SQLSTATE beside it, if any.
+    Clash([(&'static str, Option<&'static str>); 2]),
+    Pass([&'static str; 2]),
+}
+
+fn clash(one: &'static str, other: &'static str) -> Pair {
+    Pair::Clash([(one, None), (other, None)])
+}
+
+fn violate(code: &'static str, one: &'static str, other: &'static str) -> Pair {
+    Pair::Clash([(one, Some(code)), (other, Some(code))])
+}
+
+fn duplicate(one: &'static str, other: &'static str) -> Pair {
+    violate("23505", one, other)
+}
+
+fn pass(one: &'static str, other: &'static str) -> Pair {
+    Pair::Pass([one, other])
+}
+
+struct Track {
+    group: Group,
+    first: Session,
+    second: Session,
+}
+
+impl Track {
+    fn new() -> Self {
+        let group = Group::start(3);
+        group.superuser(1).run("CREATE EXTENSION citext; CREATE EXTENSION btree_gist");
+        group.run("CREATE TABLE allowance (spent int)");
+        let (first, second) = (group.synchronized(1), group.synchronized(2));
+        // Temporary objects use up OIDs on one member only.
+        group.session(2).run("CREATE TEMP TABLE skew (a text)");
+        Self { group, first, second }
+    }
+
+    /// `reset` puts back the rows that the pairs expect.
+    fn race(&self, schema: &str, reset: &str, pairs: &[Pair]) {
+        self.first.run(schema);
+        for (pair, order, held_back) in pairs.iter().flat_map(|pair| {
+            [([0, 1], false), ([1, 0], false), ([0, 1], true), ([1, 0], true)]
+                .map(|(order, held)| (pair, order, held))
+        }) {
+            self.first.run(reset);
+            match pair {
+                Pair::Pass(both) => {
+                    let [winner, other] = order.map(|at| both[at]);
+                    assert_eq!(self.overlap(winner, other, held_back), None, "{winner}\n{other}");
+                }
+                Pair::Clash(both) => {
+                    let [(winner, _), (loser, retry)] = order.map(|at| both[at]);
+                    let code = self.overlap(winner, loser, held_back);
+                    assert_eq!(
+                        code.as_deref(),
+                        Some("40001"),
+                        "{winner}\n{loser}\nheld back: {held_back}"
+                    );
+                    let again = self.second.try_run(loser).err().map(|error| error.code);
+                    assert_eq!(again.as_deref(), retry, "{winner}\n{loser}");
+                }
+            }
+        }
+    }
+
+    /// Returns the SQLSTATE that the second commit fails with.
+    fn overlap(&self, first: &str, second: &str, held_back: bool) -> Option<String> {
+        if held_back {
+            self.group.slow(2, 1);
+            self.second.run("INSERT INTO allowance VALUES (1)");
+        }
+        self.first.run(&format!("BEGIN; {first}"));
+        self.second.run(&format!("BEGIN; {second}"));
+        self.first.run("COMMIT");
+        if !held_back {
+            self.group.synchronized(2).run("SELECT");
+        }
+        let before = self.group.status(1).applied;
+        let commit = self.second.send("COMMIT");
+        wait_until("the second commit is in the log", || {
+            commit.is_answered() || self.group.status(1).applied > before
+        });
+        self.group.slow(2, 0);
+        let code = commit.wait().err().map(|error| error.code);
+        self.second.run("ROLLBACK");
+        code
+    }
+}
+
+#[test]
+fn unique_indexes_of_every_kind() {
+    let track = Track::new();
+    track.race(
+        "CREATE TABLE u (id int PRIMARY KEY, a int, b int, email text, seat int, live bool,
+                         late int UNIQUE DEFERRABLE INITIALLY DEFERRED, note text, UNIQUE (a, b));
+         CREATE UNIQUE INDEX ON u (lower(email));
+         CREATE UNIQUE INDEX ON u (seat) INCLUDE (note) WHERE live",
+        "DELETE FROM u; INSERT INTO u (id, seat, live) VALUES (8, 5, false), (9, 5, false)",
+        &[
+            duplicate("INSERT INTO u VALUES (1, 1, 2)", "INSERT INTO u VALUES (2, 1, 2)"),
+            duplicate("INSERT INTO u VALUES (1, 1, 2)", "UPDATE u SET a = 1, b = 2 WHERE id = 8"),
+            pass("INSERT INTO u VALUES (1, 1, 2)", "INSERT INTO u VALUES (2, 2, 1)"),
+            pass("INSERT INTO u VALUES (1, 1, NULL)", "INSERT INTO u VALUES (2, 1, NULL)"),
+            duplicate("INSERT INTO u (id, email) VALUES (1, 'A@x')", "INSERT INTO u (id, email) VALUES (2, 'a@X')"),
+            duplicate("UPDATE u SET live = true, note = 'a' WHERE id = 8", "UPDATE u SET live = true WHERE id = 9"),
+            pass("UPDATE u SET live = true WHERE id = 8", "INSERT INTO u (id, seat, live) VALUES (1, 5, false)"),
+            duplicate("INSERT INTO u (id, late) VALUES (1, 7)", "INSERT INTO u (id, late) VALUES (2, 7)"),
+            clash(
+                "INSERT INTO u VALUES (1, 1, 2) ON CONFLICT DO NOTHING",
+                "INSERT INTO u VALUES (2, 1, 2) ON CONFLICT (a, b) DO UPDATE SET note = 'again'",
+            ),
+            clash(
+                "INSERT INTO u VALUES (8) ON CONFLICT (id) DO UPDATE SET note = 'upsert'",
+                "MERGE INTO u USING (VALUES (8)) v (id) ON u.id = v.id WHEN MATCHED THEN UPDATE SET a = 1",
+            ),
+        ],
+    );
+    track.race(
+        "CREATE TABLE n (a int, b int, UNIQUE NULLS NOT DISTINCT (a, b))",
+        "DELETE FROM n",
+        &[
+            duplicate("INSERT INTO n VALUES (1, NULL)", "INSERT INTO n VALUES (1, NULL)"),
+            pass("INSERT INTO n VALUES (1, NULL)", "INSERT INTO n VALUES (NULL, 1)"),
+        ],
+    );
+    track.race(
+        "CREATE TABLE p (id int PRIMARY KEY, v int) PARTITION BY RANGE (id);
+         CREATE TABLE p_low PARTITION OF p FOR VALUES FROM (0) TO (10);
+         CREATE TABLE p_high PARTITION OF p DEFAULT",
+        "DELETE FROM p; INSERT INTO p VALUES (1, 0)",
+        &[
+            duplicate("UPDATE p SET id = 11 WHERE id = 1", "INSERT INTO p_high VALUES (11)"),
+            clash("UPDATE p SET id = 11 WHERE id = 1", "UPDATE p_low SET v = 1"),
+        ],
+    );
+    track.group.assert_identical();
+}
+
+#[test]
+fn values_that_are_equal_but_not_identical() {
+    let track = Track::new();
+    track.first.run(
+        "CREATE TYPE class AS ENUM ('first', 'second');
+         CREATE TYPE fare AS (class class, price numeric);
+         CREATE TYPE classes AS RANGE (subtype = class);
+         CREATE DOMAIN price AS numeric;
+         CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)",
+    );
+    // A type, two spellings of one value, and another value unless the type has no hash.
+    let types = [
+        ("numeric", "1.0", "1.00", Some("2")),
+        ("float8", "0", "-0", Some("1")),
+        ("interval", "1 day", "24 hours", Some("1 hour")),
+        ("bpchar", "a", "a  ", Some("b")),
+        ("citext", "Ann", "aNN", Some("bob")),
+        ("text COLLATE caseless", "Ann", "aNN", Some("bob")),
+        ("jsonb", "[1.0]", "[1.00]", Some("[2]")),
+        ("class", "first", "first", Some("second")),
+        ("class[]", "{first}", "{first}", Some("{second}")),
+        ("price[]", "{1.0}", "{1.00}", Some("[2:2]={1.0}")),
+        ("fare", "(first,1.0)", "(first,1.00)", Some("(second,1.0)")),
+        ("classes", "[first,second]", "[first,second]", Some("[first,second)")),
+        ("nummultirange", "{[1.0,2)}", "{[1,2.0)}", Some("{[1,3)}")),
+        ("regclass", "allowance", "allowance", Some("pg_class")),
+        ("tsvector", "a b", "b a", None),
+    ];
+    for (number, (of_type, one, same, other)) in types.into_iter().enumerate() {
+        let insert = |value| &*format!("INSERT INTO e{number} VALUES ('{value}')").leak();
+        let mut pairs = vec![duplicate(insert(one), insert(same))];
+        pairs.extend(other.map(|other| pass(insert(one), insert(other))));
+        let schema = format!("CREATE TABLE e{number} (v {of_type} PRIMARY KEY)");
+        track.race(&schema, &format!("DELETE FROM e{number}"), &pairs);
+    }
+    track.group.assert_identical();
+}
+
+#[test]
+fn foreign_keys() {
+    let track = Track::new();
+    let orphan = |child, parent| violate("23503", child, parent);
+    track.race(
+        "CREATE TABLE train (id int PRIMARY KEY, code int UNIQUE, name text);
+         CREATE TABLE ticket (train bigint REFERENCES train);
+         CREATE TABLE coded (code int REFERENCES train (code));
+         CREATE TABLE deferred (train int REFERENCES train DEFERRABLE INITIALLY DEFERRED);
+         CREATE TABLE cascaded (train int REFERENCES train ON DELETE CASCADE ON UPDATE CASCADE, v int)",
+        "DELETE FROM ticket; DELETE FROM coded; DELETE FROM deferred; DELETE FROM train;
+         INSERT INTO train VALUES (1, 10), (2, 20); INSERT INTO ticket VALUES (2);
+         INSERT INTO cascaded VALUES (1)",
+        &[
+            orphan("INSERT INTO ticket VALUES (1)", "DELETE FROM train WHERE id = 1"),
+            orphan("UPDATE ticket SET train = 1", "UPDATE train SET id = 3 WHERE id = 1"),
+            orphan("INSERT INTO coded VALUES (10)", "UPDATE train SET code = 11 WHERE id = 1"),
+            Pair::Clash([
+                ("INSERT INTO cascaded VALUES (1, 1)", Some("23503")),
+                ("DELETE FROM train WHERE id = 1", None),
+            ]),
+            clash("UPDATE cascaded SET v = 1", "UPDATE train SET id = 3 WHERE id = 1"),
+            orphan("INSERT INTO deferred VALUES (1)", "DELETE FROM train WHERE id = 1"),
+            pass("INSERT INTO ticket VALUES (1)", "INSERT INTO ticket VALUES (1)"),
+            pass("INSERT INTO ticket VALUES (1)", "UPDATE train SET name = 'Flyer' WHERE id = 1"),
+            pass("INSERT INTO ticket VALUES (2)", "DELETE FROM train WHERE id = 1"),
+        ],
+    );
+    track.race(
+        "CREATE TABLE keyless (code int UNIQUE, name text);
+         CREATE TABLE under (code int REFERENCES keyless (code));
+         CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY HASH (id);
+         CREATE TABLE parted_0 PARTITION OF parted FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+         CREATE TABLE parted_1 PARTITION OF parted FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+         CREATE TABLE beneath (id int REFERENCES parted)",
+        "DELETE FROM under; DELETE FROM keyless; DELETE FROM beneath; DELETE FROM parted;
+         INSERT INTO keyless VALUES (1); INSERT INTO parted VALUES (1)",
+        &[
+            orphan("INSERT INTO under VALUES (1)", "DELETE FROM keyless"),
+            pass("INSERT INTO under VALUES (1)", "UPDATE keyless SET name = 'Flyer'"),
+            orphan("INSERT INTO beneath VALUES (1)", "DELETE FROM parted"),
+        ],
+    );
+    track.group.assert_identical();
+}
+
+#[test]
+fn exclusion_constraints() {
+    let track = Track::new();
+    let overlap = |one, other| violate("23P01", one, other);
+    track.race(
+        "CREATE TABLE leg (seat int, stops int4range, void bool,
+                           EXCLUDE USING gist (seat WITH =, stops WITH &&) WHERE (void IS NULL));
+         CREATE TABLE closure (days int4range, EXCLUDE USING gist (days WITH &&))",
+        "DELETE FROM leg; DELETE FROM closure; INSERT INTO leg VALUES (1, '[8,9)')",
+        &[
+            overlap("INSERT INTO leg VALUES (1, '[1,4)')", "INSERT INTO leg VALUES (1, '[3,6)')"),
+            overlap(
+                "INSERT INTO leg VALUES (1, '[1,4)')",
+                "UPDATE leg SET stops = '[3,9)' WHERE stops @> 8",
+            ),
+            pass("INSERT INTO leg VALUES (1, '[1,4)')", "INSERT INTO leg VALUES (2, '[1,4)')"),
+            pass(
+                "INSERT INTO leg VALUES (1, '[1,4)')",
+                "INSERT INTO leg VALUES (1, '[1,4)', true)",
+            ),
+            overlap("INSERT INTO closure VALUES ('[1,4)')", "INSERT INTO closure VALUES ('[3,6)')"),
+        ],
+    );
+    track.group.assert_identical();
+}
+
+#[test]
+fn row_locks() {
+    let track = Track::new();
+    let update = "UPDATE seat SET buyer = 'ann' WHERE id = 1";
+    track.race(
+        "CREATE TABLE seat (id int PRIMARY KEY, buyer text); CREATE TABLE twin (v int);
+         CREATE VIEW held AS SELECT * FROM seat FOR UPDATE;
+         CREATE FUNCTION hold(int) RETURNS void LANGUAGE plpgsql
+         AS 'BEGIN PERFORM FROM seat WHERE id = $1 FOR UPDATE; END'",
+        "DELETE FROM seat; DELETE FROM twin; INSERT INTO seat VALUES (1), (2); INSERT INTO twin VALUES (1), (2)",
+        &[
+            clash("SELECT FROM seat WHERE id = 1 FOR UPDATE", update),
+            clash("SELECT FROM seat WHERE id = 1 FOR SHARE", update),
+            clash("SELECT FROM seat FOR NO KEY UPDATE", "SELECT FROM seat FOR SHARE"),
+            clash("SELECT FROM seat FOR UPDATE", "SELECT FROM seat FOR KEY SHARE"),
+            clash("SELECT FROM seat FOR KEY SHARE", "DELETE FROM seat WHERE id = 1"),
+            clash("SELECT hold(1)", update),
+            clash("SELECT FROM held WHERE id = 1", update),
+            clash("SELECT (SELECT id FROM seat WHERE id = v FOR UPDATE) FROM twin", update),
+            clash("WITH next AS (SELECT id FROM seat ORDER BY id FOR UPDATE SKIP LOCKED LIMIT 1) TABLE next", update),
+            clash("WITH w AS (INSERT INTO twin SELECT id FROM seat FOR SHARE) SELECT", update),
+            clash("DECLARE c CURSOR FOR SELECT FROM seat ORDER BY id FOR UPDATE; FETCH c", update),
+            clash("UPDATE seat SET buyer = buyer", update),
+            clash("SELECT FROM twin WHERE v = 1 FOR UPDATE", "DELETE FROM twin WHERE v = 1"),
+            clash("UPDATE twin SET v = 3 WHERE v = 1", "UPDATE twin SET v = 4 WHERE v = 1"),
+            pass("INSERT INTO twin VALUES (1)", "INSERT INTO twin VALUES (1)"),
+            pass("SELECT FROM seat FOR SHARE", "SELECT FROM seat FOR SHARE"),
+            pass("SELECT FROM seat FOR KEY SHARE", update),
+            pass("SELECT FROM seat WHERE id = 2 FOR UPDATE", update),
+            pass("SELECT FROM seat, twin FOR UPDATE OF twin", update),
+            pass("SAVEPOINT s; SELECT FROM seat FOR UPDATE; ROLLBACK TO s; DELETE FROM twin", update),
+        ],
+    );
+    track.group.assert_identical();
+}

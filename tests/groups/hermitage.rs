@@ -1,0 +1,226 @@
+//! The schedules of Martin Kleppmann's Hermitage, with each session on a member of its own.
+//!
+//! The results are snapshot isolation's. One thing differs from a single PostgreSQL: a writer does
+//! not wait for another on another member, and learns later that it lost.
+
+use interlock_tests::{Group, Session};
+
+const ROWS: &str = "SELECT string_agg(id || '=' || value, ' ' ORDER BY id) FROM test";
+
+/// A step is a session, a statement, and what it gives: a value, `""` for no matter, or [`LOSES`].
+type Schedule = &'static [(usize, &'static str, &'static str)];
+
+/// This statement or the session's commit after it fails with 40001.
+const LOSES: &str = "40001";
+
+const SCHEDULES: &[(&str, Schedule, &str)] = &[
+    (
+        "G0, write cycles",
+        &[
+            (1, "UPDATE test SET value = 11 WHERE id = 1", ""),
+            (2, "UPDATE test SET value = 12 WHERE id = 1", ""),
+            (1, "UPDATE test SET value = 21 WHERE id = 2; COMMIT", ""),
+            (2, "UPDATE test SET value = 22 WHERE id = 2", LOSES),
+        ],
+        "1=11 2=21",
+    ),
+    (
+        "G1a, aborted reads",
+        &[
+            (1, "UPDATE test SET value = 101 WHERE id = 1", ""),
+            (2, ROWS, "1=10 2=20"),
+            (1, "ROLLBACK", ""),
+            (2, ROWS, "1=10 2=20"),
+        ],
+        "1=10 2=20",
+    ),
+    (
+        "G1b, intermediate reads",
+        &[
+            (1, "UPDATE test SET value = 101 WHERE id = 1", ""),
+            (2, ROWS, "1=10 2=20"),
+            (1, "UPDATE test SET value = 11 WHERE id = 1; COMMIT", ""),
+            (2, ROWS, "1=10 2=20"),
+        ],
+        "1=11 2=20",
+    ),
+    (
+        "G1c, circular information flow",
+        &[
+            (1, "UPDATE test SET value = 11 WHERE id = 1", ""),
+            (2, "UPDATE test SET value = 22 WHERE id = 2", ""),
+            (1, ROWS, "1=11 2=20"),
+            (2, ROWS, "1=10 2=22"),
+            (1, "COMMIT", ""),
+            (2, "COMMIT", ""),
+        ],
+        "1=11 2=22",
+    ),
+    (
+        "OTV, observed transaction vanishes",
+        &[
+            (
+                1,
+                "UPDATE test SET value = 11 WHERE id = 1; UPDATE test SET value = 19 WHERE id = 2",
+                "",
+            ),
+            (2, "UPDATE test SET value = 12 WHERE id = 1", ""),
+            (1, "COMMIT", ""),
+            (3, ROWS, "1=11 2=19"),
+            (2, "UPDATE test SET value = 18 WHERE id = 2", LOSES),
+            (3, ROWS, "1=11 2=19"),
+        ],
+        "1=11 2=19",
+    ),
+    (
+        "PMP, predicate-many-preceders",
+        &[
+            (1, "SELECT count(*) FROM test WHERE value = 30", "0"),
+            (2, "INSERT INTO test VALUES (3, 30); COMMIT", ""),
+            (1, "SELECT count(*) FROM test WHERE value % 3 = 0", "0"),
+        ],
+        "1=10 2=20 3=30",
+    ),
+    (
+        "PMP with a write predicate",
+        &[
+            (1, "UPDATE test SET value = value + 10", ""),
+            (2, "DELETE FROM test WHERE value = 20", ""),
+            (1, "COMMIT", ""),
+            (2, "SELECT", LOSES),
+        ],
+        "1=20 2=30",
+    ),
+    (
+        "P4, lost update",
+        &[
+            (1, ROWS, "1=10 2=20"),
+            (2, ROWS, "1=10 2=20"),
+            (1, "UPDATE test SET value = 11 WHERE id = 1", ""),
+            (2, "UPDATE test SET value = 11 WHERE id = 1", ""),
+            (1, "COMMIT", ""),
+            (2, "SELECT", LOSES),
+        ],
+        "1=11 2=20",
+    ),
+    (
+        "G-single, read skew",
+        &[
+            (1, "SELECT value FROM test WHERE id = 1", "10"),
+            (
+                2,
+                "UPDATE test SET value = 12 WHERE id = 1; UPDATE test SET value = 18 WHERE id = 2; COMMIT",
+                "",
+            ),
+            (1, "SELECT value FROM test WHERE id = 2", "20"),
+        ],
+        "1=12 2=18",
+    ),
+    (
+        "G-single with predicates",
+        &[
+            (1, "SELECT count(*) FROM test WHERE value % 5 = 0", "2"),
+            (2, "UPDATE test SET value = 12 WHERE value = 10; COMMIT", ""),
+            (1, "SELECT count(*) FROM test WHERE value % 3 = 0", "0"),
+        ],
+        "1=12 2=20",
+    ),
+    (
+        "G-single with a write predicate",
+        &[
+            (1, "SELECT value FROM test WHERE id = 1", "10"),
+            (
+                2,
+                "UPDATE test SET value = 12 WHERE id = 1; UPDATE test SET value = 18 WHERE id = 2; COMMIT",
+                "",
+            ),
+            (1, "DELETE FROM test WHERE value = 20", LOSES),
+        ],
+        "1=12 2=18",
+    ),
+    (
+        "G2-item, write skew, which snapshot isolation allows",
+        &[
+            (1, ROWS, "1=10 2=20"),
+            (2, ROWS, "1=10 2=20"),
+            (1, "UPDATE test SET value = 11 WHERE id = 1", ""),
+            (2, "UPDATE test SET value = 21 WHERE id = 2", ""),
+            (1, "COMMIT", ""),
+            (2, "COMMIT", ""),
+        ],
+        "1=11 2=21",
+    ),
+    (
+        "G2, anti-dependency cycles, which snapshot isolation allows",
+        &[
+            (1, "SELECT count(*) FROM test WHERE value % 3 = 0", "0"),
+            (2, "SELECT count(*) FROM test WHERE value % 3 = 0", "0"),
+            (1, "INSERT INTO test VALUES (3, 30)", ""),
+            (2, "INSERT INTO test VALUES (4, 42)", ""),
+            (1, "COMMIT", ""),
+            (2, "COMMIT", ""),
+        ],
+        "1=10 2=20 3=30 4=42",
+    ),
+];
+
+#[test]
+fn every_schedule_gives_the_results_of_snapshot_isolation() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE test (id int PRIMARY KEY, value int)");
+    let sessions = [1, 2, 3].map(|id| group.synchronized(id));
+    for level in ["READ UNCOMMITTED", "READ COMMITTED", "REPEATABLE READ"] {
+        for &(name, steps, end) in SCHEDULES {
+            group.run("DELETE FROM test; INSERT INTO test VALUES (1, 10), (2, 20)");
+            sessions.iter().for_each(|it| drop(it.run(&format!("BEGIN ISOLATION LEVEL {level}"))));
+            for &(session, sql, expected) in steps {
+                let session = &sessions[session - 1];
+                match expected {
+                    "" => drop(session.run(sql)),
+                    LOSES => drop(session.fails(&format!("{sql}; COMMIT"), LOSES)),
+                    _ => assert_eq!(session.value(sql), expected, "{name}, {level}"),
+                }
+                // A later statement must not be saved by its member being behind.
+                if sql.ends_with("COMMIT") {
+                    group
+                        .members()
+                        .into_iter()
+                        .for_each(|id| drop(group.session(id).run("SELECT")));
+                }
+            }
+            sessions.iter().for_each(|it| drop(it.run("ROLLBACK")));
+            assert_eq!(group.run(ROWS), [end], "{name}, {level}");
+        }
+    }
+}
+
+#[test]
+fn no_route_leads_to_another_isolation_level() {
+    let group = Group::start(1);
+    let level =
+        |session: &Session| session.value("SELECT current_setting('transaction_isolation')");
+    let routes = [
+        "BEGIN ISOLATION LEVEL {}",
+        "BEGIN; SET TRANSACTION ISOLATION LEVEL {}",
+        "BEGIN; SET transaction_isolation = '{}'",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL {}",
+        "SELECT set_config('default_transaction_isolation', '{}', false)",
+        "ALTER ROLE CURRENT_USER SET default_transaction_isolation = '{}'",
+    ];
+    for route in routes {
+        let session = group.session(1);
+        session.run(&route.replace("{}", "READ COMMITTED"));
+        assert_eq!([level(&session), level(&group.session(1))], ["repeatable read"; 2], "{route}");
+        // The gateway answers a lone BEGIN itself, so the refusal may come with what follows.
+        group.session(1).fails(&(route.replace("{}", "SERIALIZABLE") + "; SELECT"), "0A000");
+    }
+    let session = group.session(1);
+    session.run("BEGIN; RESET transaction_isolation");
+    assert_eq!(level(&session), "repeatable read");
+
+    let url =
+        |level| format!("{}?options=-c%20default_transaction_isolation%3D{level}", group.url(1));
+    assert_eq!(level(&Session::connect(&url("read%5C%20committed")).unwrap()), "repeatable read");
+    let refused = Session::connect(&url("serializable")).and_then(|it| it.try_run("SELECT"));
+    assert_eq!(refused.unwrap_err().code, "0A000");
+}

@@ -1,0 +1,201 @@
+//! Everything that a row can hold arrives intact, on members whose OIDs differ.
+
+use interlock_tests::Group;
+
+const TYPES: &str = "
+    CREATE TYPE class AS ENUM ('first', 'second');
+    CREATE DOMAIN price AS numeric CHECK (VALUE > 0);
+    CREATE TYPE fare AS (class class, gone int, prices price[], note text);
+    ALTER TYPE fare DROP ATTRIBUTE gone;
+    CREATE DOMAIN good_fare AS fare;
+    CREATE TYPE trip AS (fares fare[], at point);
+    CREATE TYPE classes AS RANGE (subtype = class, multirange_type_name = class_sets);
+    CREATE TYPE texts AS RANGE (subtype = text, collation = \"C\");
+    CREATE SCHEMA \"odd \"\"name\";
+    CREATE TABLE \"odd \"\"name\".target (id int, class class);
+    CREATE FUNCTION twice(int) RETURNS int LANGUAGE sql RETURN 2 * $1;
+    CREATE OPERATOR !! (RIGHTARG = int, FUNCTION = twice);
+    CREATE COLLATION plain FROM \"C\";
+    CREATE TEXT SEARCH CONFIGURATION words (COPY = simple);
+    CREATE TEXT SEARCH DICTIONARY lexicon (TEMPLATE = simple);
+    CREATE ROLE clerk";
+
+/// A type and two of its values.
+const VALUES: &[(&str, &str, &str)] = &[
+    ("bool", "true", "false"),
+    ("\"char\"", "x", "\\377"),
+    ("int2", "-32768", "256"),
+    ("int4", "-1", "0"),
+    ("int8", "-9223372036854775808", "4294967296"),
+    ("float4", "NaN", "-0"),
+    ("float8", "-Infinity", "1e-320"),
+    ("numeric", "1.500", "Infinity"),
+    ("money", "-12.34", "0"),
+    ("text", "", "Zürich 🚆"),
+    ("varchar(9)", "a ", "a"),
+    ("char(5)", "a", "b"),
+    ("name", "ann", ""),
+    ("bytea", "\\x00ff00", "\\x"),
+    ("date", "infinity", "4713-01-01 BC"),
+    ("time", "24:00", "00:00:00.000001"),
+    ("timetz", "12:00+05:30", "06:30+00"),
+    ("timestamp", "-infinity", "2027-01-01 12:00"),
+    ("timestamptz", "2027-01-01 12:00+03", "epoch"),
+    ("interval", "1 mon -1 day", "29 days"),
+    ("uuid", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", "00000000-0000-0000-0000-000000000000"),
+    ("inet", "::1/64", "10.0.0.1"),
+    ("cidr", "10.0.0.0/8", "::/0"),
+    ("macaddr", "08:00:2b:01:02:03", "00:00:00:00:00:00"),
+    ("macaddr8", "08:00:2b:01:02:03:04:05", "00:00:00:00:00:00:00:00"),
+    ("bit(3)", "101", "000"),
+    ("varbit", "", "1"),
+    ("point", "(1,2)", "(NaN,0)"),
+    ("line", "{1,2,3}", "{0,1,0}"),
+    ("lseg", "[(0,0),(1,1)]", "[(1,1),(0,0)]"),
+    ("box", "(1,1),(0,0)", "(3,3),(2,2)"),
+    ("path", "[(0,0),(1,1)]", "((0,0),(1,1))"),
+    ("polygon", "((0,0),(1,1),(1,0))", "((0,0))"),
+    ("circle", "<(0,0),1>", "<(1,1),1>"),
+    ("json", "{\"a\":  1, \"a\": 2}", "null"),
+    ("jsonb", "{\"a\": [1.0, null]}", "null"),
+    ("jsonpath", "$.a[*] ? (@ > 1)", "strict $"),
+    ("xml", "<a>b</a>", "text"),
+    ("tsvector", "a:1A b", ""),
+    ("tsquery", "a <-> !b", "c:*"),
+    ("oid", "4294967295", "20000"),
+    ("tid", "(1,2)", "(0,0)"),
+    ("xid", "7", "0"),
+    ("xid8", "18446744073709551615", "1"),
+    ("cid", "7", "0"),
+    ("pg_lsn", "16/B374D848", "0/0"),
+    ("pg_snapshot", "10:20:14,15", "1:1:"),
+    ("txid_snapshot", "10:20:14,15", "1:1:"),
+    ("refcursor", "c", ""),
+    ("int2vector", "1 2", ""),
+    ("oidvector", "1 2", ""),
+    ("int4range", "empty", "(,5]"),
+    ("int8range", "[1,)", "(,)"),
+    ("numrange", "(1.0,2.00]", "empty"),
+    ("daterange", "[2027-01-01,infinity]", "empty"),
+    ("tsrange", "[2027-01-01,)", "empty"),
+    ("tstzrange", "[2027-01-01,)", "empty"),
+    ("int4multirange", "{[1,2),[5,)}", "{}"),
+    ("int8multirange", "{[1,2)}", "{}"),
+    ("nummultirange", "{[1.0,2)}", "{}"),
+    ("datemultirange", "{[2027-01-01,)}", "{}"),
+    ("tsmultirange", "{[2027-01-01,)}", "{}"),
+    ("tstzmultirange", "{[2027-01-01,)}", "{}"),
+    ("int[]", "[-1:0][3:4]={{1,NULL},{3,4}}", "{}"),
+    ("class", "first", "second"),
+    ("class[]", "[0:1][2:2]={{first},{NULL}}", "{}"),
+    ("price", "1.50", "1.5"),
+    ("fare", "(first,\"{1.0,NULL}\",x)", "(,,)"),
+    ("good_fare", "(second,{},)", "(,,\"\")"),
+    ("trip", "(\"{\"\"(first,{2},y)\"\",NULL}\",\"(1,2)\")", "({},)"),
+    ("\"odd \"\"name\".target", "(1,second)", "(,)"),
+    ("classes", "(first,)", "empty"),
+    ("class_sets", "{[first,first],[second,)}", "{}"),
+    ("texts", "[a,b]", "(,\"\")"),
+    ("regclass", "\"odd \"\"name\".target", "pg_class"),
+    ("regtype", "fare[]", "-"),
+    ("regproc", "twice", "now"),
+    ("regprocedure", "twice(int)", "abs(int)"),
+    ("regoper", "||/", "0"),
+    ("regoperator", "!!(NONE,int)", "+(int,int)"),
+    ("regnamespace", "\"odd \"\"name\"", "public"),
+    ("regrole", "clerk", "pg_monitor"),
+    ("regcollation", "plain", "\"C\""),
+    ("regconfig", "words", "english"),
+    ("regdictionary", "lexicon", "simple"),
+    ("aclitem", "clerk=r*w/pg_monitor", "=r/clerk"),
+    ("citext", "Ann", "ann"),
+    ("hstore", "a=>1, b=>NULL", ""),
+];
+
+fn group_with_skewed_oids() -> Group {
+    let group = Group::start(3);
+    for id in [2, 3, 3] {
+        group.session(id).run("CREATE TEMP TABLE skew (a text, b int PRIMARY KEY)");
+    }
+    group.superuser(1).run("CREATE EXTENSION citext; CREATE EXTENSION hstore");
+    group.run(TYPES);
+    let oids = [1, 2, 3].map(|id| group.session(id).number("SELECT 'class'::regtype::oid"));
+    assert!(oids[0] != oids[1] && oids[1] != oids[2], "{oids:?}");
+    group
+}
+
+#[test]
+fn every_type_is_inserted_updated_and_deleted_by_value() {
+    let group = group_with_skewed_oids();
+    let members = [1, 2, 3].map(|id| group.synchronized(id));
+    // No primary key, so that each value must also identify its row.
+    let tables = VALUES.iter().enumerate().map(|(number, (of_type, ..))| {
+        format!("CREATE TABLE v{number} (step int, v {of_type}, list {of_type}[]);")
+    });
+    members[0].run(&tables.collect::<String>());
+    for (number, (of_type, one, other)) in VALUES.iter().enumerate() {
+        let row = |value| match *of_type {
+            "int2vector" | "oidvector" => format!("'{value}'::{of_type}, NULL::{of_type}[]"),
+            _ => format!("'{value}'::{of_type}, ARRAY['{value}'::{of_type}, '{value}']"),
+        };
+        let all_hold = |expected: Vec<String>| {
+            for member in &members {
+                let found = member.run(&format!("SELECT v, list FROM v{number} ORDER BY step"));
+                assert_eq!(found, expected, "{of_type}");
+            }
+        };
+        let [one, other] = [one, other].map(row);
+        let text = |row: &str| members[0].value(&format!("SELECT {row}"));
+        members[0].run(&format!("INSERT INTO v{number} VALUES (1, {one}), (2, {other})"));
+        all_hold(vec![text(&one), text(&other)]);
+        members[1].run(&format!("UPDATE v{number} SET (v, list) = ({other}) WHERE step = 1"));
+        members[2].run(&format!("DELETE FROM v{number} WHERE step = 2"));
+        all_hold(vec![text(&other)]);
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn toasted_values_arrive_and_travel_only_when_they_change() {
+    let group = group_with_skewed_oids();
+    let (ann, bob) = (group.synchronized(1), group.synchronized(2));
+    ann.run(
+        "CREATE TABLE doc (id int PRIMARY KEY, hits int, noise text, packed text, fares fare[]);
+         CREATE TABLE loose (LIKE doc);
+         CREATE FUNCTION noise(int) RETURNS text LANGUAGE sql
+         RETURN (SELECT string_agg(md5(random()::text), '') FROM generate_series(1, $1));
+         INSERT INTO doc VALUES (1, 0, noise(30000), repeat('ab', 500000),
+                                 array_fill(ROW('first', '{1}', noise(300))::fare, '{50}'));
+         INSERT INTO loose TABLE doc",
+    );
+    let log_bytes = || group.status(2).replication.expect("it is online").log_bytes;
+    bob.run("SELECT");
+    let before = log_bytes();
+    bob.run("UPDATE doc SET hits = 1");
+    assert!(log_bytes() - before < 1000, "an update sent the columns that it left alone");
+
+    bob.run(
+        "SET default_toast_compression = lz4; UPDATE loose SET hits = 1, packed = packed || 'c'",
+    );
+    ann.run("UPDATE loose SET noise = noise(20000); UPDATE doc SET noise = NULL, packed = noise");
+    assert_eq!(bob.value("SELECT length(packed), (fares[50]).class FROM doc"), "960000|first");
+    group.assert_identical();
+    bob.run("DELETE FROM loose");
+    assert_eq!(ann.number("SELECT count(*) FROM loose"), 0);
+}
+
+#[test]
+fn a_reference_to_an_object_that_others_lack_is_refused_and_a_stale_one_can_be_deleted() {
+    let group = group_with_skewed_oids();
+    let (ann, bob) = (group.synchronized(1), group.synchronized(2));
+    ann.run("CREATE TABLE watched (name regclass PRIMARY KEY); CREATE TABLE doomed ()");
+    ann.run("INSERT INTO watched VALUES ('doomed'); ALTER TABLE doomed RENAME TO renamed");
+    assert_eq!(bob.value("TABLE watched"), "renamed");
+    bob.fails("INSERT INTO watched VALUES (4000000000)", "0A000");
+    bob.run("CREATE TEMP TABLE mine ()");
+    bob.fails("INSERT INTO watched VALUES ('mine')", "0A000");
+    ann.run("DROP TABLE renamed");
+    bob.run("DELETE FROM watched");
+    assert_eq!(ann.number("SELECT count(*) FROM watched"), 0);
+    group.assert_identical();
+}
