@@ -117,8 +117,9 @@ impl Scratch {
         })
     }
 
-    /// What `run` allocates from PostgreSQL is freed when it returns.
+    /// Serves interrupts, then takes one step. What that allocates from PostgreSQL is freed after it.
     pub fn run<R>(&self, run: impl FnOnce() -> R) -> R {
+        pgrx::check_for_interrupts!();
         // SAFETY: the context lives until `free`, and whoever catches an error switches back.
         unsafe {
             let before = pg_sys::MemoryContextSwitchTo(self.0);

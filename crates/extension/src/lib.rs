@@ -4,9 +4,6 @@
 //! member and rolls back. In an applier it writes certified changes. The invariant: only an
 //! applier commits replicated data. Any other commit that changed some is handed off or refused.
 
-// Until the modules that use these interfaces are in place.
-#![allow(dead_code, unused_imports)]
-
 mod apply;
 mod backend;
 mod compat;

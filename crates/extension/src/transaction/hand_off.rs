@@ -7,7 +7,7 @@ use pgrx::pg_sys;
 
 use super::guard::{self, Occasion};
 use super::statement::{IN_UTILITY, LAST};
-use super::{EXCUSED, encode_events, has_changes, name, room, with};
+use super::{EXCUSED, KEPT_BYTES_MAX, encode_events, has_changes, name, room, with};
 use crate::error::{self, refuse};
 use crate::{compat, isolation, link, position};
 
@@ -60,6 +60,9 @@ pub fn send(session: Option<Session>) {
             Vec::with_capacity(it.changes.len() + size_of_val(set.claims.as_slice()) + 64);
         codec::encode_into(&set, &mut bytes);
         it.claims = set.claims;
+        // The report is one more copy, and a large transaction should not hold three.
+        it.changes.clear();
+        it.changes.shrink_to(KEPT_BYTES_MAX);
 
         // The epoch belongs to no table, so it is blamed on the last.
         let mut tables = std::mem::take(&mut it.tables);

@@ -182,6 +182,9 @@ fn encode_events() {
     // SAFETY: it was pushed above.
     unsafe { pg_sys::PopActiveSnapshot() };
     with(|it| {
+        if it.peak_bytes > KEPT_BYTES_MAX {
+            return;
+        }
         it.encoder = Some(encoder);
         if it.events.is_empty() {
             events.clear();
@@ -303,6 +306,7 @@ pub fn end() {
         buffer.clear();
         buffer
     }
+    statement::forget();
     CURRENT.with(|current| {
         let small = current.take().filter(|it| it.peak_bytes <= KEPT_BYTES_MAX);
         *current = small.map(|mut old| {

@@ -50,6 +50,11 @@ impl Statement {
     }
 }
 
+/// The next commit may come with no statement of its own, and must not repeat this one's chain.
+pub(super) fn forget() {
+    LAST.set(NONE);
+}
+
 /// Only the statements of a Query message run from the very string that the backend received.
 fn is_simple(source: *const c_char) -> bool {
     // SAFETY: a plain global.
