@@ -168,7 +168,7 @@ fn toasted_values_arrive_and_travel_only_when_they_change() {
                                  array_fill(ROW('first', '{1}', noise(300))::fare, '{50}'));
          INSERT INTO loose TABLE doc",
     );
-    let log_bytes = || group.status(2).replication.expect("it is online").log_bytes;
+    let log_bytes = || group.status(2).replication.expect("it is online").tally.log_bytes;
     bob.run("SELECT");
     let before = log_bytes();
     bob.run("UPDATE doc SET hits = 1");
