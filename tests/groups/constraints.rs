@@ -4,12 +4,15 @@
 //! second member applies the winner and rolls back whoever is in its way, which would hide a
 //! missing claim. So the race is also run with that member's applier held back.
 
-use interlock_tests::{Group, Session, wait_until};
+use interlock_tests::{Group, Session, eventually, wait_until};
 
 /// Two statements, and what happens when they overlap.
 enum Pair {
     /// The second to commit gets 40001. Trying again gives it the SQLSTATE beside it, if any.
     Clash([(&'static str, Option<&'static str>); 2]),
+    /// A clash over a deferred constraint. If the winner has been applied by the time of the check,
+    /// the loser may get this SQLSTATE at once, as it would from one PostgreSQL.
+    Deferred([&'static str; 2], &'static str),
     Pass([&'static str; 2]),
 }
 
@@ -29,10 +32,19 @@ fn pass(one: &'static str, other: &'static str) -> Pair {
     Pair::Pass([one, other])
 }
 
+/// Where the second member stands when its transaction commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Applier {
+    Ahead,
+    HeldBack,
+}
+
 struct Track {
     group: Group,
     first: Session,
     second: Session,
+    /// Also on the second member.
+    observer: Session,
 }
 
 impl Track {
@@ -40,61 +52,74 @@ impl Track {
         let group = Group::start(3);
         group.superuser(1).run("CREATE EXTENSION citext; CREATE EXTENSION btree_gist");
         group.run("CREATE TABLE allowance (spent int)");
-        let (first, second) = (group.synchronized(1), group.synchronized(2));
+        let [first, second, observer] = [1, 2, 2].map(|id| group.synchronized(id));
         // Temporary objects use up OIDs on one member only.
         group.session(2).run("CREATE TEMP TABLE skew (a text)");
-        Self { group, first, second }
+        Self { group, first, second, observer }
     }
 
     /// `reset` puts back the rows that the pairs expect.
     fn race(&self, schema: &str, reset: &str, pairs: &[Pair]) {
         self.first.run(schema);
-        for (pair, order, held_back) in pairs.iter().flat_map(|pair| {
-            [([0, 1], false), ([1, 0], false), ([0, 1], true), ([1, 0], true)]
-                .map(|(order, held)| (pair, order, held))
-        }) {
-            self.first.run(reset);
-            match pair {
-                Pair::Pass(both) => {
-                    let [winner, other] = order.map(|at| both[at]);
-                    assert_eq!(self.overlap(winner, other, held_back), None, "{winner}\n{other}");
-                }
-                Pair::Clash(both) => {
-                    let [(winner, _), (loser, retry)] = order.map(|at| both[at]);
-                    let code = self.overlap(winner, loser, held_back);
-                    assert_eq!(
-                        code.as_deref(),
-                        Some("40001"),
-                        "{winner}\n{loser}\nheld back: {held_back}"
-                    );
-                    let again = self.second.try_run(loser).err().map(|error| error.code);
-                    assert_eq!(again.as_deref(), retry, "{winner}\n{loser}");
-                }
+        for pair in pairs {
+            for order in [[0, 1], [1, 0]] {
+                self.check(reset, pair, order, Applier::Ahead);
+                self.check(reset, pair, order, Applier::HeldBack);
             }
         }
     }
 
-    /// Returns the SQLSTATE that the second commit fails with.
-    fn overlap(&self, first: &str, second: &str, held_back: bool) -> Option<String> {
-        if held_back {
-            self.group.slow(2, 1);
+    fn check(&self, reset: &str, pair: &Pair, order: [usize; 2], applier: Applier) {
+        let (both, outcome) = match *pair {
+            Pair::Pass(both) => (both.map(|sql| (sql, None)), None),
+            Pair::Clash(both) => (both, Some("40001")),
+            Pair::Deferred(both, code) => (both.map(|sql| (sql, Some(code))), Some("40001")),
+        };
+        let [(winner, _), (other, retry)] = order.map(|at| both[at]);
+        let code = eventually(|| {
+            self.first.run(reset);
+            self.overlap(winner, other, applier)
+        });
+        if matches!(pair, Pair::Deferred(..))
+            && applier == Applier::Ahead
+            && code.as_deref() == retry
+        {
+            return;
+        }
+        assert_eq!(code.as_deref(), outcome, "{winner}\n{other}\n{applier:?}");
+        if code.is_some() {
+            let again = self.second.try_run(other).err().map(|error| error.code);
+            assert_eq!(again.as_deref(), retry, "{winner}\n{other}");
+        }
+    }
+
+    /// Returns the SQLSTATE that the second commit fails with, or an error if the interleaving
+    /// was not the one asked for.
+    fn overlap(&self, first: &str, second: &str, applier: Applier) -> Result<Option<String>, &str> {
+        if applier == Applier::HeldBack {
+            // A cap lets an idle applier save up. Spending that leaves it a second to wait.
+            self.group.slow(2, 1000);
             self.second.run("INSERT INTO allowance VALUES (1)");
+            self.group.slow(2, 1);
         }
         self.first.run(&format!("BEGIN; {first}"));
         self.second.run(&format!("BEGIN; {second}"));
         self.first.run("COMMIT");
-        if !held_back {
-            self.group.synchronized(2).run("SELECT");
+        if applier == Applier::Ahead {
+            self.observer.run("SELECT");
         }
         let before = self.group.status(1).applied;
+        let is_in_log = || self.group.status(1).applied > before;
         let commit = self.second.send("COMMIT");
-        wait_until("the second commit is in the log", || {
-            commit.is_answered() || self.group.status(1).applied > before
-        });
+        wait_until("the second commit is in the log", || commit.is_answered() || is_in_log());
         self.group.slow(2, 0);
         let code = commit.wait().err().map(|error| error.code);
         self.second.run("ROLLBACK");
-        code
+        self.first.run("SELECT");
+        if applier == Applier::HeldBack && !is_in_log() {
+            return Err("the second transaction ended before the certifier saw it");
+        }
+        Ok(code)
     }
 }
 
@@ -115,9 +140,9 @@ fn unique_indexes_of_every_kind() {
             duplicate("INSERT INTO u (id, email) VALUES (1, 'A@x')", "INSERT INTO u (id, email) VALUES (2, 'a@X')"),
             duplicate("UPDATE u SET live = true, note = 'a' WHERE id = 8", "UPDATE u SET live = true WHERE id = 9"),
             pass("UPDATE u SET live = true WHERE id = 8", "INSERT INTO u (id, seat, live) VALUES (1, 5, false)"),
-            duplicate("INSERT INTO u (id, late) VALUES (1, 7)", "INSERT INTO u (id, late) VALUES (2, 7)"),
+            Pair::Deferred(["INSERT INTO u (id, late) VALUES (1, 7)", "INSERT INTO u (id, late) VALUES (2, 7)"], "23505"),
             clash(
-                "INSERT INTO u VALUES (1, 1, 2) ON CONFLICT DO NOTHING",
+                "INSERT INTO u VALUES (1, 1, 2) ON CONFLICT (a, b) DO NOTHING",
                 "INSERT INTO u VALUES (2, 1, 2) ON CONFLICT (a, b) DO UPDATE SET note = 'again'",
             ),
             clash(
@@ -207,7 +232,7 @@ fn foreign_keys() {
                 ("DELETE FROM train WHERE id = 1", None),
             ]),
             clash("UPDATE cascaded SET v = 1", "UPDATE train SET id = 3 WHERE id = 1"),
-            orphan("INSERT INTO deferred VALUES (1)", "DELETE FROM train WHERE id = 1"),
+            Pair::Deferred(["INSERT INTO deferred VALUES (1)", "DELETE FROM train WHERE id = 1"], "23503"),
             pass("INSERT INTO ticket VALUES (1)", "INSERT INTO ticket VALUES (1)"),
             pass("INSERT INTO ticket VALUES (1)", "UPDATE train SET name = 'Flyer' WHERE id = 1"),
             pass("INSERT INTO ticket VALUES (2)", "DELETE FROM train WHERE id = 1"),

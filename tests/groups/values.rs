@@ -136,7 +136,7 @@ fn every_type_is_inserted_updated_and_deleted_by_value() {
     for (number, (of_type, one, other)) in VALUES.iter().enumerate() {
         let row = |value| match *of_type {
             "int2vector" | "oidvector" => format!("'{value}'::{of_type}, NULL::{of_type}[]"),
-            _ => format!("'{value}'::{of_type}, ARRAY['{value}'::{of_type}, '{value}']"),
+            _ => format!("'{value}'::{of_type}, ARRAY['{value}'::{of_type}, '{value}'::{of_type}]"),
         };
         let all_hold = |expected: Vec<String>| {
             for member in &members {

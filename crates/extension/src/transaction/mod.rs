@@ -152,7 +152,7 @@ pub fn add_rows(table: &Table, rows: &[u8], claims: &[Claim]) {
 
 /// Turns the rows written so far into changes, as their tables stand now.
 pub fn cut() {
-    if !EXCUSED.get() {
+    if is_client() && !EXCUSED.get() {
         guard::check(Occasion::SchemaChange);
     }
     encode_events();

@@ -27,28 +27,51 @@ fn input(function: Oid, text: &[u8], parameter: Oid) -> Datum {
     unsafe { pg_sys::OidInputFunctionCall(function, text.as_ptr().cast_mut(), parameter, -1) }
 }
 
-/// A kind of database object, by the `reg*` type that spells out its whole name.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Kind(Oid);
+const TEXT_SEARCH_DICTIONARIES: Oid = Oid::from_u32(3600);
+const TEXT_SEARCH_CONFIGURATIONS: Oid = Oid::from_u32(3602);
 
-const ROLE: Kind = Kind(pg_sys::REGROLEOID);
+/// A kind of database object.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Kind {
+    /// The `reg*` type that spells out its whole name.
+    spelling: Oid,
+    catalog: Oid,
+}
+
+const ROLE: Kind = Kind { spelling: pg_sys::REGROLEOID, catalog: pg_sys::AuthIdRelationId };
 
 impl Kind {
     pub fn of(base: Oid) -> Option<Self> {
-        match base {
+        let (spelling, catalog) = match base {
             // Without their argument types, overloaded names could not be read back.
-            pg_sys::REGPROCOID => Some(Self(pg_sys::REGPROCEDUREOID)),
-            pg_sys::REGOPEROID => Some(Self(pg_sys::REGOPERATOROID)),
-            pg_sys::REGPROCEDUREOID
-            | pg_sys::REGOPERATOROID
-            | pg_sys::REGCLASSOID
-            | pg_sys::REGCOLLATIONOID
-            | pg_sys::REGTYPEOID
-            | pg_sys::REGROLEOID
-            | pg_sys::REGNAMESPACEOID
-            | pg_sys::REGCONFIGOID
-            | pg_sys::REGDICTIONARYOID => Some(Self(base)),
-            _ => None,
+            pg_sys::REGPROCOID | pg_sys::REGPROCEDUREOID => {
+                (pg_sys::REGPROCEDUREOID, pg_sys::ProcedureRelationId)
+            }
+            pg_sys::REGOPEROID | pg_sys::REGOPERATOROID => {
+                (pg_sys::REGOPERATOROID, pg_sys::OperatorRelationId)
+            }
+            pg_sys::REGCLASSOID => (base, pg_sys::RelationRelationId),
+            pg_sys::REGCOLLATIONOID => (base, pg_sys::CollationRelationId),
+            pg_sys::REGTYPEOID => (base, pg_sys::TypeRelationId),
+            pg_sys::REGROLEOID => return Some(ROLE),
+            pg_sys::REGNAMESPACEOID => (base, pg_sys::NamespaceRelationId),
+            pg_sys::REGCONFIGOID => (base, TEXT_SEARCH_CONFIGURATIONS),
+            pg_sys::REGDICTIONARYOID => (base, TEXT_SEARCH_DICTIONARIES),
+            _ => return None,
+        };
+        Some(Self { spelling, catalog })
+    }
+
+    /// Whether an existing object is this member's alone, or has a name made from an OID.
+    fn is_local(self, object: Oid) -> bool {
+        let address =
+            pg_sys::ObjectAddress { classId: self.catalog, objectId: object, objectSubId: 0 };
+        // SAFETY: catalog look-ups.
+        unsafe {
+            let is_schema = self.catalog == pg_sys::NamespaceRelationId;
+            let schema = if is_schema { object } else { pg_sys::get_object_namespace(&address) };
+            schema != Oid::INVALID
+                && (pg_sys::isAnyTempNamespace(schema) || pg_sys::IsToastNamespace(schema))
         }
     }
 
@@ -61,17 +84,14 @@ impl Kind {
             let (mut function, mut is_varlena) = (Oid::INVALID, false);
             // SAFETY: every `reg*` type has an output function, which returns a C string.
             unsafe {
-                pg_sys::getTypeOutputInfo(self.0, &mut function, &mut is_varlena);
+                pg_sys::getTypeOutputInfo(self.spelling, &mut function, &mut is_varlena);
                 CStr::from_ptr(pg_sys::OidOutputFunctionCall(function, object.into()))
                     .to_string_lossy()
             }
         });
         let is_gone = name.bytes().all(|byte| byte.is_ascii_digit());
-        let mut words = name.split(['(', ',']);
-        let is_local =
-            words.any(|word| word.starts_with("pg_temp") || word.starts_with("pg_toast"));
         match purpose {
-            _ if !is_gone && !is_local => name.into_owned().into(),
+            _ if !is_gone && !self.is_local(object) => name.into_owned().into(),
             // Each member is left with another number when the object is dropped.
             Purpose::Compare => b"0".into(),
             Purpose::Store => refuse(
@@ -84,7 +104,7 @@ impl Kind {
     pub fn resolve(self, name: &[u8]) -> Oid {
         let (mut function, mut parameter) = (Oid::INVALID, Oid::INVALID);
         // SAFETY: a catalog look-up.
-        unsafe { pg_sys::getTypeInputInfo(self.0, &mut function, &mut parameter) };
+        unsafe { pg_sys::getTypeInputInfo(self.spelling, &mut function, &mut parameter) };
         let object = with_search_path(c"pg_catalog", || input(function, name, parameter));
         Oid::from(object.value() as u32)
     }
