@@ -136,7 +136,7 @@ impl Driver {
     }
 
     fn publish_progress(&mut self) {
-        self.shared.commit_index.fetch_max(self.node.commit_index(), Relaxed);
+        self.shared.commit_index.store(self.node.commit_index(), Relaxed);
         self.shared.last_index.store(self.node.last_index(), Relaxed);
         let readable = self.node.readable();
         self.shared.progress.send_if_modified(|progress| {
@@ -160,9 +160,7 @@ impl Driver {
             self.membership = self.node.membership().clone();
             self.shared.network.set_membership(&self.membership);
         }
-        if self.status.recovering && !status.recovering {
-            self.shared.storage.wake_upkeep();
-        }
+
         self.status = status;
         self.shared.network.tend_links();
         self.publish_status();

@@ -298,13 +298,14 @@ fn run(
     thread::scope(|scope| {
         let named = |name: &str| thread::Builder::new().name(name.into());
         let threads = [
-            named("log-write").spawn_scoped(scope, || storage::write_log(shared, log, &events)),
-            named("log-tend").spawn_scoped(scope, || storage::tend_log(shared, survivors)),
+            named("log-write")
+                .spawn_scoped(scope, || storage::write_log(shared, log, survivors, &events)),
+            named("log-tend").spawn_scoped(scope, || storage::tend_log(shared)),
         ];
         if let Some(Err(error)) = threads.into_iter().find(Result::is_err) {
             shared.fail(PeerError::Thread(error).to_string());
         }
-        shared.storage.wake_upkeep();
+
         runtime.block_on(async {
             tokio::select! {
                 () = shared.stop.notified() => {}

@@ -98,8 +98,18 @@ impl Storage {
         self.wake_upkeep();
     }
 
-    pub fn wake_upkeep(&self) {
+    fn wake_upkeep(&self) {
         self.upkeep.put(|calls| calls.resize(1, ()));
+    }
+
+    /// Drops the order for a forced recovery once the flushed log shows it carried out. Left
+    /// lying, it would strike again after the group has grown.
+    fn end_recovery(&self, survivors: &mut Option<BTreeSet<MemberId>>) -> Result<(), LogError> {
+        let voters = || Membership::committed_in(&self.shelf.outline()).voters;
+        if survivors.take_if(|survivors| voters().is_subset(survivors)).is_some() {
+            offline::remove_survivors(&*self.directory)?;
+        }
+        Ok(())
     }
 
     pub fn close(&self) {
@@ -121,7 +131,12 @@ impl Storage {
 
 /// The flushing thread. A failed flush is never tried again: the kernel may have dropped the data
 /// and would report success the second time.
-pub fn write_log(shared: &Shared, mut log: Log, events: &mpsc::Sender<Event>) {
+pub fn write_log(
+    shared: &Shared,
+    mut log: Log,
+    mut survivors: Option<BTreeSet<MemberId>>,
+    events: &mpsc::Sender<Event>,
+) {
     let storage = &shared.storage;
     let mut bytes = 0;
     while let Some(writes) = storage.writes.take() {
@@ -131,7 +146,7 @@ pub fn write_log(shared: &Shared, mut log: Log, events: &mpsc::Sender<Event>) {
             }
         }
         let (count, started) = (writes.len(), Instant::now());
-        if let Err(error) = log.write(writes) {
+        if let Err(error) = log.write(writes).and_then(|()| storage.end_recovery(&mut survivors)) {
             return shared.fail(error.to_string());
         }
         storage.flushes.fetch_add(1, Relaxed);
@@ -147,21 +162,15 @@ pub fn write_log(shared: &Shared, mut log: Log, events: &mpsc::Sender<Event>) {
 }
 
 /// The upkeep thread.
-pub fn tend_log(shared: &Shared, mut survivors: Option<BTreeSet<MemberId>>) {
+pub fn tend_log(shared: &Shared) {
     let storage = &shared.storage;
-    let mut tend = || -> Result<(), LogError> {
+    let tend = || -> Result<(), LogError> {
         let base = storage.shelf.base();
         if storage.shelf.tend(storage.released.load(Relaxed))? {
             storage.wake_upkeep();
         }
         note_trimming(shared, base);
-        let is_over = |survivors: &mut BTreeSet<_>| {
-            let voters = Membership::committed_in(&storage.shelf.outline()).voters;
-            voters.is_subset(survivors)
-        };
-        if survivors.take_if(is_over).is_some() {
-            offline::remove_survivors(&*storage.directory)?;
-        }
+
         Ok(())
     };
     while storage.upkeep.take().is_some() {

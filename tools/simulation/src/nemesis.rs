@@ -26,6 +26,8 @@ enum Fault {
     Rollback,
     /// A rollback that is put where it hurts: the member comes back on the side that was behind.
     RollbackAcross,
+    /// The leader sleeps through its own replacement, and wakes among old disks.
+    Deposed,
     Wipe,
     Corrupt,
     DiskFailure,
@@ -34,7 +36,7 @@ enum Fault {
     HandOver,
 }
 
-const ALL_FAULTS: [Fault; 16] = {
+const ALL_FAULTS: [Fault; 17] = {
     use Fault::*;
     [
         Kill,
@@ -47,6 +49,7 @@ const ALL_FAULTS: [Fault; 16] = {
         Links,
         Rollback,
         RollbackAcross,
+        Deposed,
         Wipe,
         Corrupt,
         DiskFailure,
@@ -195,6 +198,7 @@ impl Nemesis {
             Fault::Links => world.partition(&[victim], &side),
             Fault::Rollback | Fault::Wipe => self.roll_back(victim, fault == Fault::Wipe),
             Fault::RollbackAcross => self.roll_back_across(),
+            Fault::Deposed => self.depose(),
             Fault::Corrupt if world.may_forget(victim) => {
                 world.corrupt(victim);
                 world.start(victim);
@@ -227,6 +231,20 @@ impl Nemesis {
         }
         self.world.heal();
         self.world.partition(&side, &rest);
+    }
+
+    fn depose(&mut self) {
+        let Some(leader) = self.world.leader() else { return };
+        for &member in &self.machines {
+            self.backups.insert(member, self.world.back_up(member));
+        }
+        self.sides = self.split(leader);
+        self.world.heal();
+        self.world.partition(&self.sides.0, &self.sides.1);
+        let sleep = Duration::from_millis(1500);
+        self.world.pause(leader, sleep);
+        self.work_for(sleep * 2 / 3);
+        self.roll_back_across();
     }
 
     /// Asks for two changes in quick succession, since they are only safe one at a time.

@@ -67,7 +67,13 @@ impl Node {
         for member in self.others() {
             self.send(member, Body::Recover { survivors: survivors.clone() });
         }
-        self.log_membership(self.membership.clone());
+    }
+
+    /// Makes a forced recovery part of the log, as soon as a survivor leads.
+    pub(super) fn log_recovery(&mut self) {
+        if self.survivors.is_some() {
+            self.log_membership(self.membership.clone());
+        }
     }
 
     /// What a member needs to go on from a copy of the state at the committed entry `index`.

@@ -135,7 +135,9 @@ impl Node {
         if mem::replace(&mut self.election.round, round) != round {
             self.election.grants.clear();
         }
-        if (term, trial) != round || self.raft.raft_log.persisted < self.last_index() {
+        // Votes gathered over a long time could come from more than a minority of old disks.
+        let is_late = !trial && self.now > self.election.stand_at;
+        if (term, trial) != round || is_late || self.raft.raft_log.persisted < self.last_index() {
             return;
         }
         let own_trust = self.trust();

@@ -19,7 +19,8 @@ pub struct Following {
     pub matched: Index,
     /// A suspect is cleared once it has flushed this far.
     pub clears_at: Option<Index>,
-    pub leader_commit: Index,
+    /// The highest commit index heard from the latest leader, after its term.
+    pub leader_commit: (Term, Index),
     pub heard_at: Duration,
     /// Since when the leader's log has begun beyond the end of this one.
     pub stranded_since: Option<Duration>,
@@ -51,8 +52,10 @@ impl Node {
         }
         self.following.heard_at = self.now;
         self.election.leader_found();
-        self.following.leader_commit = self.following.leader_commit.max(commit);
-        let commit = commit.min(self.following.matched).min(self.last_index());
+        self.following.leader_commit = self.following.leader_commit.max((term, commit));
+        // News of a commit can overtake the entries, which then bring only older news.
+        let commit =
+            self.following.leader_commit.1.min(self.following.matched).min(self.last_index());
         self.raft.raft_log.commit_to(commit);
         if let Some(heartbeat) = heartbeat {
             self.answer_heartbeat(from, heartbeat);
@@ -74,7 +77,7 @@ impl Node {
     pub(super) fn tick_follower(&mut self) {
         // While this log is behind, a proposal may well be in the part that has yet to arrive.
         if self.leading.is_none()
-            && self.last_index() >= self.following.leader_commit
+            && self.last_index() >= self.following.leader_commit.1
             && self.proposer.is_overdue(self.now, self.timing.silence)
         {
             self.proposer.resend();

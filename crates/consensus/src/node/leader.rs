@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use interlock_writeset::MemberId;
-use raft::ProgressState;
 use raft::eraftpb::MessageType as Kind;
+use raft::{Progress, ProgressState};
 
 use super::reads::Confirming;
 use super::roll_call::RollCall;
@@ -62,6 +62,7 @@ impl Node {
     pub(super) fn start_leading(&mut self) {
         self.leading = Some(Leading { since: self.now, ..Leading::default() });
         self.election.leader_found();
+        self.following.leader_commit = (self.term(), 0);
         self.tick_at = self.now;
     }
 
@@ -145,6 +146,16 @@ impl Node {
                 }
                 self.deliver(from, body);
                 self.finish_probe(from, index);
+            }
+            // An append overtook the one before it, which has arrived since. raft-rs takes that
+            // for old news, and would leave the follower waiting for the next append.
+            _ if index == matched && matched > 0 => {
+                self.raft
+                    .mut_prs()
+                    .get_mut(from.0)
+                    .into_iter()
+                    .for_each(Progress::become_replicate);
+                self.send_backlog(from);
             }
             _ => self.deliver(from, body),
         }

@@ -193,6 +193,7 @@ impl Node {
             self.tick_recovery();
         }
         self.watch_leader();
+        self.log_recovery();
         self.forward_proposals();
         self.ask_for_read();
         self.run_round();
@@ -220,7 +221,7 @@ impl Node {
 
     /// The highest index this member knows to be committed, whether or not it holds it yet.
     pub fn commit_index(&self) -> Index {
-        self.commit().max(self.following.leader_commit)
+        self.commit().max(self.following.leader_commit.1)
     }
 
     pub fn last_index(&self) -> Index {

@@ -22,7 +22,13 @@ impl Node {
             false => new(Kind::MsgRequestVoteResponse, term),
         };
         let message = match body {
-            Body::Append { term, after: (index, log_term), commit, entries } => {
+            Body::Append { term, after: (mut index, mut log_term), commit, mut entries } => {
+                // raft-rs would drop the whole of an append that starts among committed entries.
+                let known = (self.commit().saturating_sub(index) as usize).min(entries.len());
+                for skipped in entries.drain(..known) {
+                    (index, log_term) = (index + 1, skipped.term);
+                }
+
                 let unpack = |(Parcel { term, head, body }, index)| {
                     to_raft(Entry { index, term, head, body, pinned: false })
                 };

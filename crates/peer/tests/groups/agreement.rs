@@ -1,6 +1,9 @@
 use bytes::Bytes;
+use interlock_peer::Credentials;
+use interlock_writeset::MemberId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::group::Group;
+use crate::group::{Group, soon, until};
 
 #[tokio::test]
 async fn commands_count_once_and_in_order_through_the_loss_of_two_leaders() {
@@ -39,4 +42,61 @@ async fn a_group_that_was_all_down_comes_back_with_every_commit() {
         let group = group.started(members).await;
         assert_eq!(group.commands(1).await, [Bytes::from("before")]);
     }
+}
+
+#[tokio::test]
+async fn a_huge_command_arrives_whole_over_tls() {
+    let mut group = Group::found(3);
+    group.authority = Some(Credentials::authority(group.id).unwrap());
+    let group = group.started(3).await;
+    let follower = group.settled().await % 3 + 1;
+    let huge: Bytes = (0..8u32 << 20).flat_map(u32::to_le_bytes).collect();
+    group.commit(follower, huge.clone()).await;
+    group.commit(follower, "small").await;
+    for id in 1..=3 {
+        assert!(group.commands(id).await == [huge.clone(), "small".into()]);
+    }
+}
+
+#[tokio::test]
+async fn a_leader_that_is_cut_off_answers_no_read_until_it_has_the_new_commits() {
+    let group = Group::start(3).await;
+    let old = group.settled().await;
+    let others: Vec<u64> = (1..=3).filter(|&id| id != old).collect();
+    group.peer(old).block(&others.iter().map(|&id| MemberId(id)).collect::<Vec<_>>());
+    others.iter().for_each(|&id| group.peer(id).block(&[MemberId(old)]));
+    group.commit(others[0], "behind its back").await;
+
+    let needed = group.peer(others[0]).log_figures().readable;
+    let peer = group.peer(old).clone();
+    let read = tokio::spawn(async move { peer.read_index().await });
+    until("it reports no quorum", || !group.status(old).has_quorum).await;
+    assert!(!read.is_finished());
+    (1..=3).for_each(|id| group.peer(id).block(&[]));
+    assert!(soon("the read", read).await.unwrap() >= needed);
+}
+
+#[tokio::test]
+async fn the_lead_moves_on_request() {
+    let group = Group::start(3).await;
+    let successor = group.settled().await % 3 + 1;
+    group.peer(successor).hand_over(Some(MemberId(successor))).await.unwrap();
+    group.peer(successor).hand_over(None).await.unwrap();
+    assert!(group.peer(1).hand_over(Some(MemberId(9))).await.is_err());
+}
+
+#[tokio::test]
+async fn notes_and_streams_name_their_sender() {
+    let mut group = Group::found(2);
+    group.authority = Some(Credentials::authority(group.id).unwrap());
+    let group = group.started(2).await;
+    let (mut notes, mut streams) = (group.peer(2).listen(5), group.peer(2).streams());
+    group.peer(1).tell(None, 5, "psst".into());
+    assert_eq!(soon("a note", notes.recv()).await, Some((MemberId(1), "psst".into())));
+
+    let mut opened = group.peer(1).open_stream(MemberId(2)).await.unwrap();
+    opened.write_u8(42).await.unwrap();
+    opened.flush().await.unwrap();
+    let (from, mut accepted) = soon("a stream", streams.recv()).await.unwrap();
+    assert_eq!((from, accepted.read_u8().await.unwrap()), (MemberId(1), 42));
 }

@@ -2,3 +2,5 @@
 
 mod agreement;
 mod group;
+mod recovery;
+mod strangers;

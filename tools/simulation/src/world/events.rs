@@ -34,6 +34,9 @@ pub enum Local {
     Flushed,
     Fetched(Index),
     Chores,
+    /// Requests from clients who called while the member was paused.
+    Write(usize),
+    Read,
     Transferred(Box<(Ledger, LogBase)>),
 }
 
@@ -79,6 +82,8 @@ impl World {
                 self.order(id, |node| node.fetched(entries));
             }
             Event::Local(_, Local::Chores) => self.do_chores(id),
+            Event::Local(_, Local::Write(padding_bytes)) => self.write(id, padding_bytes),
+            Event::Local(_, Local::Read) => self.read(id),
             Event::Local(_, Local::Transferred(state)) => self.install(id, state.0, state.1),
         }
     }
@@ -222,6 +227,7 @@ impl World {
         let donor =
             self.dice.pick(if running.is_empty() { std::slice::from_ref(&id) } else { &running });
         if needs_state
+            && self.transfers
             && donor != id
             && !self.cuts.contains(&(donor, id))
             && let Some(donor) = self.process(donor)

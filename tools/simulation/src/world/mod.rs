@@ -12,7 +12,7 @@ use interlock_consensus::{Index, Membership, Node, Status};
 use interlock_logstore::Log;
 use interlock_writeset::MemberId;
 
-use self::events::Event;
+use self::events::{Event, Local};
 use crate::ledger::{Ledger, ROWS};
 use crate::oracle::Oracle;
 use crate::process::Process;
@@ -38,6 +38,8 @@ pub struct World {
     pub tally: Tally,
     /// Prints every event.
     pub trace: bool,
+    /// Whether members that need state are given any.
+    pub transfers: bool,
     /// How many members may have lost flushed data at once: a minority of any membership.
     pub forgetful_max: usize,
     bug: Option<Bug>,
@@ -59,6 +61,7 @@ impl World {
             weather,
             tally: Tally::default(),
             trace: false,
+            transfers: true,
             forgetful_max: (founders as usize - 1) / 2,
             bug,
             now: Duration::ZERO,
@@ -95,6 +98,10 @@ impl World {
 
     fn process_mut(&mut self, id: u64) -> Option<&mut Process> {
         self.machines.get_mut(&id)?.process.as_mut()
+    }
+
+    fn is_paused(&self, id: u64) -> bool {
+        self.process(id).is_some_and(|process| process.paused_until > self.now)
     }
 
     pub fn node(&self, id: u64) -> &Node {
@@ -153,6 +160,9 @@ impl World {
 
     /// Starts a transaction on `id`.
     pub fn write(&mut self, id: u64, padding_bytes: usize) {
+        if self.is_paused(id) {
+            return self.schedule_local(Duration::ZERO, id, Local::Write(padding_bytes));
+        }
         let row = self.dice.below(ROWS);
         self.act(id, |process| {
             let Process { ledger, incarnation, proposed, .. } = process;
@@ -163,6 +173,9 @@ impl World {
 
     /// Starts a synchronized read on `id`.
     pub fn read(&mut self, id: u64) {
+        if self.is_paused(id) {
+            return self.schedule_local(Duration::ZERO, id, Local::Read);
+        }
         let (needed, is_unconfirmed) =
             (self.acknowledged(), self.bug == Some(Bug::UnconfirmedReads));
         self.tally.add("synchronized reads", 1);

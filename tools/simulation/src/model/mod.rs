@@ -76,6 +76,7 @@ struct Member {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     members: Vec<Member>,
+    candidates: usize,
     restarts: u8,
     committed: Vec<Entry>,
     /// One bit for each term that has had a leader.
@@ -126,6 +127,11 @@ impl Member {
         }
     }
 
+    fn follow(&mut self, term: u8) -> Option<()> {
+        self.enter(term);
+        (self.stored.term == term).then(|| self.role = Role::Follower)
+    }
+
     fn enter(&mut self, term: u8) {
         if term > self.stored.term {
             (self.stored.term, self.stored.voted, self.role) = (term, false, Role::Follower);
@@ -134,6 +140,40 @@ impl Member {
 }
 
 impl State {
+    /// Members that cannot stand are interchangeable, so one order of them stands for all.
+    fn canonical(&self) -> Self {
+        let seen_by = |index: usize| -> Vec<_> {
+            let view = |member: &Member| match &member.role {
+                Role::Follower => (None, None, None),
+                Role::Candidate(votes) => (votes[index], None, None),
+                Role::Leader(it) => {
+                    (None, Some(it.acks[index]), it.roll_call.map(|call| call.1 >> index & 1))
+                }
+            };
+            self.members.iter().map(view).collect()
+        };
+        let mut order: Vec<usize> = (0..self.members.len()).collect();
+        order[self.candidates..].sort_by_cached_key(|&index| {
+            let Member { stored, suspect_since, forgetful, .. } = &self.members[index];
+            (stored, suspect_since, forgetful, seen_by(index))
+        });
+        let mut members = reorder(&self.members, &order);
+        for member in &mut members {
+            match &mut member.role {
+                Role::Follower => {}
+                Role::Candidate(votes) => *votes = reorder(votes, &order),
+                Role::Leader(Leadership { acks, roll_call, .. }) => {
+                    *acks = reorder(acks, &order);
+                    if let Some((_, answers)) = roll_call {
+                        *answers =
+                            order.iter().rfold(0, |bits, index| bits << 1 | *answers >> index & 1);
+                    }
+                }
+            }
+        }
+        Self { members, committed: self.committed.clone(), ..*self }
+    }
+
     fn stand(&mut self, candidate: usize) {
         let mut votes = vec![None; self.members.len()];
         let member = &mut self.members[candidate];
@@ -173,11 +213,8 @@ impl State {
     fn replicate(&mut self, leader: usize, follower: usize) -> Option<()> {
         let Stored { term, log, .. } = self.members[leader].stored.clone();
         let member = &mut self.members[follower];
-        if member.stored.term > term || log.last()?.0 != term {
-            return None;
-        }
-        member.enter(term);
-        (member.stored.log, member.role) = (log.clone(), Role::Follower);
+        (log.last()?.0 == term).then(|| member.follow(term))??;
+        member.stored.log = log.clone();
         let since = [follower, leader].map(|index| self.members[index].suspect_since);
         let Leadership { acks, commit, vetted, .. } = self.members[leader].leadership()?;
         let [trust, own_trust] =
@@ -197,7 +234,7 @@ impl State {
 
     fn answer(&mut self, leader: usize, member: usize) -> Option<()> {
         let (term, everyone) = (self.members[leader].stored.term, (1 << self.members.len()) - 1);
-        (self.members[member].stored.term <= term).then(|| self.members[member].enter(term))?;
+        self.members[member].follow(term)?;
         let leadership = self.members[leader].leadership()?;
         let (restarts, answers) = leadership.roll_call.as_mut()?;
         *answers |= 1 << member;
@@ -243,12 +280,20 @@ impl State {
     }
 }
 
+fn reorder<T: Clone>(items: &[T], order: &[usize]) -> Vec<T> {
+    order.iter().map(|&index| items[index].clone()).collect()
+}
+
 impl Model for Restarts {
     type State = State;
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let trusted = State { members: vec![Member::default(); self.members], ..State::default() };
+        let trusted = State {
+            members: vec![Member::default(); self.members],
+            candidates: self.candidates,
+            ..State::default()
+        };
         // As after a power cut everywhere.
         let mut suspects = trusted.clone();
         suspects.members.iter_mut().for_each(|member| member.suspect_since = Some(0));
@@ -327,7 +372,8 @@ pub struct Verdict {
 
 impl Restarts {
     pub fn check(self, threads: usize) -> Verdict {
-        let checker = self.checker().threads(threads).spawn_bfs().join();
+        let checker =
+            self.checker().symmetry_fn(State::canonical).threads(threads).spawn_dfs().join();
         Verdict {
             states: checker.unique_state_count(),
             counterexample: checker.discovery(SAFE).map(|path| path.into_actions()),

@@ -1,0 +1,151 @@
+//! The log on a real file system. Crashes at every step are the simulation's job.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use interlock_logstore::{
+    Ballot, Directory, Entry, Index, Limits, Log, LogError, Outline, Repair, Term, Write,
+};
+use tempfile::TempDir;
+
+const LIMITS: Limits =
+    Limits { segment_bytes_min: 4096, segment_bytes_max: 16 << 10, retention_bytes: 64 << 10 };
+
+fn try_open(dir: &Path, may_lose: bool) -> Result<(Log, Option<Repair>), LogError> {
+    Log::open(Arc::new(Directory::lock(dir)?), 7, LIMITS, |_| may_lose)
+}
+
+fn open(dir: &Path) -> (Log, Option<Repair>) {
+    try_open(dir, true).unwrap()
+}
+
+fn entry(index: Index, term: Term) -> Entry {
+    let body = format!("<entry {index} of term {term}>{}", " ".repeat(200)).into();
+    Entry { index, term, pinned: false, head: "head".into(), body }
+}
+
+fn append(log: &mut Log, commit: Index, entries: impl IntoIterator<Item = Entry>) {
+    for entry in entries {
+        let ballot = Ballot { term: entry.term, vote: 1 };
+        log.write([Write::Append { ballot, commit, entries: vec![entry] }]).unwrap();
+    }
+}
+
+fn entries(indexes: impl IntoIterator<Item = Index>, term: Term) -> Vec<Entry> {
+    indexes.into_iter().map(|index| entry(index, term)).collect()
+}
+
+fn read_all(log: &Log) -> Result<Vec<Entry>, LogError> {
+    let (outline, mut all) = (log.shelf().outline(), Vec::new());
+    while outline.base() + (all.len() as Index) < outline.last() {
+        all.extend(log.shelf().read(outline.base() + all.len() as Index + 1, 1000)?);
+    }
+    Ok(all)
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn damage(dir: &Path, index: Index) {
+    let mark = format!("<entry {index} ");
+    for path in files(dir) {
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(at) = bytes.windows(mark.len()).position(|window| window == mark.as_bytes()) {
+            bytes[at] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+/// A closed log of `count` uncommitted entries.
+fn written(count: Index) -> TempDir {
+    let dir = TempDir::new().unwrap();
+    append(&mut open(dir.path()).0, 0, entries(1..=count, 1));
+    dir
+}
+
+#[test]
+fn entries_replaced_across_segments_stay_replaced() {
+    let dir = written(60);
+    let (mut log, repair) = open(dir.path());
+    assert_eq!(repair, None);
+    append(&mut log, 0, entries(10..=12, 2));
+    let expected = [entries(1..=9, 1), entries(10..=12, 2)].concat();
+    assert_eq!(read_all(&log).unwrap(), expected);
+    drop(log);
+    let (log, _) = open(dir.path());
+    assert_eq!(read_all(&log).unwrap(), expected);
+    assert_eq!(log.shelf().outline().ballot, Ballot { term: 2, vote: 1 });
+}
+
+#[test]
+fn a_torn_tail_is_dropped_even_where_no_loss_is_allowed() {
+    let dir = written(5);
+    damage(dir.path(), 5);
+    let (mut log, repair) = try_open(dir.path(), false).unwrap();
+    assert_eq!(repair, Some(Repair::TornTail));
+    append(&mut log, 0, entries(5..=6, 2));
+    assert_eq!(read_all(&log).unwrap(), [entries(1..=4, 1), entries(5..=6, 2)].concat());
+}
+
+#[test]
+fn damage_before_the_tail_is_corruption() {
+    let dir = written(5);
+    damage(dir.path(), 3);
+    assert!(matches!(try_open(dir.path(), false), Err(LogError::Corrupt { .. })));
+    let (log, repair) = open(dir.path());
+    assert!(matches!(repair, Some(Repair::Corruption { .. })));
+    assert_eq!(read_all(&log).unwrap(), entries(1..=2, 1));
+}
+
+#[test]
+fn damage_in_an_older_segment_is_found_by_reading_and_can_be_abandoned() {
+    let dir = written(60);
+    damage(dir.path(), 20);
+    let (log, repair) = open(dir.path());
+    assert_eq!(repair, None);
+    assert!(matches!(read_all(&log), Err(LogError::Corrupt { .. })));
+    assert!(!log.shelf().trim_damage(20, 0).unwrap());
+    log.shelf().abandon_from(20).unwrap();
+    drop(log);
+    assert_eq!(read_all(&open(dir.path()).0).unwrap(), entries(1..=19, 1));
+}
+
+#[test]
+fn only_released_entries_are_trimmed_and_their_files_are_used_again() {
+    let dir = TempDir::new().unwrap();
+    let (mut log, _) = open(dir.path());
+    for index in 1..=1000 {
+        append(&mut log, index, [entry(index, 1)]);
+        let released = if index < 400 { 0 } else { index };
+        while log.shelf().tend(released).unwrap() {}
+        assert!(log.shelf().base() <= released);
+        assert!(released == 0 || log.shelf().size_bytes() <= LIMITS.retention_bytes);
+    }
+    assert!(matches!(log.shelf().read(1, 1), Err(LogError::Trimmed(1))));
+    drop(log);
+    // The last segment is a recycled file, full of frames from its earlier use.
+    let (log, repair) = open(dir.path());
+    assert_eq!(repair, None);
+    assert_eq!(read_all(&log).unwrap(), entries(log.shelf().base() + 1..=1000, 1));
+}
+
+#[test]
+fn a_restart_leaves_only_the_new_base() {
+    let dir = written(60);
+    let outline = Outline::after(500, 3, (400, "members".into()), Ballot { term: 3, vote: 0 });
+    open(dir.path()).0.write([Write::Restart(outline.clone())]).unwrap();
+    assert_eq!(files(dir.path()).len(), 1);
+    assert_eq!(open(dir.path()).0.shelf().outline(), outline);
+}
+
+#[test]
+fn a_log_is_refused_to_another_group_and_to_a_second_process() {
+    let dir = written(1);
+    let disk = Arc::new(Directory::lock(dir.path()).unwrap());
+    assert!(Directory::lock(dir.path()).is_err());
+    let opened = Log::open(disk, 8, LIMITS, |_| true);
+    assert!(matches!(opened, Err(LogError::OtherGroup { found: 7, expected: 8 })));
+}

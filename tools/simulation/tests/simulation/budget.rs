@@ -1,0 +1,87 @@
+use std::num::NonZero;
+use std::ops::Range;
+use std::thread::available_parallelism;
+
+use clap::ValueEnum;
+use interlock_simulation::model::{Restarts, Rule};
+use interlock_simulation::{Bug, Tally, fuzz, run_seeds, simulate};
+
+fn threads() -> usize {
+    available_parallelism().map_or(1, NonZero::get).min(4)
+}
+
+fn passes(mode: &str, seeds: Range<u64>, run: fn(u64) -> Tally) -> Tally {
+    let (tally, failures) = run_seeds(seeds, threads(), 1, run);
+    assert!(failures.is_empty(), "{}", failures[0].report(mode));
+    tally
+}
+
+#[test]
+fn the_promises_hold_under_random_faults() {
+    let tally = passes("faults", 0..500, |seed| simulate(seed, None, false));
+    for what in [
+        "transactions committed",
+        "disk rollbacks",
+        "wipes",
+        "state transfers",
+        "membership changes",
+        "torn tails repaired",
+        "corrupt segments abandoned",
+        "stops for a failed disk",
+        "reads from disk for followers",
+    ] {
+        assert!(tally.get(what) > 0, "no {what} in:\n{tally}");
+    }
+}
+
+#[test]
+fn a_seed_always_runs_the_same() {
+    (0..10).for_each(|seed| assert_eq!(simulate(seed, None, false), simulate(seed, None, false)));
+}
+
+#[test]
+fn every_planted_bug_is_caught() {
+    for &bug in Bug::value_variants() {
+        let (_, failures) =
+            run_seeds(0..500, threads(), 1, |seed| simulate(seed, Some(bug), false));
+        assert!(!failures.is_empty(), "{bug:?} went unnoticed");
+    }
+}
+
+#[test]
+fn garbled_messages_never_make_a_member_panic() {
+    passes("fuzz-peers", 0..100, fuzz::peer_protocol);
+}
+
+#[test]
+fn a_damaged_log_never_yields_a_wrong_entry() {
+    passes("fuzz-log", 0..100, fuzz::log_reader);
+}
+
+/// The largest sizes that are checked in seconds. README.md has the commands for larger ones.
+const THREE: Restarts = Restarts {
+    rule: Rule::FreshEntry,
+    members: 3,
+    candidates: 2,
+    terms: 2,
+    entries: 2,
+    restarts: 1,
+};
+const FIVE: Restarts = Restarts { members: 5, entries: 1, restarts: 1, ..THREE };
+
+#[test]
+fn the_restart_rule_is_safe_in_every_state_of_the_model() {
+    for model in [THREE, Restarts { entries: 1, restarts: 2, ..THREE }] {
+        let verdict = model.check(threads());
+        assert_eq!(verdict.counterexample, None);
+        assert!(verdict.heals);
+    }
+}
+
+#[test]
+fn the_model_refutes_both_weaker_rules() {
+    assert!(Restarts { rule: Rule::None, ..THREE }.check(threads()).counterexample.is_some());
+    assert!(
+        Restarts { rule: Rule::ConfirmedIndex, ..FIVE }.check(threads()).counterexample.is_some()
+    );
+}

@@ -1,0 +1,148 @@
+//! How long the group pauses, and when it must not hold an election at all.
+
+use std::time::Duration;
+
+use interlock_simulation::World;
+
+use crate::{SECOND, TELLINGS, assert_stalled, commit, group, settle};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// Writes through `members`, and says how long it took until all were answered.
+fn time_writes(world: &mut World, members: &[u64]) -> Duration {
+    let start = world.now();
+    members.iter().for_each(|&member| world.write(member, 0));
+    let is_done = |world: &World| members.iter().all(|&member| world.is_idle(member));
+    assert!(world.run_until(10 * SECOND, is_done), "unanswered:{}", world.describe());
+    world.now() - start
+}
+
+/// The longest pause that `fault` causes the followers, which must report a quorum throughout.
+fn longest_pause(fault: fn(&mut World, &[u64])) -> Duration {
+    let pause = |(seed, size)| {
+        let (mut world, all) = group(seed, size, None);
+        world.run_for(SECOND + MILLISECOND * 7 * seed as u32);
+        // Leaves the followers' logs unequal.
+        all.iter().for_each(|&member| world.write(member, 0));
+        world.run_for(MILLISECOND * seed as u32 / 10);
+        fault(&mut world, &all);
+        let (start, rest) = (world.now(), &all[1..]);
+        rest.iter().for_each(|&member| world.write(member, 0));
+        let is_done = |world: &World| {
+            assert!(rest.iter().all(|&member| world.status(member).has_quorum));
+            rest.iter().all(|&member| world.is_idle(member))
+        };
+        assert!(world.run_until(10 * SECOND, is_done));
+        world.now() - start
+    };
+    let runs = (0..TELLINGS).flat_map(|seed| [(seed, 3), (seed, 5), (seed, 9)]);
+    let longest = runs.map(pause).max().unwrap();
+    println!("longest pause: {longest:?}");
+    longest
+}
+
+#[test]
+fn a_leader_whose_connections_close_is_replaced_within_300_ms() {
+    assert!(longest_pause(|world, all| world.kill(all[0])) < 300 * MILLISECOND);
+}
+
+#[test]
+fn a_frozen_leader_is_replaced_within_a_second() {
+    assert!(longest_pause(|world, all| world.pause(all[0], 60 * SECOND)) < SECOND);
+}
+
+#[test]
+fn a_leader_that_can_send_but_not_hear_is_replaced_within_a_second() {
+    assert!(longest_pause(|world, all| world.cut(&all[1..], &all[..1])) < SECOND);
+}
+
+#[test]
+fn a_hand_over_costs_a_few_round_trips() {
+    let hand_over =
+        |world: &mut World, all: &[u64]| world.order(all[0], |node| node.hand_over(None));
+    assert!(longest_pause(hand_over) < 20 * MILLISECOND);
+}
+
+#[test]
+fn the_largest_minority_can_be_down_and_one_more_cannot() {
+    for size in [3, 5, 9] {
+        let (mut world, all) = group(size, size, None);
+        let (down, up) = all.split_at(all.len() / 2);
+        down.iter().for_each(|&member| world.cut_power(member));
+        commit(&mut world, up);
+        world.cut_power(up[0]);
+        assert_stalled(&mut world, &up[1..]);
+    }
+}
+
+#[test]
+fn a_flapping_member_does_not_unseat_the_leader() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        for flap in 0..12 {
+            match flap % 4 {
+                0 => world.partition(&all[4..], &all[..4]),
+                1 => world.cut(&all[..1], &all[4..]),
+                2 => world.pause(all[4], SECOND),
+                _ => world.kill(all[4]),
+            }
+            world.run_for(SECOND);
+            assert!(time_writes(&mut world, &all[..4]) < 10 * MILLISECOND);
+            world.heal();
+            world.start(all[4]);
+            world.run_for(SECOND / 5);
+        }
+        assert_eq!(world.elections(), 1);
+    }
+}
+
+#[test]
+fn a_member_that_reaches_all_but_the_leader_reports_no_quorum() {
+    for (hears, is_heard) in [(false, false), (true, false), (false, true)] {
+        let (mut world, all) = group(0, 5, None);
+        world.cut(&all[..usize::from(!hears)], &all[4..]);
+        world.cut(&all[4..], &all[..usize::from(!is_heard)]);
+        assert!(world.run_until(3 * SECOND, |world| !world.status(all[4]).has_quorum));
+        commit(&mut world, &all[..4]);
+        assert_eq!(world.elections(), 1);
+    }
+}
+
+#[test]
+fn a_member_that_alone_reaches_everyone_is_elected() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        world.partition(&all[..4], &all[..4]);
+        world.run_for(3 * SECOND);
+        commit(&mut world, &all);
+        assert_eq!(world.leader(), Some(all[4]));
+    }
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_delays_nobody_else_and_hands_over() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        world.set_flush(all[0], Some(300 * MILLISECOND));
+        let end = world.now() + 3 * SECOND;
+        while world.now() < end {
+            assert!(time_writes(&mut world, &all[1..]) < 20 * MILLISECOND);
+        }
+        assert_ne!(world.leader(), Some(all[0]));
+    }
+}
+
+#[test]
+fn a_group_whose_disks_are_all_slow_still_elects_and_keeps_its_leader() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        all.iter().for_each(|&member| world.set_flush(member, Some(SECOND / 2)));
+        world.kill(all[0]);
+        world.run_for(SECOND / 10);
+        settle(&mut world, &all[1..]);
+        commit(&mut world, &all[1..]);
+        let elections = world.elections();
+        (0..10).for_each(|_| commit(&mut world, &all[1..]));
+        assert_eq!(world.elections(), elections);
+    }
+}

@@ -1,0 +1,75 @@
+//! Growing, shrinking, and going on without a majority.
+
+use interlock_consensus::Change;
+use interlock_simulation::{Backup, World};
+use interlock_writeset::MemberId;
+
+use crate::{SECOND, TELLINGS, assert_stalled, commit, group};
+
+/// Repeats a request, as the real shell does, until there are `voters` voters.
+fn insist(world: &mut World, through: u64, change: &Change, voters: usize) {
+    for _ in 0..200 {
+        world.order(through, |node| node.change(change.clone()));
+        world.write(through, 0);
+        world.run_for(SECOND / 20);
+        if world.node(through).membership().voters.len() == voters {
+            return;
+        }
+    }
+    panic!("{change:?} never took effect:{}", world.describe());
+}
+
+#[test]
+fn a_group_grows_from_one_to_nine_and_shrinks_to_a_different_one() {
+    for seed in 0..TELLINGS {
+        let (mut world, _) = group(seed, 1, None);
+        let all: Vec<u64> = (1..=9).collect();
+        for member in 2..=9 {
+            world.start(member);
+            insist(&mut world, 1, &Change::Add(MemberId(member), String::new()), member as usize);
+        }
+        commit(&mut world, &all);
+        for member in 1..=8 {
+            insist(&mut world, 9, &Change::Remove(MemberId(member)), 9 - member as usize);
+            commit(&mut world, &all[member as usize..]);
+        }
+    }
+}
+
+#[test]
+fn a_removal_that_would_leave_no_working_majority_is_not_made() {
+    let (mut world, all) = group(0, 3, None);
+    world.cut_power(all[2]);
+    world.run_for(SECOND);
+    world.order(all[0], |node| node.change(Change::Remove(MemberId(all[1]))));
+    commit(&mut world, &all[..2]);
+    assert_eq!(world.memberships(), 0);
+}
+
+#[test]
+fn a_forced_recovery_keeps_the_longest_log_and_shuts_the_others_out() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        // The survivor that is told to recover is the one that missed the last commits.
+        world.partition(&all[..4], &all[4..]);
+        commit(&mut world, &all[..4]);
+        all[..3].iter().for_each(|&member| world.cut_power(member));
+        world.heal();
+        let survivors = [all[4], all[3]];
+        assert_stalled(&mut world, &survivors);
+
+        world.force_recovery(&survivors);
+        commit(&mut world, &survivors);
+        assert_eq!(world.node(all[4]).membership().voters.len(), 2);
+
+        world.start(all[0]);
+        world.transfers = false;
+        assert_stalled(&mut world, &all[..1]);
+        commit(&mut world, &survivors);
+
+        world.transfers = true;
+        world.restore(all[0], &Backup::default());
+        world.start(all[0]);
+        insist(&mut world, all[4], &Change::Add(MemberId(all[0]), String::new()), 3);
+    }
+}

@@ -1,0 +1,136 @@
+//! Members that come back with an old or empty disk. The world checks every promise at every step;
+//! these stories steer it to where plain Raft would break one.
+
+use std::panic::catch_unwind;
+
+use interlock_consensus::{Node, Waiting};
+use interlock_simulation::{Backup, Bug};
+use interlock_writeset::MemberId;
+
+use crate::{SECOND, TELLINGS, assert_stalled, commit, group, settle};
+
+/// The story must end well, and must not with `bug` planted.
+fn tell(story: fn(u64, Option<Bug>), bug: Bug) {
+    (0..TELLINGS).for_each(|seed| story(seed, None));
+    assert!(catch_unwind(|| story(0, Some(bug))).is_err(), "the story does not show {bug:?}");
+}
+
+/// Members 0 to 2 commit without 3 and 4. Then `forgetful` of the three come back with the disks
+/// they had before, and can reach only those two.
+fn old_disks_meet_the_uninformed(seed: u64, bug: Option<Bug>, forgetful: usize, wiped: bool) {
+    let (mut world, all) = group(seed, 5, bug);
+    let (informed, stale) = all.split_at(3 - forgetful);
+    let back_up = |&member| if wiped { Backup::default() } else { world.back_up(member) };
+    let backups: Vec<Backup> = stale[..forgetful].iter().map(back_up).collect();
+    world.partition(&all[..3], &all[3..]);
+    commit(&mut world, &all[..3]);
+
+    world.heal();
+    world.partition(informed, stale);
+    for (&member, backup) in stale.iter().zip(&backups) {
+        world.restore(member, backup);
+        world.start(member);
+    }
+    let elections = world.elections();
+    assert_stalled(&mut world, stale);
+    assert_eq!(world.elections(), elections);
+
+    world.heal();
+    commit(&mut world, &all);
+}
+
+#[test]
+fn an_old_disk_that_alone_links_two_majorities_does_not_vote() {
+    tell(|seed, bug| old_disks_meet_the_uninformed(seed, bug, 1, false), Bug::NoSuspects);
+}
+
+#[test]
+fn an_empty_disk_that_alone_links_two_majorities_does_not_vote() {
+    tell(|seed, bug| old_disks_meet_the_uninformed(seed, bug, 1, true), Bug::SuspectsVote);
+}
+
+#[test]
+fn two_old_disks_at_once_do_not_vouch_for_each_other() {
+    tell(|seed, bug| old_disks_meet_the_uninformed(seed, bug, 2, false), Bug::NoSuspects);
+}
+
+#[test]
+fn an_old_disk_that_first_meets_a_deposed_leader_does_not_revive_it() {
+    let story = |seed, bug| {
+        let (mut world, all) = group(seed, 5, bug);
+        let backup = world.back_up(all[2]);
+        world.pause(all[0], 3 * SECOND);
+        world.partition(&all[..2], &all[2..]);
+        world.run_for(SECOND);
+        commit(&mut world, &all[2..]);
+
+        world.heal();
+        world.partition(&all[..3], &all[3..]);
+        world.restore(all[2], &backup);
+        world.start(all[2]);
+        assert_stalled(&mut world, &all[..3]);
+        assert!(world.status(all[2]).suspect);
+
+        world.heal();
+        commit(&mut world, &all);
+    };
+    tell(story, Bug::SuspectsAcknowledge);
+}
+
+#[test]
+fn a_leader_refills_a_follower_that_no_longer_has_what_it_acknowledged() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 3, None);
+        let backup = world.back_up(all[1]);
+        commit(&mut world, &all);
+        world.restore(all[1], &backup);
+        world.start(all[1]);
+        settle(&mut world, &all);
+        assert_eq!(world.elections(), 1);
+    }
+}
+
+#[test]
+fn after_a_power_cut_the_group_waits_for_everyone_and_says_so() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        all.iter().for_each(|&member| world.write(member, 0));
+        world.run_for(SECOND / 1000);
+        all.iter().for_each(|&member| world.cut_power(member));
+        all[1..].iter().for_each(|&member| world.start(member));
+        assert_stalled(&mut world, &all[1..]);
+        let absent = vec![MemberId(all[0])];
+        assert_eq!(world.status(all[1]).waiting, Some(Waiting::Everyone { absent }));
+
+        world.start(all[0]);
+        commit(&mut world, &all);
+    }
+}
+
+#[test]
+fn an_operator_can_vouch_for_the_disks_in_place_of_a_missing_member() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        all.iter().for_each(|&member| world.cut_power(member));
+        all[2..].iter().for_each(|&member| world.start(member));
+        assert_stalled(&mut world, &all[2..]);
+        world.order(all[2], Node::vouch);
+        commit(&mut world, &all[2..]);
+    }
+}
+
+#[test]
+fn after_a_power_cut_the_group_does_not_wait_for_a_wiped_member_to_get_state() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        all.iter().for_each(|&member| world.cut_power(member));
+        world.restore(all[0], &Backup::default());
+        world.transfers = false;
+        all.iter().for_each(|&member| world.start(member));
+        commit(&mut world, &all[1..]);
+        assert!(world.status(all[0]).needs_state);
+
+        world.transfers = true;
+        commit(&mut world, &all);
+    }
+}
