@@ -55,10 +55,13 @@ fn a_deposed_leader_is_met_first(forget: fn(u64) -> Fault) {
     let forgetful = group.others(&[deposed])[0];
     let keeper = group.others(&[deposed, forgetful])[0];
 
+    // Cut off as well, or it would find the news of its successor waiting in its sockets.
+    group.partition(&[deposed]);
     group.pause(deposed);
     ordeal.await_writes(&[keeper, forgetful]);
-    group.partition(&[keeper]);
     ordeal.strike(forget(forgetful));
+    group.heal();
+    group.partition(&[keeper]);
     group.restart(forgetful);
     group.status(forgetful);
     group.resume(deposed);

@@ -222,6 +222,8 @@ impl Inquirer {
 
     /// Empties the queue. The group is whole by now, so each question must be answered.
     pub fn ask_the_rest(&mut self) -> anyhow::Result<()> {
+        // These may have died with a member, unnoticed.
+        self.connections.fill_with(|| None);
         let questions = std::mem::take(&mut *self.stage.questions.lock());
         questions.iter().try_for_each(|question| self.ask(question, PATIENCES[1]))
     }
