@@ -54,10 +54,22 @@ static ASK_SOCKET: Local<Option<UnixStream>> = Local::new(None);
 
 /// Asks the member and waits, serving interrupts. [`Answer::Failed`] is raised as an error.
 pub fn ask(ask: &Ask) -> Answer {
+    raise_if_failed(ask_quietly(ask))
+}
+
+/// Like [`ask`], where what is asked for is the statement's own commit, which may stay in doubt.
+pub fn ask_for_commit(ask: &Ask) -> Answer {
+    match ask_quietly(ask) {
+        Answer::Failed { sqlstate, message } => fail_with(&sqlstate, &message),
+        answer => answer,
+    }
+}
+
+fn ask_quietly(ask: &Ask) -> Answer {
     // The socket is put back only after a whole exchange, so that an interrupt closes it.
     let (answer, socket) = ask_on(ASK_SOCKET.with(Option::take), ask);
     ASK_SOCKET.set(Some(socket));
-    raise_if_failed(answer)
+    answer
 }
 
 /// Like [`ask`], but on a new socket that the caller keeps.
@@ -75,6 +87,10 @@ pub fn ask_briefly(mut socket: &UnixStream, ask: &Ask, patience: Duration) -> io
 
 fn raise_if_failed(answer: Answer) -> Answer {
     match answer {
+        // A lease or a fence may be in doubt, but the client's transaction is not: this aborts it.
+        Answer::Failed { sqlstate, .. } if sqlstate == "08007" => {
+            fail_with("25006", "cannot go on after losing contact with the group")
+        }
         Answer::Failed { sqlstate, message } => fail_with(&sqlstate, &message),
         answer => answer,
     }

@@ -142,7 +142,8 @@ pub fn commit_apart(change: &Change, set: WriteSet) -> Verdict {
     let mut changes = Vec::new();
     change.write(&mut changes);
     let encoded = codec::encode(&WriteSet { changes: &changes, ..set });
-    match link::ask(&Ask::Commit(&encoded)) {
+    let ask = if matches!(change, Change::Schema(_)) { link::ask_for_commit } else { link::ask };
+    match ask(&Ask::Commit(&encoded)) {
         Answer::Verdict(verdict) => verdict,
         other => panic!("the member answered a commit with {other:?}"),
     }
