@@ -105,13 +105,32 @@ fn a_dump_restores_into_another_group_and_dumps_the_same() {
     let mut dump = Command::new("pg_dump");
     run(dump.args(["--format=directory", "--jobs=2", &first.url(3), "--file"]).arg(&archive))
         .succeeds();
-    for way in [&["--single-transaction"][..], &["--clean"], &["--clean", "--jobs=3"]] {
+    let restore = |way: &[&str]| {
         let mut restore = Command::new("pg_restore");
-        restore.args(way).args(["--exit-on-error", "--dbname", &second.url(1)]).arg(&archive);
-        run(&mut restore).succeeds();
-        assert_eq!(dump_as_text(&second.url(2)), original, "restored with {way:?}");
+        run(restore.args(way).args(["--exit-on-error", "--dbname", &second.url(1)]).arg(&archive))
+    };
+    let assert_restored = || {
+        assert_eq!(dump_as_text(&second.url(2)), original);
+        second.assert_identical();
+    };
+    for way in ["--single-transaction", "--clean"] {
+        restore(&[way]).succeeds();
+        assert_restored();
+    }
+    // All schema changes conflict with each other, and pg_restore does not retry. So this may
+    // fail, but only as a conflict and without harm.
+    let parallel = restore(&["--clean", "--jobs=3"]);
+    if parallel.code == Some(0) {
+        assert_restored();
+    } else {
+        parallel.fails_with("could not serialize access");
         second.assert_identical();
     }
+    second.run("DROP SCHEMA rail CASCADE");
+    restore(&["--section=pre-data"]).succeeds();
+    restore(&["--section=data", "--jobs=3"]).succeeds();
+    restore(&["--section=post-data"]).succeeds();
+    assert_restored();
     // The restored sequences hand out nothing that the restored rows hold.
     for id in second.members() {
         second.session(id).run("INSERT INTO rail.passenger (name) SELECT generate_series(1, 200)");
