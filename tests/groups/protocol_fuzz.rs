@@ -1,7 +1,10 @@
 //! Random conversations with the gateway. `INTERLOCK_FUZZ=N` multiplies their number.
 
 use std::net::Shutdown;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
+use std::time::Duration;
 
 use interlock_tests::requests::*;
 use interlock_tests::{Group, Load, Plain, Raw};
@@ -157,6 +160,130 @@ fn any_conversation_gets_the_replies_that_plain_postgresql_gives() {
             });
         }
     });
+}
+
+/// One transaction, in one of the ways that drivers send it.
+fn transaction<'a>(
+    style: usize,
+    [a, b, c]: [&'a str; 3],
+    whole: &'a [String; 2],
+) -> Vec<Request<'a>> {
+    let each = |statements: &[&'a str], then: &[Request<'a>]| -> Vec<_> {
+        statements.iter().flat_map(|&sql| [&pipeline(&[sql]), then].concat()).collect()
+    };
+    match style {
+        0 => ["BEGIN", a, b, c, "COMMIT"].map(query).to_vec(),
+        1 => ["BEGIN", a, "SAVEPOINT s", b, c, "RELEASE s", "COMMIT"].map(query).to_vec(),
+        2 => each(&["BEGIN", a, b, c, "COMMIT"], &[Sync]),
+        3 => [each(&["BEGIN", a, b, c, "COMMIT"], &[]), vec![Sync]].concat(),
+        4 => [each(&["BEGIN", a, b, c, "COMMIT"], &[Flush]), vec![Sync]].concat(),
+        5 => [each(&[a, b, c], &[]), vec![Sync]].concat(),
+        6 => [each(&[a, b, c], &[Flush]), vec![Sync]].concat(),
+        7 => vec![query(&whole[0])],
+        _ => vec![query(&whole[1])],
+    }
+}
+
+/// Runs `work` while its client is cancelled again and again.
+fn under_fire<T>(cancel: impl Fn() + Send, work: impl FnOnce() -> T) -> T {
+    let done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let done = &done;
+        scope.spawn(move || {
+            while !done.load(Relaxed) {
+                cancel();
+                thread::sleep(Duration::from_millis(20));
+            }
+        });
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
+        done.store(true, Relaxed);
+        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+/// Sends transactions without waiting for any reply, and returns the ids of those that committed.
+fn contend(mut raw: Raw, client: u64) -> Vec<u64> {
+    let (mut random, mut committed) = (StdRng::seed_from_u64(client), Vec::new());
+    for id in (client << 32..).take(budget(150) as usize) {
+        let receipt = |part| format!("INSERT INTO receipt VALUES ({id}, {part})");
+        let update = format!("UPDATE counter SET n = n + 1 WHERE id = {} RETURNING n", id % 2);
+        let mut statements = [receipt(1), receipt(2), update];
+        statements.shuffle(&mut random);
+        let whole = [statements.join(";"), format!("BEGIN; {}; COMMIT", statements.join(";"))];
+        let requests = transaction(
+            random.random_range(0..9),
+            statements.each_ref().map(String::as_str),
+            &whole,
+        );
+        for piece in requests.chunks(random.random_range(1..=requests.len())) {
+            raw.send(piece);
+            // A client that dawdles is there to be pre-empted.
+            thread::sleep(Duration::from_micros(random.random_range(0..2000)));
+        }
+        let ends = requests.iter().filter(|it| matches!(it, Sync | Request::Query { .. }));
+        let replies = ends.map(|_| raw.replies_through("Z")).collect::<Vec<_>>().join(", ");
+        let errors =
+            replies.split(", ").filter(|reply| reply.starts_with("E:")).collect::<Vec<_>>();
+        match errors[..] {
+            [] => {
+                let once =
+                    replies.matches("D:").count() == 1 && replies.matches("INSERT").count() == 2;
+                assert!(
+                    once && replies.ends_with("Z:I") && !replies.contains("ROLLBACK"),
+                    "{replies}"
+                );
+                committed.push(id);
+            }
+            ["E:40001" | "E:40P01" | "E:57014", ..] => {
+                while !raw.query("ROLLBACK").ends_with("Z:I") {}
+            }
+            _ => panic!("{replies}"),
+        }
+    }
+    committed
+}
+
+#[test]
+fn under_conflicts_and_cancels_a_transaction_commits_exactly_if_it_got_no_error() {
+    let group = Group::start_with(3, &["clients.loops=1", "clients.backends_max=3"]);
+    group.run(
+        "CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (0, 0), (1, 0);
+         CREATE TABLE receipt (id bigint, part int); CREATE TABLE t (id int PRIMARY KEY, n int)",
+    );
+    let mut committed: Vec<u64> = thread::scope(|scope| {
+        let connect = |client: u64| Raw::connect(&group.url(1 + client % 3));
+        // These fight over a table of their own, and leave at any point.
+        for (client, url) in (0..CLIENTS).map(|client| (client, group.url(1 + client % 3))) {
+            scope.spawn(move || {
+                let (mut random, mut raw) = (StdRng::seed_from_u64(client), Raw::connect(&url));
+                for _ in 0..budget(100) {
+                    let script = script(&mut random, false);
+                    if random.random_ratio(1, 5) {
+                        raw.write(&script[..random.random_range(0..script.len())]);
+                        raw = Raw::connect(&url);
+                    } else {
+                        assert!(!play(&mut raw, &script, &mut random).contains("closed"));
+                    }
+                }
+            });
+        }
+        let contenders: Vec<_> = (0..2 * CLIENTS)
+            .map(|client| (client, connect(client)))
+            .map(|(client, raw)| {
+                scope.spawn(move || {
+                    under_fire(raw.canceller(client % 2 == 0), || contend(raw, client))
+                })
+            })
+            .collect();
+        contenders.into_iter().flat_map(|it| it.join().unwrap()).collect()
+    });
+    committed.sort_unstable();
+    let session = group.session(1);
+    let stored = session.run("SELECT id, count(*) FROM receipt GROUP BY id ORDER BY id");
+    assert_eq!(stored, committed.iter().map(|id| format!("{id}|2")).collect::<Vec<_>>());
+    assert_eq!(session.number("SELECT sum(n) FROM counter"), committed.len() as i64);
+    eprintln!("{} committed; member 1 had {:?}", committed.len(), group.status(1).gateway.aborts);
+    group.assert_identical();
 }
 
 fn damage(bytes: &mut Vec<u8>, random: &mut StdRng) {

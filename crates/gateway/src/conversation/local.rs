@@ -77,6 +77,10 @@ impl Conversation {
                 put_message(&mut self.output.bytes, backend::PARAMETER_DESCRIPTION, &[NO_TYPES]);
                 self.reply(backend::NO_DATA);
             }
+            // A named portal outlives its BEGIN.
+            Request::Bind { portal: [_, ..], .. } if matches!(control, Control::Begin { .. }) => {
+                return None;
+            }
             Request::Bind { .. } => return self.bind_and_execute(control, message),
             Request::Query { text } => {
                 if !self.execute(control, text, message) {

@@ -14,6 +14,8 @@ mod local;
 mod replies;
 mod requests;
 mod statements;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -326,9 +328,9 @@ impl Conversation {
         }
     }
 
-    /// Whether the session keeps its backend between transactions.
+    /// Whether the session is between transactions, and would keep a backend all the same.
     pub fn is_pinned(&self) -> bool {
-        self.session.pinned
+        self.session.pinned && !self.is_running() && matches!(self.phase, Phase::Serving)
     }
 
     pub fn is_copying(&self) -> bool {

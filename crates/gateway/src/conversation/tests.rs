@@ -1,0 +1,243 @@
+//! Interleavings that a real backend cannot be made to produce on demand. The test plays the
+//! backend, and writes each side's messages as their type bytes.
+
+use interlock_link::{Consistency, HandOff, REPORT_MESSAGE_TYPE, Report, Resume};
+use interlock_replicator::CommitError;
+use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request};
+use interlock_wire::{Frame, Severity, diagnostic_field, put_message};
+use interlock_writeset::{Verdict, codec};
+
+use super::*;
+use crate::errors;
+
+struct Script {
+    conversation: Conversation,
+    conditions: Conditions,
+    idle: Option<Box<Backend>>,
+}
+
+/// Errors are followed by their code, and ReadyForQuery by its status.
+fn drain(outbox: &mut Outbox) -> String {
+    let (mut rest, mut words) = (outbox.writable(), Vec::new());
+    while let Some(frame) = Frame::first(rest, usize::MAX).unwrap() {
+        let detail = match frame.tag() {
+            b'E' => diagnostic_field(frame.body(), b'C').unwrap_or_default(),
+            b'Z' => frame.body(),
+            _ => b"",
+        };
+        words.push(format!("{}{}", char::from(frame.tag()), detail.escape_ascii()));
+        rest = &rest[frame.bytes().len()..];
+    }
+    outbox.wrote(outbox.writable().len());
+    words.join(" ")
+}
+
+impl Script {
+    fn new(consistency: Option<Consistency>) -> Self {
+        let session =
+            Rc::new(Session { state: vec![1], parsing: 0, consistency, retries: 1, pinned: false });
+        let mut backend = Box::new(Backend::new());
+        (backend.session, backend.has_begin) = (Some(session.clone()), true);
+        let (now, standing) = (Duration::from_secs(100), Standing::Online);
+        let mut script = Self {
+            conversation: Conversation::new(Vec::new(), session, Parameters::default(), 1 << 20, 0),
+            conditions: Conditions { now, standing, readable: true, fresh: true, drain: Drain::No },
+            idle: Some(backend),
+        };
+        assert_eq!(script.client_gets(), "ZI");
+        script
+    }
+
+    fn local() -> Self {
+        Self::new(Some(Consistency::Local))
+    }
+
+    /// Plays the pool.
+    fn need(&mut self) -> Need {
+        loop {
+            match self.conversation.advance(&self.conditions) {
+                Need::Backend => self.conversation.lease(self.idle.take().unwrap()),
+                Need::Release => self.idle = Some(self.conversation.release()),
+                need => return need,
+            }
+        }
+    }
+
+    fn client_sends(&mut self, requests: &[Request]) -> Need {
+        let mut bytes = Vec::new();
+        requests.iter().for_each(|request| request.put(&mut bytes));
+        self.conversation.receive_from_client(&bytes);
+        self.need()
+    }
+
+    fn query(&mut self, sql: &str) -> Need {
+        self.client_sends(&[Request::Query { text: sql.as_bytes() }])
+    }
+
+    /// A word is a type byte and then the body, except `i` for a hand-off and `E` with a code.
+    fn backend_says(&mut self, words: &str) -> Need {
+        let mut bytes = Vec::new();
+        for (tag, body) in words.split(' ').map(|word| word.split_at(1)) {
+            match tag.as_bytes()[0] {
+                b'E' => Diagnostic::new(body, "").put(&mut bytes, Severity::Error),
+                b'C' => put_message(&mut bytes, b'C', &[body.as_bytes(), b"\0"]),
+                REPORT_MESSAGE_TYPE => {
+                    let resume = Resume { tag: "COMMIT", ..Resume::default() };
+                    let hand_off =
+                        HandOff { write_set: b"set", tables: Vec::new(), resume, session: None };
+                    put_message(&mut bytes, b'i', &[&codec::encode(&Report::HandOff(hand_off))]);
+                }
+                tag => put_message(&mut bytes, tag, &[body.as_bytes()]),
+            }
+        }
+        bytes.chunks(3).for_each(|piece| self.conversation.receive_from_backend(piece));
+        self.need()
+    }
+
+    fn decide(&mut self, outcome: Result<Verdict, CommitError>) {
+        self.conversation.decided(outcome, self.conditions.now);
+    }
+
+    fn pass_barrier(&mut self) {
+        self.conversation.synchronized(self.conversation.received());
+    }
+
+    fn client_gets(&mut self) -> String {
+        self.need();
+        drain(self.conversation.for_client())
+    }
+
+    fn backend_gets(&mut self) -> String {
+        self.need();
+        self.conversation.for_backend().map(drain).unwrap_or_default()
+    }
+}
+
+const STATEMENT: [Request; 3] = [
+    Request::Parse { name: b"", text: b"UPDATE", types: NO_TYPES },
+    Request::Bind { portal: b"", statement: b"", values: NO_VALUES },
+    Request::Execute { portal: b"", rows_max: 0 },
+];
+
+#[test]
+fn begin_costs_no_backend_and_the_verdict_is_awaited_without_one() {
+    let mut it = Script::local();
+    it.query("BEGIN");
+    assert_eq!((it.client_gets().as_str(), it.idle.is_some()), ("C ZT", true));
+    it.query("UPDATE");
+    assert_eq!(it.backend_gets(), "B E Q");
+    it.backend_says("2 CBEGIN CUPDATE ZT");
+    it.query("COMMIT");
+    assert_eq!((it.client_gets(), it.backend_gets()), ("C ZT".into(), "Q".into()));
+    assert_eq!((it.backend_says("i ZI"), it.idle.is_some()), (Need::Verdict, true));
+    assert_eq!(&*it.conversation.write_set(), b"set");
+
+    it.conversation.cancel();
+    assert_eq!((it.client_gets().as_str(), it.conversation.take_interrupt()), ("", false));
+    it.decide(Ok(Verdict::Commit));
+    assert_eq!(it.client_gets(), "C ZI");
+}
+
+#[test]
+fn replies_are_held_until_the_last_try() {
+    let mut it = Script::local();
+    it.client_sends(&[&STATEMENT[..], &[Request::Flush, Request::Sync]].concat());
+    for _ in 0..2 {
+        assert_eq!(it.backend_gets(), "P B E S");
+        assert_eq!(it.backend_says("1 2 D CUPDATE i EIL000 ZI"), Need::Verdict);
+        assert_eq!(it.client_gets(), "");
+        it.decide(Ok(Verdict::SnapshotTooOld));
+    }
+    assert_eq!(it.client_gets(), "1 2 D C E40001 ZI");
+}
+
+#[test]
+fn a_commit_whose_fate_is_unknown_is_never_run_again() {
+    let mut it = Script::local();
+    it.query("UPDATE");
+    it.backend_gets();
+    it.backend_says("i ZI");
+    it.decide(Err(CommitError::Unknown));
+    assert_eq!(it.client_gets(), "E08007 ZI");
+
+    it.query("UPDATE");
+    it.backend_says("i ZI");
+    it.conversation.terminate(&errors::shutting_down());
+    assert_eq!(it.client_gets(), "E08007");
+}
+
+#[test]
+fn a_request_to_preempt_an_earlier_transaction_is_ignored() {
+    let mut it = Script::local();
+    let now = it.conditions.now;
+    it.query("UPDATE");
+    it.conversation.preempt(now - Duration::from_nanos(1), None, now);
+    assert!(!it.conversation.take_interrupt());
+    it.conversation.preempt(now, None, now);
+    assert!(it.conversation.take_interrupt());
+}
+
+#[test]
+fn a_hand_off_that_outruns_its_preemption_is_not_submitted() {
+    let mut it = Script::local();
+    let now = it.conditions.now;
+    it.query("UPDATE");
+    it.backend_gets();
+    it.conversation.preempt(now, None, now);
+    assert_eq!(it.backend_says("i ZI"), Need::Nothing);
+    assert!(!it.conversation.take_interrupt(), "the signal would hit the second try");
+    assert_eq!((it.client_gets(), it.backend_gets()), ("".into(), "Q".into()));
+}
+
+#[test]
+fn a_cancel_that_hits_the_deferred_begin_still_fails_the_block() {
+    let mut it = Script::local();
+    it.query("BEGIN");
+    it.query("UPDATE");
+    it.client_gets();
+    it.backend_gets();
+    // The backend now skips the Query, and says nothing until it gets a Sync.
+    it.backend_says("2 E57014");
+    assert_eq!(it.backend_gets(), "E S");
+    it.backend_says("ZI");
+    assert_eq!(it.client_gets(), "E57014 ZE");
+}
+
+#[test]
+fn nothing_is_shown_or_submitted_after_a_failed_adoption() {
+    let mut it = Script::local();
+    it.idle.as_mut().unwrap().session = None;
+    it.query("UPDATE");
+    assert_eq!(it.backend_gets(), "F Q");
+    it.conversation.cancel();
+    assert!(!it.conversation.take_interrupt());
+    assert_eq!(it.backend_says("E42704 ZI T D i ZI"), Need::Close);
+    assert_eq!((it.client_gets().as_str(), it.idle.is_some()), ("E42704", false));
+}
+
+#[test]
+fn the_first_transaction_that_reads_is_synchronized_and_later_ones_only_if_stale() {
+    let mut it = Script::new(None);
+    for (sql, replies) in [("SET a = 1", "CSET ZI"), ("SELECT", "CSELECT ZI")] {
+        assert_eq!(it.query(sql), Need::Barrier);
+        it.pass_barrier();
+        it.backend_gets();
+        it.backend_says(replies);
+    }
+    assert_eq!(it.query("SELECT"), Need::Nothing);
+    it.backend_says("CSELECT ZI");
+    it.conditions.fresh = false;
+    assert_eq!(it.query("SELECT"), Need::Barrier);
+}
+
+#[test]
+fn a_barrier_covers_only_what_was_sent_before_it_began() {
+    let mut it = Script::new(Some(Consistency::Synchronized));
+    assert_eq!(it.client_sends(&[Request::Query { text: b"SELECT" }; 2]), Need::Barrier);
+    let received = it.conversation.received();
+    it.query("SELECT");
+    it.conversation.synchronized(received);
+    it.need();
+    assert_eq!(it.backend_says("CSELECT ZI"), Need::Nothing);
+    assert_eq!(it.backend_says("CSELECT ZI"), Need::Barrier);
+}
