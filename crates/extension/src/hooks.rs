@@ -20,6 +20,8 @@ struct Previous {
     executor_end: pg_sys::ExecutorEnd_hook_type,
     object_access: pg_sys::object_access_hook_type,
     planner: pg_sys::planner_hook_type,
+    needs_call_hook: pg_sys::needs_fmgr_hook_type,
+    call_hook: pg_sys::fmgr_hook_type,
     memory_request: pg_sys::shmem_request_hook_type,
     memory_startup: pg_sys::shmem_startup_hook_type,
 }
@@ -29,7 +31,7 @@ static PREVIOUS: Local<Previous> = Local::new(Previous {
     executor_start: None,
     executor_end: None,
     object_access: None,
-    planner: None,
+    planner: None, needs_call_hook: None, call_hook: None,
     memory_request: None,
     memory_startup: None,
 });
@@ -43,6 +45,8 @@ pub fn install() {
             executor_end: pg_sys::ExecutorEnd_hook,
             object_access: pg_sys::object_access_hook,
             planner: pg_sys::planner_hook,
+needs_call_hook: pg_sys::needs_fmgr_hook,
+call_hook: pg_sys::fmgr_hook,
             memory_request: pg_sys::shmem_request_hook,
             memory_startup: pg_sys::shmem_startup_hook,
         });
@@ -50,6 +54,8 @@ pub fn install() {
         pg_sys::ExecutorStart_hook = Some(executor_start);
         pg_sys::object_access_hook = Some(object_access);
         pg_sys::planner_hook = Some(planner);
+pg_sys::needs_fmgr_hook = Some(needs_call_hook);
+pg_sys::fmgr_hook = Some(call_hook);
         pg_sys::ExecutorEnd_hook = Some(executor_end);
         pg_sys::shmem_request_hook = Some(memory_request);
         pg_sys::shmem_startup_hook = Some(memory_startup);
@@ -192,6 +198,30 @@ unsafe extern "C-unwind" fn object_access(
         session::before_function(object);
     }
     schema::on_object_access(access, catalog, object, part);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
+    // SAFETY: this is the argument that the hook was called with.
+    let asks = |next: unsafe extern "C-unwind" fn(_) -> bool| unsafe {
+        pg_guard_ffi_boundary(|| next(function))
+    };
+    schema::event_triggers::is_of_interest(function) || PREVIOUS.get().needs_call_hook.is_some_and(asks)
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn call_hook(
+    event: pg_sys::FmgrHookEventType::Type,
+    function: *mut pg_sys::FmgrInfo,
+    private: *mut pg_sys::Datum,
+) {
+    // SAFETY: these are the arguments that the hook was called with.
+    unsafe {
+        if let Some(next) = PREVIOUS.get().call_hook {
+            pg_guard_ffi_boundary(|| next(event, function, private));
+        }
+        schema::event_triggers::on_call(event, (*function).fn_oid);
+    }
 }
 
 #[pg_guard]

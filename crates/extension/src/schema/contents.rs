@@ -12,9 +12,17 @@ use super::targets::Targets;
 use super::tree::Tree;
 use super::watch::{Effects, watch};
 use super::{claims, temporary};
+use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::{compat, rows, sequences, transaction};
+
+/// A statement is filling a relation, and will be logged only when it has.
+static FILLING: Local<bool> = Local::new(false);
+
+pub fn is_filling() -> bool {
+    FILLING.get()
+}
 
 /// A lock that keeps out this member's writers must keep out the other members' too.
 pub fn lock(utility: &Utility) {
@@ -66,7 +74,7 @@ pub fn push_truncations(tables: &[Class]) {
 pub fn create_as(utility: &Utility) {
     let tree = Tree(utility.node());
     let seen = claims::settled_position();
-    let created = run_watched(utility).created;
+    let created = FILLING.during(true, || run_watched(utility)).created;
     let Some(class) = catalog::replicated(created.iter().copied()).pop() else { return };
     let table = class.0.oid;
     statement::refuse_unlogged();
@@ -119,7 +127,7 @@ pub fn refresh(utility: &Utility) {
     let seen = claims::settled_position();
     // SAFETY: a plain global. The concurrent form's scratch tables are gone when it ends.
     let flags = unsafe { pg_sys::MyXactFlags };
-    run_watched(utility);
+    FILLING.during(true, || run_watched(utility));
     // SAFETY: as above.
     unsafe { pg_sys::MyXactFlags &= flags | !(pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32) };
     let Some(view) = catalog::replicated(Targets::of(tree).relations).pop() else {

@@ -5,6 +5,7 @@ mod alter_table;
 pub mod catalog;
 pub mod claims;
 mod contents;
+pub mod event_triggers;
 mod index;
 mod kinds;
 mod maintenance;
@@ -31,7 +32,8 @@ use crate::settings::is_client;
 pub fn run(utility: &Utility) {
     let is_part = utility.context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND;
     // SAFETY: a plain global.
-    if !is_client() || is_part || unsafe { pg_sys::creating_extension } {
+    let is_scripted = unsafe { pg_sys::creating_extension } && !event_triggers::is_running();
+    if !is_client() || is_part || is_scripted {
         return utility.run();
     }
     match Kind::of(Tree(utility.node())) {

@@ -11,7 +11,7 @@ use super::kinds::command;
 use super::targets::{self, Targets};
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::{Effects, watch};
-use super::{alter_table, claims, contents, index, roles, temporary};
+use super::{alter_table, claims, contents, event_triggers, index, roles, temporary};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
@@ -48,6 +48,7 @@ pub fn define(utility: &Utility) {
     let original = Tree(utility.node());
     refuse_if_nested(original);
     roles::refuse_escalation(original);
+    event_triggers::refuse_firing_on_replicas(original);
     let source = source_text(utility);
     let parsed = parse_again(&source, original);
 
@@ -101,7 +102,14 @@ pub fn define(utility: &Utility) {
     }
 }
 
+/// Rows that the statement's triggers wrote will follow it.
 pub fn push(change: Schema) {
+    if contents::is_filling() {
+        refuse(
+            "cannot replicate a schema change from within a query that fills a table or view",
+            "Run it as a statement of its own.",
+        );
+    }
     transaction::push(&Change::Schema(change));
     transaction::set_alone();
 }
@@ -116,12 +124,17 @@ fn run_tentatively(utility: &Utility) -> Effects {
         effects.created.iter().for_each(|&table| rows::attach(table));
         effects
     };
-    if matches!(tree.tag(), NodeTag::T_CreateExtensionStmt | NodeTag::T_AlterExtensionStmt) {
-        return DEFINING.during(true, || transaction::uncaptured(run));
-    }
+    let is_script =
+        matches!(tree.tag(), NodeTag::T_CreateExtensionStmt | NodeTag::T_AlterExtensionStmt);
     let rows_before = transaction::rows_captured();
-    let effects = DEFINING.during(true, || transaction::excused(run));
-    if transaction::rows_captured() != rows_before {
+    let (effects, triggers) = event_triggers::during(|| {
+        DEFINING.during(true, || match is_script {
+            true => transaction::uncaptured(run),
+            false => transaction::excused(run),
+        })
+    });
+    event_triggers::refuse_entanglement(triggers, if is_script { &[] } else { &effects.created });
+    if transaction::rows_captured() != rows_before + triggers.rows {
         refuse(
             format!("cannot replicate {} that calls a function which writes rows", command(tree)),
             "Write the rows in a statement of their own.",

@@ -29,6 +29,7 @@ tagged! {
     AlterDatabaseSetStmt T_AlterDatabaseSetStmt
     AlterDomainStmt T_AlterDomainStmt
     AlterEnumStmt T_AlterEnumStmt
+    AlterEventTrigStmt T_AlterEventTrigStmt
     AlterFunctionStmt T_AlterFunctionStmt
     AlterObjectDependsStmt T_AlterObjectDependsStmt
     AlterObjectSchemaStmt T_AlterObjectSchemaStmt

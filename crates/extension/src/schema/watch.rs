@@ -55,6 +55,19 @@ pub fn watch(run: impl FnOnce()) -> Effects {
     effects
 }
 
+pub fn is_watching() -> bool {
+    WATCHES.with(|watches| !watches.is_empty())
+}
+
+/// What happens until [`look_back`] is not the statement's own doing.
+pub fn look_away() {
+    WATCHES.with(|watches| watches.push(Effects::default()));
+}
+
+pub fn look_back() {
+    WATCHES.with(Vec::pop);
+}
+
 fn note(change: impl FnOnce(&mut Effects)) {
     WATCHES.with(|watches| watches.last_mut().map(change));
 }
@@ -63,7 +76,7 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
     if catalog == LARGE_OBJECT_CATALOG && access == ObjectAccessType::OAT_POST_CREATE {
         refuse("cannot replicate large objects", "Store the data in a bytea column.");
     }
-    if WATCHES.with(|watches| watches.is_empty()) {
+    if !is_watching() {
         return;
     }
     match access {

@@ -69,6 +69,11 @@ pub fn is_capturing() -> bool {
     CAPTURING.get() && is_client()
 }
 
+/// Turns capture on or off within [`uncaptured`], and returns how it was.
+pub fn set_capturing(is_on: bool) -> bool {
+    CAPTURING.with(|capturing| std::mem::replace(capturing, is_on))
+}
+
 /// Notes a written or locked row, to be read at the next cut.
 pub fn note(event: Event) {
     if !is_capturing() {
@@ -128,11 +133,11 @@ pub fn claim_from(position: Position, claim: Claim, table: &str) {
     with(|transaction| transaction.late_claims.push((position, claim, table.into())));
 }
 
-/// Adds a change. A schema change comes after all rows written so far; if it alters their tables,
-/// they must have been cut before it ran. The order of other changes and rows does not matter.
+/// Adds a change. A schema change must have run within [`excused`], so that it comes after the
+/// rows written before it. Rows that its own triggers wrote follow it.
 pub fn push(change: &Change) {
-    if !matches!(change, Change::Notify(_) | Change::Sequence(_)) {
-        cut();
+    if matches!(change, Change::Schema(_)) && !EXCUSED.get() {
+        guard::check(Occasion::SchemaChange);
     }
     with(|transaction| change.write(&mut transaction.changes));
 }

@@ -1,0 +1,229 @@
+//! Schema changes racing with writes and with each other, on different members.
+
+use std::thread;
+
+use interlock_tests::{Group, Load, eventually, wait_until};
+
+const FIXTURE: &str = "
+    DROP SCHEMA IF EXISTS s, renamed CASCADE; CREATE SCHEMA s;
+    CREATE TYPE s.class AS ENUM ('first'); CREATE DOMAIN s.pence AS int; CREATE TYPE s.leg AS (a int);
+    CREATE FUNCTION s.f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+    CREATE TABLE s.parent (id int PRIMARY KEY); INSERT INTO s.parent VALUES (1);
+    CREATE TABLE s.t (n int, class s.class, price s.pence, leg s.leg); CREATE INDEX ON s.t (s.f(n));
+    INSERT INTO s.t VALUES (1);
+    CREATE TABLE s.parts (n int) PARTITION BY LIST (n); CREATE TABLE s.rest PARTITION OF s.parts DEFAULT";
+
+/// Each write is fine before its schema change, and would not apply or hold after it.
+const RIVALS: [(&str, &str); 15] = [
+    ("INSERT INTO s.t VALUES (1)", "CREATE UNIQUE INDEX ON s.t (n)"),
+    ("INSERT INTO s.t VALUES (0)", "CREATE INDEX ON s.t ((1 / n))"),
+    ("INSERT INTO s.t VALUES (-1)", "ALTER TABLE s.t ADD CHECK (n > 0)"),
+    ("INSERT INTO s.t VALUES (NULL)", "ALTER TABLE s.t ALTER n SET NOT NULL"),
+    ("INSERT INTO s.t VALUES (2)", "ALTER TABLE s.t ADD FOREIGN KEY (n) REFERENCES s.parent"),
+    ("DELETE FROM s.parent", "ALTER TABLE s.t ADD FOREIGN KEY (n) REFERENCES s.parent"),
+    ("INSERT INTO s.t VALUES (100000)", "ALTER TABLE s.t ALTER n TYPE smallint"),
+    ("INSERT INTO s.parts VALUES (5)", "CREATE TABLE s.five PARTITION OF s.parts FOR VALUES IN (5)"),
+    ("INSERT INTO s.t (price) VALUES (-1)", "ALTER DOMAIN s.pence ADD CHECK (VALUE > 0)"),
+    ("UPDATE s.t SET n = 2", "TRUNCATE s.t"),
+    ("UPDATE s.t SET n = 2", "ALTER TABLE s.t RENAME TO u"),
+    ("UPDATE s.t SET n = 2", "DROP TABLE s.t"),
+    ("UPDATE s.t SET n = 2", "ALTER SCHEMA s RENAME TO renamed"),
+    ("UPDATE s.t SET class = 'first'", "ALTER TYPE s.class RENAME VALUE 'first' TO 'premier'"),
+    (
+        "INSERT INTO s.t VALUES (0)",
+        "CREATE OR REPLACE FUNCTION s.f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1 / $1; END'",
+    ),
+];
+
+#[test]
+fn a_write_in_flight_loses_to_a_schema_change() {
+    let group = Group::start(3);
+    let (writer, changer) = (group.synchronized(1), group.synchronized(2));
+    let reshape = ("UPDATE s.t SET leg = ROW(1)", "ALTER TYPE s.leg ADD ATTRIBUTE b int");
+    let index = ("INSERT INTO s.t VALUES (0)", "CREATE INDEX CONCURRENTLY ON s.t ((1 / n))");
+    for (write, change) in RIVALS.into_iter().chain([reshape, index]) {
+        changer.run(FIXTURE);
+        writer.run(&format!("BEGIN; {write}"));
+        changer.run(change);
+        assert_eq!(writer.try_run("COMMIT").expect_err(change).code, "40001", "{change}");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_write_that_comes_while_a_table_is_being_changed_loses_or_is_seen() {
+    let group = Group::start(3);
+    let (writer, changer) = (group.synchronized(1), group.synchronized(2));
+    writer.run("SET interlock.retries = 0");
+    for (write, change) in &RIVALS[..12] {
+        changer.run(FIXTURE);
+        changer.run(&format!("BEGIN; {change}"));
+        let write = writer.try_run(write);
+        let commit = changer.try_run("COMMIT");
+        let codes = [&write, &commit].map(|it| it.as_ref().err().map(|error| &*error.code));
+        assert!(matches!(codes, [Some("40001"), None] | [None, Some("40001")]), "{change}: {codes:?}");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_schema_change_checks_rows_committed_after_its_snapshot() {
+    let group = Group::start(3);
+    let (writer, changer) = (group.synchronized(1), group.synchronized(2));
+    let codes = ["23505", "22012", "23514", "23502", "23503", "23503", "22003", "23514", "23514"];
+    for ((write, change), code) in RIVALS.into_iter().zip(codes) {
+        changer.run(FIXTURE);
+        changer.run("BEGIN; SELECT 1");
+        writer.run(write);
+        changer.fails(change, code);
+        changer.run("ROLLBACK");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn of_two_schema_changes_the_second_loses() {
+    let group = Group::start(3);
+    let (one, other) = (group.synchronized(1), group.synchronized(2));
+    one.run("CREATE TYPE class AS ENUM ('a'); CREATE ROLE clerk; CREATE TABLE t ()");
+    for (first, second) in [
+        ("CREATE TABLE twin ()", "CREATE TABLE twin ()"),
+        ("DROP TYPE class", "CREATE TABLE uses (c class)"),
+        ("DROP ROLE clerk", "GRANT ALL ON t TO clerk"),
+    ] {
+        other.run(&format!("BEGIN; {second}"));
+        one.run(first);
+        other.fails("COMMIT", "40001");
+    }
+    thread::scope(|scope| {
+        for id in group.members() {
+            let session = group.session(id);
+            scope.spawn(move || {
+                for n in 0..10 {
+                    eventually(|| session.try_run(&format!("CREATE TABLE t_{id}_{n} (id serial PRIMARY KEY)")));
+                    eventually(|| session.try_run(&format!("ALTER TABLE t ADD c_{id}_{n} int")));
+                }
+            });
+        }
+    });
+    group.assert_identical();
+}
+
+#[test]
+fn lock_table_keeps_out_the_writers_of_other_members() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (n int)");
+    let (holder, writer) = (group.session(1), group.session(2));
+    writer.run("BEGIN; INSERT INTO ticket VALUES (1)");
+    holder.run("BEGIN; LOCK ticket IN EXCLUSIVE MODE; INSERT INTO ticket SELECT count(*) + 1 FROM ticket");
+    writer.fails("COMMIT", "40001");
+    holder.run("COMMIT");
+
+    holder.run("BEGIN; LOCK ticket; ROLLBACK");
+    eventually(|| writer.try_run("INSERT INTO ticket VALUES (2)"));
+    assert_eq!(group.session(3).run("TABLE ticket ORDER BY 1"), ["1", "2"]);
+}
+
+#[test]
+fn a_busy_table_does_not_starve_a_schema_change() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    let sessions: Vec<_> = group.members().iter().map(|&id| group.synchronized(id)).collect();
+    let changes = [
+        "ALTER TABLE load_account ADD note text",
+        "ALTER TABLE load_receipt ADD at timestamptz NOT NULL DEFAULT now()",
+        "ALTER TABLE load_receipt ADD number bigserial",
+        "ALTER TABLE load_receipt ADD FOREIGN KEY (payer) REFERENCES load_account",
+        "CREATE INDEX by_payee ON load_receipt (payee)",
+        "ALTER TABLE load_receipt ADD CONSTRAINT known CHECK (payee > 0) NOT VALID",
+        "ALTER TABLE load_receipt VALIDATE CONSTRAINT known",
+        "CREATE TABLE refund (receipt bigint REFERENCES load_receipt)",
+        "DROP TABLE refund",
+        "ALTER TABLE load_account ALTER balance TYPE numeric",
+        "BEGIN; LOCK load_account; ALTER TABLE load_account ADD copy numeric;
+         UPDATE load_account SET copy = balance; COMMIT",
+        "CREATE TYPE class AS ENUM ('a'); ALTER TABLE load_account ADD class class DEFAULT 'a'",
+        "ALTER TYPE class RENAME VALUE 'a' TO 'b'",
+        "DROP TYPE class CASCADE",
+        "REINDEX INDEX by_payee",
+        "DROP INDEX by_payee",
+        "VACUUM ANALYZE",
+    ];
+    for (session, change) in sessions.iter().cycle().zip(changes) {
+        load.wait_for_commits(30);
+        session.run("SET interlock.retries = 0");
+        session.run(change);
+    }
+    load.wait_for_commits_on(&group.members(), 30);
+    let repeats = "SELECT count(*) - count(DISTINCT number) FROM load_receipt";
+    assert_eq!(sessions[0].number(repeats), 0);
+    load.finish(&group);
+}
+
+#[test]
+fn writes_go_on_while_an_index_is_built_concurrently() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    // Every build stalls on one old row until the moment that this test names in the gate.
+    group.run(
+        "CREATE SEQUENCE gate;
+         CREATE FUNCTION stalls(id bigint) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS $$
+         BEGIN
+             WHILE id < 0 AND NOT (SELECT is_called FROM public.gate) LOOP PERFORM pg_sleep(0.01); END LOOP;
+             RETURN id;
+         END $$;
+         INSERT INTO load_receipt VALUES (-1)",
+    );
+    let (builder, watcher) = (group.session(1), group.synchronized(2));
+    let build = builder.send("CREATE INDEX CONCURRENTLY slow ON load_receipt (stalls(id))");
+    let validity = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('slow')";
+    wait_until("the index exists", || watcher.run(validity) == ["f"]);
+    load.wait_for_commits_on(&group.members(), 100);
+    watcher.fails("CLUSTER load_receipt USING slow", "0A000");
+    // A member that dies in mid-build starts again.
+    group.kill(3);
+    group.restart(3);
+    assert!(!build.is_answered());
+
+    watcher.run("SELECT setval('gate', 1)");
+    build.wait().unwrap();
+    assert_eq!(builder.run(validity), ["t"]);
+    group.superuser(1).run("CREATE EXTENSION amcheck");
+    for id in group.members() {
+        let session = group.superuser(id);
+        wait_until("the index is valid", || session.run(validity) == ["t"]);
+        eventually(|| session.try_run("SELECT bt_index_check('slow', heapallindexed => true)"));
+    }
+    watcher.run("DELETE FROM load_receipt WHERE id = -1");
+    load.finish(&group);
+}
+
+#[test]
+fn a_concurrent_index_of_any_method_is_complete_or_stays_invalid() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE t AS SELECT n, ARRAY[n] a, int4range(n, n + 1) r FROM generate_series(0, 999) n",
+    );
+    let session = group.session(1);
+    for (method, column, test) in [
+        ("btree", "n", "= 7"),
+        ("hash", "n", "= 7"),
+        ("brin", "n", "= 7"),
+        ("gin", "a", "@> '{7}'"),
+        ("gist", "r", "@> 7"),
+        ("spgist", "r", "@> 7"),
+    ] {
+        session.run(&format!("CREATE INDEX CONCURRENTLY i ON t USING {method} ({column})"));
+        session.run("CREATE INDEX CONCURRENTLY IF NOT EXISTS i ON t (n)");
+        let (reader, query) = (group.session(2), format!("SELECT n FROM t WHERE {column} {test}"));
+        reader.run("SET enable_seqscan = off");
+        let plan = || reader.run(&format!("EXPLAIN {query}")).concat();
+        wait_until("the index is used", || plan().contains("Index"));
+        assert_eq!(reader.run(&query), ["7"], "{method}");
+        session.run("DROP INDEX i");
+    }
+    session.fails("CREATE INDEX CONCURRENTLY i ON t ((1 / n))", "22012");
+    group.session(2).fails("INSERT INTO t VALUES (0)", "22012");
+    group.assert_identical();
+    session.run("DROP INDEX i");
+}

@@ -1,0 +1,140 @@
+//! Sequences behave as on one server where they can, and never repeat a committed value.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::thread;
+
+use futures_util::SinkExt;
+use interlock_tests::{Group, block_on, eventually, wait_until};
+
+/// No unique index, so that a repeat would be stored and found.
+const TICKETS: &str = "CREATE TABLE ticket (a serial, b bigint GENERATED ALWAYS AS IDENTITY, n int)";
+const REPEATS: &str = "SELECT count(*) - count(DISTINCT a), count(*) - count(DISTINCT b) FROM ticket";
+
+#[test]
+fn one_member_counts_without_gaps() {
+    let group = Group::start(3);
+    group.run(TICKETS);
+    let session = group.session(2);
+    for n in 1..=3 {
+        let drawn = session.value("INSERT INTO ticket DEFAULT VALUES RETURNING a, b");
+        assert_eq!(drawn, format!("{n}|{n}"));
+        assert_eq!(session.value("SELECT currval('ticket_a_seq'), lastval()"), drawn);
+    }
+    group.session(2).fails("SELECT lastval()", "55000");
+    session.run("INSERT INTO ticket (n) SELECT generate_series(4, 5000)");
+    session.run("INSERT INTO ticket (n) VALUES (5001), (5002)");
+    session.run("MERGE INTO ticket USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT (n) VALUES (5003)");
+    session.run("WITH new AS (INSERT INTO ticket (n) VALUES (5004)) SELECT");
+    let copied = block_on(async {
+        let mut sink = std::pin::pin!(session.client().copy_in("COPY ticket (n) FROM STDIN").await?);
+        sink.send(&b"5005\n5006\n"[..]).await?;
+        sink.finish().await
+    });
+    assert_eq!(copied.unwrap(), 2);
+    assert_eq!(session.value("SELECT count(*) FROM ticket WHERE a = n AND b = n"), "5003");
+    // Had any of those bypassed the lease, this member would repeat it.
+    assert!(group.session(3).number("INSERT INTO ticket DEFAULT VALUES RETURNING b") > 5006);
+
+    session.run("DISCARD SEQUENCES");
+    session.fails("SELECT currval('ticket_a_seq')", "55000");
+    session.fails("BEGIN READ ONLY; SELECT nextval('ticket_a_seq')", "25006");
+}
+
+#[test]
+fn setval_and_restart_reach_every_member() {
+    let group = Group::start(3);
+    group.run("CREATE SEQUENCE s");
+    let sessions = [1, 2, 3].map(|id| group.synchronized(id));
+    let next = |member: usize| sessions[member].number("SELECT nextval('s')");
+    let lease_everywhere = || (0..30).for_each(|turn| _ = next(turn / 10));
+
+    lease_everywhere();
+    sessions[0].run("BEGIN; SELECT setval('s', 1000); ROLLBACK");
+    assert_eq!([next(1), next(2), next(0)], [1001, 1002, 1003]);
+    lease_everywhere();
+    sessions[1].run("SELECT setval('s', 7, false)");
+    assert_eq!(next(2), 7);
+    lease_everywhere();
+    sessions[2].run("BEGIN; ALTER SEQUENCE s RESTART WITH 1; SELECT nextval('s'); ROLLBACK");
+    assert!(next(2) > 7);
+    sessions[2].run("ALTER SEQUENCE s RESTART WITH 3 INCREMENT BY -1 MAXVALUE 3");
+    assert_eq!([next(0), next(1), next(2)], [3, 2, 1]);
+    sessions[0].fails("SELECT nextval('s')", "2200H");
+    sessions[0].fails("SELECT setval('s', 4)", "22003");
+    sessions[0].run("ALTER SEQUENCE s CYCLE");
+    assert_eq!(next(1), 3);
+}
+
+#[test]
+fn values_drawn_in_the_transaction_that_changed_the_sequence_are_not_repeated() {
+    let group = Group::start(3);
+    let (first, second) = (group.synchronized(1), group.synchronized(2));
+    for (transaction, sequence) in [
+        ("CREATE SCHEMA a; CREATE SEQUENCE a.s; SELECT nextval('a.s'), nextval('a.s')", "a.s"),
+        ("ALTER SEQUENCE a.s RESTART WITH 100; SELECT nextval('a.s')", "a.s"),
+        ("ALTER SEQUENCE a.s RENAME TO t; SELECT max(nextval('a.t')) FROM generate_series(1, 99)", "a.t"),
+        ("ALTER SCHEMA a RENAME TO b; SELECT max(nextval('b.t')) FROM generate_series(1, 99)", "b.t"),
+        ("SAVEPOINT p; DROP SEQUENCE b.t; ROLLBACK TO p; SELECT setval('b.t', 5000)", "b.t"),
+        (
+            "CREATE SEQUENCE u; SAVEPOINT p; SELECT setval('u', 50); CREATE TABLE x (); ROLLBACK TO p;
+             ALTER SEQUENCE u MINVALUE 50 START 50; SELECT nextval('u')",
+            "u",
+        ),
+    ] {
+        let drawn = first.run(&format!("BEGIN; {transaction}; COMMIT")).pop().unwrap();
+        let drawn: i64 = drawn.rsplit('|').next().unwrap().parse().unwrap();
+        assert_eq!(second.number(&format!("SELECT nextval('{sequence}')")), drawn + 1, "{transaction}");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn no_value_repeats_across_members_crashes_and_lost_disks() {
+    let group = Group::start(3);
+    group.run(TICKETS);
+    let (stop, commits) = (AtomicBool::new(false), [0, 1, 2].map(|_| AtomicU64::new(0)));
+    let sell_on_all = || {
+        for count in &commits {
+            let wanted = count.load(SeqCst) + 100;
+            wait_until("each member has sold more", || count.load(SeqCst) >= wanted);
+        }
+    };
+    struct Stop<'a>(&'a AtomicBool);
+    impl Drop for Stop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, SeqCst);
+        }
+    }
+    thread::scope(|scope| {
+        let _stop = Stop(&stop);
+        for id in [1, 2, 3, 1, 2, 3] {
+            let (url, stop, count) = (group.url(id), &stop, &commits[id as usize - 1]);
+            scope.spawn(move || {
+                let connect = || interlock_tests::Session::connect(&url).map(Some);
+                while let Some(session) = eventually(|| if stop.load(SeqCst) { Ok(None) } else { connect() }) {
+                    let sell = "INSERT INTO ticket (n) VALUES (1), (2), (3)";
+                    while !stop.load(SeqCst) && session.try_run(sell).is_ok() {
+                        count.fetch_add(1, SeqCst);
+                    }
+                }
+            });
+        }
+        sell_on_all();
+        group.kill_postgres(1);
+        sell_on_all();
+        let leader = group.leader();
+        group.kill(leader);
+        group.restart(leader);
+        sell_on_all();
+        group.wipe(2);
+        group.restart(2);
+        sell_on_all();
+        eventually(|| group.try_session(3)?.try_run("ALTER SEQUENCE ticket_a_seq INCREMENT BY 2"));
+        sell_on_all();
+        group.members().into_iter().for_each(|id| group.kill(id));
+        group.members().into_iter().for_each(|id| group.restart(id));
+        sell_on_all();
+    });
+    assert_eq!(group.session(1).value(REPEATS), "0|0");
+    group.assert_identical();
+}
