@@ -13,12 +13,16 @@ fn log_in(group: &Group, id: u64, role: &str, password: &str) -> Session {
 #[test]
 fn a_password_works_everywhere_and_never_reaches_the_log() {
     let group = Group::start(3);
-    group.run("CREATE ROLE clerk ENCRYPTED PASSWORD /* ; */ 'first-secret' LOGIN VALID UNTIL 'infinity'");
-    log_in(&group, 2, "clerk", "first-secret").run("ALTER ROLE SESSION_USER PASSWORD 'second-secret'");
+    group.run(
+        "CREATE ROLE clerk ENCRYPTED PASSWORD /* ; */ 'first-secret' LOGIN VALID UNTIL 'infinity'",
+    );
+    log_in(&group, 2, "clerk", "first-secret")
+        .run("ALTER ROLE SESSION_USER PASSWORD 'second-secret'");
     log_in(&group, 3, "clerk", "second-secret").run("SELECT 1");
     group.assert_identical();
 
-    let files = fs::read_dir(group.data_dir(1).join("log")).unwrap().map(|file| file.unwrap().path());
+    let files =
+        fs::read_dir(group.data_dir(1).join("log")).unwrap().map(|file| file.unwrap().path());
     let log: Vec<u8> = files.flat_map(|file| fs::read(file).unwrap_or_default()).collect();
     let holds = |text: &str| log.windows(text.len()).any(|bytes| bytes == text.as_bytes());
     assert!(holds("SCRAM-SHA-256$") && !holds("-secret"));
@@ -37,12 +41,15 @@ fn grants_and_row_security_hold_on_every_member() {
          CREATE FUNCTION make() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'CREATE TABLE desk.made ()'",
     );
     let clerk = log_in(&group, 2, "clerk", "p");
-    clerk.run("SET ROLE staff; INSERT INTO note DEFAULT VALUES; CREATE TABLE desk.mine (); SELECT make()");
+    clerk.run(
+        "SET ROLE staff; INSERT INTO note DEFAULT VALUES; CREATE TABLE desk.mine (); SELECT make()",
+    );
     assert_eq!(clerk.run("SELECT author FROM note"), ["staff"]);
     for denied in ["DROP TABLE note", "SELECT nextval('secret')", "SELECT setval('secret', 5)"] {
         clerk.fails(denied, "42501");
     }
-    let owners = "SELECT tableowner = 'staff' FROM pg_tables WHERE schemaname = 'desk' ORDER BY tablename";
+    let owners =
+        "SELECT tableowner = 'staff' FROM pg_tables WHERE schemaname = 'desk' ORDER BY tablename";
     assert_eq!(group.session(3).run(owners), ["f", "t"]);
     group.run("REVOKE SELECT ON note FROM staff");
     log_in(&group, 3, "clerk", "p").fails("TABLE note", "42501");

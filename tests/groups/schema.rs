@@ -100,33 +100,58 @@ fn values_that_would_differ_between_members_are_computed_once() {
     // What the transaction saw is what every member must hold.
     for (statement, table) in [
         ("ALTER TABLE t ADD a timestamptz NOT NULL DEFAULT now()", "t"),
-        ("ALTER TABLE t ADD b text DEFAULT 'now'::timestamptz::text, ADD u text DEFAULT session_user", "t"),
+        (
+            "ALTER TABLE t ADD b text DEFAULT 'now'::timestamptz::text, ADD u text DEFAULT session_user",
+            "t",
+        ),
         ("ALTER TABLE t ADD c int NOT NULL DEFAULT pg_backend_pid()", "t"),
         ("ALTER TABLE parts ADD c int DEFAULT pg_backend_pid()", "parts"),
-        ("SET app.tenant = 'x'; ALTER TABLE t ADD d text DEFAULT current_setting('app.tenant')", "t"),
-        ("ALTER TABLE t ADD e uuid DEFAULT gen_random_uuid() UNIQUE, ADD f text DEFAULT current_setting('app.tenant')", "t"),
+        (
+            "SET app.tenant = 'x'; ALTER TABLE t ADD d text DEFAULT current_setting('app.tenant')",
+            "t",
+        ),
+        (
+            "ALTER TABLE t ADD e uuid DEFAULT gen_random_uuid() UNIQUE, ADD f text DEFAULT current_setting('app.tenant')",
+            "t",
+        ),
         ("ALTER TABLE t ADD g serial", "t"),
         ("ALTER TABLE t ADD h bigint GENERATED ALWAYS AS IDENTITY", "t"),
         ("ALTER TABLE t ALTER v TYPE text USING ctid::text || xmin", "t"),
         ("ALTER TABLE t ALTER id TYPE bigint USING id + (random() * 0)::int", "t"),
         ("ALTER TABLE t ADD CHECK (current_setting('app.tenant') = 'x')", "t"),
-        ("ALTER TABLE t ADD CONSTRAINT late CHECK (current_setting('app.tenant') = 'x') NOT VALID", "t"),
+        (
+            "ALTER TABLE t ADD CONSTRAINT late CHECK (current_setting('app.tenant') = 'x') NOT VALID",
+            "t",
+        ),
         ("ALTER TABLE t VALIDATE CONSTRAINT late", "t"),
-        ("CREATE TABLE copy WITH (fillfactor = 70) AS SELECT random(), v COLLATE \"C\" FROM t", "copy"),
+        (
+            "CREATE TABLE copy WITH (fillfactor = 70) AS SELECT random(), v COLLATE \"C\" FROM t",
+            "copy",
+        ),
         ("SELECT clock_timestamp() AS \"At\" INTO moment", "moment"),
-        ("DO $$ DECLARE n int := 3; BEGIN CREATE TABLE few AS SELECT random() LIMIT n; END $$", "few"),
-        ("CREATE MATERIALIZED VIEW luck AS SELECT id, random() FROM t; CREATE UNIQUE INDEX ON luck (id)", "luck"),
+        (
+            "DO $$ DECLARE n int := 3; BEGIN CREATE TABLE few AS SELECT random() LIMIT n; END $$",
+            "few",
+        ),
+        (
+            "CREATE MATERIALIZED VIEW luck AS SELECT id, random() FROM t; CREATE UNIQUE INDEX ON luck (id)",
+            "luck",
+        ),
         ("REFRESH MATERIALIZED VIEW luck", "luck"),
         ("REFRESH MATERIALIZED VIEW CONCURRENTLY luck", "luck"),
     ] {
-        let (session, rows) = (group.session(1), format!("SELECT r::text FROM {table} r ORDER BY 1"));
+        let (session, rows) =
+            (group.session(1), format!("SELECT r::text FROM {table} r ORDER BY 1"));
         let seen = session.run(&format!("BEGIN; SET app.tenant = 'x'; {statement}; {rows}"));
         session.run("COMMIT");
         assert_eq!(group.session(2).run(&rows), seen, "{statement}");
     }
     let session = group.session(3);
     session.run("SET app.tenant = 'x'; REFRESH MATERIALIZED VIEW luck WITH NO DATA");
-    assert_eq!(session.value("INSERT INTO t (id) VALUES (0) RETURNING g, h, d, c = pg_backend_pid()"), "51|51|x|t");
+    assert_eq!(
+        session.value("INSERT INTO t (id) VALUES (0) RETURNING g, h, d, c = pg_backend_pid()"),
+        "51|51|x|t"
+    );
     group.session(2).fails("TABLE luck", "55000");
     group.assert_identical();
 }
@@ -155,17 +180,27 @@ fn triggers_on_truncation_and_on_schema_changes_run_once() {
     session.run("CREATE TABLE copy AS SELECT 1 AS n");
     session.fails("ALTER TABLE audit ADD more int", "0A000");
     let session = group.session(3);
-    assert_eq!(session.run("SELECT what FROM audit ORDER BY 1"), ["ALTER TABLE", "CREATE TABLE AS", "TRUNCATE"]);
-    assert_eq!(session.value("INSERT INTO t DEFAULT VALUES RETURNING id, (SELECT count(*) FROM child)"), "1|0");
+    assert_eq!(
+        session.run("SELECT what FROM audit ORDER BY 1"),
+        ["ALTER TABLE", "CREATE TABLE AS", "TRUNCATE"]
+    );
+    assert_eq!(
+        session.value("INSERT INTO t DEFAULT VALUES RETURNING id, (SELECT count(*) FROM child)"),
+        "1|0"
+    );
     group.assert_identical();
 }
 
 #[test]
 fn every_member_gets_statistics() {
     let group = Group::start(3);
-    group.run("CREATE TABLE t WITH (autovacuum_enabled = false) AS SELECT generate_series(1, 1000) n");
+    group.run(
+        "CREATE TABLE t WITH (autovacuum_enabled = false) AS SELECT generate_series(1, 1000) n",
+    );
     group.session(1).run("VACUUM ANALYZE t");
-    group.session(2).run("BEGIN; CREATE TABLE u WITH (autovacuum_enabled = false) AS TABLE t; ANALYZE u; COMMIT");
+    group.session(2).run(
+        "BEGIN; CREATE TABLE u WITH (autovacuum_enabled = false) AS TABLE t; ANALYZE u; COMMIT",
+    );
     for id in group.members() {
         let session = group.session(id);
         let analyzed = "SELECT count(*) FROM pg_stats WHERE tablename IN ('t', 'u')";
@@ -238,7 +273,8 @@ fn what_cannot_be_replicated_is_refused() {
          CREATE TRIGGER refill AFTER TRUNCATE ON child EXECUTE FUNCTION refill()",
     );
     let session = group.superuser(1);
-    let capture = "SELECT tgname FROM pg_trigger WHERE tgrelid = 't'::regclass AND tgconstraint = 0";
+    let capture =
+        "SELECT tgname FROM pg_trigger WHERE tgrelid = 't'::regclass AND tgconstraint = 0";
     let capture = session.value(capture);
     let refused = [
         "CREATE DATABASE other",

@@ -22,7 +22,10 @@ const RIVALS: [(&str, &str); 15] = [
     ("INSERT INTO s.t VALUES (2)", "ALTER TABLE s.t ADD FOREIGN KEY (n) REFERENCES s.parent"),
     ("DELETE FROM s.parent", "ALTER TABLE s.t ADD FOREIGN KEY (n) REFERENCES s.parent"),
     ("INSERT INTO s.t VALUES (100000)", "ALTER TABLE s.t ALTER n TYPE smallint"),
-    ("INSERT INTO s.parts VALUES (5)", "CREATE TABLE s.five PARTITION OF s.parts FOR VALUES IN (5)"),
+    (
+        "INSERT INTO s.parts VALUES (5)",
+        "CREATE TABLE s.five PARTITION OF s.parts FOR VALUES IN (5)",
+    ),
     ("INSERT INTO s.t (price) VALUES (-1)", "ALTER DOMAIN s.pence ADD CHECK (VALUE > 0)"),
     ("UPDATE s.t SET n = 2", "TRUNCATE s.t"),
     ("UPDATE s.t SET n = 2", "ALTER TABLE s.t RENAME TO u"),
@@ -61,7 +64,10 @@ fn a_write_that_comes_while_a_table_is_being_changed_loses_or_is_seen() {
         let write = writer.try_run(write);
         let commit = changer.try_run("COMMIT");
         let codes = [&write, &commit].map(|it| it.as_ref().err().map(|error| &*error.code));
-        assert!(matches!(codes, [Some("40001"), None] | [None, Some("40001")]), "{change}: {codes:?}");
+        assert!(
+            matches!(codes, [Some("40001"), None] | [None, Some("40001")]),
+            "{change}: {codes:?}"
+        );
     }
     group.assert_identical();
 }
@@ -100,7 +106,9 @@ fn of_two_schema_changes_the_second_loses() {
             let session = group.session(id);
             scope.spawn(move || {
                 for n in 0..10 {
-                    eventually(|| session.try_run(&format!("CREATE TABLE t_{id}_{n} (id serial PRIMARY KEY)")));
+                    eventually(|| {
+                        session.try_run(&format!("CREATE TABLE t_{id}_{n} (id serial PRIMARY KEY)"))
+                    });
                     eventually(|| session.try_run(&format!("ALTER TABLE t ADD c_{id}_{n} int")));
                 }
             });
@@ -115,7 +123,9 @@ fn lock_table_keeps_out_the_writers_of_other_members() {
     group.run("CREATE TABLE ticket (n int)");
     let (holder, writer) = (group.session(1), group.session(2));
     writer.run("BEGIN; INSERT INTO ticket VALUES (1)");
-    holder.run("BEGIN; LOCK ticket IN EXCLUSIVE MODE; INSERT INTO ticket SELECT count(*) + 1 FROM ticket");
+    holder.run(
+        "BEGIN; LOCK ticket IN EXCLUSIVE MODE; INSERT INTO ticket SELECT count(*) + 1 FROM ticket",
+    );
     writer.fails("COMMIT", "40001");
     holder.run("COMMIT");
 

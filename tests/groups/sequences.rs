@@ -7,8 +7,10 @@ use futures_util::SinkExt;
 use interlock_tests::{Group, block_on, eventually, wait_until};
 
 /// No unique index, so that a repeat would be stored and found.
-const TICKETS: &str = "CREATE TABLE ticket (a serial, b bigint GENERATED ALWAYS AS IDENTITY, n int)";
-const REPEATS: &str = "SELECT count(*) - count(DISTINCT a), count(*) - count(DISTINCT b) FROM ticket";
+const TICKETS: &str =
+    "CREATE TABLE ticket (a serial, b bigint GENERATED ALWAYS AS IDENTITY, n int)";
+const REPEATS: &str =
+    "SELECT count(*) - count(DISTINCT a), count(*) - count(DISTINCT b) FROM ticket";
 
 #[test]
 fn one_member_counts_without_gaps() {
@@ -26,7 +28,8 @@ fn one_member_counts_without_gaps() {
     session.run("MERGE INTO ticket USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT (n) VALUES (5003)");
     session.run("WITH new AS (INSERT INTO ticket (n) VALUES (5004)) SELECT");
     let copied = block_on(async {
-        let mut sink = std::pin::pin!(session.client().copy_in("COPY ticket (n) FROM STDIN").await?);
+        let mut sink =
+            std::pin::pin!(session.client().copy_in("COPY ticket (n) FROM STDIN").await?);
         sink.send(&b"5005\n5006\n"[..]).await?;
         sink.finish().await
     });
@@ -111,7 +114,9 @@ fn no_value_repeats_across_members_crashes_and_lost_disks() {
             let (url, stop, count) = (group.url(id), &stop, &commits[id as usize - 1]);
             scope.spawn(move || {
                 let connect = || interlock_tests::Session::connect(&url).map(Some);
-                while let Some(session) = eventually(|| if stop.load(SeqCst) { Ok(None) } else { connect() }) {
+                while let Some(session) =
+                    eventually(|| if stop.load(SeqCst) { Ok(None) } else { connect() })
+                {
                     let sell = "INSERT INTO ticket (n) VALUES (1), (2), (3)";
                     while !stop.load(SeqCst) && session.try_run(sell).is_ok() {
                         count.fetch_add(1, SeqCst);

@@ -31,7 +31,9 @@ static PREVIOUS: Local<Previous> = Local::new(Previous {
     executor_start: None,
     executor_end: None,
     object_access: None,
-    planner: None, needs_call_hook: None, call_hook: None,
+    planner: None,
+    needs_call_hook: None,
+    call_hook: None,
     memory_request: None,
     memory_startup: None,
 });
@@ -45,8 +47,8 @@ pub fn install() {
             executor_end: pg_sys::ExecutorEnd_hook,
             object_access: pg_sys::object_access_hook,
             planner: pg_sys::planner_hook,
-needs_call_hook: pg_sys::needs_fmgr_hook,
-call_hook: pg_sys::fmgr_hook,
+            needs_call_hook: pg_sys::needs_fmgr_hook,
+            call_hook: pg_sys::fmgr_hook,
             memory_request: pg_sys::shmem_request_hook,
             memory_startup: pg_sys::shmem_startup_hook,
         });
@@ -54,8 +56,8 @@ call_hook: pg_sys::fmgr_hook,
         pg_sys::ExecutorStart_hook = Some(executor_start);
         pg_sys::object_access_hook = Some(object_access);
         pg_sys::planner_hook = Some(planner);
-pg_sys::needs_fmgr_hook = Some(needs_call_hook);
-pg_sys::fmgr_hook = Some(call_hook);
+        pg_sys::needs_fmgr_hook = Some(needs_call_hook);
+        pg_sys::fmgr_hook = Some(call_hook);
         pg_sys::ExecutorEnd_hook = Some(executor_end);
         pg_sys::shmem_request_hook = Some(memory_request);
         pg_sys::shmem_startup_hook = Some(memory_startup);
@@ -206,7 +208,8 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     let asks = |next: unsafe extern "C-unwind" fn(_) -> bool| unsafe {
         pg_guard_ffi_boundary(|| next(function))
     };
-    schema::event_triggers::is_of_interest(function) || PREVIOUS.get().needs_call_hook.is_some_and(asks)
+    schema::event_triggers::is_of_interest(function)
+        || PREVIOUS.get().needs_call_hook.is_some_and(asks)
 }
 
 #[pg_guard]

@@ -30,7 +30,8 @@ pub fn is_running() -> bool {
 /// Whether PostgreSQL should tell [`on_call`] about calls of this function.
 pub fn is_of_interest(function: Oid) -> bool {
     // SAFETY: the function is about to be called, so it exists.
-    watch::is_watching() && unsafe { pg_sys::get_func_rettype(function) } == pg_sys::EVENT_TRIGGEROID
+    watch::is_watching()
+        && unsafe { pg_sys::get_func_rettype(function) } == pg_sys::EVENT_TRIGGEROID
 }
 
 pub fn on_call(event: FmgrHookEventType::Type, function: Oid) {
@@ -46,7 +47,8 @@ pub fn on_call(event: FmgrHookEventType::Type, function: Oid) {
         transaction::set_capturing(was_capturing);
         watch::look_back();
         let rows = transaction::rows_captured() - rows_before;
-        TOTALS.with(|totals| *totals = Activity { runs: totals.runs + 1, rows: totals.rows + rows });
+        TOTALS
+            .with(|totals| *totals = Activity { runs: totals.runs + 1, rows: totals.rows + rows });
     }
 }
 

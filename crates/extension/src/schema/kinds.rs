@@ -93,7 +93,9 @@ impl Kind {
             | T_GrantRoleStmt
             | T_DropOwnedStmt
             | T_ReassignOwnedStmt
-            | T_CreateEventTrigStmt | T_AlterEventTrigStmt | T_AlterDatabaseSetStmt => Self::Definition,
+            | T_CreateEventTrigStmt
+            | T_AlterEventTrigStmt
+            | T_AlterDatabaseSetStmt => Self::Definition,
 
             T_AlterSystemStmt => unsupported(tree, "Edit each member's configuration file."),
             T_CreateTableSpaceStmt
