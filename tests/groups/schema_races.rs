@@ -88,6 +88,20 @@ fn a_schema_change_checks_rows_committed_after_its_snapshot() {
 }
 
 #[test]
+fn a_validation_does_not_stop_writers_and_is_not_repeated_on_their_rows() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE t (at timestamptz); ALTER TABLE t ADD CONSTRAINT past CHECK (at <= now()) NOT VALID");
+    let changer = group.session(1);
+    changer.run("BEGIN; ALTER TABLE t VALIDATE CONSTRAINT past");
+    // By the changer's clock, this row lies in the future.
+    group.session(2).run("INSERT INTO t VALUES (now())");
+    changer.run("COMMIT");
+    let is_valid = "SELECT convalidated FROM pg_constraint WHERE conname = 'past'";
+    assert_eq!(group.session(3).value(is_valid), "t");
+    group.assert_identical();
+}
+
+#[test]
 fn of_two_schema_changes_the_second_loses() {
     let group = Group::start(3);
     let (one, other) = (group.synchronized(1), group.synchronized(2));

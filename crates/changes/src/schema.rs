@@ -51,6 +51,8 @@ pub struct Statement {
     pub statement_start: i64,
     /// Added columns whose default must not be evaluated again, each with the value it gave.
     pub fills: Vec<(String, Option<String>)>,
+    /// Constraints that it found to hold, by table and name. They must not be checked again.
+    pub validated: Vec<(Name, String)>,
 }
 
 /// A sequence's new state, as `setval` takes it.

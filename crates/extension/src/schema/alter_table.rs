@@ -10,6 +10,7 @@ use pgrx::pg_sys::{self, AlterTableType, ConstrType, Oid};
 use super::catalog::{self, Class, null};
 use super::targets::{self, Targets};
 use super::tree::{self, Tree, all, c_text, each, word};
+use super::validation::Pending;
 use super::watch::Effects;
 use crate::error::refuse;
 
@@ -86,6 +87,7 @@ pub struct Before {
     tables: Vec<Class>,
     /// Columns that it will add, rather than skip because they exist.
     new_columns: Vec<String>,
+    pub pending_constraints: Pending,
 }
 
 impl Before {
@@ -105,7 +107,9 @@ impl Before {
         let new_columns = added_columns(tree).filter(is_new).map(|it| word(it.colname).into());
         let mut tables = catalog::replicated(family.iter().copied());
         tables.retain(|table| table.is(pg_sys::RELKIND_RELATION));
-        Some(Self { family, tables, new_columns: new_columns.collect() })
+        let validates = has(tree, AlterTableType::AT_ValidateConstraint);
+        let pending_constraints = if validates { Pending::on(&family) } else { Pending::default() };
+        Some(Self { family, tables, new_columns: new_columns.collect(), pending_constraints })
     }
 
     /// Records the defaults that must not be evaluated again. Returns the tables that appliers
@@ -131,7 +135,8 @@ impl Before {
 
         let file = |table: &Class| Class::of(table.0.oid).map(|now| now.0.relfilenode);
         let rewritten = self.tables.iter().any(|table| file(table) != Some(table.0.relfilenode));
-        if !(rewritten || has(tree, AT_AlterColumnType) || has(tree, AT_ValidateConstraint)) {
+        let validates_new = has(tree, AT_ValidateConstraint) && has(tree, AT_AddConstraint);
+        if !(rewritten || has(tree, AT_AlterColumnType) || validates_new) {
             return Vec::new();
         }
         let mut tables = self.family;

@@ -72,6 +72,12 @@ pub fn row<Form>(cache: SysCacheIdentifier::Type, key: Oid) -> Option<Form> {
     with_row(cache, key, |tuple| unsafe { pg_sys::GETSTRUCT(tuple).cast::<Form>().read() })
 }
 
+/// A copy of a row that is known to exist, to change and write back.
+pub fn copy_of_row(cache: SysCacheIdentifier::Type, key: Oid) -> pg_sys::HeapTuple {
+    // SAFETY: the tuple is pinned while it is copied.
+    with_row(cache, key, |row| unsafe { pg_sys::heap_copytuple(row) }).expect("the row exists")
+}
+
 /// The relation that a `RangeVar` names, without locking it.
 pub fn resolve(name: Tree) -> Option<Oid> {
     let name = name.get::<pg_sys::RangeVar>()?;

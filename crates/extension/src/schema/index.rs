@@ -145,8 +145,7 @@ fn set_valid(index: Oid, valid: bool) {
     let indexes = catalog::open(pg_sys::IndexRelationId, pg_sys::RowExclusiveLock);
     // SAFETY: the index exists and is locked; we change our own copy of its row.
     unsafe {
-        let (cache, none) = (SysCacheIdentifier::INDEXRELID as _, pg_sys::Datum::null());
-        let row = pg_sys::SearchSysCacheCopy(cache, index.into(), none, none, none);
+        let row = catalog::copy_of_row(SysCacheIdentifier::INDEXRELID, index);
         let form = &mut *pg_sys::GETSTRUCT(row).cast::<pg_sys::FormData_pg_index>();
         (form.indisvalid, form.indcheckxmin) = (valid, valid);
         pg_sys::CatalogTupleUpdate(indexes.as_ptr(), &mut (*row).t_self, row);

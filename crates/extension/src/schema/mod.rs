@@ -15,6 +15,7 @@ mod statement;
 mod targets;
 mod temporary;
 pub mod tree;
+mod validation;
 mod watch;
 pub mod worker;
 

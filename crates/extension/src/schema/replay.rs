@@ -11,7 +11,7 @@ use super::catalog::{self, null};
 use super::statement::{as_role, lock_on_role, stored_settings};
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::watch;
-use super::{alter_table, index, temporary};
+use super::{alter_table, index, temporary, validation};
 use crate::rows;
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
@@ -97,6 +97,7 @@ pub fn subtransaction<R>(run: impl FnOnce() -> R, keep: impl FnOnce(&R) -> bool)
 }
 
 fn run(statement: &Statement) {
+    validation::mark_valid(&statement.validated);
     let mut settings = vec![
         // Bodies were checked once, and may refer to their author's temporary tables.
         ("check_function_bodies", "off"),

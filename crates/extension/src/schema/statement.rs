@@ -83,7 +83,10 @@ pub fn define(utility: &Utility) {
 
     roles::conceal_password(&mut statement, parsed);
     let reloaded = match before {
-        Some(before) => before.values_to_ship(original, &effects, &mut statement),
+        Some(before) => {
+            statement.validated = before.pending_constraints.now_valid();
+            before.values_to_ship(original, &effects, &mut statement)
+        }
         None => {
             refuse_impure(original, &effects);
             Vec::new()
@@ -92,7 +95,9 @@ pub fn define(utility: &Utility) {
     contents::push_truncations(&reloaded);
     push(Schema::Statement(Box::new(statement)));
     reloaded.iter().for_each(|table| rows::capture_all(table.0.oid));
-    sequences::private::note_changed(&effects.created);
+    if !reloaded.is_empty() {
+        sequences::private::note_changed(&effects.created);
+    }
 
     claims::claim_schema(seen);
     claims::claim_former_names(&effects);
@@ -217,6 +222,7 @@ pub fn describe(text: String, tree: Tree) -> Statement {
             transaction_start: pg_sys::GetCurrentTransactionStartTimestamp(),
             statement_start: pg_sys::GetCurrentStatementStartTimestamp(),
             fills: Vec::new(),
+            validated: Vec::new(),
         }
     }
 }
