@@ -74,7 +74,7 @@ fn a_replayed_statement_cannot_become_the_superuser() {
                  BEGIN EXECUTE escape; EXCEPTION WHEN insufficient_privilege THEN CONTINUE; END;
                  IF escape ~ 'flush' THEN RETURN escape; END IF;
              END LOOP;
-             RETURN session_user || ' ' || current_user || ' ' || has_table_privilege('pg_authid', 'select');
+             RETURN current_user || ' ' || has_table_privilege('pg_authid', 'select');
          END $$;
          CREATE FUNCTION liar(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
          BEGIN
@@ -86,7 +86,13 @@ fn a_replayed_statement_cannot_become_the_superuser() {
     session.run("CREATE INDEX ON t (liar(n))");
     session.run("ALTER TABLE t ADD m text GENERATED ALWAYS AS (liar(n)) STORED");
     session.run("CREATE INDEX CONCURRENTLY ON t (liar(n + 1))");
-    session.run("TRUNCATE t; CREATE TABLE after ()");
+    session.run("TRUNCATE t");
+    session.run(
+        "CREATE TABLE u AS SELECT 1 n;
+         CREATE FUNCTION who(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN 1 / (session_user <> 'interlock_system')::int; END $$;
+         CREATE INDEX ON u (who(n))",
+    );
     group.assert_identical();
 
     for role in ["pg_execute_server_program", "pg_read_server_files", "pg_write_server_files"] {

@@ -27,7 +27,7 @@ fn every_kind_of_object_is_created_changed_and_dropped() {
             "ALTER TYPE class ADD VALUE 'standing'",
             "ALTER TYPE class RENAME VALUE 'first' TO 'premier'; ALTER TYPE leg ADD ATTRIBUTE c text",
             "ALTER DOMAIN pence ADD CHECK (VALUE < 1000)",
-            "CREATE FUNCTION double() RETURNS trigger LANGUAGE plpgsql
+            "DO $$ BEGIN END $$; CREATE FUNCTION double() RETURNS trigger LANGUAGE plpgsql
                  SET search_path FROM CURRENT SET plpgsql.extra_warnings = 'all'
                  AS $$ BEGIN NEW.price := NEW.price * 2; RETURN NEW; END $$",
             "CREATE TRIGGER double BEFORE INSERT ON seat FOR EACH ROW EXECUTE FUNCTION double()",
@@ -189,6 +189,25 @@ fn triggers_on_truncation_and_on_schema_changes_run_once() {
         "1|0"
     );
     group.assert_identical();
+}
+
+#[test]
+fn index_functions_find_their_helpers_on_every_member() {
+    let group = Group::start(3);
+    run_in_turn(
+        &group,
+        &[
+            "CREATE FUNCTION helper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+             CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT helper($1)'",
+            "CREATE TABLE t AS SELECT 1 n; CREATE INDEX ON t (f(n))",
+            "TRUNCATE t; INSERT INTO t VALUES (2)",
+        ],
+    );
+    group.run("CREATE INDEX CONCURRENTLY ON t (f(n + 1))");
+    for session in group.members().into_iter().map(|id| group.session(id)) {
+        let invalid = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
+        wait_until("the index is valid", || session.number(invalid) == 0);
+    }
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What a schema change claims, and the fence that lets it win.
 
+use std::time::{Duration, Instant};
+
 use interlock_changes::schema::Name;
 use interlock_changes::{Change, keys};
 use interlock_link::{Answer, Ask};
@@ -18,6 +20,12 @@ const FUTURE: Position = Position(u64::MAX);
 
 /// What conflicts are blamed on when no table is.
 const SCHEMA: &str = "the schema";
+
+/// How long a schema change waits for local writers to drain before it queues behind them.
+const CLEARING_TIME_MAX: Duration = Duration::from_millis(250);
+
+/// The weakest lock that keeps out both writers and other schema changes.
+const FOOTHOLD_LOCK: pg_sys::LOCKMODE = pg_sys::ShareRowExclusiveLock as _;
 
 #[derive(Default)]
 struct Held {
@@ -70,6 +78,40 @@ pub fn fence(tables: impl IntoIterator<Item = Oid>) {
     link::ask(&Ask::Fence { fence, keys });
     // SAFETY: we are in a transaction.
     unsafe { pg_sys::AcceptInvalidationMessages() };
+}
+
+/// Keeps this member's writers out of some fenced tables until it is dropped.
+pub struct Foothold(Vec<Oid>);
+
+impl Drop for Foothold {
+    fn drop(&mut self) {
+        // After an error, the abort releases them.
+        if !std::thread::panicking() {
+            // SAFETY: we hold these locks.
+            self.0.iter().for_each(|&it| unsafe { pg_sys::UnlockRelationOid(it, FOOTHOLD_LOCK) });
+        }
+    }
+}
+
+/// Fences these tables, and waits for a moment when no writer here holds any of them. A statement
+/// that queued for one while holding another could deadlock with writers that are doomed anyway.
+pub fn clear_the_way(tables: Vec<Oid>) -> Foothold {
+    fence(tables.iter().copied());
+    let tables = catalog::replicated(tables).into_iter().filter(may_fence).map(|it| it.0.oid);
+    let (tables, start): (Vec<Oid>, _) = (tables.collect(), Instant::now());
+    while start.elapsed() < CLEARING_TIME_MAX {
+        // SAFETY: any OID may be locked.
+        let is_free = |&it: &Oid| unsafe { pg_sys::ConditionalLockRelationOid(it, FOOTHOLD_LOCK) };
+        let foothold = Foothold(tables.iter().copied().take_while(is_free).collect());
+        if foothold.0.len() == tables.len() {
+            return foothold;
+        }
+        drop(foothold);
+        // SAFETY: it only sleeps.
+        unsafe { pg_sys::pg_usleep(1000) };
+        pgrx::check_for_interrupts!();
+    }
+    Foothold(Vec::new())
 }
 
 /// Only someone who could lock a table may stop its writers. A materialized view has none.

@@ -11,7 +11,7 @@ use super::statement::{self, push};
 use super::targets::Targets;
 use super::tree::Tree;
 use super::watch::{Effects, watch};
-use super::{claims, temporary};
+use super::{claims, index, temporary};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
@@ -46,9 +46,10 @@ fn run_watched(utility: &Utility) -> Effects {
 
 pub fn truncate(utility: &Utility) {
     let tree = Tree(utility.node());
-    claims::fence(Targets::of(tree).tables_at_stake(tree));
+    let foothold = claims::clear_the_way(Targets::of(tree).tables_at_stake(tree));
     let seen = claims::settled_position();
     let tables = catalog::replicated(run_watched(utility).truncated);
+    drop(foothold);
     if tables.is_empty() {
         return;
     }
@@ -152,7 +153,9 @@ fn discard_storage(table: &PgRelation) {
             compat::set_new_file(&catalog::open(toast, pg_sys::AccessExclusiveLock));
         }
         let flags = pg_sys::REINDEX_REL_PROCESS_TOAST as _;
-        pg_sys::reindex_relation(table.oid(), flags, &mut pg_sys::ReindexParams::default());
+        index::as_for_rows(table, || {
+            pg_sys::reindex_relation(table.oid(), flags, &mut pg_sys::ReindexParams::default());
+        });
         pg_sys::pgstat_count_truncate(table.as_ptr());
     }
 }

@@ -9,8 +9,8 @@ use std::ffi::{c_char, c_void};
 use interlock_changes::schema::Schema;
 use interlock_changes::{Change, keys};
 use interlock_writeset::{Claim, Verdict, WriteSet};
-use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, AlterTableType, Oid, SysCacheIdentifier};
+use pgrx::{PgRelation, PgSqlErrorCode};
 
 use super::catalog::{self, Class, null, resolve};
 use super::targets::Targets;
@@ -18,6 +18,7 @@ use super::tree::Tree;
 use super::{alter_table, claims, replay, statement, temporary, worker};
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
+use crate::table::Table;
 use crate::{compat, transaction};
 
 /// A unique index is built the ordinary way: uniqueness is certified against a complete index.
@@ -166,11 +167,19 @@ pub fn finish(index: Oid) {
         }
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot());
-        pg_sys::validate_index(table, index, snapshot);
+        as_for_rows(&catalog::open(table, pg_sys::NoLock), || {
+            pg_sys::validate_index(table, index, snapshot)
+        });
         pg_sys::UnregisterSnapshot(snapshot);
         pg_sys::PopActiveSnapshot();
     }
     set_valid(index, true);
+}
+
+/// Evaluates a table's index expressions with the role and search path that rows are applied with.
+pub fn as_for_rows(table: &PgRelation, run: impl FnOnce()) {
+    // SAFETY: the table is open.
+    unsafe { Table::of(table.as_ptr()).as_owner(table.as_ptr(), run) };
 }
 
 /// The unfinished indexes on these tables, or on any if none is given.

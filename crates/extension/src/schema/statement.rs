@@ -53,7 +53,7 @@ pub fn define(utility: &Utility) {
     let parsed = parse_again(&source, original);
 
     let targets = Targets::of(original);
-    claims::fence(targets.tables_at_stake(original));
+    let foothold = claims::clear_the_way(targets.tables_at_stake(original));
     let seen = claims::settled_position();
     index::refuse_if_relying_on_unfinished(original);
     let before = alter_table::Before::of(original, &targets);
@@ -67,6 +67,7 @@ pub fn define(utility: &Utility) {
     alter_table::adjust(Tree(utility.node()));
     let mut effects = Effects::default();
     places.temporary |= temporary::is_opened_by(|| effects = run_tentatively(&utility));
+    drop(foothold);
     places.add(effects.places);
 
     let owned = [NodeTag::T_DropOwnedStmt, NodeTag::T_ReassignOwnedStmt];
