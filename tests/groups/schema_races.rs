@@ -172,6 +172,7 @@ fn a_busy_table_does_not_starve_a_schema_change() {
         "REINDEX INDEX by_payee",
         "DROP INDEX by_payee",
         "VACUUM ANALYZE",
+        "VACUUM FULL load_account, load_receipt",
     ];
     for (session, change) in sessions.iter().cycle().zip(changes) {
         load.wait_for_commits(30);

@@ -123,6 +123,13 @@ impl Utility {
         self.context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL
     }
 
+    /// The same statement, with a parse tree that may be changed.
+    pub fn with_own_tree(&self) -> Self {
+        // SAFETY: PostgreSQL always passes a planned statement.
+        let planned = unsafe { pg_sys::copyObjectImpl(self.planned.cast()) }.cast();
+        Self { planned, read_only_tree: false, ..*self }
+    }
+
     /// Lets PostgreSQL run the statement.
     pub fn run(&self) {
         let Self { planned, source, read_only_tree, context, .. } = *self;

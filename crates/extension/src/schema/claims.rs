@@ -36,6 +36,7 @@ struct Held {
 }
 
 static HELD: Local<Option<Held>> = Local::new(None);
+static KEEPS_FENCE: Local<bool> = Local::new(false);
 
 fn held<R>(use_it: impl FnOnce(&mut Held) -> R) -> R {
     HELD.with(|held| use_it(held.get_or_insert_default()))
@@ -200,8 +201,13 @@ pub fn on_hand_off() {
     HELD.set(None);
 }
 
+/// Keeps the fence up through a statement that commits on its way.
+pub fn across_commits(run: impl FnOnce()) {
+    KEEPS_FENCE.during(true, run);
+}
+
 pub fn on_transaction_end() {
-    if HELD.with(Option::take).is_some_and(|held| !held.fenced.is_empty()) {
+    if !KEEPS_FENCE.get() && HELD.with(Option::take).is_some_and(|held| !held.fenced.is_empty()) {
         link::hang_up();
     }
 }

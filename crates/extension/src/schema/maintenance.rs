@@ -9,7 +9,7 @@ use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
 use super::catalog::{self, Class, resolve};
 use super::targets::Targets;
-use super::tree::{Tree, all, option_is_on};
+use super::tree::{Tree, all, c_text, option_is_on};
 use super::worker::{self, Chore};
 use super::{claims, statement};
 use crate::error::refuse;
@@ -25,17 +25,20 @@ pub fn vacuum(utility: &Utility) {
     let request = *Tree(utility.node()).get::<pg_sys::VacuumStmt>().expect("chosen by its tag");
     let vacuum = request.is_vacuumcmd;
     let analyze = !vacuum || option_is_on(request.options, "analyze");
-    let tables = names_of_own(match request.rels.is_null() {
-        true => catalog::query_oids(
-            c"SELECT oid FROM pg_class WHERE oid >= 16384 AND NOT relispartition",
-            &[],
-        ),
-        false => {
-            let named = all::<pg_sys::VacuumRelation>(request.rels);
-            named.filter_map(|it| resolve(Tree::of(it.relation))).collect()
-        }
-    });
-    transaction::excused(|| utility.run());
+    let relations = if request.rels.is_null() {
+        let all = c"SELECT oid FROM pg_class WHERE oid >= 16384 AND NOT relispartition";
+        catalog::query_oids(all, &[])
+    } else {
+        let named = all::<pg_sys::VacuumRelation>(request.rels);
+        named.filter_map(|it| resolve(Tree::of(it.relation))).collect()
+    };
+    let tables = names_of_own(&relations);
+    if option_is_on(request.options, "full") {
+        claims::fence(relations.into_iter().flat_map(catalog::family));
+    }
+    let utility = &utility.with_own_tree();
+    Tree(utility.node()).edit(keep_file_size);
+    claims::across_commits(|| transaction::excused(|| utility.run()));
     if tables.is_empty() {
         return;
     }
@@ -57,8 +60,23 @@ pub fn vacuum(utility: &Utility) {
     .execute();
 }
 
+/// Shrinking a file takes a lock that an applier would soon take away, failing the whole `VACUUM`.
+/// An option that the client gave comes later in the list, and wins.
+fn keep_file_size(request: &mut pg_sys::VacuumStmt) {
+    if request.is_vacuumcmd {
+        // SAFETY: both strings are in the statement's memory context.
+        request.options = unsafe {
+            let off = pg_sys::makeString(c_text("false"));
+            pg_sys::lcons(
+                pg_sys::makeDefElem(c_text("truncate"), off.cast(), -1).cast(),
+                request.options,
+            )
+        };
+    }
+}
+
 /// PostgreSQL skips, with a warning, the tables that the user may not vacuum.
-fn names_of_own(relations: Vec<Oid>) -> Vec<Name> {
+fn names_of_own(relations: &[Oid]) -> Vec<Name> {
     let kinds =
         [pg_sys::RELKIND_RELATION, pg_sys::RELKIND_PARTITIONED_TABLE, pg_sys::RELKIND_MATVIEW];
     // SAFETY: they only look up roles.
@@ -69,7 +87,7 @@ fn names_of_own(relations: Vec<Oid>) -> Vec<Name> {
                 Oid::from(pg_sys::ROLE_PG_DATABASE_OWNER),
             )
     };
-    let tables = relations.into_iter().filter_map(Class::of);
+    let tables = relations.iter().copied().filter_map(Class::of);
     tables
         .filter(|table| kinds.into_iter().any(|kind| table.is(kind)) && !table.is_temporary())
         .filter(may_vacuum)
@@ -93,5 +111,5 @@ pub fn reindex(utility: &Utility) {
         );
     }
     claims::fence(Targets::of(tree).families());
-    transaction::excused(|| utility.run());
+    claims::across_commits(|| transaction::excused(|| utility.run()));
 }

@@ -62,8 +62,7 @@ pub fn define(utility: &Utility) {
     let mut statement = describe(source, original);
     sequences::private::ship_changed();
 
-    let planned = Tree::of(utility.planned).copy();
-    let utility = Utility { planned: planned.0.cast(), read_only_tree: false, ..*utility };
+    let utility = utility.with_own_tree();
     alter_table::adjust(Tree(utility.node()));
     let mut effects = Effects::default();
     places.temporary |= temporary::is_opened_by(|| effects = run_tentatively(&utility));
