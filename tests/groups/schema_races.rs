@@ -102,6 +102,34 @@ fn a_validation_does_not_stop_writers_and_is_not_repeated_on_their_rows() {
 }
 
 #[test]
+fn an_older_snapshot_is_never_shown_a_table_as_empty() {
+    let group = Group::start(3);
+    let (reader, changer) = (group.synchronized(1), group.synchronized(2));
+    let read_after = |change: &str, read: &str| {
+        changer
+            .run("DROP TABLE IF EXISTS t, u; CREATE TABLE t AS SELECT 1 n; CREATE TABLE u (n int)");
+        reader.run("BEGIN; SELECT 1");
+        changer.run(change);
+        group.synchronized(1).run("SELECT 1");
+        let rows = reader.try_run(read).map_err(|error| error.code);
+        reader.run("ROLLBACK");
+        rows
+    };
+    for change in [
+        "ALTER TABLE t ALTER n TYPE bigint",
+        "ALTER TABLE t ADD m float8 DEFAULT random()",
+        "TRUNCATE t; INSERT INTO t VALUES (1)",
+        "DROP TABLE t; CREATE TABLE t AS SELECT 1 n",
+        "INSERT INTO u TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t",
+    ] {
+        for read in ["SELECT n FROM t", "UPDATE t SET n = 2", "COPY t TO STDOUT"] {
+            assert_eq!(read_after(change, read), Err("40001".into()), "{change}; {read}");
+        }
+    }
+    assert_eq!(read_after("ALTER TABLE t ADD m int DEFAULT 2", "TABLE t").unwrap(), ["1|2"]);
+}
+
+#[test]
 fn of_two_schema_changes_the_second_loses() {
     let group = Group::start(3);
     let (one, other) = (group.synchronized(1), group.synchronized(2));

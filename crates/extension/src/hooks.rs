@@ -262,6 +262,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
         }
         if transaction::is_capturing() && flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int == 0 {
             transaction::guard::check_plan((*query).plannedstmt);
+            schema::snapshots::check_plan((*query).plannedstmt);
             rows::locks::watch(query);
         }
     }
@@ -307,15 +308,13 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         XactEvent::XACT_EVENT_COMMIT => {
             position::at_commit();
             transaction::end();
-            schema::claims::on_transaction_end();
-            sequences::private::on_transaction_end();
+            schema::on_transaction_end();
             session::after_transaction(true);
         }
         XactEvent::XACT_EVENT_ABORT => {
             position::at_abort();
             transaction::end();
-            schema::claims::on_transaction_end();
-            sequences::private::on_transaction_end();
+            schema::on_transaction_end();
             session::after_transaction(false);
         }
         _ => {}
@@ -335,8 +334,7 @@ unsafe extern "C-unwind" fn subtransaction_event(
         SubXactEvent::SUBXACT_EVENT_COMMIT_SUB => transaction::release_savepoint(),
         SubXactEvent::SUBXACT_EVENT_ABORT_SUB => {
             transaction::roll_back_to_savepoint();
-            schema::claims::on_savepoint_rollback();
-            sequences::private::on_savepoint_rollback();
+            schema::on_savepoint_rollback();
             session::after_savepoint_rollback(id);
         }
         _ => {}

@@ -37,6 +37,7 @@ pub extern "C-unwind" fn _PG_init() {
     session::define();
     isolation::enforce();
     table::watch_catalog();
+    schema::snapshots::install();
     schema::worker::register();
     hooks::install();
 }

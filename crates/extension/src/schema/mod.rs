@@ -11,6 +11,7 @@ mod kinds;
 mod maintenance;
 mod replay;
 mod roles;
+pub mod snapshots;
 mod statement;
 mod targets;
 mod temporary;
@@ -39,7 +40,10 @@ pub fn run(utility: &Utility) {
     }
     match Kind::of(Tree(utility.node())) {
         Kind::Local => utility.run(),
-        Kind::Copy => sequences::identity::copy(utility),
+        Kind::Copy => {
+            snapshots::check_copy(Tree(utility.node()));
+            sequences::identity::copy(utility);
+        }
         Kind::Lock => contents::lock(utility),
         Kind::Vacuum => maintenance::vacuum(utility),
         Kind::Reindex => maintenance::reindex(utility),
@@ -49,6 +53,17 @@ pub fn run(utility: &Utility) {
         Kind::ConcurrentIndex => index::create_concurrently(utility),
         Kind::Definition => statement::define(utility),
     }
+}
+
+pub fn on_savepoint_rollback() {
+    claims::on_savepoint_rollback();
+    sequences::private::on_savepoint_rollback();
+}
+
+pub fn on_transaction_end() {
+    claims::on_transaction_end();
+    snapshots::on_transaction_end();
+    sequences::private::on_transaction_end();
 }
 
 /// Applies a certified change.
