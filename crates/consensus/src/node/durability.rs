@@ -158,13 +158,12 @@ impl Node {
 
     /// Hands out newly readable entries, after which they may leave memory.
     pub(super) fn publish(&mut self) {
-        let (readable, flushed) = (self.readable(), self.raft.raft_log.persisted);
+        let readable = self.readable();
         let store = self.raft.mut_store();
         let fresh = store.recent_after(self.disk.published);
         self.output.committed.extend(fresh.take_while(|entry| entry.index <= readable).cloned());
         self.disk.published = readable;
-        // A suspect may be sent any amount that is never committed.
-        store.evict(if self.trusted { readable } else { flushed });
+        store.evict(readable);
 
         if let Some(index) = store.missed.take()
             && !self.disk.fetching

@@ -10,7 +10,7 @@ use raft::eraftpb::MessageType as Kind;
 
 use super::Node;
 use super::translate::raft_message;
-use crate::{Body, Term, Timing, Trust, is_quorum};
+use crate::{Body, Index, Term, Timing, Trust, is_quorum};
 
 /// Members that lose their leader stand one after another, this far apart, so that the first has
 /// usually won before the second starts.
@@ -24,21 +24,31 @@ pub struct Election {
     /// The term and kind of vote that `grants` are for.
     round: (Term, bool),
     grants: BTreeMap<MemberId, Trust>,
+    /// The highest commit index that another candidate has shown.
+    rival_commit: Index,
     random: u64,
 }
 
 impl Election {
-    pub fn new(seed: u64, timing: Timing) -> Self {
+    pub fn new(seed: u64, timing: Timing, is_alone: bool) -> Self {
         let (round, grants) = ((0, true), BTreeMap::new());
-        let mut election =
-            Self { stand_at: Duration::ZERO, attempts: 0, round, grants, random: seed };
+        let mut election = Self {
+            stand_at: Duration::ZERO,
+            attempts: 0,
+            round,
+            grants,
+            rival_commit: 0,
+            random: seed,
+        };
         // Long enough for a leader, if there is one, to find this member first.
-        election.stand_at = timing.silence + election.up_to(timing.heartbeat);
+        // A sole voter waits for other candidates too: its disk may date from before they joined.
+        let wait = timing.silence * if is_alone { 2 } else { 1 };
+        election.stand_at = wait + election.up_to(timing.heartbeat);
         election
     }
 
     pub fn leader_found(&mut self) {
-        self.attempts = 0;
+        (self.attempts, self.rival_commit) = (0, 0);
     }
 
     fn up_to(&mut self, limit: Duration) -> Duration {
@@ -82,8 +92,10 @@ impl Node {
         }
     }
 
+    /// A log that lacks a commit could win only among the voters of a membership that is long gone.
     fn may_stand(&self) -> bool {
-        self.membership.voters.contains(&self.id)
+        let is_behind = self.last_index() < self.election.rival_commit.max(self.commit_index());
+        self.membership.voters.contains(&self.id) && (!is_behind || self.survivors.is_some())
     }
 
     pub(super) fn postpone_standing(&mut self) {
@@ -99,6 +111,9 @@ impl Node {
 
     pub(super) fn hear_election(&mut self, from: MemberId, trust: Trust, body: Body) {
         let term_before = self.term();
+        if let Body::Canvass { commit, .. } = body {
+            self.election.rival_commit = self.election.rival_commit.max(commit.0);
+        }
         match body {
             // raft-rs would vote for the same member twice in a term. But that member may have
             // forgotten that it won, and would then fill one term with two different logs.

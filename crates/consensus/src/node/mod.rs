@@ -100,6 +100,7 @@ impl Node {
             ..raft::Config::new(id.0)
         };
         let disk = durability::Durability::new(&outline);
+        let is_alone = Membership::committed_in(&outline).voters.len() == 1;
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft =
             Raft::new(&config, Store::new(outline), &logger).expect("member ids count from 1");
@@ -119,7 +120,7 @@ impl Node {
             working_at: None,
             following: follower::Following::default(),
             leading: None,
-            election: election::Election::new(incarnation, timing),
+            election: election::Election::new(incarnation, timing, is_alone),
             proposer: Proposer::new(id, incarnation),
             reads: reads::Asking::default(),
             disk,

@@ -73,3 +73,21 @@ fn a_forced_recovery_keeps_the_longest_log_and_shuts_the_others_out() {
         insist(&mut world, all[4], &Change::Add(MemberId(all[0]), String::new()), 3);
     }
 }
+
+/// This is beyond the promise, since the disk is a majority of the group that it remembers.
+#[test]
+fn a_founder_whose_disk_dates_from_when_it_was_alone_heeds_the_others() {
+    for (seed, all_restart) in (0..TELLINGS).zip([false, true].into_iter().cycle()) {
+        let (mut world, _) = group(seed, 1, None);
+        let backup = world.back_up(1);
+        for member in 2..=3 {
+            world.start(member);
+            insist(&mut world, 1, &Change::Add(MemberId(member), String::new()), member as usize);
+        }
+        commit(&mut world, &[1, 2, 3]);
+        world.restore(1, &backup);
+        (2..=3).filter(|_| all_restart).for_each(|member| world.kill(member));
+        (1..=3).for_each(|member| world.start(member));
+        commit(&mut world, &[1, 2, 3]);
+    }
+}
