@@ -22,10 +22,16 @@ const PATIENCE: Duration = Duration::from_secs(15);
 /// Keeps clients that no member wants from spinning.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 
+/// How often a client that failed over tries its own member again, and how long it waits there.
+/// Without this, a member that came back would never have to show that it can serve.
+const HOMING_PERIOD: Duration = Duration::from_secs(2);
+const HOMING_TIME_MAX: Duration = Duration::from_millis(500);
+
 pub struct Clerk<'a> {
     workload: Workload,
     railway: &'a Railway,
     meter: &'a Meter,
+    home: usize,
     member: usize,
     till: Option<Till>,
     random: SmallRng,
@@ -63,7 +69,7 @@ impl<'a> Clerk<'a> {
     pub fn new(workload: Workload, railway: &'a Railway, meter: &'a Meter, number: usize) -> Self {
         let member = number % railway.members.len();
         let random = SmallRng::from_rng(&mut rand::rng());
-        Self { workload, railway, meter, member, till: None, random, commits: 0 }
+        Self { workload, railway, meter, home: member, member, till: None, random, commits: 0 }
     }
 
     /// Connects `lead` before the first arrival, and works until the last. The run began at `start`.
@@ -74,11 +80,17 @@ impl<'a> Clerk<'a> {
         }
         // A failure here is met again, and counted, by the first buyer.
         let _ = timeout(ANSWER_TIME_MAX, self.connect()).await;
+        let mut homing_at = Instant::now();
         while let Some(arrival) = arrivals.take(Instant::now()) {
             if arrival > Instant::now() {
                 sleep_until(arrival.into()).await;
             }
             self.serve(arrival, start).await;
+            if self.member != self.home && homing_at < Instant::now() {
+                self.go_home().await;
+                homing_at =
+                    Instant::now() + HOMING_PERIOD.mul_f64(self.random.random_range(0.5..1.5));
+            }
         }
         self.meter.0.lock().commits_by_client.push(self.commits);
     }
@@ -149,12 +161,22 @@ impl<'a> Clerk<'a> {
     }
 
     async fn connect(&mut self) -> Result<&mut Till, Error> {
-        let is_synchronized = self.workload == Workload::SynchronizedEnquiry;
         let till = match self.till.take() {
             Some(till) => till,
-            None => Till::new(self.railway.connect(self.member, is_synchronized).await?),
+            None => self.open_till(self.member).await?,
         };
         Ok(self.till.insert(till))
+    }
+
+    async fn open_till(&self, member: usize) -> Result<Till, Error> {
+        let is_synchronized = self.workload == Workload::SynchronizedEnquiry;
+        Ok(Till::new(self.railway.connect(member, is_synchronized).await?))
+    }
+
+    async fn go_home(&mut self) {
+        if let Ok(Ok(till)) = timeout(HOMING_TIME_MAX, self.open_till(self.home)).await {
+            (self.member, self.till) = (self.home, Some(till));
+        }
     }
 
     /// Picks another member at random, so that one neighbour does not inherit all the clients.

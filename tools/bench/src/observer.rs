@@ -62,7 +62,7 @@ pub fn observe(
 }
 
 fn history(member: &MemberStatus) -> Option<u64> {
-    serde_json::to_value(&member.answer).ok()?["replication"]["tally"]["history"].as_u64()
+    Some(member.answer.as_ref()?.replication.as_ref()?.tally.history)
 }
 
 fn note_changes(stage: &Stage, known: &mut Vec<MemberStatus>, now: &[MemberStatus]) {

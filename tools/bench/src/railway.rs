@@ -79,7 +79,8 @@ impl Railway {
         let consistency =
             if is_synchronized { "-c interlock.consistency=synchronized" } else { "" };
         let given = config.get_options().unwrap_or_default();
-        config.options(format!("{given} -c search_path=tollgate {consistency}"));
+        let quiet = "-c client_min_messages=error";
+        config.options(format!("{given} -c search_path=tollgate {quiet} {consistency}"));
         let (client, connection) = config.connect(NoTls).await?;
         tokio::spawn(connection);
         Ok(client)

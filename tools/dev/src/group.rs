@@ -41,6 +41,7 @@ pub struct MemberStatus {
     /// What the member says, or else `down`, `paused` or `unreachable`.
     pub state: String,
     pub leader: bool,
+    /// Unknown, like the lag, while the member or its PostgreSQL is down.
     pub applied: Option<u64>,
     pub lag: Option<u64>,
     /// All that the member said, if it answered.
@@ -156,6 +157,7 @@ impl DevGroup {
         };
         let state = answer.as_ref().map_or_else(|&why| why.to_owned(), |s| s.state.to_string());
         let answer = answer.ok();
+        let progress = answer.as_ref().filter(|status| status.replication.is_some());
         Ok(MemberStatus {
             group: self.number,
             id,
@@ -165,8 +167,8 @@ impl DevGroup {
             data_dir: config.data_dir,
             state,
             leader: answer.as_ref().is_some_and(|status| status.leader),
-            applied: answer.as_ref().map(|status| status.applied.0),
-            lag: answer.as_ref().map(|status| status.lag),
+            applied: progress.map(|status| status.applied.0),
+            lag: progress.map(|status| status.lag),
             answer,
         })
     }

@@ -112,7 +112,7 @@ function memberCard({ id, status }, leader, sample) {
   set(".role", id === leader?.id ? "leader" : leader?.learners.includes(id) ? "learner" : "");
   set(".commits", formatNumber(sample.commitsOf.get(id)));
   set(".clients", formatNumber(status?.gateway.clients));
-  set(".applied", formatNumber(status?.applied));
+  set(".applied", formatNumber(status?.replication?.applied));
   set(".lag", formatNumber(sample.lagOf.get(id)));
 
   const progress = status && rejoinProgress(status);
