@@ -51,6 +51,9 @@ pub enum Fault {
     OldDisk(Vec<Member>),
     /// Changes the schema of the busiest tables through this member.
     Migrate(Member),
+    /// Faults that are each lifted at once, and followed by the next before the group has
+    /// recovered. The time is how long each lasts, and how long the calm after it does.
+    Storm(Vec<(Fault, Duration)>),
     /// Both, in this order; they are lifted in the other.
     Both(Box<Fault>, Box<Fault>),
 }
@@ -100,6 +103,10 @@ impl Fault {
                 each(members, |id| replace(&group.data_dir(id), &disk_copy(group, id)))
             }
             Self::Migrate(member) => migrate(group, *member),
+            Self::Storm(faults) => faults.iter().try_for_each(|(fault, time)| {
+                fault.strike(group).map(|()| sleep(*time))?;
+                fault.lift(group).map(|()| sleep(*time))
+            }),
             Self::Both(first, second) => first.strike(group).and_then(|()| second.strike(group)),
         }
     }
@@ -122,9 +129,11 @@ impl Fault {
                 Ok(())
             }
             Self::Slow(member) => group.slow(MemberId(*member), 0),
-            Self::Flap(_) | Self::KillPostgres(_) | Self::KillBackend(_) | Self::Migrate(_) => {
-                Ok(())
-            }
+            Self::Flap(_)
+            | Self::KillPostgres(_)
+            | Self::KillBackend(_)
+            | Self::Migrate(_)
+            | Self::Storm(_) => Ok(()),
             Self::Both(first, second) => second.lift(group).and_then(|()| first.lift(group)),
         }
     }
@@ -232,6 +241,10 @@ impl fmt::Display for Fault {
             Self::CopyDisk(members) => write!(f, "pause and copy disk of {}", list(members)),
             Self::OldDisk(members) => write!(f, "put back old disk of {}", list(members)),
             Self::Migrate(member) => write!(f, "change schema through {member}"),
+            Self::Storm(faults) => {
+                let names: Vec<_> = faults.iter().map(|(fault, _)| fault.to_string()).collect();
+                write!(f, "in quick succession: {}", names.join("; "))
+            }
             Self::Both(first, second) => write!(f, "{first}, {second}"),
         }
     }

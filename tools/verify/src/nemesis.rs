@@ -11,6 +11,8 @@ use rand::{Rng, SeedableRng};
 use crate::fault::Fault;
 use crate::history::Member;
 
+const STORM_FAULTS: usize = 6;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Kind {
     Kill,
@@ -30,6 +32,8 @@ pub enum Kind {
     Wipe,
     OldDisk,
     Migrate,
+    /// Faults that strike while the group is still recovering from the last
+    Storm,
 }
 
 pub struct Nemesis {
@@ -91,7 +95,31 @@ impl Nemesis {
             (Kind::Wipe, _) => Fault::Wipe(first),
             (Kind::OldDisk, _) => Fault::OldDisk(minority),
             (Kind::Migrate, _) => Fault::Migrate(first),
+            (Kind::Storm, _) => {
+                Fault::Storm((0..STORM_FAULTS).map(|_| gust(rng, &victims)).collect())
+            }
         };
         Some((fault, Duration::from_millis(rng.random_range(0..2500))))
     }
+}
+
+/// One fault of a storm. Only the first minority of `victims` ever loses a disk, since nothing is
+/// promised once a majority has forgotten.
+fn gust(rng: &mut StdRng, victims: &[Member]) -> (Fault, Duration) {
+    let forgetful = victims[rng.random_range(0..(victims.len() - 1) / 2)];
+    let mut some = victims.to_vec();
+    some.shuffle(rng);
+    some.truncate(rng.random_range(1..=victims.len()));
+    let fault = match rng.random_range(0..10) {
+        0..2 => Fault::Wipe(forgetful),
+        2 => Fault::OldDisk(vec![forgetful]),
+        3 => Fault::Kill(vec![forgetful]),
+        4 => Fault::Kill(some),
+        5 => Fault::Pause(some),
+        6 => Fault::Partition(some),
+        7 => Fault::Mute(some[0]),
+        8 => Fault::Deafen(some[0]),
+        _ => Fault::KillPostgres(some[0]),
+    };
+    (fault, Duration::from_millis(rng.random_range(0..700)))
 }
