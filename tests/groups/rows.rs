@@ -2,11 +2,12 @@
 //! or the transaction is refused.
 
 use std::pin::pin;
+use std::process::Command;
 use std::thread;
 
 use bytes::Bytes;
 use futures_util::SinkExt;
-use interlock_tests::{Group, Session, block_on};
+use interlock_tests::{Group, Session, block_on, wait_until};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -176,13 +177,58 @@ fn appliers_keep_every_kind_of_index_and_lend_no_rights() {
         .superuser(2)
         .run("SELECT bt_index_check('t_pkey', true), bt_index_check('some_rows', true)");
 
-    // What would fail in an applier, and so stop every member, fails at its origin instead.
+    // Index expressions get the same search path everywhere, so this one fails at its origin.
     ann.run(
         "CREATE SCHEMA hidden; CREATE FUNCTION hidden.f(int) RETURNS int IMMUTABLE LANGUAGE sql RETURN $1;
          CREATE FUNCTION needs_path(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN f($1); END';
          CREATE TABLE fragile (id int); CREATE INDEX ON fragile (needs_path(id))",
     );
     ann.fails("SET search_path = public, hidden; INSERT INTO fragile VALUES (1)", "42883");
+    group.assert_identical();
+}
+
+#[test]
+fn an_index_function_that_works_only_in_its_session_stops_no_member() {
+    let group = Group::start(3);
+    let (ann, bob) = (group.synchronized(1), group.synchronized(2));
+    ann.run(
+        "CREATE FUNCTION tagged(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
+         AS $$BEGIN RETURN current_setting('app.tenant') || $1; END$$;
+         CREATE TABLE t (id int, raw bytea);
+         CREATE UNIQUE INDEX ON t (tagged(id)) INCLUDE (raw) WHERE tagged(id) <> 'a0';
+         CREATE INDEX ON t ((raw::text::int))",
+    );
+    let settings = "SET app.tenant = 'a'; SET bytea_output = escape; SET enable_seqscan = off";
+    ann.run(settings);
+    ann.run("INSERT INTO t SELECT g, '7' FROM generate_series(0, 500) g");
+    ann.run("UPDATE t SET raw = '8'");
+    bob.run(settings);
+    assert_eq!(
+        bob.value("SELECT * FROM t WHERE tagged(id) = 'a77' AND tagged(id) <> 'a0'"),
+        "77|8"
+    );
+    bob.fails("INSERT INTO t VALUES (77)", "23505");
+    group.assert_identical();
+}
+
+#[test]
+fn an_index_entry_that_fits_only_as_it_was_compressed_stops_no_member() {
+    let group = Group::start(3);
+    let session = group.session(1);
+    // The repeat comes too late for pglz, which gives up early, but lz4 finds it.
+    let value = "SELECT half || half FROM (SELECT string_agg(sha256(int4send(g)), '') AS half
+                 FROM generate_series(1, 70) g) noise";
+    session.run(&format!(
+        "CREATE TABLE source (v bytea COMPRESSION lz4); INSERT INTO source {value};
+         CREATE TABLE t (v bytea PRIMARY KEY); CREATE TABLE listed (v bytea[]); CREATE INDEX ON listed USING gin (v)"
+    ));
+    session.run("BEGIN; INSERT INTO t TABLE source");
+    session.fails("COMMIT", "54000");
+    session.fails(
+        &format!("SET default_toast_compression = lz4; INSERT INTO listed SELECT ARRAY({value})"),
+        "54000",
+    );
+    session.run("INSERT INTO t VALUES (repeat('a', 100000)::bytea)");
     group.assert_identical();
 }
 
@@ -306,7 +352,7 @@ fn a_transaction_past_the_limit_gets_a_clear_error() {
 /// the end, and then applies its backlog in batches that overlap and depend on each other.
 #[test]
 fn constraints_hold_under_random_writes_on_all_members() {
-    let group = Group::start(3);
+    let group = Group::start_with(3, &["replication.appliers=3"]);
     group.superuser(1).run("CREATE EXTENSION btree_gist");
     group.run(
         "CREATE TABLE parent (id int PRIMARY KEY, code numeric UNIQUE DEFERRABLE, v int);
@@ -361,4 +407,59 @@ fn constraints_hold_under_random_writes_on_all_members() {
     writers(&[1, 2]);
     group.slow(3, 0);
     group.assert_identical();
+}
+
+/// An applier that has to read from the disk prefetches, which nothing else here makes it do.
+#[test]
+fn a_backlog_is_applied_to_data_that_is_not_in_memory() {
+    let group = Group::start_with(3, &["replication.appliers=3"]);
+    let session = group.session(1);
+    session.run(
+        "CREATE TABLE keyed (id int PRIMARY KEY, v text); CREATE INDEX ON keyed (v DESC NULLS LAST, id);
+         CREATE TABLE loose (LIKE keyed); CREATE INDEX ON loose (v);
+         INSERT INTO keyed SELECT g, repeat(md5(g::text), 8) FROM generate_series(1, 20000) g;
+         INSERT INTO loose TABLE keyed",
+    );
+    group.session(3).run("SELECT");
+    group.stop(3);
+    for round in 0..1000 {
+        let id = round * 19 + 1;
+        session.run(&format!(
+            "UPDATE keyed SET v = NULL WHERE id = {id}; DELETE FROM keyed WHERE id = {id} + 1;
+             INSERT INTO keyed VALUES (-{id}, md5('{id}')); INSERT INTO loose VALUES ({id}, NULL);
+             UPDATE loose SET id = 0 WHERE v = repeat(md5('{id}'), 8)"
+        ));
+    }
+    let evict =
+        ["-type", "f", "-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";"];
+    let tables = group.data_dir(3).join("pg/base");
+    assert!(
+        Command::new("find")
+            .arg(tables)
+            .args(["-size", "+99k"])
+            .args(evict)
+            .status()
+            .unwrap()
+            .success()
+    );
+    group.restart(3);
+    group.assert_identical();
+}
+
+#[test]
+fn a_member_that_lacks_a_row_stops_and_says_so() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)");
+    let database = group.session(3).value("SELECT current_database()");
+    let port = group.superuser(3).value("SHOW port");
+    let behind_its_back = format!(
+        "host={} port={port} user=interlock_system dbname={database} options='-c interlock.applier=on'",
+        group.data_dir(3).join("run").display()
+    );
+    Session::connect(&behind_its_back).unwrap().run("DELETE FROM public.t");
+    group.session(1).run("UPDATE t SET v = 1");
+    wait_until("member 3 says why it stopped", || {
+        group.log(3).contains("a row of table \"public.t\" is missing (XX001)")
+    });
+    assert_eq!(group.session(2).number("SELECT v FROM t"), 1);
 }

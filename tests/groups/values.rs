@@ -175,7 +175,7 @@ fn toasted_values_arrive_and_travel_only_when_they_change() {
     assert!(log_bytes() - before < 1000, "an update sent the columns that it left alone");
 
     bob.run(
-        "SET default_toast_compression = lz4; UPDATE loose SET hits = 1, packed = packed || 'c'",
+        "ALTER TABLE loose ALTER packed SET COMPRESSION lz4; UPDATE loose SET hits = 1, packed = packed || 'c'",
     );
     ann.run("UPDATE loose SET noise = noise(20000); UPDATE doc SET noise = NULL, packed = noise");
     assert_eq!(bob.value("SELECT length(packed), (fares[50]).class FROM doc"), "960000|first");

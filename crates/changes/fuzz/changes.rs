@@ -22,7 +22,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let Change::Rows(rows) = change else { continue };
         for row in read_and_check!(Row, rows.rows) {
             let values = match row {
-                Row::Insert(values) | Row::Update { changed: values, .. } => Some(values),
+                Row::Insert(values) | Row::Update { changed: values, .. } | Row::Entry { values, .. } => Some(values),
                 Row::Delete { .. } => None,
             };
             for fields in values.into_iter().chain(row.identity()) {

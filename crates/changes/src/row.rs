@@ -34,13 +34,20 @@ pub enum Row<'a> {
         #[serde(serialize_with = "as_bytes")]
         identity: &'a [u8],
     },
+    /// What the next insert or update has in an index that calls a user's function, which might
+    /// not work where the user's session is missing. No `values` means no entry.
+    Entry {
+        index: &'a str,
+        #[serde(serialize_with = "as_bytes")]
+        values: &'a [u8],
+    },
 }
 
 impl<'a> Row<'a> {
     /// The existing row that this one changes.
     pub fn identity(&self) -> Option<&'a [u8]> {
         match *self {
-            Self::Insert(_) => None,
+            Self::Insert(_) | Self::Entry { .. } => None,
             Self::Update { identity, .. } | Self::Delete { identity } => Some(identity),
         }
     }

@@ -3,15 +3,14 @@
 //! All ways to choose a level, from `BEGIN` to a startup packet, end in one of two settings. So
 //! the rule sits in their check hooks, which may change a value or turn it down.
 
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{c_int, c_void};
 
+use pgrx::pg_guard;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, GucSource};
-use pgrx::{PgSqlErrorCode, pg_guard};
 
 use crate::backend::Local;
-use crate::compat;
-use crate::settings::is_client;
+use crate::settings::{builtin, is_client, reject};
 
 const SNAPSHOT_ISOLATION: c_int = pg_sys::XACT_REPEATABLE_READ as c_int;
 
@@ -19,11 +18,10 @@ const SNAPSHOT_ISOLATION: c_int = pg_sys::XACT_REPEATABLE_READ as c_int;
 static CHECK_TIMING: Local<pg_sys::GucEnumCheckHook> = Local::new(None);
 
 pub fn enforce() {
-    let setting = |name| compat::find_guc(name).expect("every version has this setting");
     // SAFETY: these settings are of these kinds, and the postmaster is still starting.
     unsafe {
         let [default, current] = [c"default_transaction_isolation", c"transaction_isolation"]
-            .map(|name| &mut *setting(name).cast::<pg_sys::config_enum>());
+            .map(|name| &mut *builtin(name).cast::<pg_sys::config_enum>());
         default.check_hook = Some(check_default);
         CHECK_TIMING.set(current.check_hook.replace(check_current));
         for setting in [default, current] {
@@ -31,7 +29,6 @@ pub fn enforce() {
             setting.reset_val = SNAPSHOT_ISOLATION;
             *setting.variable = SNAPSHOT_ISOLATION;
         }
-        (*setting(c"track_counts").cast::<pg_sys::config_bool>()).check_hook = Some(check_counts);
     }
 }
 
@@ -73,29 +70,4 @@ unsafe extern "C-unwind" fn check_current(
                 .get()
                 .is_none_or(|check| pg_guard_ffi_boundary(|| check(level, extra, source)))
     }
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn check_counts(
-    is_on: *mut bool,
-    _extra: *mut *mut c_void,
-    _source: GucSource::Type,
-) -> bool {
-    // SAFETY: PostgreSQL passes the value being set.
-    let is_on = unsafe { *is_on };
-    is_on
-        || reject(
-            c"cannot turn off track_counts in a group",
-            c"The counts show that every written row was replicated.",
-        )
-}
-
-fn reject(message: &'static CStr, hint: &'static CStr) -> bool {
-    // SAFETY: PostgreSQL only reads these strings, and does not free them.
-    unsafe {
-        pg_sys::GUC_check_errcode(PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED as c_int);
-        pg_sys::GUC_check_errmsg_string = message.as_ptr().cast_mut();
-        pg_sys::GUC_check_errhint_string = hint.as_ptr().cast_mut();
-    }
-    false
 }

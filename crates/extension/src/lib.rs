@@ -35,6 +35,7 @@ pub extern "C-unwind" fn _PG_init() {
     }
     settings::define();
     session::define();
+    settings::protect_builtins();
     isolation::enforce();
     table::watch_catalog();
     schema::snapshots::install();

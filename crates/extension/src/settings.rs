@@ -1,9 +1,11 @@
 //! The settings that the member gives its PostgreSQL.
 
-use std::ffi::CString;
+use std::ffi::{CStr, CString, c_int, c_void};
 
-use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_sys};
+use pgrx::pg_sys::GucSource;
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard, pg_sys};
 
+use crate::compat;
 use crate::error::fail;
 
 pub static DATABASE: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
@@ -68,4 +70,61 @@ pub fn require_applier(function: &str) {
         let message = format!("only the member itself may call {function}");
         fail(PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE, message);
     }
+}
+
+/// One of PostgreSQL's own settings.
+pub fn builtin(name: &CStr) -> *mut pg_sys::config_generic {
+    compat::find_guc(name).expect("every version has this setting")
+}
+
+/// Keeps sessions from changing two settings that replication depends on.
+pub fn protect_builtins() {
+    // SAFETY: these settings are of these kinds, and have no check of their own.
+    unsafe {
+        (*builtin(c"track_counts").cast::<pg_sys::config_bool>()).check_hook = Some(check_counts);
+        (*builtin(COMPRESSION).cast::<pg_sys::config_enum>()).check_hook = Some(check_compression);
+    }
+}
+
+const COMPRESSION: &CStr = c"default_toast_compression";
+
+/// Appliers store the rows, so only the server's choice counts. If a session could make another,
+/// an index entry might fit there and be too large for them.
+#[pg_guard]
+unsafe extern "C-unwind" fn check_compression(
+    method: *mut c_int,
+    _extra: *mut *mut c_void,
+    source: GucSource::Type,
+) -> bool {
+    if source > GucSource::PGC_S_ARGV {
+        // SAFETY: PostgreSQL passes the value being set.
+        unsafe { *method = *(*builtin(COMPRESSION).cast::<pg_sys::config_enum>()).variable };
+    }
+    true
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn check_counts(
+    is_on: *mut bool,
+    _extra: *mut *mut c_void,
+    _source: GucSource::Type,
+) -> bool {
+    // SAFETY: PostgreSQL passes the value being set.
+    let is_on = unsafe { *is_on };
+    is_on
+        || reject(
+            c"cannot turn off track_counts in a group",
+            c"The counts show that every written row was replicated.",
+        )
+}
+
+/// Turns a value down from within a setting's check hook, with `0A000`.
+pub fn reject(message: &'static CStr, hint: &'static CStr) -> bool {
+    // SAFETY: PostgreSQL only reads these strings, and does not free them.
+    unsafe {
+        pg_sys::GUC_check_errcode(PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED as c_int);
+        pg_sys::GUC_check_errmsg_string = message.as_ptr().cast_mut();
+        pg_sys::GUC_check_errhint_string = hint.as_ptr().cast_mut();
+    }
+    false
 }

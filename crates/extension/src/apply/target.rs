@@ -14,7 +14,7 @@ use super::finder::Finder;
 use super::prefetch::{self, Walk};
 use crate::backend::Scratch;
 use crate::compat;
-use crate::table::{OpenIndexes, Table, Tuple, Version, tid_of};
+use crate::table::{Entry, OpenIndexes, Table, Tuple, Version, tid_of};
 use crate::values::{fields, mismatch, well_formed};
 
 pub struct Target {
@@ -80,9 +80,15 @@ impl Target {
     ) {
         let rows = || stream::read::<Row>(rows).map(well_formed);
         let mut found_ahead = None;
+        let mut entries = Vec::new();
         for row in rows() {
+            if let Row::Entry { index, values } = row {
+                entries.push((index, values));
+                continue;
+            }
+            let entries = std::mem::take(&mut entries);
             let Some(identity) = row.identity() else {
-                memory.run(|| self.write(None, row));
+                memory.run(|| self.write(None, row, &entries));
                 continue;
             };
             // SAFETY: the finder is closed before anything that it was opened with.
@@ -106,11 +112,11 @@ impl Target {
                     table.schema, table.name
                 ))
             };
-            memory.run(|| self.write(Some(place), row));
+            memory.run(|| self.write(Some(place), row, &entries));
         }
     }
 
-    fn write(&mut self, place: Option<Place>, row: Row) {
+    fn write(&mut self, place: Option<Place>, row: Row, entries: &[(&str, &[u8])]) {
         let (relation, table) = (self.relation, &*self.table);
         // SAFETY: the snapshot sees the version at `place`, and the values read fit the table.
         unsafe {
@@ -128,7 +134,7 @@ impl Target {
                         0,
                         null_mut(),
                     );
-                    self.add_entries((*new).t_self, false);
+                    self.add_entries((*new).t_self, false, entries);
                 }
                 (Row::Update { changed, .. }, Some((tid, version))) => {
                     self.changed.clear();
@@ -146,14 +152,16 @@ impl Target {
                         table.referable.iter().any(|it| self.changed.contains(it)),
                     );
                     if compat::update_version(relation, &mut { *tid }, new) {
-                        self.add_entries((*new).t_self, true);
+                        self.add_entries((*new).t_self, true, entries);
                     }
                 }
                 (Row::Delete { .. }, Some((tid, version))) => {
                     report_holders(version, &table.name, true);
                     pg_sys::simple_heap_delete(relation, &mut { *tid });
                 }
-                (_, None) => unreachable!("a row with an identity comes with its place"),
+                _ => unreachable!(
+                    "a row with an identity comes with its place, and entries never come here"
+                ),
             }
             if let Some((_, version)) = old {
                 version.release();
@@ -161,11 +169,22 @@ impl Target {
         }
     }
 
-    unsafe fn add_entries(&mut self, mut tid: pg_sys::ItemPointerData, is_update: bool) {
+    unsafe fn add_entries(
+        &mut self,
+        mut tid: pg_sys::ItemPointerData,
+        is_update: bool,
+        sent: &[(&str, &[u8])],
+    ) {
         for (at, index) in self.table.indexes.iter().enumerate() {
-            let Some(mut entry) = self.indexes.entry(&self.table, at, &self.tuple) else {
-                continue;
+            // An index that is being built concurrently may not have existed at the origin.
+            let entry = match sent.iter().find(|(name, _)| {
+                index.runs_user_code && *name == self.indexes.name(&self.table, at)
+            }) {
+                Some((_, values)) => Entry::read(index, values),
+                None => self.indexes.entry(&self.table, at, &self.tuple),
             };
+            let Some(mut entry) = entry else { continue };
+            entry.expand(index);
             let (relation, info) = self.indexes.open(&self.table, at);
             // A hint that lets a B-tree clear out old versions before it splits a page.
             let is_unchanged = is_update && !index.reads_any(&self.changed);
@@ -198,7 +217,7 @@ impl Target {
             (Row::Update { identity, .. } | Row::Delete { identity }, Some(at)) => {
                 (identity, Some(at))
             }
-            (_, None) => return,
+            _ => return,
         };
         // SAFETY: the relation and its indexes are open, and the finder is closed before them.
         unsafe {

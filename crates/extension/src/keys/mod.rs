@@ -124,9 +124,6 @@ impl Claimant<'_> {
             {
                 let key = self.index_key(at, new);
                 self.claims.extend(key.map(Claim::exclusive));
-            } else if index.runs_user_code {
-                // If it fails under the applier's rights and settings, it must fail here first.
-                self.indexes.entry(self.table, at, new);
             }
         }
     }

@@ -89,7 +89,7 @@ impl Encoder {
                 let new = write.new.map(|place| Version::read(relation, place, &mut rows.new));
                 memory.run(|| match (&old, &new) {
                     (None, _) => {
-                        rows.insert(table);
+                        rows.insert(table, claimant.indexes);
                         claimant.insert(&rows.new);
                     }
                     (_, None) => {
@@ -97,7 +97,7 @@ impl Encoder {
                         claimant.delete(&rows.old);
                     }
                     _ => {
-                        rows.update(table);
+                        rows.update(table, claimant.indexes);
                         claimant.update(&rows.old, &rows.new, &rows.changed);
                     }
                 });
@@ -111,14 +111,15 @@ impl Encoder {
 }
 
 impl RowWriter {
-    fn insert(&mut self, table: &Table) {
+    fn insert(&mut self, table: &Table, indexes: &mut OpenIndexes) {
+        self.entries(table, indexes);
         self.fields.clear();
         table.write(&self.new, self.new.filled(), Purpose::Store, &mut self.fields);
         stream::write(&Row::Insert(&self.fields), &mut self.stream);
     }
 
     /// An update that changed nothing still claims its row, but is not sent.
-    fn update(&mut self, table: &Table) {
+    fn update(&mut self, table: &Table, indexes: &mut OpenIndexes) {
         self.changed.clear();
         self.changed.extend((0..table.columns.len()).filter(|&column| {
             let (old, new) = (self.old.get(column), self.new.get(column));
@@ -126,6 +127,7 @@ impl RowWriter {
             table.columns[column].as_ref().is_some_and(|it| unsafe { !it.is_unchanged(old, new) })
         }));
         if !self.changed.is_empty() {
+            self.entries(table, indexes);
             self.identify(table);
             self.fields.clear();
             table.write(&self.new, self.changed.iter().copied(), Purpose::Store, &mut self.fields);
@@ -137,6 +139,25 @@ impl RowWriter {
     fn delete(&mut self, table: &Table) {
         self.identify(table);
         stream::write(&Row::Delete { identity: &self.identity }, &mut self.stream);
+    }
+
+    /// Makes sure that an applier can index the new version, even if that was not needed here.
+    fn entries(&mut self, table: &Table, indexes: &mut OpenIndexes) {
+        for (at, index) in table.indexes.iter().enumerate() {
+            if !index.runs_user_code && !index.may_overflow() {
+                continue;
+            }
+            let mut entry = indexes.entry(table, at, &self.new);
+            if let Some(entry) = &mut entry {
+                indexes.check_size(table, at, entry);
+            }
+            if index.runs_user_code {
+                self.fields.clear();
+                entry.iter().for_each(|entry| entry.write(index, &mut self.fields));
+                let row = Row::Entry { index: indexes.name(table, at), values: &self.fields };
+                stream::write(&row, &mut self.stream);
+            }
+        }
     }
 
     fn identify(&mut self, table: &Table) {
@@ -158,13 +179,17 @@ pub fn capture_all(table: Oid) {
         let own = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
         let scan =
             pg_sys::table_beginscan_strat(relation, own, 0, std::ptr::null_mut(), true, false);
-        while let Some(row) =
-            pg_sys::heap_getnext(scan, pg_sys::ScanDirection::ForwardScanDirection).as_mut()
-        {
-            rows.new.deform(row, (*relation).rd_att);
-            memory.run(|| rows.insert(&table));
-            room.check(rows.stream.len());
-        }
+        table.as_owner(relation, || {
+            let mut indexes = OpenIndexes::new(relation, pg_sys::AccessShareLock);
+            while let Some(row) =
+                pg_sys::heap_getnext(scan, pg_sys::ScanDirection::ForwardScanDirection).as_mut()
+            {
+                rows.new.deform(row, (*relation).rd_att);
+                memory.run(|| rows.insert(&table, &mut indexes));
+                room.check(rows.stream.len());
+            }
+            indexes.close();
+        });
         pg_sys::heap_endscan(scan);
         pg_sys::UnregisterSnapshot(own);
         pg_sys::relation_close(relation, pg_sys::NoLock as _);

@@ -1,33 +1,35 @@
-//! A table's indexes, and the entries that a row has in them.
+//! What there is to know about an index.
 
 use std::ffi::c_void;
 use std::ptr::null_mut;
+use std::rc::Rc;
 
 use interlock_writeset::Key;
 use pgrx::pg_guard;
-use pgrx::pg_sys::{self, Datum, FormData_pg_attribute, Node, Oid, Relation};
+use pgrx::pg_sys::{self, FormData_pg_attribute, Node, Oid, Relation};
 
-use super::{Table, Tuple};
 use crate::backend::pointers;
 use crate::keys::Constraint;
 use crate::values::{Type, is_founding};
 
-const COLUMNS_MAX: usize = pg_sys::INDEX_MAX_KEYS as usize;
-
 pub struct Index {
     pub oid: Oid,
     /// The table's column for each of the index's, or `None` for an expression.
-    columns: Vec<Option<usize>>,
+    pub(super) columns: Vec<Option<usize>>,
+    /// The type of each of those, which need not be the type that the index stores.
+    pub(super) types: Vec<Rc<Type>>,
     /// How many of those are keys, and not merely included.
     keys: usize,
     /// The table's columns that the keys and the predicate read.
     reads: Vec<usize>,
+    pub(super) is_btree: bool,
     pub is_primary: bool,
     pub is_unique: bool,
     pub is_immediate: bool,
     /// It has an expression or a predicate.
     pub is_computed: bool,
-    /// One of those calls something that is not built in.
+    /// One of those calls something that is not built in, or goes through text, whose form can
+    /// depend on settings.
     pub runs_user_code: bool,
     pub constraint: Option<Constraint>,
     /// The equality function for each key, if an applier can find rows with this index.
@@ -68,7 +70,7 @@ impl Index {
             let is_computed = trees.iter().any(|tree| !tree.is_null());
 
             let mut expressions = pointers::<Node>(expressions.cast());
-            let types: Vec<_> = columns[..keys]
+            let types: Vec<_> = columns
                 .iter()
                 .map(|column| match column {
                     Some(column) => Type::of(declared[*column].atttypid),
@@ -95,7 +97,7 @@ impl Index {
                 && row.indisvalid
                 && !is_computed
                 && (row.indisprimary || !row.indcheckxmin)
-                && types.iter().all(|it| !it.follows_catalog);
+                && types[..keys].iter().all(|it| !it.follows_catalog);
             let equalities = || (0..keys).map(|key| btree_equality(relation, key));
             let operators: Option<Vec<_>> = if row.indisexclusion {
                 let (mut operators, mut functions, mut strategies) =
@@ -119,10 +121,13 @@ impl Index {
                 is_immediate: row.indimmediate,
                 is_computed,
                 runs_user_code: trees.iter().any(|&tree| calls_user_code(tree, null_mut())),
-                constraint: operators
-                    .map(|it| Constraint::new(relation, table, &numbers[..keys], &types, &it)),
+                constraint: operators.map(|it| {
+                    Constraint::new(relation, table, &numbers[..keys], &types[..keys], &it)
+                }),
                 lookup: can_find.then(|| equalities().map(|it| pg_sys::get_opcode(it)).collect()),
                 columns,
+                types,
+                is_btree,
             }
         }
     }
@@ -130,6 +135,11 @@ impl Index {
     /// The table's columns that are keys of the index, in the index's order.
     pub fn key_columns(&self) -> impl Iterator<Item = usize> {
         self.columns[..self.keys].iter().flatten().copied()
+    }
+
+    /// Whether an entry could be too large.
+    pub fn may_overflow(&self) -> bool {
+        self.is_btree && self.types.iter().any(|it| it.varies_in_length())
     }
 
     pub fn reads_any(&self, columns: &[usize]) -> bool {
@@ -147,7 +157,7 @@ unsafe fn btree_equality(index: Relation, key: usize) -> Oid {
 
 /// The expressions and the predicate as they were written. The relation cache has them only with
 /// functions inlined, under whatever search path its backend had at the time.
-unsafe fn written_trees(index: Relation) -> [*mut Node; 2] {
+pub(super) unsafe fn written_trees(index: Relation) -> [*mut Node; 2] {
     [pg_sys::Anum_pg_index_indexprs, pg_sys::Anum_pg_index_indpred].map(|column| {
         let (cache, mut is_null) = (pg_sys::SysCacheIdentifier::INDEXRELID as _, false);
         // SAFETY: an open index has its catalog row, and both columns hold serialized trees.
@@ -171,111 +181,10 @@ unsafe extern "C-unwind" fn calls_user_code(node: *mut Node, context: *mut c_voi
     // SAFETY: `node` is part of an expression.
     unsafe {
         !node.is_null()
-            && ((*node).type_ == pg_sys::NodeTag::T_CoerceToDomain
-                || pg_sys::check_functions_in_node(node, Some(is_user_code), context)
+            && (matches!(
+                (*node).type_,
+                pg_sys::NodeTag::T_CoerceToDomain | pg_sys::NodeTag::T_CoerceViaIO
+            ) || pg_sys::check_functions_in_node(node, Some(is_user_code), context)
                 || pg_sys::expression_tree_walker(node, Some(calls_user_code), context))
-    }
-}
-
-/// What one row has in one index.
-pub struct Entry {
-    pub datums: [Datum; COLUMNS_MAX],
-    pub nulls: [bool; COLUMNS_MAX],
-}
-
-/// The indexes of one open table, each opened when it is first needed. Use it only within
-/// [`Table::as_owner`].
-pub struct OpenIndexes {
-    heap: Relation,
-    lock: u32,
-    memory: pg_sys::MemoryContext,
-    open: Vec<Option<(Relation, *mut pg_sys::IndexInfo)>>,
-    executor: Option<(*mut pg_sys::EState, *mut pg_sys::TupleTableSlot)>,
-}
-
-impl OpenIndexes {
-    /// # Safety
-    /// `heap` and the current memory context last until [`Self::close`].
-    pub unsafe fn new(heap: Relation, lock: u32) -> Self {
-        // SAFETY: a plain global.
-        let memory = unsafe { pg_sys::CurrentMemoryContext };
-        Self { heap, lock, memory, open: Vec::new(), executor: None }
-    }
-
-    pub fn open(&mut self, table: &Table, at: usize) -> (Relation, *mut pg_sys::IndexInfo) {
-        self.open.resize(table.indexes.len(), None);
-        if let Some(open) = self.open[at] {
-            return open;
-        }
-        // SAFETY: the table's lock keeps its indexes, and `memory` outlasts what is made in it.
-        unsafe {
-            let before = pg_sys::MemoryContextSwitchTo(self.memory);
-            let relation = crate::apply::open_relation(table.indexes[at].oid, self.lock);
-            let info = pg_sys::BuildIndexInfo(relation);
-            if table.indexes[at].runs_user_code {
-                let [expressions, predicate] = written_trees(relation);
-                (*info).ii_Expressions = expressions.cast();
-                (*info).ii_Predicate = pg_sys::make_ands_implicit(predicate.cast());
-            }
-            if table.indexes[at].is_computed && self.executor.is_none() {
-                let slot = pg_sys::MakeSingleTupleTableSlot(
-                    (*self.heap).rd_att,
-                    &raw const pg_sys::TTSOpsVirtual,
-                );
-                let state = pg_sys::CreateExecutorState();
-                (*pg_sys::MakePerTupleExprContext(state)).ecxt_scantuple = slot;
-                self.executor = Some((state, slot));
-            }
-            pg_sys::MemoryContextSwitchTo(before);
-            *self.open[at].insert((relation, info))
-        }
-    }
-
-    /// The entry for a row of the table, unless the predicate leaves the row out. It lasts until
-    /// the next call.
-    pub fn entry(&mut self, table: &Table, at: usize, tuple: &Tuple) -> Option<Entry> {
-        let mut entry = Entry { datums: [Datum::null(); COLUMNS_MAX], nulls: [true; COLUMNS_MAX] };
-        if !table.indexes[at].is_computed {
-            for (position, &column) in table.indexes[at].columns.iter().flatten().enumerate() {
-                if let Some(value) = tuple.get(column) {
-                    (entry.datums[position], entry.nulls[position]) = (value, false);
-                }
-            }
-            return Some(entry);
-        }
-        let (_, info) = self.open(table, at);
-        let (state, slot) = self.executor.expect("opening a computed index starts the executor");
-        // SAFETY: the slot has the table's layout, and is the one that expressions read.
-        unsafe {
-            let context = (*state).es_per_tuple_exprcontext;
-            pg_sys::MemoryContextReset((*context).ecxt_per_tuple_memory);
-            tuple.store(slot);
-            if (*info).ii_PredicateState.is_null() {
-                (*info).ii_PredicateState = pg_sys::ExecPrepareQual((*info).ii_Predicate, state);
-            }
-            pg_sys::ExecQual((*info).ii_PredicateState, context).then(|| {
-                pg_sys::FormIndexDatum(
-                    info,
-                    slot,
-                    state,
-                    entry.datums.as_mut_ptr(),
-                    entry.nulls.as_mut_ptr(),
-                );
-                entry
-            })
-        }
-    }
-
-    pub fn close(self) {
-        // SAFETY: each of these was opened once, and locks stay until the transaction ends.
-        unsafe {
-            if let Some((state, slot)) = self.executor {
-                pg_sys::FreeExecutorState(state);
-                pg_sys::ExecDropSingleTupleTableSlot(slot);
-            }
-            for (relation, _) in self.open.into_iter().flatten() {
-                pg_sys::relation_close(relation, pg_sys::NoLock as _);
-            }
-        }
     }
 }

@@ -1,12 +1,14 @@
 //! What capture and apply need to know about a table, worked out once and kept until it changes.
 
+mod entries;
 mod index;
 mod tuple;
 
 use std::ffi::CString;
 use std::rc::Rc;
 
-pub use index::{Entry, Index, OpenIndexes};
+pub use entries::{Entry, OpenIndexes};
+pub use index::Index;
 use interlock_changes::keys;
 use interlock_writeset::Key;
 use pgrx::pg_sys::{self, Datum, Oid, Relation};
@@ -131,8 +133,10 @@ impl Table {
         best.map(|(at, _)| at)
     }
 
+    /// Whether its changes name anything but the table itself: an object in a value, or an index.
     pub fn follows_catalog(&self) -> bool {
         self.columns.iter().flatten().any(|column| column.follows_catalog)
+            || self.indexes.iter().any(|index| index.runs_user_code)
     }
 
     /// Appends the given columns of `tuple`, which must be a row of this table.

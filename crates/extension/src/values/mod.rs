@@ -156,6 +156,25 @@ impl Type {
         }
     }
 
+    pub fn varies_in_length(&self) -> bool {
+        self.length == -1
+    }
+
+    /// The value without compression or TOAST pointer, and its size.
+    ///
+    /// # Safety
+    /// `value` is of this type.
+    pub unsafe fn expand(&self, value: Datum) -> (Datum, usize) {
+        if !self.varies_in_length() {
+            return (value, self.length.unsigned_abs().into());
+        }
+        // SAFETY: as the caller promises.
+        unsafe {
+            let expanded = pg_sys::pg_detoast_datum_packed(value.cast_mut_ptr());
+            (expanded.into(), varlena::varsize_any(expanded))
+        }
+    }
+
     fn parts(&self) -> &Container {
         self.container.as_ref().expect("only containers travel in parts")
     }
