@@ -117,15 +117,8 @@ fn a_dump_restores_into_another_group_and_dumps_the_same() {
         restore(&[way]).succeeds();
         assert_restored();
     }
-    // All schema changes conflict with each other, and pg_restore does not retry. So this may
-    // fail, but only as a conflict and without harm.
-    let parallel = restore(&["--clean", "--jobs=3"]);
-    if parallel.code == Some(0) {
-        assert_restored();
-    } else {
-        parallel.fails_with("could not serialize access");
-        second.assert_identical();
-    }
+    restore(&["--clean", "--jobs=3"]).succeeds();
+    assert_restored();
     second.run("DROP SCHEMA rail CASCADE");
     restore(&["--section=pre-data"]).succeeds();
     restore(&["--section=data", "--jobs=3"]).succeeds();

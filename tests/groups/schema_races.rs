@@ -160,6 +160,53 @@ fn of_two_schema_changes_the_second_loses() {
 }
 
 #[test]
+fn indexes_and_constraints_on_different_tables_conflict_only_over_names() {
+    let group = Group::start(3);
+    let (one, other) = (group.synchronized(1), group.synchronized(2));
+    one.run(
+        "CREATE TABLE a (b_c int); CREATE TABLE a_b (c int); CREATE TABLE bystander ();
+         CREATE TABLE parts (n int) PARTITION BY LIST (n)",
+    );
+    let race = |first: &str, second: &str| {
+        other.run(&format!("BEGIN; {second}"));
+        one.run(first);
+        other.try_run("COMMIT").err().map(|error| error.code)
+    };
+    assert_eq!(
+        race("CREATE INDEX i ON a (b_c)", "ALTER TABLE a_b ADD CONSTRAINT pk PRIMARY KEY (c)"),
+        None
+    );
+    assert_eq!(race("CREATE TABLE unrelated ()", "TRUNCATE bystander"), None);
+    for (first, second) in [
+        ("CREATE INDEX j ON a (b_c)", "CREATE INDEX j ON a_b (c)"),
+        ("CREATE INDEX ON a (b_c)", "CREATE INDEX ON a_b (c)"),
+        ("ALTER TABLE a ADD CHECK (b_c > 0)", "ALTER TABLE a_b ADD CHECK (c > 0)"),
+        (
+            "ALTER TABLE parts ADD CONSTRAINT p PRIMARY KEY (n)",
+            "ALTER TABLE parts ADD PRIMARY KEY (n)",
+        ),
+        ("CREATE TABLE k ()", "CREATE INDEX k ON a_b (c)"),
+        ("CREATE INDEX l ON a_b (c)", "CREATE TABLE l ()"),
+    ] {
+        assert_eq!(race(first, second), Some("40001".into()), "{second}");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_name_that_an_open_transaction_holds_does_not_change_a_generated_one() {
+    let group = Group::start(3);
+    let (holder, neighbour) = (group.session(1), group.session(1));
+    holder.run("BEGIN; CREATE TABLE t_id_seq ()");
+    // On the holder's member it would be t_id_seq1, and on the others t_id_seq.
+    neighbour.run("SET interlock.retries = 0");
+    neighbour.fails("CREATE TABLE t (id serial); INSERT INTO t DEFAULT VALUES", "40001");
+    group.session(2).run("CREATE TABLE t (id serial); INSERT INTO t DEFAULT VALUES");
+    holder.fails("COMMIT", "40001");
+    group.assert_identical();
+}
+
+#[test]
 fn lock_table_keeps_out_the_writers_of_other_members() {
     let group = Group::start(3);
     group.run("CREATE TABLE ticket (n int)");

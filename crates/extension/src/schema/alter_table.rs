@@ -28,6 +28,14 @@ fn has(tree: Tree, kind: AlterTableType::Type) -> bool {
     !of_kind(tree, kind).is_empty()
 }
 
+/// `USING INDEX` does more: it renames the index.
+pub fn only_adds_named_constraints(tree: Tree) -> bool {
+    let added = of_kind(tree, AlterTableType::AT_AddConstraint);
+    let constraints = added.iter().filter_map(|it| Tree(it.def).get::<pg_sys::Constraint>());
+    let plain = constraints.filter(|it| !it.conname.is_null() && it.indexname.is_null()).count();
+    plain > 0 && plain == commands(tree).len()
+}
+
 fn added_columns<'a>(tree: Tree) -> impl Iterator<Item = &'a pg_sys::ColumnDef> {
     of_kind(tree, AlterTableType::AT_AddColumn).into_iter().filter_map(|it| Tree(it.def).get())
 }

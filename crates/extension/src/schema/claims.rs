@@ -158,9 +158,14 @@ pub fn claim_schema(seen: Position) {
     transaction::claim_from(seen, Claim::exclusive(keys::DDL), SCHEMA);
 }
 
-/// For a statement that ran against the schema as of `seen`, and changed only contents.
-pub fn rely_on_schema(seen: Position) {
+/// For a statement that ran against the schema as of `seen`, and only added named indexes or constraints.
+/// Two of those can get in each other's way only through a table that both lock or a name that
+/// both take. So they can run side by side, as `pg_restore --jobs` has them.
+pub fn claim_additions(seen: Position, effects: &Effects) {
     transaction::claim_from(seen, Claim::shared(keys::DDL), SCHEMA);
+    for index in effects.created.iter().copied().filter_map(Class::of) {
+        transaction::claim_from(seen, Claim::exclusive(index.name().key()), SCHEMA);
+    }
 }
 
 /// Aborts every write set in flight.

@@ -7,8 +7,9 @@ use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
 
 use super::catalog::{self, Class, null};
+use super::naming::Naming;
 use super::statement::{self, push};
-use super::targets::Targets;
+use super::targets::{self, Targets};
 use super::tree::Tree;
 use super::watch::{Effects, watch};
 use super::{claims, index, temporary};
@@ -47,7 +48,6 @@ fn run_watched(utility: &Utility) -> Effects {
 pub fn truncate(utility: &Utility) {
     let tree = Tree(utility.node());
     let foothold = claims::clear_the_way(Targets::of(tree).tables_at_stake(tree));
-    let seen = claims::settled_position();
     let tables = catalog::replicated(run_watched(utility).truncated);
     drop(foothold);
     if tables.is_empty() {
@@ -63,7 +63,6 @@ pub fn truncate(utility: &Utility) {
     // Rows that a trigger put back can have been cut already, ahead of the truncation.
     tables.iter().for_each(|table| rows::capture_all(table.0.oid));
     sequences::private::note_changed(&catalog::locked_against_writers());
-    claims::rely_on_schema(seen);
     claims::claim_locked(&[]);
 }
 
@@ -75,8 +74,11 @@ pub fn push_truncations(tables: &[Class]) {
 pub fn create_as(utility: &Utility) {
     let tree = Tree(utility.node());
     let seen = claims::settled_position();
+    let naming = (!targets::creates_temporary(tree)).then(|| Naming::begin(false));
     let created = FILLING.during(true, || run_watched(utility)).created;
-    let Some(class) = catalog::replicated(created.iter().copied()).pop() else { return };
+    let Some(class) = catalog::replicated(created.iter().copied()).pop() else {
+        return naming.into_iter().for_each(Naming::withdraw);
+    };
     let table = class.0.oid;
     statement::refuse_unlogged();
 
@@ -125,7 +127,6 @@ fn definition_of(table: Oid) -> String {
 
 pub fn refresh(utility: &Utility) {
     let tree = Tree(utility.node());
-    let seen = claims::settled_position();
     // SAFETY: a plain global. The concurrent form's scratch tables are gone when it ends.
     let flags = unsafe { pg_sys::MyXactFlags };
     FILLING.during(true, || run_watched(utility));
@@ -136,7 +137,6 @@ pub fn refresh(utility: &Utility) {
     };
     push(Schema::Refresh { view: view.name(), populated: view.0.relispopulated });
     rows::capture_all(view.0.oid);
-    claims::rely_on_schema(seen);
     claims::claim_locked(&[]);
 }
 

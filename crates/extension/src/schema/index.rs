@@ -13,6 +13,7 @@ use pgrx::pg_sys::{self, AlterTableType, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
 use super::catalog::{self, Class, null, resolve};
+use super::naming::Naming;
 use super::targets::Targets;
 use super::tree::Tree;
 use super::{alter_table, claims, replay, statement, temporary, worker};
@@ -48,7 +49,9 @@ pub fn create_concurrently(utility: &Utility) {
 
     // A rehearsal finds the errors and the name. Its locks must be gone before the appliers start.
     let rehearse = || {
+        let naming = Naming::begin(true);
         let index = transaction::excused(|| create_empty(tree.copy(), utility.source))?;
+        naming.end(&[index]);
         Some((Class::of(index)?.name(), Class::of(catalog::table_of(index))?.name()))
     };
     let Some((index, table)) = replay::subtransaction(rehearse, |_| false) else { return };

@@ -9,6 +9,7 @@ pub mod event_triggers;
 mod index;
 mod kinds;
 mod maintenance;
+mod naming;
 mod replay;
 mod roles;
 pub mod snapshots;

@@ -11,7 +11,7 @@ use super::catalog::{self, null};
 use super::statement::{as_role, lock_on_role, stored_settings};
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::watch;
-use super::{alter_table, index, temporary, validation};
+use super::{alter_table, index, naming, temporary, validation};
 use crate::rows;
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
@@ -111,6 +111,7 @@ fn run(statement: &Statement) {
         let raw = tree::parse(source).expect("the originating member parsed this text");
         let tree = tree::statement_of(raw);
         load_libraries_for(tree);
+        naming::before_replay(tree);
         // With the session's role changed too, not even RESET ROLE leads back to the superuser.
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
             watch(|| as_author(statement, tree, || execute(statement, raw, source)))

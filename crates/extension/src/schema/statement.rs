@@ -8,6 +8,7 @@ use pgrx::pg_sys::{self, NodeTag, ObjectType, Oid};
 
 use super::catalog::{self, Class};
 use super::kinds::command;
+use super::naming::{self, Naming};
 use super::targets::{self, Targets};
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::{Effects, watch};
@@ -64,17 +65,21 @@ pub fn define(utility: &Utility) {
 
     let utility = utility.with_own_tree();
     alter_table::adjust(Tree(utility.node()));
+    let only_adds = naming::only_adds_named(original);
+    let is_temporary =
+        places.temporary && !places.permanent || targets::creates_temporary(original);
+    let naming = (!is_temporary).then(|| Naming::begin(!only_adds));
     let mut effects = Effects::default();
     places.temporary |= temporary::is_opened_by(|| effects = run_tentatively(&utility));
     drop(foothold);
+    naming.iter().for_each(|it| it.end(if only_adds { &[] } else { &effects.created }));
     places.add(effects.places);
 
     let owned = [NodeTag::T_DropOwnedStmt, NodeTag::T_ReassignOwnedStmt];
-    if places.temporary && !places.permanent && !owned.contains(&original.tag()) {
-        return;
-    }
-    if original.tag() == NodeTag::T_DropStmt && !effects.dropped_any {
-        return;
+    if places.temporary && !places.permanent && !owned.contains(&original.tag())
+        || original.tag() == NodeTag::T_DropStmt && !effects.dropped_any
+    {
+        return naming.into_iter().for_each(Naming::withdraw);
     }
     if places.temporary || mention.is_some() {
         refuse_temporary(original, mention);
@@ -99,9 +104,12 @@ pub fn define(utility: &Utility) {
         sequences::private::note_changed(&effects.created);
     }
 
+    claims::claim_locked(&effects.created);
+    if only_adds {
+        return claims::claim_additions(seen, &effects);
+    }
     claims::claim_schema(seen);
     claims::claim_former_names(&effects);
-    claims::claim_locked(&effects.created);
     if invalidates_rows_in_flight(original, &targets, &effects) {
         claims::move_epoch();
     }

@@ -133,7 +133,7 @@ impl Targets {
                 related.extend(referencing(&tables));
             }
         } else if let Some(create) = tree.get::<pg_sys::CreateStmt>() {
-            if create_is_temporary(create) {
+            if creates_temporary(tree) {
                 return Vec::new();
             }
             related.extend(each(create.tableElts).flat_map(referred_to));
@@ -182,8 +182,12 @@ fn last_name<'a>(names: Tree) -> &'a str {
     each(names.0.cast()).last().and_then(Tree::string).unwrap_or_default()
 }
 
-fn create_is_temporary(create: &pg_sys::CreateStmt) -> bool {
-    let name = Tree::of(create.relation).get::<pg_sys::RangeVar>();
+/// Whether the statement says that the table it creates is temporary.
+pub fn creates_temporary(tree: Tree) -> bool {
+    // SAFETY: a `CreateTableAsStmt` always has a target.
+    let filled = tree.get::<pg_sys::CreateTableAsStmt>().map(|it| unsafe { (*it.into).rel });
+    let name = tree.get::<pg_sys::CreateStmt>().map(|it| it.relation).or(filled);
+    let name = name.and_then(|name| Tree::of(name).get::<pg_sys::RangeVar>());
     name.is_some_and(|name| name.relpersistence as u8 == pg_sys::RELPERSISTENCE_TEMP)
 }
 

@@ -1,0 +1,89 @@
+//! PostgreSQL steps around the names that uncommitted transactions have taken when it makes one up
+//! for an index or a sequence. Those differ between members, so they must be out of sight.
+//!
+//! Every transaction with a tentative schema change shares one lock. An applier takes it
+//! exclusively, which costs those transactions nothing: they would lose on the DDL key anyway.
+
+use pgrx::PgSqlErrorCode;
+use pgrx::pg_sys::{self, Oid};
+
+use super::alter_table;
+use super::catalog::{Class, resolve};
+use super::tree::Tree;
+use crate::error::fail;
+
+fn lock(mode: u32, may_wait: bool) -> bool {
+    let tag = tag();
+    // SAFETY: a lock needs no object behind its tag.
+    let result = unsafe { pg_sys::LockAcquire(&tag, mode as _, false, !may_wait) };
+    result != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
+}
+
+fn unlock(mode: u32) {
+    // SAFETY: we hold the lock.
+    unsafe { pg_sys::LockRelease(&tag(), mode as _, false) };
+}
+
+fn tag() -> pg_sys::LOCKTAG {
+    pg_sys::LOCKTAG {
+        locktag_field2: pg_sys::NamespaceRelationId.to_u32(),
+        locktag_type: pg_sys::LockTagType::LOCKTAG_OBJECT as _,
+        locktag_lockmethodid: pg_sys::DEFAULT_LOCKMETHOD as _,
+        ..Default::default()
+    }
+}
+
+/// Whether the statement only adds indexes or constraints to one table, under names that it gives.
+pub fn only_adds_named(tree: Tree) -> bool {
+    let index =
+        tree.get::<pg_sys::IndexStmt>().filter(|it| !it.idxname.is_null() && !it.concurrent);
+    let alter = tree.get::<pg_sys::AlterTableStmt>();
+    let alter = alter.filter(|_| alter_table::only_adds_named_constraints(tree));
+    let table = index.map(|it| it.relation).or(alter.map(|it| it.relation));
+    let table = table.map(Tree::of).and_then(resolve).and_then(Class::of);
+    table.is_some_and(|table| table.is(pg_sys::RELKIND_RELATION))
+}
+
+pub fn before_replay(tree: Tree) {
+    if !only_adds_named(tree) {
+        lock(pg_sys::ExclusiveLock, true);
+    }
+}
+
+/// A statement that is running tentatively.
+pub struct Naming {
+    is_alone: bool,
+}
+
+impl Naming {
+    /// Holds the shared lock until the transaction ends.
+    pub fn begin(may_make_up_names: bool) -> Self {
+        lock(pg_sys::ShareLock, true);
+        Self { is_alone: may_make_up_names && lock(pg_sys::ExclusiveLock, false) }
+    }
+
+    /// A name that was stepped around ends in a number. The appliers would not come up with it.
+    pub fn end(&self, made_up: &[Oid]) {
+        if self.is_alone {
+            return unlock(pg_sys::ExclusiveLock);
+        }
+        let is_numbered = |it: Class| {
+            (it.is(pg_sys::RELKIND_INDEX)
+                || it.is(pg_sys::RELKIND_PARTITIONED_INDEX)
+                || it.is(pg_sys::RELKIND_SEQUENCE))
+                && !it.is_temporary()
+                && it.name().relation.ends_with(|c: char| c.is_ascii_digit())
+        };
+        if made_up.iter().copied().filter_map(Class::of).any(is_numbered) {
+            fail(
+                PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
+                "could not serialize access due to concurrent schema change",
+            );
+        }
+    }
+
+    /// The statement changed nothing that is replicated.
+    pub fn withdraw(self) {
+        unlock(pg_sys::ShareLock);
+    }
+}
