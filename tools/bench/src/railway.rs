@@ -1,11 +1,14 @@
 //! One group that is being sold through: where it listens, its tables, and what it has promised.
 
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::JoinSet;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, NoTls};
 
@@ -81,7 +84,7 @@ impl Railway {
         let given = config.get_options().unwrap_or_default();
         let quiet = "-c client_min_messages=error";
         config.options(format!("{given} -c search_path=tollgate {quiet} {consistency}"));
-        let (client, connection) = config.connect(NoTls).await?;
+        let (client, connection) = aside(async move { config.connect(NoTls).await }).await?;
         tokio::spawn(connection);
         Ok(client)
     }
@@ -117,6 +120,25 @@ impl Railway {
         }
         Ok(())
     }
+}
+
+/// Runs a login on other threads, though its socket belongs to the caller's runtime. Hashing a
+/// password takes milliseconds, and a crowd that does so would stall others' transactions.
+async fn aside<T: Send + 'static>(login: impl Future<Output = T> + Send + 'static) -> T {
+    static LOGINS: LazyLock<Runtime> = LazyLock::new(|| {
+        let threads = std::thread::available_parallelism().map_or(1, |n| n.get().div_ceil(4));
+        let built = Builder::new_multi_thread().worker_threads(threads).build();
+        built.expect("could not start threads")
+    });
+    let (home, mut login) = (Handle::current(), Box::pin(login));
+    let login = std::future::poll_fn(move |context| {
+        let _home = home.enter();
+        login.as_mut().poll(context)
+    });
+    // Unlike a bare task, a set ends its tasks when a timeout drops it.
+    let mut task = JoinSet::new();
+    task.spawn_on(login, LOGINS.handle());
+    task.join_all().await.remove(0)
 }
 
 /// Runs `sql` as one transaction, again if it is certain not to have committed.
