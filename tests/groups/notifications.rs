@@ -1,5 +1,8 @@
 //! LISTEN and NOTIFY across the group.
 
+use std::collections::HashSet;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
 use interlock_tests::{Group, Load, Session, wait_until};
@@ -77,4 +80,39 @@ fn under_load_all_hear_each_notification_once_and_in_one_order() {
         let rounds = first.iter().filter_map(|news| news.strip_prefix(&prefix)?.parse().ok());
         assert_eq!(rounds.collect::<Vec<u32>>(), (0..40).collect::<Vec<_>>());
     }
+}
+
+#[test]
+fn a_change_of_leader_neither_loses_nor_repeats_a_notification() {
+    let group = Group::start(3);
+    let leader = group.leader();
+    let survivors = group.others(&[leader]);
+    let (listeners, load) = (listeners(&group), Load::start_on(&group, &survivors));
+    let (listener, is_over) = (&listeners[survivors[0] as usize - 1], &AtomicBool::new(false));
+    let acknowledged: Vec<String> = thread::scope(|scope| {
+        let senders = [1, 2, 3].map(|id| {
+            let session = group.session(id);
+            scope.spawn(move || {
+                let payloads = (0..).map(|round| format!("{id}/{round}"));
+                payloads
+                    .take_while(|_| !is_over.load(Relaxed))
+                    .take_while(|it| session.try_run(&format!("NOTIFY news, '{it}'")).is_ok())
+                    .map(|payload| format!("news:{payload}"))
+                    .collect::<Vec<_>>()
+            })
+        });
+        load.wait_for_commits(100);
+        group.kill(leader);
+        load.wait_for_commits(100);
+        is_over.store(true, Relaxed);
+        senders.into_iter().flat_map(|sender| sender.join().unwrap()).collect()
+    });
+    load.finish_on(&group, &survivors);
+    group.run("NOTIFY news, 'end'");
+
+    let all = heard(listener);
+    assert_eq!(all, heard(&listeners[survivors[1] as usize - 1]));
+    let distinct: HashSet<_> = all.iter().collect();
+    assert_eq!(distinct.len(), all.len());
+    assert!(!acknowledged.is_empty() && acknowledged.iter().all(|it| distinct.contains(it)));
 }

@@ -182,7 +182,15 @@ fn a_transaction_keeps_both_its_local_and_its_replicated_changes_or_is_refused()
     let ann = group.session(1);
     ann.run("CREATE TEMP TABLE kept AS SELECT 1 AS id");
     ann.run("CREATE TEMP TABLE staged (id int) ON COMMIT DELETE ROWS");
+    ann.run(
+        "CREATE TYPE pg_temp.class AS ENUM (); CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1",
+    );
     for local in [
+        "GRANT SELECT ON kept TO PUBLIC",
+        "ALTER TYPE pg_temp.class ADD VALUE 'first'",
+        "ALTER FUNCTION pg_temp.f RENAME TO g",
+        "CREATE OR REPLACE FUNCTION pg_temp.f() RETURNS int RETURN 2",
+        "CREATE INDEX ON kept (id)",
         "INSERT INTO kept VALUES (2)",
         "DELETE FROM kept",
         "TRUNCATE kept",
@@ -230,6 +238,7 @@ fn synchronized_takes_effect_at_once() {
         assert_eq!(bob.number(&way), 3 * round, "{way}");
         bob.run("RESET interlock.consistency");
     }
+    bob.fails("SET interlock.consistancy = 'synchronized'", "42602");
     bob.fails(&format!("BEGIN; {count}; SET {set}; {count}"), "25001");
 }
 

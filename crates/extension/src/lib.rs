@@ -40,5 +40,7 @@ pub extern "C-unwind" fn _PG_init() {
     table::watch_catalog();
     schema::snapshots::install();
     schema::worker::register();
+    // SAFETY: the name is copied. A misspelled setting is now an error, not a silent placeholder.
+    unsafe { pg_sys::MarkGUCPrefixReserved(c"interlock".as_ptr()) };
     hooks::install();
 }

@@ -16,7 +16,7 @@ use super::{alter_table, claims, contents, event_triggers, index, roles, tempora
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
-use crate::{rows, sequences, transaction};
+use crate::{rows, sequences, session, transaction};
 
 /// The settings that can change what a statement means.
 const SETTINGS: [&str; 20] = [
@@ -76,9 +76,11 @@ pub fn define(utility: &Utility) {
     places.add(effects.places);
 
     let owned = [NodeTag::T_DropOwnedStmt, NodeTag::T_ReassignOwnedStmt];
-    if places.temporary && !places.permanent && !owned.contains(&original.tag())
-        || original.tag() == NodeTag::T_DropStmt && !effects.dropped_any
-    {
+    let is_temporary = places.temporary && !places.permanent && !owned.contains(&original.tag());
+    if is_temporary {
+        session::after_temporary_definition(original.tag());
+    }
+    if is_temporary || original.tag() == NodeTag::T_DropStmt && !effects.dropped_any {
         return naming.into_iter().for_each(Naming::withdraw);
     }
     if places.temporary || mention.is_some() {

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use self::advisory::resources_released;
 pub use self::consistency::before_query;
 use self::settings::Settings;
+pub use self::temporary::after_temporary_definition;
 use crate::backend::{Local, text};
 use crate::error::fail;
 use crate::hooks::Utility;

@@ -33,6 +33,9 @@ struct Census {
 static COMMITTED: Local<Vec<Object>> = Local::new(Vec::new());
 static PENDING: Local<Option<Vec<Object>>> = Local::new(None);
 
+/// Whether the running transaction ran a statement that may have changed an older object.
+static REDEFINED: Local<bool> = Local::new(false);
+
 pub fn any() -> bool {
     COMMITTED.with(|objects| !objects.is_empty())
 }
@@ -41,6 +44,20 @@ pub fn any() -> bool {
 pub fn touch() {
     // SAFETY: a plain global, whose only other effect is on two-phase commit.
     unsafe { pg_sys::MyXactFlags |= pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32 };
+}
+
+/// A schema change has turned out to concern temporary objects only.
+pub fn after_temporary_definition(statement: pg_sys::NodeTag) {
+    use pg_sys::NodeTag::*;
+    touch();
+    // What these do shows in the locks or in the list of objects. `GRANT`, say, shows in neither.
+    let is_evident = matches!(
+        statement,
+        T_CreateStmt | T_CreateSeqStmt | T_IndexStmt | T_ViewStmt | T_AlterTableStmt | T_DropStmt
+    );
+    if !is_evident && any() {
+        REDEFINED.set(true);
+    }
 }
 
 fn is_touched() -> bool {
@@ -69,7 +86,7 @@ pub fn before_hand_off() {
         relations().filter(|&id| is_locked(id, pg_sys::RowExclusiveLock)).collect();
     let after = census_after_commit();
     let same = after.objects.len() == before.len() && !after.any_new;
-    if altered || !same || written.into_iter().any(keeps_rows) {
+    if altered || REDEFINED.get() || !same || written.into_iter().any(keeps_rows) {
         refuse(
             "cannot change both temporary and replicated data in one transaction",
             "Change the temporary objects in a transaction of their own, or create the tables \
@@ -79,6 +96,7 @@ pub fn before_hand_off() {
 }
 
 pub fn after_transaction(committed: bool) {
+    REDEFINED.set(false);
     if let Some(objects) = PENDING.with(Option::take).filter(|_| committed) {
         COMMITTED.set(objects);
     }
