@@ -38,6 +38,11 @@ fn a_change_to_a_role_counts_at_once_on_every_member() {
     assert_eq!(refusal(&url, &[("options", "-c work_mem=lots")]), "E:22023");
     assert_eq!(refusal(&url, &[("options", "-c interlock.applier=on")]), "E:0A000");
 
+    admin.run("CREATE ROLE boss; GRANT boss TO ann");
+    (0..4).for_each(|_| assert_eq!(refusal(&url, &[("role", "boss")]), "admitted"));
+    admin.run("REVOKE boss FROM ann");
+    assert_eq!(refusal(&url, &[("role", "boss")]), "E:42501");
+
     // The limit counts clients, whatever backends their loops have kept.
     admin.run("ALTER ROLE ann CONNECTION LIMIT 1");
     for _ in 0..4 {

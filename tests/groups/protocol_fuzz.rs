@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Load, Plain, Raw};
+use interlock_tests::{Group, Load, PATIENCE, Plain, Raw};
 use interlock_wire::frontend::{NO_VALUES, Target};
 use rand::prelude::*;
 
@@ -299,9 +299,14 @@ fn damage(bytes: &mut Vec<u8>, random: &mut StdRng) {
     }
 }
 
-/// Says no more, and reads until the gateway hangs up.
+/// Reads until the gateway hangs up. It may be waiting for the rest of a message, but the end of the
+/// stream would cut short what it has yet to serve, so that comes only after a pause.
 fn finish(mut raw: Raw) {
-    let _ = raw.socket().shutdown(Shutdown::Write);
+    let mut socket = raw.socket();
+    socket.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
+    let _ = std::io::copy(&mut socket, &mut std::io::sink());
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let _ = socket.shutdown(Shutdown::Write);
     while raw.bytes(1).is_some() {}
 }
 

@@ -61,7 +61,15 @@ pub enum Activity {
 pub struct LeaseId(usize);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(u64);
+pub struct Ticket(Purpose, u64);
+
+/// A login goes ahead of transactions. It needs a backend for a moment, and a client that is
+/// refused one comes back for another, far dearer, round of SCRAM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    Login,
+    Transaction,
+}
 
 /// The right to one backend. If there is none in it, the holder starts one.
 pub struct Grant<B> {
@@ -137,11 +145,17 @@ impl<B, C: Clone> Pool<B, C> {
     }
 
     /// Grants a backend at once, or queues the client for [`Self::next_grant`].
-    pub fn request(&mut self, role: RoleKey, client: C, now: Duration) -> Result<Grant<B>, Ticket> {
+    pub fn request(
+        &mut self,
+        role: RoleKey,
+        purpose: Purpose,
+        client: C,
+        now: Duration,
+    ) -> Result<Grant<B>, Ticket> {
         if self.queue.is_empty() && self.has_room_for(role) {
             return Ok(self.grant(role, client, now));
         }
-        let ticket = Ticket(self.next_ticket);
+        let ticket = Ticket(purpose, self.next_ticket);
         self.next_ticket += 1;
         self.queue.insert(ticket, Waiter { role, client, since: now });
         Err(ticket)

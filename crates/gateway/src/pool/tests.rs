@@ -1,3 +1,4 @@
+use super::Purpose::{Login, Transaction};
 use super::*;
 
 type TestPool = Pool<&'static str, u32>;
@@ -17,7 +18,7 @@ fn pool(backends_max: usize) -> TestPool {
 }
 
 fn start(pool: &mut TestPool, client: u32, activity: Activity, now: Duration) -> LeaseId {
-    let lease = pool.request(1, client, now).expect("there is room").lease;
+    let lease = pool.request(1, Transaction, client, now).expect("there is room").lease;
     pool.set_activity(lease, activity, now);
     lease
 }
@@ -32,8 +33,8 @@ fn the_warmest_backend_of_the_role_is_taken_first() {
     let leases = [1, 2].map(|client| start(&mut pool, client, Activity::AwaitingClient, ms(0)));
     pool.release(leases[0], Some("cold"), ms(1));
     pool.release(leases[1], Some("warm"), ms(2));
-    assert_eq!(pool.request(1, 3, ms(3)).unwrap().backend, Some("warm"));
-    assert_eq!(pool.request(2, 4, ms(3)).unwrap().backend, None);
+    assert_eq!(pool.request(1, Transaction, 3, ms(3)).unwrap().backend, Some("warm"));
+    assert_eq!(pool.request(2, Transaction, 4, ms(3)).unwrap().backend, None);
     assert_eq!(pool.stats().backends, 2, "the other role's backend made way");
 }
 
@@ -42,25 +43,26 @@ fn only_short_statements_take_up_the_core() {
     let mut pool = pool(10);
     let first = start(&mut pool, 1, Activity::Executing, ms(0));
     start(&mut pool, 2, Activity::Executing, ms(0));
-    assert!(pool.request(1, 3, ms(0)).is_err());
+    assert!(pool.request(1, Transaction, 3, ms(0)).is_err());
     assert_eq!(admitted(&mut pool, ms(1)), None);
     pool.set_activity(first, Activity::AwaitingClient, ms(1));
     assert_eq!(admitted(&mut pool, ms(1)), Some(3));
 
     start(&mut pool, 4, Activity::Executing, ms(49));
-    assert!(pool.request(1, 5, ms(49)).is_err());
+    assert!(pool.request(1, Transaction, 5, ms(49)).is_err());
     assert_eq!(pool.tick(ms(50)), [(2, Order::Linger)]);
     assert_eq!(admitted(&mut pool, ms(50)), Some(5));
 }
 
 #[test]
-fn slow_commits_hold_back_new_transactions() {
+fn slow_commits_hold_back_new_transactions_and_logins_go_first() {
     let mut pool = pool(10);
     pool.begin_commit();
     pool.begin_commit();
-    assert!(pool.request(1, 1, ms(0)).is_err());
+    assert!(pool.request(1, Transaction, 1, ms(0)).is_err());
+    assert!(pool.request(1, Login, 2, ms(0)).is_err());
     pool.end_commit();
-    assert_eq!(admitted(&mut pool, ms(1)), Some(1));
+    assert_eq!([(); 2].map(|()| admitted(&mut pool, ms(1))), [Some(2), Some(1)]);
 }
 
 #[test]
@@ -68,7 +70,9 @@ fn a_long_queue_is_shed_by_age_and_a_short_one_never() {
     let mut pool = pool(10);
     pool.begin_commit();
     pool.begin_commit();
-    (1..=4).for_each(|client| assert!(pool.request(1, client, ms(client.into())).is_err()));
+    (1..=4).for_each(|client| {
+        assert!(pool.request(1, Transaction, client, ms(client.into())).is_err())
+    });
     assert_eq!(pool.tick(ms(500)), []);
     assert_eq!(pool.tick(ms(600)), [(1, Order::Shed), (2, Order::Shed)]);
     assert_eq!(pool.tick(ms(60_000)), []);
@@ -81,7 +85,7 @@ fn an_idle_transaction_is_evicted_only_for_someone_who_waits() {
     start(&mut pool, 2, Activity::AwaitingClient, ms(1));
     start(&mut pool, 3, Activity::AwaitingClient, ms(2));
     assert_eq!(pool.tick(ms(9_000)), [(1, Order::Linger)]);
-    assert!(pool.request(1, 4, ms(9_000)).is_err());
+    assert!(pool.request(1, Transaction, 4, ms(9_000)).is_err());
     assert_eq!(pool.tick(ms(9_100)), [(2, Order::Evict)]);
     assert_eq!(pool.tick(ms(9_105)), [], "one waiter needs one victim");
 }
@@ -92,7 +96,7 @@ fn a_pool_full_of_long_statements_gives_up_its_youngest() {
     start(&mut pool, 1, Activity::Executing, ms(0));
     start(&mut pool, 2, Activity::Executing, ms(1));
     pool.tick(ms(100));
-    assert!(pool.request(1, 3, ms(100)).is_err());
+    assert!(pool.request(1, Transaction, 3, ms(100)).is_err());
     assert_eq!(pool.tick(ms(5_000)), []);
     assert_eq!(pool.tick(ms(5_100)), [(2, Order::Evict)]);
 }

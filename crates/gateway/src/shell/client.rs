@@ -18,6 +18,7 @@ use super::lease::{Committing, Lease, PoolRole, Refusal};
 use super::login::{self, Admitted, Stream};
 use super::{Attachment, Counted, now};
 use crate::conversation::{Conditions, Conversation, Need};
+use crate::pool::Purpose;
 use crate::sql::Kind;
 use crate::{Cause, Stage, errors};
 
@@ -92,7 +93,10 @@ impl Client<'_> {
                     seat.home.record(Stage::Barrier, now() - began);
                 }
                 Need::Backend => {
-                    match self.during(Need::Backend, pin!(Lease::take(seat, role))).await {
+                    match self
+                        .during(Need::Backend, pin!(Lease::take(seat, role, Purpose::Transaction)))
+                        .await
+                    {
                         Some(Ok((lease, backend))) => {
                             self.lease = Some(lease);
                             self.conversation.lease(backend);

@@ -29,8 +29,9 @@ const CLIENT_BITS: u32 = 23;
 const BUSY_TICK: Duration = Duration::from_millis(5);
 const QUIET_TICK: Duration = Duration::from_secs(1);
 
-/// The most that one read takes from a socket.
-const READ_BYTES: usize = 64 << 10;
+/// The most that one read takes from a socket. Tokio makes a task yield after 128 operations, so
+/// this also keeps a bulk transfer from holding the loop for more than about a megabyte.
+const READ_BYTES: usize = 16 << 10;
 
 pub enum Command {
     Serve(std::net::TcpStream),

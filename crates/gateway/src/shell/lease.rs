@@ -12,7 +12,7 @@ use super::event_loop::{EventLoop, Mailbox, Seat};
 use super::now;
 use crate::Stage;
 use crate::conversation::Backend;
-use crate::pool::{Activity, Grant, LeaseId, RoleKey, Ticket};
+use crate::pool::{Activity, Grant, LeaseId, Purpose, RoleKey, Ticket};
 
 /// PostgreSQL may be at a connection limit only because backends are idle in other loops, or have
 /// not quite exited. So they are closed, and it is asked this many times, this far apart.
@@ -62,9 +62,14 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub async fn take(seat: &Seat, role: &PoolRole) -> Result<(Self, Box<Backend>), Refusal> {
+    pub async fn take(
+        seat: &Seat,
+        role: &PoolRole,
+        purpose: Purpose,
+    ) -> Result<(Self, Box<Backend>), Refusal> {
         let (home, asked) = (&seat.home, now());
-        let requested = home.pool.borrow_mut().request(role.key, seat.mailbox.clone(), asked);
+        let requested =
+            home.pool.borrow_mut().request(role.key, purpose, seat.mailbox.clone(), asked);
         home.admit(asked);
         let (Grant { lease: id, backend }, since) = match requested {
             Ok(grant) => (grant, asked),

@@ -23,7 +23,7 @@ use super::roles::{Account, Role};
 use super::{Attachment, Counted, Shared, now};
 use crate::conversation::{ADOPT_OID, Drain, OPEN_SESSION_OID, Parameters};
 use crate::errors;
-use crate::pool::RoleKey;
+use crate::pool::{Purpose, RoleKey};
 
 /// Several times what an honest SCRAM message takes.
 const SASL_BYTES_MAX: usize = 1024;
@@ -186,8 +186,7 @@ async fn admit<'a>(
         return Err(Failure::Refused(error.hint("Add a member to the group instead.")));
     }
     // Only the extension reads settings, so this is a guess that keeps most refusals cheap.
-    let may_be_local =
-        startup.encoded_pairs().windows(5).any(|it| it.eq_ignore_ascii_case(b"local"));
+    let may_be_local = mentions(startup, "local");
     let attachment = shared.attachment.read().clone().ok_or_else(|| not_now("starting up"))?;
     check_standing(shared, &attachment, may_be_local)?;
 
@@ -208,6 +207,10 @@ async fn admit<'a>(
         opened.parameters.set(b"default_transaction_read_only", b"on");
     }
     Ok((attachment, role, opened, (place, role_place)))
+}
+
+fn mentions(startup: &Startup, word: &str) -> bool {
+    startup.encoded_pairs().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 fn truncate(name: &[u8]) -> String {
@@ -302,7 +305,7 @@ async fn open_session(seat: &Seat, role: &PoolRole, startup: &Startup) -> Result
         return Ok(opened);
     }
     let (mut lease, mut backend) =
-        Lease::take(seat, role).await.map_err(|refusal| match refusal {
+        Lease::take(seat, role, Purpose::Login).await.map_err(|refusal| match refusal {
             Refusal::Shed => Failure::Refused(errors::overloaded()),
             Refusal::Failed(error) => Failure::Refused(error),
         })?;
@@ -323,7 +326,9 @@ async fn open_session(seat: &Seat, role: &PoolRole, startup: &Startup) -> Result
 
     let (now, openings) = (now(), &mut seat.home.openings.borrow_mut().0);
     openings.retain(|_, (since, _)| now - *since < OPENING_AGE_MAX);
-    if openings.len() < OPENINGS_MAX {
+    // The right to become another role may be revoked at any moment.
+    let changes_role = mentions(startup, "role") || mentions(startup, "authorization");
+    if openings.len() < OPENINGS_MAX && !changes_role {
         openings.insert(key, (now, opened.clone()));
     }
     Ok(opened)
