@@ -410,13 +410,14 @@ fn constraints_hold_under_random_writes_on_all_members() {
 }
 
 /// An applier that has to read from the disk prefetches, which nothing else here makes it do.
+/// Each row of `queue` is deleted by a batch that overlaps the one that inserts it.
 #[test]
 fn a_backlog_is_applied_to_data_that_is_not_in_memory() {
     let group = Group::start_with(3, &["replication.appliers=3"]);
     let session = group.session(1);
     session.run(
         "CREATE TABLE keyed (id int PRIMARY KEY, v text); CREATE INDEX ON keyed (v DESC NULLS LAST, id);
-         CREATE TABLE loose (LIKE keyed); CREATE INDEX ON loose (v);
+         CREATE TABLE loose (LIKE keyed); CREATE INDEX ON loose (v); CREATE TABLE queue (round int);
          INSERT INTO keyed SELECT g, repeat(md5(g::text), 8) FROM generate_series(1, 20000) g;
          INSERT INTO loose TABLE keyed",
     );
@@ -427,6 +428,7 @@ fn a_backlog_is_applied_to_data_that_is_not_in_memory() {
         session.run(&format!(
             "UPDATE keyed SET v = NULL WHERE id = {id}; DELETE FROM keyed WHERE id = {id} + 1;
              INSERT INTO keyed VALUES (-{id}, md5('{id}')); INSERT INTO loose VALUES ({id}, NULL);
+             INSERT INTO queue VALUES ({round}); DELETE FROM queue WHERE round = {round} - 300;
              UPDATE loose SET id = 0 WHERE v = repeat(md5('{id}'), 8)"
         ));
     }

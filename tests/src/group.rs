@@ -195,6 +195,12 @@ impl Group {
     #[track_caller]
     pub fn assert_identical_on(&self, members: &[u64]) {
         self.wait_online(members);
+        // A member that has diverged heals itself from another, which would hide the bug.
+        for &id in members {
+            let log = self.log(id);
+            let misfit = log.lines().find(|line| line.contains("cannot apply a certified change"));
+            assert_eq!(misfit, None, "member {id} had diverged");
+        }
         let first = self.contents(members[0]);
         for &id in &members[1..] {
             let other = self.contents(id);
