@@ -53,6 +53,7 @@ fn a_group_is_set_up_from_nothing_and_a_dead_member_is_replaced() {
 
     first.end(Signal::SIGKILL);
     assert!(second.interlock(&["status"]).succeeds().contains("1  unreachable"));
+    second.interlock(&["member", "remove", "9"]).fails_with("there is no member 9");
     let mut fourth = Machine::bare();
     fourth.join(&third, &["replace", "1", "4"]);
     fourth.start();

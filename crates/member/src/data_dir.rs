@@ -15,7 +15,7 @@ use std::io::ErrorKind;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use interlock_writeset::MemberId;
 use serde::{Deserialize, Serialize};
@@ -74,6 +74,8 @@ impl DataDir {
         if dir.label()?.is_none() {
             dir.require_empty()?;
             dir.write_label(None)?;
+            // Best effort: the directory above may be closed to this user.
+            let _ = dir.root.parent().map(files::sync);
         }
         files::make_dir(&dir.root, if dir.account == Account::Same { 0o700 } else { 0o711 })?;
         for (name, mode) in [(LOG, 0o700), (CERTIFIER, 0o700), (LIB, 0o755), (ETC, 0o755)] {
@@ -131,16 +133,16 @@ impl DataDir {
 
     /// Whether `pg` was copied or restored here since this member last ran on it.
     pub fn database_is_a_copy(&self) -> Result<bool> {
-        Ok(self.label()?.and_then(|label| label.database) != Some(self.fingerprint(PG)?))
+        Ok(self.label()?.and_then(|label| label.database) != self.fingerprint(PG))
     }
 
     pub fn accept_database(&self) -> Result<()> {
-        self.write_label(Some(self.fingerprint(PG)?))
+        self.write_label(self.fingerprint(PG))
     }
 
     /// Makes the flushed directory `incoming` the database.
     pub fn promote_incoming(&self) -> Result<()> {
-        self.write_label(Some(self.fingerprint(INCOMING)?))?;
+        self.write_label(self.fingerprint(INCOMING))?;
         files::rename(&self.path(INCOMING), &self.path(PG))
     }
 
@@ -162,11 +164,11 @@ impl DataDir {
         self.free_bytes() < FREE_BYTES_MIN
     }
 
-    /// Inode numbers are reused, and not every file system keeps a time of birth, so take both.
-    fn fingerprint(&self, name: &str) -> Result<String> {
-        let metadata = fs::metadata(self.path(name)).on("read", &self.path(name))?;
-        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(format!("{}-{}", metadata.ino(), born.unwrap_or_default().as_nanos()))
+    /// When a file that PostgreSQL never touches was last changed. No tool can set that time, so
+    /// it also shows a copy that was written over the original.
+    fn fingerprint(&self, name: &str) -> Option<String> {
+        let metadata = fs::metadata(self.path(name).join("PG_VERSION")).ok()?;
+        Some(format!("{}.{:09}", metadata.ctime(), metadata.ctime_nsec()))
     }
 
     fn label(&self) -> Result<Option<Label>> {
@@ -264,12 +266,15 @@ mod tests {
         let place = tempfile::tempdir().unwrap();
         let dir = DataDir::claim(&member(1, "a", place.path())).unwrap();
         dir.make_private(INCOMING).unwrap();
+        fs::write(dir.path(INCOMING).join("PG_VERSION"), "15").unwrap();
         dir.promote_incoming().unwrap();
         assert!(!dir.database_is_a_copy().unwrap());
 
-        files::copy_tree(&dir.path(PG), &dir.path("copy")).unwrap();
-        dir.discard_database().unwrap();
-        fs::rename(dir.path("copy"), dir.path(PG)).unwrap();
+        // The file system's clock is coarse, so write until it has moved.
+        let original = dir.fingerprint(PG);
+        while dir.fingerprint(PG) == original {
+            fs::write(dir.path(PG).join("PG_VERSION"), "15").unwrap();
+        }
         assert!(dir.database_is_a_copy().unwrap());
     }
 }

@@ -7,6 +7,8 @@ use std::path::Path;
 
 use crate::error::{Context, Error, Result};
 
+const FLUSHES_AT_ONCE: usize = 16;
+
 /// Makes a directory if it is missing, and gives it exactly this mode whatever the umask.
 pub fn make_dir(path: &Path, mode: u32) -> Result<()> {
     fs::create_dir_all(path).on("create the directory", path)?;
@@ -76,15 +78,21 @@ pub fn copy_tree(from: &Path, to: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Flushes a tree. All writes are started before any is waited for, which for PostgreSQL's
-/// thousand small files is many times faster than flushing them one by one.
+/// Flushes a tree. Flushes that wait side by side share a commit of the file system's journal,
+/// which for PostgreSQL's thousand small files is several times faster than one after another.
 pub fn sync_tree(root: &Path) -> Result<()> {
-    let mut start_writing = |path: &Path| {
-        let advice = nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
-        Ok(nix::fcntl::posix_fadvise(File::open(path)?, 0, 0, advice)?)
+    let mut paths = Vec::new();
+    let mut list = |path: &Path| {
+        paths.push(path.to_owned());
+        Ok(())
     };
-    walk(root, &mut start_writing).on("flush", root)?;
-    walk(root, &mut |path| File::open(path)?.sync_all()).on("flush", root)
+    walk(root, &mut list).on("read", root)?;
+    std::thread::scope(|scope| {
+        let shares = paths.chunks(paths.len().div_ceil(FLUSHES_AT_ONCE));
+        let threads: Vec<_> =
+            shares.map(|share| scope.spawn(|| share.iter().try_for_each(|it| sync(it)))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("flushing does not panic"))
+    })
 }
 
 /// Runs slow file work off the thread that answers HTTP and watches PostgreSQL.

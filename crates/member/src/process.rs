@@ -38,6 +38,13 @@ pub fn run(config: Config) -> Result<()> {
 async fn run_until_signalled(config: Config) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate()).doing("catch SIGTERM")?;
     let mut interrupt = signal(SignalKind::interrupt()).doing("catch SIGINT")?;
+    let mut hang_up = signal(SignalKind::hangup()).doing("catch SIGHUP")?;
+    // An operator who is used to PostgreSQL will send it, and must not lose the member for that.
+    tokio::spawn(async move {
+        while hang_up.recv().await.is_some() {
+            tracing::warn!("ignoring SIGHUP: settings are read only when the member starts");
+        }
+    });
     // Whatever is wrong with the surroundings should show before PostgreSQL starts.
     let dir = Arc::new(DataDir::claim(&config)?);
     let postgres = Postgres::find(&config, dir.clone())?;

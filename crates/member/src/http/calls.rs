@@ -28,6 +28,9 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
             member.peer()?.add_member(id, address).await.map_err(failed("add the member"))?;
         }
         Call::RemoveMember { id } => {
+            if !member.peer()?.status().borrow().addresses.contains_key(&id) {
+                return Err(Error::Refused(format!("there is no member {id}")));
+            }
             // A newcomer votes as soon as it has the log, which may be hours before it has the data.
             let mut others = member.group().await.into_iter().filter_map(|listing| listing.status);
             if !others.any(|other| other.id != id && other.state == State::Online) {

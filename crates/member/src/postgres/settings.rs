@@ -73,7 +73,7 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("log_autovacuum_min_duration", "-1"),
     ("checkpoint_warning", "0"),
     // Every write leaves a tentative row behind as well as the applied one.
-    ("autovacuum_naptime", "20s"),
+    ("autovacuum_naptime", "30s"),
     ("autovacuum_vacuum_scale_factor", "0.05"),
     ("autovacuum_vacuum_cost_limit", "2000"),
     // The default would force a pass over every table each few hours at full load.
