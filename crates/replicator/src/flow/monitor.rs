@@ -172,6 +172,12 @@ impl Monitor {
         let strained = late > STRAINED_TICK || self.behind_majority.age(now) >= STRAINED_LAG;
         let weight = (now - then).min(QUIET_TICK).div_duration_f64(STRAIN_MEMORY);
         self.strain += weight * (f64::from(self.busy && strained) - self.strain);
+        // Working off a backlog says nothing of how the member will do once that is gone.
+        if self.standing == Standing::Recovering
+            || self.behind_majority.age(now) > self.staleness_max
+        {
+            self.strain = 0.0;
+        }
         self.judge_rate(front);
 
         let (standing, reason) = self.decide().filter(|&(next, _)| next != self.standing)?;

@@ -155,6 +155,17 @@ fn a_member_that_is_stopped_half_of_the_time_steps_aside() {
 }
 
 #[test]
+fn a_member_that_has_worked_off_its_outage_stays_online() {
+    let mut group = Group::warm();
+    group.members[0].runs = |_| false;
+    group.run(20_000);
+    let member = &mut group.members[0];
+    (member.monitor, member.runs) = (Monitor::new(STALENESS_MAX), |_| true);
+    group.run(20_000);
+    assert_eq!(group.changes(), only_first(&[Standing::Online]));
+}
+
+#[test]
 fn a_slow_majority_paces_the_writers_evenly() {
     let mut group = Group::warm();
     group.cap(0..3, 6);
