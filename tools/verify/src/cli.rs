@@ -98,7 +98,7 @@ impl Verify {
             _ => self.faults.clone(),
         };
         let members = members_of(group);
-        if kinds.iter().any(|kind| matches!(kind, Kind::OldDisk | Kind::KillAll | Kind::Storm)) {
+        if kinds.iter().any(|kind| kind.needs_disk_copies()) {
             trial.endure(group, &Fault::CopyDisk(members.clone()), Duration::ZERO)?;
         }
         let mut nemesis = Nemesis::new(seed, members.clone(), kinds);

@@ -19,6 +19,8 @@ use crate::trial::PATIENCE;
 const FLAP_DOWN_TIME: Duration = Duration::from_millis(800);
 const FLAP_UP_TIME: Duration = Duration::from_millis(150);
 const FLAPS: usize = 3;
+/// Time for an election and some commits.
+const AMNESIA_STEP_TIME: Duration = Duration::from_millis(1500);
 /// Transactions a second; far below any load that `verify` offers.
 const SLOW_APPLY_RATE: u64 = 20;
 
@@ -49,6 +51,12 @@ pub enum Fault {
     CopyDisk(Vec<Member>),
     /// Kills the members and puts back the last copies of their disks.
     OldDisk(Vec<Member>),
+    /// The keepers and one more commit without the rest. Then the keepers freeze, and that one
+    /// comes back with an old disk and meets the rest: a majority that knows nothing of it.
+    Amnesia {
+        keepers: Vec<Member>,
+        forgetful: Member,
+    },
     /// Changes the schema of the busiest tables through this member.
     Migrate(Member),
     /// Faults that are each lifted at once, and followed by the next before the group has
@@ -102,6 +110,13 @@ impl Fault {
                 each(members, |id| group.kill(id))?;
                 each(members, |id| replace(&group.data_dir(id), &disk_copy(group, id)))
             }
+            Self::Amnesia { keepers, forgetful } => {
+                Self::Partition([&keepers[..], &[*forgetful]].concat()).strike(group)?;
+                sleep(AMNESIA_STEP_TIME);
+                Self::Pause(keepers.clone()).and(Self::OldDisk(vec![*forgetful])).strike(group)?;
+                group.heal()?;
+                group.start(MemberId(*forgetful)).map(|()| sleep(AMNESIA_STEP_TIME))
+            }
             Self::Migrate(member) => migrate(group, *member),
             Self::Storm(faults) => faults.iter().try_for_each(|(fault, time)| {
                 fault.strike(group).map(|()| sleep(*time))?;
@@ -117,7 +132,9 @@ impl Fault {
                 each(members, |id| group.start(id))
             }
             Self::Wipe(member) => group.start(MemberId(*member)),
-            Self::Pause(members) | Self::CopyDisk(members) => each(members, |id| group.resume(id)),
+            Self::Pause(members)
+            | Self::CopyDisk(members)
+            | Self::Amnesia { keepers: members, .. } => each(members, |id| group.resume(id)),
             Self::Partition(_)
             | Self::Mute(_)
             | Self::Deafen(_)
@@ -182,6 +199,8 @@ impl Fault {
             | Self::CopyDisk(members)
             | Self::OldDisk(members) => members.clone(),
             Self::Wipe(member) => vec![*member],
+            // Until it has caught up, the forgetful one must count for nothing.
+            Self::Amnesia { keepers, forgetful } => [&keepers[..], &[*forgetful]].concat(),
             Self::Both(first, second) => [first.down(), second.down()].concat(),
             _ => Vec::new(),
         }
@@ -240,6 +259,9 @@ impl fmt::Display for Fault {
             Self::Wipe(member) => write!(f, "wipe {member}"),
             Self::CopyDisk(members) => write!(f, "pause and copy disk of {}", list(members)),
             Self::OldDisk(members) => write!(f, "put back old disk of {}", list(members)),
+            Self::Amnesia { keepers, forgetful } => {
+                write!(f, "old disk of {forgetful} while only {} remember, frozen", list(keepers))
+            }
             Self::Migrate(member) => write!(f, "change schema through {member}"),
             Self::Storm(faults) => {
                 let names: Vec<_> = faults.iter().map(|(fault, _)| fault.to_string()).collect();

@@ -31,9 +31,17 @@ pub enum Kind {
     Slow,
     Wipe,
     OldDisk,
+    /// An old disk that alone links the old majority to a new one
+    Amnesia,
     Migrate,
     /// Faults that strike while the group is still recovering from the last
     Storm,
+}
+
+impl Kind {
+    pub fn needs_disk_copies(self) -> bool {
+        matches!(self, Self::KillAll | Self::OldDisk | Self::Amnesia | Self::Storm)
+    }
 }
 
 pub struct Nemesis {
@@ -94,6 +102,10 @@ impl Nemesis {
             (Kind::Slow, _) => Fault::Slow(first),
             (Kind::Wipe, _) => Fault::Wipe(first),
             (Kind::OldDisk, _) => Fault::OldDisk(minority),
+            (Kind::Amnesia, _) => Fault::Amnesia {
+                keepers: victims[1..=victims.len() / 2].to_vec(),
+                forgetful: first,
+            },
             (Kind::Migrate, _) => Fault::Migrate(first),
             (Kind::Storm, _) => {
                 Fault::Storm((0..STORM_FAULTS).map(|_| gust(rng, &victims)).collect())
