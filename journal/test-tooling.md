@@ -1,0 +1,70 @@
+# One implementation of "a group on this machine"
+
+Scripts, tests, `bench` and `verify` all need to start groups and hurt them. If each did that in its
+own way, "kill" would mean four things. So there is one library, `interlock-dev`, and all it knows
+is in a directory. The command line is a thin layer over it.
+
+## Killing a whole member
+
+Each PostgreSQL process calls `setsid`, so signalling a process group misses them. A control group
+for each member would be exact, but needs rights that a developer may not have; rejected on paper.
+We walk `/proc` for descendants, and for orphans by their working directory.
+
+A kill first stops every process and only then kills them. Otherwise PostgreSQL would see its member
+die and exit in good order, which a power cut does not allow. It also removes the System V segment
+that a killed PostgreSQL leaves, of which a machine has 4,096. The page cache survives, so none of
+this drops unflushed writes: that is for the simulation and for separate machines.
+
+## Partitions
+
+Packet filters need root. Instead the members are told whom to ignore, at both ends of each link,
+and the same list goes into their settings files, so that a restart does not leak a single message.
+The cost is that TCP itself never sees a partition.
+
+## Leaving nothing behind
+
+Members are detached, because `dev up` must return. A destructor cleans up after a test that panics,
+but not after one that is killed. So a temporary group comes with a shell that waits on a pipe from
+its creator and then runs `dev down`. Tried by sending SIGKILL to a running `bench`: three seconds
+later no process or file was left.
+
+## A group for each test
+
+We meant to share one group among the tests that inject no faults, with a schema for each. Rejected
+on paper: schema changes conflict across schemas, so tests would fail one another with 40001. Three
+small members start in 1.7 s, measured on 32 cores at a load average above 50.
+
+Cargo does not rebuild another package's executable or a cdylib for a test, so the harness runs
+`cargo build` itself. Otherwise a stale extension would be tested without a word.
+
+## Does the audit find anything?
+
+The sale in `bench` does not check again that its seat is free; that is the database's job. Against
+plain PostgreSQL at READ COMMITTED (16 clients, 2,000 seats, 15,058 commits) the audit found 21 seats
+sold twice and 43 bookings wrongly paid. At REPEATABLE READ, in three shorter runs, it found nothing.
+A test deletes one acknowledged payment during a run, and requires the audit to report exactly one.
+
+## The overload scenario was wrong at first
+
+Its first run showed next to no commits for four seconds, and a p99 of 7 s long after the load had
+fallen. The driver had a part in both:
+
+- 14,000 logins hashed their passwords on the threads that also ran transactions, which then sat
+  open on the members. Logins now have threads of their own.
+- The 200 regular clients could not take up their buyers during the stampede, and that queue, inside
+  the driver, was worked off afterwards and counted as the group's latency. Those buyers now count
+  as failed when the load falls. This is easier on the group; the offered load is the same.
+
+| One run each, on a busy machine | Before | After |
+|---|--:|--:|
+| Stampede commits in seconds 1, 2, 3 | 0, 112, 306 | 1,523, 7,748, 13,149 |
+| p99 from 5 s after the load fell | 7,176 ms | 59 ms |
+
+What remained was the group's: it shed nothing until the sixth second.
+
+## Many groups
+
+`dev up --groups 36` started 180 members in 15 s and 14 GB of disk, on 32 cores that were busy with
+other work. Idle, a member used 0.44% of a core and its PostgreSQL 0.18%. With random faults in six
+groups at a time, every audit passed. The rate fell short on that busy machine: 6,693 of the 7,200
+sales a second that were offered, with a p99 of 3 s.
