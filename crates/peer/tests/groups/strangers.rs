@@ -113,3 +113,17 @@ async fn damaged_handshakes_and_frames_do_no_harm() {
     (2..=3).for_each(|id| group.run(id));
     group.commit(1, "unharmed").await;
 }
+
+#[tokio::test]
+async fn another_protocol_version_is_refused_by_name() {
+    let mut group = Group::found(2);
+    let newer = tokio::net::TcpListener::bind(group.address(2)).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = newer.accept().await {
+            let _ = socket.write_all(b"ILOCKNET\x63\0\0\0\0\0\0\0").await;
+            let _ = socket.read_to_end(&mut Vec::new()).await;
+        }
+    });
+    group.run(1);
+    is_told(group.peer(1), "it speaks protocol version 99").await;
+}

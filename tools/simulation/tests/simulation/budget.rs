@@ -58,7 +58,7 @@ fn a_damaged_log_never_yields_a_wrong_entry() {
     passes("fuzz-log", 0..100, fuzz::log_reader);
 }
 
-/// The largest sizes that are checked in seconds. README.md has the commands for larger ones.
+/// The largest sizes that are checked in seconds. README.md has commands for larger ones.
 const THREE: Restarts = Restarts {
     rule: Rule::FreshEntry,
     members: 3,
