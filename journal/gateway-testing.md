@@ -1,0 +1,41 @@
+# Testing the gateway against plain PostgreSQL
+
+**The problem.** The gateway has to give the replies that PostgreSQL would, in any order of messages,
+while it commits by rolling back and moves clients between backends. Written-out scenarios only test
+what their author already thought of: ours all passed against the first version, bar one wrong
+expectation.
+
+**What we did.** `tests/groups/protocol_fuzz.rs` sends the same random conversation to a member and
+to a plain PostgreSQL, cut into random pieces, and requires the same replies. Six clients share one
+loop's backends, with the same statement texts over different schemas.
+
+It found these. The first four came within 400 conversations a client.
+
+| Found | Cause | Now |
+|---|---|---|
+| An autocommit `UPDATE` left its client inside a block | A commit at Sync reports the backend's last simple or utility statement, which was an earlier `COMMIT AND CHAIN`, possibly another client's | Ignored when no statement was running |
+| An empty Query that ended an implicit transaction got the tag `SHOW` | The same | It gets EmptyQueryResponse |
+| A write ran where PostgreSQL refused it | After an error, `ROLLBACK AND CHAIN` keeps `READ ONLY` if it was inherited by a chain, and we replayed the chain as a BEGIN | The chain is replayed too |
+| `42P05` for a duplicate name hid an error in the text | PostgreSQL parses first | So do we |
+| A wrong code for executing a finished BEGIN's named portal, once in about 60,000 conversations | The gateway keeps no portals | Such a BEGIN goes to a backend |
+
+Two differences remain, and the test steps around them. Describing a statement in a failed block
+gets `25P02` if the backend has to prepare it first. A changed result type may be refused before the
+ParameterDescription instead of after it.
+
+**Conflicts** have no plain counterpart. There, clients on three members pipeline transactions in
+nine styles at two rows, through three backends a member, half of them under repeated cancels. A
+transaction must be stored whole exactly if it got no error. The first version saw only 23
+pre-emptions on a member, because its clients were too quick to be caught holding a lock; with random
+pauses, a run of twice the size saw 547. It found no fault.
+
+**The longest runs** (`INTERLOCK_FUZZ=10`), after the fixes, with no failure:
+
+| | Inputs |
+|---|---|
+| Conversations equal to plain PostgreSQL's | 30,000 |
+| Damaged logins and conversations, beside a load that was audited | 24,000 |
+| Contending transactions, and random conversations beside them | 18,000 and 6,000 |
+
+The damage is random, not guided by coverage. `crates/wire` adds 20,000 generated inputs each for
+messages, startup packets and SCRAM at every `make test`.
