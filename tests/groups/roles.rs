@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use interlock_tests::{Group, Session, eventually};
+use interlock_tests::{Group, Session, eventually, wait_until};
 
 fn log_in(group: &Group, id: u64, role: &str, password: &str) -> Session {
     let url = group.url(id);
@@ -93,6 +93,14 @@ fn a_replayed_statement_cannot_become_the_superuser() {
              AS $$ BEGIN RETURN 1 / (session_user <> 'interlock_system')::int; END $$;
          CREATE INDEX ON u (who(n))",
     );
+    // Nor does a superuser's statement run the function with a superuser's rights.
+    group.superuser(2).run("CREATE INDEX CONCURRENTLY folded ON t (n) WHERE liar(0) = ''");
+    for session in group.members().into_iter().map(|id| group.session(id)) {
+        let invalid = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
+        wait_until("the indexes are valid", || session.number(invalid) == 0);
+    }
+    // PostgreSQL's planner evaluates that predicate as whoever reads the table.
+    session.run("DROP INDEX folded");
     group.assert_identical();
 
     for role in ["pg_execute_server_program", "pg_read_server_files", "pg_write_server_files"] {

@@ -1,6 +1,6 @@
 //! Schema changes of every kind, through any member, leave all members the same.
 
-use interlock_tests::{Group, Session, eventually, wait_until};
+use interlock_tests::{Group, Session, block_on, eventually, wait_until};
 
 /// Runs each statement through the next member in turn.
 fn run_in_turn(group: &Group, statements: &[&str]) {
@@ -275,6 +275,23 @@ fn an_old_snapshot_cannot_make_an_index_build_fail_on_one_member() {
     session.run("DELETE FROM t WHERE v <> '1'");
     eventually(|| session.try_run("CREATE INDEX ON t ((v::int))"));
     group.assert_identical();
+}
+
+#[test]
+fn errors_in_utility_statements_keep_all_their_fields() {
+    let group = Group::start(1);
+    let session = group.session(1);
+    session.run("CREATE TABLE t (n int); INSERT INTO t VALUES (1), (1)");
+    session.fails("DO $$ BEGIN RAISE SQLSTATE 'TR001'; END $$", "TR001");
+    let error_of = |sql: &str| {
+        let error = block_on(session.client().batch_execute(sql)).unwrap_err();
+        error.as_db_error().unwrap().clone()
+    };
+    let duplicate = error_of("ALTER TABLE t ADD CONSTRAINT once UNIQUE (n)");
+    assert_eq!((duplicate.table(), duplicate.constraint()), (Some("t"), Some("once")));
+    assert!(error_of("CREATE TABLE u (n no_such_type)").position().is_some());
+    let context = error_of("DO $$ BEGIN PERFORM 1 / 0; END $$").where_().unwrap().to_owned();
+    assert_eq!(context.matches("inline_code_block line 1").count(), 1, "{context}");
 }
 
 #[test]

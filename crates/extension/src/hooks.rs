@@ -7,6 +7,7 @@ use pgrx::pg_sys::{SubXactEvent, XactEvent};
 use pgrx::{pg_guard, pg_sys};
 
 use crate::backend::Local;
+use crate::passage;
 use crate::settings::is_client;
 use crate::transaction::{self, hand_off};
 use crate::{position, rows, session, wal_writer};
@@ -37,6 +38,27 @@ static PREVIOUS: Local<Previous> = Local::new(Previous {
     memory_request: None,
     memory_startup: None,
 });
+
+// Declared again, because pgrx's wrappers would strip an error that passes through them.
+unsafe extern "C-unwind" {
+    fn standard_ProcessUtility(
+        planned: *mut pg_sys::PlannedStmt,
+        source: *const c_char,
+        read_only_tree: bool,
+        context: pg_sys::ProcessUtilityContext::Type,
+        params: pg_sys::ParamListInfo,
+        environment: *mut pg_sys::QueryEnvironment,
+        destination: *mut pg_sys::DestReceiver,
+        completion: *mut pg_sys::QueryCompletion,
+    );
+    fn standard_planner(
+        query: *mut pg_sys::Query,
+        source: *const c_char,
+        options: c_int,
+        params: pg_sys::ParamListInfo,
+    ) -> *mut pg_sys::PlannedStmt;
+    fn standard_ExecutorStart(query: *mut pg_sys::QueryDesc, flags: c_int);
+}
 
 pub fn install() {
     // SAFETY: the postmaster is loading libraries, which is when hooks are to be set.
@@ -136,20 +158,9 @@ impl Utility {
         let Self { params, environment, destination, completion, .. } = *self;
         // SAFETY: these are the arguments that the hook was called with.
         unsafe {
-            match PREVIOUS.get().process_utility {
-                Some(next) => pg_guard_ffi_boundary(|| {
-                    next(
-                        planned,
-                        source,
-                        read_only_tree,
-                        context,
-                        params,
-                        environment,
-                        destination,
-                        completion,
-                    )
-                }),
-                None => pg_sys::standard_ProcessUtility(
+            let next = PREVIOUS.get().process_utility.unwrap_or(standard_ProcessUtility);
+            passage::call(|| {
+                next(
                     planned,
                     source,
                     read_only_tree,
@@ -158,14 +169,13 @@ impl Utility {
                     environment,
                     destination,
                     completion,
-                ),
-            }
+                )
+            });
         }
     }
 }
 
 #[allow(clippy::too_many_arguments)]
-#[pg_guard]
 unsafe extern "C-unwind" fn process_utility(
     planned: *mut pg_sys::PlannedStmt,
     source: *const c_char,
@@ -186,9 +196,9 @@ unsafe extern "C-unwind" fn process_utility(
         destination,
         completion,
     };
-    transaction::statement::around_utility(&utility, || {
-        session::around_utility(&utility, || schema::run(&utility));
-    });
+    let run = || session::around_utility(&utility, || schema::run(&utility));
+    // SAFETY: this is the outermost Rust frame, and it owns nothing.
+    unsafe { passage::hook(|| transaction::statement::around_utility(&utility, run)) };
 }
 
 #[pg_guard]
@@ -234,37 +244,33 @@ unsafe extern "C-unwind" fn call_hook(
     }
 }
 
-#[pg_guard]
 unsafe extern "C-unwind" fn planner(
     query: *mut pg_sys::Query,
     source: *const c_char,
     options: c_int,
     params: pg_sys::ParamListInfo,
 ) -> *mut pg_sys::PlannedStmt {
-    // SAFETY: these are the arguments that the hook was called with.
+    // SAFETY: these are the arguments that the hook was called with. This frame owns nothing, so
+    // an error in the planner may jump over it.
     unsafe {
-        let query = sequences::identity::redirect(query);
-        match PREVIOUS.get().planner {
-            Some(next) => pg_guard_ffi_boundary(|| next(query, source, options, params)),
-            None => pg_sys::standard_planner(query, source, options, params),
-        }
+        let query = pg_sys::panic::pgrx_extern_c_guard(|| sequences::identity::redirect(query));
+        PREVIOUS.get().planner.unwrap_or(standard_planner)(query, source, options, params)
     }
 }
 
-#[pg_guard]
 unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags: c_int) {
-    session::before_query();
-    // SAFETY: these are the arguments that the hook was called with.
+    // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
     unsafe {
-        match PREVIOUS.get().executor_start {
-            Some(next) => pg_guard_ffi_boundary(|| next(query, flags)),
-            None => pg_sys::standard_ExecutorStart(query, flags),
-        }
-        if transaction::is_capturing() && flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int == 0 {
-            transaction::guard::check_plan((*query).plannedstmt);
-            schema::snapshots::check_plan((*query).plannedstmt);
-            rows::locks::watch(query);
-        }
+        passage::hook(|| {
+            session::before_query();
+            let next = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
+            passage::call(|| next(query, flags));
+            if transaction::is_capturing() && flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int == 0 {
+                transaction::guard::check_plan((*query).plannedstmt);
+                schema::snapshots::check_plan((*query).plannedstmt);
+                rows::locks::watch(query);
+            }
+        });
     }
 }
 

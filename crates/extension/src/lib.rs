@@ -12,6 +12,7 @@ mod hooks;
 mod isolation;
 mod keys;
 mod link;
+mod passage;
 mod position;
 mod rows;
 mod schema;

@@ -5,7 +5,6 @@ use std::ffi::c_void;
 use std::ptr::null_mut;
 
 use pgrx::pg_guard;
-use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, PlanState, RowMarkType, TupleTableSlot};
 
 use super::{Action, Event};
@@ -49,15 +48,22 @@ unsafe extern "C-unwind" fn intercept(node: *mut PlanState, context: *mut c_void
     }
 }
 
-#[pg_guard]
+/// Not guarded itself, so that an error below the node reaches the client with all its fields.
 unsafe extern "C-unwind" fn lock_rows(node: *mut PlanState) -> *mut TupleTableSlot {
     let original = LOCK_ROWS.get().expect("it is saved before it is replaced");
-    // SAFETY: `node` is a LockRows node. When it returns a row, its active marks say what it locked.
+    // SAFETY: `node` is a LockRows node, and this frame owns nothing.
     unsafe {
-        let slot = pg_guard_ffi_boundary(|| original(node));
-        if slot.is_null() {
-            return slot;
+        let slot = original(node);
+        if !slot.is_null() {
+            pg_sys::panic::pgrx_extern_c_guard(|| note_locks(node));
         }
+        slot
+    }
+}
+
+unsafe fn note_locks(node: *mut PlanState) {
+    // SAFETY: the LockRows node has returned a row, so its active marks say what it locked.
+    unsafe {
         for mark in
             pointers::<pg_sys::ExecAuxRowMark>((*node.cast::<pg_sys::LockRowsState>()).lr_arowMarks)
         {
@@ -73,7 +79,6 @@ unsafe extern "C-unwind" fn lock_rows(node: *mut PlanState) -> *mut TupleTableSl
                 transaction::note(Event { table: mark.relid, action });
             }
         }
-        slot
     }
 }
 

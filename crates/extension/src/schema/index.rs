@@ -89,7 +89,7 @@ pub fn create_empty(tree: Tree, source: *const c_char) -> Option<Oid> {
             return None;
         }
         pg_sys::CommandCounterIncrement();
-        build_empty(table, index);
+        as_for_rows(&catalog::open(table, pg_sys::NoLock), || build_empty(table, index));
         set_valid(index, false);
         worker::wake();
         Some(index)

@@ -70,7 +70,9 @@ pub fn define(utility: &Utility) {
         places.temporary && !places.permanent || targets::creates_temporary(original);
     let naming = (!is_temporary).then(|| Naming::begin(!only_adds));
     let mut effects = Effects::default();
-    places.temporary |= temporary::is_opened_by(|| effects = run_tentatively(&utility));
+    let opened_temporary = temporary::is_opened_by(|| effects = run_tentatively(&utility));
+    // Checking a function's body opens the tables it reads, but appliers do not check it.
+    places.temporary |= opened_temporary && original.tag() != NodeTag::T_CreateFunctionStmt;
     drop(foothold);
     naming.iter().for_each(|it| it.end(if only_adds { &[] } else { &effects.created }));
     places.add(effects.places);

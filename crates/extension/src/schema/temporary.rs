@@ -91,8 +91,8 @@ pub fn mentioned_in(text: &str, tree: Tree) -> Option<String> {
     if let Some(function) = tree.get::<pg_sys::CreateFunctionStmt>() {
         let bodies = all::<pg_sys::DefElem>(function.options).filter(|it| word(it.defname) == "as");
         for body in bodies.flat_map(|it| each(it.arg.cast())).filter_map(Tree::string) {
-            for quote in ['$', '\''] {
-                text = text.replacen(&format!("{quote}{body}{quote}"), "", 1);
+            for quoted in [format!("${body}$"), format!("'{}'", body.replace('\'', "''"))] {
+                text = text.replacen(&quoted, "", 1);
             }
         }
     }

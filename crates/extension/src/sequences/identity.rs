@@ -6,11 +6,15 @@ use std::ffi::c_void;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CoercionForm, Node, Oid};
 
-use crate::compat;
 use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::schema::catalog::{self, null};
 use crate::schema::tree::{self, Tree};
+use crate::{compat, passage};
+
+unsafe extern "C-unwind" {
+    fn CopyFrom(state: pg_sys::CopyFromState) -> u64;
+}
 
 /// As sql/20-sequences.sql installs it.
 const NEXTVAL: Oid = Oid::from_u32(9901);
@@ -131,7 +135,7 @@ pub fn copy(utility: &Utility) {
                 *default = pg_sys::ExecInitExpr(call_for(draw).0.cast(), null());
             }
         }
-        let rows = pg_sys::CopyFrom(state);
+        let rows = passage::call(|| CopyFrom(state));
         pg_sys::EndCopyFrom(state);
         if let Some(completion) = utility.completion.as_mut() {
             (completion.commandTag, completion.nprocessed) =

@@ -90,6 +90,7 @@ fn setval(call: FunctionCallInfo) -> Datum {
     let value = arguments(call)[1].value.value() as i64;
     let is_called = arguments(call).get(2).is_none_or(|flag| flag.value.value() != 0);
     require(&sequence, pg_sys::ACL_UPDATE);
+    let is_shared = is_shared(&sequence, c"setval()");
     let Limits { min, max, .. } = limits(&sequence);
     if !(min..=max).contains(&value) {
         let name = sequence.name();
@@ -100,7 +101,7 @@ fn setval(call: FunctionCallInfo) -> Datum {
             ),
         );
     }
-    if !(is_shared(&sequence, c"setval()") && leases::set(&sequence, value, is_called)) {
+    if !(is_shared && leases::set(&sequence, value, is_called)) {
         private::note_changed(&[sequence.oid()]);
         store(&sequence, value, is_called);
     }
