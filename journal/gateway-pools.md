@@ -33,8 +33,14 @@ process that also runs the sales, since the storm above had no such effect; it w
 same member refused 484 logins, most likely shed while they queued behind transactions. Logins
 now go first.
 
+A second run had that fix, and a driver that stretches passwords on other threads. It committed
+17,900/s under three times a measured peak of 13,300/s (the machine's other work varied), refused no
+login and evicted nobody on that member, and p99 was under 40 ms four seconds after the load fell.
+That driver also counts what is still queued inside it as failed when the load falls, which makes
+recovery look better than in the first run.
+
 **Left open.** The queue is first come, first served, with a deadline of 500 ms, so under overload
-every client waits that long for each answer. The run's 200 steady clients therefore built up a
+every client waits that long for each answer. The first run's 200 steady clients therefore built up a
 backlog in the driver, and were not back to normal 10 s after the load fell. Refusing sooner would
 shorten that, but clients that retry at once, or reconnect on `53000`, would then spend the cores on
 refusals. Neither that nor serving the newest first has been built.
