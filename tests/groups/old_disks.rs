@@ -80,3 +80,14 @@ fn an_old_disk_meets_a_deposed_leader_first() {
 fn an_empty_disk_meets_a_deposed_leader_first() {
     a_deposed_leader_is_met_first(Fault::Wipe);
 }
+
+/// The stories above use copies that the member recognizes as such. This one it cannot.
+#[test]
+fn a_disk_that_was_rolled_back_in_place_catches_up_from_the_log() {
+    let group = Group::start(3);
+    let mut ordeal = Ordeal::start(&group);
+    ordeal.endure(Fault::CopyDisk(vec![2]));
+    ordeal.endure(Fault::Amnesia { keepers: vec![1], forgetful: 2 });
+    ordeal.finish();
+    assert!(!group.log(2).contains("receiving the database"), "{}", group.log(2));
+}

@@ -75,6 +75,16 @@ fn it_catches_one_member_that_was_changed_behind_its_back() {
 }
 
 #[test]
+fn it_catches_a_divergence_that_the_member_healed_by_itself() {
+    let group = Group::start(3);
+    let mut trial = Trial::on(group.dev(), 1, RATE).unwrap();
+    behind_the_back_of(&group, 2, "TRUNCATE verify.cells");
+    wait_until("it has noticed", || group.log(2).contains("cannot apply a certified change"));
+    trial.await_writes(&[2]).unwrap();
+    assert_finds(&trial.finish(), &[MemberBroke]);
+}
+
+#[test]
 fn it_catches_changes_that_no_client_of_its_own_made() {
     let group = Group::start(1);
     let trial = Trial::on(group.dev(), 1, RATE).unwrap();

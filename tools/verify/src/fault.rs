@@ -1,17 +1,17 @@
 //! The faults: how each is caused and lifted, and who must or must not commit meanwhile.
 
 use std::fmt;
-use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use interlock_dev::{DevGroup, MemberId, map_in_parallel};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::connection::{Connection, Endpoint};
+use crate::disk;
 use crate::history::{Member, ServerError};
 use crate::trial::PATIENCE;
 
@@ -51,6 +51,8 @@ pub enum Fault {
     CopyDisk(Vec<Member>),
     /// Kills the members and puts back the last copies of their disks.
     OldDisk(Vec<Member>),
+    /// The same as a snapshot of the device does it, so that a member cannot tell.
+    RollBack(Vec<Member>),
     /// The keepers and one more commit without the rest. Then the keepers freeze, and that one
     /// comes back with an old disk and meets the rest: a majority that knows nothing of it.
     Amnesia {
@@ -104,16 +106,20 @@ impl Fault {
             Self::Wipe(member) => group.wipe(MemberId(*member)),
             Self::CopyDisk(members) => {
                 each(members, |id| group.pause(id))?;
-                each(members, |id| replace(&disk_copy(group, id), &group.data_dir(id)))
+                each(members, |id| disk::copy_aside(&group.data_dir(id)))
             }
             Self::OldDisk(members) => {
                 each(members, |id| group.kill(id))?;
-                each(members, |id| replace(&group.data_dir(id), &disk_copy(group, id)))
+                each(members, |id| disk::put_back(&group.data_dir(id)))
+            }
+            Self::RollBack(members) => {
+                each(members, |id| group.kill(id))?;
+                each(members, |id| disk::roll_back(&group.data_dir(id)))
             }
             Self::Amnesia { keepers, forgetful } => {
                 Self::Partition([&keepers[..], &[*forgetful]].concat()).strike(group)?;
                 sleep(AMNESIA_STEP_TIME);
-                Self::Pause(keepers.clone()).and(Self::OldDisk(vec![*forgetful])).strike(group)?;
+                Self::Pause(keepers.clone()).and(Self::RollBack(vec![*forgetful])).strike(group)?;
                 group.heal()?;
                 group.start(MemberId(*forgetful)).map(|()| sleep(AMNESIA_STEP_TIME))
             }
@@ -128,9 +134,10 @@ impl Fault {
 
     pub fn lift(&self, group: &DevGroup) -> Result<()> {
         match self {
-            Self::Kill(members) | Self::Stop(members) | Self::OldDisk(members) => {
-                each(members, |id| group.start(id))
-            }
+            Self::Kill(members)
+            | Self::Stop(members)
+            | Self::OldDisk(members)
+            | Self::RollBack(members) => each(members, |id| group.start(id)),
             Self::Wipe(member) => group.start(MemberId(*member)),
             Self::Pause(members)
             | Self::CopyDisk(members)
@@ -197,7 +204,8 @@ impl Fault {
             | Self::Stop(members)
             | Self::Pause(members)
             | Self::CopyDisk(members)
-            | Self::OldDisk(members) => members.clone(),
+            | Self::OldDisk(members)
+            | Self::RollBack(members) => members.clone(),
             Self::Wipe(member) => vec![*member],
             // Until it has caught up, the forgetful one must count for nothing.
             Self::Amnesia { keepers, forgetful } => [&keepers[..], &[*forgetful]].concat(),
@@ -259,6 +267,7 @@ impl fmt::Display for Fault {
             Self::Wipe(member) => write!(f, "wipe {member}"),
             Self::CopyDisk(members) => write!(f, "pause and copy disk of {}", list(members)),
             Self::OldDisk(members) => write!(f, "put back old disk of {}", list(members)),
+            Self::RollBack(members) => write!(f, "roll back disk of {}", list(members)),
             Self::Amnesia { keepers, forgetful } => {
                 write!(f, "old disk of {forgetful} while only {} remember, frozen", list(keepers))
             }
@@ -283,20 +292,6 @@ pub fn leader_of(group: &DevGroup) -> Option<Member> {
 /// All at once, so that the last to be killed has no time to notice the first.
 fn each(members: &[Member], act: impl Fn(MemberId) -> Result<()> + Sync) -> Result<()> {
     map_in_parallel(members, members.len(), |&member| act(MemberId(member))).into_iter().collect()
-}
-
-fn disk_copy(group: &DevGroup, id: MemberId) -> PathBuf {
-    group.data_dir(id).with_extension("old")
-}
-
-fn replace(target: &Path, source: &Path) -> Result<()> {
-    if target.exists() {
-        std::fs::remove_dir_all(target)?;
-    }
-    // Owners and modes matter to PostgreSQL.
-    let status = Command::new("cp").arg("-a").args([source, target]).status()?;
-    ensure!(status.success(), "could not copy {}", source.display());
-    Ok(())
 }
 
 /// The postmaster, then its children from oldest to newest.

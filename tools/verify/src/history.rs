@@ -29,6 +29,8 @@ pub struct History {
     pub audits: Vec<Audit>,
     /// What the driver waited for in vain.
     pub stalls: Vec<String>,
+    /// Lines in the members' logs that admit a divergence or a crash of their own making.
+    pub alarms: Vec<String>,
     /// With fewer acknowledged writes than this, the run proves too little to pass.
     pub commits_min: u64,
 }
@@ -254,6 +256,7 @@ enum Line {
     Run { seed: u64, commits_min: u64 },
     Episode(Episode),
     Stall(String),
+    Alarm(String),
     Transaction(Transaction),
     Inquiry(Inquiry),
     Audit(Audit),
@@ -265,6 +268,7 @@ impl History {
             .into_iter()
             .chain(self.episodes.iter().cloned().map(Line::Episode))
             .chain(self.stalls.iter().cloned().map(Line::Stall))
+            .chain(self.alarms.iter().cloned().map(Line::Alarm))
             .chain(self.transactions.iter().cloned().map(Line::Transaction))
             .chain(self.inquiries.iter().cloned().map(Line::Inquiry))
             .chain(self.audits.iter().cloned().map(Line::Audit));
@@ -292,6 +296,7 @@ impl History {
                 }
                 Line::Episode(episode) => history.episodes.push(episode),
                 Line::Stall(stall) => history.stalls.push(stall),
+                Line::Alarm(alarm) => history.alarms.push(alarm),
                 Line::Transaction(transaction) => history.transactions.push(transaction),
                 Line::Inquiry(inquiry) => history.inquiries.push(inquiry),
                 Line::Audit(audit) => history.audits.push(audit),

@@ -1,13 +1,14 @@
 //! `interlock verify`: drives a real group under faults and checks what its clients saw.
 //!
-//! It trusts nothing but the PostgreSQL protocol, and its verdict is a function of the recorded
-//! history alone, so a history can be checked again at any time.
+//! Nothing that a member says about itself can make a run pass. The verdict is a function of the
+//! recorded history alone, so a history can be checked again at any time.
 
 mod attempt;
 pub mod check;
 pub mod cli;
 mod clients;
 mod connection;
+mod disk;
 mod fault;
 pub mod history;
 mod nemesis;

@@ -79,7 +79,7 @@ impl Nemesis {
             (Kind::KillMajority, _) => Fault::Kill(victims[..victims.len() / 2 + 1].to_vec()),
             (Kind::KillAll, 0..4) => Fault::Kill(victims),
             (Kind::KillAll, _) => {
-                Fault::Kill(victims[minority.len()..].to_vec()).and(Fault::OldDisk(minority))
+                Fault::Kill(victims[minority.len()..].to_vec()).and(Fault::RollBack(minority))
             }
             (Kind::Stop, _) => Fault::Stop(minority),
             (Kind::Pause, 0..4) => Fault::Pause(minority),
@@ -101,7 +101,8 @@ impl Nemesis {
             (Kind::PostgresHang, _) => Fault::FreezePostgres(first),
             (Kind::Slow, _) => Fault::Slow(first),
             (Kind::Wipe, _) => Fault::Wipe(first),
-            (Kind::OldDisk, _) => Fault::OldDisk(minority),
+            (Kind::OldDisk, 0..2) => Fault::OldDisk(minority),
+            (Kind::OldDisk, _) => Fault::RollBack(minority),
             (Kind::Amnesia, _) => Fault::Amnesia {
                 keepers: victims[1..=victims.len() / 2].to_vec(),
                 forgetful: first,
@@ -124,7 +125,7 @@ fn gust(rng: &mut StdRng, victims: &[Member]) -> (Fault, Duration) {
     some.truncate(rng.random_range(1..=victims.len()));
     let fault = match rng.random_range(0..10) {
         0..2 => Fault::Wipe(forgetful),
-        2 => Fault::OldDisk(vec![forgetful]),
+        2 => Fault::RollBack(vec![forgetful]),
         3 => Fault::Kill(vec![forgetful]),
         4 => Fault::Kill(some),
         5 => Fault::Pause(some),

@@ -22,6 +22,15 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 const ROAMERS_PER_MEMBER: usize = 4;
 /// The least that a run must commit for each fault, and once more.
 const COMMITS_PER_EPISODE_MIN: u64 = 100;
+/// A member that has diverged fetches a new database, and a crashed PostgreSQL is restarted. No
+/// client can tell, so only the logs show these bugs.
+const ALARMS: [&str; 5] = [
+    "cannot apply a certified change",
+    "could not apply a commit",
+    "panicked",
+    "Segmentation fault",
+    "Aborted",
+];
 const SYNCHRONIZED: &str = "-c interlock.consistency=synchronized";
 
 pub struct Trial {
@@ -29,6 +38,8 @@ pub struct Trial {
     clients: Vec<JoinHandle<Vec<Transaction>>>,
     inquirer: Option<JoinHandle<Inquirer>>,
     history: History,
+    /// Whose logs to search for alarms.
+    group: Option<DevGroup>,
 }
 
 pub fn endpoints(group: &DevGroup) -> Result<Vec<Endpoint>> {
@@ -46,7 +57,9 @@ impl Trial {
     pub fn on(group: &DevGroup, seed: u64, rate: u32) -> Result<Self> {
         let endpoints = endpoints(group)?;
         prepare(&endpoints[0])?;
-        Self::start(endpoints, seed, rate)
+        let mut trial = Self::start(endpoints, seed, rate)?;
+        trial.group = Some(group.clone());
+        Ok(trial)
     }
 
     /// Returns once every endpoint has acknowledged a write.
@@ -80,7 +93,7 @@ impl Trial {
         let inquirer = Some(thread::spawn(|| inquirer.run()));
 
         let history = History { seed, commits_min: COMMITS_PER_EPISODE_MIN, ..History::default() };
-        let mut trial = Self { stage, clients, inquirer, history };
+        let mut trial = Self { stage, clients, inquirer, history, group: None };
         // A failure is in the history, which says more than an error could.
         let _ = trial.await_writes(&trial.members());
         Ok(trial)
@@ -154,6 +167,7 @@ impl Trial {
         let _ = self.note(asked);
         self.history.inquiries = inquirer.record;
         self.audit();
+        self.history.alarms = self.group.iter().flat_map(alarms).collect();
         std::mem::take(&mut self.history)
     }
 
@@ -213,6 +227,15 @@ impl Drop for Trial {
     fn drop(&mut self) {
         self.stage.stopping.store(true, SeqCst);
     }
+}
+
+fn alarms(group: &DevGroup) -> Vec<String> {
+    let of_member = |id| -> Vec<String> {
+        let log = group.log_tail(id, usize::MAX);
+        let lines = log.lines().filter(|line| ALARMS.iter().any(|alarm| line.contains(alarm)));
+        lines.map(|line| format!("member {id}: {line}")).collect()
+    };
+    group.members().into_iter().flat_map(of_member).collect()
 }
 
 /// Waits until there is nothing to complain of.

@@ -41,6 +41,7 @@ pub enum Anomaly {
     ForeignKeyViolation,
     RepeatedSequenceValue,
     WrongError,
+    MemberBroke,
     NoProgress,
 }
 
@@ -67,6 +68,7 @@ impl fmt::Display for Anomaly {
             Self::ForeignKeyViolation => "foreign key violated",
             Self::RepeatedSequenceValue => "repeated sequence value",
             Self::WrongError => "wrong error",
+            Self::MemberBroke => "a member diverged or crashed by itself",
             Self::NoProgress => "too little progress",
         })
     }
@@ -115,6 +117,9 @@ impl fmt::Display for Findings {
 pub fn check(history: &History) -> Findings {
     let mut findings = Findings::default();
     check_progress(history, &mut findings);
+    for alarm in &history.alarms {
+        findings.add(Anomaly::MemberBroke, alarm.clone());
+    }
     answers::check_error_codes(history, &mut findings);
     answers::check_minority_writes(history, &mut findings);
 

@@ -1,0 +1,51 @@
+//! Old copies of a member's data directory. The member must be paused or dead meanwhile.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+
+/// A member recognizes a file-by-file copy by these two, and then fetches a new database.
+const TELLTALES: [&str; 2] = ["member.toml", "pg/PG_VERSION"];
+
+pub fn copy_aside(data_dir: &Path) -> Result<()> {
+    restore(&copy_of(data_dir), data_dir, &[])
+}
+
+pub fn put_back(data_dir: &Path) -> Result<()> {
+    restore(data_dir, &copy_of(data_dir), &[])
+}
+
+/// Leaves the telltales alone, so the member goes on from the old database as after a crash.
+pub fn roll_back(data_dir: &Path) -> Result<()> {
+    restore(data_dir, &copy_of(data_dir), &TELLTALES.map(|name| data_dir.join(name)))
+}
+
+fn copy_of(data_dir: &Path) -> PathBuf {
+    data_dir.with_extension("old")
+}
+
+fn restore(target: &Path, source: &Path, spared: &[PathBuf]) -> Result<()> {
+    fs::create_dir_all(target)?;
+    clear(target, spared)?;
+    // Owners and modes matter to PostgreSQL. What was spared is no older than its copy.
+    let mut copy = Command::new("cp");
+    copy.args(["--archive", "--update", "--no-target-directory"]).args([source, target]);
+    ensure!(copy.status()?.success(), "could not copy {}", source.display());
+    Ok(())
+}
+
+fn clear(dir: &Path, spared: &[PathBuf]) -> Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let path = entry.path();
+        match (entry.file_type()?.is_dir(), spared.iter().any(|file| file.starts_with(&path))) {
+            (true, true) => clear(&path, spared)?,
+            (true, false) => fs::remove_dir_all(path)?,
+            (false, true) => {}
+            (false, false) => fs::remove_file(path)?,
+        }
+    }
+    Ok(())
+}
