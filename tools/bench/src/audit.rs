@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
+use interlock_dev::DevGroup;
 use serde::Serialize;
 use tokio_postgres::Client;
 
@@ -47,6 +48,16 @@ pub async fn audit(railways: &[Railway]) -> Result<Vec<Finding>> {
         total.iter_mut().zip(findings).for_each(|(sum, one)| sum.violations += one.violations);
     }
     Ok(total)
+}
+
+/// A member that cannot apply an entry heals itself by state transfer, after which its data shows
+/// nothing of the bug. Only its log does.
+pub fn audit_logs(groups: &[DevGroup]) -> Option<Finding> {
+    let members = groups.iter().flat_map(|g| g.members().into_iter().map(move |id| (g, id)));
+    let logs = members.map(|(group, id)| group.log_tail(id, usize::MAX));
+    let violations = logs.filter(|log| log.contains("cannot apply a certified change")).count();
+    let claim = "every member could apply every commit";
+    (!groups.is_empty()).then_some(Finding { claim, violations: violations as u64 })
 }
 
 async fn audit_group(railway: &Railway) -> Result<Vec<Finding>> {

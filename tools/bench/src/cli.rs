@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use interlock_dev::{DevGroup, Plan, Setting, Site};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
-use crate::audit::audit;
+use crate::audit::{audit, audit_logs};
 use crate::railway::{Railway, SEATS_PER_SERVICE};
 use crate::report::{Figures, Report, grouped};
 use crate::scenario::{Pace, Scenario, Shape};
@@ -149,7 +149,9 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
     let recording =
         run::run(&railways, groups, streams, |stage| scenario.act(stage, groups, shape))?;
     eprintln!("Auditing");
-    Ok(Report::new(scenario.name(), peak, recording, runtime.block_on(audit(&railways))?))
+    let mut findings = runtime.block_on(audit(&railways))?;
+    findings.extend(audit_logs(groups));
+    Ok(Report::new(scenario.name(), peak, recording, findings))
 }
 
 /// Sales a second that one group manages in a closed loop.

@@ -123,7 +123,7 @@ function memberCard({ id, status }, leader, sample) {
 
 function memberNote(status) {
   if (status.reason) return status.reason;
-  if (status.donating_to) return `Sending the database to member ${status.donating_to}.`;
+  if (status.donating_to) return `Sending data to member ${status.donating_to}.`;
   return status.replication?.paced ? "Pacing its writers for a slow majority." : "";
 }
 
