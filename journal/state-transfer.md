@@ -11,7 +11,7 @@ members' streams. The price is that a transfer which fails starts again from not
 
 A follower of five was wiped under 8,000 sales a second. It copied 192 MB in 2.3 s, and was online
 3.6 s after its start. The others' worst second had 7,422 commits, 93% of the rate, and the check
-passed. Nothing larger than that has been transferred; the figures for 800 GB in `docs/operations.md`
+passed. The most that has been transferred is 2.4 GB; the figures for 800 GB in `docs/operations.md`
 are arithmetic. In the same group 1.47 million sales made about 470 MB of log, 320 bytes each.
 
 ## Flushing the copy
@@ -30,6 +30,23 @@ Seconds to flush them, three rounds:
 `syncfs` waits for everyone else's writes too. The advice, which was tried first, also drops the pages
 that PostgreSQL is about to read. None of these rounds was as slow as that transfer, so the flush is
 only the suspect there.
+
+### All at once stalls the neighbours
+
+The small transfer hid something that one of 2.2 GB showed: the group's rate collapsed as the copy
+ended. `pg_basebackup` leaves everything in the page cache, and flushing it at once held up every log
+on that disk, which on one machine is all of them. The copy is now flushed every 25 ms as it arrives.
+Three members, 10,000 sales a second, a follower wiped; the two builds took turns, after the first run:
+
+| Flushed | Copy | Fewest commits in a second as the copy ended |
+|---|---|---|
+| At the end | 14.9 s, 15.2 s, 15.7 s | 2,463; 1,618; 4,911 |
+| As it arrives | 14.0 s, 13.7 s | about 8,000; 9,941 |
+
+The first run of the new build says little: the load average was 123, and the group was below the
+offered rate before the wipe and throughout. In the second, the member was online 17 s after the copy
+began, and no second from the copy's start onward fell below 9,851. The second of the wipe itself had 6,932,
+while a third of the clients moved and 2.4 GB were deleted from the shared disk.
 
 ## A copy put back
 

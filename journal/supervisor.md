@@ -51,6 +51,8 @@ Five members, 30 s: the member's process took 0.45 to 0.60% of a core, the leade
 PostgreSQL 0.31 to 0.38%. **Wrong guess:** that the watchdog's new connection every five seconds was
 PostgreSQL's share. A bare knock in its place gave 0.33 to 0.37%. Two thirds of it is processes that
 come and go, which leaves autovacuum's workers; so their interval went from 20 to 30 s.
+Nine members, 60 s, after that: PostgreSQL 0.20 to 0.24%, a follower's process 0.57 to 0.65%, and the
+leader's 0.89%. So a leader of nine with its PostgreSQL takes 1.1%, and misses the aim of 1%.
 
 ## Checkpoints
 

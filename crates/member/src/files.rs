@@ -4,6 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::SystemTime;
 
 use crate::error::{Context, Error, Result};
 
@@ -93,6 +94,20 @@ pub fn sync_tree(root: &Path) -> Result<()> {
             shares.map(|share| scope.spawn(|| share.iter().try_for_each(|it| sync(it)))).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("flushing does not panic"))
     })
+}
+
+/// Flushes the files under `root` that were written since `time`, while more are being written.
+pub fn sync_changed(root: &Path, time: SystemTime) -> Result<()> {
+    let mut flush = |path: &Path| {
+        let metadata = fs::symlink_metadata(path)?;
+        let changed = metadata.is_file() && metadata.modified()? >= time;
+        if changed { File::open(path)?.sync_data() } else { Ok(()) }
+    };
+    match walk(root, &mut flush) {
+        // A file was renamed under us.
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        flushed => flushed.on("flush", root),
+    }
 }
 
 /// Runs slow file work off the thread that answers HTTP and watches PostgreSQL.

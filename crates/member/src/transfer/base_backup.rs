@@ -24,7 +24,7 @@ use crate::visit::{self, Request};
 const TUNNEL_PORT: u16 = 1;
 
 /// Copies the donor's files, and the WAL that makes them consistent, into `incoming`. Reports
-/// the bytes done and expected about once a second. The copy is not flushed.
+/// the bytes done and expected about once a second. Flushing is left to the caller.
 pub async fn copy(
     member: &Member,
     peer: &Peer,

@@ -1,6 +1,7 @@
 //! The receiving side of a state transfer.
 
-use std::time::{Duration, Instant};
+use std::cell::Cell;
+use std::time::{Duration, Instant, SystemTime};
 
 use interlock_peer::{Peer, Stream};
 use interlock_writeset::MemberId;
@@ -25,6 +26,9 @@ const HOPELESS_AFTER: Duration = Duration::from_secs(3);
 
 /// A donor's checkpoint waits for its PostgreSQL to flush, and may be large.
 const OFFER_WAIT_MAX: Duration = Duration::from_secs(60);
+
+/// At the default rate, this makes flushes of about 5 MB.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(25);
 
 pub enum Fetched {
     Replaced,
@@ -71,7 +75,7 @@ async fn copy(member: &Member, peer: &Peer, donor: MemberId, offer: &Offer) -> R
     peer.install(offer.base.clone()).await.map_err(failed("restart the log"))?;
 
     let started = Instant::now();
-    let total = std::cell::Cell::new(0);
+    let total = Cell::new(0);
     let progress = |bytes_done: u64, bytes_total: u64| {
         total.set(bytes_total);
         let left = bytes_total.saturating_sub(bytes_done) as f64 / bytes_done as f64;
@@ -80,8 +84,28 @@ async fn copy(member: &Member, peer: &Peer, donor: MemberId, offer: &Offer) -> R
         member.show_transfer(Transfer { donor, bytes_done, bytes_total, seconds_left });
     };
     progress(0, 0);
-    base_backup::copy(member, peer, (donor, offer.id), progress).await?;
+    let copying = Cell::new(true);
+    let copy = async {
+        let copied = base_backup::copy(member, peer, (donor, offer.id), progress).await;
+        copying.set(false);
+        copied
+    };
+    // The last flush is waited for, because the system reports a failed write only once.
+    tokio::try_join!(copy, keep_flushing(member, &copying))?;
     Ok(total.get())
+}
+
+/// Left to the end, gigabytes would be flushed at once, and the log on that disk would wait.
+async fn keep_flushing(member: &Member, copying: &Cell<bool>) -> Result<()> {
+    let mut last = SystemTime::now();
+    while copying.get() {
+        sleep(FLUSH_INTERVAL).await;
+        // Files are stamped by a coarser clock.
+        let since = std::mem::replace(&mut last, SystemTime::now()) - FLUSH_INTERVAL;
+        let incoming = member.dir.path(INCOMING);
+        in_background(move || files::sync_changed(&incoming, since)).await?;
+    }
+    Ok(())
 }
 
 async fn answer_heartbeats(stream: &mut Stream) -> Error {
