@@ -8,6 +8,13 @@ called `nextval`, whose lease on new values goes through the log. The member los
 then, and the lease's "outcome unknown" was passed on to a client whose own outcome was certain. An
 application would have gone looking for a commit that it never sent. Such errors are now 25006.
 
+**A schema change deadlocked with a reader.** `ALTER TABLE ... DROP COLUMN` failed with 40P01, once
+(3 members, seed 1028405726), and within 80 ms, which ruled out the deadlock timer and pointed at a lock
+upgrade. To let local writers drain, a schema change first took `SHARE ROW EXCLUSIVE`, and then
+`ACCESS EXCLUSIVE`. A transaction that had read the table and now wanted to write it waited for the first
+lock and blocked the second. The first lock is now as strong as the second, and is not taken when only one
+table is at stake. `a_reader_may_go_on_to_write_while_a_schema_change_waits_for_it` failed before the fix.
+
 ## In verify itself
 
 - **It blamed the group for its own dead connection.** The last round of `interlock.outcome` reused

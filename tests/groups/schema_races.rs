@@ -327,3 +327,21 @@ fn a_concurrent_index_of_any_method_is_complete_or_stays_invalid() {
     group.assert_identical();
     session.run("DROP INDEX i");
 }
+
+#[test]
+fn a_reader_may_go_on_to_write_while_a_schema_change_waits_for_it() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY); CREATE TABLE coach (id int PRIMARY KEY)");
+    let (reader, migration, watcher) = (group.session(1), group.session(1), group.session(1));
+    migration.run("SET interlock.retries = 0");
+    for change in
+        ["ALTER TABLE seat ADD note text", "TRUNCATE seat, coach", "DROP TABLE coach, seat"]
+    {
+        reader.run("BEGIN; TABLE seat");
+        let changed = migration.send(change);
+        let waiters = || watcher.number("SELECT count(*) FROM pg_locks WHERE NOT granted");
+        wait_until("the change waits for the reader", || waiters() > 0);
+        reader.run("INSERT INTO seat VALUES (1); ROLLBACK");
+        changed.wait().expect(change);
+    }
+}

@@ -10,6 +10,7 @@ use pgrx::pg_sys::{self, Oid};
 use rustc_hash::FxHashSet;
 
 use super::catalog::{self, Class};
+use super::tree::Tree;
 use super::watch::Effects;
 use crate::backend::{Local, random};
 use crate::{link, transaction};
@@ -23,9 +24,6 @@ const SCHEMA: &str = "the schema";
 
 /// How long a schema change waits for local writers to drain before it queues behind them.
 const CLEARING_TIME_MAX: Duration = Duration::from_millis(250);
-
-/// The weakest lock that keeps out both writers and other schema changes.
-const FOOTHOLD_LOCK: pg_sys::LOCKMODE = pg_sys::ShareRowExclusiveLock as _;
 
 #[derive(Default)]
 struct Held {
@@ -82,28 +80,29 @@ pub fn fence(tables: impl IntoIterator<Item = Oid>) {
 }
 
 /// Keeps this member's writers out of some fenced tables until it is dropped.
-pub struct Foothold(Vec<Oid>);
+pub struct Foothold(Vec<Oid>, pg_sys::LOCKMODE);
 
 impl Drop for Foothold {
     fn drop(&mut self) {
         // After an error, the abort releases them.
         if !std::thread::panicking() {
             // SAFETY: we hold these locks.
-            self.0.iter().for_each(|&it| unsafe { pg_sys::UnlockRelationOid(it, FOOTHOLD_LOCK) });
+            self.0.iter().for_each(|&it| unsafe { pg_sys::UnlockRelationOid(it, self.1) });
         }
     }
 }
 
 /// Fences these tables, and waits for a moment when no writer here holds any of them. A statement
 /// that queued for one while holding another could deadlock with writers that are doomed anyway.
-pub fn clear_the_way(tables: Vec<Oid>) -> Foothold {
+pub fn clear_the_way(tables: Vec<Oid>, tree: Tree) -> Foothold {
     fence(tables.iter().copied());
     let tables = catalog::replicated(tables).into_iter().filter(may_fence).map(|it| it.0.oid);
     let (tables, start): (Vec<Oid>, _) = (tables.collect(), Instant::now());
-    while start.elapsed() < CLEARING_TIME_MAX {
+    let lock = foothold_lock(tree);
+    while tables.len() > 1 && start.elapsed() < CLEARING_TIME_MAX {
         // SAFETY: any OID may be locked.
-        let is_free = |&it: &Oid| unsafe { pg_sys::ConditionalLockRelationOid(it, FOOTHOLD_LOCK) };
-        let foothold = Foothold(tables.iter().copied().take_while(is_free).collect());
+        let is_free = |&it: &Oid| unsafe { pg_sys::ConditionalLockRelationOid(it, lock) };
+        let foothold = Foothold(tables.iter().copied().take_while(is_free).collect(), lock);
         if foothold.0.len() == tables.len() {
             return foothold;
         }
@@ -112,7 +111,21 @@ pub fn clear_the_way(tables: Vec<Oid>) -> Foothold {
         unsafe { pg_sys::pg_usleep(1000) };
         pgrx::check_for_interrupts!();
     }
-    Foothold(Vec::new())
+    Foothold(Vec::new(), lock)
+}
+
+/// Keeps out writers and other schema changes, and is no weaker than what the statement will take.
+/// Going from a weaker lock to a stronger one would deadlock with a reader that goes on to write.
+fn foothold_lock(tree: Tree) -> pg_sys::LOCKMODE {
+    use pg_sys::NodeTag::{T_AlterDomainStmt, T_CreateTrigStmt, T_IndexStmt};
+    let weakest = pg_sys::ShareRowExclusiveLock as pg_sys::LOCKMODE;
+    if let Some(alter) = tree.get::<pg_sys::AlterTableStmt>() {
+        // SAFETY: these are the statement's own commands.
+        return unsafe { pg_sys::AlterTableGetLockLevel(alter.cmds) }.max(weakest);
+    }
+    let spares_readers = matches!(tree.tag(), T_AlterDomainStmt | T_CreateTrigStmt | T_IndexStmt)
+        || tree.get::<pg_sys::CreateStmt>().is_some_and(|create| create.partbound.is_null());
+    if spares_readers { weakest } else { pg_sys::AccessExclusiveLock as _ }
 }
 
 /// Only someone who could lock a table may stop its writers. A materialized view has none.

@@ -47,7 +47,7 @@ fn run_watched(utility: &Utility) -> Effects {
 
 pub fn truncate(utility: &Utility) {
     let tree = Tree(utility.node());
-    let foothold = claims::clear_the_way(Targets::of(tree).tables_at_stake(tree));
+    let foothold = claims::clear_the_way(Targets::of(tree).tables_at_stake(tree), tree);
     let tables = catalog::replicated(run_watched(utility).truncated);
     drop(foothold);
     if tables.is_empty() {

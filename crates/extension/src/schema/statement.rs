@@ -54,7 +54,7 @@ pub fn define(utility: &Utility) {
     let parsed = parse_again(&source, original);
 
     let targets = Targets::of(original);
-    let foothold = claims::clear_the_way(targets.tables_at_stake(original));
+    let foothold = claims::clear_the_way(targets.tables_at_stake(original), original);
     let seen = claims::settled_position();
     index::refuse_if_relying_on_unfinished(original);
     let before = alter_table::Before::of(original, &targets);
