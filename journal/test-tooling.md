@@ -68,3 +68,15 @@ What remained was the group's: it shed nothing until the sixth second.
 other work. Idle, a member used 0.44% of a core and its PostgreSQL 0.18%. With random faults in six
 groups at a time, every audit passed. The rate fell short on that busy machine: 6,693 of the 7,200
 sales a second that were offered, with a p99 of 3 s.
+
+## A bug that only the whole suite under load found
+
+The pgbench test passed alone, and failed in the first full `make test`: a client gave up with 25P02.
+Its transaction had been pre-empted, and the gateway had delivered the 40001 to a lone Parse. pgbench
+prepares each statement on first use and ignores errors there, since PostgreSQL has none of that kind.
+`pgbench --connect --protocol=prepared` made it certain: 8 of 9 clients died within 12 s.
+
+Answering such a Parse without a backend was rejected on paper, because the gateway must learn the
+statement's form. It is now served in a stand-in transaction, and the error waits for the next
+statement (`conversation/postponing.rs`). The same run then lost no client, over 12,657 retries.
+The failed test is unchanged, and two stricter ones stand beside it.

@@ -1,6 +1,6 @@
 //! Promise 2: two concurrent transactions that wrote the same row never both commit.
 
-use interlock_tests::{Group, Load, Session, SqlError};
+use interlock_tests::{Group, Load, Session, SqlError, block_on};
 
 const SEATS: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
                      INSERT INTO seat SELECT generate_series(1, 10)";
@@ -84,6 +84,42 @@ fn a_session_that_idles_on_a_lock_does_not_hold_up_its_member() {
     group.session(1).run("UPDATE seat SET buyer = 'ann' WHERE id = 1");
     assert_eq!(group.session(2).value("SELECT buyer FROM seat WHERE id = 1"), "ann");
     idler.fails("COMMIT", "40001");
+}
+
+/// pgbench prepares each statement when it first needs it, and ignores errors while it does.
+#[test]
+fn a_loser_may_still_prepare_statements_and_is_told_when_it_runs_one() {
+    let group = Group::start(3);
+    group.run(SEATS);
+    let (ann, bob) = (group.session(1), group.synchronized(2));
+    let lose = || {
+        bob.run("BEGIN; UPDATE seat SET buyer = 'bob' WHERE id = 1");
+        ann.run("UPDATE seat SET buyer = concat(buyer, 'ann') WHERE id = 1");
+        // This is answered only once Bob's lock has been taken from him.
+        group.session(2).run("SELECT FROM seat");
+    };
+    let prepare = |sql| block_on(bob.client().prepare(sql)).map_err(SqlError::from);
+
+    lose();
+    let insert = prepare("INSERT INTO seat VALUES (11, 'bob')").unwrap();
+    let _other = prepare("SELECT buyer FROM seat").unwrap();
+    let execute = || block_on(bob.client().execute(&insert, &[])).map_err(SqlError::from);
+    assert_eq!(execute().unwrap_err().code, "40001");
+    assert_eq!(execute().unwrap_err().code, "25P02");
+    bob.run("ROLLBACK");
+
+    lose();
+    let _unused = prepare("SELECT id FROM seat").unwrap();
+    bob.fails("COMMIT", "40001");
+
+    // What is missing may have been created by the transaction that was rolled back.
+    lose();
+    assert_eq!(prepare("SELECT FROM gone").unwrap_err().code, "40001");
+    bob.fails("INSERT INTO seat VALUES (12, 'bob')", "25P02");
+    bob.run("ROLLBACK");
+
+    assert_eq!(bob.run("SELECT id FROM seat WHERE buyer = 'bob'"), [""; 0]);
+    assert_eq!(execute(), Ok(1));
 }
 
 #[test]

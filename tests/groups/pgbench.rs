@@ -31,3 +31,21 @@ fn pgbench_initializes_and_runs_through_all_members_at_once() {
     assert_eq!(session.number("SELECT sum(bbalance) FROM pgbench_branches"), moved);
     group.assert_identical();
 }
+
+/// Each transaction prepares its statements as it goes, so pre-emptions land on and between Parses.
+#[test]
+fn pgbench_retries_conflicts_that_strike_while_it_prepares() {
+    let group = Group::start(3);
+    run(Command::new("pgbench").args(["--initialize", &group.url(1)])).succeeds();
+    thread::scope(|scope| {
+        for id in group.members() {
+            let mut pgbench = Command::new("pgbench");
+            pgbench.args(["--no-vacuum", "--client=2", "--jobs=2", "--transactions=40"]);
+            pgbench.args(["--connect", "--protocol=prepared", "--max-tries=100", &group.url(id)]);
+            scope.spawn(move || run(&mut pgbench).succeeds());
+        }
+    });
+    let moved = group.run("SELECT sum(delta) FROM pgbench_history");
+    assert_eq!(group.run("SELECT sum(bbalance) FROM pgbench_branches"), moved);
+    group.assert_identical();
+}

@@ -308,9 +308,16 @@ impl Conversation {
         if self.retry(cause, &error) {
             return;
         }
+        let can_wait = matches!(cause, Some(Cause::Preempted)) && in_block && !closing;
         match at {
             // Only ReadyForQuery was still owed.
             Some(at) if told => (self.cursor, self.skip) = (Place::start_of(at), Skip::Answered),
+            // It is served again, and the error is postponed.
+            Some(at) if can_wait && self.only_prepares(self.input.from(at)) => {
+                self.rewind(Place::start_of(at));
+                self.transaction = Transaction::Doomed { error: Box::new(error), in_block };
+                return self.show();
+            }
             // A COMMIT that fails ends its block.
             Some(at) => return self.fail(at, error, in_block && !closing),
             None if told => {}

@@ -4,13 +4,14 @@
 //! - `local` answers those that need no backend; `forward` sends the others to one.
 //! - `replies` matches what the backend says with what was sent.
 //! - `ending` deals with transactions that do not simply run to their end: hand-off, pre-emption,
-//!   and running a unit again.
+//!   and running a unit again. `postponing` chooses when a pre-empted client is told.
 
 mod backend;
 mod buffers;
 mod ending;
 mod forward;
 mod local;
+mod postponing;
 mod replies;
 mod requests;
 mod statements;
@@ -184,6 +185,8 @@ pub struct Conversation {
     /// The BEGIN to send for a deferred transaction, unless it is a plain one.
     begin: Option<Begin>,
     unit: Option<Unit>,
+    /// The error of a doomed transaction, while another stands in for it to prepare statements.
+    postponed: Option<Box<Diagnostic>>,
 
     session: Rc<Session>,
     /// The session's reported settings, and what the client has been told of them.
@@ -227,6 +230,7 @@ impl Conversation {
             transaction: Transaction::None,
             begin: None,
             unit: None,
+            postponed: None,
             session,
             parameters,
             parameters_told: Parameters::default(),

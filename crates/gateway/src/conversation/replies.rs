@@ -283,7 +283,8 @@ impl Conversation {
             (matches!(reply, Reply::Begin { .. }), matches!(reply, Reply::Parse));
         let refusal = match reply {
             Reply::Refusal(error) => Some(Diagnostic::clone(error)),
-            _ => None,
+            // A stand-in lacks what the doomed transaction had created, so its errors mislead.
+            _ => self.postponed.as_deref().cloned(),
         };
         let skipped = self.skip_to_sync();
         if field(b'R') == Some(errors::REVALIDATING_ROUTINE.as_bytes()) {

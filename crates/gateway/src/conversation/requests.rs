@@ -93,7 +93,7 @@ impl Conversation {
             Ok(None) => return Step::Wait(Need::Nothing),
             Err(violation) => return self.close_in_turn(Some(errors::violation(violation))),
         };
-        if let Some(step) = self.pass_over(message) {
+        if let Some(step) = self.pass_over(message).or_else(|| self.postpone(message)) {
             return step;
         }
         if conditions.drain >= Drain::Refusing && self.is_between_transactions() {
