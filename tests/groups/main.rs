@@ -23,6 +23,7 @@ mod restarts;
 mod roles;
 mod rows;
 mod schema;
+mod schema_fuzz;
 mod schema_races;
 mod sequences;
 mod sessions;
