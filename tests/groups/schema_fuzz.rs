@@ -95,7 +95,7 @@ fn run_client(url: &str, seed: u64, share_of_changes: f64, transactions: usize) 
         }
         for step in &steps {
             let Err(error) = session.try_run(step) else { continue };
-            assert!(error.code != "08007", "{steps:?}: {error:?}");
+            assert!(!["08007", "XX000"].contains(&&*error.code), "{steps:?}: {error:?}");
             // A session whose temporary view is in the way is ended.
             if error.code == SqlError::CLOSED || session.try_run("ROLLBACK").is_err() {
                 session = connect();

@@ -315,6 +315,7 @@ fn a_concurrent_index_of_any_method_is_complete_or_stays_invalid() {
     ] {
         session.run(&format!("CREATE INDEX CONCURRENTLY i ON t USING {method} ({column})"));
         session.run("CREATE INDEX CONCURRENTLY IF NOT EXISTS i ON t (n)");
+        session.fails("CREATE INDEX CONCURRENTLY i ON t (n)", "42P07");
         let (reader, query) = (group.session(2), format!("SELECT n FROM t WHERE {column} {test}"));
         reader.run("SET enable_seqscan = off");
         let plan = || reader.run(&format!("EXPLAIN {query}")).concat();

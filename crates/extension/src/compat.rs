@@ -224,8 +224,7 @@ pub fn is_lock_held(tag: &pg_sys::LOCKTAG, mode: pg_sys::LOCKMODE) -> bool {
 
 // What schema changes and sequences need, and pgrx does not bind.
 unsafe extern "C-unwind" {
-    #[link_name = "find_all_inheritors"]
-    fn inheritors(table: Oid, lock: c_int, parents: *mut *mut pg_sys::List) -> *mut pg_sys::List;
+    fn find_inheritance_children(table: Oid, lock: c_int) -> *mut pg_sys::List;
     fn nextval_internal(sequence: Oid, check_rights: bool) -> i64;
     fn SequenceChangePersistence(sequence: Oid, persistence: c_char);
     fn SetMatViewPopulatedState(view: pg_sys::Relation, populated: bool);
@@ -242,10 +241,10 @@ unsafe extern "C-unwind" {
     );
 }
 
-/// A list of the OIDs of a table and all that inherit from it. Takes no lock.
-pub fn find_all_inheritors(table: Oid) -> *mut pg_sys::List {
+/// A list of the OIDs of the tables that inherit directly from one. Takes no lock.
+pub fn children_of(table: Oid) -> *mut pg_sys::List {
     // SAFETY: any OID may be looked up.
-    unsafe { pg_guard_ffi_boundary(|| inheritors(table, pg_sys::NoLock as _, null_mut())) }
+    unsafe { pg_guard_ffi_boundary(|| find_inheritance_children(table, pg_sys::NoLock as _)) }
 }
 
 /// PostgreSQL's own `nextval`, without its check of rights.

@@ -116,11 +116,20 @@ pub fn table_of(relation: Oid) -> Oid {
     index.map_or(relation, |index| index.indrelid)
 }
 
-/// A table and all that inherit from it.
+/// A table and all that inherit from it. Nothing is locked, so any of them may vanish meanwhile.
 pub fn family(table: Oid) -> Vec<Oid> {
-    let members = crate::compat::find_all_inheritors(table);
-    // SAFETY: it is a list of OIDs.
-    unsafe { crate::backend::cells(members).iter().map(|cell| cell.oid_value).collect() }
+    let (mut family, mut unvisited) = (Vec::new(), vec![table]);
+    let mut visited = rustc_hash::FxHashSet::default();
+    while let Some(member) = unvisited.pop() {
+        if visited.insert(member) && Class::of(member).is_some() {
+            family.push(member);
+            // SAFETY: it is a list of OIDs.
+            let children = unsafe { crate::backend::cells(crate::compat::children_of(member)) };
+            // SAFETY: as above.
+            unvisited.extend(children.iter().map(|cell| unsafe { cell.oid_value }));
+        }
+    }
+    family
 }
 
 /// The relations that this transaction has locked against writers.

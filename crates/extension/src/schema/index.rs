@@ -14,9 +14,10 @@ use pgrx::{PgRelation, PgSqlErrorCode};
 
 use super::catalog::{self, Class, null, resolve};
 use super::naming::Naming;
+use super::subtransaction::Subtransaction;
 use super::targets::Targets;
 use super::tree::Tree;
-use super::{alter_table, claims, replay, statement, temporary, worker};
+use super::{alter_table, claims, statement, temporary, worker};
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
 use crate::table::Table;
@@ -49,12 +50,13 @@ pub fn create_concurrently(utility: &Utility) {
 
     // A rehearsal finds the errors and the name. Its locks must be gone before the appliers start.
     let rehearse = || {
+        let _undone = Subtransaction::begin();
         let naming = Naming::begin(true);
         let index = transaction::excused(|| create_empty(tree.copy(), utility.source))?;
         naming.end(&[index]);
         Some((Class::of(index)?.name(), Class::of(catalog::table_of(index))?.name()))
     };
-    let Some((index, table)) = replay::subtransaction(rehearse, |_| false) else { return };
+    let Some((index, table)) = rehearse() else { return };
 
     let change = Change::Schema(Schema::Statement(Box::new(statement::describe(text, tree))));
     let late_claims = [keys::DDL, table.key()].map(|key| (seen, Claim::exclusive(key))).into();

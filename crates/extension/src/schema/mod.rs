@@ -14,6 +14,7 @@ mod replay;
 mod roles;
 pub mod snapshots;
 mod statement;
+mod subtransaction;
 mod targets;
 mod temporary;
 pub mod tree;

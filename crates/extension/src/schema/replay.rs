@@ -1,7 +1,6 @@
 //! Running a certified statement again, as its author and never as the applier's superuser.
 
 use std::ffi::{CStr, c_char};
-use std::panic::AssertUnwindSafe;
 
 use interlock_changes::schema::Statement;
 use pgrx::pg_sys::panic::CaughtError;
@@ -9,6 +8,7 @@ use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_sys};
 
 use super::catalog::{self, null};
 use super::statement::{as_role, lock_on_role, stored_settings};
+use super::subtransaction::Subtransaction;
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::watch;
 use super::{alter_table, index, naming, temporary, validation};
@@ -40,60 +40,26 @@ fn end_older_snapshots() {
     catalog::query(sql, &[]);
 }
 
+/// A cancel or a lost wait for a lock is no fault of the statement, and is left to the member.
 fn attempt(statement: &Statement) -> bool {
-    in_subtransaction(|| {
+    use PgSqlErrorCode::*;
+    let transient =
+        [ERRCODE_QUERY_CANCELED, ERRCODE_T_R_DEADLOCK_DETECTED, ERRCODE_LOCK_NOT_AVAILABLE];
+    PgTryBuilder::new(|| {
+        let subtransaction = Subtransaction::begin();
         run(statement);
+        subtransaction.keep();
         true
     })
-    .unwrap_or_else(|error| {
-        pgrx::log!("could not replay a schema change, clearing local obstacles: {error}");
-        false
-    })
-}
-
-/// Runs `run` in a subtransaction, which is kept if it returns true. An error that is not a
-/// cancel or a lost wait for a lock rolls the subtransaction back, and is returned.
-fn in_subtransaction(run: impl FnOnce() -> bool) -> Result<bool, String> {
-    use PgSqlErrorCode::*;
-    let run = AssertUnwindSafe(run);
-    subtransaction(
-        || {
-            PgTryBuilder::new(|| Ok({ run }.0()))
-                .catch_others(|error| match &error {
-                    CaughtError::PostgresError(report)
-                        if !matches!(
-                            report.sql_error_code(),
-                            ERRCODE_QUERY_CANCELED
-                                | ERRCODE_T_R_DEADLOCK_DETECTED
-                                | ERRCODE_LOCK_NOT_AVAILABLE
-                        ) =>
-                    {
-                        Err(report.message().to_owned())
-                    }
-                    _ => error.rethrow(),
-                })
-                .execute()
-        },
-        |result| *result == Ok(true),
-    )
-}
-
-/// Runs `run` in a subtransaction, which is rolled back unless `keep` likes the result.
-pub fn subtransaction<R>(run: impl FnOnce() -> R, keep: impl FnOnce(&R) -> bool) -> R {
-    // SAFETY: this is the sequence that PL/pgSQL uses. An error that escapes aborts all levels.
-    unsafe {
-        let (memory, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
-        pg_sys::BeginInternalSubTransaction(null());
-        pg_sys::CurrentMemoryContext = memory;
-        let result = run();
-        if keep(&result) {
-            pg_sys::ReleaseCurrentSubTransaction();
-        } else {
-            pg_sys::RollbackAndReleaseCurrentSubTransaction();
+    .catch_others(|error| match &error {
+        CaughtError::PostgresError(report) if !transient.contains(&report.sql_error_code()) => {
+            let error = report.message();
+            pgrx::log!("could not replay a schema change, clearing local obstacles: {error}");
+            false
         }
-        (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner) = (memory, owner);
-        result
-    }
+        _ => error.rethrow(),
+    })
+    .execute()
 }
 
 fn run(statement: &Statement) {

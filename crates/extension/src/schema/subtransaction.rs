@@ -1,0 +1,42 @@
+//! A subtransaction that no error can leave open. PostgreSQL's own recovery would abort only the
+//! innermost level, and wait for a `ROLLBACK` that nobody knows to send.
+
+use pgrx::pg_sys;
+
+/// Rolls back when it is dropped.
+pub struct Subtransaction {
+    memory: pg_sys::MemoryContext,
+    owner: pg_sys::ResourceOwner,
+    is_kept: bool,
+}
+
+impl Subtransaction {
+    pub fn begin() -> Self {
+        // SAFETY: this and `drop` are the sequence that PL/pgSQL uses.
+        unsafe {
+            let (memory, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
+            pg_sys::BeginInternalSubTransaction(std::ptr::null());
+            pg_sys::CurrentMemoryContext = memory;
+            Self { memory, owner, is_kept: false }
+        }
+    }
+
+    pub fn keep(mut self) {
+        self.is_kept = true;
+    }
+}
+
+impl Drop for Subtransaction {
+    fn drop(&mut self) {
+        // SAFETY: see `begin`. By the time an error unwinds to here, pgrx has flushed it.
+        unsafe {
+            if self.is_kept {
+                pg_sys::ReleaseCurrentSubTransaction();
+            } else {
+                pg_sys::RollbackAndReleaseCurrentSubTransaction();
+            }
+            (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner) =
+                (self.memory, self.owner);
+        }
+    }
+}
