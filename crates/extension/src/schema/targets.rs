@@ -148,6 +148,8 @@ impl Targets {
             related = referencing(&tables);
         }
         tables.extend(related.into_iter().flat_map(family));
+        // A sequence is fenced only once it is locked. A writer that we wait for may need a lease.
+        tables.retain(|&it| Class::of(it).is_some_and(|it| !it.is(pg_sys::RELKIND_SEQUENCE)));
         tables
     }
 

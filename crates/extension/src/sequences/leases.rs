@@ -19,7 +19,7 @@ use crate::schema::claims;
 const SETS: usize = 256;
 const WAYS: usize = 8;
 
-/// How long to keep asking while other members' leases or a schema change come first.
+/// How long to keep asking while other members' leases come first.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default)]
@@ -156,8 +156,7 @@ fn persevere<R>(sequence: &PgRelation, mut attempt: impl FnMut(Position) -> Opti
         }
         let waited = now() - start;
         if waited > PATIENCE {
-            let message = format!("could not reserve values of sequence \"{}\"", sequence.name());
-            fail(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE, message);
+            give_up(sequence);
         }
         // A random pause keeps the member nearest the leader from winning every time.
         let pause_micros = random() % (waited.as_micros() as u64).clamp(1, 20_000) / 2;
@@ -172,7 +171,16 @@ fn publish(sequence: &PgRelation, seen: Position, state: (i64, bool), voids_leas
     let claims = vec![Claim::exclusive(name.key()), Claim::shared(keys::SCHEMA_EPOCH)];
     let change = Sequence { name, last_value: state.0, is_called: state.1, voids_leases };
     let set = WriteSet { snapshot: seen, claims, ..WriteSet::default() };
-    claims::commit_apart(&Change::Sequence(change), set) == Verdict::Commit
+    match claims::commit_apart(&Change::Sequence(change), set) {
+        // The schema change may be waiting for one of our locks, which no deadlock check can see.
+        Verdict::Fenced { .. } => give_up(sequence),
+        verdict => verdict == Verdict::Commit,
+    }
+}
+
+fn give_up(sequence: &PgRelation) -> ! {
+    let message = format!("could not reserve values of sequence \"{}\"", sequence.name());
+    fail(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE, message)
 }
 
 pub fn void(sequence: Oid) {

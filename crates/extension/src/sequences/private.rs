@@ -30,7 +30,6 @@ pub fn take_if_out_of_reach(sequence: &PgRelation) -> bool {
     if !(is_locked || claims::is_out_of_reach(&class.name())) {
         return false;
     }
-    claims::fence([sequence.oid()]);
     transaction::excused(|| compat::copy_to_new_file(sequence.oid()));
     claims::claim_locked(&[]);
     true
