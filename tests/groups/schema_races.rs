@@ -143,6 +143,13 @@ fn of_two_schema_changes_the_second_loses() {
         one.run(first);
         other.fails("COMMIT", "40001");
     }
+    one.run("ALTER TABLE t ADD n int");
+    for constraint in ["ADD CONSTRAINT k CHECK (n > 0) NOT VALID", "VALIDATE CONSTRAINT k"] {
+        other.run("BEGIN; SELECT 1");
+        one.run(&format!("ALTER TABLE t {constraint}"));
+        other.fails("ALTER TABLE t ALTER n TYPE bigint; COMMIT", "40001");
+        other.run("ROLLBACK");
+    }
     thread::scope(|scope| {
         for id in group.members() {
             let session = group.session(id);

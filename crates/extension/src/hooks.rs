@@ -101,7 +101,7 @@ unsafe extern "C-unwind" fn memory_request() {
     position::request_memory();
     wal_writer::request_memory();
     sequences::request_memory();
-    schema::worker::request_memory();
+    schema::request_memory();
 }
 
 #[pg_guard]
@@ -113,7 +113,7 @@ unsafe extern "C-unwind" fn memory_startup() {
     position::attach_memory();
     wal_writer::attach_memory();
     sequences::attach_memory();
-    schema::worker::attach_memory();
+    schema::attach_memory();
 }
 
 /// One utility statement on its way to being run. The pointers live as long as the hook's call.

@@ -4,15 +4,17 @@
 use std::ffi::c_void;
 
 use interlock_changes::schema::Statement;
-use pgrx::pg_guard;
+use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, AlterTableType, ConstrType, Oid};
+use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_guard};
 
 use super::catalog::{self, Class, null};
 use super::targets::{self, Targets};
 use super::tree::{self, Tree, all, c_text, each, word};
 use super::validation::Pending;
 use super::watch::Effects;
-use crate::error::refuse;
+use crate::error::{fail, refuse};
+use crate::hooks::Utility;
 
 fn commands(tree: Tree) -> Vec<Tree> {
     tree.get::<pg_sys::AlterTableStmt>().into_iter().flat_map(|it| each(it.cmds)).collect()
@@ -69,6 +71,32 @@ pub fn adjust(tree: Tree) {
             }
         });
     }
+}
+
+/// To change a column's type, PostgreSQL rebuilds its constraints from their definitions. Unlike
+/// all else in the catalogs, it reads those with the transaction's snapshot.
+pub fn reads_constraints_by_snapshot(tree: Tree) -> bool {
+    has(tree, AlterTableType::AT_AlterColumnType)
+}
+
+/// Runs a statement. A constraint that is newer than the snapshot is a conflict, not a fault.
+pub fn run(utility: &Utility) {
+    if !reads_constraints_by_snapshot(Tree(utility.node())) {
+        return utility.run();
+    }
+    PgTryBuilder::new(|| utility.run())
+        .catch_when(PgSqlErrorCode::ERRCODE_INTERNAL_ERROR, |error| match &error {
+            CaughtError::PostgresError(it)
+                if it.message().starts_with("could not find tuple for constraint") =>
+            {
+                fail(
+                    PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
+                    "could not serialize access due to concurrent schema change",
+                )
+            }
+            _ => error.rethrow(),
+        })
+        .execute();
 }
 
 fn refuse_disabling_foreign_keys(tree: Tree) {

@@ -171,6 +171,10 @@ pub fn claim_schema(seen: Position) {
     transaction::claim_from(seen, Claim::exclusive(keys::DDL), SCHEMA);
 }
 
+pub fn claim_schema_from_snapshot() {
+    transaction::claim(Claim::exclusive(keys::DDL), SCHEMA);
+}
+
 /// For a statement that ran against the schema as of `seen`, and only added named indexes or constraints.
 /// Two of those can get in each other's way only through a table that both lock or a name that
 /// both take. So they can run side by side, as `pg_restore --jobs` has them.

@@ -74,7 +74,7 @@ pub fn push_truncations(tables: &[Class]) {
 pub fn create_as(utility: &Utility) {
     let tree = Tree(utility.node());
     let seen = claims::settled_position();
-    let naming = (!targets::creates_temporary(tree)).then(|| Naming::begin(false));
+    let naming = (!targets::creates_temporary(tree)).then(Naming::begin);
     let created = FILLING.during(true, || run_watched(utility)).created;
     let Some(class) = catalog::replicated(created.iter().copied()).pop() else {
         return naming.into_iter().for_each(Naming::withdraw);

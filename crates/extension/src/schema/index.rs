@@ -51,7 +51,7 @@ pub fn create_concurrently(utility: &Utility) {
     // A rehearsal finds the errors and the name. Its locks must be gone before the appliers start.
     let rehearse = || {
         let _undone = Subtransaction::begin();
-        let naming = Naming::begin(true);
+        let naming = Naming::begin();
         let index = transaction::excused(|| create_empty(tree.copy(), utility.source))?;
         naming.end(&[index]);
         Some((Class::of(index)?.name(), Class::of(catalog::table_of(index))?.name()))

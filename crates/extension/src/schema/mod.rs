@@ -32,6 +32,16 @@ use crate::hooks::Utility;
 use crate::sequences;
 use crate::settings::is_client;
 
+pub fn request_memory() {
+    naming::request_memory();
+    worker::request_memory();
+}
+
+pub fn attach_memory() {
+    naming::attach_memory();
+    worker::attach_memory();
+}
+
 /// Runs a utility statement, and adds to the write set whatever the other members need of it.
 pub fn run(utility: &Utility) {
     let is_part = utility.context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND;

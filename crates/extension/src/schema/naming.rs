@@ -4,13 +4,30 @@
 //! Every transaction with a tentative schema change shares one lock. An applier takes it
 //! exclusively, which costs those transactions nothing: they would lose on the DDL key anyway.
 
-use pgrx::PgSqlErrorCode;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
 use pgrx::pg_sys::{self, Oid};
+use pgrx::{PgAtomic, PgSharedMemoryInitialization, PgSqlErrorCode};
 
 use super::alter_table;
 use super::catalog::{Class, resolve};
 use super::tree::Tree;
 use crate::error::fail;
+
+/// Tentative statements begun on this member.
+// SAFETY: the name is ours alone.
+static BEGUN: PgAtomic<AtomicU64> = unsafe { PgAtomic::new(c"interlock_namings") };
+
+pub fn request_memory() {
+    // SAFETY: called from the hook that is meant for it.
+    unsafe { BEGUN.on_shmem_request() };
+}
+
+pub fn attach_memory() {
+    // SAFETY: called from the hook that is meant for it.
+    unsafe { BEGUN.on_shmem_startup(AtomicU64::new(0)) };
+}
 
 fn lock(mode: u32, may_wait: bool) -> bool {
     let tag = tag();
@@ -52,20 +69,26 @@ pub fn before_replay(tree: Tree) {
 
 /// A statement that is running tentatively.
 pub struct Naming {
-    is_alone: bool,
+    /// Its number among those begun, if no other transaction here had a schema change then.
+    alone_as: Option<u64>,
 }
 
 impl Naming {
     /// Holds the shared lock until the transaction ends.
-    pub fn begin(may_make_up_names: bool) -> Self {
+    pub fn begin() -> Self {
         lock(pg_sys::ShareLock, true);
-        Self { is_alone: may_make_up_names && lock(pg_sys::ExclusiveLock, false) }
+        let number = BEGUN.get().fetch_add(1, SeqCst) + 1;
+        let is_alone = lock(pg_sys::ExclusiveLock, false);
+        if is_alone {
+            unlock(pg_sys::ExclusiveLock);
+        }
+        Self { alone_as: is_alone.then_some(number) }
     }
 
     /// A name that was stepped around ends in a number. The appliers would not come up with it.
     pub fn end(&self, made_up: &[Oid]) {
-        if self.is_alone {
-            return unlock(pg_sys::ExclusiveLock);
+        if self.alone_as == Some(BEGUN.get().load(SeqCst)) {
+            return;
         }
         let is_numbered = |it: Class| {
             (it.is(pg_sys::RELKIND_INDEX)

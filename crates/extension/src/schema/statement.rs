@@ -68,7 +68,7 @@ pub fn define(utility: &Utility) {
     let only_adds = naming::only_adds_named(original);
     let is_temporary =
         places.temporary && !places.permanent || targets::creates_temporary(original);
-    let naming = (!is_temporary).then(|| Naming::begin(!only_adds));
+    let naming = (!is_temporary).then(Naming::begin);
     let mut effects = Effects::default();
     let opened_temporary = temporary::is_opened_by(|| effects = run_tentatively(&utility));
     // Checking a function's body opens the tables it reads, but appliers do not check it.
@@ -113,6 +113,9 @@ pub fn define(utility: &Utility) {
         return claims::claim_additions(seen, &effects);
     }
     claims::claim_schema(seen);
+    if alter_table::reads_constraints_by_snapshot(original) {
+        claims::claim_schema_from_snapshot();
+    }
     claims::claim_former_names(&effects);
     if invalidates_rows_in_flight(original, &targets, &effects) {
         claims::move_epoch();
@@ -137,7 +140,7 @@ fn run_tentatively(utility: &Utility) -> Effects {
     let run = || {
         // SAFETY: a plain global.
         let role = unsafe { pg_sys::GetUserId() };
-        let effects = watch(|| as_role(role, lock_on_role(tree), || utility.run()));
+        let effects = watch(|| as_role(role, lock_on_role(tree), || alter_table::run(utility)));
         effects.created.iter().for_each(|&table| rows::attach(table));
         effects
     };
