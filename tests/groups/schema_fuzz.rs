@@ -84,7 +84,7 @@ fn statement(random: &mut StdRng, share_of_changes: f64) -> String {
 fn run_client(url: &str, seed: u64, share_of_changes: f64, transactions: usize) {
     let mut random = StdRng::seed_from_u64(seed);
     let connect = || eventually(|| Session::connect(url));
-    let mut session = connect();
+    let (mut session, mut has_view) = (connect(), false);
     for _ in 0..transactions {
         let length = *[1, 1, 1, 2, 4].choose(&mut random).unwrap();
         let mut steps: Vec<_> =
@@ -94,11 +94,17 @@ fn run_client(url: &str, seed: u64, share_of_changes: f64, transactions: usize) 
             steps.push("COMMIT".into());
         }
         for step in &steps {
-            let Err(error) = session.try_run(step) else { continue };
-            assert!(!["08007", "XX000"].contains(&&*error.code), "{steps:?}: {error:?}");
-            // A session whose temporary view is in the way is ended.
-            if error.code == SqlError::CLOSED || session.try_run("ROLLBACK").is_err() {
-                session = connect();
+            let Err(error) = session.try_run(step) else {
+                has_view |= step.starts_with("CREATE TEMP");
+                continue;
+            };
+            assert_ne!(error.code, "XX000", "{steps:?}: {error:?}");
+            if error.code != SqlError::CLOSED && session.try_run("ROLLBACK").is_ok() {
+                assert_ne!(error.code, "08007", "{steps:?}: {error:?}");
+            } else {
+                // Only a session whose temporary view is in the way is ended, even in mid-commit.
+                assert!(has_view, "{steps:?}: {error:?}");
+                (session, has_view) = (connect(), false);
             }
             break;
         }
