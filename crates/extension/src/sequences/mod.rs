@@ -34,7 +34,15 @@ fn sequence_argument(call: FunctionCallInfo) -> PgRelation {
 
 /// Like PostgreSQL, keeps `ALTER SEQUENCE` out until the transaction ends.
 fn open(sequence: Oid) -> PgRelation {
-    let sequence = catalog::open(sequence, pg_sys::RowExclusiveLock);
+    // SAFETY: any OID may be tried. A `regclass` holds no lock, so it may have been dropped.
+    let sequence = unsafe {
+        let relation = pg_sys::try_relation_open(sequence, pg_sys::RowExclusiveLock as _);
+        if relation.is_null() {
+            let message = format!("relation with OID {} does not exist", sequence.to_u32());
+            fail(PgSqlErrorCode::ERRCODE_UNDEFINED_TABLE, message);
+        }
+        PgRelation::from_pg_owned(relation)
+    };
     if !sequence.is_sequence() {
         let message = format!("\"{}\" is not a sequence", sequence.name());
         fail(PgSqlErrorCode::ERRCODE_WRONG_OBJECT_TYPE, message);
