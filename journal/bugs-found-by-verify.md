@@ -55,3 +55,24 @@ four tests then in `old_disks.rs`; `an_old_disk_meets_a_deposed_leader_first` pa
 The other two misses stand. Our guesses, not checked: on one machine a deposed leader steps down by its
 own clock before its successor commits, and a repeated write set loses to its first copy. Both are left
 to the tests of the consensus core.
+
+## The runs so far
+
+51 runs of 60 to 120 s with fresh seeds: 19 on 3 members, 1 on 4, 17 on 5 and 14 on 9. In all, 1,139 faults
+and 3.2 million transactions, at around 1,000 a second. Three runs failed, for the two bugs above; none broke
+one of the seven promises. They predate turns and convoys for hot rows.
+
+The longest pause in commits, across the group, when a minority was struck. The 32-core machine was busy
+with other work (load average 45 to 100).
+
+| Fault | With the leader: faults, median, worst | Without |
+|---|---|---|
+| Kill | 46, 94 ms, 246 ms | 14, 23 ms, 95 ms |
+| SIGTERM | 48, 25 ms, 89 ms | 15, 25 ms, 81 ms |
+| Pause | 25, 529 ms, 589 ms | 9, 19 ms, 68 ms |
+| Partition | 47, 541 ms, 624 ms | 13, 23 ms, 81 ms |
+| Nobody hears it | 14, 534 ms, 582 ms | 8, 25 ms, 59 ms |
+| It hears nobody | 28, 563 ms, 672 ms | 7, 16 ms, 28 ms |
+
+With all links cut but one follower's, the worst was 733 ms. All of this is at far less than half the
+group's peak, where the 1 s target applies.
