@@ -59,7 +59,7 @@ to the tests of the consensus core.
 ## The runs so far
 
 51 runs of 60 to 120 s with fresh seeds: 19 on 3 members, 1 on 4, 17 on 5 and 14 on 9. In all, 1,139 faults
-and 3.2 million transactions, at around 1,000 a second. Three runs failed, for the two bugs above; none broke
+and 3.2 million transactions, at a moderate rate. Three runs failed, for the two bugs above; none broke
 one of the seven promises. They predate turns and convoys for hot rows.
 
 The longest pause in commits, across the group, when a minority was struck. The 32-core machine was busy
