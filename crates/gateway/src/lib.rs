@@ -5,12 +5,13 @@
 //! told that a write committed only after the verdict, and a transaction is run again only if the
 //! client has seen nothing of it.
 //!
-//! The decisions are in `conversation` and `pool`, which do no I/O; `shell` feeds them.
+//! The decisions are in `conversation`, `pool` and `hot`, which do no I/O; `shell` feeds them.
 //! `README.md` has the argument.
 
 mod config;
 mod conversation;
 mod errors;
+mod hot;
 mod pool;
 mod shell;
 mod sql;

@@ -77,6 +77,8 @@ impl Cause {
 pub enum Stage {
     /// Waiting for this member to catch up before a synchronized read.
     Barrier,
+    /// Waiting for a turn at a hot row.
+    Turn,
     /// Waiting for a backend.
     Queue,
     /// Holding a backend, the client's own pauses included.
@@ -89,6 +91,7 @@ impl Stage {
     pub fn name(self) -> &'static str {
         match self {
             Self::Barrier => "barrier",
+            Self::Turn => "turn",
             Self::Queue => "queue",
             Self::Execute => "execute",
             Self::Commit => "commit",

@@ -12,6 +12,7 @@ mod ending;
 mod forward;
 mod local;
 mod postponing;
+mod preview;
 mod replies;
 mod requests;
 mod statements;

@@ -68,6 +68,8 @@ pub struct Ticket(Purpose, u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
     Login,
+    /// The whole group waits for a transaction that has the turn at a hot row.
+    Turn,
     Transaction,
 }
 

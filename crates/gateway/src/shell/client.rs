@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole, Refusal};
 use super::login::{self, Admitted, Stream};
+use super::turns::Contender;
 use super::{Attachment, Counted, now};
 use crate::conversation::{Conditions, Conversation, Need};
 use crate::pool::Purpose;
@@ -50,6 +51,7 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
         attachment: &attachment,
         stream,
         conversation,
+        contender: Contender::default(),
         lease: None,
         reading: true,
         writing: true,
@@ -62,11 +64,12 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
     let _ = Box::pin(timeout(FAREWELL_TIME_MAX, client.say_farewell())).await;
 }
 
-struct Client<'a> {
-    seat: &'a Seat,
-    attachment: &'a Attachment,
+pub(super) struct Client<'a> {
+    pub seat: &'a Seat,
+    pub attachment: &'a Attachment,
     stream: Stream,
-    conversation: Conversation,
+    pub conversation: Conversation,
+    pub contender: Contender,
     lease: Option<Lease>,
     /// Which halves of the client's socket still work.
     reading: bool,
@@ -93,10 +96,16 @@ impl Client<'_> {
                     seat.home.record(Stage::Barrier, now() - began);
                 }
                 Need::Backend => {
-                    match self
-                        .during(Need::Backend, pin!(Lease::take(seat, role, Purpose::Transaction)))
-                        .await
-                    {
+                    self.count_losses();
+                    if !self.contend().await {
+                        continue;
+                    }
+                    let purpose = if self.contender.has_turns() {
+                        Purpose::Turn
+                    } else {
+                        Purpose::Transaction
+                    };
+                    match self.during(Need::Backend, pin!(Lease::take(seat, role, purpose))).await {
                         Some(Ok((lease, backend))) => {
                             self.lease = Some(lease);
                             self.conversation.lease(backend);
@@ -110,8 +119,7 @@ impl Client<'_> {
                 }
                 Need::Verdict => {
                     let _committing = Committing::begin(&seat.home);
-                    let commit = pin!(replicator.commit(self.conversation.write_set()));
-                    if let Some(outcome) = self.during(Need::Verdict, commit).await {
+                    if let Some(outcome) = self.certify(self.conversation.write_set()).await {
                         seat.home.stats().commits += u64::from(outcome == Ok(Verdict::Commit));
                         self.conversation.decided(outcome, now());
                     }
@@ -123,7 +131,11 @@ impl Client<'_> {
     }
 
     /// Awaits `work` while serving the sockets. Gives it up if it stops being what is needed.
-    async fn during<F: Future + Unpin>(&mut self, need: Need, mut work: F) -> Option<F::Output> {
+    pub async fn during<F: Future + Unpin>(
+        &mut self,
+        need: Need,
+        mut work: F,
+    ) -> Option<F::Output> {
         poll_fn(|cx| match Pin::new(&mut work).poll(cx) {
             Poll::Ready(output) => Poll::Ready(Some(output)),
             Poll::Pending => self.poll_until_not(need, cx).map(|_| None),
@@ -162,10 +174,16 @@ impl Client<'_> {
         if let Some(lease) = &mut self.lease {
             lease.report(self.conversation.activity(), progressed, conditions.now);
         }
+        self.count_losses();
+        self.contender.poll_expiry(cx);
+        if need == current { Poll::Pending } else { Poll::Ready(need) }
+    }
+
+    fn count_losses(&mut self) {
         while let Some(loss) = self.conversation.take_loss() {
+            self.contender.lost(loss.cause);
             self.seat.home.stats().record_loss(loss);
         }
-        if need == current { Poll::Pending } else { Poll::Ready(need) }
     }
 
     fn read_mailbox(&mut self, now: Duration) {
@@ -191,6 +209,10 @@ impl Client<'_> {
     fn give_back(&mut self) {
         let (lease, backend) = (self.lease.take(), self.conversation.release());
         lease.expect("the conversation's backend came with a lease").give_back(backend);
+        if !self.conversation.has_handed_off() {
+            self.count_losses();
+            self.contender.ended(&self.attachment.hot);
+        }
     }
 
     /// Returns true if the session had to be closed.

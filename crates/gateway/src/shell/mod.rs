@@ -11,6 +11,7 @@ mod lease;
 mod listener;
 mod login;
 mod roles;
+mod turns;
 
 use std::io;
 use std::sync::Arc;
@@ -89,6 +90,7 @@ struct LoopHandle {
 struct Attachment {
     replicator: Replicator,
     roles: Roles,
+    hot: turns::HotRows,
     number: u64,
     ended: AtomicBool,
 }
@@ -132,7 +134,8 @@ impl Gateway {
     pub fn attach(&self, replicator: Replicator) {
         let roles = Roles::start(&self.control, self.shared.config.clone(), replicator.clone());
         let number = self.shared.attachments.fetch_add(1, Relaxed);
-        let attachment = Attachment { replicator, roles, number, ended: AtomicBool::new(false) };
+        let (hot, ended) = Default::default();
+        let attachment = Attachment { replicator, roles, hot, number, ended };
         self.replace_attachment(Some(Arc::new(attachment)));
     }
 

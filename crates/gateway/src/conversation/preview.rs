@@ -1,0 +1,56 @@
+//! Looks ahead at a transaction that waits for a backend, and so has no snapshot yet.
+
+use interlock_wire::frontend::Request;
+
+use super::{Conversation, Phase, Transaction};
+use crate::hot::Cues;
+use crate::sql::Kind;
+
+/// Messages that are looked at. A longer pipeline is judged by its start.
+const MESSAGES_MAX: usize = 128;
+
+impl Conversation {
+    /// The messages from the cursor on that have arrived, each with its length.
+    pub(super) fn ahead(&self) -> impl Iterator<Item = (Request<'_>, usize)> {
+        let mut unread = self.input.from(self.cursor.at);
+        let next = move || {
+            let (request, length) = Request::first(unread, self.message_bytes_max).ok()??;
+            unread = &unread[length..];
+            Some((request, length))
+        };
+        std::iter::from_fn(next).take(MESSAGES_MAX)
+    }
+
+    /// Empty if the client only prepares statements, outside any transaction block.
+    pub fn cues(&self) -> Cues {
+        let (mut cues, mut parsed) = (Cues::default(), Vec::new());
+        for (request, _) in self.ahead() {
+            match request {
+                Request::Query { text } => {
+                    cues.add(text.get(self.cursor.skip..).unwrap_or_default(), b"");
+                    break;
+                }
+                Request::Parse { name, text, .. } => parsed.push((name, text)),
+                Request::Bind { statement: name, values, .. } => {
+                    let known = self.statements.get(name);
+                    let known = known.filter(|it| !matches!(it.kind, Kind::Control(_)));
+                    let text = parsed.iter().rfind(|it| it.0 == name).map(|it| it.1);
+                    if let Some(text) = text.or(known.map(|it| &*it.text)) {
+                        cues.add(text, values);
+                    }
+                }
+                Request::Sync => break,
+                _ => {}
+            }
+        }
+        // Within a block, Parse takes the snapshot.
+        if cues.is_empty() && matches!(self.transaction, Transaction::Deferred) {
+            parsed.iter().for_each(|(_, text)| cues.add(text, b""));
+        }
+        cues
+    }
+
+    pub fn has_handed_off(&self) -> bool {
+        matches!(self.phase, Phase::Certifying(_))
+    }
+}

@@ -1,0 +1,270 @@
+//! Which rows are hot, and which cues lead to them. Times are read from any one monotonic clock.
+
+use std::time::Duration;
+
+use interlock_writeset::{Claim, Key, Mode};
+use rustc_hash::FxHashMap;
+
+use super::{Cue, Cues};
+
+/// Losses are counted, and weak leads dropped, over periods this long.
+const PERIOD: Duration = Duration::from_millis(250);
+
+/// So many lost verdicts on one member in one period make a row hot. A row that is merely popular
+/// loses one now and then, and is better off without a queue.
+const HOT_LOSSES_MIN: u32 = 4;
+
+/// A hot row that nobody has had to wait for in this long is forgotten.
+const COOLS_AFTER: Duration = Duration::from_secs(1);
+
+/// Rows and cues that are remembered. Further ones are ignored until the period ends.
+const ROWS_MAX: usize = 4096;
+const LEADS_MAX: usize = 8192;
+
+/// Rows that one cue leads to, and so turns that one transaction takes. Each costs a round.
+const KEYS_MAX: usize = 3;
+
+/// A cue counts once it has led to a row this often.
+const HITS_MIN: u32 = 3;
+
+/// A cue's counts are halved at this many sightings, so that it follows a row that moves.
+const SIGHTINGS_MAX: u32 = 32;
+
+/// How a connection's last transaction lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Retry {
+    #[default]
+    No,
+    /// It never got as far as a verdict, so nobody knows which row it was.
+    AfterLoss,
+    AfterConflict(Key),
+}
+
+#[derive(Default)]
+struct Row {
+    losses: u32,
+    hot_until: Duration,
+}
+
+#[derive(Default)]
+struct Lead {
+    sightings: u32,
+    hits: Vec<(Key, u32)>,
+}
+
+#[derive(Default)]
+pub struct Heat {
+    rows: FxHashMap<Key, Row>,
+    leads: FxHashMap<Cue, Lead>,
+    period_ends: Duration,
+    any_hot: bool,
+}
+
+impl Heat {
+    /// While this is false, nothing but [`Self::lost`] needs to be called.
+    pub fn any_hot(&self) -> bool {
+        self.any_hot
+    }
+
+    /// A write set has lost over this claim. Shared claims are no reason to queue: all writers
+    /// of a table lose one to a schema change, and would then keep each other waiting for good.
+    pub fn lost(&mut self, claim: Claim, now: Duration) {
+        self.sweep(now);
+        let has_room = self.rows.len() < ROWS_MAX || self.rows.contains_key(&claim.key());
+        if claim.mode() == Mode::Exclusive && has_room {
+            let row = self.rows.entry(claim.key()).or_default();
+            row.losses += 1;
+            if row.losses >= HOT_LOSSES_MIN {
+                (row.hot_until, self.any_hot) = (now + COOLS_AFTER, true);
+            }
+        }
+    }
+
+    /// Somebody has had to wait for this row.
+    pub fn contended(&mut self, key: Key, now: Duration) {
+        if let Some(row) = self.rows.get_mut(&key).filter(|row| row.hot_until > now) {
+            row.hot_until = now + COOLS_AFTER;
+        }
+    }
+
+    /// A transaction with these cues has run to its end, and made these claims.
+    pub fn learn(&mut self, cues: &Cues, claims: &[Claim], now: Duration) {
+        let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive).map(|it| it.key());
+        let hot = in_order(written.filter(|&key| self.is_hot(key, now)));
+        for cue in cues.iter() {
+            if !hot.is_empty() && self.leads.len() < LEADS_MAX {
+                self.leads.entry(cue).or_default();
+            }
+            if let Some(lead) = self.leads.get_mut(&cue) {
+                lead.count(&hot);
+            }
+        }
+    }
+
+    /// The rows at which a transaction should take turns, in the order in which to take them.
+    /// One that has just lost goes by any lead at all, so that it is not starved by the queue.
+    pub fn advise(&mut self, cues: &Cues, retry: Retry, now: Duration) -> Vec<Key> {
+        self.sweep(now);
+        let likely = cues.iter().filter_map(|cue| self.leads.get(&cue)).flat_map(|lead| {
+            let is_likely = |hits| hits >= HITS_MIN && 4 * hits >= 3 * lead.sightings;
+            let hits = lead.hits.iter().filter(move |&&(_, hits)| is_likely(hits));
+            hits.map(|&(key, _)| key)
+        });
+        let lost_to = match retry {
+            Retry::No => None,
+            Retry::AfterConflict(key) => Some(key),
+            Retry::AfterLoss => self.best_guess(cues),
+        };
+        in_order(likely.chain(lost_to).filter(|&key| self.is_hot(key, now)))
+    }
+
+    fn best_guess(&self, cues: &Cues) -> Option<Key> {
+        let shares = cues.iter().filter_map(|cue| self.leads.get(&cue)).flat_map(|lead| {
+            lead.hits.iter().map(|&(key, hits)| (1000 * hits / (lead.sightings + 1), key))
+        });
+        shares.max().map(|(_, key)| key)
+    }
+
+    fn is_hot(&self, key: Key, now: Duration) -> bool {
+        self.rows.get(&key).is_some_and(|row| row.hot_until > now)
+    }
+
+    fn sweep(&mut self, now: Duration) {
+        if now < self.period_ends {
+            return;
+        }
+        self.period_ends = now + PERIOD;
+        self.rows.retain(|_, row| {
+            row.losses = 0;
+            row.hot_until > now
+        });
+        self.any_hot = !self.rows.is_empty();
+        // A value that came once, such as an id, will not come again.
+        self.leads.retain(|_, lead| {
+            lead.hits.retain(|(key, _)| self.rows.contains_key(key));
+            lead.sightings > 1 && !lead.hits.is_empty()
+        });
+    }
+}
+
+/// Everyone takes turns in the order of keys, so that nobody waits in a circle.
+fn in_order(keys: impl Iterator<Item = Key>) -> Vec<Key> {
+    let mut keys: Vec<_> = keys.collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys.truncate(KEYS_MAX);
+    keys
+}
+
+impl Lead {
+    fn count(&mut self, hot: &[Key]) {
+        for &key in hot {
+            match self.hits.iter().position(|&(known, _)| known == key) {
+                Some(at) => self.hits[at].1 += 1,
+                None if self.hits.len() < KEYS_MAX => self.hits.push((key, 1)),
+                None => {}
+            }
+        }
+        self.sightings += 1;
+        if self.sightings == SIGHTINGS_MAX {
+            self.sightings /= 2;
+            self.hits.retain_mut(|(_, hits)| {
+                *hits /= 2;
+                *hits > 0
+            });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAP: Key = Key::from_hash(10);
+    const OTHER_MAP: Key = Key::from_hash(4);
+    const START: Duration = Duration::ZERO;
+
+    fn cues(sql: &str) -> Cues {
+        let mut cues = Cues::default();
+        cues.add(sql.as_bytes(), b"");
+        cues
+    }
+
+    fn with_hot(keys: &[Key]) -> Heat {
+        let mut heat = Heat::default();
+        for _ in 0..HOT_LOSSES_MIN {
+            keys.iter().for_each(|&key| heat.lost(Claim::exclusive(key), START));
+        }
+        heat
+    }
+
+    fn run(heat: &mut Heat, times: u32, sql: &str, writes: &[Key]) {
+        let claims: Vec<_> = writes.iter().map(|&key| Claim::exclusive(key)).collect();
+        (0..times).for_each(|_| heat.learn(&cues(sql), &claims, START));
+    }
+
+    #[test]
+    fn occasional_losses_and_losses_to_a_schema_change_heat_nothing() {
+        let mut heat = Heat::default();
+        for step in 0..100 {
+            heat.lost(Claim::exclusive(MAP), step * PERIOD / 2);
+            (0..100).for_each(|_| heat.lost(Claim::shared(OTHER_MAP), step * PERIOD / 2));
+            assert!(!heat.any_hot());
+        }
+    }
+
+    #[test]
+    fn a_value_tells_the_hot_call_from_the_others() {
+        let mut heat = with_hot(&[MAP]);
+        for seat in 0..20 {
+            run(&mut heat, 1, &format!("SELECT sell(1, {seat})"), &[MAP]);
+            run(&mut heat, 1, &format!("SELECT sell(2, {seat})"), &[]);
+        }
+        assert_eq!(heat.advise(&cues("SELECT sell(1, 99)"), Retry::No, START), [MAP]);
+        assert_eq!(heat.advise(&cues("SELECT sell(2, 7)"), Retry::No, START), []);
+    }
+
+    #[test]
+    fn a_loser_takes_a_turn_on_a_weak_lead_but_not_on_none() {
+        let mut heat = with_hot(&[MAP]);
+        run(&mut heat, 1, "SELECT now()", &[MAP]);
+        run(&mut heat, 9, "SELECT now()", &[]);
+        let mut advise = |sql, retry| heat.advise(&cues(sql), retry, START);
+        assert_eq!(advise("SELECT now()", Retry::No), []);
+        assert_eq!(advise("SELECT now()", Retry::AfterLoss), [MAP]);
+        assert_eq!(advise("TABLE seat", Retry::AfterLoss), []);
+        assert_eq!(advise("TABLE seat", Retry::AfterConflict(MAP)), [MAP]);
+        assert_eq!(advise("TABLE seat", Retry::AfterConflict(OTHER_MAP)), []);
+    }
+
+    #[test]
+    fn several_rows_are_taken_in_order_and_a_lead_follows_a_row_that_moves() {
+        let mut heat = with_hot(&[MAP, OTHER_MAP]);
+        run(&mut heat, 100, "CALL sell()", &[MAP, OTHER_MAP]);
+        assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, START), [OTHER_MAP, MAP]);
+        run(&mut heat, 10, "CALL sell()", &[MAP]);
+        assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, START), [MAP]);
+    }
+
+    #[test]
+    fn a_row_stays_hot_while_people_wait_for_it_and_then_leaves_no_trace() {
+        let mut heat = with_hot(&[MAP]);
+        run(&mut heat, 5, "CALL sell()", &[MAP]);
+        for step in 1..10 {
+            heat.contended(MAP, step * COOLS_AFTER / 2);
+            assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, step * COOLS_AFTER / 2), [MAP]);
+        }
+        assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, 6 * COOLS_AFTER), []);
+        assert!(!heat.any_hot() && heat.rows.is_empty() && heat.leads.is_empty());
+    }
+
+    #[test]
+    fn memory_is_bounded() {
+        let mut heat = with_hot(&[MAP]);
+        for number in 0..20_000 {
+            heat.lost(Claim::exclusive(Key::from_hash(2 * number)), START);
+            run(&mut heat, 1, &format!("CALL sell({number})"), &[MAP]);
+        }
+        assert_eq!((heat.rows.len(), heat.leads.len()), (ROWS_MAX, LEADS_MAX));
+    }
+}

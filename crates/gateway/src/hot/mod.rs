@@ -1,0 +1,8 @@
+//! Decides what to do about rows that many want at once. It is all advice: a wrong guess costs a
+//! wait or an abort, and only the certifier decides. `README.md` has the argument.
+
+mod cues;
+mod heat;
+
+pub use cues::{Cue, Cues};
+pub use heat::{Heat, Retry};
