@@ -179,6 +179,16 @@ impl Certifier {
             }
             depends_on = depends_on.max(last);
         }
+        let claims = set.claims.len() + set.late_claims.len();
+        for (index, &check) in (claims as u32..).zip(&set.checks) {
+            if set.snapshot < self.claims.horizon() {
+                return Err(Verdict::SnapshotTooOld);
+            }
+            let last = self.last_rival(check, set.snapshot);
+            if last > set.snapshot {
+                return Err(Verdict::Conflict { claim: index, key: check.key(), winner: last });
+            }
+        }
         Ok(depends_on)
     }
 

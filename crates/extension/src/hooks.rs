@@ -10,7 +10,7 @@ use crate::backend::Local;
 use crate::passage;
 use crate::settings::is_client;
 use crate::transaction::{self, hand_off};
-use crate::{position, rows, session, wal_writer};
+use crate::{convoy, position, rows, session, wal_writer};
 use crate::{schema, sequences};
 
 /// The hooks that other libraries installed before ours.
@@ -196,6 +196,7 @@ unsafe extern "C-unwind" fn process_utility(
         destination,
         completion,
     };
+    convoy::mark_unfit();
     let run = || session::around_utility(&utility, || schema::run(&utility));
     // SAFETY: this is the outermost Rust frame, and it owns nothing.
     unsafe { passage::hook(|| transaction::statement::around_utility(&utility, run)) };
@@ -215,6 +216,7 @@ unsafe extern "C-unwind" fn object_access(
     }
     if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE && is_client() {
         session::before_function(object);
+        convoy::before_function(object);
     }
     schema::on_object_access(access, catalog, object, part);
 }
@@ -269,6 +271,8 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
                 transaction::guard::check_plan((*query).plannedstmt);
                 schema::snapshots::check_plan((*query).plannedstmt);
                 rows::locks::watch(query);
+                transaction::abandoned::prepare(query);
+                convoy::after_executor_start(query);
             }
         });
     }
@@ -316,12 +320,15 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             transaction::end();
             schema::on_transaction_end();
             session::after_transaction(true);
+            convoy::after_transaction();
         }
         XactEvent::XACT_EVENT_ABORT => {
             position::at_abort();
+            transaction::abandoned::at_abort();
             transaction::end();
             schema::on_transaction_end();
             session::after_transaction(false);
+            convoy::after_transaction();
         }
         _ => {}
     }
@@ -342,6 +349,7 @@ unsafe extern "C-unwind" fn subtransaction_event(
             transaction::roll_back_to_savepoint();
             schema::on_savepoint_rollback();
             session::after_savepoint_rollback(id);
+            convoy::after_savepoint_rollback();
         }
         _ => {}
     }

@@ -7,6 +7,7 @@
 mod apply;
 mod backend;
 mod compat;
+mod convoy;
 mod error;
 mod hooks;
 mod isolation;

@@ -30,8 +30,8 @@ pub fn preempted(table: Option<&str>) -> Diagnostic {
 }
 
 pub fn fenced(table: Option<&str>) -> Diagnostic {
-    let detail = format!("A schema change to {} is under way.", describe(table));
-    serialization_failure("concurrent schema change", detail, table)
+    let detail = format!("A schema change or a batch update of {} is under way.", describe(table));
+    serialization_failure("concurrent schema change or batch", detail, table)
 }
 
 pub fn snapshot_too_old() -> Diagnostic {

@@ -80,6 +80,10 @@ pub fn may_read_the_clock(text: &[u8]) -> bool {
     })
 }
 
+pub fn is_one_statement(text: &[u8]) -> bool {
+    Words(text).is_last()
+}
+
 pub fn asks_if_read_only(text: &[u8]) -> bool {
     let mut words = Words(text);
     words.take("show transaction_read_only") && words.at_end() && words.is_last()

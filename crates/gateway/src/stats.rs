@@ -16,6 +16,9 @@ pub struct Stats {
     pub logins_refused: u64,
     /// Write sets from this member's clients that committed.
     pub commits: u64,
+    /// Convoys that committed, and how many of the commits rode in them.
+    pub convoys: u64,
+    pub convoyed: u64,
     /// Every attempt that failed, whether or not its client was told.
     pub aborts: BTreeMap<Cause, u64>,
     pub conflicts_by_table: BTreeMap<String, u64>,
@@ -79,6 +82,8 @@ pub enum Stage {
     Barrier,
     /// Waiting for a turn at a hot row.
     Turn,
+    /// From getting in line for a convoy until its verdict.
+    Convoy,
     /// Waiting for a backend.
     Queue,
     /// Holding a backend, the client's own pauses included.
@@ -92,6 +97,7 @@ impl Stage {
         match self {
             Self::Barrier => "barrier",
             Self::Turn => "turn",
+            Self::Convoy => "convoy",
             Self::Queue => "queue",
             Self::Execute => "execute",
             Self::Commit => "commit",
@@ -156,6 +162,8 @@ impl Stats {
         self.logins += other.logins;
         self.logins_refused += other.logins_refused;
         self.commits += other.commits;
+        self.convoys += other.convoys;
+        self.convoyed += other.convoyed;
         self.retries += other.retries;
         for (&cause, count) in &other.aborts {
             *self.aborts.entry(cause).or_default() += count;

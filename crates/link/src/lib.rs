@@ -24,3 +24,12 @@ pub use report::{
 
 /// The superuser that the member itself connects as. No client may log in as it.
 pub const SYSTEM_ROLE: &str = "interlock_system";
+
+/// A transaction that writes this many rows is a batch, and gets a fence if it loses.
+pub const BATCH_ROWS_MIN: usize = 64;
+
+/// Runs before each rider of a convoy, and after the last.
+pub const BOARD_SQL: &str = "SELECT interlock.board($1)";
+
+/// How that fails if the rider before it did something that could reach the next.
+pub const CANNOT_RIDE_SQLSTATE: &str = "IL001";

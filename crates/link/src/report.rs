@@ -1,6 +1,6 @@
 //! What a backend tells the holder of its connection.
 
-use interlock_writeset::codec;
+use interlock_writeset::{Key, codec};
 use serde::{Deserialize, Serialize};
 
 /// The protocol message type whose body is one [`Report`]. PostgreSQL does not use it.
@@ -23,6 +23,8 @@ pub enum Report<'a> {
     /// An applier is about to wait for the transaction that backend `pid` was running at
     /// `seen_at_nanos` on `CLOCK_MONOTONIC`.
     Blocked { pid: i32, seen_at_nanos: u64, table: Option<&'a str> },
+    /// A batch was rolled back before its commit. These are the keys of the tables it wrote.
+    Abandoned(Vec<Key>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +73,8 @@ pub struct Session {
     /// Settings, role and sequence memory in the extension's own format, as `interlock.adopt`
     /// takes them. Equal sessions have equal bytes.
     pub state: Vec<u8>,
+    /// How much of `state` is settings and role. The rest is sequence memory.
+    pub settings_bytes: usize,
     /// A hash of the settings that change how a statement is parsed. Sessions that agree on it
     /// may share a prepared statement.
     pub parsing: u64,
@@ -80,6 +84,20 @@ pub struct Session {
     pub retries: u32,
     /// The backend holds something that cannot move, such as a temporary table.
     pub pinned: bool,
+}
+
+impl Session {
+    pub fn settings(&self) -> &[u8] {
+        &self.state[..self.settings_bytes]
+    }
+
+    pub fn sequence_memory(&self) -> &[u8] {
+        &self.state[self.settings_bytes..]
+    }
+
+    pub fn with_sequence_memory(&self, memory: &[u8]) -> Self {
+        Self { state: [self.settings(), memory].concat(), ..*self }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ pub const BIND_COMPLETE: u8 = b'2';
 pub const CLOSE_COMPLETE: u8 = b'3';
 pub const COMMAND_COMPLETE: u8 = b'C';
 pub const COPY_IN_RESPONSE: u8 = b'G';
+pub const DATA_ROW: u8 = b'D';
 pub const EMPTY_QUERY_RESPONSE: u8 = b'I';
 pub const ERROR_RESPONSE: u8 = b'E';
 pub const NEGOTIATE_PROTOCOL_VERSION: u8 = b'v';

@@ -25,6 +25,8 @@ pub struct WriteSet<'a> {
     /// Claims that are each checked from a position of their own. A schema change validates a
     /// table as it stands once locked, which may be long after the transaction's snapshot.
     pub late_claims: Vec<(Position, Claim)>,
+    /// Checked like `claims`, but not recorded: what the followers in a convoy read.
+    pub checks: Vec<Claim>,
     /// Set if the client asked for the transaction's name, so that its outcome is remembered.
     pub name: Option<TransactionId>,
     /// The fence this transaction raised. It may pass that fence, and its verdict lifts it.

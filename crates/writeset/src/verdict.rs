@@ -9,7 +9,7 @@ use crate::{FenceId, Key, Position};
 pub enum Verdict {
     Commit,
     /// The write set committed at `winner` got there first. `claim` counts within
-    /// [`WriteSet::all_claims`](crate::WriteSet::all_claims).
+    /// [`WriteSet::all_claims`](crate::WriteSet::all_claims), and then the checks.
     Conflict {
         claim: u32,
         key: Key,

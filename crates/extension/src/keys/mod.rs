@@ -49,7 +49,7 @@ impl Constraint {
     }
 
     /// `None` for an entry that conflicts with nothing.
-    fn key(&self, entry: &Entry, scratch: &mut Vec<u8>) -> Option<Key> {
+    pub fn key(&self, entry: &Entry, scratch: &mut Vec<u8>) -> Option<Key> {
         if !self.nulls_conflict && entry.nulls[..self.columns.len()].contains(&true) {
             return None;
         }

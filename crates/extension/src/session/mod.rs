@@ -195,7 +195,7 @@ fn deallocate(name: Option<&CStr>, run: impl FnOnce()) {
     }
 }
 
-fn tell_gateway(report: &Report) {
+pub fn tell_gateway(report: &Report) {
     if BACKEND.with(|backend| backend.pooled) {
         link::report(report);
     }
@@ -289,7 +289,11 @@ pub fn after_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
 
 /// Reports what has changed whatever becomes of the transaction.
 fn report_if_stale() {
-    if memory::take_changed() || BACKEND.with(|backend| backend.known.1) != pins::any() {
+    // A convoy leaves the sequence memory of whichever rider ran last.
+    if memory::take_changed()
+        || crate::convoy::is_running()
+        || BACKEND.with(|backend| backend.known.1) != pins::any()
+    {
         report_if_changed();
     }
 }
@@ -309,6 +313,7 @@ fn describe(settings: Settings) -> Session {
         consistency: consistency::of(&settings),
         retries: consistency::retries_of(&settings),
         pinned: pins::any(),
+        settings_bytes: codec::encode(&settings).len(),
         state: codec::encode(&State { settings, sequences: memory::saved() }),
     }
 }

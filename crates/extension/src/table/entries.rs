@@ -24,7 +24,8 @@ pub struct Entry {
 }
 
 impl Entry {
-    const NULLS: Self = Self { datums: [Datum::null(); COLUMNS_MAX], nulls: [true; COLUMNS_MAX] };
+    pub const NULLS: Self =
+        Self { datums: [Datum::null(); COLUMNS_MAX], nulls: [true; COLUMNS_MAX] };
 
     fn get(&self, column: usize) -> Option<Datum> {
         (!self.nulls[column]).then_some(self.datums[column])

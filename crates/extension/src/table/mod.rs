@@ -91,6 +91,11 @@ impl Table {
         }
     }
 
+    /// For use where the catalog cannot be read.
+    pub fn known_key(oid: Oid) -> Option<Key> {
+        CACHE.with(|cache| cache.tables.get(&oid).map(|table| table.key))
+    }
+
     unsafe fn describe(relation: Relation) -> Self {
         // SAFETY: the relation is open, and all that is read from it is copied.
         unsafe {

@@ -9,7 +9,7 @@ use super::guard::{self, Occasion};
 use super::statement::{IN_UTILITY, LAST};
 use super::{EXCUSED, KEPT_BYTES_MAX, encode_events, has_changes, name, room, with};
 use crate::error::{self, refuse};
-use crate::{compat, isolation, link, position};
+use crate::{compat, convoy, isolation, link, position};
 
 /// Whether the transaction that is about to commit must be certified. Refuses it if it can be
 /// neither certified nor committed here.
@@ -51,6 +51,7 @@ pub fn send(session: Option<Session>) {
             snapshot,
             claims: std::mem::take(&mut it.claims),
             late_claims: it.late_claims.iter().map(|&(from, claim, _)| (from, claim)).collect(),
+            checks: convoy::take_checks(),
             name: it.name,
             fence: it.fence,
             alone: it.alone,
@@ -73,6 +74,7 @@ pub fn send(session: Option<Session>) {
         tables.extend(it.late_claims.iter().map(|(_, _, table)| (1, table.clone())));
         (bytes, tables)
     });
+    super::abandoned::forget();
     let last = LAST.get();
     let tag = last.tag();
     link::report(&Report::HandOff(HandOff {

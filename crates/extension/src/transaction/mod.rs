@@ -1,5 +1,6 @@
 //! The write set of the running transaction. All but its name and fence follows savepoints.
 
+pub mod abandoned;
 pub mod guard;
 pub mod hand_off;
 pub mod statement;
@@ -312,6 +313,7 @@ pub fn end() {
         buffer
     }
     statement::forget();
+    abandoned::forget();
     CURRENT.with(|current| {
         let small = current.take().filter(|it| it.peak_bytes <= KEPT_BYTES_MAX);
         *current = small.map(|mut old| {

@@ -219,7 +219,8 @@ impl Conversation {
 
     /// The client has asked to cancel. Once there is a write set, it is too late.
     pub fn cancel(&mut self) {
-        match (&self.phase, self.need) {
+        match (&mut self.phase, self.need) {
+            (Phase::Riding(ride), _) => ride.is_canceled = true,
             (Phase::Serving, Need::Barrier | Need::Backend) => {
                 self.refuse(None, |_| errors::canceled())
             }
@@ -402,7 +403,7 @@ impl Conversation {
         let error = match &self.phase {
             Phase::Closed => return,
             Phase::Unwinding(ending) if matches!(**ending, Ending::Close) => return,
-            Phase::Certifying(_) => {
+            Phase::Certifying(_) | Phase::Riding(_) => {
                 unknown = errors::no_verdict(CommitError::Unknown);
                 Some(&unknown)
             }

@@ -175,7 +175,7 @@ impl Conversation {
 }
 
 /// Whether a Bind is well formed and carries no parameters.
-fn is_empty_bind(values: &[u8]) -> Result<bool, Violation> {
+pub(super) fn is_empty_bind(values: &[u8]) -> Result<bool, Violation> {
     let mut fields = Fields(values);
     let formats = fields.u16()?;
     fields.take(2 * usize::from(formats))?;

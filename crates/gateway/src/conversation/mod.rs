@@ -5,9 +5,12 @@
 //! - `replies` matches what the backend says with what was sent.
 //! - `ending` deals with transactions that do not simply run to their end: hand-off, pre-emption,
 //!   and running a unit again. `postponing` chooses when a pre-empted client is told.
+//!   and running a unit again.
+//! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
 
 mod backend;
 mod buffers;
+mod convoy;
 mod ending;
 mod forward;
 mod local;
@@ -18,16 +21,20 @@ mod requests;
 mod statements;
 #[cfg(test)]
 mod tests;
+mod trip;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 pub use backend::{ADOPT_OID, Backend, OPEN_SESSION_OID, Parameters};
+pub use convoy::{Breakdown, deal};
 use interlock_link::Session;
 use interlock_replicator::Standing;
 use interlock_wire::Diagnostic;
 use interlock_wire::backend::{Status, put_ready_for_query};
+use interlock_writeset::Key;
+pub use trip::{Arrival, Trip};
 
 use self::buffers::{Outbox, Place, Tape};
 use self::ending::{Ending, HandedOff};
@@ -55,6 +62,8 @@ pub enum Need {
     Release,
     /// The verdict on [`Conversation::write_set`], and then [`Conversation::decided`].
     Verdict,
+    /// [`Conversation::alight`], after [`Conversation::board`].
+    Convoy,
     /// Write what is left and hang up. A backend that was not released is not fit for reuse.
     Close,
 }
@@ -150,6 +159,8 @@ struct Unit {
     /// It starts inside a deferred BEGIN.
     deferred: bool,
     retries: u32,
+    /// It has been put off a convoy.
+    runs_alone: bool,
     /// A long statement's notices report its progress, so they are not held back.
     has_notice: bool,
     is_long: bool,
@@ -160,6 +171,7 @@ enum Phase {
     /// The backend is being brought back to idle, and the client sees none of it.
     Unwinding(Box<Ending>),
     Certifying(HandedOff),
+    Riding(Box<trip::Ride>),
     Closed,
 }
 
@@ -210,6 +222,7 @@ pub struct Conversation {
     /// What the last [`Self::advance`] returned.
     need: Need,
     losses: Vec<Loss>,
+    abandoned: Option<Vec<Key>>,
 }
 
 impl Conversation {
@@ -245,6 +258,7 @@ impl Conversation {
             interrupt: false,
             need: Need::Nothing,
             losses: Vec::new(),
+            abandoned: None,
         };
         conversation.output.bytes = greeting;
         conversation.ready();
@@ -259,6 +273,7 @@ impl Conversation {
                 _ if self.can_release() => Some(Need::Release),
                 Phase::Serving => self.serve(conditions),
                 Phase::Certifying(_) => Some(Need::Verdict),
+                Phase::Riding(_) => Some(Need::Convoy),
                 Phase::Closed => Some(Need::Close),
             };
             if let Some(need) = need {
@@ -355,6 +370,11 @@ impl Conversation {
         self.losses.pop()
     }
 
+    /// The tables of a batch that was rolled back before its commit.
+    pub fn take_abandoned(&mut self) -> Option<Vec<Key>> {
+        self.abandoned.take()
+    }
+
     /// The running statement has turned out to be long.
     pub fn linger(&mut self) {
         if matches!(self.phase, Phase::Serving) {
@@ -390,7 +410,7 @@ impl Conversation {
         self.backend.as_mut().expect("a running transaction has a backend")
     }
 
-    fn is_output_full(&self) -> bool {
+    pub fn is_output_full(&self) -> bool {
         self.output.writable().len() >= OUTPUT_BYTES_MAX
     }
 

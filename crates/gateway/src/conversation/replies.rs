@@ -146,6 +146,7 @@ impl Conversation {
                 self.statements.deallocate(at, name);
                 self.show();
             }
+            Report::Abandoned(tables) => self.abandoned = Some(tables),
             Report::Blocked { .. } => {}
         }
         Ok(())

@@ -34,8 +34,14 @@ fn drain(outbox: &mut Outbox) -> String {
 
 impl Script {
     fn new(consistency: Option<Consistency>) -> Self {
-        let session =
-            Rc::new(Session { state: vec![1], parsing: 0, consistency, retries: 1, pinned: false });
+        let session = Rc::new(Session {
+            state: vec![1],
+            settings_bytes: 1,
+            parsing: 0,
+            consistency,
+            retries: 1,
+            pinned: false,
+        });
         let mut backend = Box::new(Backend::new());
         (backend.session, backend.has_begin) = (Some(session.clone()), true);
         let (now, standing) = (Duration::from_secs(100), Standing::Online);

@@ -45,6 +45,7 @@ impl Cues {
         self.0.is_empty()
     }
 
+    /// The first is the shape of the first statement.
     pub fn iter(&self) -> impl Iterator<Item = Cue> {
         self.0.iter().copied()
     }

@@ -50,6 +50,7 @@ struct Row {
 struct Lead {
     sightings: u32,
     hits: Vec<(Key, u32)>,
+    alone_until: Duration,
 }
 
 #[derive(Default)]
@@ -87,11 +88,17 @@ impl Heat {
         }
     }
 
-    /// A transaction with these cues has run to its end, and made these claims.
-    pub fn learn(&mut self, cues: &Cues, claims: &[Claim], now: Duration) {
+    /// One transaction, or the riders of a convoy, ran to the end and made these claims. Each
+    /// rider makes its own, but nobody knows which, so a row counts for all if most claimed it.
+    pub fn learn(&mut self, cues: &[&Cues], claims: &[Claim], now: Duration) {
         let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive).map(|it| it.key());
-        let hot = in_order(written.filter(|&key| self.is_hot(key, now)));
-        for cue in cues.iter() {
+        let mut hot = in_order(written.filter(|&key| self.is_hot(key, now)));
+        let claimed = |key| claims.iter().filter(|&&it| it == Claim::exclusive(key)).count();
+        hot.retain(|&key| 4 * claimed(key) >= 3 * cues.len());
+        if cues.len() > 1 {
+            hot.iter().for_each(|&key| self.contended(key, now));
+        }
+        for cue in cues.iter().flat_map(|cues| cues.iter()) {
             if !hot.is_empty() && self.leads.len() < LEADS_MAX {
                 self.leads.entry(cue).or_default();
             }
@@ -116,6 +123,19 @@ impl Heat {
             Retry::AfterLoss => self.best_guess(cues),
         };
         in_order(likely.chain(lost_to).filter(|&key| self.is_hot(key, now)))
+    }
+
+    /// A transaction with these cues did something that a convoy cannot keep apart. Its like would
+    /// only break down one convoy after the other.
+    pub fn cannot_ride(&mut self, cues: &Cues, now: Duration) {
+        if let Some(lead) = cues.iter().next().and_then(|shape| self.leads.get_mut(&shape)) {
+            lead.alone_until = now + COOLS_AFTER;
+        }
+    }
+
+    pub fn may_ride(&self, cues: &Cues, now: Duration) -> bool {
+        let lead = cues.iter().next().and_then(|shape| self.leads.get(&shape));
+        lead.is_none_or(|lead| lead.alone_until <= now)
     }
 
     fn best_guess(&self, cues: &Cues) -> Option<Key> {
@@ -200,7 +220,7 @@ mod tests {
 
     fn run(heat: &mut Heat, times: u32, sql: &str, writes: &[Key]) {
         let claims: Vec<_> = writes.iter().map(|&key| Claim::exclusive(key)).collect();
-        (0..times).for_each(|_| heat.learn(&cues(sql), &claims, START));
+        (0..times).for_each(|_| heat.learn(&[&cues(sql)], &claims, START));
     }
 
     #[test]

@@ -3,6 +3,10 @@
 
 mod cues;
 mod heat;
+mod lines;
+mod siege;
 
 pub use cues::{Cue, Cues};
 pub use heat::{Heat, Retry};
+pub use lines::{Conductor, Lines};
+pub use siege::Siege;

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use super::lease::{Committing, Lease, PoolRole, Refusal};
 use super::login::{self, Admitted, Stream};
 use super::turns::Contender;
 use super::{Attachment, Counted, now};
-use crate::conversation::{Conditions, Conversation, Need};
+use crate::conversation::{Backend, Conditions, Conversation, Need};
 use crate::pool::Purpose;
 use crate::sql::Kind;
 use crate::{Cause, Stage, errors};
@@ -46,17 +47,7 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
         limits.message_bytes_max,
         rand::random(),
     );
-    let mut client = Client {
-        seat: &seat,
-        attachment: &attachment,
-        stream,
-        conversation,
-        contender: Contender::default(),
-        lease: None,
-        reading: true,
-        writing: true,
-        unflushed: false,
-    };
+    let mut client = Client::new(&seat, &attachment, Some(stream), conversation);
     client.run(&role).await;
     if let Some(lease) = client.lease.take() {
         lease.socket.interrupt();
@@ -66,8 +57,9 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
 
 pub(super) struct Client<'a> {
     pub seat: &'a Seat,
-    pub attachment: &'a Attachment,
-    stream: Stream,
+    pub attachment: &'a Arc<Attachment>,
+    /// A convoy has none, and its replies stay in the conversation.
+    stream: Option<Stream>,
     pub conversation: Conversation,
     pub contender: Contender,
     lease: Option<Lease>,
@@ -78,7 +70,32 @@ pub(super) struct Client<'a> {
     unflushed: bool,
 }
 
-impl Client<'_> {
+impl<'a> Client<'a> {
+    pub fn new(
+        seat: &'a Seat,
+        attachment: &'a Arc<Attachment>,
+        stream: Option<Stream>,
+        conversation: Conversation,
+    ) -> Self {
+        let (contender, lease) = (Contender::default(), None);
+        Self {
+            seat,
+            attachment,
+            stream,
+            conversation,
+            contender,
+            lease,
+            reading: true,
+            writing: true,
+            unflushed: false,
+        }
+    }
+
+    pub fn lease(&mut self, (lease, backend): (Lease, Box<Backend>)) {
+        self.lease = Some(lease);
+        self.conversation.lease(backend);
+    }
+
     async fn run(&mut self, role: &PoolRole) {
         let (seat, replicator) = (self.seat, &self.attachment.replicator);
         loop {
@@ -97,19 +114,16 @@ impl Client<'_> {
                 }
                 Need::Backend => {
                     self.count_losses();
-                    if !self.contend().await {
+                    if !self.contend(role).await {
                         continue;
                     }
-                    let purpose = if self.contender.has_turns() {
+                    let purpose = if self.contender.keeps_others_waiting() {
                         Purpose::Turn
                     } else {
                         Purpose::Transaction
                     };
                     match self.during(Need::Backend, pin!(Lease::take(seat, role, purpose))).await {
-                        Some(Ok((lease, backend))) => {
-                            self.lease = Some(lease);
-                            self.conversation.lease(backend);
-                        }
+                        Some(Ok(leased)) => self.lease(leased),
                         Some(Err(Refusal::Shed)) => {
                             self.conversation.refuse(Some(Cause::Shed), |_| errors::overloaded());
                         }
@@ -125,7 +139,9 @@ impl Client<'_> {
                     }
                 }
                 Need::Close => return,
-                Need::Nothing | Need::Release => unreachable!("these are dealt with while polling"),
+                Need::Nothing | Need::Release | Need::Convoy => {
+                    unreachable!("these are dealt with where they arise")
+                }
             }
         }
     }
@@ -144,7 +160,7 @@ impl Client<'_> {
     }
 
     /// Moves bytes until none will move, or until the conversation needs something else.
-    fn poll_until_not(&mut self, current: Need, cx: &mut Context) -> Poll<Need> {
+    pub fn poll_until_not(&mut self, current: Need, cx: &mut Context) -> Poll<Need> {
         let replicator = &self.attachment.replicator;
         let conditions = Conditions {
             now: now(),
@@ -179,7 +195,10 @@ impl Client<'_> {
         if need == current { Poll::Pending } else { Poll::Ready(need) }
     }
 
-    fn count_losses(&mut self) {
+    pub fn count_losses(&mut self) {
+        if let Some(tables) = self.conversation.take_abandoned() {
+            self.contender.siege.abandoned(tables);
+        }
         while let Some(loss) = self.conversation.take_loss() {
             self.contender.lost(loss.cause);
             self.seat.home.stats().record_loss(loss);
@@ -263,12 +282,11 @@ impl Client<'_> {
     }
 
     fn read_client(&mut self, cx: &mut Context) -> bool {
-        if !self.reading || !self.conversation.wants_client_bytes() {
-            return false;
-        }
+        let wanted = self.reading && self.conversation.wants_client_bytes();
+        let Some(stream) = self.stream.as_mut().filter(|_| wanted) else { return false };
         let mut scratch = self.seat.home.scratch.borrow_mut();
         let mut buffer = ReadBuf::new(&mut scratch);
-        match Pin::new(&mut self.stream).poll_read(cx, &mut buffer) {
+        match Pin::new(stream).poll_read(cx, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
                 self.conversation.receive_from_client(buffer.filled());
             }
@@ -282,7 +300,8 @@ impl Client<'_> {
     }
 
     fn write_client(&mut self, cx: &mut Context) -> bool {
-        let (outbox, mut stream) = (self.conversation.for_client(), Pin::new(&mut self.stream));
+        let Some(stream) = &mut self.stream else { return false };
+        let (outbox, mut stream) = (self.conversation.for_client(), Pin::new(stream));
         let mut written = 0;
         if !outbox.writable().is_empty() {
             let result = if self.writing {
@@ -309,7 +328,8 @@ impl Client<'_> {
     }
 
     async fn say_farewell(&mut self) -> std::io::Result<()> {
-        self.stream.write_all(self.conversation.for_client().writable()).await?;
-        self.stream.shutdown().await
+        let Some(stream) = &mut self.stream else { return Ok(()) };
+        stream.write_all(self.conversation.for_client().writable()).await?;
+        stream.shutdown().await
     }
 }

@@ -22,6 +22,7 @@ const CONNECT_PAUSE: Duration = Duration::from_millis(20);
 pub type Pooled = (BackendSocket, Box<Backend>);
 
 /// The backends that a client can use.
+#[derive(Clone)]
 pub struct PoolRole {
     pub name: String,
     pub key: RoleKey,

@@ -6,6 +6,7 @@
 mod affinity;
 mod backend_socket;
 mod client;
+mod convoy;
 mod event_loop;
 mod lease;
 mod listener;

@@ -1,29 +1,35 @@
-//! Gets a client's transaction the turns that [`Heat`] advises, and tells it what came of them.
+//! Gets a client's transaction the turns, the convoy or the fence that `hot` advises, and reports
+//! back what came of it.
 
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_replicator::{CommitError, Turn};
-use interlock_writeset::{Key, Verdict, WriteSet, codec};
+use interlock_replicator::{CommitError, Fence, Turn};
+use interlock_writeset::{FenceId, Key, Verdict, WriteSet, codec};
 use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep, timeout};
 
 use super::client::Client;
+use super::convoy::{Rider, Route};
+use super::lease::PoolRole;
 use super::{Attachment, now};
 use crate::conversation::Need;
-use crate::hot::{Cues, Heat, Retry};
+use crate::hot::{Cues, Heat, Lines, Retry, Siege};
 use crate::{Cause, Stage, errors};
 
 /// A transaction that has not reached its commit by then goes on without its turns. Other members
 /// take a turn away only later, and that empties this member's whole queue.
 const TURN_TIME_MAX: Duration = Duration::from_millis(40);
 
+/// Likewise for a batch and its fence, which turns others away for as long as it stands.
+const FENCE_TIME_MAX: Duration = Duration::from_secs(2);
+
 /// A transaction that has queued this long for a row gets 53000. That is thousands ahead of it.
-const TURN_WAIT_MAX: Duration = Duration::from_secs(5);
+const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// What all loops of a member know about hot rows.
 #[derive(Default)]
@@ -31,6 +37,7 @@ pub struct HotRows {
     heat: Mutex<Heat>,
     /// Spares ordinary transactions the lock.
     any: AtomicBool,
+    pub lines: Mutex<Lines<Route, Rider>>,
 }
 
 impl HotRows {
@@ -47,41 +54,48 @@ impl HotRows {
 /// One connection's part in it.
 #[derive(Default)]
 pub struct Contender {
-    /// Of the running transaction, if a row was hot when it began and it has not lost.
+    /// Of the running transaction, unless it has lost, or began when nothing was contended.
     cues: Cues,
     retry: Retry,
+    pub siege: Siege,
+    advantage: Option<Box<Advantage>>,
+}
+
+/// What the running transaction keeps others waiting with. Dropping it lets them go.
+struct Advantage {
     turns: Vec<Turn>,
-    expiry: Option<Pin<Box<Sleep>>>,
+    fence: Option<Fence>,
+    expiry: Pin<Box<Sleep>>,
 }
 
 impl Contender {
-    pub fn has_turns(&self) -> bool {
-        !self.turns.is_empty()
+    pub fn keeps_others_waiting(&self) -> bool {
+        self.advantage.is_some()
     }
 
     pub fn poll_expiry(&mut self, cx: &mut Context) {
-        if self.expiry.as_mut().is_some_and(|expiry| expiry.as_mut().poll(cx).is_ready()) {
-            self.take_turns();
-        }
+        self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
     }
 
-    fn take_turns(&mut self) -> Vec<Turn> {
-        self.expiry = None;
-        std::mem::take(&mut self.turns)
+    fn hold(&mut self, turns: Vec<Turn>, fence: Option<Fence>, time_max: Duration) {
+        let expiry = Box::pin(sleep(time_max));
+        self.advantage = Some(Box::new(Advantage { turns, fence, expiry }));
     }
 
     pub fn lost(&mut self, cause: Cause) {
         if matches!(cause, Cause::LocalConflict | Cause::Preempted) {
             (self.cues, self.retry) = (Cues::default(), Retry::AfterLoss);
+            self.siege.lost(&[]);
         }
     }
 
     /// The transaction has ended without a write set.
     pub fn ended(&mut self, hot: &HotRows) {
-        self.take_turns();
+        self.advantage = None;
         let cues = std::mem::take(&mut self.cues);
         if !cues.is_empty() {
-            hot.with(|heat| heat.learn(&cues, &[], now()));
+            self.siege = Siege::default();
+            hot.with(|heat| heat.learn(&[&cues], &[], now()));
         }
     }
 }
@@ -99,7 +113,7 @@ pub async fn queue_for(attachment: &Attachment, keys: &[Key]) -> Result<Vec<Turn
     Ok(turns)
 }
 
-fn decode(write_set: &[u8]) -> WriteSet<'_> {
+pub fn decode(write_set: &[u8]) -> WriteSet<'_> {
     // The replicator refuses one that is malformed.
     codec::decode(write_set).unwrap_or_default()
 }
@@ -107,28 +121,54 @@ fn decode(write_set: &[u8]) -> WriteSet<'_> {
 impl Client<'_> {
     /// Holds a transaction back until it has a good chance. Returns false if it no longer needs
     /// a backend.
-    pub(super) async fn contend(&mut self) -> bool {
-        let (hot, retry) = (&self.attachment.hot, std::mem::take(&mut self.contender.retry));
-        self.contender.take_turns();
-        if !hot.any.load(Relaxed) {
+    pub(super) async fn contend(&mut self, role: &PoolRole) -> bool {
+        let hot = &self.attachment.hot;
+        self.contender.advantage = None;
+        if !hot.any.load(Relaxed) && !self.contender.siege.has_begun() {
             return true;
         }
         let cues = self.conversation.cues();
-        let keys = hot.with(|heat| heat.advise(&cues, retry, now()));
+        if cues.is_empty() {
+            return true;
+        }
+        let (retry, now) = (std::mem::take(&mut self.contender.retry), now());
+        let fenced = self.contender.siege.take_keys();
+        if !fenced.is_empty() {
+            self.contender.cues = cues;
+            return Box::pin(self.raise_fence(fenced)).await;
+        }
+        let (keys, may_ride) =
+            hot.with(|it| (it.advise(&cues, retry, now), it.may_ride(&cues, now)));
+        if !keys.is_empty()
+            && may_ride
+            && let Some(trip) = self.conversation.board()
+        {
+            self.contender.siege = Siege::default();
+            Box::pin(self.ride(trip, cues, keys, role)).await;
+            return false;
+        }
         self.contender.cues = cues;
         keys.is_empty() || Box::pin(self.wait_for_turns(&keys)).await
     }
 
+    // If either of these two fails, the member is out of service, which the transaction will be
+    // told in the usual way.
+
+    async fn raise_fence(&mut self, keys: Vec<Key>) -> bool {
+        let fence = self.attachment.replicator.fence(FenceId(rand::random()));
+        let raised = self.during(Need::Backend, pin!(fence.enclose(keys))).await;
+        if raised == Some(Ok(())) {
+            self.contender.hold(Vec::new(), Some(fence), FENCE_TIME_MAX);
+        }
+        raised.is_some()
+    }
+
     async fn wait_for_turns(&mut self, keys: &[Key]) -> bool {
         let (began, queued) = (now(), timeout(TURN_WAIT_MAX, queue_for(self.attachment, keys)));
-        let waited = self.during(Need::Backend, std::pin::pin!(queued)).await;
+        let waited = self.during(Need::Backend, pin!(queued)).await;
         self.seat.home.record(Stage::Turn, now() - began);
         match waited {
-            Some(Ok(Ok(turns))) => {
-                self.contender.turns = turns;
-                self.contender.expiry = Some(Box::pin(sleep(TURN_TIME_MAX)));
-            }
-            // The member is out of service, which the transaction will be told in the usual way.
+            Some(Ok(Ok(turns))) => self.contender.hold(turns, None, TURN_TIME_MAX),
             Some(Ok(Err(_))) => {}
             Some(Err(_)) => {
                 self.conversation.refuse(Some(Cause::Shed), |_| errors::overloaded());
@@ -142,21 +182,38 @@ impl Client<'_> {
     /// Gets the verdict. The turns pass on right behind the write set.
     pub(super) async fn certify(
         &mut self,
-        write_set: Bytes,
+        mut write_set: Bytes,
     ) -> Option<Result<Verdict, CommitError>> {
-        let Attachment { replicator, hot, .. } = self.attachment;
+        let Attachment { replicator, hot, .. } = &**self.attachment;
         let cues = std::mem::take(&mut self.contender.cues);
         if !cues.is_empty() {
             let claims = decode(&write_set).claims;
-            hot.with(|heat| heat.learn(&cues, &claims, now()));
+            hot.with(|heat| heat.learn(&[&cues], &claims, now()));
         }
-        let commit = replicator.commit_in_turn(write_set.clone(), self.contender.take_turns());
-        let outcome = self.during(Need::Verdict, std::pin::pin!(commit)).await?;
-        if let Ok(Verdict::Conflict { claim, key, .. }) = outcome
-            && let Some((_, claim)) = decode(&write_set).all_claims().nth(claim as usize)
+        let (turns, mut fence) =
+            self.contender.advantage.take().map(|it| (it.turns, it.fence)).unwrap_or_default();
+        if let Some(id) = fence.as_ref().map(Fence::id)
+            && let Ok(set) = codec::decode::<WriteSet>(&write_set)
         {
-            hot.with(|heat| heat.lost(claim, now()));
-            self.contender.retry = Retry::AfterConflict(key);
+            match set.fence {
+                // A schema change has raised a fence of its own, and ours would be in its way.
+                Some(_) => drop(fence.take()),
+                None => write_set = codec::encode(&WriteSet { fence: Some(id), ..set }).into(),
+            }
+        }
+        let commit = replicator.commit_in_turn(write_set.clone(), turns);
+        let outcome = self.during(Need::Verdict, pin!(commit)).await?;
+        match outcome {
+            Ok(Verdict::Conflict { claim, key, .. }) => {
+                let set = decode(&write_set);
+                if let Some((_, claim)) = set.all_claims().nth(claim as usize) {
+                    hot.with(|heat| heat.lost(claim, now()));
+                }
+                self.contender.retry = Retry::AfterConflict(key);
+                self.contender.siege.lost(&set.claims);
+            }
+            Ok(Verdict::Fenced { .. }) => {}
+            _ => self.contender.siege = Siege::default(),
         }
         Some(outcome)
     }

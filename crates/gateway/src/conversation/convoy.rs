@@ -1,0 +1,170 @@
+//! The convoy's side: a conversation with no client, whose tape holds the trips of all riders in
+//! one pipeline, and so in one transaction.
+
+use std::rc::Rc;
+
+use interlock_link::{BOARD_SQL, CANNOT_RIDE_SQLSTATE, Session};
+use interlock_wire::backend::*;
+use interlock_wire::frontend::Request;
+use interlock_wire::{Frame, diagnostic_field};
+
+use super::statements::{Form, Statement};
+use super::trip::{Arrival, Trip, name_of};
+use super::{Conversation, Parameters};
+
+const BOARD_NAME: &[u8] = b"board";
+
+/// How PostgreSQL describes [`BOARD_SQL`]: one `bytea` in, and one out.
+const BOARD_TYPES: &[u8] = b"\0\x01\0\0\0\x11";
+const BOARD_COLUMNS: &[u8] = b"\0\x01board\0\0\0\0\0\0\0\0\0\0\x11\xff\xff\xff\xff\xff\xff\0\0";
+
+/// Why a convoy did not get to its end.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Breakdown {
+    /// This rider was running, and this is what becomes of it.
+    Rider(usize, Arrival),
+    Whole,
+}
+
+impl Conversation {
+    /// The riders have passed their barriers, and have the settings of `session`.
+    pub fn convoy(session: &Session, trips: &[&Trip], unique: u64) -> Self {
+        let session = Rc::new(Session { retries: 0, ..session.clone() });
+        let mut convoy = Self::new(Vec::new(), session, Parameters::default(), usize::MAX, unique);
+        convoy.output = Default::default();
+        convoy.synchronized_before = u64::MAX;
+
+        let board = Statement::new(BOARD_SQL.as_bytes(), BOARD_TYPES);
+        convoy.define(BOARD_NAME, &board.text, &board.describe(BOARD_TYPES, BOARD_COLUMNS, 0));
+        let mut tape = Vec::new();
+        for trip in trips {
+            for (text, form) in &trip.statements {
+                convoy.define(&name_of(form), text, form);
+            }
+            put_board(&mut tape, &trip.sequence_memory);
+            tape.extend(&trip.messages);
+        }
+        put_board(&mut tape, convoy.session.sequence_memory());
+        Request::Sync.put(&mut tape);
+        Request::Terminate.put(&mut tape);
+        convoy.input.append(&tape);
+        convoy
+    }
+
+    fn define(&mut self, name: &[u8], text: &[u8], form: &Form) {
+        if self.statements.get(name).is_none() {
+            let statement = Statement::new(text, &form.types);
+            statement.form.get_or_init(|| form.clone());
+            self.statements.set(0, name, Some(Rc::new(statement)));
+            self.statements.settle_before(1);
+        }
+    }
+}
+
+fn put_board(out: &mut Vec<u8>, sequence_memory: &[u8]) {
+    let length = (sequence_memory.len() as u32).to_be_bytes();
+    // One parameter and one result, both binary.
+    let values = [b"\0\x01\0\x01\0\x01", &length[..], sequence_memory, b"\0\x01\0\x01"].concat();
+    Request::Bind { portal: b"", statement: BOARD_NAME, values: &values }.put(out);
+    Request::Execute { portal: b"", rows_max: 0 }.put(out);
+}
+
+/// Deals out all that a convoy's conversation has said, as its riders are to get it if it commits.
+pub fn deal(output: &[u8], trips: &[&Trip]) -> Result<Vec<Arrival>, Breakdown> {
+    let mut output = Output(output);
+    output.statement(|_| {}).map_err(|_| Breakdown::Whole)?;
+    let arrivals = trips
+        .iter()
+        .enumerate()
+        .map(|(rider, trip)| output.trip(trip).map_err(|arrival| Breakdown::Rider(rider, arrival)));
+    let arrivals = arrivals.collect::<Result<_, _>>()?;
+    match std::iter::from_fn(|| output.next()).any(|frame| frame.tag() == ERROR_RESPONSE) {
+        true => Err(Breakdown::Whole),
+        false => Ok(arrivals),
+    }
+}
+
+struct Output<'a>(&'a [u8]);
+
+impl<'a> Output<'a> {
+    fn next(&mut self) -> Option<Frame<'a>> {
+        let frame = Frame::first(self.0, usize::MAX).ok()??;
+        self.0 = &self.0[frame.bytes().len()..];
+        Some(frame)
+    }
+
+    /// The call that follows a trip fires its deferred triggers, and so belongs to it.
+    fn trip(&mut self, trip: &Trip) -> Result<Arrival, Arrival> {
+        let (mut replies, mut sequence_memory) = (Vec::new(), Vec::new());
+        for _ in 0..trip.executes {
+            self.statement(|frame| {
+                if !(trip.is_simple
+                    && matches!(frame.tag(), PARSE_COMPLETE | BIND_COMPLETE | NO_DATA))
+                {
+                    replies.extend(frame.bytes());
+                }
+            })?;
+        }
+        self.statement(|frame| match frame.tag() {
+            NOTICE_RESPONSE => replies.extend(frame.bytes()),
+            // After the number of columns, and the length of the one.
+            DATA_ROW => sequence_memory = frame.body().get(6..).unwrap_or_default().to_vec(),
+            _ => {}
+        })?;
+        Ok(Arrival::Committed { replies, sequence_memory })
+    }
+
+    fn statement(&mut self, mut each: impl FnMut(Frame)) -> Result<(), Arrival> {
+        loop {
+            // A convoy that took too long, or said too much, was cut off.
+            let frame = self.next().ok_or(Arrival::Alone)?;
+            if frame.tag() == ERROR_RESPONSE {
+                return Err(match diagnostic_field(frame.body(), b'C') {
+                    Some(b"40001") => Arrival::Lost,
+                    Some(code) if code == CANNOT_RIDE_SQLSTATE.as_bytes() => Arrival::Unfit,
+                    _ => Arrival::Alone,
+                });
+            }
+            each(frame);
+            if matches!(frame.tag(), COMMAND_COMPLETE | PORTAL_SUSPENDED) {
+                return Ok(());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlock_wire::{Diagnostic, Severity, put_message};
+
+    use super::*;
+
+    /// A letter is a message, and `!` an error with this code.
+    fn messages(tags: &str, code: &'static str) -> Vec<u8> {
+        let mut out = Vec::new();
+        for tag in tags.bytes().filter(|&tag| tag != b' ') {
+            match tag {
+                b'!' => Diagnostic::new(code, "").put(&mut out, Severity::Error),
+                _ => put_message(&mut out, tag, &[]),
+            }
+        }
+        out
+    }
+
+    #[test]
+    fn each_rider_gets_its_own_replies_or_the_blame() {
+        let simple = Trip { executes: 1, is_simple: true, ..Trip::default() };
+        let pipeline = Trip { executes: 2, ..Trip::default() };
+        let deal = |tags, code| deal(&messages(tags, code), &[&simple, &pipeline]);
+        let gets =
+            |tags| Arrival::Committed { replies: messages(tags, ""), sequence_memory: vec![] };
+        assert_eq!(deal("2DC 12nC 2NDC 2DC2Ds 2DC", ""), Ok(vec![gets("CN"), gets("2DC2Ds")]));
+
+        assert_eq!(deal("2DC 12nC 2!Z", "23503"), Err(Breakdown::Rider(0, Arrival::Alone)));
+        assert_eq!(deal("2DC 12nC 2!Z", "IL001"), Err(Breakdown::Rider(0, Arrival::Unfit)));
+        assert_eq!(deal("2DC 12nC 2DC 2C2!Z", "40001"), Err(Breakdown::Rider(1, Arrival::Lost)));
+        assert_eq!(deal("2DC 12nC 2DC 2D", ""), Err(Breakdown::Rider(1, Arrival::Alone)));
+        assert_eq!(deal("!Z", "25006"), Err(Breakdown::Whole));
+        assert_eq!(deal("2DC 12nC 2DC 2C2C 2DC !Z", "54000"), Err(Breakdown::Whole));
+    }
+}

@@ -1,0 +1,198 @@
+//! The tasks that conduct convoys. Each waits for a turn, takes whoever is in line on any loop by
+//! then, runs them on one backend and gets them one verdict.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use interlock_link::Session;
+use interlock_replicator::{CommitError, Turn};
+use interlock_writeset::{Key, Verdict};
+use tokio::sync::oneshot;
+
+use super::client::Client;
+use super::event_loop::{EventLoop, Seat};
+use super::lease::{Committing, Lease, PoolRole};
+use super::turns::{decode, queue_for};
+use super::{Attachment, now};
+use crate::conversation::{Arrival, Breakdown, Conversation, Need, Trip, deal};
+use crate::hot::{Conductor, Cue, Cues};
+use crate::pool::{Purpose, RoleKey};
+use crate::stats::Loss;
+use crate::{Cause, Stage};
+
+/// A convoy that has run this long is cut off, and the rider that was running goes alone.
+const RUN_TIME_MAX: Duration = Duration::from_millis(250);
+
+/// Runs in one turn. Each that breaks down sheds a rider, and those left wait for the next turn.
+const RUNS_MAX: usize = 3;
+
+/// What the riders of a convoy have in common.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Route {
+    keys: Vec<Key>,
+    role: RoleKey,
+    settings: Vec<u8>,
+    /// Of the first statement, so that one which keeps losing takes only its like with it.
+    shape: Option<Cue>,
+}
+
+pub struct Rider {
+    trip: Trip,
+    cues: Cues,
+    arrival: oneshot::Sender<Arrival>,
+}
+
+#[derive(Clone)]
+struct Convoy {
+    home: Rc<EventLoop>,
+    attachment: Arc<Attachment>,
+    route: Route,
+    role: PoolRole,
+    session: Session,
+}
+
+impl Client<'_> {
+    pub(super) async fn ride(&mut self, trip: Trip, cues: Cues, keys: Vec<Key>, role: &PoolRole) {
+        let (began, session) = (now(), self.conversation.session());
+        let (settings, shape) = (session.settings().to_vec(), cues.iter().next());
+        let route = Route { keys, role: role.key, settings, shape };
+        let (arrival, arrived) = oneshot::channel();
+        if self.attachment.hot.lines.lock().join(&route, Rider { trip, cues, arrival })
+            == Conductor::Needed
+        {
+            let (home, attachment) = (self.seat.home.clone(), self.attachment.clone());
+            let convoy =
+                Convoy { home, attachment, route, role: role.clone(), session: session.clone() };
+            convoy.send_for(Conductor::Needed);
+        }
+        if let Some(arrival) = self.during(Need::Convoy, arrived).await {
+            self.conversation.alight(arrival.unwrap_or(Arrival::Unknown));
+        }
+        self.seat.home.record(Stage::Convoy, now() - began);
+    }
+}
+
+impl Convoy {
+    fn send_for(&self, conductor: Conductor) {
+        if conductor == Conductor::Needed {
+            tokio::task::spawn_local(self.clone().conduct());
+        }
+    }
+
+    async fn conduct(self) {
+        let seat = Seat::take(self.home.clone()).await;
+        // Out of service there are no turns, and the convoy finds that out like any transaction.
+        let turns = queue_for(&self.attachment, &self.route.keys).await.unwrap_or_default();
+        let (mut riders, next) = self.attachment.hot.lines.lock().depart(&self.route);
+        self.send_for(next);
+        for _ in 0..RUNS_MAX {
+            riders.retain(|rider| !rider.arrival.is_closed());
+            if riders.is_empty() {
+                return;
+            }
+            let trips: Vec<_> = riders.iter().map(|rider| &rider.trip).collect();
+            match self.run(&seat, &trips).await {
+                Ok((write_set, arrivals)) => {
+                    return self.certify(write_set, turns, riders, arrivals).await;
+                }
+                Err(Breakdown::Whole) => return dismiss(riders, || Arrival::Alone),
+                Err(Breakdown::Rider(at, arrival)) => {
+                    let culprit = riders.remove(at);
+                    if arrival == Arrival::Unfit {
+                        self.attachment.hot.with(|heat| heat.cannot_ride(&culprit.cues, now()));
+                    }
+                    let _ = culprit.arrival.send(arrival);
+                    // Those before it are known to get through.
+                    if at > 0 {
+                        self.put_back(riders.split_off(at));
+                    }
+                }
+            }
+        }
+        self.put_back(riders);
+    }
+
+    fn put_back(&self, riders: Vec<Rider>) {
+        let conductor = self.attachment.hot.lines.lock().put_back(&self.route, riders);
+        self.send_for(conductor);
+    }
+
+    /// Returns the write set, unless nobody wrote anything, and what the riders get on a commit.
+    async fn run(
+        &self,
+        seat: &Seat,
+        trips: &[&Trip],
+    ) -> Result<(Option<Bytes>, Vec<Arrival>), Breakdown> {
+        let conversation = Conversation::convoy(&self.session, trips, rand::random());
+        let mut client = Client::new(seat, &self.attachment, None, conversation);
+        let leased = Lease::take(seat, &self.role, Purpose::Turn).await;
+        client.lease(leased.map_err(|_| Breakdown::Whole)?);
+
+        let (mut expiry, mut is_cut_off) = (pin!(tokio::time::sleep(RUN_TIME_MAX)), false);
+        let need = poll_fn(|cx| {
+            let polled = client.poll_until_not(Need::Nothing, cx);
+            let mut is_stuck =
+                || client.conversation.is_output_full() || expiry.as_mut().poll(cx).is_ready();
+            if polled.is_ready() || is_cut_off || !is_stuck() {
+                return polled;
+            }
+            is_cut_off = true;
+            client.conversation.close(None);
+            cx.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await;
+        client.count_losses();
+        let arrivals = deal(client.conversation.for_client().writable(), trips)?;
+        match need {
+            Need::Verdict => Ok((Some(client.conversation.write_set()), arrivals)),
+            Need::Close if !is_cut_off => Ok((None, arrivals)),
+            _ => Err(Breakdown::Whole),
+        }
+    }
+
+    async fn certify(
+        &self,
+        write_set: Option<Bytes>,
+        turns: Vec<Turn>,
+        riders: Vec<Rider>,
+        arrivals: Vec<Arrival>,
+    ) {
+        let Attachment { replicator, hot, .. } = &*self.attachment;
+        let claims = write_set.as_ref().map(|it| decode(it).claims).unwrap_or_default();
+        let cues: Vec<_> = riders.iter().map(|rider| &rider.cues).collect();
+        hot.with(|heat| heat.learn(&cues, &claims, now()));
+        if let Some(write_set) = write_set {
+            let _committing = Committing::begin(&self.home);
+            let cause = match replicator.commit_in_turn(write_set, turns).await {
+                Ok(Verdict::Commit) => None,
+                Ok(Verdict::Fenced { .. }) => Some(Cause::Fenced),
+                Ok(_) => Some(Cause::Conflict),
+                Err(CommitError::Unknown) => return dismiss(riders, || Arrival::Unknown),
+                Err(_) => return dismiss(riders, || Arrival::Alone),
+            };
+            let mut stats = self.home.stats();
+            if let Some(cause) = cause {
+                riders
+                    .iter()
+                    .for_each(|_| stats.record_loss(Loss { cause, table: None, retried: true }));
+                return dismiss(riders, || Arrival::Lost);
+            }
+            stats.commits += riders.len() as u64;
+            stats.convoys += 1;
+            stats.convoyed += riders.len() as u64;
+        }
+        for (rider, arrival) in riders.into_iter().zip(arrivals) {
+            let _ = rider.arrival.send(arrival);
+        }
+    }
+}
+
+fn dismiss(riders: Vec<Rider>, arrival: impl Fn() -> Arrival) {
+    riders.into_iter().for_each(|rider| drop(rider.arrival.send(arrival())));
+}
