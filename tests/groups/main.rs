@@ -9,6 +9,7 @@ mod constraints;
 mod failover;
 mod haproxy;
 mod hermitage;
+mod hot_rows;
 mod logins;
 mod membership;
 mod notifications;

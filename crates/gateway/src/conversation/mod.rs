@@ -5,7 +5,6 @@
 //! - `replies` matches what the backend says with what was sent.
 //! - `ending` deals with transactions that do not simply run to their end: hand-off, pre-emption,
 //!   and running a unit again. `postponing` chooses when a pre-empted client is told.
-//!   and running a unit again.
 //! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
 
 mod backend;

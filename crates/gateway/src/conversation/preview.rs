@@ -44,7 +44,10 @@ impl Conversation {
             }
         }
         // Within a block, Parse takes the snapshot.
-        if cues.is_empty() && matches!(self.transaction, Transaction::Deferred) {
+        if cues.is_empty()
+            && matches!(self.transaction, Transaction::Deferred)
+            && self.postponed.is_none()
+        {
             parsed.iter().for_each(|(_, text)| cues.add(text, b""));
         }
         cues

@@ -72,6 +72,8 @@ fn gateway(page: &mut Page, stats: &GatewayStats) {
     page.each("aborts_total", "Their attempts that failed.", "cause", aborts);
     page.each("conflicts_total", "Their conflicts.", "table", &stats.conflicts_by_table);
     page.one("retries_total", "Aborts that were run again unseen.", stats.retries);
+    page.one("convoys_total", "Convoys that committed.", stats.convoys);
+    page.one("convoyed_total", "Transactions that committed in them.", stats.convoyed);
     page.one("pool_backends", "Backends in the pools.", pool.backends);
     page.one("pool_idle_backends", "Backends that no session is using.", pool.idle);
     page.one("pool_pinned_backends", "Backends kept between transactions.", pool.pinned);

@@ -1,0 +1,313 @@
+//! Turns, convoys and fences. None of them can be asked for, so each test makes a row hot with a
+//! crowd of clients, goes on until the group has answered that, and then checks what all were told.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+
+use interlock_tests::requests::{self, EXECUTE, bind, parse, pipeline};
+use interlock_tests::{Group, Raw, Session, SqlError, wait_until};
+
+const CLIENTS: u64 = 18;
+
+fn start(schema: &str) -> Group {
+    let group = Group::start(3);
+    group.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
+    group.run(schema);
+    group
+}
+
+/// Runs a client on each of many threads, spread over the members, for as long as `meanwhile`
+/// takes. Each is given its number, its member, and a way to ask whether to go on.
+fn crowd<T: Send>(
+    client: impl Fn(u64, u64, &dyn Fn() -> bool) -> Vec<T> + Sync,
+    meanwhile: impl FnOnce(),
+) -> Vec<T> {
+    struct Stop<'a>(&'a AtomicBool);
+    impl Drop for Stop<'_> {
+        fn drop(&mut self) {
+            self.0.store(false, Relaxed);
+        }
+    }
+    let (goes_on, client) = (&AtomicBool::new(true), &client);
+    thread::scope(|scope| {
+        let stop = Stop(goes_on);
+        let run =
+            |number| scope.spawn(move || client(number, 1 + number % 3, &|| goes_on.load(Relaxed)));
+        let threads: Vec<_> = (0..CLIENTS).map(run).collect();
+        meanwhile();
+        drop(stop);
+        threads.into_iter().flat_map(|thread| thread.join().expect("a client failed")).collect()
+    })
+}
+
+/// Waits until so many more transactions have committed behind another in a convoy.
+fn wait_for_followers(group: &Group, count: u64) {
+    let followers = || -> u64 {
+        let stats = group.members().into_iter().map(|id| group.status(id).gateway);
+        stats.map(|it| it.convoyed - it.convoys).sum()
+    };
+    let before = followers();
+    wait_until("convoys have run", || followers() >= before + count);
+}
+
+fn wait_for_sales(group: &Group, member: u64, count: i64) {
+    let session = group.synchronized(member);
+    let before = session.number("SELECT sold FROM train");
+    wait_until("seats were sold", || session.number("SELECT sold FROM train") >= before + count);
+}
+
+/// `None` if it lost.
+fn unless_lost(result: Result<Vec<String>, SqlError>) -> Option<Vec<String>> {
+    result.inspect_err(|error| assert_eq!(error.code, "40001", "{error:?}")).ok()
+}
+
+/// Each sale was told the count that it left, so together they must make up all counts.
+#[track_caller]
+fn assert_counted_once(group: &Group, mut counts: Vec<i64>) {
+    counts.sort_unstable();
+    let sold = group.synchronized(1).number("SELECT sold FROM train");
+    assert!(counts.iter().copied().eq(1..=sold), "{} were told of {sold} sales", counts.len());
+    group.assert_identical();
+}
+
+#[test]
+fn riders_get_the_replies_that_they_would_have_got_alone() {
+    const SELL: &str = "UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING sold";
+    const NOTE: &str = "INSERT INTO sale SELECT sold FROM train WHERE id = 1";
+    let group = start("CREATE TABLE sale (number int PRIMARY KEY)");
+    let sync = |mut requests: Vec<_>| {
+        requests.push(requests::Sync);
+        requests
+    };
+    let shapes = [
+        (vec![requests::query(SELL)], "T:sold, D:#, C:UPDATE 1, Z:I"),
+        (sync(vec![bind("sell"), EXECUTE]), "2, D:#, C:UPDATE 1, Z:I"),
+        (sync(pipeline(&[SELL, NOTE])), "1, 2, D:#, C:UPDATE 1, 1, 2, C:INSERT 0 1, Z:I"),
+        (
+            sync(pipeline(&["BEGIN", SELL, "COMMIT"])),
+            "1, 2, C:BEGIN, 1, 2, D:#, C:UPDATE 1, 1, 2, C:COMMIT, Z:I",
+        ),
+    ];
+    let mut counts = Vec::new();
+    for (requests, expected) in &shapes {
+        let client = |_, member, goes_on: &dyn Fn() -> bool| {
+            let mut raw = Raw::connect(&group.url(member));
+            raw.query("SET interlock.retries = 1000");
+            raw.exchange(&[parse("sell", SELL), requests::Sync]);
+            let (before, after) = expected.split_once('#').unwrap();
+            let mut sell = || {
+                let replies = raw.exchange(requests);
+                let count = replies.strip_prefix(before).and_then(|it| it.strip_suffix(after));
+                count.unwrap_or_else(|| panic!("{replies}")).parse::<i64>().unwrap()
+            };
+            std::iter::from_fn(|| goes_on().then(&mut sell)).collect()
+        };
+        counts.extend(crowd(client, || wait_for_followers(&group, 100)));
+    }
+    assert_counted_once(&group, counts);
+}
+
+#[test]
+fn each_rider_keeps_its_own_errors_checks_clock_settings_and_sequences() {
+    let group = start(
+        "CREATE TABLE buyer (id int PRIMARY KEY); INSERT INTO buyer VALUES (0);
+         CREATE TABLE sale (
+             id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, number int, sold_at timestamptz,
+             buyer int REFERENCES buyer DEFERRABLE INITIALLY DEFERRED);
+         CREATE FUNCTION sell(mischief int) RETURNS text LANGUAGE plpgsql AS $$
+         DECLARE
+             number int;
+             seen text := current_setting('application_name');
+         BEGIN
+             UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING sold INTO number;
+             INSERT INTO sale VALUES (DEFAULT, number, now(), CASE mischief WHEN 1 THEN -1 ELSE 0 END);
+             CASE mischief
+                 WHEN 2 THEN RAISE 'sold out' USING ERRCODE = 'TR001';
+                 WHEN 3 THEN INSERT INTO buyer VALUES (-1); DELETE FROM buyer WHERE id = -1;
+                 WHEN 4 THEN PERFORM set_config('application_name', 'leaked', true);
+                 WHEN 5 THEN SET LOCAL application_name = 'leaked';
+                 ELSE NULL;
+             END CASE;
+             RETURN number || ' ' || seen;
+         END $$",
+    );
+    for mischief in [&[1, 2, 3][..], &[4, 5]] {
+        let client = |number: u64, member, goes_on: &dyn Fn() -> bool| {
+            let (session, name) = (group.session(member), format!("till {}", number % 2));
+            session.run(&format!("SET interlock.retries = 1000; SET application_name = '{name}'"));
+            // The last two keep all calls off convoys for a while, so they are rare.
+            let gap = if mischief.contains(&4) { 60 } else { 5 };
+            for round in (number as usize..).take_while(|_| goes_on()) {
+                let mischief =
+                    if round % gap == 0 { mischief[round / gap % mischief.len()] } else { 0 };
+                let sql = format!("SELECT sell({mischief})");
+                match mischief {
+                    1 => drop(session.fails(&sql, "23503")),
+                    2 => drop(session.fails(&sql, "TR001")),
+                    _ => {
+                        let own = "SELECT number FROM sale WHERE id = lastval()";
+                        assert_eq!(session.value(&sql), format!("{} {name}", session.value(own)));
+                    }
+                }
+            }
+            Vec::<()>::new()
+        };
+        crowd(client, || match mischief {
+            [4, ..] => wait_for_sales(&group, 1, 1200),
+            _ => wait_for_followers(&group, 200),
+        });
+    }
+    let session = group.synchronized(1);
+    let counts =
+        session.run("SELECT number FROM sale").iter().map(|it| it.parse().unwrap()).collect();
+    // Two transactions may begin in one microsecond by chance, but not the hundreds that followed.
+    let repeats = session.number("SELECT count(*) - count(DISTINCT sold_at) FROM sale");
+    assert!(repeats < 20, "{repeats} riders shared a timestamp");
+    assert_counted_once(&group, counts);
+}
+
+/// Sales and price changes both only go up. If one snapshot has more sales and another more price
+/// changes, they are not both prefixes of one order.
+#[test]
+fn a_follower_sees_a_prefix_of_the_log_however_it_reads() {
+    let group = start(
+        "CREATE TABLE fare (class int2, name varchar, pence int, PRIMARY KEY (class, name));
+         INSERT INTO fare SELECT class, 'adult', 0 FROM generate_series(-500, 500) class;
+         CREATE TABLE notice (id int PRIMARY KEY);
+         CREATE FUNCTION first_gap(id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+             WHILE EXISTS (SELECT FROM notice WHERE notice.id = first_gap.id) LOOP id := id + 1; END LOOP;
+             RETURN id;
+         END $$ SET enable_seqscan = off SET enable_bitmapscan = off;
+         ANALYZE fare",
+    );
+    let raise = "UPDATE fare SET pence = pence + 1 WHERE class = -7";
+    let cases = [
+        ("(SELECT pence FROM fare WHERE class = -7::int8 AND name = 'adult')", raise),
+        ("(SELECT max(pence) FROM fare)", raise),
+        ("first_gap(0)", "INSERT INTO notice SELECT count(*) FROM notice"),
+    ];
+    for (read, change) in cases {
+        let client = |number, member, goes_on: &dyn Fn() -> bool| {
+            let sql = match number {
+                0..3 => format!("SELECT sold || ' ' || {read} FROM train"),
+                _ => format!(
+                    "UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING sold - 1 || ' ' || {read}"
+                ),
+            };
+            let (session, mut seen) = (group.session(member), Vec::new());
+            while goes_on() {
+                for row in unless_lost(session.try_run(&sql)).unwrap_or_default() {
+                    let (sold, changes) = row.split_once(' ').unwrap();
+                    seen.push((sold.parse::<i64>().unwrap(), changes.parse::<i64>().unwrap()));
+                }
+            }
+            seen
+        };
+        let mut seen = crowd(client, || {
+            let session = group.session(1);
+            for _ in 0..8 {
+                wait_for_followers(&group, 10);
+                (0..4).for_each(|_| drop(session.run(change)));
+            }
+        });
+        seen.sort_unstable();
+        let fork = seen.windows(2).find(|pair| pair[0].1 > pair[1].1);
+        assert_eq!(fork, None, "a long fork while reading {read}");
+    }
+}
+
+fn sell_in_steps(session: &Session) -> Option<i64> {
+    session.run("BEGIN");
+    let sold = unless_lost(session.try_run("UPDATE train SET sold = sold + 1 RETURNING sold"));
+    let ended = unless_lost(session.try_run(if sold.is_some() { "COMMIT" } else { "ROLLBACK" }));
+    ended.and(sold).map(|rows| rows[0].parse().unwrap())
+}
+
+#[test]
+fn interactive_clients_take_turns_and_one_that_sits_on_its_turn_stops_nobody() {
+    let group = start("SELECT");
+    let client = |_, member, goes_on: &dyn Fn() -> bool| {
+        let (session, mut counts) = (group.session(member), Vec::new());
+        // Nobody is starved.
+        while goes_on() || counts.len() < 10 {
+            counts.extend(sell_in_steps(&session));
+        }
+        counts
+    };
+    let counts = crowd(client, || {
+        let took_turns = |id| format!("{:?}", group.status(id).gateway.latency).contains("Turn");
+        wait_until("all members take turns", || group.members().into_iter().all(took_turns));
+        let idler = group.session(1);
+        idler.run("BEGIN");
+        unless_lost(idler.try_run("UPDATE train SET sold = sold + 1 RETURNING sold"));
+        wait_for_sales(&group, 2, 100);
+        idler.run("ROLLBACK");
+    });
+    assert_counted_once(&group, counts);
+}
+
+#[test]
+fn the_queue_moves_on_when_a_member_dies_in_it() {
+    let group = start("SELECT");
+    let client = |_, member, goes_on: &dyn Fn() -> bool| {
+        let (session, mut counts) = (group.session(member), Vec::new());
+        while goes_on() {
+            match session.try_run("UPDATE train SET sold = sold + 1 RETURNING sold") {
+                Ok(rows) => counts.push(Some(rows[0].parse::<i64>().unwrap())),
+                Err(error) if ["40001", "25006"].contains(&&*error.code) => {}
+                Err(error) if error.code == "08007" => counts.push(None),
+                Err(error) => {
+                    assert_eq!(member, 3, "{error:?}");
+                    counts.push(None);
+                    break;
+                }
+            }
+        }
+        counts
+    };
+    let told = crowd(client, || {
+        wait_for_followers(&group, 200);
+        group.kill(3);
+        wait_for_sales(&group, 1, 500);
+    });
+    let mut counts: Vec<_> = told.iter().flatten().collect();
+    counts.sort_unstable();
+    assert!(counts.is_sorted_by(|one, next| one < next), "two sales were told one count");
+    let sold = group.synchronized(1).number("SELECT sold FROM train") as usize;
+    assert!((counts.len()..=told.len()).contains(&sold), "{sold} sold, {} told so", counts.len());
+    group.assert_identical_on(&[1, 2]);
+}
+
+#[test]
+fn a_batch_gets_through_a_thousand_busy_rows() {
+    const BATCHES: i64 = 5;
+    let group = start(
+        "CREATE TABLE seat (id int PRIMARY KEY, pence int, sales int);
+         INSERT INTO seat SELECT id, 0, 0 FROM generate_series(0, 999) id",
+    );
+    let client = |number: u64, member, goes_on: &dyn Fn() -> bool| {
+        let session = group.session(member);
+        let seats = (number..1000).step_by(CLIENTS as usize).cycle().take_while(|_| goes_on());
+        let sell = |seat| format!("UPDATE seat SET sales = sales + 1 WHERE id = {seat}");
+        seats.filter_map(|seat| unless_lost(session.try_run(&sell(seat)))).collect()
+    };
+    let sales = crowd(client, || {
+        let (session, watcher) = (group.session(1), group.session(2));
+        let sales = || watcher.number("SELECT sum(sales) FROM seat");
+        for _ in 0..BATCHES {
+            let before = sales();
+            wait_until("the seats are busy", || sales() > before + 100);
+            wait_until("the batch has got through", || {
+                session.run("BEGIN");
+                let done = unless_lost(session.try_run("UPDATE seat SET pence = pence + 1"));
+                // Long enough that a sale is sure to get in, unless there is a fence.
+                let done = done.and_then(|_| unless_lost(session.try_run("SELECT pg_sleep(0.2)")));
+                done.and(unless_lost(session.try_run("COMMIT"))).is_some()
+            });
+        }
+    });
+    let totals = "SELECT sum(sales) || ' ' || sum(pence) FROM seat";
+    assert_eq!(group.synchronized(3).value(totals), format!("{} {}", sales.len(), 1000 * BATCHES));
+    group.assert_identical();
+}
