@@ -166,3 +166,11 @@ fn the_example_books_each_seat_once_while_its_member_is_killed() {
     let booked = "SELECT count(*), count(DISTINCT passenger), min(sold) FROM booking, train";
     assert_eq!(group.session(members[2]).value(booked), "1000|1000|1000");
 }
+
+#[test]
+fn the_hot_row_example_sells_each_seat_once_in_all_three_ways() {
+    let group = Group::start(3);
+    let urls: Vec<_> = group.members().into_iter().map(|id| group.url(id)).collect();
+    run(python("examples/hot_seat_map.py").args([&urls.join(","), "20"])).succeeds();
+    group.assert_identical();
+}

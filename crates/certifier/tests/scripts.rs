@@ -39,7 +39,16 @@ impl Runner for Script {
                 claims.extend(keys(args.take_key("s")).map(Claim::shared));
                 let late = keys(args.take_key("late")).map(|key| (locked, Claim::exclusive(key)));
                 let late_claims = late.collect();
-                let set = WriteSet { snapshot, claims, late_claims, name, fence, ..<_>::default() };
+                let checks = keys(args.take_key("read")).map(Claim::shared).collect();
+                let set = WriteSet {
+                    snapshot,
+                    claims,
+                    late_claims,
+                    checks,
+                    name,
+                    fence,
+                    ..<_>::default()
+                };
                 let certified = self.0.certify(&set);
                 match certified.verdict {
                     Verdict::Commit => format!("commit depends_on={}", certified.depends_on),
