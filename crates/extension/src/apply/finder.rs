@@ -3,6 +3,7 @@
 use std::ptr::null_mut;
 
 use interlock_changes::net::Place;
+use pgrx::itemptr::item_pointer_get_block_number_no_check as place_block;
 use pgrx::pg_sys::{self, Relation, ScanDirection, ScanKeyData, Snapshot};
 use rustc_hash::FxHashMap;
 
@@ -10,12 +11,17 @@ use crate::backend::Scratch;
 use crate::table::{OpenIndexes, Table, Tuple, place_of};
 use crate::values::fields;
 
+/// A page with room for fewer rows than this is pruned, so that an update can stay on it.
+const ROOM_ROWS_MIN: usize = 4;
+
 /// A scan of a table's best index, reused for every row of a batch; or of the table, if it has none.
 pub struct Finder {
     scan: Scan,
     slot: *mut pg_sys::TupleTableSlot,
     /// A scan allocates as it goes, and what it allocates must last as long as it does.
     memory: pg_sys::MemoryContext,
+    /// The length of the last row that was found.
+    row_bytes: usize,
 }
 
 enum Scan {
@@ -55,6 +61,7 @@ impl Finder {
                 scan,
                 slot: pg_sys::table_slot_create(relation, null_mut()),
                 memory: pg_sys::CurrentMemoryContext,
+                row_bytes: pg_sys::BLCKSZ as usize,
             }
         }
     }
@@ -161,11 +168,42 @@ impl Finder {
         unsafe {
             let before = pg_sys::MemoryContextSwitchTo(self.memory);
             let found = match self.scan {
-                Scan::Index { scan, .. } => pg_sys::index_getnext_slot(scan, forward, self.slot),
+                Scan::Index { scan, .. } => self.next_by_index(scan),
                 Scan::Table(scan) => pg_sys::heap_getnextslot(scan, forward, self.slot),
             };
             pg_sys::MemoryContextSwitchTo(before);
             found.then(|| place_of((*self.slot).tts_tid))
+        }
+    }
+
+    /// Like `index_getnext_slot`, but leaves a page alone while it has room for a few more rows.
+    ///
+    /// PostgreSQL prunes a page on every visit once it is filled to its fill factor, so each update
+    /// would pay for a pass over the whole page to free the one version that the last left behind.
+    unsafe fn next_by_index(&mut self, scan: pg_sys::IndexScanDesc) -> bool {
+        // SAFETY: the scan is of a heap, and owns the pin in `xs_cbuf`. A fetch prunes only a page
+        // that it had to pin itself. The free space is read unlocked, as a hint.
+        unsafe {
+            loop {
+                let place = pg_sys::index_getnext_tid(scan, ScanDirection::ForwardScanDirection);
+                if place.is_null() {
+                    return false;
+                }
+                let (table, block) = ((*scan).heapRelation, place_block(*place));
+                let pinned =
+                    &mut (*(*scan).xs_heapfetch.cast::<pg_sys::IndexFetchHeapData>()).xs_cbuf;
+                *pinned = pg_sys::ReleaseAndReadBuffer(*pinned, table, block);
+                let room = pg_sys::PageGetHeapFreeSpace(pg_sys::BufferGetPage(*pinned));
+                if room < self.row_bytes * ROOM_ROWS_MIN {
+                    pg_sys::heap_page_prune_opt(table, *pinned);
+                }
+                // A snapshot sees at most one version in a chain.
+                if pg_sys::index_fetch_heap(scan, self.slot) {
+                    let row = (*self.slot.cast::<pg_sys::HeapTupleTableSlot>()).tuple;
+                    self.row_bytes = (*row).t_len as usize;
+                    return true;
+                }
+            }
         }
     }
 
