@@ -62,7 +62,10 @@ unsafe fn board(call: FunctionCallInfo) -> Datum {
         let sql = pg_sys::debug_query_string;
         // Deferred triggers may be fired only at the top level. There, a client that makes this
         // call itself affects nothing but its own transaction.
-        if sql.is_null() || CStr::from_ptr(sql).to_bytes() != BOARD_SQL.as_bytes() || BOARDING.get()
+        if sql.is_null()
+            || CStr::from_ptr(sql).to_bytes() != BOARD_SQL.as_bytes()
+            || BOARDING.get()
+            || pg_sys::IsSubTransaction()
         {
             let code = PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE;
             fail(code, "only the gateway may run a convoy");

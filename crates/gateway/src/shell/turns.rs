@@ -92,9 +92,11 @@ impl Contender {
     /// The transaction has ended without a write set.
     pub fn ended(&mut self, hot: &HotRows) {
         self.advantage = None;
+        if self.retry == Retry::No {
+            self.siege = Siege::default();
+        }
         let cues = std::mem::take(&mut self.cues);
         if !cues.is_empty() {
-            self.siege = Siege::default();
             hot.with(|heat| heat.learn(&[&cues], &[], now()));
         }
     }
