@@ -115,6 +115,13 @@ fn each_rider_keeps_its_own_errors_checks_clock_settings_and_sequences() {
          CREATE TABLE sale (
              id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, number int, sold_at timestamptz,
              buyer int REFERENCES buyer DEFERRABLE INITIALLY DEFERRED);
+         CREATE TABLE audit (number int, sold int);
+         CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+             INSERT INTO audit SELECT NEW.number, sold FROM train;
+             RETURN NULL;
+         END $$;
+         CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON sale INITIALLY DEFERRED
+             FOR EACH ROW EXECUTE FUNCTION audit();
          CREATE FUNCTION sell(mischief int) RETURNS text LANGUAGE plpgsql AS $$
          DECLARE
              number int;
@@ -161,6 +168,8 @@ fn each_rider_keeps_its_own_errors_checks_clock_settings_and_sequences() {
     let session = group.synchronized(1);
     let counts =
         session.run("SELECT number FROM sale").iter().map(|it| it.parse().unwrap()).collect();
+    let late = session.number("SELECT count(*) FROM audit WHERE sold <> number");
+    assert_eq!(late, 0, "deferred triggers saw later riders");
     // Two transactions may begin in one microsecond by chance, but not the hundreds that followed.
     let repeats = session.number("SELECT count(*) - count(DISTINCT sold_at) FROM sale");
     assert!(repeats < 20, "{repeats} riders shared a timestamp");
