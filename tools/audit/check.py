@@ -1,0 +1,271 @@
+#!/usr/bin/python3
+"""Checks a record made by record.py against each promise. Exits with 1 if one was broken.
+
+Each check yields a sentence for each violation. The receipts that the members hold at the end say
+which writes committed, and in what order for each register.
+"""
+
+import argparse
+import json
+import sys
+from collections import Counter, defaultdict
+
+CERTAINLY_NOT_COMMITTED = {"40001", "40P01", "25006", "53000"}
+# 57P01 to 57P03 are how PostgreSQL says that it is about to close the connection.
+MAYBE_COMMITTED = {"08007", "08006", "57P01", "57P02", "57P03", "closed", "silent"}
+# Shorter times without a commit are not listed.
+PAUSE_SECONDS_MIN = 0.5
+
+
+class Record:
+    def __init__(self, events):
+        of_kind = defaultdict(list)
+        for event in events:
+            of_kind[event["kind"]].append(event)
+        self.transactions = sorted(of_kind["transaction"], key=lambda t: t["began"])
+        self.outcomes, self.cuts, self.finals = of_kind["outcome"], of_kind["cut"], of_kind["final"]
+        self.snapshots = [t for t in self.transactions if "saw" in t]
+        self.writes = [t for t in self.transactions if t["keys"]]
+        self.acknowledged = [t for t in self.writes if t["answer"] == "ok"]
+        self.answering = [final for final in self.finals if "receipts" in final]
+        self.receipts = self.answering[0]["receipts"] if self.answering else []
+        self.committed = defaultdict(dict)
+        for writer, key, version in self.receipts:
+            self.committed[writer][key] = version
+
+
+def versions(transaction):
+    return [version for version, _ in transaction["saw"]]
+
+
+def wrote(transaction):
+    return {key: transaction["saw"][key][0] + 1 for key in transaction["keys"]}
+
+
+def learned(transaction):
+    """The versions that its client knows to be committed once it is over."""
+    own = wrote(transaction) if transaction["answer"] == "ok" else {}
+    return [own.get(key, version) for key, version in enumerate(versions(transaction))]
+
+
+def missed(readers, teachers):
+    """Yields each reader that saw less than a teacher which had ended before it began."""
+    teachers = sorted(teachers, key=lambda t: t["ended"], reverse=True)
+    known = {}
+    for reader in readers:
+        while teachers and teachers[-1]["ended"] < reader["began"]:
+            teacher = teachers.pop()
+            for key, version in enumerate(learned(teacher)):
+                known[key] = max(known.get(key, (0, 0)), (version, teacher["id"]))
+        seen = versions(reader)
+        for key, (version, teacher) in known.items():
+            if seen[key] < version:
+                yield (
+                    f"{reader['id']} on member {reader['member']} saw version {seen[key]} of "
+                    f"register {key}, after {teacher} had ended with version {version}"
+                )
+                break
+
+
+def grouped(transactions, field):
+    groups = defaultdict(list)
+    for transaction in transactions:
+        groups[transaction[field]].append(transaction)
+    return groups.values()
+
+
+def acknowledged_commits_survive(record):
+    for final in record.answering:
+        held = set(map(tuple, final["receipts"]))
+        for t in record.acknowledged:
+            if any((t["id"], key, version) not in held for key, version in wrote(t).items()):
+                yield f"member {final['member']} lacks {t['id']}"
+
+
+def no_two_writers_of_a_version(record):
+    writers = defaultdict(set)
+    for writer, key, version in record.receipts:
+        writers[key, version].add(writer)
+    for t in record.acknowledged:
+        for key, version in wrote(t).items():
+            writers[key, version].add(t["id"])
+    for (key, version), ids in writers.items():
+        if len(ids) > 1:
+            yield f"{sorted(ids)} all wrote version {version} of register {key}"
+
+
+def aborts_leave_no_trace(record):
+    possible = {
+        t["id"]: t["keys"]
+        for t in record.writes
+        if t.get("sent_commit") and t["answer"] not in CERTAINLY_NOT_COMMITTED
+    }
+    for writer, keys in record.committed.items():
+        if possible.get(writer) != sorted(keys):
+            yield f"{writer} left receipts for {sorted(keys)}, and should not have"
+
+
+def snapshots_fit_one_order(record):
+    ordered = sorted(record.snapshots, key=lambda t: sum(versions(t)))
+    for earlier, later in zip(ordered, ordered[1:]):
+        if any(a > b for a, b in zip(versions(earlier), versions(later))):
+            yield f"{earlier['id']} and {later['id']} each saw a commit that the other did not"
+
+
+def commits_appear_whole(record):
+    for t in record.snapshots:
+        seen = versions(t)
+        for writer in {writer for _, writer in t["saw"]}:
+            if any(seen[key] < v for key, v in record.committed.get(writer, {}).items()):
+                yield f"{t['id']} saw only part of {writer}"
+
+
+def members_end_identical(record):
+    counts = Counter(key for _, key, _ in record.receipts)
+    for final in record.answering:
+        if (final["saw"], final["receipts"]) != (record.answering[0]["saw"], record.receipts):
+            yield f"member {final['member']} differs from member {record.answering[0]['member']}"
+        if any(counts[key] != version for key, version in enumerate(versions(final))):
+            yield f"the registers of member {final['member']} do not match the receipts"
+
+
+def synchronized_reads_are_current(record):
+    readers = [t for t in record.snapshots if t["consistency"] == "synchronized"]
+    return missed(readers, record.acknowledged)
+
+
+def reads_show_only_commits(record):
+    began = {t["id"]: t["began"] for t in record.writes}
+    for t in record.snapshots:
+        for key, (version, writer) in enumerate(t["saw"]):
+            is_committed = record.committed.get(writer, {}).get(key) == version
+            if version and not (is_committed and began.get(writer, t["ended"]) < t["ended"]):
+                yield f"{t['id']} saw version {version} of register {key} from {writer}"
+
+
+def connections_never_go_back(record):
+    for transactions in grouped(record.snapshots, "connection"):
+        yield from missed(transactions, transactions)
+
+
+def members_show_what_they_acknowledged(record):
+    for transactions in grouped(record.snapshots, "member"):
+        yield from missed(transactions, [t for t in transactions if t["keys"] and t["answer"] == "ok"])
+
+
+def a_minority_refuses(record):
+    for cut in record.cuts:
+        for t in record.transactions:
+            is_inside = cut["from"] < t["began"] and t["ended"] < cut["to"]
+            needs_majority = t["keys"] or t["consistency"] == "synchronized"
+            if is_inside and needs_majority and t["member"] in cut["members"] and t["answer"] == "ok":
+                yield f"member {t['member']} served {t['id']} while it was cut off"
+
+
+def new_connections_are_current(record):
+    """A member that has just come back, with whatever disk, has no other kind of connection."""
+    readers = [t for t in record.snapshots if t["first"] and t["consistency"] == "auto"]
+    return missed(readers, record.acknowledged)
+
+
+def clients_never_go_back(record):
+    promised = [t for t in record.snapshots if t["consistency"] != "local"]
+    for transactions in grouped(promised, "client"):
+        yield from missed(transactions, transactions)
+
+
+def outcomes_are_true(record):
+    for outcome in record.outcomes:
+        truth = "committed" if outcome["id"] in record.committed else "aborted"
+        if outcome["answer"] not in (truth, "unknown"):
+            yield f"{outcome['id']} was said to be {outcome['answer']}, and is {truth}"
+
+
+def errors_are_documented(record):
+    for t in record.transactions:
+        if t["answer"] not in {"ok"} | CERTAINLY_NOT_COMMITTED | MAYBE_COMMITTED:
+            yield f"{t['id']} on member {t['member']} got {t['answer']}"
+
+
+def every_member_served(record):
+    """Or a group that did nothing would pass."""
+    if not record.finals:
+        yield "the record has no end"
+    served = {t["member"] for t in record.acknowledged}
+    for final in record.finals:
+        if "receipts" not in final or final["member"] not in served:
+            yield f"member {final['member']} committed nothing, or did not answer at the end"
+
+
+CHECKS = {
+    acknowledged_commits_survive: "promise 1",
+    no_two_writers_of_a_version: "promise 2",
+    aborts_leave_no_trace: "promise 2",
+    snapshots_fit_one_order: "promise 3",
+    commits_appear_whole: "promise 3",
+    members_end_identical: "promise 3",
+    synchronized_reads_are_current: "promise 4",
+    reads_show_only_commits: "promise 4",
+    connections_never_go_back: "promise 4",
+    a_minority_refuses: "promise 5",
+    new_connections_are_current: "promise 6",
+    clients_never_go_back: "promise 7",
+    members_show_what_they_acknowledged: "interface",
+    outcomes_are_true: "interface",
+    errors_are_documented: "interface",
+    every_member_served: "progress",
+}
+
+
+def pauses(record, commits):
+    """The times without any of these commits, as `start+length` in seconds."""
+    start, end = record.transactions[0]["began"], record.transactions[-1]["began"]
+    times = sorted([start, end] + [t["ended"] for t in commits])
+    long = [(a, b) for a, b in zip(times, times[1:]) if b - a >= PAUSE_SECONDS_MIN]
+    return " ".join(f"{a - start:.1f}+{b - a:.1f}" for a, b in long) or "none"
+
+
+def report(record):
+    """Prints the verdicts, and returns whether all are good."""
+    print(f"{len(record.transactions)} transactions from {record.transactions[0]['began']:.1f}")
+    print("writes:", dict(Counter(t["answer"] for t in record.writes)))
+    print("outcomes:", dict(Counter(outcome["answer"] for outcome in record.outcomes)))
+    print(f"cuts: {len(record.cuts)}")
+    print("pauses of the group:", pauses(record, record.acknowledged))
+    for commits in sorted(grouped(record.acknowledged, "member"), key=lambda c: c[0]["member"]):
+        print(f"pauses of member {commits[0]['member']}:", pauses(record, commits))
+    is_good = True
+    for check, promise in CHECKS.items():
+        violations = list(check(record))
+        verdict = f"BROKEN {len(violations)} times" if violations else "ok"
+        print(f"{promise:9}  {check.__name__.replace('_', ' ')}: {verdict}")
+        for violation in violations[:3]:
+            print(f"    {violation}")
+        is_good &= not violations
+    return is_good
+
+
+def load(path):
+    with open(path) as lines:
+        return [json.loads(line) for line in lines]
+
+
+def cut(text):
+    members, start, end = text.split(":")
+    members = [int(member) for member in members.split(",")]
+    return {"kind": "cut", "members": members, "from": float(start), "to": float(end)}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record")
+    parser.add_argument(
+        "--cut", type=cut, action="append", default=[], metavar="ID,ID:FROM:TO",
+        help="these members had no majority between these Unix times; they count as in --urls",
+    )
+    arguments = parser.parse_args()
+    sys.exit(0 if report(Record(load(arguments.record) + arguments.cut)) else 1)
+
+
+if __name__ == "__main__":
+    main()

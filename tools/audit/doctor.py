@@ -1,0 +1,110 @@
+#!/usr/bin/python3
+"""Shows that check.py can fail: plants one lie at a time in a good record.
+
+Exits with 1 unless the check that is meant to notice each lie does.
+"""
+
+import argparse
+import sys
+
+import check
+
+
+def stale(record, **wanted):
+    """Gives the last read of the wanted kind the first snapshot of the run."""
+    reads = [t for t in record.snapshots if not t["keys"] and wanted.items() <= t.items()]
+    reads[-1]["saw"] = record.snapshots[0]["saw"]
+
+
+def lose_a_commit(record):
+    lost = record.acknowledged[-1]["id"]
+    for final in record.finals:
+        final["receipts"] = [receipt for receipt in final["receipts"] if receipt[0] != lost]
+
+
+def let_a_rival_win_too(record):
+    return {**record.acknowledged[0], "id": -1}
+
+
+def call_a_commit_aborted(record):
+    record.acknowledged[0]["answer"] = "40001"
+
+
+def fork(record):
+    newest = max(record.snapshots, key=lambda t: sum(check.versions(t)))
+    record.snapshots[0]["saw"][0] = newest["saw"][0]
+
+
+def tear_a_commit(record):
+    write = next(t for t in record.acknowledged if len(t["keys"]) == 2)
+    key = write["keys"][0]
+    write["saw"][key] = [check.wrote(write)[key], write["id"]]
+
+
+def diverge(record):
+    record.finals[-1]["receipts"][0][2] += 1
+
+
+def show_an_abort(record):
+    loser = next(t for t in record.writes if t["answer"] == "40001")
+    record.snapshots[-1]["saw"][0][1] = loser["id"]
+
+
+def cut_a_member_that_wrote(record):
+    write = record.acknowledged[0]
+    window = {"from": write["began"] - 1, "to": write["ended"] + 1}
+    return {"kind": "cut", "members": [write["member"]], **window}
+
+
+def deny_a_commit(record):
+    return {"kind": "outcome", "id": record.acknowledged[0]["id"], "answer": "aborted"}
+
+
+def fail_oddly(record):
+    record.transactions[0]["answer"] = "XX000"
+
+
+def stay_down(record):
+    del record.finals[-1]["receipts"]
+
+
+LIES = {
+    check.acknowledged_commits_survive: lose_a_commit,
+    check.no_two_writers_of_a_version: let_a_rival_win_too,
+    check.aborts_leave_no_trace: call_a_commit_aborted,
+    check.snapshots_fit_one_order: fork,
+    check.commits_appear_whole: tear_a_commit,
+    check.members_end_identical: diverge,
+    check.synchronized_reads_are_current: lambda r: stale(r, consistency="synchronized"),
+    check.reads_show_only_commits: show_an_abort,
+    check.connections_never_go_back: lambda r: stale(r, consistency="local", first=False),
+    check.a_minority_refuses: cut_a_member_that_wrote,
+    check.new_connections_are_current: lambda r: stale(r, consistency="auto", first=True),
+    check.clients_never_go_back: lambda r: stale(r, consistency="auto", first=True),
+    check.members_show_what_they_acknowledged: lambda r: stale(r, consistency="local"),
+    check.outcomes_are_true: deny_a_commit,
+    check.errors_are_documented: fail_oddly,
+    check.every_member_served: stay_down,
+}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", help="one that check.py passes")
+    path = parser.parse_args().record
+    unnoticed = []
+    for verdict in check.CHECKS:
+        events = check.load(path)
+        honest = check.Record(events)
+        assert not any(verdict(honest)), "the record is bad already"
+        # A lie changes events in place, or returns one to add.
+        if added := LIES[verdict](honest):
+            events.append(added)
+        if not any(verdict(check.Record(events))):
+            unnoticed.append(verdict.__name__)
+    print(f"{len(check.CHECKS)} lies planted; unnoticed by: {', '.join(unnoticed) or 'none'}")
+    sys.exit(1 if unnoticed else 0)
+
+
+if __name__ == "__main__":
+    main()
