@@ -3,7 +3,7 @@
 CARGO ?= cargo
 RELEASE = $(or $(CARGO_TARGET_DIR),target)/release
 
-.PHONY: build test demo package
+.PHONY: build test audit demo package
 
 ## Leaves target/release/interlock, and the extension beside it, ready to run.
 build:
@@ -18,6 +18,11 @@ test:
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) build --locked -p interlock -p interlock-extension
 	$(CARGO) test --workspace --exclude interlock-extension --locked --no-fail-fast
+
+## Checks the promises again, with a recorder and a checker that share no code with the rest.
+audit: build
+	@scripts/install-packages audit
+	tools/audit/run $(RELEASE)/interlock
 
 ## Sells seats through five members, and kills the leader midway.
 demo: build

@@ -62,6 +62,8 @@ fallen. The driver had a part in both:
 
 What remained was the group's: it shed nothing until the sixth second.
 
+The second change was later undone, since it hid a slow recovery ([independent-check.md](independent-check.md)).
+
 ## Many groups
 
 `dev up --groups 36` started 180 members in 15 s and 14 GB of disk, on 32 cores that were busy with

@@ -198,7 +198,8 @@ impl Group {
         // A member that has diverged heals itself from another, which would hide the bug.
         for &id in members {
             let log = self.log(id);
-            let misfit = log.lines().find(|line| line.contains("cannot apply a certified change"));
+            let signs = ["cannot apply a certified change", "follow the log: after position"];
+            let misfit = log.lines().find(|line| signs.iter().any(|sign| line.contains(sign)));
             assert_eq!(misfit, None, "member {id} had diverged");
         }
         let first = self.contents(members[0]);

@@ -164,13 +164,9 @@ impl Scenario {
                 // Sales are at half the peak, so five times as many again make three times the peak.
                 let clients = STAMPEDE_CLIENTS.min(spare_connections);
                 let surge = Stream::new("stampede", Workload::Sale, clients, times(5.0), 0..half);
-                // Buyers whom the regular clients could not take up count as failed when the load
-                // falls. Carried over, they would make the driver's own queue look like the group's.
-                vec![
-                    Stream { name: "regulars", seconds: 0..half, ..sales.clone() },
-                    Stream { is_stampede: true, ..surge },
-                    Stream { seconds: half..seconds, ..sales },
-                ]
+                // Buyers who are still waiting when the load falls carry over. They wait because
+                // the group was slow to answer, so working them off is part of its recovery.
+                vec![sales, Stream { is_stampede: true, ..surge }]
             }
             Self::IdleConnections => {
                 // They take the middle third to log in, which leaves the other two to compare.
