@@ -102,6 +102,7 @@ unsafe extern "C-unwind" fn memory_request() {
     wal_writer::request_memory();
     sequences::request_memory();
     schema::request_memory();
+    crate::huge_pages::prepare_place();
 }
 
 #[pg_guard]

@@ -10,6 +10,7 @@ mod compat;
 mod convoy;
 mod error;
 mod hooks;
+mod huge_pages;
 mod isolation;
 mod keys;
 mod link;
@@ -42,6 +43,7 @@ pub extern "C-unwind" fn _PG_init() {
     table::watch_catalog();
     schema::snapshots::install();
     schema::worker::register();
+    huge_pages::register();
     // SAFETY: the name is copied. A misspelled setting is now an error, not a silent placeholder.
     unsafe { pg_sys::MarkGUCPrefixReserved(c"interlock".as_ptr()) };
     hooks::install();
