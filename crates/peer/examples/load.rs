@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p interlock-peer --example load -- members=5 rate=30000 seconds=5`
 //!
-//! Further settings: `bytes`, `gap_micros`, `tls=1`, `huge_mb` (one such command midway),
+//! Further settings: `bytes`, `tls=1`, `huge_mb` (one such command midway),
 //! `stop_leader=1` (midway), and `absent=1` (a follower is down until midway).
 
 use std::collections::HashMap;
@@ -28,7 +28,6 @@ fn found(dir: &std::path::Path) -> Outcome<Vec<PeerConfig>> {
     let members: Vec<_> = (1..=setting("members", 5)).map(member).collect();
     let authority = Credentials::authority(group)?;
     let save = |name: String, pem: &str| fs::write(dir.join(&name), pem).map(|()| dir.join(name));
-    let round_gap = setting("gap_micros", Timing::default().round_gap.as_micros() as u64);
     let configure = |(id, address): &(MemberId, String)| {
         let own = Credentials::member(group, &authority.key, *id)?;
         let tls = Tls {
@@ -46,7 +45,7 @@ fn found(dir: &std::path::Path) -> Outcome<Vec<PeerConfig>> {
             seeds: Vec::new(),
             tls: (setting("tls", 0) == 1).then_some(tls),
             retention_bytes: 1 << 30,
-            timing: Timing { round_gap: Duration::from_micros(round_gap), ..Timing::default() },
+            timing: Timing::default(),
             blocked: Vec::new(),
         })
     };

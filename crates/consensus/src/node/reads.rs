@@ -88,7 +88,7 @@ impl Node {
             reads.pulse += 1;
             reads.batch = mem::take(&mut reads.waiting);
             if reads.batch.len() > 1 {
-                reads.rest_until = self.now + self.timing.round_gap;
+                reads.rest_until = self.now + self.timing.read_gap;
             }
             self.send_heartbeats();
             // A sole voter needs nobody's answer.

@@ -56,10 +56,9 @@ impl Node {
         if !has_work || self.raft.lead_transferee.is_some() || self.disk.is_backed_up() {
             return None;
         }
-        let gap = if rounds.was_busy { self.timing.round_gap } else { Duration::ZERO };
         let overlap =
             if self.commit() < self.last_index() { OVERLAP_AFTER } else { Duration::ZERO };
-        Some(rounds.started_at + gap.max(overlap))
+        Some(rounds.started_at + overlap)
     }
 
     pub(super) fn run_round(&mut self) {
