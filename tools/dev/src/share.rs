@@ -63,9 +63,9 @@ impl Share {
     /// The share of the member at `index` among `members`.
     pub fn of(machine: &Machine, index: usize, members: usize) -> Self {
         let cores = machine.cores.len() / members;
-        // About half of the cores are left to appliers, consensus and the clients.
-        let loops = cores.div_ceil(2).clamp(1, 8);
-        // Pinning pays only if the threads that are not pinned have somewhere else to go.
+        // Appliers, consensus and the clients fill the gaps between statements, and the cores left.
+        let loops = (cores - cores / 4).clamp(1, 8);
+        // Pinning pays only while there are cores enough to go round.
         let pinned = if cores >= 2 { &machine.cores[index * loops..][..loops] } else { &[] };
         let each = |bytes: u64| bytes / members as u64 / MIB * MIB;
         Self {

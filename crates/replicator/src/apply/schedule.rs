@@ -13,7 +13,7 @@ const BATCH_BYTES_MAX: usize = 256 << 10;
 
 /// A batch costs a wake-up and a PostgreSQL commit. While another is under way, fewer commits
 /// than this wait for it to end, and gather company meanwhile.
-const OVERLAP_COMMITS_MIN: usize = 48;
+const OVERLAP_COMMITS_MIN: usize = 16;
 
 /// Certified commits held in memory. Past either limit the log is left on disk.
 const WAITING_TASKS_MAX: usize = 4096;
