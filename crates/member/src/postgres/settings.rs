@@ -58,6 +58,10 @@ const RESERVED: &[&str] = &[
 const DEFAULTS: &[(&str, &str)] = &[
     // The log is the durable copy.
     ("synchronous_commit", "off"),
+    // No commit waits for the WAL, so filling a segment ahead would only write it twice. It is
+    // flushed in small pieces, because the log's flushes queue behind each.
+    ("wal_init_zero", "off"),
+    ("wal_writer_delay", "50ms"),
     // What initdb would write, but the same on every machine.
     ("timezone", "UTC"),
     ("datestyle", "iso, mdy"),
