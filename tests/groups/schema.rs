@@ -228,6 +228,24 @@ fn every_member_gets_statistics() {
 }
 
 #[test]
+fn an_index_created_while_the_worker_waits_for_a_lock_is_still_finished() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE held (n int); CREATE TABLE t (n int)");
+    let (holder, watcher) = (group.session(2), group.synchronized(2));
+    holder.run("BEGIN; LOCK held IN SHARE UPDATE EXCLUSIVE MODE");
+    group.session(1).run("ANALYZE held");
+    // Until its deadlock timer has gone off, that would wake the worker by accident.
+    let waiting = "SELECT count(*) FROM pg_locks
+                   WHERE clock_timestamp() - waitstart > 2 * current_setting('deadlock_timeout')::interval";
+    wait_until("the worker waits", || watcher.number(waiting) == 1);
+    group.session(1).run("CREATE INDEX CONCURRENTLY i ON t (n)");
+    let validity = "SELECT indisvalid FROM pg_index WHERE indexrelid = 'i'::regclass";
+    assert_eq!(watcher.value(validity), "f");
+    holder.run("COMMIT");
+    wait_until("the index is valid", || watcher.value(validity) == "t");
+}
+
+#[test]
 fn temporary_objects_stay_local_and_never_block_a_replay() {
     let group = Group::start(3);
     group.run("CREATE TABLE t (n int); CREATE TABLE other (n int)");
@@ -275,6 +293,7 @@ fn an_old_snapshot_cannot_make_an_index_build_fail_on_one_member() {
     session.run("DELETE FROM t WHERE v <> '1'");
     eventually(|| session.try_run("CREATE INDEX ON t ((v::int))"));
     group.assert_identical();
+    reader.fails("SELECT 1", "40001");
 }
 
 #[test]

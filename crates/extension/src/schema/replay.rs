@@ -18,8 +18,8 @@ use crate::rows;
 /// that only this member has is in the way: clear that, starting with the least disruptive step.
 pub fn statement(statement: &Statement) {
     let remedies: [fn(); 3] = [
-        || temporary::dependent_schemas().into_iter().for_each(temporary::evict),
         end_older_snapshots,
+        || temporary::dependent_schemas().into_iter().for_each(temporary::evict),
         || temporary::occupied_schemas().into_iter().for_each(temporary::evict),
     ];
     for remedy in remedies {
@@ -32,12 +32,13 @@ pub fn statement(statement: &Statement) {
 }
 
 /// An index build includes deleted rows that an old snapshot can still see, and may fail on one.
+/// The member rolls back whomever an applier waits for, with a conflict.
 fn end_older_snapshots() {
-    let sql = c"
-        SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_activity
-        WHERE backend_type = 'client backend' AND backend_xmin IS NOT NULL AND xact_start < now()
-          AND usename <> session_user";
-    catalog::query(sql, &[]);
+    // Snapshots taken during the first round are still as old as the transactions it ends.
+    for _round in 0..2 {
+        // SAFETY: we are in a transaction, and the function leaves out our own snapshot.
+        unsafe { pg_sys::WaitForOlderSnapshots(pg_sys::GetTopTransactionId(), false) };
+    }
 }
 
 /// A cancel or a lost wait for a lock is no fault of the statement, and is left to the member.

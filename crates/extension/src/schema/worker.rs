@@ -31,6 +31,8 @@ pub struct Chore {
 struct Inbox {
     chores: [Option<Chore>; CHORES_MAX],
     latch: *mut pg_sys::Latch,
+    /// There may be new work. The latch cannot say so: any wait for a lock resets it.
+    is_woken: bool,
 }
 
 // SAFETY: plain data, and a pointer into shared memory, which all backends map at one address.
@@ -46,7 +48,9 @@ pub fn request_memory() {
 
 pub fn attach_memory() {
     // SAFETY: called from the hook that is meant for it.
-    unsafe { INBOX.on_shmem_startup(Inbox { chores: [None; CHORES_MAX], latch: null() }) };
+    unsafe {
+        INBOX.on_shmem_startup(Inbox { chores: [None; CHORES_MAX], latch: null(), is_woken: false })
+    };
 }
 
 pub fn register() {
@@ -69,6 +73,7 @@ pub fn request(chore: Chore) {
 }
 
 pub fn wake() {
+    INBOX.exclusive().is_woken = true;
     let latch = INBOX.share().latch;
     if !latch.is_null() {
         // SAFETY: latches stay in shared memory for good, and setting a stale one is harmless.
@@ -83,9 +88,7 @@ pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
     // An index that failed here would fail again, until the worker restarts and tries once more.
     let mut failed = Vec::new();
     loop {
-        // SAFETY: every backend has a latch.
-        unsafe { pg_sys::ResetLatch(pg_sys::MyLatch) };
-        pgrx::check_for_interrupts!();
+        INBOX.exclusive().is_woken = false;
         let chores: Vec<Chore> =
             INBOX.exclusive().chores.iter_mut().filter_map(Option::take).collect();
         let mut indexes = Vec::new();
@@ -102,7 +105,19 @@ pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
         for chore in chores {
             persist(|| vacuum(chore));
         }
-        let events = pg_sys::WL_LATCH_SET | pg_sys::WL_EXIT_ON_PM_DEATH;
+        sleep_until_woken();
+    }
+}
+
+fn sleep_until_woken() {
+    let events = pg_sys::WL_LATCH_SET | pg_sys::WL_EXIT_ON_PM_DEATH;
+    loop {
+        // SAFETY: every backend has a latch.
+        unsafe { pg_sys::ResetLatch(pg_sys::MyLatch) };
+        pgrx::check_for_interrupts!();
+        if INBOX.share().is_woken {
+            return;
+        }
         // SAFETY: as above.
         unsafe { pg_sys::WaitLatch(pg_sys::MyLatch, events as _, -1, pg_sys::PG_WAIT_EXTENSION) };
     }
