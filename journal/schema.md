@@ -54,10 +54,15 @@ and the others were sampled, not all explained. This was before the fixes from t
   share the DDL key, and `TRUNCATE` does not claim it.
 - **`ADD FOREIGN KEY` deadlocked with writers that the fence had already doomed**, and **`VACUUM` lost
   its lock to an applier** while shrinking a file. Both caught by the test that alters busy tables.
+- **Writers of one table could starve every schema change.** Those whose rows depend on the catalogs
+  shared the DDL key. Caught by a `CREATE EXTENSION` under load; they now have a key of their own.
 - Random schema changes through three members (`schema_fuzz.rs`) found a failed
   `CREATE INDEX CONCURRENTLY` leaving its subtransaction open; a fenced sequence stalling a `DROP` for
   10 s at a time, in a cycle that no deadlock check can see; and `ALTER COLUMN TYPE` reading constraints
   with the transaction's snapshot.
+- One run of it hung, and left no evidence. Reading found that a wait for a lock swallows the worker's
+  wake-up, leaving an index invalid, and a test of just that hung before the fix. That it was the same
+  hang is likely, not proven.
 - That test's first rule, "never `08007`", was wrong: a session ended for its temporary view may be in
   mid-commit. It now allows that for such sessions only, and forbids ending any other. The new rule
   caught sessions being ended for an old snapshot, which now get `40001` instead.

@@ -130,6 +130,19 @@ fn an_older_snapshot_is_never_shown_a_table_as_empty() {
 }
 
 #[test]
+fn writers_of_object_names_yield_to_a_schema_change_and_cannot_starve_it() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE names (name regclass); CREATE TABLE t ()");
+    let (earlier, later, changer) = (group.session(1), group.session(3), group.session(2));
+    changer.run("BEGIN; ALTER TABLE t RENAME TO u");
+    earlier.run("INSERT INTO names VALUES ('t')");
+    later.run("BEGIN; INSERT INTO names VALUES ('t')");
+    changer.run("COMMIT");
+    later.fails("COMMIT", "40001");
+    group.assert_identical();
+}
+
+#[test]
 fn of_two_schema_changes_the_second_loses() {
     let group = Group::start(3);
     let (one, other) = (group.synchronized(1), group.synchronized(2));

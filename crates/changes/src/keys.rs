@@ -8,7 +8,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// without locking their table, such as renaming a label of an enum.
 pub const SCHEMA_EPOCH: Key = Key::from_hash(0x9e37_79b9_7f4a_7c14);
 
-/// Exclusive for every schema change; shared by a write set whose values name database objects.
+/// Shared by a write set that depends on the catalogs at large, as when its values name database
+/// objects. A schema change aborts those in flight, but does not lose to earlier ones.
+pub const CATALOG: Key = Key::from_hash(0x1656_67b1_9e37_79f8);
+
+/// Claimed only by schema changes, so that writers cannot starve them.
 pub const DDL: Key = Key::from_hash(0xc2b2_ae3d_27d4_eb4e);
 
 /// The scope of advisory locks. A write set claims those that its session holds.

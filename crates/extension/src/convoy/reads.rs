@@ -29,7 +29,7 @@ static INDEX_SCANS: Local<[pg_sys::ExecProcNodeMtd; 2]> = Local::new([None; 2]);
 pub fn take_checks() -> Vec<Claim> {
     let mut checks = CHECKS.with(std::mem::take);
     // Functions, views and privileges are read too.
-    checks.extend(super::is_running().then_some(Claim::shared(keys::DDL)));
+    checks.extend(super::is_running().then_some(Claim::shared(keys::CATALOG)));
     checks.sort_unstable();
     checks.dedup();
     checks

@@ -169,6 +169,7 @@ pub fn claim_former_names(effects: &Effects) {
 /// For a statement that ran against the schema as of `seen`, and changed it.
 pub fn claim_schema(seen: Position) {
     transaction::claim_from(seen, Claim::exclusive(keys::DDL), SCHEMA);
+    transaction::claim_from(FUTURE, Claim::exclusive(keys::CATALOG), SCHEMA);
 }
 
 pub fn claim_schema_from_snapshot() {
