@@ -64,7 +64,7 @@ impl Share {
     pub fn of(machine: &Machine, index: usize, members: usize) -> Self {
         let cores = machine.cores.len() / members;
         // Appliers, consensus and the clients fill the gaps between statements, and the cores left.
-        let loops = (cores - cores / 4).clamp(1, 8);
+        let loops = (cores * 5 / 6).clamp(1, 8);
         // Pinning pays only while there are cores enough to go round.
         let pinned = if cores >= 2 { &machine.cores[index * loops..][..loops] } else { &[] };
         let each = |bytes: u64| bytes / members as u64 / MIB * MIB;
