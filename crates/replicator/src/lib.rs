@@ -71,6 +71,7 @@ impl Replicator {
         let ledgers = apply::start(shared.clone(), ledger).await?;
         shared.spawn(checkpoint::keep(shared.clone(), ledgers, requests));
         shared.spawn(flow::control(shared.clone()));
+        shared.spawn(flow::watch_reach(shared.clone()));
         shared.spawn(asks::serve(replicator.clone(), asks));
         Ok(replicator)
     }

@@ -4,6 +4,7 @@
 mod fences;
 mod monitor;
 mod pace;
+mod reach;
 #[cfg(test)]
 mod simulation;
 mod trail;
@@ -19,12 +20,14 @@ pub use monitor::{Monitor, Standing};
 use self::fences::FenceWatch;
 use self::monitor::{Gossip, Observation};
 use self::pace::Pace;
+use self::reach::{PING_PERIOD, Probe, Reach};
 use crate::command::Command;
 use crate::shared::{Shared, has_leader};
 use crate::{Failure, advisory};
 
-/// The peer channel that gossip travels on.
+/// The peer channels that gossip and probes travel on.
 const GOSSIP_CHANNEL: u8 = 1;
+const PROBE_CHANNEL: u8 = 2;
 
 /// A lagging member gives its waiting writers this long before it says their outcome is unknown.
 const LAGGING_PATIENCE: Duration = Duration::from_secs(5);
@@ -75,6 +78,51 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
             }
         }
     }
+}
+
+/// Apart from `control`, because a probe must be answered at once and gossip need not be.
+pub async fn watch_reach(shared: Arc<Shared>) -> Result<(), Failure> {
+    let mut probes = shared.peer.listen(PROBE_CHANNEL);
+    let status = shared.peer.status();
+    let mut reach = Reach::default();
+    let send = |to, probe: Probe| shared.peer.tell(to, PROBE_CHANNEL, codec::encode(&probe).into());
+    // An idle leader is not woken, and neither is a follower.
+    let next_ping = || async {
+        let _ = shared.peer.status().wait_for(|it| it.leader == Some(shared.config.member)).await;
+        let _ = shared.applied.subscribe().changed().await;
+        tokio::time::sleep(PING_PERIOD).await;
+    };
+    let mut ping_is_due = pin!(next_ping());
+    loop {
+        tokio::select! {
+            Some((from, bytes)) = probes.recv() => {
+                let Ok(probe) = codec::decode(&bytes) else { continue };
+                let replies = reach.hear(shared.now(), &status.borrow().voters, from, probe);
+                replies.into_iter().for_each(|(to, probe)| send(to, probe));
+            }
+            () = &mut ping_is_due => {
+                ping_is_due.set(next_ping());
+                if status.borrow().leader != Some(shared.config.member) {
+                    continue;
+                }
+                let (ping, successor) = reach.lead(shared.now(), &status.borrow().voters);
+                send(None, ping);
+                if let Some(successor) = successor {
+                    tracing::info!("handing over: member {successor} reaches a majority sooner");
+                    hand_over(&shared, Some(successor));
+                }
+            }
+        }
+    }
+}
+
+fn hand_over(shared: &Arc<Shared>, to: Option<MemberId>) {
+    let peer = shared.peer.clone();
+    shared.spawn(async move {
+        // Tried again while this member still leads.
+        let _ = peer.hand_over(to).await;
+        Ok(())
+    });
 }
 
 struct Control {
@@ -128,16 +176,7 @@ impl Control {
         }
         if lagging && leads && self.handed_over_at.is_none_or(|at| now - at > HAND_OVER_PAUSE) {
             self.handed_over_at = Some(now);
-            self.hand_over(monitor.fittest());
+            hand_over(&shared, monitor.fittest());
         }
-    }
-
-    fn hand_over(&self, to: Option<MemberId>) {
-        let peer = self.shared.peer.clone();
-        self.shared.spawn(async move {
-            // Tried again while this member still leads.
-            let _ = peer.hand_over(to).await;
-            Ok(())
-        });
     }
 }
