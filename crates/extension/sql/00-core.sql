@@ -26,8 +26,12 @@ AS 'interlock', 'interlock_flush' LANGUAGE c;
 CREATE FUNCTION interlock.enlist(relation oid) RETURNS void
 AS 'interlock', 'interlock_enlist' LANGUAGE c STRICT;
 
+CREATE FUNCTION interlock.digest(relation regclass) RETURNS text
+AS 'interlock', 'interlock_digest' LANGUAGE c STRICT;
+
 REVOKE ALL ON FUNCTION
-    interlock.capture, interlock.recover, interlock.apply, interlock.flush, interlock.enlist
+    interlock.capture, interlock.recover, interlock.apply, interlock.flush, interlock.enlist,
+    interlock.digest
 FROM PUBLIC;
 
 -- The position of the caller's snapshot.

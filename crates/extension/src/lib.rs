@@ -8,6 +8,7 @@ mod apply;
 mod backend;
 mod compat;
 mod convoy;
+mod digest;
 mod error;
 mod hooks;
 mod huge_pages;

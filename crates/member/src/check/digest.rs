@@ -41,24 +41,21 @@ impl Examiner {
     pub async fn freeze(&mut self) -> Result<(), Error> {
         self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
         self.tables = self.client.query(TABLES, &[]).await?.iter().map(|row| row.get(0)).collect();
-        // LOCK TABLE would refuse a materialized view.
-        let locks = self.tables.iter().map(|table| format!("SELECT FROM ONLY {table} LIMIT 0;"));
+        // LOCK TABLE would refuse a materialized view, and planning a query would run the owner's
+        // index expressions as a superuser. Parsing one takes the lock.
+        let lock = |table| format!("PREPARE it AS SELECT FROM ONLY {table}; DEALLOCATE it;");
+        let locks = self.tables.iter().map(lock);
         self.client.batch_execute(&locks.collect::<String>()).await?;
         let objects = self.client.query(SCHEMA, &[]).await?;
         self.digests.extend(objects.iter().map(|row| (row.get(0), row.get(1))));
         Ok(())
     }
 
-    /// Reads every row. The sum makes the digest independent of their physical order.
+    /// Reads every row.
     pub async fn finish(mut self) -> Result<Digests, Error> {
         for table in &self.tables {
-            // A cast to text could be the table owner's function, and would run as a superuser.
-            let query = format!(
-                "SELECT count(*) || ' rows, digest ' || to_hex(coalesce(\
-                   sum(hashtextextended(textin(record_out(t.*)) COLLATE \"C\", 0)) \
-                   % 9223372036854775807, 0)::int8) FROM ONLY {table} t"
-            );
-            let digest = self.client.query_one(&query, &[]).await?.get(0);
+            let query = "SELECT interlock.digest($1::text::regclass)";
+            let digest = self.client.query_one(query, &[table]).await?.get(0);
             self.digests.insert(format!("{ROWS_PREFIX}{table}"), digest);
         }
         Ok(self.digests)
