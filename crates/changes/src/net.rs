@@ -17,8 +17,9 @@ pub struct Write {
     pub new: Option<Place>,
 }
 
-/// Joins the writes to one table into at most one for each row, in the order of their places.
-/// A row that was inserted and deleted again leaves nothing.
+/// Joins the writes to one table into at most one for each row, in the order of their last
+/// places, so that applied rows lie as PostgreSQL would have left them. A row that was inserted and
+/// deleted again leaves nothing.
 pub fn net_effects(writes: &mut Vec<Write>) {
     writes.sort_unstable();
     if writes.len() < 2 || writes.iter().all(|write| write.old.is_none()) {
@@ -42,6 +43,7 @@ pub fn net_effects(writes: &mut Vec<Write>) {
     writes.retain(|write| {
         continues_another.next() == Some(false) && write.old.or(write.new).is_some()
     });
+    writes.sort_unstable_by_key(|write| (write.new, write.old));
 }
 
 #[cfg(test)]
@@ -83,8 +85,7 @@ mod tests {
                 .prop_flat_map(|(writes, expected)| (Just(writes).prop_shuffle(), Just(expected)))
         ) {
             net_effects(&mut writes);
-            writes.sort();
-            expected.sort();
+            expected.sort_by_key(|write| (write.new, write.old));
             prop_assert_eq!(writes, expected);
         }
     }
