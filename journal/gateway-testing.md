@@ -19,7 +19,7 @@ It found these. The first four came within 400 conversations a client.
 | `42P05` for a duplicate name hid an error in the text | PostgreSQL parses first | So do we |
 | A wrong code for executing a finished BEGIN's named portal, once in about 60,000 conversations | The gateway keeps no portals | Such a BEGIN goes to a backend |
 
-Two differences remain, and the test steps around them. Describing a statement in a failed block
+Two differences remain, and the test steps around them. Describing the unnamed statement in a failed block
 gets `25P02` if the backend has to prepare it first. A changed result type may be refused before the
 ParameterDescription instead of after it.
 

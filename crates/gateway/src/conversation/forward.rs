@@ -62,6 +62,17 @@ impl Conversation {
                     self.prepare(statement);
                 }
             }
+            // PostgreSQL describes these even in a failed block, or once their table is gone, when
+            // they could not be prepared again. An empty statement gets the same description.
+            Request::Describe(Target::Statement(name))
+                if self.statements.types_if_rowless(name).is_some() =>
+            {
+                let types = &self.statements.types_if_rowless(name).expect("just seen");
+                let slot = self.new_slot();
+                self.send(Request::Parse { name: slot.name(), text: b"", types }, Reply::Reload);
+                self.send(Request::Describe(Target::Statement(slot.name())), Reply::Describe);
+                self.backend().unwanted.push(slot);
+            }
             Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name)) => {
                 match self.resolve(name) {
                     Resolved::Slot(slot) => self.use_statement(slot.name(), message, now),

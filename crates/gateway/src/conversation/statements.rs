@@ -46,6 +46,7 @@ pub struct Form {
     pub digest: Digest,
     /// Whether the text has a literal, whose value may depend on the session's settings.
     pub has_literal: bool,
+    pub returns_rows: bool,
 }
 
 impl Statement {
@@ -61,7 +62,7 @@ impl Statement {
         let salt = if sql::may_read_the_clock(&self.text) { unique } else { 0 };
         let digest = digest_of(&[&salt.to_le_bytes(), &shape, &self.text, b"\0", types]);
         let has_literal = self.text.iter().any(|&byte| byte == b'\'' || !byte.is_ascii());
-        Form { types: types.into(), shape, digest, has_literal }
+        Form { types: types.into(), shape, digest, has_literal, returns_rows: !columns.is_empty() }
     }
 
     fn bytes(&self) -> usize {
@@ -99,6 +100,13 @@ struct Change {
 impl Statements {
     pub fn get(&self, name: &[u8]) -> Option<&Rc<Statement>> {
         self.by_name.get(name)
+    }
+
+    /// The parameter types of a statement that is known to return no rows, which is all that there
+    /// is to say about it.
+    pub fn types_if_rowless(&self, name: &[u8]) -> Option<Box<[u8]>> {
+        let form = self.get(name)?.form.get()?;
+        (!form.returns_rows).then(|| form.types.clone())
     }
 
     pub fn is_full(&self) -> bool {
