@@ -8,6 +8,7 @@ use std::ptr;
 use pgrx::pg_sys::{self, Oid};
 
 use crate::backend::Local;
+use crate::compat;
 use crate::error::refuse;
 
 /// `pg_depend`, and its index on the referenced object.
@@ -82,8 +83,8 @@ pub fn before_hand_off() {
     };
     // Asked first, because emptying a table on commit takes a strong lock too.
     let altered = relations().any(|id| is_locked(id, pg_sys::ShareUpdateExclusiveLock));
-    let written: Vec<_> =
-        relations().filter(|&id| is_locked(id, pg_sys::RowExclusiveLock)).collect();
+    // Not the lock, which parsing takes too, as does a statement that finds no row.
+    let written: Vec<_> = relations().filter(|&id| compat::has_written(id)).collect();
     let after = census_after_commit();
     let same = after.objects.len() == before.len() && !after.any_new;
     if altered || REDEFINED.get() || !same || written.into_iter().any(keeps_rows) {
