@@ -127,7 +127,12 @@ unsafe fn describe(utility: &Utility) -> Statement {
         if tag == CommandTag::CMDTAG_COMMIT {
             statement.rest_at = rest_at(utility);
             statement.chain = (*utility.node().cast::<pg_sys::TransactionStmt>()).chain.then_some(
-                if pg_sys::XactReadOnly { "BEGIN READ ONLY" } else { "BEGIN READ WRITE" },
+                match (pg_sys::XactReadOnly, pg_sys::XactDeferrable) {
+                    (false, false) => "BEGIN READ WRITE, NOT DEFERRABLE",
+                    (false, true) => "BEGIN READ WRITE, DEFERRABLE",
+                    (true, false) => "BEGIN READ ONLY, NOT DEFERRABLE",
+                    (true, true) => "BEGIN READ ONLY, DEFERRABLE",
+                },
             );
         }
         statement
