@@ -82,6 +82,11 @@ pub fn canceled() -> Diagnostic {
     Diagnostic::new("57014", "canceling statement due to user request")
 }
 
+pub fn index_left_building() -> Diagnostic {
+    Diagnostic::new("57014", "canceling the wait for the index, to let another transaction go on")
+        .hint("The index exists, and becomes valid in the background. Do not create it again.")
+}
+
 pub fn in_failed_block() -> Diagnostic {
     let message = "current transaction is aborted, commands ignored until end of transaction block";
     Diagnostic::new("25P02", message)

@@ -20,6 +20,8 @@ pub enum Report<'a> {
     /// The client deallocated a statement that SQL did not prepare, so the gateway may know it;
     /// or, with no name, all statements, the gateway's on this backend included.
     Deallocate(Option<&'a str>),
+    /// The running statement has committed an index to the log, which no rollback takes back.
+    IndexLogged,
     /// An applier is about to wait for the transaction that backend `pid` was running at
     /// `seen_at_nanos` on `CLOCK_MONOTONIC`.
     Blocked { pid: i32, seen_at_nanos: u64, table: Option<&'a str> },

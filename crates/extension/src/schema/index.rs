@@ -8,6 +8,7 @@ use std::ffi::{c_char, c_void};
 
 use interlock_changes::schema::Schema;
 use interlock_changes::{Change, keys};
+use interlock_link::Report;
 use interlock_writeset::{Claim, Verdict, WriteSet};
 use pgrx::pg_sys::{self, AlterTableType, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
@@ -16,12 +17,12 @@ use super::catalog::{self, Class, null, resolve};
 use super::naming::Naming;
 use super::subtransaction::Subtransaction;
 use super::targets::Targets;
-use super::tree::Tree;
+use super::tree::{Tree, each};
 use super::{alter_table, claims, statement, temporary, worker};
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
 use crate::table::Table;
-use crate::{compat, transaction};
+use crate::{compat, session, transaction};
 
 /// A unique index is built the ordinary way: uniqueness is certified against a complete index.
 pub fn is_built_in_background(tree: Tree) -> bool {
@@ -29,6 +30,38 @@ pub fn is_built_in_background(tree: Tree) -> bool {
         let table = || resolve(Tree::of(index.relation)).and_then(Class::of);
         index.concurrent && !index.unique && table().is_some_and(|table| table.is_replicated())
     })
+}
+
+/// Where `CONCURRENTLY` is ignored, it is still an error wherever PostgreSQL makes it one.
+pub fn check_concurrently(utility: &Utility) {
+    let tree = Tree(utility.node());
+    let detaches = alter_table::of_kind(tree, AlterTableType::AT_DetachPartition);
+    let mut detaches = detaches.iter().filter_map(|it| Tree(it.def).get::<pg_sys::PartitionCmd>());
+    let is_on = |kind| {
+        let mut targets = Targets::of(tree).relations.into_iter().filter_map(Class::of);
+        targets.any(|it| it.is(kind) && !it.is_temporary())
+    };
+    let (command, is_impossible) = match (tree.get::<pg_sys::IndexStmt>(), tree.get()) {
+        (Some(create), _) if create.concurrent => {
+            (c"CREATE INDEX CONCURRENTLY", is_on(pg_sys::RELKIND_PARTITIONED_TABLE))
+        }
+        (_, Some(&pg_sys::DropStmt { concurrent: true, objects, behavior, .. })) => {
+            let is_single = each(objects).count() == 1;
+            let cascades = behavior == pg_sys::DropBehavior::DROP_CASCADE;
+            let is_impossible = !is_single || cascades || is_on(pg_sys::RELKIND_PARTITIONED_INDEX);
+            (c"DROP INDEX CONCURRENTLY", is_impossible)
+        }
+        _ if detaches.any(|it| it.concurrent) => (c"ALTER TABLE ... DETACH CONCURRENTLY", false),
+        _ => return,
+    };
+    // SAFETY: it only raises an error or returns.
+    unsafe { pg_sys::PreventInTransactionBlock(utility.is_top_level(), command.as_ptr()) };
+    if is_impossible {
+        refuse(
+            format!("cannot run this form of {}", command.to_string_lossy()),
+            "It takes one index, without CASCADE, on a table that is not partitioned.",
+        );
+    }
 }
 
 pub fn create_concurrently(utility: &Utility) {
@@ -62,12 +95,19 @@ pub fn create_concurrently(utility: &Utility) {
     let late_claims = [keys::DDL, table.key()].map(|key| (seen, Claim::exclusive(key))).into();
     let (snapshot, fence) = (seen, transaction::fence());
     let set = WriteSet { snapshot, late_claims, fence, alone: true, ..WriteSet::default() };
+    // A pre-emption must not get in between the commit and the report, or the gateway would run
+    // the statement again.
+    // SAFETY: a plain global, which an error resets.
+    unsafe { pg_sys::QueryCancelHoldoffCount += 1 };
     if claims::commit_apart(&change, set) != Verdict::Commit {
         fail(
             PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
             "could not serialize access due to a concurrent change on another member",
         );
     }
+    session::tell_gateway(&Report::IndexLogged);
+    // SAFETY: raised above.
+    unsafe { pg_sys::QueryCancelHoldoffCount -= 1 };
     claims::settled_position();
     if let Some(index) = catalog::find(&index) {
         transaction::excused(|| finish(index));

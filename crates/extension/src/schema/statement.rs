@@ -48,6 +48,7 @@ static DEFINING: Local<bool> = Local::new(false);
 pub fn define(utility: &Utility) {
     let original = Tree(utility.node());
     refuse_if_nested(original);
+    index::check_concurrently(utility);
     roles::refuse_escalation(original);
     event_triggers::refuse_firing_on_replicas(original);
     let source = source_text(utility);

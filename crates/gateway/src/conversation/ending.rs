@@ -287,9 +287,14 @@ impl Conversation {
     }
 
     fn conclude(&mut self) {
-        let Phase::Unwinding(ending) = std::mem::replace(&mut self.phase, Phase::Serving) else {
+        let Phase::Unwinding(mut ending) = std::mem::replace(&mut self.phase, Phase::Serving)
+        else {
             unreachable!("only an unwinding concludes");
         };
+        if let (Ending::Abort(abort), true) = (&mut *ending, self.running().index_logged) {
+            // 40001 would say that nothing happened, and invite a second index.
+            abort.error = errors::index_left_building();
+        }
         let (closing, parameters) = (self.running().closing, self.backend().parameters.clone());
         (self.transaction, self.interrupt) = (Transaction::None, false);
         match *ending {

@@ -144,6 +144,8 @@ struct Running {
     unflushed: bool,
     /// Nothing more is sent until all that was sent has been answered.
     stalled: bool,
+    /// It is a CREATE INDEX CONCURRENTLY that has taken effect, and only waits for the build.
+    index_logged: bool,
     /// The client has been sent an error since the last ReadyForQuery.
     errored: bool,
 }

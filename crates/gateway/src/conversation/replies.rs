@@ -147,6 +147,10 @@ impl Conversation {
                 self.show();
             }
             Report::Abandoned(tables) => self.abandoned = Some(tables),
+            Report::IndexLogged => {
+                self.running().index_logged = true;
+                self.show();
+            }
             Report::Blocked { .. } => {}
         }
         Ok(())
