@@ -4,6 +4,7 @@ mod advisory_locks;
 mod applications;
 mod bench;
 mod command_line;
+mod compatibility;
 mod conflicts;
 mod constraints;
 mod failover;
