@@ -117,7 +117,7 @@ impl<'a> Clerk<'a> {
                 Ok(counted_from) => {
                     self.railway.ledger.lock().acknowledged.add(committing.unwrap_or_default());
                     self.commits += 1;
-                    self.meter.0.lock().record_commit(self.member);
+                    self.meter.0.lock().record_commit(self.member, start);
                     break counted_from.unwrap_or(arrival);
                 }
                 Err(Failure::Conflict) => {

@@ -37,6 +37,8 @@ pub struct StreamReport {
     pub clients: usize,
     pub offered_per_s: Option<f64>,
     pub total: Figures,
+    /// For each tenth of a second of the run.
+    pub commits_by_tenth: Vec<u64>,
     pub commits_by_member: Vec<u64>,
     /// The fewest and the most, which show whether any client was starved.
     pub commits_by_client: Option<(u64, u64)>,
@@ -135,6 +137,7 @@ impl StreamReport {
             clients: stream.clients,
             offered_per_s: stream.rate,
             total: Figures::of(recording, &(0..seconds))?,
+            commits_by_tenth: readings.commits_by_tenth.clone(),
             commits_by_member: (0..members).map(by_member).collect(),
             commits_by_client: by_client.clone().min().zip(by_client.max()),
             unexpected_errors: readings.errors.clone(),

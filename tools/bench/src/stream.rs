@@ -86,14 +86,19 @@ pub struct Readings {
     /// Taken, and so emptied, once a second.
     pub tally: Tally,
     last_commit: Option<Instant>,
+    /// Shows stop-and-go that a whole second would hide.
+    pub commits_by_tenth: Vec<u64>,
     pub commits_by_member: BTreeMap<usize, u64>,
     pub commits_by_client: Vec<u64>,
     pub errors: BTreeMap<String, u64>,
 }
 
 impl Readings {
-    pub fn record_commit(&mut self, member: usize) {
+    pub fn record_commit(&mut self, member: usize, start: Instant) {
         let now = Instant::now();
+        let tenth = ((now - start).as_millis() / 100) as usize;
+        self.commits_by_tenth.resize(self.commits_by_tenth.len().max(tenth + 1), 0);
+        self.commits_by_tenth[tenth] += 1;
         let gap = now - self.last_commit.replace(now).unwrap_or(now);
         self.tally.gap_max = self.tally.gap_max.max(gap);
         self.tally.commits += 1;
