@@ -11,6 +11,7 @@ use interlock_dev::{DevGroup, Plan, Setting, Site};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::audit::{audit, audit_logs};
+use crate::password::set_stretching;
 use crate::railway::{Railway, SEATS_PER_SERVICE};
 use crate::report::{Figures, Report, grouped};
 use crate::scenario::{Pace, Scenario, Shape};
@@ -21,6 +22,9 @@ const PEAK_SECONDS: u64 = 4;
 
 /// Descriptors kept back from clients, for the observer, the audit and the small streams.
 const SPARE_FILES: u64 = 500;
+
+/// From this many clients on, stretching their passwords would take the driver seconds.
+const CROWD_CLIENTS: usize = 2_000;
 
 const GROUPS_LOADED_AT_ONCE: usize = 8;
 
@@ -146,8 +150,15 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
             .map_or("as fast as they can".into(), |r| format!("{}/s", grouped(r as u64)));
         eprintln!("{} clients send {}, {pace}", grouped(stream.clients as u64), stream.name);
     }
+    let is_crowd = !groups.is_empty() && streams.iter().any(|it| it.clients >= CROWD_CLIENTS);
+    let stretch = |is_stretched| {
+        let mut railways = railways.iter().filter(|_| is_crowd);
+        railways.try_for_each(|railway| runtime.block_on(set_stretching(railway, is_stretched)))
+    };
+    stretch(false)?;
     let recording =
         run::run(&railways, groups, streams, |stage| scenario.act(stage, groups, shape))?;
+    stretch(true)?;
     eprintln!("Auditing");
     let mut findings = runtime.block_on(audit(&railways))?;
     findings.extend(audit_logs(groups));

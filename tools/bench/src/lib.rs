@@ -12,6 +12,7 @@ mod clerk;
 pub mod cli;
 mod faults;
 mod observer;
+mod password;
 mod railway;
 mod report;
 mod run;
