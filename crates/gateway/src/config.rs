@@ -66,7 +66,7 @@ impl Default for Limits {
             clients_max: 25_000,
             logins_max: 16_384,
             login_time_max: Duration::from_secs(10),
-            queue_wait_max: Duration::from_millis(500),
+            queue_wait_max: Duration::from_millis(50),
             queue_spared: 512,
             message_bytes_max: 256 << 20,
         }

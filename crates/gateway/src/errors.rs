@@ -52,7 +52,7 @@ pub fn evicted() -> Diagnostic {
 
 pub fn overloaded() -> Diagnostic {
     Diagnostic::new("53000", "could not start the transaction because this member is overloaded")
-        .detail("It waited in the queue up to its deadline. Nothing of it has run.")
+        .detail("Too many are waiting already. Nothing of it has run.")
         .hint("Retry after a pause.")
 }
 

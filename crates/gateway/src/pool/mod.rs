@@ -4,12 +4,19 @@
 //! many short statements are running. A backend that waits for its client, for a lock or on a long
 //! statement takes no room, so the pool grows past those, up to its limit. At the limit, those
 //! that stall others are evicted. Times are read from any one monotonic clock.
+//!
+//! A short queue is served in order and never shed. Past that length the oldest are shed, and the
+//! newest are served, so that what gets through an overload does so without waiting.
+
+mod door;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use slab::Slab;
 
+use self::door::Door;
+pub use self::door::Entry;
 use crate::PoolStats;
 
 /// A statement that has run this long is waiting for something, or is long enough for the kernel
@@ -30,6 +37,12 @@ const STARVED_AFTER: Duration = Duration::from_millis(100);
 /// If a full pool has admitted nobody for this long, its youngest transaction is evicted whatever
 /// it is doing. It has the least to lose.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
+
+/// The newest is served first for this long after anyone was shed.
+const SHEDDING_MEMORY: Duration = Duration::from_millis(100);
+
+/// When few are shed the oldest move up slowly, so after this long they are overtaken no more.
+const OVERTAKEN_MAX: Duration = Duration::from_millis(500);
 
 /// A backend unused for this long is closed, unless it is the last.
 const IDLE_MAX: Duration = Duration::from_secs(30);
@@ -116,6 +129,7 @@ struct Lease<C> {
 
 /// `B` is a backend, closed by dropping it, and `C` is a way to reach a client.
 pub struct Pool<B, C> {
+    pub door: Door,
     limits: PoolLimits,
     /// The most recently used is last, and is taken first while its caches are warm.
     idle: Vec<Idle<B>>,
@@ -128,11 +142,13 @@ pub struct Pool<B, C> {
     pinned: usize,
     committing: usize,
     last_progress: Duration,
+    shedding_until: Duration,
 }
 
 impl<B, C: Clone> Pool<B, C> {
     pub fn new(limits: PoolLimits) -> Self {
         Self {
+            door: Door::default(),
             limits,
             idle: Vec::new(),
             leases: Slab::new(),
@@ -143,6 +159,7 @@ impl<B, C: Clone> Pool<B, C> {
             pinned: 0,
             committing: 0,
             last_progress: Duration::ZERO,
+            shedding_until: Duration::ZERO,
         }
     }
 
@@ -167,12 +184,13 @@ impl<B, C: Clone> Pool<B, C> {
         self.queue.remove(&ticket);
     }
 
-    /// Admits the head of the queue if there is room. Call it after every change.
+    /// Admits the next in the queue if there is room. Call it after every change.
     pub fn next_grant(&mut self, now: Duration) -> Option<(C, Grant<B>)> {
-        if !self.has_room_for(self.queue.first_key_value()?.1.role) {
+        let (&ticket, waiter) = self.next_in_queue(now)?;
+        if !self.has_room_for(waiter.role) {
             return None;
         }
-        let (_, Waiter { role, client, .. }) = self.queue.pop_first()?;
+        let Waiter { role, client, .. } = self.queue.remove(&ticket)?;
         Some((client.clone(), self.grant(role, client, now)))
     }
 
@@ -239,10 +257,9 @@ impl<B, C: Clone> Pool<B, C> {
                 orders.push((lease.client.clone(), Order::Linger));
             }
         }
-        while self.queue.len() > self.limits.queue_spared
-            && self.longest_wait(now) >= self.limits.queue_wait_max
-        {
-            orders.extend(self.queue.pop_first().map(|(_, waiter)| (waiter.client, Order::Shed)));
+        orders.extend(std::iter::from_fn(|| self.shed(now)).map(|client| (client, Order::Shed)));
+        if self.queue.len() > self.limits.queue_spared / 2 {
+            self.door.hold(now);
         }
         if let Some(victim) = self.victim(now) {
             self.leases[victim].evicted = true;
@@ -262,6 +279,27 @@ impl<B, C: Clone> Pool<B, C> {
             queued: self.queue.len() as u64,
             committing: self.committing as u64,
         }
+    }
+
+    /// While some are being shed, the waiting is left to them, and the newest is served.
+    fn next_in_queue(&self, now: Duration) -> Option<(&Ticket, &Waiter<C>)> {
+        let first @ (Ticket(purpose, _), _) = self.queue.first_key_value()?;
+        let newest_first = now < self.shedding_until
+            && *purpose == Purpose::Transaction
+            && self.longest_wait(now) < OVERTAKEN_MAX;
+        if newest_first { self.queue.last_key_value() } else { Some(first) }
+    }
+
+    /// The oldest transaction, if it is past its deadline in a crowd.
+    fn shed(&mut self, now: Duration) -> Option<C> {
+        let (&ticket, oldest) = self.queue.range(Ticket(Purpose::Transaction, 0)..).next()?;
+        if self.queue.len() <= self.limits.queue_spared
+            || now.saturating_sub(oldest.since) < self.limits.queue_wait_max
+        {
+            return None;
+        }
+        self.shedding_until = now + SHEDDING_MEMORY;
+        self.queue.remove(&ticket).map(|waiter| waiter.client)
     }
 
     fn has_room_for(&self, role: RoleKey) -> bool {

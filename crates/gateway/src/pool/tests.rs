@@ -78,6 +78,52 @@ fn a_long_queue_is_shed_by_age_and_a_short_one_never() {
     assert_eq!(pool.tick(ms(60_000)), []);
 }
 
+/// A pool with no room until `end_commit`, and these clients in its queue since time zero.
+fn crowded(clients: std::ops::RangeInclusive<u32>) -> TestPool {
+    let mut pool = pool(10);
+    pool.limits.queue_wait_max = ms(50);
+    pool.begin_commit();
+    pool.begin_commit();
+    clients.for_each(|client| assert!(pool.request(1, Transaction, client, ms(0)).is_err()));
+    pool
+}
+
+#[test]
+fn the_newest_goes_first_only_while_others_are_shed() {
+    for (shed_at, served_at, first) in [(50, 60, 3), (50, 150, 2), (490, 500, 2)] {
+        let mut pool = crowded(1..=3);
+        assert_eq!(pool.tick(ms(shed_at)), [(1, Order::Shed)]);
+        pool.end_commit();
+        assert_eq!(admitted(&mut pool, ms(served_at)), Some(first));
+    }
+}
+
+#[test]
+fn a_login_is_neither_shed_nor_overtaken() {
+    let mut pool = crowded(1..=2);
+    assert!(pool.request(1, Login, 3, ms(0)).is_err());
+    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
+    pool.end_commit();
+    assert_eq!(admitted(&mut pool, ms(50)), Some(3));
+}
+
+#[test]
+fn the_door_narrows_when_a_shed_client_walks_out_and_opens_when_the_queue_is_short() {
+    let mut pool = crowded(1..=3);
+    pool.tick(ms(50));
+    assert_eq!(pool.door.knock(ms(50)), Entry::Now, "shedding alone keeps nobody out");
+
+    pool.door.narrow(ms(60));
+    (1..=10).for_each(|step| drop(pool.tick(ms(500 * step))));
+    let entries = [(); 11].map(|()| pool.door.knock(ms(5_000)));
+    assert_eq!(entries[9..], [Entry::After(ms(900)), Entry::RefusedAfter(ms(1_000))]);
+
+    pool.end_commit();
+    while admitted(&mut pool, ms(5_000)).is_some() {}
+    pool.tick(ms(5_500));
+    assert_eq!(pool.door.knock(ms(6_000)), Entry::Now);
+}
+
 #[test]
 fn an_idle_transaction_is_evicted_only_for_someone_who_waits() {
     let mut pool = pool(3);

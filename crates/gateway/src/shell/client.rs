@@ -27,6 +27,9 @@ use crate::{Cause, Stage, errors};
 /// How long a client that is being closed may take to read its last bytes.
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(2);
 
+/// A client that hangs up this soon after 53000 is taken to be reconnecting because of it.
+const WALK_OUT_TIME_MAX: Duration = Duration::from_secs(1);
+
 pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
     let limits = &home.shared.config.limits;
     let Some(logging_in) = Counted::under(limits.logins_max, &home.shared.logging_in) else {
@@ -49,6 +52,9 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
     );
     let mut client = Client::new(&seat, &attachment, Some(stream), conversation);
     client.run(&role).await;
+    if client.shed_at.is_some_and(|at| now() - at < WALK_OUT_TIME_MAX) {
+        home.pool.borrow_mut().door.narrow(now());
+    }
     if let Some(lease) = client.lease.take() {
         lease.socket.interrupt();
     }
@@ -68,6 +74,7 @@ pub(super) struct Client<'a> {
     writing: bool,
     /// TLS may be holding on to bytes that it took.
     unflushed: bool,
+    shed_at: Option<Duration>,
 }
 
 impl<'a> Client<'a> {
@@ -88,6 +95,7 @@ impl<'a> Client<'a> {
             reading: true,
             writing: true,
             unflushed: false,
+            shed_at: None,
         }
     }
 
@@ -125,6 +133,7 @@ impl<'a> Client<'a> {
                     match self.during(Need::Backend, pin!(Lease::take(seat, role, purpose))).await {
                         Some(Ok(leased)) => self.lease(leased),
                         Some(Err(Refusal::Shed)) => {
+                            self.shed_at = Some(now());
                             self.conversation.refuse(Some(Cause::Shed), |_| errors::overloaded());
                         }
                         Some(Err(Refusal::Failed(error))) => self.conversation.close(Some(&error)),

@@ -23,7 +23,7 @@ use super::roles::{Account, Role};
 use super::{Attachment, Counted, Shared, now};
 use crate::conversation::{ADOPT_OID, Drain, OPEN_SESSION_OID, Parameters};
 use crate::errors;
-use crate::pool::{Purpose, RoleKey};
+use crate::pool::{Entry, Purpose, RoleKey};
 
 /// Several times what an honest SCRAM message takes.
 const SASL_BYTES_MAX: usize = 1024;
@@ -189,6 +189,7 @@ async fn admit<'a>(
     let may_be_local = mentions(startup, "local");
     let attachment = shared.attachment.read().clone().ok_or_else(|| not_now("starting up"))?;
     check_standing(shared, &attachment, may_be_local)?;
+    pass_door(&seat.home).await?;
 
     let account = attachment.roles.look_up(&user).await.ok_or_else(|| not_now("starting up"))?;
     let role = authenticate(stream, &user, &account, out).await?;
@@ -207,6 +208,17 @@ async fn admit<'a>(
         opened.parameters.set(b"default_transaction_read_only", b"on");
     }
     Ok((attachment, role, opened, (place, role_place)))
+}
+
+async fn pass_door(home: &EventLoop) -> Result<(), Failure> {
+    let entry = home.pool.borrow_mut().door.knock(now());
+    if let Entry::After(wait) | Entry::RefusedAfter(wait) = entry {
+        tokio::time::sleep(wait).await;
+    }
+    match entry {
+        Entry::Now | Entry::After(_) => Ok(()),
+        Entry::RefusedAfter(_) => Err(Failure::Refused(errors::overloaded())),
+    }
 }
 
 fn mentions(startup: &Startup, word: &str) -> bool {
