@@ -47,7 +47,8 @@ pub struct Limits {
     pub logins_max: usize,
     /// How long a connection may take to log in before it is closed.
     pub login_time_max: Duration,
-    /// A transaction that has queued this long gets 53000, unless the queue is short.
+    /// A transaction that has queued this long gets 53000, unless the queue is short. While
+    /// that goes on, others get it much sooner.
     pub queue_wait_max: Duration,
     /// A queue of up to this many, over all loops, is busy clients and not overload. Nobody in it
     /// is shed, however long they wait.
@@ -66,7 +67,7 @@ impl Default for Limits {
             clients_max: 25_000,
             logins_max: 16_384,
             login_time_max: Duration::from_secs(10),
-            queue_wait_max: Duration::from_millis(50),
+            queue_wait_max: Duration::from_millis(500),
             queue_spared: 512,
             message_bytes_max: 256 << 20,
         }

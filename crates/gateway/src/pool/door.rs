@@ -36,13 +36,17 @@ impl Door {
 
     /// Those who are inside are enough to keep the loop busy.
     pub fn hold(&mut self, now: Duration) {
-        if now < self.narrow_until {
+        if self.is_narrow(now) {
             self.narrow(now);
         }
     }
 
+    pub fn is_narrow(&self, now: Duration) -> bool {
+        now < self.narrow_until
+    }
+
     pub fn knock(&mut self, now: Duration) -> Entry {
-        if now >= self.narrow_until {
+        if !self.is_narrow(now) {
             return Entry::Now;
         }
         let wait = self.next_turn.saturating_sub(now);

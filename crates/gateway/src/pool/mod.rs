@@ -9,6 +9,7 @@
 //! newest are served, so that what gets through an overload does so without waiting.
 
 mod door;
+mod shedding;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +18,8 @@ use slab::Slab;
 
 use self::door::Door;
 pub use self::door::Entry;
+pub use self::shedding::HEAD_COUNT_PERIOD;
+use self::shedding::Shedding;
 use crate::PoolStats;
 
 /// A statement that has run this long is waiting for something, or is long enough for the kernel
@@ -37,12 +40,6 @@ const STARVED_AFTER: Duration = Duration::from_millis(100);
 /// If a full pool has admitted nobody for this long, its youngest transaction is evicted whatever
 /// it is doing. It has the least to lose.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
-
-/// The newest is served first for this long after anyone was shed.
-const SHEDDING_MEMORY: Duration = Duration::from_millis(100);
-
-/// When few are shed the oldest move up slowly, so after this long they are overtaken no more.
-const OVERTAKEN_MAX: Duration = Duration::from_millis(500);
 
 /// A backend unused for this long is closed, unless it is the last.
 const IDLE_MAX: Duration = Duration::from_secs(30);
@@ -130,6 +127,7 @@ struct Lease<C> {
 /// `B` is a backend, closed by dropping it, and `C` is a way to reach a client.
 pub struct Pool<B, C> {
     pub door: Door,
+    pub shedding: Shedding,
     limits: PoolLimits,
     /// The most recently used is last, and is taken first while its caches are warm.
     idle: Vec<Idle<B>>,
@@ -142,13 +140,13 @@ pub struct Pool<B, C> {
     pinned: usize,
     committing: usize,
     last_progress: Duration,
-    shedding_until: Duration,
 }
 
 impl<B, C: Clone> Pool<B, C> {
     pub fn new(limits: PoolLimits) -> Self {
         Self {
             door: Door::default(),
+            shedding: Shedding::new(limits.queue_wait_max, limits.queue_spared),
             limits,
             idle: Vec::new(),
             leases: Slab::new(),
@@ -159,7 +157,6 @@ impl<B, C: Clone> Pool<B, C> {
             pinned: 0,
             committing: 0,
             last_progress: Duration::ZERO,
-            shedding_until: Duration::ZERO,
         }
     }
 
@@ -281,24 +278,22 @@ impl<B, C: Clone> Pool<B, C> {
         }
     }
 
-    /// While some are being shed, the waiting is left to them, and the newest is served.
     fn next_in_queue(&self, now: Duration) -> Option<(&Ticket, &Waiter<C>)> {
         let first @ (Ticket(purpose, _), _) = self.queue.first_key_value()?;
-        let newest_first = now < self.shedding_until
-            && *purpose == Purpose::Transaction
-            && self.longest_wait(now) < OVERTAKEN_MAX;
+        let newest_first = *purpose == Purpose::Transaction
+            && self.shedding.serves_newest(self.longest_wait(now), now);
         if newest_first { self.queue.last_key_value() } else { Some(first) }
     }
 
     /// The oldest transaction, if it is past its deadline in a crowd.
     fn shed(&mut self, now: Duration) -> Option<C> {
         let (&ticket, oldest) = self.queue.range(Ticket(Purpose::Transaction, 0)..).next()?;
-        if self.queue.len() <= self.limits.queue_spared
-            || now.saturating_sub(oldest.since) < self.limits.queue_wait_max
-        {
+        // Clients that reconnect when shed are dear to refuse, so as few of them as possible are.
+        let is_crowd = self.queue.len() > self.limits.queue_spared
+            || self.shedding.is_mobbed(now) && !self.door.is_narrow(now);
+        if !is_crowd || !self.shedding.sheds(now.saturating_sub(oldest.since), now) {
             return None;
         }
-        self.shedding_until = now + SHEDDING_MEMORY;
         self.queue.remove(&ticket).map(|waiter| waiter.client)
     }
 
@@ -329,6 +324,7 @@ impl<B, C: Clone> Pool<B, C> {
         }));
         let activity = if backend.is_some() { Activity::Executing } else { Activity::Connecting };
         self.set_activity(lease, activity, now);
+        self.shedding.count_grant();
         self.last_progress = now;
         Grant { lease, backend }
     }

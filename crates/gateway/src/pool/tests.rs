@@ -1,3 +1,6 @@
+use std::collections::VecDeque;
+use std::ops::Range;
+
 use super::Purpose::{Login, Transaction};
 use super::*;
 
@@ -81,7 +84,7 @@ fn a_long_queue_is_shed_by_age_and_a_short_one_never() {
 /// A pool with no room until `end_commit`, and these clients in its queue since time zero.
 fn crowded(clients: std::ops::RangeInclusive<u32>) -> TestPool {
     let mut pool = pool(10);
-    pool.limits.queue_wait_max = ms(50);
+    pool.shedding = Shedding::new(ms(50), 2);
     pool.begin_commit();
     pool.begin_commit();
     clients.for_each(|client| assert!(pool.request(1, Transaction, client, ms(0)).is_err()));
@@ -90,12 +93,73 @@ fn crowded(clients: std::ops::RangeInclusive<u32>) -> TestPool {
 
 #[test]
 fn the_newest_goes_first_only_while_others_are_shed() {
-    for (shed_at, served_at, first) in [(50, 60, 3), (50, 150, 2), (490, 500, 2)] {
+    for (shed_at, served_at, first) in [(50, 60, 3), (50, 150, 2), (90, 100, 2)] {
         let mut pool = crowded(1..=3);
         assert_eq!(pool.tick(ms(shed_at)), [(1, Order::Shed)]);
         pool.end_commit();
         assert_eq!(admitted(&mut pool, ms(served_at)), Some(first));
     }
+}
+
+/// Offers `per_ms` transactions a millisecond to a loop that serves one, from `clients` that each
+/// send one at a time. Returns the waits of the served and of the shed.
+fn offer(pool: &mut TestPool, clients: u32, per_ms: usize, time: Range<u64>) -> [Vec<Duration>; 2] {
+    let (mut served, mut shed, mut counted) = (Vec::new(), Vec::new(), BTreeMap::new());
+    let mut waiting: BTreeMap<_, _> = pool.queue.values().map(|it| (it.client, it.since)).collect();
+    let mut free: VecDeque<_> = (0..clients).filter(|it| !waiting.contains_key(it)).collect();
+    for now in time.map(ms) {
+        for client in free.drain(..per_ms.min(free.len())) {
+            assert!(pool.request(1, Transaction, client, now).is_err());
+            waiting.insert(client, now);
+        }
+        pool.end_commit();
+        let granted = pool.next_grant(now);
+        pool.begin_commit();
+        let mut answer = |client, waits: &mut Vec<_>| {
+            waits.push(now - waiting.remove(&client).unwrap());
+            free.extend((client < clients).then_some(client));
+        };
+        if let Some((client, grant)) = granted {
+            pool.release(grant.lease, Some("backend"), now);
+            answer(client, &mut served);
+        }
+        for (client, _) in pool.tick(now) {
+            answer(client, &mut shed);
+            if counted.get(&client).is_none_or(|&at| now - at >= HEAD_COUNT_PERIOD) {
+                counted.insert(client, now);
+                pool.shedding.count_head(now);
+            }
+        }
+    }
+    [served, shed]
+}
+
+fn busy_loop() -> TestPool {
+    let mut pool = Pool::new(PoolLimits { queue_spared: 200, ..pool(10).limits });
+    pool.begin_commit();
+    pool.begin_commit();
+    pool
+}
+
+#[test]
+fn in_an_overload_all_are_answered_at_once_and_afterwards_busy_clients_only_queue() {
+    let mut pool = busy_loop();
+    offer(&mut pool, 3_000, 3, 0..2_000);
+    let [served, shed] = offer(&mut pool, 3_000, 3, 2_000..5_000);
+    assert_eq!(served.len(), 3_000);
+    assert!(served.iter().chain(&shed).all(|&wait| wait <= ms(5)));
+
+    offer(&mut pool, 200, 200, 5_000..7_000);
+    let [served, shed] = offer(&mut pool, 200, 200, 7_000..9_000);
+    assert_eq!((served.len(), shed.len()), (2_000, 0));
+    assert!(served.iter().all(|&wait| wait <= ms(200)));
+}
+
+#[test]
+fn clients_that_retry_at_once_cannot_keep_the_loop_refusing() {
+    let mut pool = busy_loop();
+    let [served, shed] = offer(&mut pool, 1_000, 1_000, 0..5_000);
+    assert!(shed.len() <= 6 * served.len(), "{} refusals", shed.len());
 }
 
 #[test]

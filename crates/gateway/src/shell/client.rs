@@ -20,7 +20,7 @@ use super::login::{self, Admitted, Stream};
 use super::turns::Contender;
 use super::{Attachment, Counted, now};
 use crate::conversation::{Backend, Conditions, Conversation, Need};
-use crate::pool::Purpose;
+use crate::pool::{HEAD_COUNT_PERIOD, Purpose};
 use crate::sql::Kind;
 use crate::{Cause, Stage, errors};
 
@@ -74,7 +74,9 @@ pub(super) struct Client<'a> {
     writing: bool,
     /// TLS may be holding on to bytes that it took.
     unflushed: bool,
+    /// When it was last shed, and when the pool last counted it for that.
     shed_at: Option<Duration>,
+    counted_at: Option<Duration>,
 }
 
 impl<'a> Client<'a> {
@@ -96,6 +98,7 @@ impl<'a> Client<'a> {
             writing: true,
             unflushed: false,
             shed_at: None,
+            counted_at: None,
         }
     }
 
@@ -133,7 +136,7 @@ impl<'a> Client<'a> {
                     match self.during(Need::Backend, pin!(Lease::take(seat, role, purpose))).await {
                         Some(Ok(leased)) => self.lease(leased),
                         Some(Err(Refusal::Shed)) => {
-                            self.shed_at = Some(now());
+                            self.note_shed(now());
                             self.conversation.refuse(Some(Cause::Shed), |_| errors::overloaded());
                         }
                         Some(Err(Refusal::Failed(error))) => self.conversation.close(Some(&error)),
@@ -211,6 +214,14 @@ impl<'a> Client<'a> {
         while let Some(loss) = self.conversation.take_loss() {
             self.contender.lost(loss.cause);
             self.seat.home.stats().record_loss(loss);
+        }
+    }
+
+    fn note_shed(&mut self, now: Duration) {
+        self.shed_at = Some(now);
+        if self.counted_at.is_none_or(|at| now - at >= HEAD_COUNT_PERIOD) {
+            self.counted_at = Some(now);
+            self.seat.home.pool.borrow_mut().shedding.count_head(now);
         }
     }
 
