@@ -3,11 +3,20 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use interlock_writeset::{FenceId, Key};
 
 use crate::CommitError;
 use crate::command::{Command, Reply, Ticket};
 use crate::shared::{Shared, next_ticket};
+
+/// This member's contenders for one row. While one of them is in the queue, others have to wait
+/// anyway, and join when it leaves. A round of their own would be in the way of the holder's.
+#[derive(Default)]
+pub struct Contenders {
+    count: usize,
+    joining: Vec<Bytes>,
+}
 
 /// The right to be the next to try for a hot row. Others take it away after about 100 ms.
 pub struct Turn {
@@ -19,16 +28,18 @@ pub struct Turn {
 
 impl Turn {
     pub(crate) async fn take(shared: &Arc<Shared>, key: Key) -> Result<Self, CommitError> {
-        // Made first, so that giving up the wait leaves the queue.
-        let mut turn =
-            Self { shared: shared.clone(), key, ticket: next_ticket(), contended: false };
-        let reply = shared.propose(turn.ticket, Command::JoinQueue(key)).await?.await;
-        turn.contended = reply.map_err(|_| CommitError::Unknown)? == Reply::Waited;
+        let ticket = next_ticket();
+        let (join, reply) = shared.enroll(ticket, Command::JoinQueue(key)).await?;
+        {
+            let mut contenders = shared.contenders.lock();
+            let own = contenders.entry(key).or_default();
+            own.count += 1;
+            if own.count == 1 { shared.peer.propose(join) } else { own.joining.push(join) }
+        }
+        // Made before the wait, so that giving that up leaves the queue.
+        let mut turn = Self { shared: shared.clone(), key, ticket, contended: false };
+        turn.contended = reply.await.map_err(|_| CommitError::Unknown)? == Reply::Waited;
         Ok(turn)
-    }
-
-    pub fn key(&self) -> Key {
-        self.key
     }
 
     /// Whether others were ahead in the queue, which shows that the row is still hot.
@@ -39,7 +50,14 @@ impl Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
+        let mut contenders = self.shared.contenders.lock();
+        let own = contenders.get_mut(&self.key).expect("every turn is counted");
+        own.joining.drain(..).for_each(|join| self.shared.peer.propose(join));
         self.shared.announce(Command::LeaveQueue(self.key, self.ticket));
+        own.count -= 1;
+        if own.count == 0 {
+            contenders.remove(&self.key);
+        }
     }
 }
 

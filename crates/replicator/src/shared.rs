@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use interlock_certifier::Fence;
 use interlock_peer::{Index, Peer, PeerStatus};
-use interlock_writeset::{FenceId, MemberId, Position};
+use interlock_writeset::{FenceId, Key, MemberId, Position};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
@@ -15,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use crate::advisory::Advisory;
 use crate::command::{Command, Reply, Ticket};
 use crate::flow::Monitor;
+use crate::guards::Contenders;
 use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
 
 /// This member's commands that are proposed and not yet answered. Further ones wait their turn,
@@ -60,6 +62,7 @@ pub struct Shared {
     pub pace: watch::Sender<Position>,
     pub fences: watch::Sender<Vec<(FenceId, MemberId)>>,
     pub advisory: Advisory,
+    pub contenders: Mutex<FxHashMap<Key, Contenders>>,
     pub standings: watch::Sender<Standing>,
     pub monitor: Mutex<Monitor>,
     pub tally: Mutex<Tally>,
@@ -87,6 +90,7 @@ impl Shared {
             pace: watch::Sender::new(Position(u64::MAX)),
             fences: watch::Sender::default(),
             advisory: Advisory::default(),
+            contenders: Mutex::default(),
             standings: watch::Sender::new(Standing::Recovering),
             tally: Mutex::default(),
             apply_rate: AtomicU64::new(0),
@@ -159,6 +163,17 @@ impl Shared {
         ticket: Ticket,
         command: Command<'_>,
     ) -> Result<oneshot::Receiver<Reply>, CommitError> {
+        let (bytes, reply) = self.enroll(ticket, command).await?;
+        self.peer.propose(bytes);
+        Ok(reply)
+    }
+
+    /// All of [`propose`](Self::propose) but the proposing, which the caller owes.
+    pub async fn enroll(
+        &self,
+        ticket: Ticket,
+        command: Command<'_>,
+    ) -> Result<(Bytes, oneshot::Receiver<Reply>), CommitError> {
         let bytes = command.encode(ticket);
         let room = self.admit(bytes.len()).await.map_err(CommitError::Refused)?;
         let (waiter, reply) = oneshot::channel();
@@ -171,8 +186,7 @@ impl Shared {
             }
             in_flight.insert(ticket, InFlight { waiter: Some(waiter), _room: room });
         }
-        self.peer.propose(bytes);
-        Ok(reply)
+        Ok((bytes, reply))
     }
 
     /// Waits for room, and for a leader: a command that was never proposed can be refused

@@ -15,7 +15,7 @@ const PERIOD: Duration = Duration::from_millis(250);
 const HOT_LOSSES_MIN: u32 = 4;
 
 /// A hot row that nobody has had to wait for in this long is forgotten.
-const COOLS_AFTER: Duration = Duration::from_secs(1);
+pub const COOLS_AFTER: Duration = Duration::from_secs(1);
 
 /// Rows and cues that are remembered. Further ones are ignored until the period ends.
 const ROWS_MAX: usize = 4096;

@@ -7,6 +7,6 @@ mod lines;
 mod siege;
 
 pub use cues::{Cue, Cues};
-pub use heat::{Heat, Retry};
+pub use heat::{COOLS_AFTER, Heat, Retry};
 pub use lines::{Conductor, Lines};
 pub use siege::Siege;

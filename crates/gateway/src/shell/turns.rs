@@ -18,7 +18,7 @@ use super::convoy::{Rider, Route};
 use super::lease::PoolRole;
 use super::{Attachment, now};
 use crate::conversation::Need;
-use crate::hot::{Cues, Heat, Lines, Retry, Siege};
+use crate::hot::{COOLS_AFTER, Cues, Heat, Lines, Retry, Siege};
 use crate::{Cause, Stage, errors};
 
 /// A transaction that has not reached its commit by then goes on without its turns. Other members
@@ -106,7 +106,14 @@ impl Contender {
 pub async fn queue_for(attachment: &Attachment, keys: &[Key]) -> Result<Vec<Turn>, CommitError> {
     let mut turns = Vec::new();
     for &key in keys {
-        let turn = attachment.replicator.turn(key).await?;
+        let mut queued = pin!(attachment.replicator.turn(key));
+        let turn = loop {
+            match timeout(COOLS_AFTER / 2, &mut queued).await {
+                Ok(turn) => break turn?,
+                // In a long queue, a member may go without a turn for longer than a row stays hot.
+                Err(_) => attachment.hot.with(|heat| heat.contended(key, now())),
+            }
+        };
         if turn.contended() {
             attachment.hot.with(|heat| heat.contended(key, now()));
         }
