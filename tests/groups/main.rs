@@ -24,6 +24,7 @@ mod reads;
 mod restarts;
 mod roles;
 mod rows;
+mod sabotage;
 mod schema;
 mod schema_fuzz;
 mod schema_races;

@@ -95,3 +95,24 @@ fn statements_outlive_the_backend_cache_and_sql_cannot_break_it() {
     assert_eq!(ann.exchange(&[bind("7"), Sync]), "E:26000, Z:I");
     assert_eq!(bob.exchange(&[bind("8"), Sync]), "E:26000, Z:I");
 }
+
+#[test]
+fn long_messages_that_never_end_cannot_take_all_memory() {
+    let group = Group::start_with(1, &["machine.memory=256MB"]);
+    let mut hogs = clients(&group, 4);
+    let mut unfinished = [&b"Q"[..], &(200u32 << 20).to_be_bytes()].concat();
+    unfinished.resize(40 << 20, b' ');
+    for hog in &hogs {
+        // The write fails once the member has closed the connection.
+        let _ = std::io::Write::write_all(&mut hog.socket(), &unfinished);
+    }
+    wait_until("one that fits is left", || group.status(1).gateway.clients <= 1);
+    assert_eq!(group.session(1).value("SELECT 1"), "1");
+
+    hogs.clear();
+    wait_until("all have gone", || group.status(1).gateway.clients == 0);
+    let (client, long) = (group.session(1), "x".repeat(30 << 20));
+    for _ in 0..3 {
+        assert_eq!(client.number(&format!("SELECT length('{long}')")), 30 << 20);
+    }
+}

@@ -53,6 +53,8 @@ pub struct Statement {
     pub fills: Vec<(String, Option<String>)>,
     /// Constraints that it found to hold, by table and name. They must not be checked again.
     pub validated: Vec<(Name, String)>,
+    /// The tables whose rows it would evaluate have been emptied, and their rows follow it.
+    pub finds_no_rows: bool,
 }
 
 /// A sequence's new state, as `setval` takes it.

@@ -237,6 +237,7 @@ pub fn is_lock_held(tag: &pg_sys::LOCKTAG, mode: pg_sys::LOCKMODE) -> bool {
 // What schema changes and sequences need, and pgrx does not bind.
 unsafe extern "C-unwind" {
     fn find_inheritance_children(table: Oid, lock: c_int) -> *mut pg_sys::List;
+    fn RelationGetPartitionKey(table: pg_sys::Relation) -> *const PartitionKey;
     fn nextval_internal(sequence: Oid, check_rights: bool) -> i64;
     fn SequenceChangePersistence(sequence: Oid, persistence: c_char);
     fn SetMatViewPopulatedState(view: pg_sys::Relation, populated: bool);
@@ -284,6 +285,29 @@ pub fn set_new_file(relation: &PgRelation) {
 /// From 16 on, the second field is `rd_firstRelfilelocatorSubid`.
 pub fn has_file_of_this_transaction(relation: &PgRelation) -> bool {
     relation.rd_createSubid != 0 || relation.rd_firstRelfilenodeSubid != 0
+}
+
+/// The start of `PartitionKeyData`. From 16 on, the strategy is an enum.
+#[repr(C)]
+pub struct PartitionKey {
+    pub strategy: u8,
+    columns: i16,
+    expressions_and_operators: [*mut c_void; 6],
+    types: *const Oid,
+}
+
+impl PartitionKey {
+    pub fn types(&self) -> &[Oid] {
+        // SAFETY: the key has a type for each of its columns.
+        unsafe { std::slice::from_raw_parts(self.types, self.columns as usize) }
+    }
+}
+
+/// The table must be partitioned.
+pub fn partition_key(table: &PgRelation) -> &PartitionKey {
+    // SAFETY: the key is kept with the open relation.
+    unsafe { pg_guard_ffi_boundary(|| RelationGetPartitionKey(table.as_ptr())).as_ref() }
+        .expect("the table is partitioned")
 }
 
 pub fn set_populated(view: &PgRelation, populated: bool) {

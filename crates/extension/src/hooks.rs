@@ -8,7 +8,7 @@ use pgrx::{pg_guard, pg_sys};
 
 use crate::backend::Local;
 use crate::passage;
-use crate::settings::is_client;
+use crate::settings::{is_background, is_client};
 use crate::transaction::{self, hand_off};
 use crate::{convoy, position, rows, session, wal_writer};
 use crate::{schema, sequences};
@@ -229,6 +229,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
         pg_guard_ffi_boundary(|| next(function))
     };
     schema::event_triggers::is_of_interest(function)
+        || schema::erratic::is_muted(function)
         || PREVIOUS.get().needs_call_hook.is_some_and(asks)
 }
 
@@ -244,6 +245,7 @@ unsafe extern "C-unwind" fn call_hook(
             pg_guard_ffi_boundary(|| next(event, function, private));
         }
         schema::event_triggers::on_call(event, (*function).fn_oid);
+        schema::erratic::on_call(event, &mut *function);
     }
 }
 
@@ -270,6 +272,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             passage::call(|| next(query, flags));
             if transaction::is_capturing() && flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int == 0 {
                 transaction::guard::check_plan((*query).plannedstmt);
+                schema::on_plan(&*(*query).plannedstmt);
                 schema::snapshots::check_plan((*query).plannedstmt);
                 rows::locks::watch(query);
                 transaction::abandoned::prepare(query);
@@ -314,6 +317,9 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
                 return true;
             }
             session::before_local_commit();
+        }
+        XactEvent::XACT_EVENT_PRE_COMMIT if is_background() => {
+            transaction::guard::check(transaction::guard::Occasion::Commit { ran_ddl: true });
         }
         XactEvent::XACT_EVENT_PRE_PREPARE => hand_off::refuse_to_prepare(),
         XactEvent::XACT_EVENT_COMMIT => {

@@ -6,7 +6,7 @@ use pgrx::pg_sys::GucSource;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard, pg_sys};
 
 use crate::compat;
-use crate::error::fail;
+use crate::error::{fail, refuse};
 
 pub static DATABASE: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 pub static MEMBER_ID: GucSetting<i32> = GucSetting::<i32>::new(0);
@@ -51,6 +51,32 @@ pub fn define() {
         GucContext::SuBackend,
         GucFlags::DISALLOW_IN_FILE,
     );
+    // SAFETY: it was just defined, as a boolean.
+    unsafe {
+        (*builtin(c"interlock.applier").cast::<pg_sys::config_bool>()).assign_hook =
+            Some(on_applier)
+    };
+}
+
+/// The startup packet is read before the settings that are stored with the database.
+#[pg_guard]
+unsafe extern "C-unwind" fn on_applier(is_on: bool, _extra: *mut c_void) {
+    if is_on && !is_background() {
+        ignore_stored_settings();
+    }
+}
+
+/// Lets the server's configuration outrank whatever the database's owner has stored with
+/// `ALTER DATABASE`, which could otherwise make the member's own work fail.
+pub fn ignore_stored_settings() {
+    for &variable in compat::guc_variables() {
+        // SAFETY: records live as long as the process, and a source is only a rank.
+        let variable = unsafe { &mut *variable };
+        if variable.context == pg_sys::GucContext::PGC_USERSET {
+            variable.source = variable.source.max(GucSource::PGC_S_CLIENT);
+            variable.reset_source = variable.reset_source.max(GucSource::PGC_S_CLIENT);
+        }
+    }
 }
 
 /// Whether this is one of the member's own connections.
@@ -62,6 +88,21 @@ pub fn is_applier() -> bool {
 pub fn is_client() -> bool {
     // SAFETY: a plain global.
     unsafe { pg_sys::MyBackendType == pg_sys::BackendType::B_BACKEND && !is_applier() }
+}
+
+/// Whether this is autovacuum or a worker. They run users' index functions, and cannot hand off.
+pub fn is_background() -> bool {
+    // SAFETY: plain globals.
+    unsafe { pg_sys::IsUnderPostmaster && pg_sys::MyBackendType != pg_sys::BackendType::B_BACKEND }
+}
+
+pub fn refuse_in_background(what: &str) {
+    if is_background() {
+        refuse(
+            format!("cannot replicate {what} from a background process"),
+            "Run it through a client connection.",
+        );
+    }
 }
 
 /// Keeps clients out of the functions meant for the member.

@@ -56,6 +56,9 @@ pub struct Limits {
     /// The longest message a client may send, since each is held whole. A longer one ends the
     /// connection.
     pub message_bytes_max: usize,
+    /// Long messages and prepared statements of all clients together. A client that adds to them
+    /// past this is closed.
+    pub held_bytes_max: usize,
 }
 
 impl Default for Limits {
@@ -70,6 +73,7 @@ impl Default for Limits {
             queue_wait_max: Duration::from_millis(500),
             queue_spared: 512,
             message_bytes_max: 256 << 20,
+            held_bytes_max: 1 << 30,
         }
     }
 }

@@ -136,6 +136,11 @@ pub fn backend_lost() -> Diagnostic {
     Diagnostic::new("08006", "terminating connection because contact with its backend was lost")
 }
 
+pub fn out_of_memory() -> Diagnostic {
+    Diagnostic::new("53200", "terminating connection because this member is out of memory")
+        .detail("Its clients' long messages and prepared statements take all that is set aside.")
+}
+
 pub fn too_many_pinned() -> Diagnostic {
     Diagnostic::new("53300", "terminating connection because too many sessions keep a backend")
         .detail("Temporary tables, held cursors, PREPARE and LISTEN each keep one.")

@@ -84,6 +84,11 @@ pub fn is_one_statement(text: &[u8]) -> bool {
     Words(text).is_last()
 }
 
+/// Whether a query string may end a transaction and go on with another.
+pub fn may_hold_several(text: &[u8]) -> bool {
+    !Words(text).is_last()
+}
+
 pub fn asks_if_read_only(text: &[u8]) -> bool {
     let mut words = Words(text);
     words.take("show transaction_read_only") && words.at_end() && words.is_last()

@@ -14,6 +14,7 @@ use super::finder::Finder;
 use super::prefetch::{self, Walk};
 use crate::backend::Scratch;
 use crate::compat;
+use crate::schema::Subtransaction;
 use crate::table::{Entry, OpenIndexes, Table, Tuple, Version, tid_of};
 use crate::values::{fields, mismatch, well_formed};
 
@@ -171,37 +172,56 @@ impl Target {
 
     unsafe fn add_entries(
         &mut self,
-        mut tid: pg_sys::ItemPointerData,
+        tid: pg_sys::ItemPointerData,
         is_update: bool,
         sent: &[(&str, &[u8])],
     ) {
-        for (at, index) in self.table.indexes.iter().enumerate() {
-            // An index that is being built concurrently may not have existed at the origin.
-            let entry = match sent.iter().find(|(name, _)| {
-                index.runs_user_code && *name == self.indexes.name(&self.table, at)
-            }) {
-                Some((_, values)) => Entry::read(index, values),
-                None => self.indexes.entry(&self.table, at, &self.tuple),
-            };
-            let Some(mut entry) = entry else { continue };
-            entry.expand(index);
-            let (relation, info) = self.indexes.open(&self.table, at);
-            // A hint that lets a B-tree clear out old versions before it splits a page.
+        let table = self.table.clone();
+        for (at, index) in table.indexes.iter().enumerate() {
             let is_unchanged = is_update && !index.reads_any(&self.changed);
-            let unchecked = pg_sys::IndexUniqueCheck::UNIQUE_CHECK_NO;
-            // SAFETY: the entry was made for this index, from the version at `tid`.
-            unsafe {
-                pg_sys::index_insert(
-                    relation,
-                    entry.datums.as_mut_ptr(),
-                    entry.nulls.as_mut_ptr(),
-                    &mut tid,
-                    self.relation,
-                    unchecked,
-                    is_unchanged,
-                    info,
-                );
+            // SAFETY: the caller passes the version that `self.tuple` holds.
+            let add = |target: &mut Self| unsafe { target.add_entry(at, tid, is_unchanged, sent) };
+            if index.is_valid || !is_unchanged {
+                add(self);
+                continue;
             }
+            // The origin may have needed no entry, and this may be a row that the index cannot
+            // hold. It then stays invalid. An entry that is made outlives the rollback.
+            self.indexes.open(&table, at);
+            let _ = Subtransaction::attempt(|_undone| add(self));
+        }
+    }
+
+    /// `is_unchanged` is a hint that lets a B-tree clear out old versions before it splits a page.
+    unsafe fn add_entry(
+        &mut self,
+        at: usize,
+        mut tid: pg_sys::ItemPointerData,
+        is_unchanged: bool,
+        sent: &[(&str, &[u8])],
+    ) {
+        let index = &self.table.indexes[at];
+        let is_its =
+            |name: &str| index.runs_user_code && name == self.indexes.name(&self.table, at);
+        let entry = match sent.iter().map(|(name, _)| *name).position(is_its) {
+            Some(found) => Entry::read(index, sent[found].1),
+            None => self.indexes.entry(&self.table, at, &self.tuple),
+        };
+        let Some(mut entry) = entry else { return };
+        entry.expand(index);
+        let (relation, info) = self.indexes.open(&self.table, at);
+        // SAFETY: the entry was made for this index, from the version at `tid`.
+        unsafe {
+            pg_sys::index_insert(
+                relation,
+                entry.datums.as_mut_ptr(),
+                entry.nulls.as_mut_ptr(),
+                &mut tid,
+                self.relation,
+                pg_sys::IndexUniqueCheck::UNIQUE_CHECK_NO,
+                is_unchanged,
+                info,
+            );
         }
     }
 

@@ -7,10 +7,14 @@ use pgrx::pg_sys::{self, Oid, Relation};
 
 use super::{Action, Event};
 use crate::backend::Scratch;
+use crate::error::fail;
 use crate::keys::{Claimant, Strength};
 use crate::table::{OpenIndexes, Table, Tuple, Version};
 use crate::transaction;
 use crate::values::Purpose;
+
+/// `MaxHeapTupleSize` for pages of 8 kB.
+const ROW_BYTES_MAX: usize = 8160;
 
 /// Buffers that are kept from one transaction to the next, so that a small one allocates nothing.
 #[derive(Default)]
@@ -90,6 +94,7 @@ impl Encoder {
                 memory.run(|| match (&old, &new) {
                     (None, _) => {
                         rows.insert(table, claimant.indexes);
+                        rows.check_size(relation, table, |_| true);
                         claimant.insert(&rows.new);
                     }
                     (_, None) => {
@@ -98,6 +103,9 @@ impl Encoder {
                     }
                     _ => {
                         rows.update(table, claimant.indexes);
+                        let changed = std::mem::take(&mut rows.changed);
+                        rows.check_size(relation, table, |column| changed.contains(&column));
+                        rows.changed = changed;
                         claimant.update(&rows.old, &rows.new, &rows.changed);
                     }
                 });
@@ -160,6 +168,35 @@ impl RowWriter {
         }
     }
 
+    /// A value that was copied in compressed stays so even with `STORAGE PLAIN`. An applier gets
+    /// it expanded, and may then have no way to make the row fit a page.
+    unsafe fn check_size(
+        &mut self,
+        relation: Relation,
+        table: &Table,
+        is_sent: impl Fn(usize) -> bool,
+    ) {
+        let values =
+            table.plain.iter().filter(|&&it| is_sent(it)).filter_map(|&it| self.new.get(it));
+        // SAFETY: the new version is a row of the open relation, and these values vary in length.
+        let bytes = unsafe {
+            let growth = values.map(|value| {
+                pg_sys::toast_raw_datum_size(value)
+                    .saturating_sub(pgrx::varlena::varsize_any(value.cast_mut_ptr()))
+            });
+            // Each may need padding too.
+            let growth: usize = growth.filter(|&bytes| bytes > 0).map(|bytes| bytes + 7).sum();
+            if growth == 0 {
+                return;
+            }
+            growth + self.new.bytes((*relation).rd_att)
+        };
+        if bytes > ROW_BYTES_MAX {
+            let message = format!("row is too big: size {bytes}, maximum size {ROW_BYTES_MAX}");
+            fail(pgrx::PgSqlErrorCode::ERRCODE_PROGRAM_LIMIT_EXCEEDED, message);
+        }
+    }
+
     fn identify(&mut self, table: &Table) {
         self.identity.clear();
         table.write_identity(&self.old, &mut self.identity);
@@ -185,6 +222,7 @@ pub fn capture_all(table: Oid) {
                 pg_sys::heap_getnext(scan, pg_sys::ScanDirection::ForwardScanDirection).as_mut()
             {
                 rows.new.deform(row, (*relation).rd_att);
+                rows.check_size(relation, &table, |_| true);
                 memory.run(|| rows.insert(&table, &mut indexes));
                 room.check(rows.stream.len());
             }
@@ -193,7 +231,8 @@ pub fn capture_all(table: Oid) {
         pg_sys::heap_endscan(scan);
         pg_sys::UnregisterSnapshot(own);
         pg_sys::relation_close(relation, pg_sys::NoLock as _);
-        transaction::add_rows(&table, &rows.stream, &[]);
+        let names = table.follows_catalog().then_some(Claim::shared(keys::DDL));
+        transaction::add_rows(&table, &rows.stream, names.as_slice());
     }
     memory.free();
 }

@@ -12,7 +12,7 @@ use super::statement::{self, push};
 use super::targets::{self, Targets};
 use super::tree::Tree;
 use super::watch::{Effects, watch};
-use super::{claims, index, temporary};
+use super::{claims, erratic, index, temporary};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
@@ -154,7 +154,8 @@ fn discard_storage(table: &PgRelation) {
         }
         let flags = pg_sys::REINDEX_REL_PROCESS_TOAST as _;
         index::as_for_rows(table, || {
-            pg_sys::reindex_relation(table.oid(), flags, &mut pg_sys::ReindexParams::default());
+            let options = &mut pg_sys::ReindexParams::default();
+            erratic::muted(true, || pg_sys::reindex_relation(table.oid(), flags, options));
         });
         pg_sys::pgstat_count_truncate(table.as_ptr());
     }

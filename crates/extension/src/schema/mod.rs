@@ -5,11 +5,13 @@ mod alter_table;
 pub mod catalog;
 pub mod claims;
 mod contents;
+pub mod erratic;
 pub mod event_triggers;
 mod index;
 mod kinds;
 mod maintenance;
 mod naming;
+mod refusals;
 mod replay;
 mod roles;
 pub mod snapshots;
@@ -26,11 +28,13 @@ use interlock_changes::schema::Schema;
 use pgrx::pg_sys;
 
 use self::kinds::Kind;
+pub use self::statement::as_role;
+pub use self::subtransaction::Subtransaction;
 use self::tree::Tree;
-pub use self::watch::on_object_access;
+pub use self::watch::{on_object_access, on_plan};
 use crate::hooks::Utility;
 use crate::sequences;
-use crate::settings::is_client;
+use crate::settings::{is_background, is_client, refuse_in_background};
 
 pub fn request_memory() {
     naming::request_memory();
@@ -47,6 +51,10 @@ pub fn run(utility: &Utility) {
     let is_part = utility.context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND;
     // SAFETY: a plain global.
     let is_scripted = unsafe { pg_sys::creating_extension } && !event_triggers::is_running();
+    let tree = Tree(utility.node());
+    if is_background() && !matches!(Kind::of(tree), Kind::Local | Kind::Lock | Kind::Vacuum) {
+        refuse_in_background(kinds::command(tree));
+    }
     if !is_client() || is_part || is_scripted {
         return utility.run();
     }

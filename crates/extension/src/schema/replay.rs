@@ -3,15 +3,14 @@
 use std::ffi::{CStr, c_char};
 
 use interlock_changes::schema::Statement;
-use pgrx::pg_sys::panic::CaughtError;
-use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_sys};
+use pgrx::pg_sys;
 
 use super::catalog::{self, null};
 use super::statement::{as_role, lock_on_role, stored_settings};
 use super::subtransaction::Subtransaction;
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::watch;
-use super::{alter_table, index, naming, temporary, validation};
+use super::{alter_table, erratic, index, naming, temporary, validation};
 use crate::rows;
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
@@ -41,26 +40,16 @@ fn end_older_snapshots() {
     }
 }
 
-/// A cancel or a lost wait for a lock is no fault of the statement, and is left to the member.
 fn attempt(statement: &Statement) -> bool {
-    use PgSqlErrorCode::*;
-    let transient =
-        [ERRCODE_QUERY_CANCELED, ERRCODE_T_R_DEADLOCK_DETECTED, ERRCODE_LOCK_NOT_AVAILABLE];
-    PgTryBuilder::new(|| {
-        let subtransaction = Subtransaction::begin();
+    let outcome = Subtransaction::attempt(|subtransaction| {
         run(statement);
         subtransaction.keep();
-        true
-    })
-    .catch_others(|error| match &error {
-        CaughtError::PostgresError(report) if !transient.contains(&report.sql_error_code()) => {
-            let error = report.message();
-            pgrx::log!("could not replay a schema change, clearing local obstacles: {error}");
-            false
-        }
-        _ => error.rethrow(),
-    })
-    .execute()
+    });
+    outcome
+        .inspect_err(|error| {
+            pgrx::log!("could not replay a schema change, clearing local obstacles: {error}")
+        })
+        .is_ok()
 }
 
 fn run(statement: &Statement) {
@@ -81,7 +70,9 @@ fn run(statement: &Statement) {
         naming::before_replay(tree);
         // With the session's role changed too, not even RESET ROLE leads back to the superuser.
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
-            watch(|| as_author(statement, tree, || execute(statement, raw, source)))
+            let execute =
+                || erratic::muted(statement.finds_no_rows, || execute(statement, raw, source));
+            watch(|| as_author(statement, tree, execute))
         })
     });
     effects.created.into_iter().for_each(rows::attach);
@@ -116,7 +107,7 @@ fn as_author(statement: &Statement, tree: Tree, run: impl FnOnce()) {
 fn execute(statement: &Statement, raw: *mut pg_sys::RawStmt, source: *const c_char) {
     let tree = tree::statement_of(raw);
     if index::is_built_in_background(tree) {
-        index::create_empty(tree, source);
+        erratic::muted(true, || index::create_empty(tree, source));
         return;
     }
     index::finish_those_relied_on(tree);

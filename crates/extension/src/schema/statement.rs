@@ -12,7 +12,9 @@ use super::naming::{self, Naming};
 use super::targets::{self, Targets};
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::{Effects, watch};
-use super::{alter_table, claims, contents, event_triggers, index, roles, temporary};
+use super::{
+    alter_table, claims, contents, erratic, event_triggers, index, refusals, roles, temporary,
+};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
@@ -50,6 +52,7 @@ pub fn define(utility: &Utility) {
     refuse_if_nested(original);
     index::check_concurrently(utility);
     roles::refuse_escalation(original);
+    refusals::check_statement(original);
     event_triggers::refuse_firing_on_replicas(original);
     let source = source_text(utility);
     let parsed = parse_again(&source, original);
@@ -91,8 +94,9 @@ pub fn define(utility: &Utility) {
     }
     refuse_unlogged();
 
+    refusals::check_partition_keys(&effects.created);
     roles::conceal_password(&mut statement, parsed);
-    let reloaded = match before {
+    let mut reloaded = match before {
         Some(before) => {
             statement.validated = before.pending_constraints.now_valid();
             before.values_to_ship(original, &effects, &mut statement)
@@ -102,6 +106,10 @@ pub fn define(utility: &Utility) {
             Vec::new()
         }
     };
+    if reloaded.is_empty() && effects.erratic {
+        reloaded = erratic::tables_to_reload(original, &targets, &effects);
+    }
+    statement.finds_no_rows = !reloaded.is_empty();
     contents::push_truncations(&reloaded);
     push(Schema::Statement(Box::new(statement)));
     reloaded.iter().for_each(|table| rows::capture_all(table.0.oid));
@@ -147,6 +155,8 @@ fn run_tentatively(utility: &Utility) -> Effects {
     };
     let is_script =
         matches!(tree.tag(), NodeTag::T_CreateExtensionStmt | NodeTag::T_AlterExtensionStmt);
+    // SAFETY: it only marks plans as stale. Calls in one that is ready to run would go unseen.
+    unsafe { pg_sys::ResetPlanCache() };
     let rows_before = transaction::rows_captured();
     let (effects, triggers) = event_triggers::during(|| {
         DEFINING.during(true, || match is_script {
@@ -239,6 +249,7 @@ pub fn describe(text: String, tree: Tree) -> Statement {
             statement_start: pg_sys::GetCurrentStatementStartTimestamp(),
             fills: Vec::new(),
             validated: Vec::new(),
+            finds_no_rows: false,
         }
     }
 }

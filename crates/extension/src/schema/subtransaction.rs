@@ -1,7 +1,10 @@
 //! A subtransaction that no error can leave open. PostgreSQL's own recovery would abort only the
 //! innermost level, and wait for a `ROLLBACK` that nobody knows to send.
 
-use pgrx::pg_sys;
+use std::panic::AssertUnwindSafe;
+
+use pgrx::pg_sys::panic::CaughtError;
+use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_sys};
 
 /// Rolls back when it is dropped.
 pub struct Subtransaction {
@@ -19,6 +22,25 @@ impl Subtransaction {
             pg_sys::CurrentMemoryContext = memory;
             Self { memory, owner, is_kept: false }
         }
+    }
+
+    /// Returns the message of an error in `run`. A cancel or a lost wait for a lock is no fault of
+    /// the work, and is left to the member.
+    pub fn attempt(run: impl FnOnce(Self)) -> Result<(), String> {
+        use PgSqlErrorCode::*;
+        let transient =
+            [ERRCODE_QUERY_CANCELED, ERRCODE_T_R_DEADLOCK_DETECTED, ERRCODE_LOCK_NOT_AVAILABLE];
+        PgTryBuilder::new(AssertUnwindSafe(|| {
+            run(Self::begin());
+            Ok(())
+        }))
+        .catch_others(|error| match &error {
+            CaughtError::PostgresError(report) if !transient.contains(&report.sql_error_code()) => {
+                Err(report.message().to_owned())
+            }
+            _ => error.rethrow(),
+        })
+        .execute()
     }
 
     pub fn keep(mut self) {

@@ -6,10 +6,14 @@ use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, ObjectAccessType, Oid, SysCacheIdentifier};
 
 use super::catalog::{self, Class};
+use super::erratic;
 use super::temporary::Places;
 use super::tree::word;
 use crate::backend::Local;
 use crate::error::refuse;
+use crate::settings::is_client;
+use crate::transaction;
+use crate::values::is_founding;
 
 const LARGE_OBJECT_CATALOG: Oid = Oid::from_u32(2613);
 
@@ -24,6 +28,9 @@ pub struct Effects {
     pub dropped_any: bool,
     /// It evaluated a function that might answer differently on another member.
     pub impure: bool,
+    /// That was more than formatting, which an index may be trusted with.
+    pub erratic: bool,
+    ran_user_function: bool,
     /// It changed a function that an index may call.
     pub changed_immutable: bool,
     /// A new object cannot be looked up until its command ends.
@@ -77,6 +84,15 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
         refuse("cannot replicate large objects", "Store the data in a bytea column.");
     }
     if !is_watching() {
+        let is_new_table =
+            access == ObjectAccessType::OAT_POST_CREATE && catalog == pg_sys::RelationRelationId;
+        // `EXPLAIN ANALYZE EXECUTE` of a `SELECT INTO` passes no other hook.
+        if is_new_table && is_client() && !transaction::is_excused() {
+            refuse(
+                "cannot replicate a table that is created by EXPLAIN ANALYZE",
+                "Explain the query by itself.",
+            );
+        }
         return;
     }
     match access {
@@ -100,10 +116,26 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
             });
         }
         ObjectAccessType::OAT_TRUNCATE => note(|effects| effects.truncated.push(object)),
-        ObjectAccessType::OAT_FUNCTION_EXECUTE if !is_repeatable(object) => {
-            note(|effects| effects.impure = true);
+        ObjectAccessType::OAT_FUNCTION_EXECUTE => {
+            let impure = !is_repeatable(object);
+            let erratic = impure && function(object).is_some_and(|it| erratic::is_erratic(&it));
+            note(|effects| {
+                effects.impure |= impure;
+                effects.erratic |= erratic;
+                effects.ran_user_function |= !is_founding(object);
+            });
         }
         _ => {}
+    }
+}
+
+/// A query is starting. If a user's function runs it, the rows it reads are claimed by nobody.
+pub fn on_plan(plan: &pg_sys::PlannedStmt) {
+    if !plan.relationOids.is_null() {
+        note(|effects| {
+            effects.impure |= effects.ran_user_function;
+            effects.erratic |= effects.ran_user_function;
+        });
     }
 }
 

@@ -129,13 +129,12 @@ fn connect() {
     // SAFETY: this is a background worker's usual start.
     unsafe {
         pg_sys::BackgroundWorkerUnblockSignals();
-        // These outrank whatever the database's owner has stored with ALTER DATABASE.
+        crate::settings::ignore_stored_settings();
         for (name, value) in [
             (c"search_path", c"pg_catalog, pg_temp"),
             (c"default_transaction_isolation", c"read committed"),
             (c"default_transaction_read_only", c"off"),
             (c"lock_timeout", c"0"),
-            (c"role", c"none"),
         ] {
             let (context, source) =
                 (pg_sys::GucContext::PGC_SUSET, pg_sys::GucSource::PGC_S_OVERRIDE);
@@ -184,7 +183,7 @@ fn persist(mut work: impl FnMut()) -> bool {
             Err((PgSqlErrorCode::ERRCODE_QUERY_CANCELED, _)) => {}
             Err((PgSqlErrorCode::ERRCODE_T_R_DEADLOCK_DETECTED, _)) => {}
             Err((_, message)) => {
-                pgrx::warning!("could not complete maintenance: {message}");
+                pgrx::log!("could not complete maintenance: {message}");
                 return false;
             }
         }

@@ -15,7 +15,7 @@ pub use self::leases::{attach_memory, request_memory};
 use crate::error::fail;
 use crate::schema::catalog::{self, Class};
 use crate::schema::tree::Tree;
-use crate::settings::is_client;
+use crate::settings::{is_client, refuse_in_background};
 use crate::sql_function;
 
 sql_function!("interlock_nextval", nextval);
@@ -66,6 +66,7 @@ fn require(sequence: &PgRelation, any_of: u32) {
 
 /// Whether other transactions, on any member, draw from this same state.
 fn is_shared(sequence: &PgRelation, function: &std::ffi::CStr) -> bool {
+    refuse_in_background("a change to a sequence");
     let is_shared = is_client() && !sequence.rd_islocaltemp && !private::is_private(sequence);
     if is_shared {
         // SAFETY: both only raise an error or return.

@@ -26,6 +26,8 @@ pub struct Index {
     pub is_primary: bool,
     pub is_unique: bool,
     pub is_immediate: bool,
+    /// If not, some rows may lack entries, or be unable to have any.
+    pub is_valid: bool,
     /// It has an expression or a predicate.
     pub is_computed: bool,
     /// One of those calls something that is not built in, or goes through text, whose form can
@@ -119,6 +121,7 @@ impl Index {
                 is_primary: row.indisprimary,
                 is_unique: row.indisunique,
                 is_immediate: row.indimmediate,
+                is_valid: row.indisvalid,
                 is_computed,
                 runs_user_code: trees.iter().any(|&tree| calls_user_code(tree, null_mut())),
                 constraint: operators.map(|it| {

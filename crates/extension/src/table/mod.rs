@@ -34,6 +34,8 @@ pub struct Table {
     pub identity: Option<Vec<usize>>,
     /// The columns that a foreign key could refer to.
     pub referable: Vec<usize>,
+    /// Columns of varying length that PostgreSQL will neither compress nor move out of the row.
+    pub plain: Vec<usize>,
 }
 
 struct Cache {
@@ -126,7 +128,21 @@ impl Table {
             let identity = columns_of(|it| it.is_primary && it.is_immediate && it.lookup.is_some());
             let identity = Some(identity).filter(|columns| !columns.is_empty());
             let referable = columns_of(|it| it.is_unique && !it.is_computed);
-            Self { schema: schema.to_owned(), name, key, columns, indexes, identity, referable }
+            let is_plain = |&at: &usize| {
+                declared[at].attlen == -1
+                    && declared[at].attstorage as u8 == pg_sys::TYPSTORAGE_PLAIN
+            };
+            let plain = (0..declared.len()).filter(is_plain).collect();
+            Self {
+                schema: schema.to_owned(),
+                name,
+                key,
+                columns,
+                indexes,
+                identity,
+                referable,
+                plain,
+            }
         }
     }
 

@@ -69,6 +69,24 @@ impl Tuple {
         }
     }
 
+    /// The size of the row as it is, header included.
+    ///
+    /// # Safety
+    /// The values fit this layout.
+    pub unsafe fn bytes(&mut self, layout: TupleDesc) -> usize {
+        let header = (size_of::<pg_sys::HeapTupleHeaderData>() + self.nulls.len().div_ceil(8))
+            .next_multiple_of(8);
+        // SAFETY: as the caller promises.
+        header
+            + unsafe {
+                pg_sys::heap_compute_data_size(
+                    layout,
+                    self.datums.as_mut_ptr(),
+                    self.nulls.as_mut_ptr(),
+                )
+            }
+    }
+
     /// # Safety
     /// `slot` is a virtual slot whose layout the values fit.
     pub unsafe fn store(&self, slot: *mut pg_sys::TupleTableSlot) {

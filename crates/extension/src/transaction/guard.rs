@@ -146,9 +146,9 @@ pub unsafe fn check_plan(planned: *const pg_sys::PlannedStmt) {
     }
 }
 
+/// Interlock's own table counts as a catalog, and `pg_write_all_data` covers it.
 pub fn check_target(table: Oid) {
-    // SAFETY: only compares the number.
-    if unsafe { pg_sys::IsCatalogRelationOid(table) } {
+    if crate::values::is_founding(table) {
         refuse_catalog_write(table);
     }
 }

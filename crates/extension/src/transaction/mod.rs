@@ -66,6 +66,10 @@ fn with<R>(use_it: impl FnOnce(&mut Transaction) -> R) -> R {
     CURRENT.with(|current| use_it(current.get_or_insert_default()))
 }
 
+pub fn is_excused() -> bool {
+    EXCUSED.get()
+}
+
 pub fn is_capturing() -> bool {
     CAPTURING.get() && is_client()
 }

@@ -75,6 +75,24 @@ impl Container {
         self.inner().is_none_or(|inner| inner.follows_catalog)
     }
 
+    pub(super) fn part_types(&self, base: Oid) -> Vec<Rc<Type>> {
+        match self {
+            Self::Array { element: inner, .. }
+            | Self::Range { bound: inner, .. }
+            | Self::Multirange { range: inner, .. } => vec![inner.clone()],
+            Self::Composite => {
+                // SAFETY: the layout is a copy, in the current memory context.
+                let declared =
+                    unsafe { compat::attributes(pg_sys::lookup_rowtype_tupdesc_copy(base, -1)) };
+                declared
+                    .iter()
+                    .filter(|it| !it.attisdropped)
+                    .map(|it| Type::of(it.atttypid))
+                    .collect()
+            }
+        }
+    }
+
     fn inner(&self) -> Option<&Type> {
         match self {
             Self::Array { element: inner, .. }

@@ -29,6 +29,13 @@ pub enum Purpose {
     Compare,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Variance {
+    Nothing,
+    Hashes,
+    HashesAndOrder,
+}
+
 /// How the values of one type travel.
 pub struct Type {
     /// The type itself, or what is beneath it if it is a domain. Constraints were checked where
@@ -75,6 +82,8 @@ impl Type {
     }
 
     fn describe(oid: Oid) -> Self {
+        // SAFETY: it only raises an error. Types nest as deep as their author likes.
+        unsafe { pg_sys::check_stack_depth() };
         // SAFETY: catalog look-ups, and entries of the type cache are never freed.
         let entry = unsafe { &*pg_sys::lookup_type_cache(pg_sys::getBaseType(oid), 0) };
         let base = entry.type_id;
@@ -94,6 +103,21 @@ impl Type {
 
     pub fn travels_as_stored(&self) -> bool {
         self.form == Form::Stored
+    }
+
+    /// What differs between members because its values hold OIDs.
+    pub fn variance(&self) -> Variance {
+        match (&self.container, self.form) {
+            (Some(container), _) => container
+                .part_types(self.base)
+                .iter()
+                .map(|it| it.variance())
+                .max()
+                .unwrap_or(Variance::Nothing),
+            (None, Form::Stored) => Variance::Nothing,
+            (None, Form::Label) => Variance::Hashes,
+            (None, _) => Variance::HashesAndOrder,
+        }
     }
 
     /// Appends a [`Field`]. Allocates in the current memory context.

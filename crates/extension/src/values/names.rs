@@ -6,8 +6,14 @@ use interlock_writeset::codec;
 use pgrx::pg_sys::{self, Datum, Oid};
 
 use super::{Purpose, is_founding, mismatch, well_formed};
-use crate::backend::with_search_path;
+
 use crate::error::refuse;
+use crate::schema::as_role;
+use crate::schema::catalog::with_settings;
+
+/// A name must be spelled alike in every session, since it may identify a row.
+const SPELLING: [(&str, &str); 2] =
+    [("search_path", "pg_catalog"), ("quote_all_identifiers", "off")];
 
 /// # Safety
 /// `value` is of an enum type. The result lives in the current memory context.
@@ -80,7 +86,7 @@ impl Kind {
         if is_founding(object) {
             return object.to_u32().to_string().into();
         }
-        let name = with_search_path(c"pg_catalog", || {
+        let name = with_settings(&SPELLING, || {
             let (mut function, mut is_varlena) = (Oid::INVALID, false);
             // SAFETY: every `reg*` type has an output function, which returns a C string.
             unsafe {
@@ -105,7 +111,11 @@ impl Kind {
         let (mut function, mut parameter) = (Oid::INVALID, Oid::INVALID);
         // SAFETY: a catalog look-up.
         unsafe { pg_sys::getTypeInputInfo(self.spelling, &mut function, &mut parameter) };
-        let object = with_search_path(c"pg_catalog", || input(function, name, parameter));
+        // The table's owner may have no right to look into the object's schema. No user code runs.
+        let mut object = Datum::null();
+        as_role(pg_sys::BOOTSTRAP_SUPERUSERID.into(), 0, || {
+            object = with_settings(&SPELLING, || input(function, name, parameter));
+        });
         Oid::from(object.value() as u32)
     }
 }

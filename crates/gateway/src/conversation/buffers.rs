@@ -5,6 +5,9 @@ use interlock_wire::Frame;
 /// What an idle client's buffer may keep allocated.
 const IDLE_CAPACITY_BYTES_MAX: usize = 4 << 10;
 
+/// What a busy client's may, beyond its needs.
+const BUSY_CAPACITY_BYTES_MAX: usize = 512 << 10;
+
 /// A place in all that the client has sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Place {
@@ -33,6 +36,10 @@ impl Tape {
         self.bytes.extend_from_slice(bytes);
     }
 
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn end(&self) -> u64 {
         self.start + self.bytes.len() as u64
     }
@@ -59,6 +66,8 @@ impl Tape {
         if done > 0 && done >= self.bytes.len() / 2 {
             self.bytes.drain(..done);
             self.start = at;
+            // A client could otherwise keep the room of a long message by never falling idle.
+            self.bytes.shrink_to(BUSY_CAPACITY_BYTES_MAX.max(2 * self.bytes.len()));
         }
     }
 

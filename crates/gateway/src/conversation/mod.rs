@@ -299,6 +299,11 @@ impl Conversation {
         self.input.append(bytes);
     }
 
+    /// What is kept of all that the client has sent.
+    pub fn held_bytes(&self) -> usize {
+        self.input.len() + self.statements.bytes()
+    }
+
     pub fn for_client(&mut self) -> &mut Outbox {
         &mut self.output
     }

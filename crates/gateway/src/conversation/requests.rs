@@ -222,9 +222,11 @@ impl Conversation {
         let takes_none = matches!(message.request, Execute { .. } | Close(_) | Flush | Sync)
             || matches!(message.request, Describe(Target::Portal(_)))
             || kind.ends_block();
-        if takes_none
-            || matches!(&self.transaction, Transaction::Running(it) if it.has_snapshot && !it.closing)
-        {
+        let has_one =
+            matches!(&self.transaction, Transaction::Running(it) if it.has_snapshot && !it.closing);
+        let may_take_another = self.session.consistency == Some(Consistency::Synchronized)
+            && matches!(message.request, Query { text } if sql::may_hold_several(text));
+        if takes_none || has_one && !may_take_another {
             return None;
         }
         let wants_barrier = match self.session.consistency {

@@ -109,6 +109,10 @@ impl Statements {
         (!form.returns_rows).then(|| form.types.clone())
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn is_full(&self) -> bool {
         self.bytes >= STATEMENT_BYTES_MAX
     }

@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use super::budget::Share;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole, Refusal};
 use super::login::{self, Admitted, Stream};
@@ -69,6 +70,7 @@ pub(super) struct Client<'a> {
     pub conversation: Conversation,
     pub contender: Contender,
     lease: Option<Lease>,
+    memory: Share<'a>,
     /// Which halves of the client's socket still work.
     reading: bool,
     writing: bool,
@@ -89,6 +91,7 @@ impl<'a> Client<'a> {
         let (contender, lease) = (Contender::default(), None);
         Self {
             seat,
+            memory: Share::of(&seat.home.shared.held_bytes),
             attachment,
             stream,
             conversation,
@@ -186,6 +189,12 @@ impl<'a> Client<'a> {
         self.read_mailbox(conditions.now);
         let need = loop {
             let need = self.conversation.advance(&conditions);
+            let limit = self.seat.home.shared.config.limits.held_bytes_max;
+            if self.stream.is_some() && !self.memory.resize(self.conversation.held_bytes(), limit) {
+                self.reading = false;
+                self.conversation.close(Some(&errors::out_of_memory()));
+                continue;
+            }
             if need == Need::Release {
                 self.give_back();
                 continue;

@@ -5,6 +5,7 @@
 
 mod affinity;
 mod backend_socket;
+mod budget;
 mod client;
 mod convoy;
 mod event_loop;
@@ -72,6 +73,7 @@ struct Shared {
     /// Which loop has the backend with each process id.
     backends: Mutex<FxHashMap<i32, usize>>,
     logging_in: AtomicUsize,
+    held_bytes: AtomicUsize,
     clients: AtomicUsize,
     /// Clients of each role, by OID.
     clients_by_role: Mutex<FxHashMap<u32, usize>>,
@@ -121,6 +123,7 @@ impl Gateway {
             drain: AtomicU8::new(Drain::No as u8),
             backends: Mutex::default(),
             logging_in: AtomicUsize::new(0),
+            held_bytes: AtomicUsize::new(0),
             clients: AtomicUsize::new(0),
             clients_by_role: Mutex::default(),
         });

@@ -18,6 +18,10 @@ const BLOCKER_POLL: Duration = Duration::from_millis(25);
 
 /// Tries at a batch that fails for a passing reason, before the member gives up and says why.
 const TRIES_MAX: u32 = 50;
+
+/// Tries for any other reason. A replay ends the sessions that are in its way, but its own
+/// snapshot goes on keeping alive the dead rows that theirs did.
+const LASTING_TRIES_MAX: u32 = 3;
 const RETRY_STEP: Duration = Duration::from_millis(2);
 
 pub struct Applier {
@@ -40,7 +44,7 @@ impl Applier {
             if error.is_corruption() {
                 return Err(Failure::Damaged(what));
             }
-            if !error.is_transient() || tries == TRIES_MAX {
+            if tries >= if error.is_transient() { TRIES_MAX } else { LASTING_TRIES_MAX } {
                 return Err(Failure::Apply(what));
             }
             tracing::debug!("applying a batch again {what}");

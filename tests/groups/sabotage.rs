@@ -1,0 +1,272 @@
+//! What an ordinary role might do, by accident or not, to stop a group or make its members differ.
+
+use interlock_tests::{Group, Session, eventually, wait_until};
+
+/// No member has had to restart its PostgreSQL or copy another's, and all hold the same.
+#[track_caller]
+fn assert_unharmed(group: &Group, witnesses: &[Session]) {
+    for witness in witnesses {
+        witness.run("SELECT 1");
+    }
+    group.assert_identical();
+}
+
+/// A connection to each member, which ends if that member stops.
+fn witnesses(group: &Group) -> Vec<Session> {
+    group.members().into_iter().map(|id| group.synchronized(id)).collect()
+}
+
+#[test]
+fn a_row_that_a_failed_index_cannot_hold_can_still_be_updated() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run("CREATE TABLE t (id int PRIMARY KEY, n int, pad text); INSERT INTO t VALUES (1, 0)");
+    client.fails("CREATE INDEX CONCURRENTLY ON t ((1 / n))", "22012");
+    // Only the origin has room for the new version on the same page, and so needs no entries.
+    group
+        .session(2)
+        .run("BEGIN; INSERT INTO t SELECT i, 1 FROM generate_series(2, 999) i; ROLLBACK");
+    client.run("UPDATE t SET pad = repeat('x', 500)");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn a_row_that_fits_only_while_it_is_compressed_is_refused() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "CREATE TABLE packed AS SELECT repeat('x', n) v FROM unnest('{4000, 20000}'::int[]) n;
+         CREATE TABLE plain (v text); ALTER TABLE plain ALTER v SET STORAGE PLAIN",
+    );
+    client.run("INSERT INTO plain SELECT v FROM packed WHERE length(v) = 4000");
+    client.fails("INSERT INTO plain SELECT v FROM packed", "54000");
+    client.fails("UPDATE plain SET v = (SELECT v FROM packed WHERE length(v) > 4000)", "54000");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn names_in_values_do_not_depend_on_the_session() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run("CREATE TABLE t (what regclass); INSERT INTO t VALUES ('t')");
+    client.run("SET quote_all_identifiers = on; DELETE FROM t");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn names_in_values_do_not_depend_on_the_rights_of_the_tables_owner() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    group.superuser(1).run("CREATE SCHEMA hidden; CREATE TABLE hidden.secret ()");
+    client.run("CREATE TABLE t (n int, what regclass); CREATE INDEX ON t ((n + 1))");
+    client.run("INSERT INTO t SELECT 1, oid FROM pg_class WHERE relname = 'secret'");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn a_refresh_loses_if_an_object_that_it_names_is_dropped() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "CREATE TABLE gone ();
+         CREATE MATERIALIZED VIEW v AS SELECT oid::regclass FROM pg_class WHERE relname = 'gone'",
+    );
+    client.run("BEGIN; REFRESH MATERIALIZED VIEW v");
+    group.slow(1, 1);
+    let other = group.session(2);
+    other.run("CREATE TABLE ahead ()");
+    other.run("ALTER TABLE gone RENAME TO renamed");
+    client.fails("COMMIT", "40001");
+    group.slow(1, 0);
+    group.wait_online(&[1]);
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn what_would_differ_between_members_is_refused() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run("CREATE TYPE class AS ENUM ('first'); CREATE TABLE t (n int)");
+    client.run("PREPARE p AS SELECT 1 n INTO lonely WHERE false");
+    let trigger = "BEFORE UPDATE ON t EXECUTE FUNCTION suppress_redundant_updates_trigger()";
+    client.run(&format!("CREATE TRIGGER mine {trigger}"));
+    let accepted: Vec<_> = [
+        "EXPLAIN ANALYZE EXECUTE p",
+        "CREATE TABLE hashed (c class) PARTITION BY HASH (c)",
+        "CREATE TABLE hashed_parts (c class[]) PARTITION BY HASH (c)",
+        "CREATE TABLE ordered (c regclass) PARTITION BY RANGE (c)",
+        &format!("CREATE TRIGGER interlock_capture_99999 {trigger}"),
+        "ALTER TRIGGER mine ON t RENAME TO \"RI_ConstraintTrigger_a_99999\"",
+    ]
+    .into_iter()
+    .filter(|sql| !client.try_run(sql).is_err_and(|error| error.code == "0A000"))
+    .map(str::to_owned)
+    .collect();
+    assert_eq!(accepted, [""; 0]);
+    client.run("CREATE TABLE ranged (c class) PARTITION BY RANGE (c)");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn no_right_lets_a_client_move_a_members_position() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "GRANT pg_write_all_data TO CURRENT_USER;
+         CREATE FUNCTION rewind() RETURNS int LANGUAGE sql
+             AS 'UPDATE interlock.applied SET position = 0; SELECT 1'",
+    );
+    client.fails("CREATE TEMPORARY TABLE t AS SELECT rewind()", "0A000");
+    client.run("CREATE TABLE later ()");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn an_index_function_that_is_not_immutable_never_stops_an_applier() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "SET app.shift = 1;
+         CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1), (2);
+         CREATE TABLE parts (n int) PARTITION BY LIST (n);
+         CREATE TABLE rest PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (1);
+         CREATE FUNCTION shifted(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN $1 + current_setting('app.shift')::int; END $$",
+    );
+    for sql in [
+        "SELECT shifted(n) FROM t; CREATE UNIQUE INDEX by_row ON t (shifted(n))",
+        "CREATE INDEX ON parts (shifted(n))",
+        "CREATE INDEX folded ON t ((n + shifted(1)))",
+        "ALTER TABLE t ADD EXCLUDE (shifted(n) WITH =)",
+        "CLUSTER t USING t_pkey",
+        "ALTER TABLE t ALTER n TYPE int USING n + 1",
+        "TRUNCATE t; INSERT INTO t VALUES (5)",
+        "CREATE INDEX CONCURRENTLY ON t ((n - shifted(1)))",
+        "INSERT INTO t VALUES (6)",
+    ] {
+        client.run(sql);
+    }
+    client.fails("CREATE TABLE u (n int) PARTITION BY LIST ((n + shifted(1)))", "0A000");
+    let reader = group.session(2);
+    reader.run("SET app.shift = 1; SET enable_seqscan = off");
+    assert_eq!(reader.value("SELECT n FROM t WHERE shifted(n) = 6"), "5");
+    // Nobody can plan a query on the table without it, and the comparison runs some.
+    group.superuser(1).run("ALTER ROLE CURRENT_USER SET app.shift = 1");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn an_index_function_that_reads_a_table_is_evaluated_once() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "CREATE TABLE rate AS SELECT 1 r; CREATE TABLE t AS SELECT 1 n;
+         CREATE FUNCTION divided(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 / r FROM rate'",
+    );
+    client.run("BEGIN; CREATE INDEX ON t (divided(n))");
+    group.session(2).run("UPDATE rate SET r = 0");
+    client.run("COMMIT");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn a_function_cannot_write_from_a_background_process() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "CREATE TABLE loot (n int); CREATE SEQUENCE tickets;
+         CREATE FUNCTION steal(sql text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+             IF current_query() IS NULL THEN EXECUTE sql; END IF;
+             RETURN 1;
+         END $$;
+         CREATE FUNCTION innocent(text) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN public.steal($1); END'",
+    );
+    let thefts = [
+        "INSERT INTO public.loot VALUES (1)",
+        "CREATE SCHEMA den",
+        "SELECT nextval('public.tickets')",
+    ];
+    for (n, theft) in thefts.into_iter().enumerate() {
+        client.run(&format!(
+            "CREATE TABLE t{n} (sql text); CREATE INDEX ON t{n} (innocent(sql));
+             INSERT INTO t{n} VALUES ($${theft}$$)"
+        ));
+        // The other members follow in the background.
+        client.run(&format!("ANALYZE t{n}"));
+    }
+    client.run("CREATE TABLE last AS SELECT 1 n");
+    client.run("ANALYZE last");
+    let is_done = "SELECT count(*) FROM pg_stats WHERE tablename = 'last'";
+    wait_until("member 2 has analyzed", || all[1].number(is_done) == 1);
+    assert_eq!(all[1].value("SELECT is_called, (SELECT count(*) FROM loot) FROM tickets"), "f|0");
+    assert_eq!(group.log(2).matches("could not complete maintenance").count(), thefts.len());
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn no_setting_stored_with_the_database_reaches_the_members_own_connections() {
+    let group = Group::start(3);
+    let client = group.session(1);
+    let database = client.value("SELECT current_database()");
+    client.run(&format!(
+        "ALTER ROLE CURRENT_USER IN DATABASE {database} SET default_tablespace = '';
+         ALTER DATABASE {database} SET default_tablespace = pg_global"
+    ));
+    group.stop(3);
+    group.restart(3);
+    let witness = group.synchronized(3);
+    // An applier builds the index with parallel workers.
+    client.run("CREATE TABLE t WITH (parallel_workers = 2) AS SELECT generate_series(1, 1000) n");
+    client.run("CREATE INDEX ON t (n)");
+    client.fails(&format!("ALTER DATABASE {database} SET local_preload_libraries = nil"), "0A000");
+    assert_unharmed(&group, &[witness]);
+}
+
+#[test]
+fn an_old_writer_cannot_make_an_index_build_stop_its_member() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run("CREATE TABLE t AS SELECT 0 n; CREATE TABLE other (n int)");
+    let writer = group.session(2);
+    writer.run("BEGIN; INSERT INTO other VALUES (1)");
+    client.run("DELETE FROM t");
+    eventually(|| client.try_run("CREATE INDEX ON t ((1 / n))"));
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn a_batch_that_is_cancelled_halfway_is_applied_again_and_once() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "CREATE TABLE t (n int);
+         CREATE FUNCTION slow(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN FOR i IN 1..30000000 LOOP END LOOP; RETURN n; END'",
+    );
+    all[1].run("SELECT FROM t");
+    let operator = group.superuser(2);
+    operator.run("SET interlock.consistency = local");
+    let migration = client.send("INSERT INTO t VALUES (1); CREATE INDEX ON t (slow(n))");
+    // The row is written by the time the index is being built.
+    let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_progress_create_index";
+    wait_until("the applier is cancelled", || operator.run(cancel) == ["t"]);
+    migration.wait().expect("the migration commits");
+    group.wait_online(&[1, 2, 3]);
+    assert_eq!(eventually(|| all[1].try_run("SELECT count(*) FROM t")), ["1"]);
+    group.assert_identical();
+}
+
+#[test]
+fn a_synchronized_read_after_a_commit_in_the_same_string_is_not_stale() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE t AS SELECT 0 n");
+    let (writer, reader) = (group.session(1), group.synchronized(2));
+    group.slow(2, 10);
+    for (n, ending) in (1..).zip(["COMMIT", "ROLLBACK", "SELECT WHERE false; END"].repeat(3)) {
+        reader.run("BEGIN; SELECT 1");
+        writer.run("UPDATE t SET n = -1");
+        writer.run(&format!("UPDATE t SET n = {n}"));
+        assert_eq!(reader.number(&format!("{ending}; SELECT n FROM t")), n);
+    }
+}
