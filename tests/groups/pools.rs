@@ -116,3 +116,14 @@ fn long_messages_that_never_end_cannot_take_all_memory() {
         assert_eq!(client.number(&format!("SELECT length('{long}')")), 30 << 20);
     }
 }
+
+#[test]
+fn long_rows_that_nobody_reads_cannot_take_all_memory() {
+    let group = Group::start_with(1, &["machine.memory=256MB"]);
+    let mut hogs = clients(&group, 4);
+    for hog in &mut hogs {
+        hog.send(&[query("SELECT repeat('x', 50000000)")]);
+    }
+    wait_until("one that fits is left", || group.status(1).gateway.clients <= 1);
+    assert_eq!(group.session(1).value("SELECT 1"), "1");
+}

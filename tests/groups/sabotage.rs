@@ -141,11 +141,13 @@ fn an_index_function_that_is_not_immutable_never_stops_an_applier() {
         "CLUSTER t USING t_pkey",
         "ALTER TABLE t ALTER n TYPE int USING n + 1",
         "TRUNCATE t; INSERT INTO t VALUES (5)",
-        "CREATE INDEX CONCURRENTLY ON t ((n - shifted(1)))",
         "INSERT INTO t VALUES (6)",
     ] {
         client.run(sql);
     }
+    client.fails("CREATE INDEX CONCURRENTLY ON t ((n - shifted(1)))", "0A000");
+    client.fails("CREATE INDEX CONCURRENTLY ON t (shifted(-n))", "0A000");
+    client.run("UPDATE t SET n = n + 10 WHERE n = 6");
     client.fails("CREATE TABLE u (n int) PARTITION BY LIST ((n + shifted(1)))", "0A000");
     let reader = group.session(2);
     reader.run("SET app.shift = 1; SET enable_seqscan = off");
@@ -269,4 +271,88 @@ fn a_synchronized_read_after_a_commit_in_the_same_string_is_not_stale() {
         writer.run(&format!("UPDATE t SET n = {n}"));
         assert_eq!(reader.number(&format!("{ending}; SELECT n FROM t")), n);
     }
+}
+
+#[test]
+fn a_schema_that_only_one_member_has_cannot_be_named() {
+    let group = Group::start(3);
+    let (all, client, other) = (witnesses(&group), group.session(1), group.session(1));
+    other.run("CREATE TEMPORARY TABLE t ()");
+    let schema = other.value("SELECT pg_my_temp_schema()::regnamespace");
+    let grant =
+        format!("ALTER DEFAULT PRIVILEGES IN SCHEMA {schema} GRANT ALL ON TABLES TO PUBLIC");
+    client.fails(&grant, "0A000");
+    client.run("CREATE VIEW v AS SELECT FROM pg_namespace WHERE nspname LIKE 'pg_temp_%'");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn numbers_that_come_from_oids_are_computed_once() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run("CREATE TABLE t (what regclass); INSERT INTO t VALUES ('t')");
+    client.run("SET quote_all_identifiers = on");
+    for change in [
+        "ALTER what TYPE int8",
+        "ADD a int8 DEFAULT 't'::regclass",
+        "ADD b oid GENERATED ALWAYS AS (tableoid) STORED",
+        "ADD c text DEFAULT quote_ident('c')",
+    ] {
+        client.run(&format!("ALTER TABLE t {change}"));
+        assert_unharmed(&group, &all);
+    }
+}
+
+#[test]
+fn two_rows_cannot_together_overflow_a_summary_in_an_index() {
+    let group = Group::start(3);
+    let all = witnesses(&group);
+    group.run("CREATE TABLE t (v text); INSERT INTO t VALUES ('m')");
+    group.run("CREATE INDEX summarized ON t USING brin (v)");
+    let insert = |first: char| {
+        format!(
+            "BEGIN; INSERT INTO t SELECT '{first}' || string_agg(md5(i::text), '') FROM generate_series(1, 170) i"
+        )
+    };
+    let (ann, bob) = (group.session(1), group.session(2));
+    ann.run(&insert('a'));
+    bob.run(&insert('z'));
+    let outcomes = [ann, bob].map(|it| it.try_run("COMMIT").map_err(|error| error.code));
+    assert_eq!(outcomes, [Err("54000".to_owned()), Err("54000".to_owned())]);
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn the_deepest_expression_that_a_client_can_define_is_replayed() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    let view = |depth: usize| format!("CREATE VIEW v AS SELECT 1{} n", "+1".repeat(depth));
+    let depths: Vec<_> = (0..100_000).collect();
+    let too_deep = depths.partition_point(|&depth| {
+        let fits = client.try_run(&format!("BEGIN; {}", view(depth))).is_ok();
+        client.run("ROLLBACK");
+        fits
+    });
+    client.run(&format!("BEGIN; {}", view(too_deep - 1)));
+    client.run("COMMIT; DROP VIEW v");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn a_call_on_constants_in_an_index_is_not_remembered_from_an_earlier_statement() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "SET app.shift = 1; CREATE TABLE t (n int PRIMARY KEY); CREATE TABLE u (n int PRIMARY KEY);
+         CREATE FUNCTION one() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+         CREATE FUNCTION shift() RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN current_setting('app.shift'); END $$;
+         CREATE INDEX ON t ((n + one())); CREATE INDEX ON u ((n + shift()))",
+    );
+    client.run("TRUNCATE t; INSERT INTO t VALUES (1); CLUSTER t USING t_pkey");
+    client.run("INSERT INTO u VALUES (1); CLUSTER u USING u_pkey");
+    client.run("DROP TABLE u");
+    all[1].run("SET enable_seqscan = off");
+    assert_eq!(all[1].value("SELECT n FROM t WHERE n + one() = 2"), "1");
+    assert_unharmed(&group, &all);
 }

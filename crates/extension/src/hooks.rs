@@ -270,9 +270,10 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             session::before_query();
             let next = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
             passage::call(|| next(query, flags));
+            schema::on_plan(&*(*query).plannedstmt);
             if transaction::is_capturing() && flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int == 0 {
                 transaction::guard::check_plan((*query).plannedstmt);
-                schema::on_plan(&*(*query).plannedstmt);
+
                 schema::snapshots::check_plan((*query).plannedstmt);
                 rows::locks::watch(query);
                 transaction::abandoned::prepare(query);

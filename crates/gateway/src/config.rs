@@ -56,7 +56,7 @@ pub struct Limits {
     /// The longest message a client may send, since each is held whole. A longer one ends the
     /// connection.
     pub message_bytes_max: usize,
-    /// Long messages and prepared statements of all clients together. A client that adds to them
+    /// Long messages, either way, and prepared statements of all clients together. A client that adds to them
     /// past this is closed.
     pub held_bytes_max: usize,
 }

@@ -15,6 +15,7 @@ use super::validation::Pending;
 use super::watch::Effects;
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
+use crate::values::{Type, Variance};
 
 fn commands(tree: Tree) -> Vec<Tree> {
     tree.get::<pg_sys::AlterTableStmt>().into_iter().flat_map(|it| each(it.cmds)).collect()
@@ -123,6 +124,8 @@ pub struct Before {
     tables: Vec<Class>,
     /// Columns that it will add, rather than skip because they exist.
     new_columns: Vec<String>,
+    /// A column holds `reg*` values, which are other numbers on each member.
+    holds_names: bool,
     pub pending_constraints: Pending,
 }
 
@@ -145,7 +148,18 @@ impl Before {
         tables.retain(|table| table.is(pg_sys::RELKIND_RELATION));
         let validates = has(tree, AlterTableType::AT_ValidateConstraint);
         let pending_constraints = if validates { Pending::on(&family) } else { Pending::default() };
-        Some(Self { family, tables, new_columns: new_columns.collect(), pending_constraints })
+        let sql = c"SELECT atttypid FROM pg_attribute WHERE attrelid = ANY ($1) AND attnum > 0 AND NOT attisdropped";
+        let holds_names = has(tree, AlterTableType::AT_AlterColumnType)
+            && catalog::query_oids(sql, &family)
+                .into_iter()
+                .any(|it| Type::of(it).variance() == Variance::HashesAndOrder);
+        Some(Self {
+            family,
+            tables,
+            holds_names,
+            new_columns: new_columns.collect(),
+            pending_constraints,
+        })
     }
 
     /// Records the defaults that must not be evaluated again. Returns the tables that appliers
@@ -158,7 +172,8 @@ impl Before {
     ) -> Vec<Class> {
         use AlterTableType::*;
         let numbers_rows = added_columns(tree).any(|it| declares(it, ConstrType::CONSTR_IDENTITY));
-        if !(effects.impure || numbers_rows || converts_with_system_columns(tree)) {
+        let converts_names = has(tree, AT_AlterColumnType) && self.holds_names;
+        if !(effects.impure || numbers_rows || converts_names || reads_local_numbers(tree)) {
             return Vec::new();
         }
         if has(tree, AT_AttachPartition) {
@@ -216,8 +231,8 @@ fn fill(table: Oid, column: &pg_sys::ColumnDef) -> Option<(String, Option<String
     }
 }
 
-/// `USING ctid` calls no function, yet differs between members.
-fn converts_with_system_columns(tree: Tree) -> bool {
+/// `USING ctid` and `DEFAULT 't'::regclass` call no function, yet differ between members.
+fn reads_local_numbers(tree: Tree) -> bool {
     #[pg_guard]
     unsafe extern "C-unwind" fn visit(node: *mut pg_sys::Node, context: *mut c_void) -> bool {
         const SYSTEM_COLUMNS: [&str; 6] = ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"];
@@ -226,13 +241,20 @@ fn converts_with_system_columns(tree: Tree) -> bool {
                 .filter_map(Tree::string)
                 .any(|it| SYSTEM_COLUMNS.contains(&it));
         }
+        if let Some(name) = Tree(node).get::<pg_sys::TypeName>() {
+            return each(name.names).filter_map(Tree::string).any(|it| it.starts_with("reg"));
+        }
         // SAFETY: the node is part of a raw expression.
         unsafe { pg_sys::raw_expression_tree_walker(node, Some(visit), context) }
     }
     let columns = of_kind(tree, AlterTableType::AT_AlterColumnType).into_iter();
     let mut columns = columns.filter_map(|it| Tree(it.def).get::<pg_sys::ColumnDef>());
     // SAFETY: `raw_default` holds the `USING` expression, if any.
-    columns.any(|column| unsafe { visit(column.raw_default, null()) })
+    let converts = columns.any(|column| unsafe { visit(column.raw_default, null()) });
+    let added = added_columns(tree).flat_map(|it| all::<pg_sys::Constraint>(it.constraints));
+    let mut values = added.filter(|it| it.contype != ConstrType::CONSTR_CHECK);
+    // SAFETY: `raw_expr` holds the default or the generating expression, if any.
+    converts || values.any(|it| unsafe { visit(it.raw_expr, null()) })
 }
 
 /// Prepares a statement for an applier: new constraints are not validated again, and defaults

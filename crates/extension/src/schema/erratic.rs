@@ -10,7 +10,7 @@ use super::catalog::{self, Class};
 use super::kinds::command;
 use super::targets::Targets;
 use super::tree::{Tree, word};
-use super::watch::Effects;
+use super::watch::{Effects, watch};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::values::is_founding;
@@ -46,10 +46,11 @@ fn is_compiled(function: &pg_sys::FormData_pg_proc) -> bool {
 /// For a function that is not repeatable: whether it may give an applier another answer. What an
 /// interpreted one calls in turn is judged by itself.
 pub fn is_erratic(function: &pg_sys::FormData_pg_proc) -> bool {
-    if function.provolatile as u8 == pg_sys::PROVOLATILE_VOLATILE {
-        return true;
-    }
     let name = word(function.proname.data.as_ptr());
+    if function.provolatile as u8 == pg_sys::PROVOLATILE_VOLATILE {
+        return !(is_founding(function.oid) && name == "pg_sleep");
+    }
+
     is_founding(function.oid)
         && name != "format"
         && !FORMATTERS.iter().any(|prefix| name.starts_with(prefix))
@@ -76,10 +77,45 @@ pub fn tables_to_reload(tree: Tree, targets: &Targets, effects: &Effects) -> Vec
     catalog::replicated(targets.families().into_iter().filter(|it| locked.contains(it)))
 }
 
+/// For an index that each member builds by itself, and that some could then finish and others not.
+pub fn refuse_in_index(build: impl FnOnce()) {
+    if watch(build).erratic {
+        refuse(
+            "cannot build an index concurrently with a function that reads a table or the session",
+            "Drop the index if it was left invalid, and create it without CONCURRENTLY.",
+        );
+    }
+}
+
 /// If `is_muted`, users' immutable functions answer null without running. Even an empty table's
 /// index has PostgreSQL call those whose arguments are constants.
 pub fn muted<R>(is_muted: bool, run: impl FnOnce() -> R) -> R {
-    MUTED.during(is_muted, run)
+    let result = MUTED.during(is_muted, run);
+    if is_muted {
+        forget_folded(catalog::locked_against_writers());
+    }
+    result
+}
+
+/// Has a statement that may rebuild these tables' indexes make the calls that a replay would.
+pub fn expose_calls(tree: Tree, targets: &Targets) {
+    if matches!(tree.tag(), NodeTag::T_AlterTableStmt | NodeTag::T_ClusterStmt) {
+        let sql = c"SELECT indexrelid FROM pg_index WHERE indrelid = ANY ($1) AND (indexprs IS NOT NULL OR indpred IS NOT NULL)";
+        forget_folded(catalog::query_oids(sql, &targets.families()));
+    }
+}
+
+/// A backend keeps an index's expressions with the results of calls on constants filled in.
+fn forget_folded(relations: Vec<Oid>) {
+    for relation in relations {
+        // SAFETY: both are computed again when null, and their users hold only copies.
+        unsafe {
+            if let Some(entry) = pg_sys::RelationIdGetRelation(relation).as_mut() {
+                (entry.rd_indexprs, entry.rd_indpred) = (catalog::null(), catalog::null());
+                pg_sys::RelationClose(entry);
+            }
+        }
+    }
 }
 
 pub fn is_muted(function: Oid) -> bool {

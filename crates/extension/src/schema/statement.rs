@@ -21,7 +21,7 @@ use crate::hooks::Utility;
 use crate::{rows, sequences, session, transaction};
 
 /// The settings that can change what a statement means.
-const SETTINGS: [&str; 20] = [
+const SETTINGS: [&str; 21] = [
     "search_path",
     "standard_conforming_strings",
     "backslash_quote",
@@ -35,6 +35,7 @@ const SETTINGS: [&str; 20] = [
     "lc_numeric",
     "lc_time",
     "bytea_output",
+    "quote_all_identifiers",
     "extra_float_digits",
     "xmlbinary",
     "xmloption",
@@ -61,6 +62,7 @@ pub fn define(utility: &Utility) {
     let foothold = claims::clear_the_way(targets.tables_at_stake(original), original);
     let seen = claims::settled_position();
     index::refuse_if_relying_on_unfinished(original);
+    erratic::expose_calls(original, &targets);
     let before = alter_table::Before::of(original, &targets);
     let mention = temporary::mentioned_in(&source, original);
     let mut places = targets.places();
@@ -155,8 +157,7 @@ fn run_tentatively(utility: &Utility) -> Effects {
     };
     let is_script =
         matches!(tree.tag(), NodeTag::T_CreateExtensionStmt | NodeTag::T_AlterExtensionStmt);
-    // SAFETY: it only marks plans as stale. Calls in one that is ready to run would go unseen.
-    unsafe { pg_sys::ResetPlanCache() };
+
     let rows_before = transaction::rows_captured();
     let (effects, triggers) = event_triggers::during(|| {
         DEFINING.during(true, || match is_script {

@@ -10,6 +10,9 @@ use super::tree::{Tree, all, each, word};
 /// inheritance, rules, triggers and policies.
 const TABLE_PART_CATALOGS: [u32; 6] = [2604, 2610, 2611, 2618, 2620, 3256];
 
+/// These go on with a number that means something else on each member.
+const NUMBERED_NAMES: [&str; 3] = ["pg_temp_", "pg_toast_", "pg_toast_temp_"];
+
 /// Where the objects that a statement touched live.
 #[derive(Clone, Copy, Default)]
 pub struct Places {
@@ -85,7 +88,6 @@ pub fn is_opened_by(run: impl FnOnce()) -> bool {
 /// A temporary object that the statement might refer to. Some references leave no trace in the
 /// catalogs (`%TYPE`, a cast in `USING`), but every one has to spell out the name.
 pub fn mentioned_in(text: &str, tree: Tree) -> Option<String> {
-    let schema = own_schema()?;
     let mut text = text.to_owned();
     // A function's body is only a string until it is called.
     if let Some(function) = tree.get::<pg_sys::CreateFunctionStmt>() {
@@ -97,6 +99,10 @@ pub fn mentioned_in(text: &str, tree: Tree) -> Option<String> {
         }
     }
     let text = text.to_lowercase();
+    if let Some(prefix) = NUMBERED_NAMES.into_iter().find(|prefix| is_numbered(&text, prefix)) {
+        return Some(format!("{prefix}N"));
+    }
+    let schema = own_schema()?;
     let in_path_only = matches!(
         tree.tag(),
         pg_sys::NodeTag::T_CreateFunctionStmt | pg_sys::NodeTag::T_AlterFunctionStmt
@@ -107,6 +113,10 @@ pub fn mentioned_in(text: &str, tree: Tree) -> Option<String> {
     let names = c"SELECT relname FROM pg_class WHERE relnamespace = $1[1]
                   UNION SELECT typname FROM pg_type WHERE typnamespace = $1[1]";
     catalog::query(names, &[schema]).into_iter().find(|name| spells(&text, &name.to_lowercase()))
+}
+
+fn is_numbered(text: &str, prefix: &str) -> bool {
+    text.split(prefix).skip(1).any(|rest| rest.starts_with(|c: char| c.is_ascii_digit()))
 }
 
 fn spells(text: &str, name: &str) -> bool {

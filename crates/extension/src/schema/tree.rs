@@ -72,7 +72,7 @@ tagged! {
     RoleSpec T_RoleSpec
     RuleStmt T_RuleStmt
     String T_String
-    TruncateStmt T_TruncateStmt
+    TruncateStmt T_TruncateStmt TypeName T_TypeName
     VacuumRelation T_VacuumRelation
     VacuumStmt T_VacuumStmt
     VariableSetStmt T_VariableSetStmt

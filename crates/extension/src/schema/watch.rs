@@ -47,6 +47,8 @@ pub fn watch(run: impl FnOnce()) -> Effects {
             WATCHES.with(|watches| watches.truncate(self.0));
         }
     }
+    // SAFETY: it only marks plans as stale. Calls in one that is ready to run would go unseen.
+    unsafe { pg_sys::ResetPlanCache() };
     let _unwatch = Unwatch(WATCHES.with(|watches| watches.len()));
     WATCHES.with(|watches| watches.push(Effects::default()));
     run();

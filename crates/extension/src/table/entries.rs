@@ -14,6 +14,10 @@ const COLUMNS_MAX: usize = pg_sys::INDEX_MAX_KEYS as usize;
 /// `BTMaxItemSize` for pages of 8 kB.
 const BTREE_ENTRY_BYTES_MAX: usize = 2704;
 
+/// A summary holds a least and a greatest value, and must fit a page. Which rows share one differs
+/// between members.
+const BRIN_ENTRY_BYTES_MAX: usize = 4000;
+
 /// Values that add up to less than this fit a B-tree, whatever headers and padding they get.
 const SURELY_SMALL_BYTES: usize = 2000;
 
@@ -163,6 +167,13 @@ impl OpenIndexes {
     /// its values came from elsewhere compressed in some other way.
     pub fn check_size(&mut self, table: &Table, at: usize, entry: &mut Entry) {
         let index = &table.indexes[at];
+        if index.is_brin && entry.expand(index) > BRIN_ENTRY_BYTES_MAX {
+            let name = self.name(table, at);
+            let message = format!(
+                "index row size exceeds maximum {BRIN_ENTRY_BYTES_MAX} for index \"{name}\""
+            );
+            fail(PgSqlErrorCode::ERRCODE_PROGRAM_LIMIT_EXCEEDED, message);
+        }
         if !index.is_btree || entry.expand(index) < SURELY_SMALL_BYTES {
             return;
         }

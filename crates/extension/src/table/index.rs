@@ -23,6 +23,7 @@ pub struct Index {
     /// The table's columns that the keys and the predicate read.
     reads: Vec<usize>,
     pub(super) is_btree: bool,
+    pub(super) is_brin: bool,
     pub is_primary: bool,
     pub is_unique: bool,
     pub is_immediate: bool,
@@ -131,6 +132,7 @@ impl Index {
                 columns,
                 types,
                 is_btree,
+                is_brin: (*(*relation).rd_rel).relam == pg_sys::BRIN_AM_OID,
             }
         }
     }
@@ -142,7 +144,7 @@ impl Index {
 
     /// Whether an entry could be too large.
     pub fn may_overflow(&self) -> bool {
-        self.is_btree && self.types.iter().any(|it| it.varies_in_length())
+        (self.is_btree || self.is_brin) && self.types.iter().any(|it| it.varies_in_length())
     }
 
     pub fn reads_any(&self, columns: &[usize]) -> bool {

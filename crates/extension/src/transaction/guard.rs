@@ -148,7 +148,14 @@ pub unsafe fn check_plan(planned: *const pg_sys::PlannedStmt) {
 
 /// Interlock's own table counts as a catalog, and `pg_write_all_data` covers it.
 pub fn check_target(table: Oid) {
-    if crate::values::is_founding(table) {
+    // SAFETY: catalog look-ups, for a table that is locked.
+    let is_ours = || unsafe {
+        text(pg_sys::get_namespace_name(pg_sys::get_rel_namespace(table))) == "interlock"
+    };
+    // SAFETY: only compares the number.
+    if unsafe { pg_sys::IsCatalogRelationOid(table) }
+        || crate::values::is_founding(table) && is_ours()
+    {
         refuse_catalog_write(table);
     }
 }

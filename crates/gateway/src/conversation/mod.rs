@@ -299,9 +299,10 @@ impl Conversation {
         self.input.append(bytes);
     }
 
-    /// What is kept of all that the client has sent.
+    /// What is kept of all that the client has sent, or has yet to read.
     pub fn held_bytes(&self) -> usize {
-        self.input.len() + self.statements.bytes()
+        let arriving = self.backend.as_ref().map_or(0, |backend| backend.partial.len());
+        self.input.len() + self.statements.bytes() + arriving + self.output.bytes.len()
     }
 
     pub fn for_client(&mut self) -> &mut Outbox {

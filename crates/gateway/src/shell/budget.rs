@@ -18,14 +18,18 @@ impl<'a> Share<'a> {
         Self { total, bytes: 0 }
     }
 
-    /// Returns false if the share has grown, and the total is now past `limit`.
+    /// Returns false if the share has grown, and the total is now past `limit`. A client that
+    /// is alone may have more, so that a small member can still pass one long message.
     pub fn resize(&mut self, held_bytes: usize, limit: usize) -> bool {
         let bytes = held_bytes.saturating_sub(FREE_BYTES);
         let before = std::mem::replace(&mut self.bytes, bytes);
         if bytes < before {
             self.total.fetch_sub(before - bytes, Relaxed);
         }
-        bytes <= before || self.total.fetch_add(bytes - before, Relaxed) + bytes - before <= limit
+        bytes <= before || {
+            let others = self.total.fetch_add(bytes - before, Relaxed) - before;
+            others == 0 || others + bytes <= limit
+        }
     }
 }
 
