@@ -49,8 +49,9 @@ seen on reading it again: the relation cache keeps the folded null, and a later 
 same transaction would have built a wrong index from it. The cache is cleared on both sides.
 
 Two wrong turns, both caught by tests. Treating every OID below 16384 as a catalog refused writes
-to an adopted table. And a concurrent index with such a function was valid on the origin only; it
-is now refused, and the test expects that where it had expected success.
+to an adopted table. And refusing such a function while a concurrent index is finished did not make
+the members agree: the entries outlive the rollback, so the origin's worker found nothing missing
+and marked the index valid. That refusal is gone. The index stays invalid where the function fails.
 
 ## Known, and not fixed
 
@@ -62,7 +63,7 @@ None of these was reproduced.
   kilobytes depending on what shares a page, which differs between members.
 - Someone who means to can still name what only one member has: an OID as a number cast to
   `regclass` in a definition, or `pg_temp_9` through `U&"..."` or the search path.
-- `REINDEX` can make valid, on one member, a concurrent index that was refused for its function.
-  A `CLUSTER` from there would stop the others.
+- While such an index is valid only on its origin, `ATTACH PARTITION`, `CLUSTER ON` or an index on
+  the parent, sent through there, has the other members' appliers finish it. They would stop.
 - `CREATE INDEX CONCURRENTLY` can report `40001` after it was logged, if an applier pre-empts it.
 - A backend can use memory without bound, as in any PostgreSQL.

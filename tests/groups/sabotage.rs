@@ -145,9 +145,10 @@ fn an_index_function_that_is_not_immutable_never_stops_an_applier() {
     ] {
         client.run(sql);
     }
-    client.fails("CREATE INDEX CONCURRENTLY ON t ((n - shifted(1)))", "0A000");
-    client.fails("CREATE INDEX CONCURRENTLY ON t (shifted(-n))", "0A000");
-    client.run("UPDATE t SET n = n + 10 WHERE n = 6");
+    // The others cannot finish these, which must not keep them from applying rows.
+    client.run("CREATE INDEX CONCURRENTLY unfinished ON t (shifted(-n))");
+    client.run("CREATE INDEX CONCURRENTLY unfolded ON t ((n - shifted(1)))");
+    client.run("UPDATE t SET n = n + 10 WHERE n = 6; DROP INDEX unfinished, unfolded");
     client.fails("CREATE TABLE u (n int) PARTITION BY LIST ((n + shifted(1)))", "0A000");
     let reader = group.session(2);
     reader.run("SET app.shift = 1; SET enable_seqscan = off");
@@ -334,7 +335,9 @@ fn the_deepest_expression_that_a_client_can_define_is_replayed() {
         fits
     });
     client.run(&format!("BEGIN; {}", view(too_deep - 1)));
-    client.run("COMMIT; DROP VIEW v");
+    client.run("COMMIT");
+    // Reading the view back takes more stack than defining it did.
+    group.superuser(1).run("SET max_stack_depth = '6MB'; DROP VIEW v");
     assert_unharmed(&group, &all);
 }
 

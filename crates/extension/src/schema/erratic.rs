@@ -10,7 +10,7 @@ use super::catalog::{self, Class};
 use super::kinds::command;
 use super::targets::Targets;
 use super::tree::{Tree, word};
-use super::watch::{Effects, watch};
+use super::watch::Effects;
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::values::is_founding;
@@ -75,16 +75,6 @@ pub fn tables_to_reload(tree: Tree, targets: &Targets, effects: &Effects) -> Vec
     }
     let locked = catalog::locked_against_writers();
     catalog::replicated(targets.families().into_iter().filter(|it| locked.contains(it)))
-}
-
-/// For an index that each member builds by itself, and that some could then finish and others not.
-pub fn refuse_in_index(build: impl FnOnce()) {
-    if watch(build).erratic {
-        refuse(
-            "cannot build an index concurrently with a function that reads a table or the session",
-            "Drop the index if it was left invalid, and create it without CONCURRENTLY.",
-        );
-    }
 }
 
 /// If `is_muted`, users' immutable functions answer null without running. Even an empty table's

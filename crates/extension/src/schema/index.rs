@@ -18,7 +18,7 @@ use super::naming::Naming;
 use super::subtransaction::Subtransaction;
 use super::targets::Targets;
 use super::tree::{Tree, each};
-use super::{alter_table, claims, erratic, statement, temporary, worker};
+use super::{alter_table, claims, statement, temporary, worker};
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
 use crate::table::Table;
@@ -85,11 +85,7 @@ pub fn create_concurrently(utility: &Utility) {
     let rehearse = || {
         let _undone = Subtransaction::begin();
         let naming = Naming::begin();
-        let mut index = None;
-        transaction::excused(|| {
-            erratic::refuse_in_index(|| index = create_empty(tree.copy(), utility.source))
-        });
-        let index = index?;
+        let index = transaction::excused(|| create_empty(tree.copy(), utility.source))?;
         naming.end(&[index]);
         Some((Class::of(index)?.name(), Class::of(catalog::table_of(index))?.name()))
     };
@@ -217,7 +213,7 @@ pub fn finish(index: Oid) {
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot());
         as_for_rows(&catalog::open(table, pg_sys::NoLock), || {
-            erratic::refuse_in_index(|| pg_sys::validate_index(table, index, snapshot))
+            pg_sys::validate_index(table, index, snapshot)
         });
         pg_sys::UnregisterSnapshot(snapshot);
         pg_sys::PopActiveSnapshot();

@@ -13,10 +13,6 @@ use super::watch::watch;
 use super::{alter_table, erratic, index, naming, temporary, validation};
 use crate::rows;
 
-/// A replay starts deeper in the stack than its statement did, and must not run out where that
-/// only just did not.
-const STACK_MARGIN_KB: u32 = 256;
-
 /// The statement succeeded once against this very schema and data. If it fails here, something
 /// that only this member has is in the way: clear that, starting with the least disruptive step.
 pub fn statement(statement: &Statement) {
@@ -58,12 +54,7 @@ fn attempt(statement: &Statement) -> bool {
 
 fn run(statement: &Statement) {
     validation::mark_valid(&statement.validated);
-    // SAFETY: the setting exists, and its value is read at once.
-    let stack_kb =
-        word(unsafe { pg_sys::GetConfigOption(c"max_stack_depth".as_ptr(), false, false) });
-    let stack_kb = (stack_kb.parse::<u32>().expect("it is a number") + STACK_MARGIN_KB).to_string();
     let mut settings = vec![
-        ("max_stack_depth", &*stack_kb),
         // Bodies were checked once, and may refer to their author's temporary tables.
         ("check_function_bodies", "off"),
         ("client_min_messages", "error"),
@@ -116,7 +107,7 @@ fn as_author(statement: &Statement, tree: Tree, run: impl FnOnce()) {
 fn execute(statement: &Statement, raw: *mut pg_sys::RawStmt, source: *const c_char) {
     let tree = tree::statement_of(raw);
     if index::is_built_in_background(tree) {
-        index::create_empty(tree, source);
+        erratic::muted(true, || index::create_empty(tree, source));
         return;
     }
     index::finish_those_relied_on(tree);

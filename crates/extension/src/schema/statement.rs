@@ -45,6 +45,10 @@ const SETTINGS: [&str; 21] = [
     "row_security",
 ];
 
+/// A replay starts deeper in the stack than its statement did, and must not run out where that
+/// only just did not.
+const STACK_MARGIN_KB: u32 = 256;
+
 /// A statement that will be run again is running, so nothing inside it may be logged too.
 static DEFINING: Local<bool> = Local::new(false);
 
@@ -240,6 +244,9 @@ pub fn describe(text: String, tree: Tree) -> Statement {
             let value = pg_sys::GetConfigOptionByName(c_text(name), catalog::null(), true);
             (!value.is_null()).then(|| (name.to_owned(), word(value).to_owned()))
         });
+        let stack_kb = word(pg_sys::GetConfigOption(c"max_stack_depth".as_ptr(), false, false));
+        let stack_kb = stack_kb.parse::<u32>().expect("it is a number") + STACK_MARGIN_KB;
+        let settings = settings.chain([("max_stack_depth".to_owned(), stack_kb.to_string())]);
         let name_of = |role| word(pg_sys::GetUserNameFromId(role, false)).to_owned();
         Statement {
             text,
