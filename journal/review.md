@@ -65,5 +65,4 @@ None of these was reproduced.
   `regclass` in a definition, or `pg_temp_9` through `U&"..."` or the search path.
 - While such an index is valid only on its origin, `ATTACH PARTITION`, `CLUSTER ON` or an index on
   the parent, sent through there, has the other members' appliers finish it. They would stop.
-- `CREATE INDEX CONCURRENTLY` can report `40001` after it was logged, if an applier pre-empts it.
 - A backend can use memory without bound, as in any PostgreSQL.

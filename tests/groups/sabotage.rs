@@ -27,6 +27,9 @@ fn a_row_that_a_failed_index_cannot_hold_can_still_be_updated() {
         .session(2)
         .run("BEGIN; INSERT INTO t SELECT i, 1 FROM generate_series(2, 999) i; ROLLBACK");
     client.run("UPDATE t SET pad = repeat('x', 500)");
+    client.run("DELETE FROM t; INSERT INTO t SELECT i, i FROM generate_series(1, 20000) i");
+    client.run("UPDATE t SET pad = 'once'; UPDATE t SET pad = 'twice' WHERE id % 2 = 0");
+    client.run("UPDATE t SET pad = 'again'");
     assert_unharmed(&group, &all);
 }
 
