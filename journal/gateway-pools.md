@@ -39,8 +39,5 @@ login and evicted nobody on that member, and p99 was under 40 ms four seconds af
 That driver also counts what is still queued inside it as failed when the load falls, which makes
 recovery look better than in the first run.
 
-**Left open.** The queue is first come, first served, with a deadline of 500 ms, so under overload
-every client waits that long for each answer. The first run's 200 steady clients therefore built up a
-backlog in the driver, and were not back to normal 10 s after the load fell. Refusing sooner would
-shorten that, but clients that retry at once, or reconnect on `53000`, would then spend the cores on
-refusals. Neither that nor serving the newest first has been built.
+The queue was then first come, first served, with a deadline of 500 ms. What replaced that is in
+[overload.md](overload.md).
