@@ -47,7 +47,7 @@ targets**. Each was offered three times a peak measured just before, at a load a
 | As it is now | 58%, 49%, 88% | 0.3, 2.0, 0.4 s | 5.4, 4.9, 3.4 s |
 | The same, with one prompt refusal for each admission | 69% | 2.3 s | 5.0 s |
 
-So prompt refusals probably cost throughput there. The old queue refused few, and left three quarters
+So prompt refusals probably cost throughput there. The old queue refused few, and left over half
 of the stampede's buyers waiting inside the driver. We kept the new one, since it answers the excess and
 recovers sooner, but these runs are too noisy to settle it. The next thing to try is a cheaper
 refusal: today a client is refused at its first statement, after BEGIN, and must then roll back.
