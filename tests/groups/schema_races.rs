@@ -34,7 +34,7 @@ const RIVALS: [(&str, &str); 15] = [
     ("UPDATE s.t SET class = 'first'", "ALTER TYPE s.class RENAME VALUE 'first' TO 'premier'"),
     (
         "INSERT INTO s.t VALUES (0)",
-        "CREATE OR REPLACE FUNCTION s.f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'",
+        "CREATE OR REPLACE FUNCTION s.f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1 / $1; END'",
     ),
 ];
 

@@ -1,0 +1,104 @@
+# An independent check
+
+**The problem.** Those who built Interlock also wrote its tests and `interlock verify`, so one
+misunderstanding could be in both. And every fault so far was staged on one machine, where a
+partition is a filter inside the member and a kill leaves the page cache intact.
+
+**What we did.** Someone who wrote none of it listed the promises, wrote a second recorder and checker
+without reading `verify`'s (`tools/audit`, Python on libpq), and ran them on separate virtual
+machines with real faults. `make audit` repeats the check on one machine, in about two minutes.
+
+## The promises, and how each is checked
+
+Clients raise the versions of 24 registers, one or two at a time, and leave a receipt for each. Every
+transaction reads all of them. Half of the writes compute the new version in the client; the other half
+are single statements, which the group may rerun or put in a convoy. Three clients stay with each
+member (`auto`, `synchronized`, `local`), and three keep moving. All run in one process, on one clock.
+
+| Promise | The record must show |
+|---|---|
+| 1. Acknowledged commits survive | Each has its receipts on every member at the end |
+| 2. Two writers of a row never both commit | No version has two writers; no abort or refusal left a receipt |
+| 3. One order, identical members | Any two snapshots are comparable; none has half a commit; all members end equal |
+| 4. Synchronized reads are current; others are clean and never go back | Each saw every commit acknowledged before it began; every version seen has a receipt; a connection's snapshots only grow |
+| 5. A minority refuses | No write or synchronized read both began and succeeded during a cut |
+| 6. An old or empty disk catches up before it answers | The first transaction of a connection is current |
+| 7. Reconnecting contradicts nothing | A client's snapshots only grow, across members |
+| A member shows what it acknowledged | To every later transaction, `local` ones too |
+| `interlock.outcome` is true | It agrees with the receipts |
+| Errors are those of the interface | No other SQLSTATE |
+
+**Not checked here:** that a suspect does not *vote*, which a client sees only if a commit is lost;
+the staleness bound; constraints, schema changes, sequences and refusals; bounded memory.
+
+**The checker can fail.** `doctor.py` plants one lie for each of the 16 checks in a good record, and
+requires that check to notice. All do. That shows them alive, not that the workload would provoke
+every bug.
+
+## On separate machines
+
+Five members of 8 cores, set up from `docs/operations.md` with TLS, were offered 14,000 sales a second
+beside the recorder. Each fault was inflicted once. The pause is the longest time in which the recorder
+committed nowhere, and is listed from half a second. "Back" runs from the repair to the member's first commit.
+
+| Fault | Pause | Back |
+|---|--:|--:|
+| Two followers cut off for 8 s | none | 1.9 and 2.4 s |
+| The leader and a follower cut off | 0.6 s | 1.6 and 1.8 s |
+| The leader is not heard | 0.5 s | 1.7 s |
+| The leader hears nothing | 0.7 s | 1.7 s |
+| The leader frozen for 8 s | 0.5 s | 0.7 s |
+| Power cut on a follower, unsynced writes dropped | none | 19 s |
+| Power cut on the leader | 0.5 s | not yet after 25 s, when the next cut came |
+| Power cut on all, for 4 s | 10.6 s | 6, 8, 20, 24 and 35 s |
+| A follower's disk at 20 operations a second, for 15 s | none | 1.7 s |
+| The leader's disk likewise | none; it handed over in 1.1 s | 2.5 s |
+| A follower's link at 100 ms and 20 Mbit/s | none | 2 s |
+| **The leader's link likewise** | **a tenth of the rate for as long as it lasted** | |
+| The same, after the fix | a tenth of the rate for 1.9 s | 1.6 s |
+| The leader's disk full for 18 s | none | 20 s |
+| The leader's machine destroyed, and `member replace` (650 MB) | 0.5 s | 20 s |
+
+No promise was broken in the 426,520 recorded transactions, the yardstick's check passed after the
+runs, and no member's log spoke of a change that did not apply.
+
+- In the first eight rows the load sank to about 9,000 a second, and lower after the last: the
+  yardstick's clients never return to a member that they left, and ended up on few. Later runs
+  reconnected them every 30 s.
+- The times after a power cut or a full disk are PostgreSQL's crash recovery. The pause of 10.6 s was
+  lucky, since two members had just recovered and had little to replay. Expect 20 s or more.
+- The guide did not mention `--data-dir`, or that an invitation must be unreadable to others. It does now.
+
+### The bug: a leader behind a slow link
+
+Flow control compares a member with the majority. A slow leader delays all alike, so nobody lagged,
+and it was heard often enough to stay elected.
+
+*Handing over whenever commits are slow* was rejected on paper: a group that is overloaded, or spread
+over distant sites, would pass the lead around for ever. *Timing the gossip* was too, since it is read
+only at each tick. Instead the leader pings five times a second while there are commits, and has the
+others measure only while its own round trip to a majority is over 20 ms. It hands over when most are
+four times better placed (`crates/replicator/src/flow/reach.rs`). Under the same fault the lead moved
+after 1.9 s, and after 1.7 s with only the delay or only the cap. On one machine only the rule is
+tested, because `dev` cannot slow a link.
+
+## Tests that were changed after they failed
+
+Whoever changes a failing test must have someone else judge the change.
+
+| Change | Was the test wrong? | Verdict |
+|---|---|---|
+| `verify` asks its last outcomes on new connections | Yes: it reused one to a member that had been killed | As strict. The deposed leader's story became stricter. |
+| `sessions`: `SET ROLE` on a newer connection | Yes: no stranger could get the old backend | As strict. |
+| The simulation queues requests to a paused member | Yes: it dropped them | Stricter. |
+| `assert_identical` reads the members' logs | It had missed a planted bug | Stricter. Widened to any corruption met while applying. |
+| `bench overload` logs in on other threads, and later with a cheap password | Yes: the driver was the bottleneck | Accepted; more load reaches the group. |
+| `bench overload` drops waiting buyers when the load falls | **No.** They waited because the group answered slowly | **Undone.** It hid a slow recovery. Shedding was then rebuilt. |
+| The protocol fuzzer describes no old statement in a failed block | **No.** The gateway differed | **Weaker than was said**: it described none in any block. Restored for live blocks; the gateway was then fixed for most failed ones. The rest is a documented difference. |
+| The fuzzer ignores a ParameterDescription before `0A000` | **No** | **Still weaker.** Harmless, and now a documented difference. |
+| The fuzzer closes an unnamed `COPY` | Yes: rebinding it waits for data on any server | Accepted. |
+| `logins` expects `0A000`, not `42501` | Yes: a guess | As strict. |
+| `conflicts`: the winner writes a new value | Yes: its set-up pre-empted nobody | As strict. |
+| `schema_fuzz` allows `08007` for a session ended over its temporary view | Yes: ending it is documented | Accepted; stricter about all other sessions. |
+| `roles` checks `session_user` only for replayed DDL | Partly: it asked for more than is promised | Accepted. Rights and every way out are still checked. |
+| `schema` loads PL/pgSQL before storing its setting | Yes | As strict. |
