@@ -38,7 +38,7 @@ every bug.
 ## On separate machines
 
 Five members of 8 cores, set up from `docs/operations.md` with TLS, were offered 14,000 sales a second
-beside the recorder. Each fault was inflicted once. The pause is the longest time in which the recorder
+beside the recorder. Each row is one occurrence. The pause is the longest time in which the recorder
 committed nowhere, and is listed from half a second. "Back" runs from the repair to the member's first commit.
 
 | Fault | Pause | Back |
@@ -58,15 +58,19 @@ committed nowhere, and is listed from half a second. "Back" runs from the repair
 | The same, after the fix | a tenth of the rate for 1.9 s | 1.6 s |
 | The leader's disk full for 18 s | none | 20 s |
 | The leader's machine destroyed, and `member replace` (650 MB) | 0.5 s | 20 s |
+| On a later build, with less data: the leader and a follower cut off | 0.6 s | 2 s |
+| Likewise, power cut on the leader | 0.5 s | 8 s |
+| Likewise, power cut on all, for 4 s | 9.0 s | 5, 7, 8, 9 and 14 s |
 
-No promise was broken in the 426,520 recorded transactions, the yardstick's check passed after the
+No promise was broken in the 512,799 recorded transactions, the yardstick's check passed after the
 runs, and no member's log spoke of a change that did not apply.
 
 - In the first eight rows the load sank to about 9,000 a second, and lower after the last: the
   yardstick's clients never return to a member that they left, and ended up on few. Later runs
   reconnected them every 30 s.
 - The times after a power cut or a full disk are PostgreSQL's crash recovery. The pause of 10.6 s was
-  lucky, since two members had just recovered and had little to replay. Expect 20 s or more.
+  lucky, since two members had just recovered and had little to replay. Allow 20 s or more.
+- Turns and convoys came later. They were in the rows after the fix, of the replaced machine, and of the later build.
 - The guide did not mention `--data-dir`, or that an invitation must be unreadable to others. It does now.
 
 ### The bug: a leader behind a slow link
@@ -102,3 +106,6 @@ Whoever changes a failing test must have someone else judge the change.
 | `schema_fuzz` allows `08007` for a session ended over its temporary view | Yes: ending it is documented | Accepted; stricter about all other sessions. |
 | `roles` checks `session_user` only for replayed DDL | Partly: it asked for more than is promised | Accepted. Rights and every way out are still checked. |
 | `schema` loads PL/pgSQL before storing its setting | Yes | As strict. |
+| `schema_races` replaces a function by one that no longer fails | **No.** Put back, it still gets `22012` at `COMMIT`, not `40001` | **Still weaker; not fixed.** Nothing commits, and a retry would get that error too. Now a documented difference, with a test. |
+| `sabotage` drops two concurrent indexes before it compares members | **No.** With a function that only claims to be immutable, they are valid on some members only | **Still weaker; not fixed.** Rows are compared, and the difference is documented. |
+| `sabotage` drops its deepest view with more stack | Yes: the `DROP` ran out of stack where it was sent | As strict about the `CREATE`, which is its subject. |

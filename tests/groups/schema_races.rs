@@ -34,7 +34,7 @@ const RIVALS: [(&str, &str); 15] = [
     ("UPDATE s.t SET class = 'first'", "ALTER TYPE s.class RENAME VALUE 'first' TO 'premier'"),
     (
         "INSERT INTO s.t VALUES (0)",
-        "CREATE OR REPLACE FUNCTION s.f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1 / $1; END'",
+        "CREATE OR REPLACE FUNCTION s.f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'",
     ),
 ];
 
@@ -50,6 +50,23 @@ fn a_write_in_flight_loses_to_a_schema_change() {
         changer.run(change);
         assert_eq!(writer.try_run("COMMIT").expect_err(change).code, "40001", "{change}");
     }
+    group.assert_identical();
+}
+
+#[test]
+fn a_row_in_flight_on_which_a_replaced_function_fails_does_not_commit() {
+    let group = Group::start(3);
+    let (writer, changer) = (group.synchronized(1), group.synchronized(2));
+    changer.run(FIXTURE);
+    writer.run("BEGIN; INSERT INTO s.t VALUES (0)");
+    changer.run(
+        "CREATE OR REPLACE FUNCTION s.f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+         AS 'BEGIN RETURN 1 / $1; END'",
+    );
+    group.synchronized(1).run("SELECT 1");
+    // Index entries are worked out again at the commit, so it gets the error that its retry would.
+    writer.fails("COMMIT", "22012");
+    assert_eq!(changer.value("SELECT n FROM s.t"), "1");
     group.assert_identical();
 }
 
