@@ -10,14 +10,15 @@ build:
 	@scripts/install-packages build
 	$(CARGO) build --release --locked -p interlock -p interlock-extension
 
-## Format, lints and all tests, including those against real groups.
+## Format, lints and all tests, including those against real groups. Each step names the whole
+## workspace, because another choice of packages means other features, and compiling it all again.
 test:
 	@scripts/install-packages build test
 	@scripts/install-node-postgres
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
-	$(CARGO) build --locked -p interlock -p interlock-extension
-	$(CARGO) test --workspace --exclude interlock-extension --locked --no-fail-fast
+	$(CARGO) build --workspace --lib --bins --tests --locked
+	INTERLOCK_BUILT=1 $(CARGO) test --workspace --locked --no-fail-fast
 
 ## Checks the promises again, with a recorder and a checker that share no code with the rest.
 audit: build

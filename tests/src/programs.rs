@@ -13,18 +13,24 @@ use crate::PATIENCE;
 
 /// The `interlock` executable, built with its extension in the profile of these tests.
 pub fn executable() -> &'static Path {
-    static BUILT: LazyLock<PathBuf> = LazyLock::new(build);
+    static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
+        let test = std::env::current_exe().expect("a process knows its executable");
+        let profile_dir = test.ancestors().nth(2).expect("tests are in target/PROFILE/deps");
+        // `make test` has just built both.
+        if std::env::var_os("INTERLOCK_BUILT").is_none() {
+            build(profile_dir.ends_with("release"));
+        }
+        profile_dir.join("interlock")
+    });
     &BUILT
 }
 
 /// Cargo builds neither another package's executable nor a cdylib for a test, and a stale one
 /// would be tested without a word.
-fn build() -> PathBuf {
-    let test = std::env::current_exe().expect("a process knows its executable");
-    let profile_dir = test.ancestors().nth(2).expect("tests are in target/PROFILE/deps");
+fn build(is_release: bool) {
     let mut cargo = Command::new(env!("CARGO"));
     cargo.args(["build", "--quiet", "-p", "interlock", "-p", "interlock-extension"]);
-    cargo.args(profile_dir.ends_with("release").then_some("--release"));
+    cargo.args(is_release.then_some("--release"));
     // Build scripts watch these, and would run again for the values that cargo set for this test.
     for (name, _) in std::env::vars() {
         if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
@@ -33,7 +39,6 @@ fn build() -> PathBuf {
     }
     let status = cargo.current_dir(env!("CARGO_MANIFEST_DIR")).status();
     assert!(status.is_ok_and(|status| status.success()), "could not build interlock");
-    profile_dir.join("interlock")
 }
 
 /// A directory that is removed when dropped, and that PostgreSQL's user can enter.
