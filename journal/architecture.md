@@ -26,7 +26,8 @@ for real, and the first copy is left for vacuum.
 Before any of this code existed, a throwaway prototype in C ran the data path: capture, hand-off,
 one flushed log, certifier and appliers. It had no consensus, no network between members and no
 faults, so it is an upper bound. These are its figures, not ours: single runs of 7 to 20 s of the
-yardstick's `sale` on one noisy 32-core virtual machine (AMD EPYC), driver included.
+`sale` of the yardstick, a load driver from outside this repository, on one noisy
+32-core virtual machine (AMD EPYC), driver included.
 
 | Variant, 5 members | commits/s |
 |---|--:|

@@ -25,7 +25,7 @@ All but the chosen ones were rejected on paper.
 Values travel as the bytes that PostgreSQL stores, except those with an OID inside, which travel by
 name. Text was rejected on paper: it depends on settings, and every member would have to parse it.
 
-The design asked for claims on the *old* values of unique indexes too. We left them out, but for the
+The first plan had claims on the *old* values of unique indexes too. We left them out, but for the
 primary key: nobody can insert a removed value before their member has applied the removal.
 
 ## What it costs

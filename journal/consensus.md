@@ -4,7 +4,7 @@ The protocol is in `crates/consensus/README.md`. This is how it came to be that 
 
 ## raft-rs without its timers or its head counts
 
-The design says that a restarted member neither votes nor acknowledges. raft-rs has no such state.
+The first plan said that a restarted member neither votes nor acknowledges. raft-rs has no such state.
 All three options were weighed on paper only.
 
 - *Drop a suspect's messages.* It could then never catch up, since acknowledgements drive replication.
@@ -20,7 +20,7 @@ an upgrade must be checked with the simulation.
 
 ## A suspect is cleared by an entry, not by a read index
 
-The design's words, "an index confirmed by a majority without it", suggest a read index. That is
+The first plan's words, "an index confirmed by a majority without it", suggest a read index. That is
 unsafe: a vote from the earlier life can wait in a tally, and nothing stops the confirming members
 from completing that election. We saw this on paper, and the model then produced it (five members,
 one restart, two leaders in a term). An entry written after the restart leaves a mark that refuses

@@ -53,7 +53,7 @@ members.
 
 ## Choices made on paper
 
-**The loser is told at once, and its next transaction waits.** The design had it told when its turn
+**The loser is told at once, and its next transaction waits.** The first plan had it told when its turn
 came. But then the whole group waits while that client rolls back, backs off and begins again, or gives
 up. Holding back the next transaction gives the same win with no idle turn. It is worse for a pool that
 retries on another connection, which is then helped only by its cues.

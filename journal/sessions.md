@@ -2,7 +2,7 @@
 
 **Problem.** A client has a backend only for a transaction, and every replicated commit is a rollback
 in that backend. Both lose what PostgreSQL keeps for a session. Poolers answer with a list of things
-not to use; issue 4 asks for unchanged applications.
+not to use; we want applications to run unchanged.
 
 ## Settings
 

@@ -1,3 +1,5 @@
+//! Admission, shedding and eviction, on a pool without sockets or a clock.
+
 use std::collections::VecDeque;
 use std::ops::Range;
 

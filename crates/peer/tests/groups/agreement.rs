@@ -1,3 +1,5 @@
+//! Members agree on one log over real sockets and disks.
+
 use bytes::Bytes;
 use interlock_peer::Credentials;
 use interlock_writeset::MemberId;

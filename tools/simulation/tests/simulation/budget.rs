@@ -1,3 +1,5 @@
+//! As many seeds, fuzz cases and model states as an ordinary test run has time for.
+
 use std::num::NonZero;
 use std::ops::Range;
 use std::thread::available_parallelism;

@@ -4,7 +4,7 @@ use super::ledger::Ledger;
 use super::{Anomaly, Findings};
 use crate::history::{Ending, History, Inquiry, Micros};
 
-/// `interlock.outcome` may answer "unknown" only of old transactions. The design does not say
+/// `interlock.outcome` may answer "unknown" only of old transactions. No promise says
 /// how old; a group that forgets within this many is of no use to a client that reconnects.
 const TRANSACTIONS_REMEMBERED_MIN: usize = 10_000;
 

@@ -1,0 +1,46 @@
+# Journal
+
+Why things are as they are: each problem, the options, what was measured, and what we got wrong. An
+entry's figures are those of the day it was written. [docs/](../docs) describes the system as it is now.
+
+## The whole
+
+- [architecture](architecture.md): stock PostgreSQL behind a gateway, and why only the applier commits.
+
+## Ordering and verdicts
+
+- [consensus](consensus.md): what we take from raft-rs, how a suspect is cleared, and how rounds are paced.
+- [log-store](log-store.md): cheap flushes, and telling a torn write from corruption.
+- [certifier-history](certifier-history.md): a bounded history, in generations of hash tables.
+- [flow-control](flow-control.md): pacing by window or by rate, and who counts as lagging.
+
+## Inside PostgreSQL
+
+- [capture](capture.md): noting where rows were written, and knowing that none was missed.
+- [apply](apply.md): writing straight to the heap, and what that costs.
+- [schema](schema.md): replicating schema changes without stopping a member.
+- [sequences](sequences.md): drawing values on every member without repeating one.
+- [sessions](sessions.md): settings, temporary tables, `NOTIFY` and advisory locks on pooled backends.
+
+## Serving clients
+
+- [gateway-pools](gateway-pools.md): how many backends, and who waits.
+- [gateway-statements](gateway-statements.md): prepared statements across pooled backends.
+- [overload](overload.md): who is served when not all can be, and when the others are told.
+- [hot-rows](hot-rows.md): turns and convoys for a row that everyone wants.
+
+## Running a member
+
+- [supervisor](supervisor.md): starting, watching and restarting PostgreSQL.
+- [state-transfer](state-transfer.md): copying a database to a member, and adopting an existing one.
+
+## Finding bugs
+
+- [test-tooling](test-tooling.md): real groups on one machine, and where the tests' time goes.
+- [simulation](simulation.md): the seeded simulation, the fuzzers and the model, and what they found.
+- [verify](verify.md): how `interlock verify` knows what happened.
+- [bugs-found-by-verify](bugs-found-by-verify.md): what it found, and the planted bugs that it missed.
+- [gateway-testing](gateway-testing.md): comparing the gateway's replies with plain PostgreSQL's.
+- [regression-suite](regression-suite.md): what PostgreSQL's own tests and sqlsmith found.
+- [review](review.md): trying to break it as an ordinary role.
+- [independent-check](independent-check.md): a second checker, faults on separate machines, and tests that were changed after failing.
