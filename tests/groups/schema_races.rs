@@ -53,6 +53,36 @@ fn a_write_in_flight_loses_to_a_schema_change() {
     group.assert_identical();
 }
 
+/// `pg_restore --jobs` loads one table while it creates the triggers and policies of another.
+#[test]
+fn a_composite_value_in_flight_loses_only_to_a_change_that_could_reach_it() {
+    let group = Group::start(3);
+    let (writer, changer) = (group.synchronized(1), group.synchronized(2));
+    for (field, value, change, commits) in [
+        ("int", "1", "ALTER TABLE s.other ENABLE ROW LEVEL SECURITY", true),
+        ("s.class", "'first'", "CREATE POLICY p ON s.other USING (true)", true),
+        ("s.class", "'first'", "ALTER TYPE s.class RENAME TO kind", true),
+        ("s.class", "'first'", "DROP TYPE s.class CASCADE", false),
+        ("s.other", "ROW(1)", "DROP TABLE s.other CASCADE", false),
+        ("regclass", "'s.other'", "ALTER TABLE s.other RENAME TO gone", false),
+        ("regclass[]", "'{s.other}'", "ALTER TABLE s.other RENAME TO gone", false),
+    ] {
+        changer.run(
+            "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; CREATE TABLE s.other (n int);
+             CREATE TYPE s.class AS ENUM ('first'); CREATE TYPE s.leg AS (a int);
+             CREATE TABLE s.t (leg s.leg)",
+        );
+        // The writer's backend gets to know the table before its type has the field.
+        writer.run("INSERT INTO s.t VALUES (ROW(1))");
+        changer.run(&format!("ALTER TYPE s.leg ADD ATTRIBUTE b {field}"));
+        writer.run(&format!("BEGIN; INSERT INTO s.t VALUES (ROW(2, {value}))"));
+        changer.run(change);
+        let code = writer.try_run("COMMIT").err().map(|error| error.code);
+        assert_eq!(code.as_deref(), (!commits).then_some("40001"), "{change}");
+    }
+    group.assert_identical();
+}
+
 #[test]
 fn a_row_in_flight_on_which_a_replaced_function_fails_does_not_commit() {
     let group = Group::start(3);

@@ -12,6 +12,10 @@ pub const SCHEMA_EPOCH: Key = Key::from_hash(0x9e37_79b9_7f4a_7c14);
 /// objects. A schema change aborts those in flight, but does not lose to earlier ones.
 pub const CATALOG: Key = Key::from_hash(0x1656_67b1_9e37_79f8);
 
+/// Shared by a write set with composite values; exclusive for a schema change that drops anything,
+/// which can cascade to a field without locking the tables that hold it.
+pub const FIELDS: Key = Key::from_hash(0x85eb_ca77_c2b2_ae62);
+
 /// Claimed only by schema changes, so that writers cannot starve them.
 pub const DDL: Key = Key::from_hash(0xc2b2_ae3d_27d4_eb4e);
 

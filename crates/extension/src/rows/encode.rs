@@ -62,7 +62,7 @@ impl Encoder {
             table
         };
         self.claims.push(Claim::shared(table.key));
-        self.claims.extend(table.follows_catalog().then_some(Claim::shared(keys::CATALOG)));
+        self.claims.extend(table.catalog_key().map(Claim::shared));
         self.claims.sort_unstable();
         // Of two claims on one key, the exclusive one sorts last and covers the other.
         self.claims.dedup_by(|later, kept| {

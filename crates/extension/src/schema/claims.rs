@@ -172,6 +172,11 @@ pub fn claim_schema(seen: Position) {
     transaction::claim_from(FUTURE, Claim::exclusive(keys::CATALOG), SCHEMA);
 }
 
+/// For a statement that dropped something, which may have been a field of a composite type.
+pub fn claim_fields() {
+    transaction::claim_from(FUTURE, Claim::exclusive(keys::FIELDS), SCHEMA);
+}
+
 pub fn claim_schema_from_snapshot() {
     transaction::claim(Claim::exclusive(keys::DDL), SCHEMA);
 }

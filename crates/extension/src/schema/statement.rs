@@ -128,6 +128,9 @@ pub fn define(utility: &Utility) {
         return claims::claim_additions(seen, &effects);
     }
     claims::claim_schema(seen);
+    if effects.dropped_any {
+        claims::claim_fields();
+    }
     if alter_table::reads_constraints_by_snapshot(original) {
         claims::claim_schema_from_snapshot();
     }

@@ -160,6 +160,16 @@ impl Table {
             || self.indexes.iter().any(|index| index.runs_user_code)
     }
 
+    /// What its writers share, so that they lose to a schema change that could leave their rows
+    /// unreadable without locking this table.
+    pub fn catalog_key(&self) -> Option<Key> {
+        self.follows_catalog().then(|| {
+            let names_objects = self.indexes.iter().any(|index| index.runs_user_code)
+                || self.columns.iter().flatten().any(|column| column.names_objects());
+            if names_objects { keys::CATALOG } else { keys::FIELDS }
+        })
+    }
+
     /// Appends the given columns of `tuple`, which must be a row of this table.
     pub fn write(
         &self,

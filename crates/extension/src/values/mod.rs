@@ -105,8 +105,17 @@ impl Type {
         self.form == Form::Stored
     }
 
+    /// Whether a value may hold the name of a database object. That is not cached, because a
+    /// composite can gain such a field.
+    pub fn names_objects(&self) -> bool {
+        self.follows_catalog && self.variance() == Variance::HashesAndOrder
+    }
+
     /// What differs between members because its values hold OIDs.
     pub fn variance(&self) -> Variance {
+        // SAFETY: it only raises an error. Types nest as deep and as wide as their author likes.
+        unsafe { pg_sys::check_stack_depth() };
+        pgrx::check_for_interrupts!();
         match (&self.container, self.form) {
             (Some(container), _) => container
                 .part_types(self.base)
