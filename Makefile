@@ -2,6 +2,8 @@
 
 CARGO ?= cargo
 RELEASE = $(or $(CARGO_TARGET_DIR),target)/release
+# A test of a group spends about a third of its time waiting.
+TEST_THREADS ?= $(shell expr $$(nproc) + 1)
 
 .PHONY: build test audit demo package
 
@@ -18,7 +20,7 @@ test:
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) build --workspace --lib --bins --tests --locked
-	INTERLOCK_BUILT=1 $(CARGO) test --workspace --locked --no-fail-fast
+	INTERLOCK_BUILT=1 RUST_TEST_THREADS=$(TEST_THREADS) $(CARGO) test --workspace --locked --no-fail-fast
 
 ## Checks the promises again, with a recorder and a checker that share no code with the rest.
 audit: build

@@ -270,7 +270,10 @@ fn member_ids(numbers: &[u64]) -> Vec<MemberId> {
     numbers.iter().copied().map(MemberId).collect()
 }
 
-/// The right to run groups. The test runner starts a test for each core, but a group needs several.
+/// However many cores there are, the members of all groups flush to one disk.
+const TESTS_AT_ONCE_MAX: usize = 12;
+
+/// The right to run groups.
 struct Turn {
     is_first_of_its_test: bool,
 }
@@ -287,9 +290,8 @@ impl Turn {
     fn wait() -> Self {
         let is_first_of_its_test = !HAS_TURN.replace(true);
         if is_first_of_its_test {
-            let tests_max = thread::available_parallelism().map_or(2, |n| (n.get() / 4).max(2));
             let mut running = TESTS_RUNNING.lock();
-            TEST_ENDED.wait_while(&mut running, |running| *running >= tests_max);
+            TEST_ENDED.wait_while(&mut running, |running| *running >= TESTS_AT_ONCE_MAX);
             *running += 1;
         }
         Self { is_first_of_its_test }
