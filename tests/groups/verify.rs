@@ -3,7 +3,7 @@
 
 use std::process::Command;
 
-use interlock_tests::{Group, interlock, run, scratch_dir, wait_until};
+use interlock_tests::{Group, eventually, interlock, run, scratch_dir, wait_until};
 use interlock_verify::check::Anomaly::{self, *};
 use interlock_verify::check::check;
 use interlock_verify::history::History;
@@ -58,7 +58,13 @@ fn behind_the_back_of(group: &Group, id: u64, sql: &str) {
     let mut psql = Command::new("psql");
     psql.env("PGOPTIONS", "-c interlock.applier=on -c session_replication_role=replica");
     psql.args(["-XU", "interlock_system", "-d", "interlock", "-p", "5432", "-c", sql]);
-    run(psql.arg("-h").arg(group.data_dir(id).join("run"))).succeeds();
+    psql.arg("-h").arg(group.data_dir(id).join("run"));
+    // The member rightly cancels whatever holds up an applier. Any other failure is final.
+    let uncancelled = || {
+        let output = run(&mut psql);
+        if output.stderr.contains("canceling statement") { Err(output) } else { Ok(output) }
+    };
+    eventually(uncancelled).succeeds();
 }
 
 #[test]
