@@ -37,7 +37,7 @@ machine that other work kept at a load average of 120 to 210:
 **Kept: the window.** On a real group the machine's noise hides any difference. In simulation the
 quota is smoother while the majority's average speed holds, and clearly so when the majority
 stutters. But it acts on an estimate, so when the speed drops it overshoots and then stops sales to
-make up for it. That is the failure the customer fears. The window also has fewer constants to tune.
+make up for it. That is the failure that we most want to avoid. The window also has fewer constants to tune.
 
 ## Stepping aside and coming back
 
