@@ -27,6 +27,7 @@ use crate::{
 /// A request to the leader is repeated this often until it shows its effect.
 const REPEAT_EVERY: Duration = Duration::from_millis(50);
 
+/// After these the caller is told that its request failed, though it may yet take effect.
 const HAND_OVER_WAIT_MAX: Duration = Duration::from_secs(3);
 const CHANGE_WAIT_MAX: Duration = Duration::from_secs(20);
 

@@ -4,6 +4,7 @@ use std::ffi::CStr;
 
 use interlock_changes::Change;
 use interlock_changes::schema::{Schema, Statement};
+use interlock_writeset::Position;
 use pgrx::pg_sys::{self, NodeTag, ObjectType, Oid};
 
 use super::catalog::{self, Class};
@@ -127,15 +128,20 @@ pub fn define(utility: &Utility) {
     if only_adds {
         return claims::claim_additions(seen, &effects);
     }
+    claim_change(seen, original, &targets, &effects);
+}
+
+/// What a statement claims beyond its locked tables, unless it only added named things.
+fn claim_change(seen: Position, tree: Tree, targets: &Targets, effects: &Effects) {
     claims::claim_schema(seen);
     if effects.dropped_any {
         claims::claim_fields();
     }
-    if alter_table::reads_constraints_by_snapshot(original) {
+    if alter_table::reads_constraints_by_snapshot(tree) {
         claims::claim_schema_from_snapshot();
     }
-    claims::claim_former_names(&effects);
-    if invalidates_rows_in_flight(original, &targets, &effects) {
+    claims::claim_former_names(effects);
+    if invalidates_rows_in_flight(tree, targets, effects) {
         claims::move_epoch();
     }
 }

@@ -29,6 +29,7 @@ fn queued_bytes_max(lane: Lane) -> usize {
 /// Shows that this process still runs, so that no other can take its identity.
 pub const PING_EVERY: Duration = Duration::from_millis(500);
 
+/// The wait doubles after each failure, and stays short so that a restarted member is soon found.
 const REDIAL_WAIT_MIN: Duration = Duration::from_millis(10);
 const REDIAL_WAIT_MAX: Duration = Duration::from_millis(250);
 
