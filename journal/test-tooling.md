@@ -82,3 +82,12 @@ Answering such a Parse without a backend was rejected on paper, because the gate
 statement's form. It is now served in a stand-in transaction, and the error waits for the next
 statement (`conversation/postponing.rs`). The same run then lost no client, over 12,657 retries.
 The failed test is unchanged, and two stricter ones stand beside it.
+
+## Another: a parallel restore that failed now and then
+
+`pg_restore --jobs` got 40001 at the commit of a table's rows, in one full run of the suite. The table
+had a composite column, and writers of those lost to any schema change, such as another job's
+`CREATE POLICY`. PostgreSQL refuses to change the type of a field that is stored somewhere, and
+`ALTER TYPE` moves the schema epoch anyway. That leaves a `DROP` that cascades to a field, so such
+writers now lose only to a statement that drops something. The failed test is unchanged. A new one
+names the interleavings: it fails on the old code, and also with the new claim left out.
