@@ -38,11 +38,13 @@ pub async fn keep(
     ledgers: LedgerRequests,
     mut requests: mpsc::Receiver<Request>,
 ) -> Result<(), Failure> {
+    // Every member reads the same log, and should not stop to save it at the same moment.
+    let every_bytes = shared.config.checkpoint_bytes / 16 * (16 - shared.config.member.0 % 5);
     let mut read_at_last = 0;
     loop {
         let request = tokio::time::timeout(POLL, requests.recv()).await.ok().flatten();
         let read = shared.tally.lock().log_bytes;
-        if request.is_none() && read - read_at_last < shared.config.checkpoint_bytes {
+        if request.is_none() && read - read_at_last < every_bytes {
             continue;
         }
         read_at_last = read;

@@ -62,6 +62,8 @@ const DEFAULTS: &[(&str, &str)] = &[
     // flushed in small pieces, because the log's flushes queue behind each.
     ("wal_init_zero", "off"),
     ("wal_writer_delay", "50ms"),
+    // Just after a checkpoint begins, nearly every write logs a whole page.
+    ("wal_compression", "lz4"),
     // What initdb would write, but the same on every machine.
     ("timezone", "UTC"),
     ("datestyle", "iso, mdy"),
@@ -77,9 +79,8 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("log_autovacuum_min_duration", "-1"),
     ("checkpoint_warning", "0"),
     // Every write leaves a tentative row behind as well as the applied one.
-    ("autovacuum_naptime", "30s"),
     ("autovacuum_vacuum_scale_factor", "0.05"),
-    ("autovacuum_vacuum_cost_limit", "2000"),
+    ("autovacuum_vacuum_cost_limit", "800"),
     // The default would force a pass over every table each few hours at full load.
     ("autovacuum_freeze_max_age", "1000000000"),
     // One batch holds the locks of many transactions.
@@ -126,6 +127,10 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
         ("effective_cache_size", share(2, 32, 1 << 22)),
         ("maintenance_work_mem", share(32, 16, 1024)),
         ("wal_buffers", share(128, 1, 64)),
+        // Members write the same WAL, so with equal settings they would all checkpoint at once,
+        // and vacuum at once. One at a time, the others make up for it.
+        ("autovacuum_naptime", format!("{}s", 60 + 7 * (config.id.0 % 5))),
+        ("checkpoint_completion_target", format!("0.{}", 90 - 10 * (config.id.0 % 5))),
         // Crash recovery replays up to this much before the member can even start catching up.
         ("max_wal_size", share(4, 256, 2048)),
     ];
