@@ -107,5 +107,5 @@ Whoever changes a failing test must have someone else judge the change.
 | `roles` checks `session_user` only for replayed DDL | Partly: it asked for more than is promised | Accepted. Rights and every way out are still checked. |
 | `schema` loads PL/pgSQL before storing its setting | Yes | As strict. |
 | `schema_races` replaces a function by one that no longer fails | **No.** Put back, it still gets `22012` at `COMMIT`, not `40001` | **Still weaker; not fixed.** Nothing commits, and a retry would get that error too. Now a documented difference, with a test. |
-| `sabotage` drops two concurrent indexes before it compares members | **No.** With a function that only claims to be immutable, they are valid on some members only | **Still weaker; not fixed.** Rows are compared, and the difference is documented. |
+| `sabotage` drops two concurrent indexes before it compares members | **No.** With a function that only claims to be immutable, they are valid on some members only | **Undone.** The system was fixed, and the test compares them again (`review.md`). |
 | `sabotage` drops its deepest view with more stack | Yes: the `DROP` ran out of stack where it was sent | As strict about the `CREATE`, which is its subject. |

@@ -51,7 +51,28 @@ same transaction would have built a wrong index from it. The cache is cleared on
 Two wrong turns, both caught by tests. Treating every OID below 16384 as a catalog refused writes
 to an adopted table. And refusing such a function while a concurrent index is finished did not make
 the members agree: the entries outlive the rollback, so the origin's worker found nothing missing
-and marked the index valid. That refusal is gone. The index stays invalid where the function fails.
+and marked the index valid. That refusal is gone.
+
+## A second pass
+
+The first left four suspicions open, and a test that dropped two concurrent indexes before it compared
+members. Someone else wrote tests for them first. Six of seven failed; the seventh shows what must
+still be allowed. Four failed only because a statement was accepted, so the stop that it could have led
+to was argued from PostgreSQL's source, and not seen.
+
+| What a client did | Before | Now |
+|---|---|---|
+| `CREATE INDEX CONCURRENTLY` with a function that reads its session | Valid on the origin alone. | The rows follow with their entries. The test compares those indexes again. |
+| `CLUSTER ON`, `ATTACH PARTITION` or a parent index, after a local `REINDEX` had finished such an index | Accepted. | The origin computes the entries again, and refuses. |
+| A change that sends every row, beside a failed index on `1 / n` | The commit was lost with `08007`. Nobody had suspected this one. | Refused. |
+| Long keys in GiST or SP-GiST, or in a BRIN build | Accepted. | `54000`, column by column: a limit on the row would let two rows fill different columns. |
+| Operator classes whose keys grow with the number of rows | Accepted. | Refused. |
+| `'16400'::regclass`; `pg_temp_9` by an escape or the search path; a comment on an internal trigger | Accepted. | Refused. Names are now checked as PostgreSQL's lexer decodes them. |
+| A range type with a user's `subtype_diff` | By reading: GiST would have called it in an applier, with the applier's rights. | Refused. |
+
+Rejected on paper: building every index that calls a user's function the blocking way. It is simpler,
+but `unaccent` wrappers are common, and each would pause all writes. Sending the rows also for a function
+that only reads a table was rejected too: every member has that table, so its workers mostly succeed.
 
 ## Known, and not fixed
 
@@ -59,10 +80,10 @@ None of these was reproduced.
 
 - An extension's type that holds OIDs inside travels as stored. Nothing tells it from PostGIS's,
   so it cannot be refused. Only a superuser can install one.
-- A GiST or SP-GiST insert, or a BRIN build over existing rows, can fail on keys of several
-  kilobytes depending on what shares a page, which differs between members.
-- Someone who means to can still name what only one member has: an OID as a number cast to
-  `regclass` in a definition, or `pg_temp_9` through `U&"..."` or the search path.
-- While such an index is valid only on its origin, `ATTACH PARTITION`, `CLUSTER ON` or an index on
-  the parent, sent through there, has the other members' appliers finish it. They would stop.
+- The limits on keys are not a proof. A GiST root that splits into many pages can still overflow, and
+  its arithmetic can too, on coordinates near `1e308`. A long value can also enter one member's index
+  through a deleted row that an old snapshot keeps alive during a build, or through `REINDEX` of an
+  index that was left invalid for holding it.
+- A concurrent index can still be valid on some members only: if its function reads a table that
+  changes, or the step that sends the rows fails. Nothing that is replayed relies on such an index.
 - A backend can use memory without bound, as in any PostgreSQL.

@@ -99,6 +99,8 @@ fn a_replayed_statement_cannot_become_the_superuser() {
         let invalid = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
         wait_until("the indexes are valid", || session.number(invalid) == 0);
     }
+    // The rows travel if a worker fails, so a valid index does not show that none did.
+    assert!(group.members().into_iter().all(|id| !group.log(id).contains("maintenance: escaped")));
     // PostgreSQL's planner evaluates that predicate as whoever reads the table.
     session.run("DROP INDEX folded");
     group.assert_identical();

@@ -148,10 +148,10 @@ fn an_index_function_that_is_not_immutable_never_stops_an_applier() {
     ] {
         client.run(sql);
     }
-    // The others cannot finish these, which must not keep them from applying rows.
+    // No other member could finish these by itself.
     client.run("CREATE INDEX CONCURRENTLY unfinished ON t (shifted(-n))");
     client.run("CREATE INDEX CONCURRENTLY unfolded ON t ((n - shifted(1)))");
-    client.run("UPDATE t SET n = n + 10 WHERE n = 6; DROP INDEX unfinished, unfolded");
+    client.run("UPDATE t SET n = n + 10 WHERE n = 6");
     client.fails("CREATE TABLE u (n int) PARTITION BY LIST ((n + shifted(1)))", "0A000");
     let reader = group.session(2);
     reader.run("SET app.shift = 1; SET enable_seqscan = off");
@@ -360,5 +360,164 @@ fn a_call_on_constants_in_an_index_is_not_remembered_from_an_earlier_statement()
     client.run("DROP TABLE u");
     all[1].run("SET enable_seqscan = off");
     assert_eq!(all[1].value("SELECT n FROM t WHERE n + one() = 2"), "1");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn nothing_relies_on_an_index_that_only_one_member_could_finish() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "CREATE TABLE parts (n int) PARTITION BY LIST (n); CREATE TABLE t AS SELECT 1 n;
+         CREATE TABLE rest PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (2);
+         CREATE FUNCTION shifted(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN $1 + current_setting('app.shift')::int; END $$;
+         CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE INDEX ON whole (shifted(n))",
+    );
+    client.fails("CREATE INDEX CONCURRENTLY lonely ON t (shifted(n))", "42704");
+    client.fails("CREATE INDEX CONCURRENTLY part ON rest (shifted(n))", "42704");
+    client.run("SET app.shift = 1");
+    client.run("REINDEX INDEX lonely");
+    client.run("REINDEX INDEX part");
+    client.fails("ALTER TABLE t CLUSTER ON lonely", "0A000");
+    client.fails("ALTER TABLE whole ATTACH PARTITION t DEFAULT", "0A000");
+    client.fails("CREATE INDEX ON parts (shifted(n))", "0A000");
+    // These two send the rows, which leaves every member with the whole index.
+    client.run("CLUSTER t USING lonely");
+    client.run("DROP INDEX part; CREATE INDEX ON parts (shifted(n))");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn rows_are_not_sent_again_into_an_index_that_cannot_hold_them() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "SET app.shift = 1; CREATE TABLE t AS SELECT 0 n;
+         CREATE FUNCTION shifted(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN $1 + current_setting('app.shift')::int; END $$",
+    );
+    client.fails("CREATE INDEX CONCURRENTLY ON t ((1 / n))", "22012");
+    client.fails("CREATE INDEX ON t (shifted(n))", "0A000");
+    assert_unharmed(&group, &all);
+}
+
+/// SQL for text that does not compress, and sorts by its first character.
+fn noise(first: char, bytes: usize) -> String {
+    let parts = format!("generate_series(1, {}) i", bytes / 32);
+    format!("(SELECT '{first}' || string_agg(md5('{first}' || i), '') FROM {parts})")
+}
+
+#[test]
+fn keys_that_could_not_share_a_page_with_another_rows_are_refused() {
+    let group = Group::start(3);
+    let (all, ann, bob) = (witnesses(&group), group.session(1), group.synchronized(2));
+    ann.run("CREATE TYPE span AS RANGE (subtype = text); CREATE EXTENSION btree_gist");
+    for (index, bytes) in [
+        ("gist (r)", 5000),
+        ("spgist (r)", 5000),
+        ("gist (a)", 5000),
+        ("gist (a, b)", 1500),
+        ("brin (a, b)", 3000),
+    ] {
+        let insert = |first, bytes| {
+            format!("INSERT INTO t SELECT v, '', span(v, NULL) FROM {} _(v)", noise(first, bytes))
+        };
+        ann.run("CREATE TABLE t (a text, b text, r span)");
+        ann.run(&insert('a', bytes));
+        ann.fails(&format!("CREATE INDEX ON t USING {index}"), "54000");
+        ann.fails(&format!("CREATE INDEX CONCURRENTLY i ON t USING {index}"), "54000");
+        ann.run("DROP INDEX i; TRUNCATE t");
+        ann.run(&format!("CREATE INDEX ON t USING {index}"));
+        bob.fails(&insert('z', bytes), "54000");
+        for first in 'a'..='z' {
+            bob.run(&insert(first, 900));
+        }
+        group.synchronized(1).run("DROP TABLE t");
+    }
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn long_values_are_indexed_where_their_keys_do_not_grow() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "CREATE EXTENSION pg_trgm; CREATE TABLE t (v text);
+         CREATE INDEX ON t USING gist (v gist_trgm_ops); CREATE INDEX ON t USING spgist (v);
+         CREATE INDEX ON t USING gist (to_tsvector('simple', replace(v, 'a', ' ')))",
+    );
+    for first in 'a'..='z' {
+        client.run(&format!("INSERT INTO t VALUES ({})", noise(first, 2500)));
+    }
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn an_index_whose_keys_grow_with_the_number_of_rows_is_refused() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run("CREATE EXTENSION intarray; CREATE TABLE t (n int, x numeric, a int[], v tsvector)");
+    for index in [
+        "brin (x numeric_minmax_multi_ops)",
+        "brin (n int4_bloom_ops, x numeric_bloom_ops)",
+        "gist (a)",
+        "gist (v tsvector_ops (siglen = 2024), a gist__intbig_ops)",
+    ] {
+        client.fails(&format!("CREATE INDEX ON t USING {index}"), "0A000");
+        client.fails(&format!("CREATE INDEX CONCURRENTLY ON t USING {index}"), "0A000");
+    }
+    client.run("CREATE INDEX ON t USING brin (n int4_minmax_multi_ops)");
+    client.run("CREATE INDEX ON t USING gist (v tsvector_ops (siglen = 2024))");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn a_range_type_cannot_have_appliers_call_a_users_function() {
+    let group = Group::start(3);
+    let (all, client) = (witnesses(&group), group.session(1));
+    client.run(
+        "CREATE FUNCTION apart(int8, int8) RETURNS float8 IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN current_setting('app.distance'); END $$",
+    );
+    client.fails("CREATE TYPE span AS RANGE (subtype = int8, subtype_diff = apart)", "0A000");
+    client.run("CREATE TYPE span AS RANGE (subtype = int8, subtype_diff = int8range_subdiff)");
+    assert_unharmed(&group, &all);
+}
+
+#[test]
+fn no_spelling_names_what_only_one_member_has() {
+    let group = Group::start(3);
+    let (all, client, other) = (witnesses(&group), group.session(1), group.session(1));
+    client.run("CREATE TABLE t (n int); CREATE SEQUENCE s");
+    other.run("CREATE TEMPORARY TABLE mine ()");
+    let schema = other.value("SELECT pg_my_temp_schema()::regnamespace");
+    let (escaped, number) = (&schema[1..], client.value("SELECT 's'::regclass::oid"));
+    let trigger = client.value("SELECT tgname FROM pg_trigger WHERE tgrelid = 't'::regclass");
+    let accepted: Vec<_> = [
+        format!(
+            r#"ALTER DEFAULT PRIVILEGES IN SCHEMA U&"\0070{escaped}" GRANT ALL ON TABLES TO PUBLIC"#
+        ),
+        format!(r"CREATE VIEW v AS SELECT E'\x70{escaped}'::regnamespace"),
+        format!("SET LOCAL search_path = public, {schema}; CREATE TABLE u ()"),
+        format!("CREATE VIEW v AS SELECT '{number}'::regclass"),
+        format!("CREATE MATERIALIZED VIEW v AS SELECT '{number}'::regclass"),
+        format!("ALTER TABLE t ALTER n SET DEFAULT nextval(E'\\x3{number}')"),
+        format!("CREATE INDEX ON t (n) WHERE n::regclass <> '{number}'::regclass"),
+        format!("CREATE FUNCTION f() RETURNS int8 RETURN nextval('0{number}')"),
+        format!(r#"COMMENT ON TRIGGER "{trigger}" ON t IS 'mine'"#),
+        "CREATE TABLE listed (c regclass) PARTITION BY LIST (c)".into(),
+    ]
+    .into_iter()
+    .filter(|sql| {
+        let outcome = client.try_run(&format!("BEGIN; {sql}"));
+        client.run("ROLLBACK");
+        !outcome.is_err_and(|error| error.code == "0A000")
+    })
+    .collect();
+    assert_eq!(accepted, [""; 0]);
+    let concurrently = "CREATE INDEX CONCURRENTLY ON t (n) WHERE n::regclass <>";
+    client.fails(&format!("{concurrently} '{number}'::regclass"), "0A000");
+    client.run(&format!(r#"CREATE VIEW U&"\0076" AS SELECT {number} n, 't'::regclass"#));
     assert_unharmed(&group, &all);
 }

@@ -366,6 +366,29 @@ fn writes_go_on_while_an_index_is_built_concurrently() {
 }
 
 #[test]
+fn a_concurrent_index_that_reads_its_session_becomes_valid_everywhere_under_load() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    let builder = group.session(1);
+    builder.run(
+        "SET app.shift = 0; INSERT INTO load_receipt VALUES (-1);
+         CREATE FUNCTION shifted(id bigint) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             IF id < 0 THEN RETURN current_setting('app.shift'); END IF;
+             RETURN id;
+         END $$",
+    );
+    load.wait_for_commits_on(&group.members(), 100);
+    builder.run("CREATE INDEX CONCURRENTLY shifting ON load_receipt (shifted(id))");
+    load.wait_for_commits_on(&group.members(), 100);
+    for id in group.members() {
+        let validity = "SELECT indisvalid FROM pg_index WHERE indexrelid = 'shifting'::regclass";
+        assert_eq!(group.synchronized(id).run(validity), ["t"]);
+    }
+    builder.run("DELETE FROM load_receipt WHERE id = -1");
+    load.finish(&group);
+}
+
+#[test]
 fn a_concurrent_index_of_any_method_is_complete_or_stays_invalid() {
     let group = Group::start(3);
     group.run(

@@ -430,3 +430,44 @@ pub fn serve_sigterm_at_interrupts() {
     // SAFETY: `die` is PostgreSQL's own handler.
     unsafe { pg_sys::pqsignal(libc::SIGTERM, Some(die)) };
 }
+
+/// Has PostgreSQL's lexer list the identifiers, strings and numbers in `source`.
+pub fn tokens(source: *const c_char) -> Vec<String> {
+    // `scanner.h` promises these numbers.
+    const IDENT: c_int = 258;
+    const FCONST: c_int = 260;
+    const SCONST: c_int = 261;
+    const ICONST: c_int = 266;
+    unsafe extern "C-unwind" {
+        fn base_yylex(
+            value: *mut pg_sys::core_YYSTYPE,
+            at: *mut c_int,
+            scanner: *mut c_void,
+        ) -> c_int;
+    }
+    /// `base_yy_extra_type`, with room for the parser's look-ahead, which starts as zeroes.
+    #[repr(C)]
+    #[derive(Default)]
+    struct State(pg_sys::core_yy_extra_type, [usize; 16]);
+
+    let (mut state, mut tokens) = (State::default(), Vec::new());
+    // SAFETY: `source` is a C string, the state outlives the scanner, and a token's number says
+    // which member of the union it has filled.
+    unsafe {
+        let (keywords, numbers) =
+            (&raw const pg_sys::ScanKeywords, &raw const pg_sys::ScanKeywordTokens);
+        let scanner =
+            pg_sys::scanner_init(source, (&raw mut state).cast(), keywords, numbers.cast());
+        loop {
+            let (mut value, mut at) = (pg_sys::core_YYSTYPE::default(), 0);
+            match pg_guard_ffi_boundary(|| base_yylex(&mut value, &mut at, scanner)) {
+                0 => break,
+                IDENT | FCONST | SCONST => tokens.push(crate::backend::text(value.str_).to_owned()),
+                ICONST => tokens.push(value.ival.to_string()),
+                _ => {}
+            }
+        }
+        pg_sys::scanner_finish(scanner);
+    }
+    tokens
+}

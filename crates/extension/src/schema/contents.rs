@@ -12,7 +12,7 @@ use super::statement::{self, push};
 use super::targets::{self, Targets};
 use super::tree::Tree;
 use super::watch::{Effects, watch};
-use super::{claims, erratic, index, temporary};
+use super::{claims, erratic, index, refusals, temporary};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
@@ -87,6 +87,9 @@ pub fn create_as(utility: &Utility) {
     let mention = if is_view { temporary::mentioned_in(&text, tree) } else { None };
     if mention.is_some() || has_temporary_column_type(table) {
         statement::refuse_temporary(tree, mention);
+    }
+    if is_view {
+        refusals::check_numbered_objects(&text);
     }
     transaction::excused(|| rows::attach(table));
     push(Schema::Statement(Box::new(statement::describe(text, tree))));

@@ -8,9 +8,10 @@ use pgrx::pg_sys::{self, Datum, NodeTag, Oid, SysCacheIdentifier};
 
 use super::catalog::{self, Class};
 use super::kinds::command;
+use super::survey;
 use super::targets::Targets;
 use super::tree::{Tree, word};
-use super::watch::Effects;
+use super::watch::{Effects, watch};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::values::is_founding;
@@ -75,6 +76,12 @@ pub fn tables_to_reload(tree: Tree, targets: &Targets, effects: &Effects) -> Vec
     }
     let locked = catalog::locked_against_writers();
     catalog::replicated(targets.families().into_iter().filter(|it| locked.contains(it)))
+}
+
+/// Whether building this index would call such a function.
+pub fn is_called_by(index: Oid) -> bool {
+    forget_folded(vec![index]);
+    watch(|| survey::compute_entries(index, |it| it.runs_user_code)).erratic
 }
 
 /// If `is_muted`, users' immutable functions answer null without running. Even an empty table's

@@ -18,11 +18,14 @@ use super::naming::Naming;
 use super::subtransaction::Subtransaction;
 use super::targets::Targets;
 use super::tree::{Tree, each};
-use super::{alter_table, claims, statement, temporary, worker};
+use super::watch::watch;
+use super::{
+    alter_table, claims, contents, erratic, refusals, statement, survey, temporary, worker,
+};
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
 use crate::table::Table;
-use crate::{compat, session, transaction};
+use crate::{compat, rows, session, transaction};
 
 /// A unique index is built the ordinary way: uniqueness is certified against a complete index.
 pub fn is_built_in_background(tree: Tree) -> bool {
@@ -87,6 +90,8 @@ pub fn create_concurrently(utility: &Utility) {
         let naming = Naming::begin();
         let index = transaction::excused(|| create_empty(tree.copy(), utility.source))?;
         naming.end(&[index]);
+        refusals::check_operator_classes(&[index]);
+        refusals::check_numbered_objects(&text);
         Some((Class::of(index)?.name(), Class::of(catalog::table_of(index))?.name()))
     };
     let Some((index, table)) = rehearse() else { return };
@@ -109,9 +114,35 @@ pub fn create_concurrently(utility: &Utility) {
     // SAFETY: raised above.
     unsafe { pg_sys::QueryCancelHoldoffCount -= 1 };
     claims::settled_position();
-    if let Some(index) = catalog::find(&index) {
-        transaction::excused(|| finish(index));
+    if let Some(index) = catalog::find(&index)
+        && transaction::excused(|| watch(|| finish(index))).reads_session
+    {
+        send_entries(catalog::table_of(index));
     }
+}
+
+/// No other member's worker has the session that an index function just read. Emptying the table
+/// there makes its indexes valid, and the rows come back with their entries.
+fn send_entries(table: Oid) {
+    // SAFETY: PostgreSQL's own `CREATE INDEX CONCURRENTLY` commits like this, at the top level. The
+    // rows must be claimed from a snapshot that is newer than the index.
+    unsafe {
+        if pg_sys::ActiveSnapshotSet() {
+            pg_sys::PopActiveSnapshot();
+        }
+        pg_sys::CommitTransactionCommand();
+        pg_sys::StartTransactionCommand();
+        claims::fence([table]);
+        pg_sys::LockRelationOid(table, pg_sys::ShareLock as _);
+        pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+    }
+    let tables = catalog::replicated([table]);
+    refuse_if_unfinished(&[table]);
+    contents::push_truncations(&tables);
+    tables.iter().for_each(|table| rows::capture_all(table.0.oid));
+    claims::claim_locked(&[]);
+    // SAFETY: pushed above.
+    unsafe { pg_sys::PopActiveSnapshot() };
 }
 
 /// Returns the new index, unless one by that name exists and the statement allows for that.
@@ -210,6 +241,7 @@ pub fn finish(index: Oid) {
         if state().is_none_or(|it| it.indisvalid) {
             return;
         }
+        survey::check_sizes(&[index]);
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot());
         as_for_rows(&catalog::open(table, pg_sys::NoLock), || {
@@ -238,6 +270,7 @@ pub fn unfinished(tables: &[Oid]) -> Vec<Oid> {
 
 /// Members finish an index at different times, and a few statements treat an invalid index
 /// differently. The originating member insists on valid ones, and the appliers catch up.
+/// Returns the tables whose indexes that concerns.
 fn relied_on(tree: Tree) -> Vec<Oid> {
     let attached = alter_table::of_kind(tree, AlterTableType::AT_AttachPartition);
     let partitioned = |index: &pg_sys::IndexStmt| {
@@ -256,11 +289,13 @@ fn relied_on(tree: Tree) -> Vec<Oid> {
     let partitions = partitions.filter_map(|it| resolve(Tree::of(it.name))).map(catalog::table_of);
     let mut tables = Targets::of(tree).families();
     tables.extend(partitions.flat_map(catalog::family));
-    if tables.is_empty() { tables } else { unfinished(&tables) }
+    tables
 }
 
-pub fn refuse_if_relying_on_unfinished(tree: Tree) {
-    if let Some(index) = relied_on(tree).pop().and_then(Class::of) {
+pub fn refuse_if_unfinished(tables: &[Oid]) {
+    if !tables.is_empty()
+        && let Some(index) = unfinished(tables).pop().and_then(Class::of)
+    {
         refuse(
             format!("cannot replicate this while index \"{}\" is invalid", index.name().relation),
             "Wait until the index is built, or drop it.",
@@ -268,6 +303,39 @@ pub fn refuse_if_relying_on_unfinished(tree: Tree) {
     }
 }
 
+/// Valid here is not enough: this session may have finished an index, or run `REINDEX` on it, where
+/// no applier could. One that enforces a constraint or has a parent is valid everywhere.
+pub fn refuse_if_relying_on_unfinished(tree: Tree) {
+    let tables = relied_on(tree);
+    if tables.is_empty() {
+        return;
+    }
+    refuse_if_unfinished(&tables);
+    let sql = c"
+        SELECT indexrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+        JOIN pg_am m ON m.oid = relam
+        WHERE indrelid = ANY ($1) AND relkind = 'i'
+          AND NOT (indisunique OR indisexclusion OR relispartition)
+          AND (indexprs IS NOT NULL OR indpred IS NOT NULL OR amname <> 'btree')";
+    let doubtful = catalog::query_oids(sql, &tables);
+    survey::check_sizes(&doubtful);
+    // `CLUSTER` builds them all again, and sends the rows if it has to.
+    if tree.tag() != pg_sys::NodeTag::T_ClusterStmt
+        && let Some(index) = doubtful.into_iter().find(|&it| erratic::is_called_by(it))
+    {
+        let name = Class::of(index).expect("its table is locked").name().relation;
+        refuse(
+            format!(
+                "cannot replicate this while index \"{name}\" calls a function which is not immutable"
+            ),
+            "A function that is declared IMMUTABLE reads a table or the session. Drop the index first.",
+        );
+    }
+}
+
 pub fn finish_those_relied_on(tree: Tree) {
-    relied_on(tree).into_iter().for_each(finish);
+    let tables = relied_on(tree);
+    if !tables.is_empty() {
+        unfinished(&tables).into_iter().for_each(finish);
+    }
 }

@@ -17,6 +17,7 @@ mod roles;
 pub mod snapshots;
 mod statement;
 mod subtransaction;
+mod survey;
 mod targets;
 mod temporary;
 pub mod tree;

@@ -4,9 +4,9 @@ use pgrx::pg_sys::{self, NodeTag, ObjectType, Oid};
 
 use super::catalog::{self, Class};
 use super::statement::stored_settings;
-use super::tree::{Tree, word};
+use super::tree::{Tree, each, tokens, word};
 use crate::error::refuse;
-use crate::values::{Type, Variance};
+use crate::values::{Type, Variance, is_founding};
 
 /// The names of internal triggers go on with an OID, so which are taken differs between members.
 const INTERNAL_TRIGGERS: [&str; 2] = ["interlock_capture_", "RI_ConstraintTrigger_"];
@@ -15,7 +15,10 @@ pub fn check_statement(tree: Tree) {
     let renamed = tree.get::<pg_sys::RenameStmt>();
     let renamed = renamed.filter(|it| it.renameType == ObjectType::OBJECT_TRIGGER);
     let created = tree.get::<pg_sys::CreateTrigStmt>().map(|it| it.trigname);
-    if let Some(name) = created.or(renamed.map(|it| it.newname)).map(|name| word(name))
+    let commented = tree.get::<pg_sys::CommentStmt>();
+    let commented = commented.filter(|it| it.objtype == ObjectType::OBJECT_TRIGGER);
+    let commented = commented.and_then(|it| each(it.object.cast()).last()?.string());
+    if let Some(name) = created.or(renamed.map(|it| it.newname)).map(|it| word(it)).or(commented)
         && INTERNAL_TRIGGERS.iter().any(|prefix| name.starts_with(prefix))
     {
         refuse(
@@ -44,14 +47,83 @@ pub fn check_partition_keys(created: &[Oid]) {
 
         let tolerated = match key.strategy {
             pg_sys::PARTITION_STRATEGY_HASH => Variance::Nothing,
-            pg_sys::PARTITION_STRATEGY_RANGE => Variance::Hashes,
-            _ => Variance::HashesAndOrder,
+            _ => Variance::Hashes,
         };
         if key.types().iter().any(|&it| Type::of(it).variance() > tolerated) {
             refuse(
-                "cannot partition by the hash of an enum, or by the hash or range of a reg* type",
-                "They are OIDs underneath, which differ between members. Partition by list.",
+                "cannot partition by the hash of an enum, or by a reg* type",
+                "They are OIDs underneath, which differ between members. Use a list of labels, or text.",
             );
         }
+    }
+}
+
+/// No limit on a row keeps these keys within a page, since they grow with the rows they stand for.
+pub fn check_operator_classes(created: &[Oid]) {
+    let sql = c"
+        SELECT opcname FROM pg_index
+        JOIN pg_attribute ON attrelid = indexrelid
+        JOIN pg_opclass c ON c.oid = indclass[attnum - 1]
+        JOIN pg_am m ON m.oid = opcmethod
+        WHERE indexrelid = ANY ($1) AND amname IN ('brin', 'gist')
+          AND (opcname IN ('numeric_minmax_multi_ops', 'gist__int_ops')
+               OR indnkeyatts > 1 AND (attoptions IS NOT NULL OR opcname ~ '_(bloom|minmax_multi)_')
+               OR opcname = 'gist_ltree_ops' AND attoptions IS NOT NULL)";
+    if !created.is_empty()
+        && let Some(class) = catalog::query(sql, created).pop()
+    {
+        refuse(
+            format!("cannot replicate this index with operator class {class}"),
+            "Its keys could outgrow a page on one member. Index the column by itself and without \
+             options, or use another operator class.",
+        );
+    }
+}
+
+/// GiST calls a range's `subtype_diff` on keys that differ between members, and in an applier.
+pub fn check_range(tree: Tree) {
+    let sql = c"SELECT proname FROM pg_range r JOIN pg_proc p ON p.oid = rngsubdiff
+                JOIN pg_language l ON l.oid = prolang
+                WHERE age(r.xmin) <= 0 AND lanname NOT IN ('internal', 'c')";
+    if tree.tag() == NodeTag::T_CreateRangeStmt
+        && let Some(function) = catalog::query(sql, &[]).pop()
+    {
+        refuse(
+            format!("cannot replicate a range type whose subtype_diff is function {function}"),
+            "Use a function that is built in or written in C, or leave it out.",
+        );
+    }
+}
+
+/// `'16400'::regclass` is another object on each member, or none. The statement has run, so such a
+/// constant is now in the catalogs, where only its number tells it from one that was named.
+pub fn check_numbered_objects(text: &str) {
+    let numbers = tokens(text).into_iter().filter_map(|it| it.parse::<u32>().ok().map(Oid::from));
+    let numbers: Vec<Oid> = numbers.filter(|&it| !is_founding(it)).collect();
+    // A stored constant lists its bytes, the lowest first, as C's `char` prints them.
+    let sql = c"
+        SELECT number FROM (
+            SELECT xmin, adbin::text FROM pg_attrdef
+            UNION ALL SELECT xmin, conbin::text FROM pg_constraint
+            UNION ALL SELECT xmin, concat(indexprs, indpred) FROM pg_index
+            UNION ALL SELECT xmin, partexprs::text FROM pg_partitioned_table
+            UNION ALL SELECT xmin, concat(polqual, polwithcheck) FROM pg_policy
+            UNION ALL SELECT xmin, concat(proargdefaults, prosqlbody) FROM pg_proc
+            UNION ALL SELECT xmin, concat(ev_qual, ev_action) FROM pg_rewrite
+            UNION ALL SELECT xmin, stxexprs::text FROM pg_statistic_ext
+            UNION ALL SELECT xmin, tgqual::text FROM pg_trigger
+            UNION ALL SELECT xmin, typdefaultbin::text FROM pg_type) stored(writer, tree),
+        regexp_matches(tree, 'CONST :consttype ([0-9]+) [^{}]*:constvalue 4 . ' || repeat('(-?[0-9]+) ', 4), 'g') found,
+        LATERAL (SELECT sum((found[i + 2]::int8 & 255) << 8 * i)::int8::oid
+                 FROM generate_series(0, 3) i) _(number)
+        WHERE age(writer) <= 0 AND number = ANY ($1)
+          AND found[1]::oid IN (SELECT oid FROM pg_type WHERE typname ~ '^reg' AND oid < 16384)";
+    if !numbers.is_empty()
+        && let Some(number) = catalog::query(sql, &numbers).pop()
+    {
+        refuse(
+            format!("cannot replicate a definition that refers to object {number} by its number"),
+            "OIDs differ between members. Write the object's name.",
+        );
     }
 }

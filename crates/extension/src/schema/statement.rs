@@ -14,7 +14,8 @@ use super::targets::{self, Targets};
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::{Effects, watch};
 use super::{
-    alter_table, claims, contents, erratic, event_triggers, index, refusals, roles, temporary,
+    alter_table, claims, contents, erratic, event_triggers, index, refusals, roles, survey,
+    temporary,
 };
 use crate::backend::Local;
 use crate::error::refuse;
@@ -102,6 +103,10 @@ pub fn define(utility: &Utility) {
     refuse_unlogged();
 
     refusals::check_partition_keys(&effects.created);
+    refusals::check_operator_classes(&effects.created);
+    refusals::check_range(original);
+    refusals::check_numbered_objects(&statement.text);
+    survey::check_sizes(&effects.created);
     roles::conceal_password(&mut statement, parsed);
     let mut reloaded = match before {
         Some(before) => {
@@ -116,6 +121,8 @@ pub fn define(utility: &Utility) {
     if reloaded.is_empty() && effects.erratic {
         reloaded = erratic::tables_to_reload(original, &targets, &effects);
     }
+    // An applier would have to put every row into it.
+    index::refuse_if_unfinished(&reloaded.iter().map(|it| it.0.oid).collect::<Vec<_>>());
     statement.finds_no_rows = !reloaded.is_empty();
     contents::push_truncations(&reloaded);
     push(Schema::Statement(Box::new(statement)));

@@ -4,7 +4,7 @@
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
 use super::catalog;
-use super::tree::{Tree, all, each, word};
+use super::tree::{Tree, all, each, tokens, word};
 
 /// Catalogs of things that belong to a table, and are wherever it is: column defaults, indexes,
 /// inheritance, rules, triggers and policies.
@@ -88,18 +88,22 @@ pub fn is_opened_by(run: impl FnOnce()) -> bool {
 /// A temporary object that the statement might refer to. Some references leave no trace in the
 /// catalogs (`%TYPE`, a cast in `USING`), but every one has to spell out the name.
 pub fn mentioned_in(text: &str, tree: Tree) -> Option<String> {
-    let mut text = text.to_owned();
+    let (mut text, mut decoded) = (text.to_owned(), tokens(text));
     // A function's body is only a string until it is called.
     if let Some(function) = tree.get::<pg_sys::CreateFunctionStmt>() {
         let bodies = all::<pg_sys::DefElem>(function.options).filter(|it| word(it.defname) == "as");
         for body in bodies.flat_map(|it| each(it.arg.cast())).filter_map(Tree::string) {
+            decoded.iter_mut().filter(|it| *it == body).take(1).for_each(String::clear);
             for quoted in [format!("${body}$"), format!("'{}'", body.replace('\'', "''"))] {
                 text = text.replacen(&quoted, "", 1);
             }
         }
     }
     let text = text.to_lowercase();
-    if let Some(prefix) = NUMBERED_NAMES.into_iter().find(|prefix| is_numbered(&text, prefix)) {
+    // SAFETY: a plain global.
+    let path = word(unsafe { pg_sys::namespace_search_path });
+    let decoded = format!("{} {path}", decoded.join(" ")).to_lowercase();
+    if let Some(prefix) = NUMBERED_NAMES.into_iter().find(|prefix| is_numbered(&decoded, prefix)) {
         return Some(format!("{prefix}N"));
     }
     let schema = own_schema()?;

@@ -162,6 +162,12 @@ pub fn parse(text: *const c_char) -> Option<*mut pg_sys::RawStmt> {
     }
 }
 
+/// The names, strings and integers in a statement that parses, with their escapes resolved.
+pub fn tokens(text: &str) -> Vec<String> {
+    let quiet = [("client_min_messages", "error")];
+    super::catalog::with_settings(&quiet, || crate::compat::tokens(c_text(text)))
+}
+
 /// The statement within what [`parse`] returned.
 pub fn statement_of(raw: *mut pg_sys::RawStmt) -> Tree {
     Tree(Tree::of(raw).get::<pg_sys::RawStmt>().expect("the parser returns raw statements").stmt)

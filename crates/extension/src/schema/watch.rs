@@ -30,6 +30,8 @@ pub struct Effects {
     pub impure: bool,
     /// That was more than formatting, which an index may be trusted with.
     pub erratic: bool,
+    /// It was erratic by what it called, and not only by reading a table.
+    pub reads_session: bool,
     ran_user_function: bool,
     /// It changed a function that an index may call.
     pub changed_immutable: bool,
@@ -124,6 +126,7 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
             note(|effects| {
                 effects.impure |= impure;
                 effects.erratic |= erratic;
+                effects.reads_session |= erratic;
                 effects.ran_user_function |= !is_founding(object);
             });
         }

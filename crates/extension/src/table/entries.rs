@@ -14,10 +14,6 @@ const COLUMNS_MAX: usize = pg_sys::INDEX_MAX_KEYS as usize;
 /// `BTMaxItemSize` for pages of 8 kB.
 const BTREE_ENTRY_BYTES_MAX: usize = 2704;
 
-/// A summary holds a least and a greatest value, and must fit a page. Which rows share one differs
-/// between members.
-const BRIN_ENTRY_BYTES_MAX: usize = 4000;
-
 /// Values that add up to less than this fit a B-tree, whatever headers and padding they get.
 const SURELY_SMALL_BYTES: usize = 2000;
 
@@ -167,12 +163,16 @@ impl OpenIndexes {
     /// its values came from elsewhere compressed in some other way.
     pub fn check_size(&mut self, table: &Table, at: usize, entry: &mut Entry) {
         let index = &table.indexes[at];
-        if index.is_brin && entry.expand(index) > BRIN_ENTRY_BYTES_MAX {
-            let name = self.name(table, at);
-            let message = format!(
-                "index row size exceeds maximum {BRIN_ENTRY_BYTES_MAX} for index \"{name}\""
-            );
-            fail(PgSqlErrorCode::ERRCODE_PROGRAM_LIMIT_EXCEEDED, message);
+        for &column in &index.bounds.columns {
+            // SAFETY: the value is of that column.
+            let size = entry.get(column).map(|it| unsafe { index.types[column].expand(it).1 });
+            let bytes_max = index.bounds.bytes_max;
+            if let Some(bytes) = size.filter(|&bytes| bytes > bytes_max) {
+                let name = self.name(table, at);
+                let message =
+                    format!("value size {bytes} exceeds maximum {bytes_max} for index \"{name}\"");
+                fail(PgSqlErrorCode::ERRCODE_PROGRAM_LIMIT_EXCEEDED, message);
+            }
         }
         if !index.is_btree || entry.expand(index) < SURELY_SMALL_BYTES {
             return;

@@ -8,6 +8,7 @@ use interlock_writeset::Key;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, FormData_pg_attribute, Node, Oid, Relation};
 
+use super::bounds::Bounds;
 use crate::backend::pointers;
 use crate::keys::Constraint;
 use crate::values::{Type, is_founding};
@@ -23,7 +24,7 @@ pub struct Index {
     /// The table's columns that the keys and the predicate read.
     reads: Vec<usize>,
     pub(super) is_btree: bool,
-    pub(super) is_brin: bool,
+    pub(super) bounds: Bounds,
     pub is_primary: bool,
     pub is_unique: bool,
     pub is_immediate: bool,
@@ -129,10 +130,10 @@ impl Index {
                     Constraint::new(relation, table, &numbers[..keys], &types[..keys], &it)
                 }),
                 lookup: can_find.then(|| equalities().map(|it| pg_sys::get_opcode(it)).collect()),
+                bounds: Bounds::of(relation, &types, keys),
                 columns,
                 types,
                 is_btree,
-                is_brin: (*(*relation).rd_rel).relam == pg_sys::BRIN_AM_OID,
             }
         }
     }
@@ -144,7 +145,12 @@ impl Index {
 
     /// Whether an entry could be too large.
     pub fn may_overflow(&self) -> bool {
-        (self.is_btree || self.is_brin) && self.types.iter().any(|it| it.varies_in_length())
+        self.is_bounded() || self.is_btree && self.types.iter().any(|it| it.varies_in_length())
+    }
+
+    /// Whether we allow it smaller values than PostgreSQL does.
+    pub fn is_bounded(&self) -> bool {
+        !self.bounds.columns.is_empty()
     }
 
     pub fn reads_any(&self, columns: &[usize]) -> bool {

@@ -1,5 +1,6 @@
 //! What capture and apply need to know about a table, worked out once and kept until it changes.
 
+mod bounds;
 mod entries;
 mod index;
 mod tuple;

@@ -41,6 +41,8 @@ pub struct HandedOff {
     pub pins: bool,
     /// The session's reported settings after the rollback.
     parameters: Parameters,
+    /// It only completes an index, which exists whatever the verdict.
+    index_logged: bool,
 }
 
 /// PostgreSQL commits before it sends the tag of a Query or an Execute, but after the replies
@@ -87,7 +89,10 @@ impl Conversation {
                 self.parameters = self.backend().parameters.clone();
             }
             let parameters = self.parameters.clone();
-            let handed_off = HandedOff { report, write_set, at, cut_short, pins, parameters };
+            let index_logged =
+                matches!(&self.transaction, Transaction::Running(it) if it.index_logged);
+            let handed_off =
+                HandedOff { report, write_set, at, cut_short, pins, parameters, index_logged };
             self.phase = Phase::Unwinding(Box::new(Ending::Submit(handed_off)));
             self.interrupt = false;
         }
@@ -127,6 +132,8 @@ impl Conversation {
             Err(error @ CommitError::TooLarge) => (Cause::TooLarge, errors::no_verdict(error)),
             Err(error) => (Cause::Unavailable, errors::no_verdict(error)),
         };
+        let is_retryable = handed_off.index_logged && cause.invites_retry();
+        let error = if is_retryable { errors::index_left_building() } else { error };
         self.parameters = handed_off.parameters.clone();
         if !self.retry(Some(cause), &error) {
             self.fail(handed_off.at, error, false);
