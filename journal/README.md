@@ -6,6 +6,8 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 ## The whole
 
 - [architecture](architecture.md): stock PostgreSQL behind a gateway, and why only the applier commits.
+- [baseline](baseline.md): v0.1.0, beside Galera and quorum PostgreSQL.
+- [speed](speed.md): where a sale's time goes, what paid and what did not.
 
 ## Ordering and verdicts
 

@@ -46,6 +46,9 @@ Without a gap, the faster the disk the more CPU goes on rounds. 1 ms caps that f
 latency; the timer's granularity makes it nearer 2 ms in practice. A round of fewer than 12 commands is
 followed by no gap, so a quiet group and a single hot row do not pay. The cost of TLS is lost in the noise.
 
+That choice was wrong. With a whole group on top, the latency cost more sales than the CPU did, and
+the gap was removed: see [speed.md](speed.md).
+
 Single runs on the same busy machine:
 
 | Case | Result |
