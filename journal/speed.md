@@ -16,16 +16,16 @@ CPU for each sale, in µs, over all five members and the driver. Xeon, busy, so 
 | Driver | 104 | 83 |
 | Consensus, log and certifier | 87 | 63 |
 
-No function stands out. A sale is eleven round trips through the kernel and twenty executions of cold
-code. The largest single line is the gateway waking the driver's threads: 35 to 58 µs.
+No function stands out. A sale is eleven round trips through the kernel, four statements, and fifteen rows
+applied. The largest single line is the gateway waking the driver's threads: 35 to 58 µs.
 
 The first surprise was that CPU was not the limit. With 160 clients a third of the machine was idle,
 and a commit took 5.5 ms though a flush took 0.6.
 
 ## What paid
 
-**No gap between rounds.** The leader waited 1 ms between busy rounds, which had saved a fifth of a core
-or more when [the log was measured alone](consensus.md). But the timer makes that nearly 2 ms, and a commit
+**No gap between rounds.** The leader waited 1 ms between busy rounds, which had saved up to half a core
+when [the log was measured alone](consensus.md). But the timer makes that nearly 2 ms, and a commit
 waits for two rounds. Five pairs of runs at 160 clients, under various other settings, EPYC:
 
 | Gap | Commits/s | Commit, ms |
@@ -47,8 +47,8 @@ visit, so each update paid for a pass over its whole page, on every member: 25 o
 The profile shows it gone. In throughput it is within the noise: six pairs gave +4, +22, +4, −7, +1 and −1%.
 
 **More loops.** Three a member gave 16,900, four 17,300, five 17,200 and six 17,500 while commits were
-slow. Once they were not, and with batches overlapping from 16 commits instead of 48, four gave 19,300
-to 21,900 and five 21,200 to 21,800. We took five of every six cores. Unpinned, four gave 15,200.
+slow. Once they were not, four gave 19,300 and 20,000 with batches overlapping from 48 commits, and
+21,000 and 21,900 from 8. Five, overlapping from 16, gave 21,200 to 21,800, and that is what we took. Unpinned, four gave 15,200.
 
 Together, against [v0.1.0](baseline.md), taking turns on EPYC, 8 s runs:
 
@@ -89,5 +89,5 @@ housekeeping in step.**
 | Unknown | A second with 7% fewer commits and p99 of 80 to 140 ms, while time spent inside the members stayed normal | None. The driver not being scheduled would fit. |
 
 The one clean two-minute run came between those two changes: all 30,000 a second committed, but p99
-was 266 ms over the whole, and above 50 ms in 27 of the 120 seconds. The run after both had two seconds
+was 266 ms over the whole, and above 50 ms in 30 of the 120 seconds. The run after both had two seconds
 above 45 ms in its first 67. Then other work started on the machine, and it fell behind for good.
