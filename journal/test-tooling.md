@@ -91,3 +91,25 @@ had a composite column, and writers of those lost to any schema change, such as 
 `ALTER TYPE` moves the schema epoch anyway. That leaves a `DROP` that cascades to a field, so such
 writers now lose only to a statement that drops something. The failed test is unchanged. A new one
 names the interleavings: it fails on the old code, and also with the new claim left out.
+
+## Where the tests' time goes
+
+`make test` should fit in 15 minutes on a small machine. These are single runs on 32 cores at a load
+average of 60 to 110, which inflates them all.
+
+- **Compiling.** 66 crates were built twice, ours among them, because the executable and the tests
+  named different packages and so got different features. Now every step names the whole workspace.
+  From nothing, the build still takes 885 s of CPU, and clippy 225 s more.
+- **Waiting.** Run one by one, the tests of groups add up to 1,595 s, and to 1,071 s of CPU. The
+  harness allowed a test for every four cores, so eight cores were hardly faster than two. Now it is
+  one more than there are cores, and at most twelve. They took 207 s here before, and 127 s after.
+- **Founding** three members takes over 2 s of CPU, which is most of a typical test: `initdb`, and
+  creating and flushing three thousand files. One `initdb` for all would save about a tenth of the
+  total, and was left undone. Data in memory was rejected on paper: it changes the timing of every flush.
+
+On two cores the tests of groups cannot take less than half their CPU time, which is nine minutes by
+these figures. So **a first run there, with its compiling, misses the 15 minutes**.
+
+In eight parts, each on two of those busy cores, they took 750 s in all, and one failed. That test
+truncates a table behind a member's back, and the member had rightly cancelled the statement for
+holding up an applier. The test now repeats its sabotage after a cancel, and asserts what it did before.
