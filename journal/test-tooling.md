@@ -100,7 +100,7 @@ average of 60 to 110, which inflates them all.
 - **Compiling.** 66 crates were built twice, ours among them, because the executable and the tests
   named different packages and so got different features. Now every step names the whole workspace.
   From nothing, the build still takes 885 s of CPU, and clippy 225 s more.
-- **Waiting.** Run one by one, the tests of groups add up to 1,595 s, and to 1,071 s of CPU. The
+- **Waiting.** Timed separately, the tests of groups add up to 1,595 s, and to 1,071 s of CPU. The
   harness allowed a test for every four cores, so eight cores were hardly faster than two. Now it is
   one more than there are cores, and at most twelve. They took 207 s here before, and 127 s after.
 - **Founding** three members takes over 2 s of CPU, which is most of a typical test: `initdb`, and
