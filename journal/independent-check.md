@@ -104,8 +104,36 @@ Whoever changes a failing test must have someone else judge the change.
 | `logins` expects `0A000`, not `42501` | Yes: a guess | As strict. |
 | `conflicts`: the winner writes a new value | Yes: its set-up pre-empted nobody | As strict. |
 | `schema_fuzz` allows `08007` for a session ended over its temporary view | Yes: ending it is documented | Accepted; stricter about all other sessions. |
-| `roles` checks `session_user` only for replayed DDL | Partly: it asked for more than is promised | Accepted. Rights and every way out are still checked. |
+| `roles` checks `session_user` only for replayed DDL | Partly: it asked for more than is promised | Accepted. Rights and every way out are still checked, but see below for concurrent indexes. |
 | `schema` loads PL/pgSQL before storing its setting | Yes | As strict. |
 | `schema_races` replaces a function by one that no longer fails | **No.** Put back, it still gets `22012` at `COMMIT`, not `40001` | **Still weaker; not fixed.** Nothing commits, and a retry would get that error too. Now a documented difference, with a test. |
 | `sabotage` drops two concurrent indexes before it compares members | **No.** With a function that only claims to be immutable, they are valid on some members only | **Undone.** The system was fixed, and the test compares them again (`review.md`). |
 | `sabotage` drops its deepest view with more stack | Yes: the `DROP` ran out of stack where it was sent | As strict about the `CREATE`, which is its subject. |
+
+## Repeated after the last fixes
+
+Commit `59c8358`, whose code is that of `d7ab639`, was checked on one machine by someone who wrote
+none of it. Each command ran once. The runs on separate machines were not repeated.
+
+| Run | Counts | Outcome |
+|---|---|---|
+| `make audit` | 5 members, 8 faults, 21,423 transactions, 6,916 acknowledged writes | All 16 checks passed, and all 16 lies were noticed. The group's longest pause was 0.7 s. |
+| `interlock verify --members 5 --seconds 60`, seed 3658883323 | 22 faults, 47,983 transactions, 33,360 commits, 1,392 outcomes asked for | Every promise was kept. The longest pause was 4.6 s, for an old disk while the two members that remembered were frozen. |
+| All of `sabotage`, the four `verify::it_catches` tests, and the `roles` test below | 31 tests | All passed. |
+
+**Promised, and shown by neither checker:** flushing and power cuts, since a kill leaves the page
+cache intact; the staleness bound and bounded memory; shedding with `53000`, which no client got;
+refusals with `0A000`; exclusion constraints and row locks; the README's speeds, since the load was
+under 1,000 transactions a second. Only `verify` covers unique and foreign keys, sequences, schema
+changes and a suspect's vote. The audit asked for just five outcomes.
+
+| Change | Was the test wrong? | Verdict |
+|---|---|---|
+| `verify`'s tests repeat a sabotage that was cancelled (`9ec88da`) | Yes: a member must cancel what holds up an applier | As strict. A cancelled statement changes nothing, any other error is final, and the same findings are required. |
+| `sabotage` keeps its two concurrent indexes (`d7ab639`) | Yes: dropping them hid a difference | Strict again. The comparison includes whether each index is valid. Its other edits since the table above only add cases. |
+| `roles` looks in the logs for a worker that escaped (`d7ab639`) | Yes: a valid index no longer shows that a worker succeeded | Needed, but **the test is weaker than before that commit.** |
+
+The last verdict comes from reading the code. The test's function calls a volatile one, so the origin
+sends the rows whether or not a worker fails. That makes the index valid everywhere, perhaps before
+any other member's worker has called the function. An escape that happens is logged and caught, but
+nothing requires a worker to try. The test needs an index that only the workers can finish.
