@@ -109,6 +109,7 @@ average of 60 to 110, which inflates them all.
 
 On two cores the tests of groups cannot take less than half their CPU time, which is nine minutes by
 these figures. So **a first run there, with its compiling, misses the 15 minutes**.
+Measured afterwards on two of those busy cores: 9 min 20 s with everything compiled, and 7 min 25 s to compile.
 
 In eight parts, each on two of those busy cores, they took 750 s in all, and one failed. That test
 truncates a table behind a member's back, and the member had rightly cancelled the statement for
