@@ -1,8 +1,8 @@
 # Prometheus alert rules. They expect each group to be a job whose name starts with "interlock",
 # which scrapes /metrics on every member's HTTP address.
 #
-# "page" means that clients are affected, or that one more failure would stop the group. "ticket"
-# can wait for the morning. `interlock status` gives the reason behind any member's state.
+# "page" means that clients are affected, or soon will be, or that one more failure would stop the
+# group. "ticket" can wait for the morning. `interlock status` gives the reason behind any state.
 groups:
   - name: interlock
     rules:
@@ -117,3 +117,21 @@ groups:
         annotations:
           summary: Table {{ $labels.table }} has more conflicts than {{ $labels.job }} has commits
           description: Send the transactions that write its hot rows as one statement or pipeline.
+
+      - alert: InterlockCertificateExpiresSoon
+        expr: >-
+          interlock_certificate_expiry_timestamp_seconds{kind="member"} - time() < 60 * 86400
+          or interlock_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: The {{ $labels.kind }} certificate of {{ $labels.instance }} is due for renewal
+          description: Use `interlock certificate issue` and `renew`. Neither restarts anything.
+
+      - alert: InterlockCertificateExpires
+        expr: interlock_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: The {{ $labels.kind }} certificate of {{ $labels.instance }} has less than a week left
+          description: >-
+            Once it has expired, open connections go on but no new one is made. Renew it before you
+            restart any member.

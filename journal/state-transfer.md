@@ -71,9 +71,3 @@ failed for function 1574". The extension gives `nextval` a new OID, and stored d
 A newcomer is made a voter as soon as it has the log; in one test's log that was 8 s before it had the
 database. An operator who replaces members one by one, watching only the voters, could remove every copy
 of the data. A removal is now refused unless another member is online.
-
-## Who holds the authority's key
-
-Every member. Keeping it on the first only would make that machine's loss the end of adding members, on
-the day when one is most needed. The cost is that a removed member's disk could sign a certificate, so
-it must be wiped like any disk that held the data. Operators can keep the key offline instead.

@@ -107,3 +107,39 @@ fn tls_can_be_required() {
     let rows = run(Command::new("psql").args(["-XAtq", &url, "-c", sql])).succeeds();
     assert_eq!(rows.len(), 50_000 * 101);
 }
+
+/// The hash that is bound follows the certificate's signature, so each kind is tried with libpq.
+#[test]
+fn a_login_is_bound_to_the_certificate_however_that_is_signed() {
+    let dir = scratch_dir();
+    let (certificate, key) = (dir.path().join("certificate.pem"), dir.path().join("key.pem"));
+    let make = |options: &str| {
+        let mut openssl = Command::new("openssl");
+        openssl.args(["req", "-x509", "-nodes", "-subj", "/CN=db"]).args(options.split(' '));
+        run(openssl.arg("-out").arg(&certificate).arg("-keyout").arg(&key)).succeeds();
+    };
+    make("-newkey ed25519");
+    let files = [("certificate", &certificate), ("key", &key)]
+        .map(|(name, path)| format!("clients.{name}={}", path.display()));
+    let group = Group::start_with(1, &[&files[0], &files[1]]);
+    let log_in = |binding: &str| {
+        let url = format!("{}?sslmode=require&channel_binding={binding}", group.url(1));
+        run(Command::new("psql").args(["-XAtc", "SELECT 1", &url]))
+    };
+    log_in("prefer").succeeds();
+    log_in("require").fails_with("server did not offer");
+
+    for options in [
+        "-newkey rsa:2048 -sha1",
+        "-newkey rsa:2048 -sha256",
+        "-newkey rsa:2048 -sha512",
+        "-newkey rsa:2048 -sha384 -sigopt rsa_padding_mode:pss",
+        "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -sha256",
+        "-newkey ec -pkeyopt ec_paramgen_curve:P-384 -sha384",
+    ] {
+        make(options);
+        group.admin(1).reload_certificates().unwrap();
+        log_in("require").succeeds();
+        log_in("disable").succeeds();
+    }
+}

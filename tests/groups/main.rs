@@ -1,8 +1,10 @@
 //! Tests against real groups, a module for each topic. The harness is in `../src`.
 
 mod advisory_locks;
+mod alerts;
 mod applications;
 mod bench;
+mod certificates;
 mod command_line;
 mod compatibility;
 mod conflicts;

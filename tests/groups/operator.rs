@@ -17,14 +17,14 @@ fn config_of(group: &Group, id: u64) -> String {
 }
 
 /// A group of `N` members that encrypt, and its owner's password.
-fn set_up<const N: usize>() -> ([Machine; N], String) {
+pub fn set_up<const N: usize>() -> ([Machine; N], String) {
     let mut machines = [(); N].map(|()| Machine::bare());
     let printed = machines[0].init(&["--owner", "app"]).succeeds();
     let password = printed.lines().find_map(|line| line.strip_prefix("  owner app: ")).unwrap();
     machines[0].start();
     machines[0].wait_for_state(State::Online);
     for at in 1..N {
-        // Each is invited by the one before, so none depends on the first.
+        // Each is invited by the one before, so none needs the first to be up.
         machines[at].join(&machines[at - 1], &["add", &(at + 1).to_string()]);
         machines[at].start();
         machines[at].wait_for_state(State::Online);
@@ -45,9 +45,10 @@ fn a_group_is_set_up_from_nothing_and_a_dead_member_is_replaced() {
     let count = run(Command::new("psql").args(["-XAtc", "SELECT count(*) FROM seat", &url]));
     assert_eq!(count.succeeds(), "10\n");
 
-    for name in ["admin.token", "authority.key", "member.key", "clients.key", "invitation"] {
+    for name in ["admin.token", "member.key", "clients.key", "invitation"] {
         assert_eq!(fs::metadata(second.path(name)).unwrap().mode() & 0o077, 0, "{name}");
     }
+    assert_eq!(fs::metadata(first.path("authority.key")).unwrap().mode() & 0o077, 0);
     let token = fs::read_to_string(first.path("admin.token")).unwrap();
     assert!(!first.log().contains(&token) && !first.log().contains(&password));
 

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::OnceLock;
 
 use interlock_dev::Reservation;
 use interlock_member::{Config, State, admin};
@@ -19,6 +20,8 @@ pub struct Machine {
     /// For clients, peers and HTTP.
     ports: [u16; 3],
     member: Option<Child>,
+    /// Where the operator keeps the key of the group that this machine has joined.
+    authority_key: OnceLock<PathBuf>,
     _reservation: Reservation,
 }
 
@@ -30,7 +33,7 @@ impl Machine {
         let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
         let dir = dir.prefix("interlock-test-").permissions(private).tempdir();
         let dir = dir.expect("could not create a temporary directory");
-        Self { dir, ports, member: None, _reservation: reservation }
+        Self { dir, ports, member: None, authority_key: OnceLock::new(), _reservation: reservation }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -70,9 +73,15 @@ impl Machine {
     pub fn join(&self, sponsor: &Self, verb_and_ids: &[&str]) {
         let (file, address) = (self.path("invitation"), self.peer_address());
         let file = file.to_str().expect("a plain path");
-        let place = ["--address", &address, "--invitation", file];
+        let key = self.authority_key.get_or_init(|| sponsor.authority_key());
+        let key = key.to_str().expect("a plain path");
+        let place = ["--address", &address, "--invitation", file, "--authority-key", key];
         sponsor.interlock(&[&["member"], verb_and_ids, &place].concat()).succeeds();
         self.set_up(&["join", file]).succeeds();
+    }
+
+    fn authority_key(&self) -> PathBuf {
+        self.authority_key.get().cloned().unwrap_or_else(|| self.path("authority.key"))
     }
 
     #[track_caller]
@@ -110,6 +119,11 @@ impl Machine {
         let mut member = self.member.take()?;
         kill(Pid::from_raw(member.id().cast_signed()), signal).expect("it is our child");
         member.wait().expect("it is our child").code()
+    }
+
+    pub fn hang_up(&self) {
+        let pid = self.member.as_ref().expect("it is not running").id();
+        kill(Pid::from_raw(pid.cast_signed()), Signal::SIGHUP).expect("it is our child");
     }
 
     pub fn admin(&self) -> admin::Client {

@@ -20,6 +20,8 @@ pub struct Membership {
     pub voters: BTreeSet<MemberId>,
     /// Left behind by a forced recovery. Their logs may contradict ours, so they are not heard.
     pub expelled: BTreeSet<MemberId>,
+    /// Remembered so that their certificates admit nobody.
+    pub removed: BTreeSet<MemberId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +42,7 @@ pub struct LogBase {
 impl Membership {
     pub fn of_voters(members: &[(MemberId, String)]) -> Self {
         let addresses: BTreeMap<_, _> = members.iter().cloned().collect();
-        Self { voters: addresses.keys().copied().collect(), addresses, expelled: BTreeSet::new() }
+        Self { voters: addresses.keys().copied().collect(), addresses, ..Self::default() }
     }
 
     /// The last membership that a log knows to be committed. Empty for an empty log.
@@ -72,9 +74,10 @@ impl Membership {
             Change::Add(member, address) => {
                 next.addresses.insert(*member, address.clone());
                 next.expelled.remove(member);
+                next.removed.remove(member);
             }
             Change::Remove(member) => {
-                next.addresses.remove(member);
+                next.removed.extend(next.addresses.remove(member).map(|_| member));
                 next.voters.remove(member);
             }
         }
@@ -89,6 +92,7 @@ impl Membership {
         next.voters = survivors.clone();
         for &survivor in survivors {
             next.addresses.entry(survivor).or_default();
+            next.removed.remove(&survivor);
         }
         next
     }

@@ -22,7 +22,10 @@ SELECT (s->>'id')::int8 AS id,
     (s->'gateway'->'pool'->>'queued')::int8 AS queued,
     (s->'gateway'->>'commits')::int8 AS commits,
     (s->'gateway'->>'retries')::int8 AS retries,
-    (s->>'disk_free_bytes')::int8 AS disk_free_bytes
+    (s->>'disk_free_bytes')::int8 AS disk_free_bytes,
+    s->>'warning' AS warning,
+    to_timestamp((s->'certificates_expire'->>'member')::int8) AS certificate_expires,
+    to_timestamp((s->'certificates_expire'->>'clients')::int8) AS clients_certificate_expires
 FROM interlock.status() s;
 
 -- The others are as this member last heard from them, and null if it never has.

@@ -1,5 +1,6 @@
 //! The command line. It parses arguments and prints results; the work is done in libraries.
 
+mod certificate;
 mod operator;
 mod status;
 
@@ -10,6 +11,8 @@ use std::process::ExitCode;
 use clap::{Args, Parser, Subcommand};
 use interlock_member::{Config, admin};
 use tracing_subscriber::EnvFilter;
+
+const CONFIG_FILE: &str = "/etc/interlock/interlock.toml";
 
 /// Five to nine PostgreSQL servers as one database, in which every member accepts writes.
 #[derive(Parser)]
@@ -32,6 +35,9 @@ enum Command {
     /// Add, remove or replace members while the group runs
     #[command(subcommand)]
     Member(operator::MemberCommand),
+    /// Renew the members' certificates while the group runs
+    #[command(subcommand)]
+    Certificate(certificate::CertificateCommand),
     /// Compare all members' schema and rows at one position, while writes go on
     Check(operator::Check),
     /// Copy the database of the member on this machine, while writes go on
@@ -51,7 +57,7 @@ enum Command {
 #[derive(Args)]
 struct ConfigFile {
     /// The member's settings
-    #[arg(long, env = "INTERLOCK_CONFIG", default_value = "/etc/interlock/interlock.toml")]
+    #[arg(long, env = "INTERLOCK_CONFIG", default_value = CONFIG_FILE)]
     config: PathBuf,
 }
 
@@ -92,6 +98,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Run(file) => Ok(interlock_member::run(file.load()?)?),
         Command::Status(status) => status.run(),
         Command::Member(command) => command.run(),
+        Command::Certificate(command) => command.run(),
         Command::Check(check) => check.run(),
         Command::Backup(backup) => backup.run(),
         Command::Vouch(file) => operator::vouch(&file),

@@ -1,7 +1,7 @@
 //! The commands that set up a group and look after it.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
@@ -9,7 +9,10 @@ use interlock_member::setup::{self, Invitation, Origin, Place, Recovery};
 use interlock_member::{Founding, Login, secret};
 use interlock_writeset::MemberId;
 
-use crate::ConfigFile;
+use crate::certificate::Signing;
+use crate::{CONFIG_FILE, ConfigFile};
+
+const PACKAGED_UNIT: &str = "/lib/systemd/system/interlock.service";
 
 #[derive(Args)]
 pub struct PlaceArgs {
@@ -30,6 +33,14 @@ impl PlaceArgs {
     fn place(self) -> Place {
         let Self { file, data_dir, port, http } = self;
         Place { config_file: file.config, data_dir, client_port: port, http }
+    }
+}
+
+fn say_how_to_start(place: &Place) {
+    let file = &place.config_file;
+    match file == Path::new(CONFIG_FILE) && Path::new(PACKAGED_UNIT).exists() {
+        true => println!("Start it with: systemctl enable --now interlock"),
+        false => println!("Start it with: interlock run --config {}", file.display()),
     }
 }
 
@@ -74,7 +85,10 @@ impl Init {
                 println!("  {kind} {}: {}", login.role, login.password);
             }
         }
-        println!("Start it with: interlock run --config {}", place.config_file.display());
+        let key = place.config_file.with_file_name("authority.key");
+        println!("Keep {} somewhere safe. No other member gets it,", key.display());
+        println!("and it takes that key to add members and to renew their certificates.");
+        say_how_to_start(&place);
         Ok(())
     }
 }
@@ -92,7 +106,7 @@ impl Join {
         let place = self.place.place();
         setup::join(&place, &Invitation::load(&self.invitation)?)?;
         println!("The member is set up. Delete every copy of {}.", self.invitation.display());
-        println!("Start it with: interlock run --config {}", place.config_file.display());
+        say_how_to_start(&place);
         Ok(())
     }
 }
@@ -128,9 +142,11 @@ pub struct Newcomer {
     /// The HOST:PORT at which the others will reach it
     #[arg(long)]
     address: String,
-    /// The file to write. It holds the key to the group
+    /// The file to write. It holds the new member's keys
     #[arg(long, value_name = "FILE")]
     invitation: PathBuf,
+    #[command(flatten)]
+    signing: Signing,
     #[command(flatten)]
     file: ConfigFile,
 }
@@ -161,7 +177,8 @@ impl Newcomer {
             just start that member on an empty data directory"
         );
         // Written first, so that a bad path leaves the group as it was.
-        Invitation::new(&self.file.load()?, id, &self.address)?.save(path)?;
+        let config = self.file.load()?;
+        Invitation::new(&config, &self.signing.signer(&config)?, id, &self.address)?.save(path)?;
         let change = || -> Result<()> {
             instead_of.map_or(Ok(()), |old| remove(&self.file, old))?;
             Ok(self.file.client()?.add_member(id, &self.address)?)

@@ -99,5 +99,6 @@ fn note(status: &Status) -> String {
         );
     }
     let donating = status.donating_to.map(|id| format!("sending the database to member {id}"));
-    status.reason.clone().or(donating).unwrap_or_default()
+    let notes = [status.reason.clone().or(donating), status.warning.clone()];
+    notes.into_iter().flatten().collect::<Vec<_>>().join("; ")
 }

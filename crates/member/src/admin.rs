@@ -30,6 +30,7 @@ pub(crate) enum Call {
     Vouch,
     Check,
     Synchronize,
+    ReloadCertificates,
 }
 
 impl Call {
@@ -122,6 +123,11 @@ impl Client {
     /// Waits until this member holds every commit that was acknowledged before now.
     pub fn synchronize(&self) -> Result<()> {
         self.call(&Call::Synchronize)
+    }
+
+    /// Has the member read its certificates and their keys again.
+    pub fn reload_certificates(&self) -> Result<()> {
+        self.call(&Call::ReloadCertificates)
     }
 
     fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {

@@ -25,7 +25,7 @@ use crate::postgres::Account;
 use crate::{Config, files};
 
 /// Raised whenever a build could misread what an earlier one stored.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 const LABEL: &str = "member.toml";
 pub const PG: &str = "pg";
@@ -255,8 +255,8 @@ mod tests {
         drop(DataDir::claim(&member(1, "a", path)).unwrap());
         assert!(objection(&member(2, "a", path)).contains("belongs to member 1"));
         assert!(objection(&member(1, "b", path)).contains("belongs to group a"));
-        fs::write(path.join(LABEL), "format = 2").unwrap();
-        assert!(objection(&member(1, "a", path)).contains("it is in format 2"));
+        fs::write(path.join(LABEL), "format = 99").unwrap();
+        assert!(objection(&member(1, "a", path)).contains("it is in format 99"));
         fs::remove_file(path.join(LABEL)).unwrap();
         assert!(objection(&member(1, "a", path)).contains("is not a member's"));
     }

@@ -7,6 +7,7 @@
 //! Start reading at `supervisor`. The operator's offline commands are in [`setup`].
 
 pub mod admin;
+mod certificates;
 mod check;
 pub mod config;
 mod data_dir;
@@ -25,6 +26,7 @@ mod transfer;
 mod visit;
 mod wiring;
 
+pub use certificates::Expiries;
 pub use check::{CheckReport, Difference};
 pub use config::Config;
 pub use error::{Error, Result};

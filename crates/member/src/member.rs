@@ -1,7 +1,7 @@
 //! The parts of a running member as they stand now. The supervisor changes them; others look.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use interlock_gateway::Gateway;
@@ -16,7 +16,7 @@ use crate::error::{Error, Result, failed};
 use crate::postgres::Postgres;
 use crate::transfer::Donations;
 use crate::visit::{self, Request};
-use crate::{Config, Listing, State, Status, Transfer};
+use crate::{Config, Expiries, Listing, State, Status, Transfer};
 
 /// Within the time that a client gives its own member.
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -28,6 +28,7 @@ pub struct Member {
     pub gateway: Gateway,
     pub donations: Donations,
     pub marks: Marks,
+    pub expiries: Mutex<Expiries>,
     parts: Mutex<Parts>,
 }
 
@@ -48,14 +49,21 @@ struct Parts {
 }
 
 impl Member {
-    pub fn new(config: Config, dir: Arc<DataDir>, postgres: Postgres, gateway: Gateway) -> Self {
+    pub fn new(
+        config: Config,
+        dir: Arc<DataDir>,
+        postgres: Postgres,
+        gateway: Gateway,
+        expiries: Expiries,
+    ) -> Self {
         let parts = Parts {
             phase: Some((State::Starting, "opening the log".into())),
             blocked: config.peers.blocked.clone(),
             ..Parts::default()
         };
         let (donations, marks) = Default::default();
-        Self { config, dir, postgres, gateway, donations, marks, parts: Mutex::new(parts) }
+        let (expiries, parts) = (Mutex::new(expiries), Mutex::new(parts));
+        Self { config, dir, postgres, gateway, donations, marks, expiries, parts }
     }
 
     pub fn peer(&self) -> Result<Peer> {
@@ -150,6 +158,7 @@ impl Member {
         let group = parts.peer.as_ref().map(|peer| peer.status().borrow().clone());
         let group = group.unwrap_or_default();
         let replication = parts.replicator.as_ref().map(Replicator::stats);
+        let expiries = *self.expiries.lock();
         Status {
             id: self.config.id,
             group: self.config.group.clone(),
@@ -158,6 +167,7 @@ impl Member {
             postgres_pid: parts.postgres_pid,
             state: parts.state(),
             reason: parts.reason(&group),
+            warning: expiries.warning(SystemTime::now()),
             leader: group.leader == Some(self.config.id),
             leader_id: group.leader,
             term: group.term,
@@ -171,6 +181,7 @@ impl Member {
             donating_to: self.donations.recipient(),
             failures: parts.failures,
             disk_free_bytes: self.dir.free_bytes(),
+            certificates_expire: expiries,
             log: parts.peer.as_ref().map(Peer::log_figures).unwrap_or_default(),
             replication,
             gateway: self.gateway.stats(),

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use interlock_gateway::Gateway;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::data_dir::DataDir;
 use crate::error::{Context, Result, failed};
 use crate::member::Member;
 use crate::postgres::Postgres;
 use crate::supervisor::Supervisor;
-use crate::{Config, http, secret, wiring};
+use crate::{Config, Expiries, certificates, http, secret, wiring};
 
 /// The gateway, the peer and the applier have threads of their own. These do everything else, and
 /// are two so that a state transfer does not hold up flow control.
@@ -38,13 +38,7 @@ pub fn run(config: Config) -> Result<()> {
 async fn run_until_signalled(config: Config) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate()).doing("catch SIGTERM")?;
     let mut interrupt = signal(SignalKind::interrupt()).doing("catch SIGINT")?;
-    let mut hang_up = signal(SignalKind::hangup()).doing("catch SIGHUP")?;
-    // An operator who is used to PostgreSQL will send it, and must not lose the member for that.
-    tokio::spawn(async move {
-        while hang_up.recv().await.is_some() {
-            tracing::warn!("ignoring SIGHUP: settings are read only when the member starts");
-        }
-    });
+    let hang_up = signal(SignalKind::hangup()).doing("catch SIGHUP")?;
     // Whatever is wrong with the surroundings should show before PostgreSQL starts.
     let dir = Arc::new(DataDir::claim(&config)?);
     let postgres = Postgres::find(&config, dir.clone())?;
@@ -52,6 +46,7 @@ async fn run_until_signalled(config: Config) -> Result<()> {
     let token = config.http.admin_token_file.as_deref().map(secret::read_token).transpose()?;
     let listener = TcpListener::bind(config.http.listen).await;
     let listener = listener.doing(format!("listen for HTTP on {}", config.http.listen))?;
+    let expiries = Expiries::read(&config)?;
     let gateway = Gateway::start(wiring::gateway(&config, &postgres)?);
     let gateway = gateway.map_err(failed("start the gateway"))?;
 
@@ -64,8 +59,10 @@ async fn run_until_signalled(config: Config) -> Result<()> {
         config.peers.listen,
         config.http.listen,
     );
-    let member = Arc::new(Member::new(config, dir, postgres, gateway));
+    let member = Arc::new(Member::new(config, dir, postgres, gateway, expiries));
     tokio::spawn(http::serve(member.clone(), listener, token));
+    tokio::spawn(certificates::keep_warning(member.clone()));
+    tokio::spawn(reload_on(hang_up, member.clone()));
 
     let mut supervisor = Supervisor::new(member);
     let ended = tokio::select! {
@@ -75,6 +72,15 @@ async fn run_until_signalled(config: Config) -> Result<()> {
     };
     supervisor.shut_down().await;
     ended
+}
+
+async fn reload_on(mut hang_up: Signal, member: Arc<Member>) {
+    while hang_up.recv().await.is_some() {
+        tracing::info!("SIGHUP reloads only certificates; other settings take a restart");
+        if let Err(error) = certificates::reload(&member) {
+            tracing::error!("{error}");
+        }
+    }
 }
 
 /// A member that has lost one thread is worse than one that is down. The workspace must unwind,

@@ -22,7 +22,7 @@ pub fn write(path: &Path, text: &str) -> Result<()> {
     file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).on("write", path)
 }
 
-pub(crate) fn read(path: &Path) -> Result<String> {
+pub fn read(path: &Path) -> Result<String> {
     if fs::metadata(path).on("read", path)?.permissions().mode() & 0o007 != 0 {
         let path = path.display();
         return Err(Error::Refused(format!(

@@ -17,6 +17,8 @@ pub struct Status {
     pub state: State,
     /// Why the member is not online, and what it is waiting for.
     pub reason: Option<String>,
+    /// What will go wrong unless the operator acts.
+    pub warning: Option<String>,
     /// Whether this member leads.
     pub leader: bool,
     pub leader_id: Option<MemberId>,
@@ -36,6 +38,7 @@ pub struct Status {
     /// How often something local has stopped it serving since its process started.
     pub failures: u64,
     pub disk_free_bytes: u64,
+    pub certificates_expire: crate::Expiries,
     pub log: interlock_peer::LogFigures,
     /// Absent while PostgreSQL is down.
     pub replication: Option<interlock_replicator::Stats>,

@@ -11,7 +11,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use interlock_peer::{Credentials, GroupId, Peer, PeerConfig, Repeats, Timing, Tls};
+use interlock_peer::{Authority, GroupId, Peer, PeerConfig, Repeats, Timing, Tls};
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
 
@@ -26,12 +26,13 @@ fn found(dir: &std::path::Path) -> Outcome<Vec<PeerConfig>> {
     let (group, host) = (GroupId(rand::random()), rand::random_range(1..255));
     let member = |id| (MemberId(id), format!("127.{host}.0.2:{}", 16000 + id));
     let members: Vec<_> = (1..=setting("members", 5)).map(member).collect();
-    let authority = Credentials::authority(group)?;
+    let authority = Authority::new(group)?;
+    let expires = std::time::SystemTime::now() + Duration::from_secs(24 * 3600);
     let save = |name: String, pem: &str| fs::write(dir.join(&name), pem).map(|()| dir.join(name));
     let configure = |(id, address): &(MemberId, String)| {
-        let own = Credentials::member(group, &authority.key, *id)?;
+        let own = authority.member(*id, expires)?;
         let tls = Tls {
-            authority: save("authority".into(), &authority.certificate)?,
+            authority: save("authority".into(), &authority.credentials.certificate)?,
             certificate: save(format!("{id}.certificate"), &own.certificate)?,
             key: save(format!("{id}.key"), &own.key)?,
         };

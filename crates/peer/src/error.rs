@@ -21,7 +21,7 @@ pub enum PeerError {
     Thread(io::Error),
     #[error("cannot talk to members on {0} without TLS, which is optional only on loopback")]
     TlsRequired(SocketAddr),
-    #[error("could not set up TLS between members: {0}")]
+    #[error("{0}")]
     Tls(String),
     #[error("could not reach member {0}: {1}")]
     Unreachable(MemberId, String),

@@ -224,6 +224,10 @@ impl Peer {
             let reason = format!("a group has at most {MEMBERS_MAX} members, with ids from 1 up");
             return Err(PeerError::Invalid(reason));
         }
+        if self.shared.network.roster().removed.contains(&id) {
+            let reason = format!("member {id} was removed, and its id cannot be used again");
+            return Err(PeerError::Invalid(reason));
+        }
         let change = Change::Add(id, address.clone());
         let is_done = |status: &PeerStatus| status.addresses.get(&id) == Some(&address);
         let request = move |node: &mut Node| node.change(change);
@@ -238,6 +242,11 @@ impl Peer {
         let is_done = |status: &PeerStatus| !status.addresses.contains_key(&id);
         let request = move |node: &mut Node| node.change(Change::Remove(id));
         self.insist("remove the member", CHANGE_WAIT_MAX, request, is_done).await
+    }
+
+    /// Reads the files of [`crate::Tls`] again, for the connections that are made from now on.
+    pub fn reload_certificates(&self) -> Result<(), PeerError> {
+        self.shared.network.reload_certificates()
     }
 
     /// An operator says that neither this disk nor that of any member in touch is an old copy.

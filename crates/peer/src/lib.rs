@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod config;
+mod credentials;
 mod driver;
 mod error;
 mod handle;
@@ -19,13 +20,14 @@ mod status;
 mod storage;
 
 pub use config::{GroupId, PeerConfig};
+pub use credentials::{Authority, Credentials, Facts};
 pub use error::PeerError;
 pub use handle::Peer;
 pub use interlock_consensus::{
     COMMAND_BYTES_MAX, Committed, Index, LogBase, Proposal, Repeats, Timing,
 };
 pub use net::Stream;
-pub use net::tls::{Credentials, Tls};
+pub use net::tls::Tls;
 pub use offline::{Recovery, force_recover, found};
 pub use reader::Reader;
 pub use status::{LogFigures, PeerStatus};

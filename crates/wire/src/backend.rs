@@ -41,16 +41,20 @@ impl Status {
 #[derive(Clone, Copy, Debug)]
 pub enum Authentication<'a> {
     Ok,
-    Sasl { mechanism: &'a str },
+    Sasl { mechanisms: &'a [&'a str] },
     SaslContinue(&'a str),
     SaslFinal(&'a str),
 }
 
 impl Authentication<'_> {
     pub fn put(self, out: &mut Vec<u8>) {
+        let list;
         let (code, data, end): (u32, &str, &[u8]) = match self {
             Self::Ok => (0, "", b""),
-            Self::Sasl { mechanism } => (10, mechanism, b"\0\0"),
+            Self::Sasl { mechanisms } => {
+                list = mechanisms.join("\0");
+                (10, &list, b"\0\0")
+            }
             Self::SaslContinue(data) => (11, data, b""),
             Self::SaslFinal(data) => (12, data, b""),
         };

@@ -1,14 +1,18 @@
 //! The server's side of SCRAM-SHA-256 (RFC 5802, RFC 7677), from the verifiers in `pg_authid`.
 //!
-//! The server never stretches a password, so an exchange costs it two HMACs and a hash. Channel
-//! binding is not offered.
+//! The server never stretches a password, so an exchange costs it two HMACs and a hash.
+//!
+//! Over TLS a client may bind its proof to the certificate that it saw (`tls-server-end-point`,
+//! RFC 5929), so that whoever sits in the middle with another certificate cannot pass it on.
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use ring::{digest, hmac};
 use subtle::ConstantTimeEq;
 
-pub const MECHANISM: &str = "SCRAM-SHA-256";
+const MECHANISM: &str = "SCRAM-SHA-256";
+const BOUND_MECHANISM: &str = "SCRAM-SHA-256-PLUS";
+const BOUND_HEADER: &str = "p=tls-server-end-point,,";
 
 /// What PostgreSQL uses, so that a decoy looks like a real verifier.
 const DECOY_ITERATIONS: u32 = 4096;
@@ -20,8 +24,45 @@ type Key = [u8; 32];
 pub enum Failure {
     #[error("malformed SCRAM message")]
     Malformed,
+    #[error("client selected an invalid SASL authentication mechanism")]
+    Mechanism,
+    /// The client could have bound the channel, and was led to believe that the server cannot.
+    #[error("SCRAM channel binding negotiation error")]
+    Downgraded,
+    #[error("SCRAM channel binding check failed")]
+    OtherChannel,
     #[error("wrong password")]
     WrongPassword,
+}
+
+/// The connection that an exchange runs over.
+#[derive(Clone, Copy, Debug)]
+pub struct Channel<'a> {
+    /// The hash of the server's certificate, if there is one to bind to.
+    pub end_point: Option<&'a [u8]>,
+}
+
+impl Channel<'_> {
+    /// What to offer, the best first.
+    pub fn mechanisms(self) -> &'static [&'static str] {
+        if self.end_point.is_some() { &[BOUND_MECHANISM, MECHANISM] } else { &[MECHANISM] }
+    }
+
+    /// Takes the header off the client's first message. Returns what its last message must quote,
+    /// and the rest.
+    fn bind<'m>(self, mechanism: &[u8], first: &'m str) -> Result<(Vec<u8>, &'m str), Failure> {
+        let (header, data): (&str, &[u8]) = match (str::from_utf8(mechanism), self.end_point) {
+            (Ok(BOUND_MECHANISM), Some(end_point)) => (BOUND_HEADER, end_point),
+            (Ok(MECHANISM), Some(_)) if first.starts_with("y,,") => {
+                return Err(Failure::Downgraded);
+            }
+            (Ok(MECHANISM), None) if first.starts_with("y,,") => ("y,,", b""),
+            (Ok(MECHANISM), _) => ("n,,", b""),
+            _ => return Err(Failure::Mechanism),
+        };
+        let bare = first.strip_prefix(header).ok_or(Failure::Malformed)?;
+        Ok(([header.as_bytes(), data].concat(), bare))
+    }
 }
 
 /// What a server stores in place of a password. It has no `Debug`, so that it is never logged.
@@ -58,8 +99,9 @@ impl Verifier {
 /// An exchange that awaits the client's proof.
 pub struct Exchange {
     verifier: Verifier,
-    /// How the client's last message must begin: it repeats its header and the nonce.
-    expected: String,
+    /// The attributes that the client's last message must begin with.
+    binding: String,
+    nonce: String,
     /// The messages so far, which both sides sign.
     transcript: String,
 }
@@ -68,32 +110,40 @@ impl Exchange {
     /// Takes the client's first message, and returns the challenge to send.
     pub fn begin(
         verifier: Verifier,
+        channel: Channel,
+        mechanism: &[u8],
         client_first: &[u8],
         random: [u8; 18],
     ) -> Result<(Self, String), Failure> {
         let text = str::from_utf8(client_first).map_err(|_| Failure::Malformed)?;
-        let (header, bare) = text.split_at_checked(3).ok_or(Failure::Malformed)?;
+        let (binding, bare) = channel.bind(mechanism, text)?;
         let mut attributes = bare.split(',');
         // The name is that of the startup packet, so the one given here is ignored.
         let named = attributes.next().is_some_and(|name| name.starts_with("n="));
         let nonce = attributes.next().and_then(|nonce| nonce.strip_prefix("r="));
         let nonce = nonce.filter(|nonce| nonce.bytes().all(|byte| byte.is_ascii_graphic()));
-        let (true, Some(nonce), "n,," | "y,,") = (named, nonce, header) else {
-            return Err(Failure::Malformed);
-        };
+        let nonce = nonce.filter(|_| named).ok_or(Failure::Malformed)?;
 
-        let nonce = format!("{nonce}{}", BASE64.encode(random));
-        let challenge = format!("r={nonce},s={},i={}", verifier.salt, verifier.iterations);
-        let expected = format!("c={},r={nonce},", BASE64.encode(header));
-        Ok((Self { verifier, expected, transcript: format!("{bare},{challenge},") }, challenge))
+        let nonce = format!("r={nonce}{}", BASE64.encode(random));
+        let challenge = format!("{nonce},s={},i={}", verifier.salt, verifier.iterations);
+        let binding = format!("c={}", BASE64.encode(binding));
+        let transcript = format!("{bare},{challenge},");
+        Ok((Self { verifier, binding, nonce, transcript }, challenge))
     }
 
     /// Checks the client's proof, and returns the server's.
     pub fn finish(self, client_final: &[u8]) -> Result<String, Failure> {
-        let text = str::from_utf8(client_final).ok().filter(|it| it.starts_with(&self.expected));
-        let (signed, proof) =
-            text.and_then(|it| it.rsplit_once(",p=")).ok_or(Failure::Malformed)?;
+        let text = str::from_utf8(client_final).map_err(|_| Failure::Malformed)?;
+        let (signed, proof) = text.rsplit_once(",p=").ok_or(Failure::Malformed)?;
         let proof = decode_key(proof).ok_or(Failure::Malformed)?;
+        let mut attributes = signed.split(',');
+        let (binding, nonce) = (attributes.next(), attributes.next());
+        if nonce != Some(&self.nonce) {
+            return Err(Failure::Malformed);
+        }
+        if binding != Some(&self.binding) {
+            return Err(Failure::OtherChannel);
+        }
 
         let transcript = self.transcript + signed;
         let signature = sign(&self.verifier.stored_key, transcript.as_bytes());
@@ -123,6 +173,12 @@ mod tests {
     use super::*;
 
     const FIRST: &str = "n,,n=,r=abc";
+    const CLEAR: Channel = Channel { end_point: None };
+    const TLS: Channel = Channel { end_point: Some(b"ours") };
+
+    fn begin(verifier: Verifier, first: &[u8], random: u8) -> Result<(Exchange, String), Failure> {
+        Exchange::begin(verifier, CLEAR, MECHANISM.as_bytes(), first, [random; 18])
+    }
 
     fn keys(password: &str) -> (Key, Key) {
         let (mut salted, rounds) = ([0; 32], 2.try_into().unwrap());
@@ -139,8 +195,12 @@ mod tests {
     }
 
     fn last_message(password: &str, challenge: &str) -> String {
-        let (client, signed) =
-            (keys(password).0, format!("c=biws,{}", challenge.split(',').next().unwrap()));
+        last_message_quoting("n,,", password, challenge)
+    }
+
+    fn last_message_quoting(binding: &str, password: &str, challenge: &str) -> String {
+        let (client, nonce) = (keys(password).0, challenge.split(',').next().unwrap());
+        let signed = format!("c={},{nonce}", BASE64.encode(binding));
         let transcript = format!("{},{challenge},{signed}", &FIRST[3..]);
         let stored = digest::digest(&digest::SHA256, &client);
         let signature = sign(stored.as_ref(), transcript.as_bytes());
@@ -149,7 +209,7 @@ mod tests {
     }
 
     fn log_in(verifier: Verifier, password: &str) -> Result<String, Failure> {
-        let (exchange, challenge) = Exchange::begin(verifier, FIRST.as_bytes(), [7; 18])?;
+        let (exchange, challenge) = begin(verifier, FIRST.as_bytes(), 7)?;
         exchange.finish(last_message(password, &challenge).as_bytes())
     }
 
@@ -162,9 +222,36 @@ mod tests {
 
     #[test]
     fn a_recorded_proof_cannot_be_played_again() {
-        let begin = |random| Exchange::begin(verifier("pencil"), FIRST.as_bytes(), random).unwrap();
-        let recorded = last_message("pencil", &begin([1; 18]).1);
-        assert_eq!(begin([2; 18]).0.finish(recorded.as_bytes()), Err(Failure::Malformed));
+        let begin = |random| begin(verifier("pencil"), FIRST.as_bytes(), random).unwrap();
+        let recorded = last_message("pencil", &begin(1).1);
+        assert_eq!(begin(2).0.finish(recorded.as_bytes()), Err(Failure::Malformed));
+    }
+
+    #[test]
+    fn a_bound_proof_is_good_only_on_the_channel_that_the_client_saw() {
+        let cases = [
+            (TLS, BOUND_MECHANISM, BOUND_HEADER, "ours", None),
+            (TLS, BOUND_MECHANISM, BOUND_HEADER, "theirs", Some(Failure::OtherChannel)),
+            (TLS, BOUND_MECHANISM, BOUND_HEADER, "", Some(Failure::OtherChannel)),
+            (TLS, BOUND_MECHANISM, "p=tls-unique,,", "ours", Some(Failure::Malformed)),
+            (TLS, BOUND_MECHANISM, "n,,", "", Some(Failure::Malformed)),
+            (TLS, MECHANISM, BOUND_HEADER, "ours", Some(Failure::Malformed)),
+            (TLS, MECHANISM, "n,,", "", None),
+            (TLS, MECHANISM, "y,,", "", Some(Failure::Downgraded)),
+            (CLEAR, MECHANISM, "y,,", "", None),
+            (CLEAR, BOUND_MECHANISM, BOUND_HEADER, "", Some(Failure::Mechanism)),
+        ];
+        for (channel, mechanism, header, seen, expected) in cases {
+            let (name, first) = (mechanism.as_bytes(), FIRST.replace("n,,", header));
+            let outcome =
+                Exchange::begin(verifier("pencil"), channel, name, first.as_bytes(), [7; 18])
+                    .and_then(|(exchange, challenge)| {
+                        let last =
+                            last_message_quoting(&[header, seen].concat(), "pencil", &challenge);
+                        exchange.finish(last.as_bytes())
+                    });
+            assert_eq!(outcome.err(), expected, "{channel:?} {mechanism} {header}{seen}");
+        }
     }
 
     proptest! {
@@ -182,7 +269,7 @@ mod tests {
                 }
                 bytes
             };
-            let outcome = Exchange::begin(verifier("pencil"), &damage(FIRST, first), [7; 18])
+            let outcome = begin(verifier("pencil"), &damage(FIRST, first), 7)
                 .and_then(|(exchange, challenge)| {
                     exchange.finish(&damage(&last_message("pencil", &challenge), !first))
                 });

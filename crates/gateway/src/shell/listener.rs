@@ -6,17 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
-use tokio_rustls::TlsAcceptor;
 
 use super::Shared;
 use super::event_loop::Command;
-use crate::Tls;
 
 /// As many as the kernel allows, so that a stampede of reconnections waits instead of timing out.
 const BACKLOG: i32 = 65_535;
@@ -37,23 +32,6 @@ pub fn bind(address: SocketAddr) -> io::Result<Socket> {
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket)
-}
-
-pub fn load_tls(tls: &Tls) -> Result<TlsAcceptor, String> {
-    let chain = CertificateDer::pem_file_iter(&tls.certificate).and_then(Iterator::collect);
-    let chain = chain.map_err(|error| format!("{}: {error}", tls.certificate.display()))?;
-    let key = PrivateKeyDer::from_pem_file(&tls.key);
-    let key = key.map_err(|error| format!("{}: {error}", tls.key.display()))?;
-    #[allow(deprecated, reason = "ring has no post-quantum exchange, but builds everywhere")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let mut config = ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-        .map_err(|error| error.to_string())?;
-    config.alpn_protocols = vec![b"postgresql".to_vec()];
-    // PostgreSQL's drivers do not resume sessions.
-    config.send_tls13_tickets = 0;
-    Ok(Arc::new(config).into())
 }
 
 /// Starts the thread, and returns its runtime for other light work.

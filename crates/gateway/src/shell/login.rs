@@ -10,9 +10,10 @@ use interlock_link::{Consistency, Session};
 use interlock_replicator::Standing;
 use interlock_wire::backend::{Authentication, put_backend_key_data};
 use interlock_wire::frontend::put_function_call;
-use interlock_wire::scram::{self, Exchange};
+use interlock_wire::scram::{self, Channel, Exchange};
 use interlock_wire::startup::{Opening, Startup};
 use interlock_wire::{Diagnostic, Fields, Frame, HEADER_BYTES, Severity, Violation};
+use ring::digest::Digest;
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -91,14 +92,17 @@ fn not_now(state: impl std::fmt::Display) -> Failure {
 }
 
 pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
-    let (mut stream, opening) = negotiate(&seat.home.shared, socket).await.ok()?;
+    let (mut stream, end_point, opening) = negotiate(&seat.home.shared, socket).await.ok()?;
+    let channel = Channel { end_point: end_point.as_ref().map(Digest::as_ref) };
     let mut greeting = Vec::new();
     let outcome = match opening {
         Ok(Opening::Cancel(key)) => {
             seat.home.cancel(key).await;
             return None;
         }
-        Ok(Opening::Startup(startup)) => admit(seat, &mut stream, &startup, &mut greeting).await,
+        Ok(Opening::Startup(startup)) => {
+            admit(seat, &mut stream, channel, &startup, &mut greeting).await
+        }
         Ok(Opening::Unsupported { major, minor }) => Err(refuse(
             "0A000",
             format!("unsupported frontend protocol {major}.{minor}: server supports 3.0 to 3.0"),
@@ -125,20 +129,22 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
     }
 }
 
-/// Settles encryption, and returns the packet that follows. Nothing is read ahead, so bytes sent
-/// in the clear can never pass for part of the encrypted session.
+/// Settles encryption, and returns what a login can be bound to and the packet that follows.
+/// Nothing is read ahead, so bytes sent in the clear can never pass for part of the encrypted
+/// session.
 async fn negotiate(
     shared: &Shared,
     mut socket: TcpStream,
-) -> io::Result<(Stream, Result<Opening, Failure>)> {
+) -> io::Result<(Stream, Option<Digest>, Result<Opening, Failure>)> {
     let mut declined = Vec::new();
     let opening = loop {
-        match (read_opening(&mut socket).await, &shared.tls) {
-            (Ok(Opening::Tls), Some(tls)) => {
+        match (read_opening(&mut socket).await, &shared.identity) {
+            (Ok(Opening::Tls), Some(identity)) => {
+                let identity = identity.read().clone();
                 socket.write_all(b"S").await?;
-                let mut stream: Stream = Box::new(tls.accept(socket).await?);
+                let mut stream: Stream = Box::new(identity.acceptor.accept(socket).await?);
                 let opening = read_opening(&mut stream).await;
-                return Ok((stream, opening));
+                return Ok((stream, identity.end_point, opening));
             }
             (Ok(request @ (Opening::Tls | Opening::Gss)), _) if !declined.contains(&request) => {
                 declined.push(request);
@@ -152,7 +158,7 @@ async fn negotiate(
             (opening, _) => break opening,
         }
     };
-    Ok((Box::new(socket), opening))
+    Ok((Box::new(socket), None, opening))
 }
 
 async fn read_opening(stream: &mut impl Duplex) -> Result<Opening, Failure> {
@@ -169,6 +175,7 @@ type Admission<'a> = (Arc<Attachment>, PoolRole, Opened, (Counted<'a>, RolePlace
 async fn admit<'a>(
     seat: &'a Seat,
     stream: &mut Stream,
+    channel: Channel<'_>,
     startup: &Startup,
     out: &mut Vec<u8>,
 ) -> Result<Admission<'a>, Failure> {
@@ -192,7 +199,7 @@ async fn admit<'a>(
     pass_door(&seat.home).await?;
 
     let account = attachment.roles.look_up(&user).await.ok_or_else(|| not_now("starting up"))?;
-    let role = authenticate(stream, &user, &account, out).await?;
+    let role = authenticate(stream, channel, &user, &account, out).await?;
     check_rights(shared, &user, &database, role)?;
     let place = Counted::under(shared.config.limits.clients_max, &shared.clients);
     let place = place.ok_or_else(|| refuse("53300", "sorry, too many clients already"))?;
@@ -246,26 +253,31 @@ fn check_standing(
 
 async fn authenticate<'a>(
     stream: &mut Stream,
+    channel: Channel<'_>,
     user: &str,
     account: &'a Account,
     out: &mut Vec<u8>,
 ) -> Result<&'a Role, Failure> {
     let failed = |failure| match failure {
-        scram::Failure::Malformed => refuse("08P01", failure.to_string()),
+        scram::Failure::Malformed | scram::Failure::Mechanism => {
+            refuse("08P01", failure.to_string())
+        }
+        scram::Failure::Downgraded | scram::Failure::OtherChannel => {
+            refuse("28000", failure.to_string())
+        }
         scram::Failure::WrongPassword => {
             refuse("28P01", format!("password authentication failed for user \"{user}\""))
         }
     };
-    let first = ask(stream, Authentication::Sasl { mechanism: scram::MECHANISM }, out).await?;
+    let first = ask(stream, Authentication::Sasl { mechanisms: channel.mechanisms() }, out).await?;
     let mut fields = Fields(&first);
-    if fields.string()? != scram::MECHANISM.as_bytes() {
-        return Err(refuse("08P01", "client selected an invalid SASL authentication mechanism"));
-    }
+    let mechanism = fields.string()?;
     if fields.u32()? as usize != fields.0.len() {
         return Err(Violation::Format.into());
     }
     let (exchange, challenge) =
-        Exchange::begin(account.verifier.clone(), fields.0, rand::random()).map_err(failed)?;
+        Exchange::begin(account.verifier.clone(), channel, mechanism, fields.0, rand::random())
+            .map_err(failed)?;
     let proof = ask(stream, Authentication::SaslContinue(&challenge), out).await?;
     let signature = exchange.finish(&proof).map_err(failed)?;
     let role = account.role.as_ref().ok_or_else(|| failed(scram::Failure::WrongPassword))?;

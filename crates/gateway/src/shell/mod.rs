@@ -9,6 +9,7 @@ mod budget;
 mod client;
 mod convoy;
 mod event_loop;
+mod identity;
 mod lease;
 mod listener;
 mod login;
@@ -26,9 +27,9 @@ use nix::time::ClockId;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc};
-use tokio_rustls::TlsAcceptor;
 
 use self::event_loop::Command;
+use self::identity::Identity;
 use self::roles::Roles;
 use crate::conversation::Drain;
 use crate::{GatewayConfig, Stats};
@@ -65,7 +66,7 @@ pub struct Gateway {
 
 struct Shared {
     config: GatewayConfig,
-    tls: Option<TlsAcceptor>,
+    identity: Option<RwLock<Identity>>,
     loops: Vec<LoopHandle>,
     attachment: RwLock<Option<Arc<Attachment>>>,
     attachments: AtomicU64,
@@ -104,8 +105,7 @@ impl Gateway {
         if !(1..=event_loop::LOOPS_MAX).contains(&config.loops) {
             return Err(StartError::Loops);
         }
-        let tls =
-            config.tls.as_ref().map(listener::load_tls).transpose().map_err(StartError::Tls)?;
+        let identity = config.tls.as_ref().map(Identity::load).transpose()?.map(RwLock::new);
         let socket =
             listener::bind(config.listen).map_err(|it| StartError::Listen(config.listen, it))?;
         let channel = |_| {
@@ -116,7 +116,7 @@ impl Gateway {
         let (loops, inboxes): (Vec<_>, Vec<_>) = (0..config.loops).map(channel).unzip();
         let shared = Arc::new(Shared {
             config,
-            tls,
+            identity,
             loops,
             attachment: RwLock::default(),
             attachments: AtomicU64::new(0),
@@ -132,6 +132,16 @@ impl Gateway {
         }
         let control = listener::start(shared.clone(), socket).map_err(StartError::Threads)?;
         Ok(Self { shared, control })
+    }
+
+    /// Reads the certificate and its key again, for the clients that connect from now on.
+    pub fn reload_certificate(&self) -> Result<(), StartError> {
+        if let Some((files, identity)) =
+            self.shared.config.tls.as_ref().zip(self.shared.identity.as_ref())
+        {
+            *identity.write() = Identity::load(files)?;
+        }
+        Ok(())
     }
 
     /// Serves clients from the PostgreSQL that this replicator follows.

@@ -6,7 +6,7 @@ use crate::admin::Call;
 use crate::config::is_address;
 use crate::error::{Error, Result, failed};
 use crate::member::Member;
-use crate::{State, check};
+use crate::{State, certificates, check};
 
 pub async fn carry_out(member: &Member, call: Call) -> Result<Value> {
     tracing::info!("administrative call: {}", serde_json::json!(call));
@@ -43,6 +43,7 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
         Call::Synchronize => {
             member.replicator()?.synchronize().await.map_err(failed("catch up with the group"))?;
         }
+        Call::ReloadCertificates => certificates::reload(member)?,
         Call::Check => return Ok(serde_json::json!(check::check_group(member).await?)),
     }
     Ok(Value::Null)

@@ -39,6 +39,10 @@ fn member(page: &mut Page, status: &Status) {
     page.one("applied_position", "How much of the log is visible here.", status.applied);
     page.one("lag_transactions", "Applied by another member but not here.", status.lag);
     page.one("donating", "Whether it is sending its database.", flag(status.donating_to.is_some()));
+    let expiries = status.certificates_expire;
+    let expiries = [("member", expiries.member), ("clients", expiries.clients)];
+    let expiries = expiries.into_iter().filter_map(|(kind, time)| Some((kind, time?)));
+    page.each("certificate_expiry_timestamp_seconds", "When each expires.", "kind", expiries);
     if let Some(transfer) = &status.transfer {
         page.one("transfer_done_bytes", "Received of the transfer under way.", transfer.bytes_done);
         page.one("transfer_size_bytes", "Expected of that transfer.", transfer.bytes_total);

@@ -2,6 +2,7 @@
 
 mod existing;
 mod invitation;
+mod keys;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use interlock_link::SYSTEM_ROLE;
 pub use interlock_peer::Recovery;
 use interlock_writeset::MemberId;
 pub use invitation::Invitation;
+pub use keys::{CERTIFICATE_DAYS, Signer, renew};
 use nix::sys::signal::Signal;
 
 use crate::config::is_address;
@@ -70,7 +72,7 @@ fn settle<T>(
 ) -> Result<T> {
     let file = std::path::absolute(&place.config_file).on("resolve", &place.config_file)?;
     let dir = file.parent().unwrap_or(&file);
-    let contents = invitation.credentials()?.into_iter().map(|(name, text)| (dir.join(name), text));
+    let contents = invitation.credentials().map(|(name, text)| (dir.join(name), text));
     let contents: Vec<_> = contents.chain([(file.clone(), settings(place, invitation)?)]).collect();
     if let Some((path, _)) = contents.iter().find(|(path, _)| path.exists()) {
         let path = path.display();
@@ -96,8 +98,8 @@ fn settings(place: &Place, invitation: &Invitation) -> Result<String> {
     };
     let data_dir = std::path::absolute(&place.data_dir).on("resolve", &place.data_dir)?;
     let values: [(&str, toml::Value); 10] = [
-        ("id", invitation.id.0.cast_signed().into()),
-        ("group", invitation.group.as_str().into()),
+        ("id", invitation.keys.id.0.cast_signed().into()),
+        ("group", invitation.keys.group.as_str().into()),
         ("database", invitation.database.as_str().into()),
         ("data_dir", data_dir.display().to_string().into()),
         ("clients", SocketAddr::new(interface, place.client_port).to_string().into()),

@@ -14,11 +14,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
-use super::{Network, Stream};
+use super::{Network, Stream, tls};
 use crate::{GroupId, PeerError};
 
 const MAGIC: &[u8; 8] = b"ILOCKNET";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const GREETING_BYTES_MAX: u32 = 16 << 10;
 
 /// A connection that has not proved itself by then is closed.
@@ -64,6 +64,8 @@ pub enum Refusal {
     Expelled,
     #[error("this member is blocked there")]
     Blocked,
+    #[error("this member was removed from the group")]
+    Removed,
 }
 
 pub type Answer = Result<Membership, Refusal>;
@@ -82,6 +84,7 @@ pub enum DialError {
 impl From<io::Error> for DialError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
+            _ if let Some(reason) = tls::explain(&error) => Self::Unfit(reason.into()),
             io::ErrorKind::InvalidData => Self::Unfit(error.to_string()),
             _ => Self::Absent(error),
         }

@@ -120,6 +120,8 @@ impl Network {
             Err(Refusal::Duplicate)
         } else if state.membership.expelled.contains(&hello.from) {
             Err(Refusal::Expelled)
+        } else if state.roster().removed.contains(&hello.from) {
+            Err(Refusal::Removed)
         } else if !is_lane && state.blocked.contains(&hello.from) {
             Err(Refusal::Blocked)
         } else {

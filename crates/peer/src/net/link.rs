@@ -31,11 +31,11 @@ pub const PING_EVERY: Duration = Duration::from_millis(500);
 
 /// The wait doubles after each failure, and stays short so that a restarted member is soon found.
 const REDIAL_WAIT_MIN: Duration = Duration::from_millis(10);
-const REDIAL_WAIT_MAX: Duration = Duration::from_millis(250);
+pub const REDIAL_WAIT_MAX: Duration = Duration::from_millis(250);
 
 /// A member that has just restarted is taken for a duplicate until its old connections time out.
 /// One that is refused for longer really is one.
-const DUPLICATE_WAIT_MAX: Duration = Duration::from_secs(5);
+pub const DUPLICATE_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct Queue {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use interlock_consensus::{Lane, Membership, Message};
@@ -22,8 +22,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
 use self::frame::Outgoing;
-use self::handshake::Purpose;
-use self::link::Link;
+use self::handshake::{DialError, Purpose, Refusal};
+use self::link::{DUPLICATE_WAIT_MAX, Link, REDIAL_WAIT_MAX};
 use crate::driver::Event;
 use crate::{GroupId, PeerConfig, PeerError, PeerStatus};
 
@@ -100,6 +100,10 @@ impl Network {
         self.state.lock().membership = membership.clone();
     }
 
+    pub fn reload_certificates(&self) -> Result<(), PeerError> {
+        self.tls.as_ref().map_or(Ok(()), tls::Context::reload)
+    }
+
     pub fn roster(&self) -> Membership {
         self.state.lock().roster().clone()
     }
@@ -119,9 +123,11 @@ impl Network {
         addresses
     }
 
-    /// Keeps a link to every member, and to any other that is calling this one.
+    /// Keeps a link to every member, and to any other that is calling this one, unless that was
+    /// removed.
     pub fn tend_links(self: &Arc<Self>) {
-        let mut state = self.state.lock();
+        let state = &mut *self.state.lock();
+        state.callers.retain(|member, _| !state.membership.removed.contains(member));
         let members = state.roster().addresses.keys().chain(state.callers.keys());
         let wanted: Vec<MemberId> = members.copied().filter(|&member| member != self.id).collect();
         state.links.retain(|member, link| {
@@ -173,8 +179,18 @@ impl Network {
         if self.state.lock().blocked.contains(&to) {
             return Err(PeerError::Unreachable(to, "it is blocked".into()));
         }
-        let stream = self.dial_member(to, Purpose::Stream).await;
-        stream.map_err(|error| PeerError::Unreachable(to, error.to_string()))
+        let began = Instant::now();
+        loop {
+            match self.dial_member(to, Purpose::Stream).await {
+                // Just after a restart, the other may not have noticed that the old process is gone.
+                Err(DialError::Refused(Refusal::Duplicate))
+                    if began.elapsed() < DUPLICATE_WAIT_MAX =>
+                {
+                    tokio::time::sleep(REDIAL_WAIT_MAX).await;
+                }
+                stream => return stream.map_err(|it| PeerError::Unreachable(to, it.to_string())),
+            }
+        }
     }
 
     pub fn block(&self, members: &[MemberId]) {

@@ -1,24 +1,21 @@
 //! Mutual TLS under an authority of the group's own. A certificate names one member.
 
-use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use interlock_writeset::MemberId;
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
-};
+use parking_lot::RwLock;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::Stream;
-use crate::{GroupId, PeerError};
+use crate::PeerError;
+use crate::credentials::{invalid, name};
 
 /// PEM files.
 #[derive(Clone, Debug)]
@@ -29,74 +26,34 @@ pub struct Tls {
     pub key: PathBuf,
 }
 
-/// A certificate and its secret key, as PEM. Deliberately not `Debug`.
-#[derive(Clone)]
-pub struct Credentials {
-    pub certificate: String,
-    pub key: String,
-}
-
-fn invalid(error: impl Display) -> PeerError {
-    PeerError::Tls(error.to_string())
-}
-
-/// Every certificate bears the name for `None` too, for callers who do not know whom they call.
-fn name(member: Option<MemberId>) -> String {
-    member.map_or("member.interlock".into(), |id| format!("member-{id}.interlock"))
-}
-
 fn server_name(member: Option<MemberId>) -> ServerName<'static> {
     name(member).try_into().expect("the names are well-formed")
-}
-
-fn authority_params(group: GroupId) -> CertificateParams {
-    let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, format!("Interlock group {group}"));
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    params
-}
-
-impl Credentials {
-    /// Makes a new authority for `group`.
-    pub fn authority(group: GroupId) -> Result<Self, PeerError> {
-        let key = KeyPair::generate().map_err(invalid)?;
-        let certificate = authority_params(group).self_signed(&key).map_err(invalid)?;
-        Ok(Self { certificate: certificate.pem(), key: key.serialize_pem() })
-    }
-
-    /// Makes a member's credentials, given the key of `group`'s authority.
-    pub fn member(group: GroupId, authority_key: &str, id: MemberId) -> Result<Self, PeerError> {
-        let mut params = CertificateParams::new([name(Some(id)), name(None)]).map_err(invalid)?;
-        params.distinguished_name.push(DnType::CommonName, format!("Interlock member {id}"));
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        Self::sign(group, authority_key, params)
-    }
-
-    /// Makes what the member on `host` shows to PostgreSQL clients. It admits nobody to the group.
-    pub fn for_clients(group: GroupId, authority_key: &str, host: &str) -> Result<Self, PeerError> {
-        let names = [host, "localhost", "127.0.0.1"].map(String::from);
-        let mut params = CertificateParams::new(names).map_err(invalid)?;
-        params.distinguished_name.push(DnType::CommonName, host);
-        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-        // Strict verifiers, such as Python's, insist on it.
-        params.use_authority_key_identifier_extension = true;
-        Self::sign(group, authority_key, params)
-    }
-
-    fn sign(group: GroupId, authority: &str, params: CertificateParams) -> Result<Self, PeerError> {
-        let authority_key = KeyPair::from_pem(authority).map_err(invalid)?;
-        let issuer = Issuer::new(authority_params(group), authority_key);
-        let key = KeyPair::generate().map_err(invalid)?;
-        let certificate = params.signed_by(&key, &issuer).map_err(invalid)?;
-        Ok(Self { certificate: certificate.pem(), key: key.serialize_pem() })
-    }
 }
 
 pub(crate) fn is_issued_to(certificate: &CertificateDer, id: MemberId) -> bool {
     let check = |parsed| rustls::client::verify_server_name(&parsed, &server_name(Some(id)));
     ParsedCertificate::try_from(certificate).and_then(check).is_ok()
+}
+
+/// Words the failures that an operator will meet. The library's own words hold the time of day,
+/// which would make news for the log of every attempt.
+pub(crate) fn explain(error: &io::Error) -> Option<&'static str> {
+    use rustls::Error::{AlertReceived, InvalidCertificate};
+    match error.get_ref()?.downcast_ref()? {
+        InvalidCertificate(CertificateError::ExpiredContext { .. }) => {
+            Some("its certificate has expired; see `interlock certificate`")
+        }
+        InvalidCertificate(CertificateError::NotValidYetContext { .. }) => {
+            Some("its certificate is not valid yet by this machine's clock")
+        }
+        InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature) => {
+            Some("its certificate is from another authority")
+        }
+        AlertReceived(AlertDescription::CertificateExpired) => {
+            Some("by its clock, this member's certificate has expired or is not valid yet")
+        }
+        _ => None,
+    }
 }
 
 fn read_pem<T: PemObject>(path: &Path) -> Result<T, PeerError> {
@@ -105,6 +62,10 @@ fn read_pem<T: PemObject>(path: &Path) -> Result<T, PeerError> {
 
 impl Tls {
     pub(crate) fn load(&self, id: MemberId) -> Result<Context, PeerError> {
+        Ok(Context { files: self.clone(), id, ends: RwLock::new(self.read(id)?) })
+    }
+
+    fn read(&self, id: MemberId) -> Result<Ends, PeerError> {
         let mut roots = RootCertStore::empty();
         roots.add(read_pem(&self.authority)?).map_err(invalid)?;
         let certificate: CertificateDer = read_pem(&self.certificate)?;
@@ -132,23 +93,37 @@ impl Tls {
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![certificate], key)
             .map_err(invalid)?;
-        Ok(Context { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+        Ok(Ends { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
     }
 }
 
 pub(crate) struct Context {
+    files: Tls,
+    id: MemberId,
+    ends: RwLock<Ends>,
+}
+
+struct Ends {
     acceptor: TlsAcceptor,
     connector: TlsConnector,
 }
 
 impl Context {
+    pub fn reload(&self) -> Result<(), PeerError> {
+        let ends = self.files.read(self.id)?;
+        *self.ends.write() = ends;
+        Ok(())
+    }
+
     pub async fn connect(&self, socket: TcpStream, to: Option<MemberId>) -> io::Result<Stream> {
-        Ok(Box::new(self.connector.connect(server_name(to), socket).await?))
+        let connector = self.ends.read().connector.clone();
+        Ok(Box::new(connector.connect(server_name(to), socket).await?))
     }
 
     /// Also returns the caller's certificate, which the authority has signed.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, CertificateDer<'static>)> {
-        let stream = self.acceptor.accept(socket).await?;
+        let acceptor = self.ends.read().acceptor.clone();
+        let stream = acceptor.accept(socket).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
         Ok((Box::new(stream), certificate.ok_or(io::ErrorKind::PermissionDenied)?))
     }

@@ -1,7 +1,7 @@
 //! Members agree on one log over real sockets and disks.
 
 use bytes::Bytes;
-use interlock_peer::Credentials;
+use interlock_peer::Authority;
 use interlock_writeset::MemberId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -49,7 +49,7 @@ async fn a_group_that_was_all_down_comes_back_with_every_commit() {
 #[tokio::test]
 async fn a_huge_command_arrives_whole_over_tls() {
     let mut group = Group::found(3);
-    group.authority = Some(Credentials::authority(group.id).unwrap());
+    group.authority = Some(Authority::new(group.id).unwrap());
     let group = group.started(3).await;
     let follower = group.settled().await % 3 + 1;
     let huge: Bytes = (0..8u32 << 20).flat_map(u32::to_le_bytes).collect();
@@ -90,7 +90,7 @@ async fn the_lead_moves_on_request() {
 #[tokio::test]
 async fn notes_and_streams_name_their_sender() {
     let mut group = Group::found(2);
-    group.authority = Some(Credentials::authority(group.id).unwrap());
+    group.authority = Some(Authority::new(group.id).unwrap());
     let group = group.started(2).await;
     let (mut notes, mut streams) = (group.peer(2).listen(5), group.peer(2).streams());
     group.peer(1).tell(None, 5, "psst".into());

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_peer::{Credentials, GroupId, Peer, PeerConfig, PeerStatus, Repeats, Timing, Tls};
+use interlock_peer::{Authority, GroupId, Peer, PeerConfig, PeerStatus, Repeats, Timing, Tls};
 use interlock_writeset::MemberId;
 use tempfile::TempDir;
 
@@ -30,7 +30,7 @@ pub async fn until(what: &str, mut condition: impl FnMut() -> bool) {
 pub struct Group {
     pub id: GroupId,
     pub retention_bytes: u64,
-    pub authority: Option<Credentials>,
+    pub authority: Option<Authority>,
     /// All of 127/8 is loopback, so each group has an address to itself and no port can clash.
     host: Ipv4Addr,
     peers: BTreeMap<u64, Peer>,
@@ -76,14 +76,15 @@ impl Group {
 
     pub fn config(&self, id: u64) -> PeerConfig {
         let tls = self.authority.as_ref().map(|authority| {
-            let member = Credentials::member(self.id, &authority.key, MemberId(id)).unwrap();
+            let expires = std::time::SystemTime::now() + Duration::from_secs(3600);
+            let member = authority.member(MemberId(id), expires).unwrap();
             let save = |name: &str, pem: &str| {
                 let path = self.path(&format!("{name}-{id}.pem"));
                 fs::write(&path, pem).unwrap();
                 path
             };
             Tls {
-                authority: save("authority", &authority.certificate),
+                authority: save("authority", &authority.credentials.certificate),
                 certificate: save("certificate", &member.certificate),
                 key: save("key", &member.key),
             }

@@ -1,6 +1,6 @@
 //! Callers that must be turned away, and must do no harm.
 
-use interlock_peer::{Credentials, GroupId, Peer, PeerConfig, PeerError};
+use interlock_peer::{Authority, GroupId, Peer, PeerConfig, PeerError};
 use interlock_writeset::MemberId;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -45,19 +45,41 @@ async fn a_second_process_with_the_same_identity_is_turned_away_and_stops() {
 #[tokio::test]
 async fn a_certificate_from_another_authority_or_for_another_member_is_no_good() {
     let mut group = Group::found(3);
-    group.authority = Some(Credentials::authority(group.id).unwrap());
+    group.authority = Some(Authority::new(group.id).unwrap());
     let mut group = group.started(3).await;
     group.stop(3);
     let borrowed = PeerConfig { tls: group.config(2).tls, ..group.config(3) };
     assert!(matches!(Peer::start(borrowed), Err(PeerError::Tls(_))));
 
     // It trusts the group, so only the group's check of its certificate stands in its way.
-    let real = group.authority.replace(Credentials::authority(group.id).unwrap()).unwrap();
+    let real = group.authority.replace(Authority::new(group.id).unwrap()).unwrap();
     let forged = group.config(3);
-    std::fs::write(&forged.tls.as_ref().unwrap().authority, real.certificate).unwrap();
+    std::fs::write(&forged.tls.as_ref().unwrap().authority, real.credentials.certificate).unwrap();
     let forger = impostor(&group, forged);
     assert!(forger.open_stream(MemberId(1)).await.is_err());
     forger.shutdown();
+}
+
+#[tokio::test]
+async fn the_certificate_of_a_removed_member_is_no_good() {
+    let mut group = Group::found(3);
+    group.authority = Some(Authority::new(group.id).unwrap());
+    let mut group = group.started(3).await;
+    group.peer(1).remove_member(MemberId(3)).await.unwrap();
+    group.commit(2, "both know").await;
+    let again = group.peer(1).add_member(MemberId(3), group.address(3).to_string()).await;
+    assert!(again.unwrap_err().to_string().contains("cannot be used again"));
+
+    // It is remembered on disk.
+    (1..=3).for_each(|id| group.stop(id));
+    (1..=2).for_each(|id| group.run(id));
+    group.commit(2, "both are back").await;
+    let thief = impostor(&group, group.config(3));
+    for id in 1..=2 {
+        let refusal = thief.open_stream(MemberId(id)).await.err().unwrap();
+        assert!(refusal.to_string().contains("was removed"), "{refusal}");
+    }
+    is_told(&thief, "this member was removed").await;
 }
 
 #[tokio::test]

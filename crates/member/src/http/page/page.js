@@ -124,7 +124,8 @@ function memberCard({ id, status }, leader, sample) {
 function memberNote(status) {
   if (status.reason) return status.reason;
   if (status.donating_to) return `Sending data to member ${status.donating_to}.`;
-  return status.replication?.paced ? "Pacing its writers for a slow majority." : "";
+  if (status.replication?.paced) return "Pacing its writers for a slow majority.";
+  return status.warning ?? "";
 }
 
 /** How far a member has come in fetching the database, or in working off its backlog. */
