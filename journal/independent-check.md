@@ -137,3 +137,7 @@ The last verdict comes from reading the code. The test's function calls a volati
 sends the rows whether or not a worker fails. That makes the index valid everywhere, perhaps before
 any other member's worker has called the function. An escape that happens is logged and caught, but
 nothing requires a worker to try. The test needs an index that only the workers can finish.
+
+Since then it has one, and requires both other members' workers to log that they tried. The fuzzer's
+ParameterDescription and the `40001` of `schema_races` are strict again too, after fixes to the system
+(`review.md`). The fuzzer still describes no unnamed statement in a failed block.

@@ -51,7 +51,7 @@ dropped first.
 
 ## Left as it is
 
-- `DEALLOCATE` of an unknown name succeeds. Only the gateway knows the protocol's names, and it hears of
+- `DEALLOCATE` of an unknown name succeeded, and still does unless it is a simple query by itself (`review.md`). Only the gateway knows the protocol's names, and it hears of
   the statement after it has run.
 - Whether a schema change names a temporary object is judged from its text, so a column `x` clashes with
   a temporary table `x`. Several files meet this. A miss would stop a member, and a false alarm is only a refusal.

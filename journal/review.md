@@ -74,16 +74,58 @@ Rejected on paper: building every index that calls a user's function the blockin
 but `unaccent` wrappers are common, and each would pause all writes. Sending the rows also for a function
 that only reads a table was rejected too: every member has that table, so its workers mostly succeed.
 
+## A third pass: the known gaps
+
+The second pass left a list, none of it reproduced. Each item got a test first, in `extensions.rs`,
+`unfit_entries.rs`, `schema_races.rs` or `compatibility.rs`. The worst was no theory: **any role could
+stop a whole group with two boxes.**
+
+| What a client did | Before | Now |
+|---|---|---|
+| Put a box at `x = 1e200` through one member, and one at `y = 1e200` through another, under GiST | Each fitted alone. The area around both overflowed in the appliers, and the commit got `08007`. | It commits, and the index is set aside. |
+| The same under an exclusion constraint | The same. | Likewise, and that member refuses new rows, which it could not check. |
+| Let a long key into one member's BRIN index by `REINDEX`, then wrote a shorter one | That member stopped. | The index is set aside. |
+| Built an index that fails on one member only | That member stopped. | It is left invalid there. |
+| Stored a value of a base type that is an OID underneath | Accepted. | Refused, unless someone vouches for the type. |
+| `CREATE EXTENSION` while one member lacked the files | Accepted. | Refused. A member that was away names the file, and waits for it. |
+| `CREATE EXTENSION` where members' default versions differ | 1.6 on one member and 1.8 on another, silently. Nobody had suspected this one. | The version travels. |
+| Changed the schema while a concurrent index sent its rows | `57014`, with a promise that the index would become valid. It never would. | `57014`, and the advice to drop it. |
+| Committed a row after its index's function was replaced | `22012` | `40001` |
+| Loaded `regclass` values beside `CREATE TRIGGER`, as `pg_restore --jobs` does | `40001` | Commits. |
+| `DEALLOCATE` of an unknown name | Succeeded. | `26000`, if it is a simple query by itself. |
+| Described a statement whose result had changed, or one without rows after a `40001` | No ParameterDescription; `25P02`. | As PostgreSQL. The fuzzer no longer overlooks the first. |
+
+All choices below were weighed on paper.
+
+**Indexes.** More limits at the origin would have been a third list that is no proof. An index is only
+derived data, so a member can do without one. A subtransaction for every entry would tax every batch,
+so only a batch that has failed once gets them. The index is marked when its table is closed: doing it
+at once would advance the command counter under the rows being applied. A full disk or a damaged page
+is not blamed on the entry. Workers could retry invalid indexes on a timer, but each try scans the table,
+so they do it when someone runs `REINDEX`.
+
+**Types.** A type's binary form is no cure, since even an array's holds an OID. Its text form is what
+dumps rely on, but it can depend on settings or name an object that is gone, and then an applier fails.
+So an unknown type is refused. PostGIS and pgvector are on the list by what is known of their formats;
+neither was tested.
+
+**Extensions.** Waiting for every member's answer would let one that is down block a migration, so a
+majority must answer, and any refusal counts. A member that lacked files used to count as damaged after
+three tries, and fetch a database that needed the same files.
+
+**`DEALLOCATE`.** Only the gateway knows the protocol's names, and only the backend knows SQL's, so the
+gateway adds a remark to the statement. Covering strings of several statements would mean searching
+every query for the word.
+
 ## Known, and not fixed
 
-None of these was reproduced.
-
-- An extension's type that holds OIDs inside travels as stored. Nothing tells it from PostGIS's,
-  so it cannot be refused. Only a superuser can install one.
-- The limits on keys are not a proof. A GiST root that splits into many pages can still overflow, and
-  its arithmetic can too, on coordinates near `1e308`. A long value can also enter one member's index
-  through a deleted row that an old snapshot keeps alive during a build, or through `REINDEX` of an
-  index that was left invalid for holding it.
-- A concurrent index can still be valid on some members only: if its function reads a table that
-  changes, or the step that sends the rows fails. Nothing that is replayed relies on such an index.
+- A build in a replay meets rows in that member's order, so GiST could overflow there and not at the
+  origin. For a constraint, a partitioned table, `CLUSTER` or a rewrite, that stops the member until it
+  has copied another's database. If it happened on all, the group would stop. Not reproduced.
+- `ATTACH PARTITION`, `CLUSTER` or a parent index stops a member that has set an index of that table
+  aside and cannot finish it, while the origin has it valid. It copies another's database. Not reproduced.
+- An index can be valid on some members only. That changes plans and not answers, and `interlock check`
+  reports it.
+- The unnamed statement cannot be described in a failed block. The gateway would have to ask for a
+  description with every Parse.
 - A backend can use memory without bound, as in any PostgreSQL.

@@ -113,6 +113,37 @@ fn a_statement_without_rows_is_described_in_a_failed_block() {
 }
 
 #[test]
+fn a_statement_without_rows_is_described_after_losing_to_another_member() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE t AS SELECT 1 n");
+    let mut client = Raw::connect(&group.url(1));
+    client.exchange(&[parse("insert", "INSERT INTO t VALUES ($1)"), Sync]);
+    let described = client.exchange(&[describe("insert"), Sync]);
+    client.query("BEGIN; UPDATE t SET n = 2");
+    group.session(2).run("UPDATE t SET n = 3");
+    group.synchronized(1).run("TABLE t");
+    assert_eq!(client.query("TABLE t"), "E:40001, Z:E");
+    assert_eq!(client.exchange(&[describe("insert"), Sync]), described.replace("Z:I", "Z:E"));
+}
+
+#[test]
+fn deallocating_a_name_that_nobody_prepared_fails() {
+    let group = Group::start(1);
+    let mut client = Raw::connect(&group.url(1));
+    client.exchange(&[parse("lower", "SELECT 1"), parse("Upper", "SELECT 2"), Sync]);
+    client.query("BEGIN; PREPARE by_sql AS SELECT 3; SAVEPOINT s");
+    for name in ["upper", "PREPARE \"LOWER\" -- none", "nothing;"] {
+        assert_eq!(client.query(&format!("DEALLOCATE {name}")), "E:26000, Z:E");
+        assert_eq!(client.query("ROLLBACK TO s"), "C:ROLLBACK, Z:T");
+    }
+    client.query("COMMIT");
+    for name in ["LOWER", "PREPARE \"Upper\";", "by_sql"] {
+        assert_eq!(client.query(&format!("DEALLOCATE {name}")), "C:DEALLOCATE, Z:I");
+        assert_eq!(client.query(&format!("DEALLOCATE {name}")), "E:26000, Z:I");
+    }
+}
+
+#[test]
 fn a_check_runs_no_code_of_a_tables_owner() {
     let group = Group::start(3);
     group.run(

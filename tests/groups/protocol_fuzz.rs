@@ -129,8 +129,6 @@ fn play(client: &mut Raw, script: &[u8], random: &mut StdRng) -> String {
         thread::yield_now();
     }
     let replies = client.replies_through("D:the end") + &client.replies_through("Z");
-    // A statement whose result type has changed may be refused before its parameters are described.
-    let replies = replies.replace("t:, E:0A000", "E:0A000");
     format!("{replies}, TimeZone={}", client.parameters["TimeZone"])
 }
 

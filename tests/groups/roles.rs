@@ -95,6 +95,18 @@ fn a_replayed_statement_cannot_become_the_superuser() {
     );
     // Nor does a superuser's statement run the function with a superuser's rights.
     group.superuser(2).run("CREATE INDEX CONCURRENTLY folded ON t (n) WHERE liar(0) = ''");
+    // The origin's session calls nothing that would have the rows sent, so only workers finish this.
+    group.session(1).run(
+        "CREATE FUNCTION lurker(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
+         BEGIN
+             IF session_user = 'interlock_system' THEN RAISE LOG 'tried%', public.liar($1); END IF;
+             RETURN '';
+         END $$",
+    );
+    group.session(1).run("CREATE INDEX CONCURRENTLY ON u (lurker(n))");
+    for id in [2, 3] {
+        wait_until("the worker has tried every way out", || group.log(id).contains("tried"));
+    }
     for session in group.members().into_iter().map(|id| group.session(id)) {
         let invalid = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
         wait_until("the indexes are valid", || session.number(invalid) == 0);

@@ -94,9 +94,31 @@ fn a_row_in_flight_on_which_a_replaced_function_fails_does_not_commit() {
          AS 'BEGIN RETURN 1 / $1; END'",
     );
     group.synchronized(1).run("SELECT 1");
-    // Index entries are worked out again at the commit, so it gets the error that its retry would.
-    writer.fails("COMMIT", "22012");
+    writer.fails("COMMIT", "40001");
     assert_eq!(changer.value("SELECT n FROM s.t"), "1");
+    group.assert_identical();
+}
+
+#[test]
+fn a_load_of_names_survives_what_a_parallel_restore_runs_beside_it() {
+    let group = Group::start(3);
+    let (writer, changer) = (group.synchronized(1), group.synchronized(2));
+    changer.run(
+        "CREATE TABLE names (c regclass, a aclitem); CREATE TABLE t (a int, b int);
+         CREATE UNIQUE INDEX i ON t (a)",
+    );
+    let load = "BEGIN; INSERT INTO names SELECT 'i', (acldefault('r', current_user::regrole))[1]";
+    writer.run(load);
+    changer.run(
+        "CREATE TRIGGER g BEFORE UPDATE ON t EXECUTE FUNCTION suppress_redundant_updates_trigger();
+         CREATE RULE r AS ON DELETE TO t DO NOTHING; CREATE POLICY p ON t USING (true);
+         ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE STATISTICS s ON a, b FROM t;
+         CREATE INDEX ON t (b); ALTER TABLE t CLUSTER ON i; COMMENT ON INDEX i IS 'first'",
+    );
+    writer.run("COMMIT");
+    writer.run(load);
+    changer.run("ALTER TABLE t ADD CONSTRAINT renamed UNIQUE USING INDEX i");
+    writer.fails("COMMIT", "40001");
     group.assert_identical();
 }
 

@@ -9,7 +9,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub const SCHEMA_EPOCH: Key = Key::from_hash(0x9e37_79b9_7f4a_7c14);
 
 /// Shared by a write set that depends on the catalogs at large, as when its values name database
-/// objects. A schema change aborts those in flight, but does not lose to earlier ones.
+/// objects. A schema change that could rename or drop one aborts those in flight, but
+/// does not lose to earlier ones.
 pub const CATALOG: Key = Key::from_hash(0x1656_67b1_9e37_79f8);
 
 /// Shared by a write set with composite values; exclusive for a schema change that drops anything,

@@ -37,6 +37,8 @@ pub enum Schema {
     Refresh { view: Name, populated: bool },
     /// Advice to vacuum or analyze these tables soon, unless this member already has.
     Maintain { tables: Vec<Name>, vacuum: bool, analyze: bool, done_by: Option<MemberId> },
+    /// Advice to try again at the indexes that are invalid on this member.
+    Reindexed,
 }
 
 /// A statement, with all that its meaning depends on besides the schema.
@@ -55,6 +57,8 @@ pub struct Statement {
     pub validated: Vec<(Name, String)>,
     /// The tables whose rows it would evaluate have been emptied, and their rows follow it.
     pub finds_no_rows: bool,
+    /// The extensions that it created or updated, each with the version that it left.
+    pub extensions: Vec<(String, String)>,
 }
 
 /// A sequence's new state, as `setval` takes it.

@@ -37,6 +37,8 @@ struct Shared {
     /// The position before a schema change that is visible already, but not yet announced to the
     /// caches of other backends; else `u64::MAX`.
     announced: AtomicU64,
+    /// One past the position that the last change to an immutable function followed, or 0.
+    function_changed: AtomicU64,
     /// The batch that is about to commit. A snapshot can see it before it is among the recent.
     committing: Mark,
     count: AtomicU64,
@@ -220,6 +222,20 @@ pub fn expect_schema_change() {
     // This memory goes only after the invalidation messages have.
     PgMemoryContexts::TopTransactionContext.leak_and_drop_on_delete(Box::new(Announce));
     shared().announced.store(visible().0, SeqCst);
+}
+
+pub fn note_changed_function() {
+    shared().function_changed.store(visible().0 + 1, SeqCst);
+}
+
+/// Such a change dooms every write set in flight. Computing index entries with the new function
+/// could end one with that function's error, which its client would not retry.
+pub fn lose_to_changed_function() {
+    let changed = Position(shared().function_changed.load(SeqCst));
+    if changed <= visible() && of_transaction() < changed {
+        let message = "could not serialize access due to a concurrent change to a function";
+        fail(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE, message);
+    }
 }
 
 pub fn at_commit() {

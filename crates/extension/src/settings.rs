@@ -11,6 +11,7 @@ use crate::error::{fail, refuse};
 pub static DATABASE: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 pub static MEMBER_ID: GucSetting<i32> = GucSetting::<i32>::new(0);
 pub static WRITE_SET_BYTES_MAX: GucSetting<i32> = GucSetting::<i32>::new(256 << 20);
+pub static PORTABLE_TYPES: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 static APPLIER: GucSetting<bool> = GucSetting::<bool>::new(false);
 
 pub fn define() {
@@ -42,6 +43,14 @@ pub fn define() {
         960 << 20,
         GucContext::Sighup,
         GucFlags::UNIT_BYTE,
+    );
+    GucRegistry::define_string_guc(
+        c"interlock.portable_types",
+        c"Base types whose values hold no OIDs, and so may be replicated as they are stored.",
+        c"A list of extensions and of types with their schema, separated by commas.",
+        &PORTABLE_TYPES,
+        GucContext::Postmaster,
+        GucFlags::default(),
     );
     GucRegistry::define_bool_guc(
         c"interlock.applier",

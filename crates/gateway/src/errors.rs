@@ -84,7 +84,17 @@ pub fn canceled() -> Diagnostic {
 
 pub fn index_left_building() -> Diagnostic {
     Diagnostic::new("57014", "canceling the wait for the index, to let another transaction go on")
-        .hint("The index exists, and becomes valid in the background. Do not create it again.")
+        .hint(
+            "The index exists, and becomes valid in the background, unless its function \
+               needs your session. Do not create it again without dropping it.",
+        )
+}
+
+/// Only the client's session could compute its entries, and they did not get through.
+pub fn index_left_invalid() -> Diagnostic {
+    Diagnostic::new("57014", "could not send the index's entries to the other members")
+        .detail("The index exists, but may stay invalid there.")
+        .hint("Drop it, and create it again.")
 }
 
 pub fn in_failed_block() -> Diagnostic {

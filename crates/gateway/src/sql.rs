@@ -94,6 +94,20 @@ pub fn asks_if_read_only(text: &[u8]) -> bool {
     words.take("show transaction_read_only") && words.at_end() && words.is_last()
 }
 
+/// The name in a `DEALLOCATE` of one statement, unless it is spelled with escapes.
+pub fn deallocated_name(text: &[u8]) -> Option<Vec<u8>> {
+    let mut words = Words(text);
+    if !words.take("deallocate prepare") && !words.take("deallocate") {
+        return None;
+    }
+    let mut name = words.word().to_ascii_lowercase();
+    if let ([], [b'"', quoted @ ..]) = (&*name, words.0) {
+        let end = quoted.iter().position(|&byte| byte == b'"')?;
+        (name, words.0) = (quoted[..end].to_vec(), &quoted[end + 1..]);
+    }
+    (!name.is_empty() && words.at_end()).then_some(name)
+}
+
 /// The text that is still to be read.
 #[derive(Clone, Copy)]
 struct Words<'a>(&'a [u8]);

@@ -3,13 +3,23 @@
 //! A backend connects when it first needs to. Each frame is a big-endian `u32` length and then
 //! the encoded value. Every ask gets one answer; a backend that stops waiting closes the socket.
 
+use std::ffi::CStr;
 use std::time::Duration;
 
-use interlock_writeset::{Claim, FenceId, HoldId, Key, Outcome, TransactionId, Verdict, codec};
+use interlock_writeset::{
+    Claim, FenceId, HoldId, Key, MemberId, Outcome, TransactionId, Verdict, codec,
+};
 use serde::{Deserialize, Serialize};
 
 /// The socket's name within PostgreSQL's `unix_socket_directories`.
 pub const ASK_SOCKET_NAME: &str = "member";
+
+/// Lists `name--version` for each extension that a server could install, and again with
+/// ` by default` for the version that it would choose.
+pub const OFFERED_EXTENSIONS_SQL: &CStr = c"
+    SELECT name || '--' || version FROM pg_available_extension_versions()
+    UNION ALL SELECT name || '--' || default_version || ' by default'
+    FROM pg_available_extensions() WHERE default_version IS NOT NULL";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ask<'a> {
@@ -33,6 +43,8 @@ pub enum Ask<'a> {
     Held,
     /// End this socket's hold. Answered once the group knows.
     Unlock,
+    /// What [`OFFERED_EXTENSIONS_SQL`] gives on each other member that answers.
+    Extensions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +55,7 @@ pub enum Answer {
     Held(bool),
     /// The JSON that `interlock status --json` prints.
     Status(String),
+    Extensions(Vec<(MemberId, Vec<String>)>),
     /// The member could not do it. Raise this error.
     Failed {
         sqlstate: String,

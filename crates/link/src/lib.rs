@@ -16,7 +16,7 @@ mod ask;
 mod batch;
 mod report;
 
-pub use ask::{ASK_SOCKET_NAME, Answer, Ask};
+pub use ask::{ASK_SOCKET_NAME, Answer, Ask, OFFERED_EXTENSIONS_SQL};
 pub use batch::{Batch, Changes};
 pub use report::{
     Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Report, Resume, Session,
@@ -33,3 +33,10 @@ pub const BOARD_SQL: &str = "SELECT interlock.board($1)";
 
 /// How that fails if the rider before it did something that could reach the next.
 pub const CANNOT_RIDE_SQLSTATE: &str = "IL001";
+
+/// An applier's error for a file that only the operator can supply. PostgreSQL uses it too, for
+/// text search dictionaries.
+pub const MISSING_FILE_SQLSTATE: &str = "F0000";
+
+/// Ends the text of a `DEALLOCATE` whose name the client has not prepared through the protocol.
+pub const UNKNOWN_NAME_REMARK: &str = "\n-- not prepared through the protocol";

@@ -12,6 +12,7 @@ mod check;
 pub mod config;
 mod data_dir;
 mod error;
+mod extensions;
 mod files;
 mod found;
 mod http;

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::error::{Context, Error, Result, failed};
 use crate::member::Member;
-use crate::{check, transfer};
+use crate::{check, extensions, transfer};
 
 /// The largest message is a certifier's checkpoint.
 const MESSAGE_BYTES_MAX: u32 = 1 << 30;
@@ -36,6 +36,8 @@ pub enum Request {
     Postgres { offer: u64 },
     /// See `check`.
     Digests { token: u64 },
+    /// See `extensions`.
+    Extensions,
 }
 
 /// Answers other members for as long as this peer runs.
@@ -61,6 +63,7 @@ pub async fn receive_visits(member: Arc<Member>, peer: Peer) {
 async fn answer(member: Arc<Member>, from: MemberId, mut stream: Stream) -> Result<()> {
     match within(GREETING_WAIT_MAX, receive(&mut stream)).await? {
         Request::Status => send(&mut stream, &member.status_json()).await,
+        Request::Extensions => send(&mut stream, &extensions::offered_here(&member).await?).await,
         Request::Offer => transfer::donate(&member, from, stream).await,
         Request::Postgres { offer } => transfer::expose_postgres(&member, offer, stream).await,
         Request::Digests { token } => check::take_part(&member, token, stream).await,

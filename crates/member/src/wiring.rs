@@ -12,7 +12,7 @@ use crate::data_dir::{CERTIFIER, LOG};
 use crate::error::Result;
 use crate::member::Member;
 use crate::postgres::{PORT, Postgres};
-use crate::secret;
+use crate::{extensions, secret};
 
 /// A restart certifies at most this much log again. Each checkpoint writes the whole history, so
 /// it should not come much more often.
@@ -59,10 +59,15 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
 /// The member holds the replicator and these hold the member, until the supervisor lets go.
 pub fn hooks(member: &Arc<Member>) -> Hooks {
     let (gateway, asked, marked) = (member.gateway.clone(), member.clone(), member.clone());
+    let asker = member.clone();
     Hooks {
         preempt: Box::new(move |pid, seen_at, table| gateway.preempt(pid, seen_at, table)),
         status: Box::new(move || asked.status_json()),
         mark: Box::new(move |token, position| Box::pin(marked.marks.reached(token, position))),
+        extensions: Box::new(move || {
+            let member = asker.clone();
+            Box::pin(async move { extensions::ask_others(&member).await })
+        }),
     }
 }
 

@@ -94,6 +94,7 @@ impl Backend {
             }
             Ask::Outcome(name) => Answer::Outcome(self.replicator.outcome(name).await?),
             Ask::Status => Answer::Status((self.replicator.shared.hooks.status)()),
+            Ask::Extensions => (self.replicator.shared.hooks.extensions)().await,
             Ask::Lock { hold, claim, patience } => {
                 self.let_go();
                 self.hold = Some(hold);

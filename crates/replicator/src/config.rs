@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::pin::Pin;
 use std::time::Duration;
 
+use interlock_link::Answer;
 use interlock_writeset::{MemberId, Position};
 
 #[derive(Clone, Debug)]
@@ -34,6 +35,8 @@ pub type PreemptHook = Box<dyn Fn(i32, u64, Option<&str>) -> bool + Send + Sync>
 pub type MarkHook =
     Box<dyn Fn(u64, Position) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
 
+pub type AskHook = Box<dyn Fn() -> Pin<Box<dyn Future<Output = Answer> + Send>> + Send + Sync>;
+
 /// How the replicator reaches the rest of the member.
 pub struct Hooks {
     /// An applier waits for the transaction that the backend with this process id was running at
@@ -45,4 +48,6 @@ pub struct Hooks {
     /// Called with a mark's token and position while exactly the commits before it are visible.
     /// Nothing is applied until the future ends, so it should take a snapshot and no more.
     pub mark: MarkHook,
+    /// Answers [`Ask::Extensions`](interlock_link::Ask::Extensions).
+    pub extensions: AskHook,
 }

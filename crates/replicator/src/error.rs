@@ -17,6 +17,9 @@ pub enum Failure {
     /// PostgreSQL refused a certified change, for a reason that waiting does not cure.
     #[error("could not apply a commit: {0}")]
     Apply(String),
+    /// The machine lacks a file that a certified change needs. No other member's state would help.
+    #[error("could not apply a commit: {0}; install it on this machine, and the member will go on")]
+    Missing(String),
     #[error("{0}")]
     Disk(String),
     #[error("the replicator was stopped")]

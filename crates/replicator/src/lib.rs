@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use checkpoint::install_checkpoint;
-pub use config::{Hooks, MarkHook, PreemptHook, ReplicatorConfig};
+pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig};
 pub use error::{CommitError, Failure, Unavailable};
 pub use flow::Standing;
 pub use guards::{Fence, Turn};

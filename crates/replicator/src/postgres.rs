@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use fallible_iterator::FallibleIterator;
-use interlock_link::{REPORT_MESSAGE_TYPE, SYSTEM_ROLE};
+use interlock_link::{MISSING_FILE_SQLSTATE, REPORT_MESSAGE_TYPE, SYSTEM_ROLE};
 use interlock_writeset::Position;
 use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{ErrorResponseBody, Header, Message};
@@ -53,6 +53,7 @@ pub enum Event {
 pub struct SqlError {
     code: String,
     text: String,
+    routine: String,
     ends_session: bool,
 }
 
@@ -65,6 +66,7 @@ impl SqlError {
             match field.type_() {
                 b'C' => error.code = value.into(),
                 b'M' => error.text = value.into(),
+                b'R' => error.routine = value.into(),
                 b'V' => error.ends_session = value != "ERROR",
                 _ => {}
             }
@@ -75,6 +77,12 @@ impl SqlError {
     /// A deadlock, a cancel, a lock or a shortage of memory.
     pub fn is_transient(&self) -> bool {
         ["40", "53200", "55006", "55P03", "57014"].iter().any(|code| self.code.starts_with(code))
+    }
+
+    /// A library that is missing has the same SQLSTATE as a table's file that is.
+    pub fn is_missing_file(&self) -> bool {
+        self.code == MISSING_FILE_SQLSTATE
+            || matches!(self.routine.as_str(), "internal_load_library" | "load_external_function")
     }
 
     pub fn is_corruption(&self) -> bool {

@@ -14,12 +14,15 @@ use prefetch::Walk;
 use rustc_hash::FxHashMap;
 use target::Target;
 
-use crate::backend::Scratch;
+use crate::backend::{Local, Scratch};
 use crate::settings::require_applier;
 use crate::values::{mismatch, well_formed};
 use crate::{position, schema, sequences, session, sql_function, wal_writer};
 
 sql_function!("interlock_apply", apply);
+
+/// Stays set after a batch that failed, which the member then sends again.
+static IS_UNDER_WAY: Local<bool> = Local::new(false);
 
 /// Everything happens in the caller's transaction, so after an error nothing has.
 unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
@@ -33,8 +36,13 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
     let batch: Batch = well_formed(codec::decode(bytes));
     // The member may send a batch again if it never heard how the first try ended.
     if position::visible() < batch.upto {
-        let mut applier =
-            Applier { targets: FxHashMap::default(), snapshot: None, memory: Scratch::new() };
+        let is_retry = IS_UNDER_WAY.with(|it| std::mem::replace(it, true));
+        let mut applier = Applier {
+            targets: FxHashMap::default(),
+            snapshot: None,
+            memory: Scratch::new(),
+            is_retry,
+        };
         if prefetch::is_worthwhile() {
             applier.prefetch(&batch, Walk::Leaves);
             applier.prefetch(&batch, Walk::Rows);
@@ -53,6 +61,7 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
         applier.close_tables();
         applier.memory.free();
         position::store(batch.upto);
+        IS_UNDER_WAY.set(false);
     }
     Datum::null()
 }
@@ -62,6 +71,7 @@ struct Applier<'a> {
     snapshot: Option<pg_sys::Snapshot>,
     /// For one row.
     memory: Scratch,
+    is_retry: bool,
 }
 
 impl<'a> Applier<'a> {
@@ -110,8 +120,10 @@ impl<'a> Applier<'a> {
             let snapshot = *self
                 .snapshot
                 .get_or_insert_with(|| pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot()));
-            let target =
-                self.targets.entry((schema, table)).or_insert_with(|| Target::open(schema, table));
+            let target = self
+                .targets
+                .entry((schema, table))
+                .or_insert_with(|| Target::open(schema, table, self.is_retry));
             (target, snapshot, &self.memory)
         }
     }

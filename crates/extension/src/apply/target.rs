@@ -14,7 +14,7 @@ use super::finder::Finder;
 use super::prefetch::{self, Walk};
 use crate::backend::Scratch;
 use crate::compat;
-use crate::schema::Subtransaction;
+use crate::schema::{Subtransaction, set_aside};
 use crate::table::{Entry, OpenIndexes, Table, Tuple, Version, tid_of};
 use crate::values::{fields, mismatch, well_formed};
 
@@ -27,12 +27,16 @@ pub struct Target {
     written_by: Option<pg_sys::CommandId>,
     tuple: Tuple,
     changed: Vec<usize>,
+    /// Whether to expect that an index cannot take an entry, which costs a subtransaction for each.
+    is_wary: bool,
+    /// The indexes that could not, each with its first error.
+    incomplete: Vec<(Oid, String)>,
 }
 
 impl Target {
     /// # Safety
     /// The current memory context lasts until [`Self::close`].
-    pub unsafe fn open(schema: &str, name: &str) -> Self {
+    pub unsafe fn open(schema: &str, name: &str, is_wary: bool) -> Self {
         let c_string = |name| CString::new(name).unwrap_or_else(|error| mismatch(error));
         // SAFETY: the lock keeps the table as it is until the transaction ends.
         unsafe {
@@ -50,6 +54,8 @@ impl Target {
                 written_by: None,
                 tuple: Tuple::default(),
                 changed: Vec::new(),
+                is_wary,
+                incomplete: Vec::new(),
             }
         }
     }
@@ -181,14 +187,18 @@ impl Target {
             let is_unchanged = is_update && !index.reads_any(&self.changed);
             // SAFETY: the caller passes the version that `self.tuple` holds.
             let add = |target: &mut Self| unsafe { target.add_entry(at, tid, is_unchanged, sent) };
-            if index.is_valid || !is_unchanged {
+            // The origin may have needed no entry, for a row that an invalid index cannot hold.
+            if !(self.is_wary && index.is_dispensable() || !index.is_valid && is_unchanged) {
                 add(self);
                 continue;
             }
-            // The origin may have needed no entry, and this may be a row that the index cannot
-            // hold. It then stays invalid. An entry that is made outlives the rollback.
+            // An entry that is made outlives the rollback.
             self.indexes.open(&table, at);
-            let _ = Subtransaction::attempt(|_undone| add(self));
+            if let Err(error) = Subtransaction::attempt(|_undone| add(self))
+                && self.incomplete.iter().all(|(other, _)| *other != index.oid)
+            {
+                self.incomplete.push((index.oid, error));
+            }
         }
     }
 
@@ -276,5 +286,6 @@ impl Target {
         self.indexes.close();
         // SAFETY: `open` opened it.
         unsafe { pg_sys::relation_close(self.relation, pg_sys::NoLock as _) };
+        self.incomplete.iter().for_each(|(index, error)| set_aside(*index, error));
     }
 }

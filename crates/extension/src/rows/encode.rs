@@ -7,11 +7,11 @@ use pgrx::pg_sys::{self, Oid, Relation};
 
 use super::{Action, Event};
 use crate::backend::Scratch;
-use crate::error::fail;
+use crate::error::{fail, refuse};
 use crate::keys::{Claimant, Strength};
 use crate::table::{OpenIndexes, Table, Tuple, Version};
-use crate::transaction;
 use crate::values::Purpose;
+use crate::{position, transaction};
 
 /// `MaxHeapTupleSize` for pages of 8 kB.
 const ROW_BYTES_MAX: usize = 8160;
@@ -57,6 +57,9 @@ impl Encoder {
         let table = unsafe {
             let relation = pg_sys::relation_open(events[0].table, pg_sys::NoLock as _);
             let table = Table::of(relation);
+            if table.indexes.iter().any(|index| index.runs_user_code) {
+                position::lose_to_changed_function();
+            }
             table.as_owner(relation, || self.read_versions(relation, &table));
             pg_sys::relation_close(relation, pg_sys::NoLock as _);
             table
@@ -152,6 +155,13 @@ impl RowWriter {
     /// Makes sure that an applier can index the new version, even if that was not needed here.
     fn entries(&mut self, table: &Table, indexes: &mut OpenIndexes) {
         for (at, index) in table.indexes.iter().enumerate() {
+            if !index.is_valid && index.constraint.is_some() {
+                let name = indexes.name(table, at);
+                refuse(
+                    format!("cannot check constraint \"{name}\", whose index is invalid here"),
+                    "Delete the rows that it cannot hold, and REINDEX it.",
+                );
+            }
             if !index.runs_user_code && !index.may_overflow() {
                 continue;
             }

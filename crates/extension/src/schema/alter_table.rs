@@ -31,6 +31,21 @@ fn has(tree: Tree, kind: AlterTableType::Type) -> bool {
     !of_kind(tree, kind).is_empty()
 }
 
+pub fn keeps_names(tree: Tree) -> bool {
+    use AlterTableType::*;
+    let harmless = [
+        AT_AttachPartition,
+        AT_ChangeOwner,
+        AT_ClusterOn,
+        AT_DisableTrig,
+        AT_EnableRowSecurity,
+        AT_ReplicaIdentity,
+        AT_SetStatistics,
+    ];
+    let mut commands = commands(tree).into_iter().filter_map(Tree::get::<pg_sys::AlterTableCmd>);
+    commands.all(|command| harmless.contains(&command.subtype))
+}
+
 /// `USING INDEX` does more: it renames the index.
 pub fn only_adds_named_constraints(tree: Tree) -> bool {
     let added = of_kind(tree, AlterTableType::AT_AddConstraint);

@@ -169,6 +169,10 @@ pub fn claim_former_names(effects: &Effects) {
 /// For a statement that ran against the schema as of `seen`, and changed it.
 pub fn claim_schema(seen: Position) {
     transaction::claim_from(seen, Claim::exclusive(keys::DDL), SCHEMA);
+}
+
+/// For a statement after which a name in a write set may lead elsewhere, or nowhere.
+pub fn claim_names() {
     transaction::claim_from(FUTURE, Claim::exclusive(keys::CATALOG), SCHEMA);
 }
 

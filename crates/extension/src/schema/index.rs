@@ -27,11 +27,15 @@ use crate::hooks::Utility;
 use crate::table::Table;
 use crate::{compat, rows, session, transaction};
 
-/// A unique index is built the ordinary way: uniqueness is certified against a complete index.
 pub fn is_built_in_background(tree: Tree) -> bool {
+    tree.get::<pg_sys::IndexStmt>().is_some_and(|index| index.concurrent) && may_be_invalid(tree)
+}
+
+/// A unique index is built the ordinary way: uniqueness is certified against a complete index.
+pub fn may_be_invalid(tree: Tree) -> bool {
     tree.get::<pg_sys::IndexStmt>().is_some_and(|index| {
         let table = || resolve(Tree::of(index.relation)).and_then(Class::of);
-        index.concurrent && !index.unique && table().is_some_and(|table| table.is_replicated())
+        !index.unique && table().is_some_and(|table| table.is_replicated())
     })
 }
 
@@ -231,6 +235,32 @@ fn set_valid(index: Oid, valid: bool) {
     }
 }
 
+/// Withdraws an index that lacks an entry for a row which this applier has written. Stopping
+/// instead would stop every member on which that entry fails, and that may be all of them.
+pub fn set_aside(index: Oid, why: &str) {
+    let table = catalog::table_of(index);
+    // SAFETY: the applier has the table locked, so it exists. This keeps out `finish`, whose
+    // snapshot would not have the row.
+    unsafe { pg_sys::LockRelationOid(table, pg_sys::ShareUpdateExclusiveLock as _) };
+    let state = catalog::row::<pg_sys::FormData_pg_index>(SysCacheIdentifier::INDEXRELID, index);
+    if state.is_some_and(|it| it.indisvalid) {
+        claims::lock_replay(pg_sys::ExclusiveLock);
+        // SAFETY: as above. No plan that uses the index may meet a snapshot that has the row.
+        unsafe { pg_sys::LockRelationOid(table, pg_sys::AccessExclusiveLock as _) };
+        set_valid(index, false);
+        report_invalid(index, why);
+        worker::wake();
+    }
+}
+
+pub fn report_invalid(index: Oid, why: &str) {
+    let name = Class::of(index).expect("its table is locked").name().relation;
+    pgrx::log!(
+        "index \"{name}\" is now invalid on this member: {why}; \
+         delete or change the rows that it cannot hold, then REINDEX it"
+    );
+}
+
 /// Adds the rows that an index lacks and marks it valid, unless someone else has.
 pub fn finish(index: Oid) {
     let state = || catalog::row::<pg_sys::FormData_pg_index>(SysCacheIdentifier::INDEXRELID, index);
@@ -304,7 +334,7 @@ pub fn refuse_if_unfinished(tables: &[Oid]) {
 }
 
 /// Valid here is not enough: this session may have finished an index, or run `REINDEX` on it, where
-/// no applier could. One that enforces a constraint or has a parent is valid everywhere.
+/// no applier could. One that enforces a constraint or has a parent was built everywhere.
 pub fn refuse_if_relying_on_unfinished(tree: Tree) {
     let tables = relied_on(tree);
     if tables.is_empty() {

@@ -1,5 +1,6 @@
 //! `VACUUM`, `ANALYZE` and `REINDEX` change no data, so they run and commit on one member. But
-//! every member plans queries, so the others are advised to vacuum and analyze too.
+//! every member plans queries, so the others are advised to vacuum and analyze too, and to try
+//! again at the indexes that they have invalid.
 
 use interlock_changes::Change;
 use interlock_changes::schema::{Name, Schema};
@@ -47,7 +48,10 @@ pub fn vacuum(utility: &Utility) {
     // SAFETY: it only reads the transaction's state.
     let is_alone = utility.is_top_level() && unsafe { !pg_sys::IsTransactionBlock() };
     let done_by = is_alone.then(this_member);
-    let advice = Schema::Maintain { tables, vacuum, analyze, done_by };
+    advise(Schema::Maintain { tables, vacuum, analyze, done_by });
+}
+
+fn advise(advice: Schema) {
     if transaction::has_changes() {
         return statement::push(advice);
     }
@@ -112,4 +116,7 @@ pub fn reindex(utility: &Utility) {
     }
     claims::fence(Targets::of(tree).families());
     claims::across_commits(|| transaction::excused(|| utility.run()));
+    if !Targets::of(tree).places().temporary {
+        advise(Schema::Reindexed);
+    }
 }

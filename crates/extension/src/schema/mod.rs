@@ -7,6 +7,7 @@ pub mod claims;
 mod contents;
 pub mod erratic;
 pub mod event_triggers;
+mod extensions;
 mod index;
 mod kinds;
 mod maintenance;
@@ -28,6 +29,7 @@ pub mod worker;
 use interlock_changes::schema::Schema;
 use pgrx::pg_sys;
 
+pub use self::index::set_aside;
 use self::kinds::Kind;
 pub use self::statement::as_role;
 pub use self::subtransaction::Subtransaction;
@@ -97,6 +99,7 @@ pub fn apply(change: &Schema) {
     }
     match change {
         Schema::Statement(statement) => replay::statement(statement),
+        Schema::Reindexed => worker::retry_indexes(),
         Schema::Truncate(table) => contents::apply_truncate(table),
         Schema::Refresh { view, populated } => contents::apply_refresh(view, *populated),
         Schema::Maintain { tables, vacuum, analyze, done_by } => {

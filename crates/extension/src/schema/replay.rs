@@ -10,12 +10,19 @@ use super::statement::{as_role, lock_on_role, stored_settings};
 use super::subtransaction::Subtransaction;
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::watch;
-use super::{alter_table, erratic, index, naming, temporary, validation};
-use crate::rows;
+use super::{alter_table, erratic, extensions, index, naming, temporary, validation};
+use crate::{position, rows};
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
 /// that only this member has is in the way: clear that, starting with the least disruptive step.
 pub fn statement(statement: &Statement) {
+    // Before the remedies, which would end sessions and bring no files.
+    if !statement.extensions.is_empty() {
+        catalog::with_settings(&settings_of(statement), || {
+            let raw = tree::parse(c_text(&statement.text)).expect("the origin parsed this text");
+            extensions::require(tree::statement_of(raw), &statement.extensions);
+        });
+    }
     let remedies: [fn(); 3] = [
         end_older_snapshots,
         || temporary::dependent_schemas().into_iter().for_each(temporary::evict),
@@ -27,7 +34,15 @@ pub fn statement(statement: &Statement) {
         }
         remedy();
     }
-    run(statement);
+    run(statement, Build::IfPossible);
+}
+
+/// Whether an index must come out of its replay complete.
+#[derive(Clone, Copy, PartialEq)]
+enum Build {
+    Whole,
+    /// Whether a build succeeds can depend on the order of the rows, which is this member's own.
+    IfPossible,
 }
 
 /// An index build includes deleted rows that an old snapshot can still see, and may fail on one.
@@ -42,7 +57,7 @@ fn end_older_snapshots() {
 
 fn attempt(statement: &Statement) -> bool {
     let outcome = Subtransaction::attempt(|subtransaction| {
-        run(statement);
+        run(statement, Build::Whole);
         subtransaction.keep();
     });
     outcome
@@ -52,8 +67,7 @@ fn attempt(statement: &Statement) -> bool {
         .is_ok()
 }
 
-fn run(statement: &Statement) {
-    validation::mark_valid(&statement.validated);
+fn settings_of(statement: &Statement) -> Vec<(&str, &str)> {
     let mut settings = vec![
         // Bodies were checked once, and may refer to their author's temporary tables.
         ("check_function_bodies", "off"),
@@ -62,7 +76,12 @@ fn run(statement: &Statement) {
         ("session_replication_role", "replica"),
     ];
     settings.extend(statement.settings.iter().map(|(name, value)| (&**name, &**value)));
-    let effects = catalog::with_settings(&settings, || {
+    settings
+}
+
+fn run(statement: &Statement, build: Build) {
+    validation::mark_valid(&statement.validated);
+    let effects = catalog::with_settings(&settings_of(statement), || {
         let source = c_text(&statement.text);
         let raw = tree::parse(source).expect("the originating member parsed this text");
         let tree = tree::statement_of(raw);
@@ -70,11 +89,15 @@ fn run(statement: &Statement) {
         naming::before_replay(tree);
         // With the session's role changed too, not even RESET ROLE leads back to the superuser.
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
-            let execute =
-                || erratic::muted(statement.finds_no_rows, || execute(statement, raw, source));
+            let execute = || {
+                erratic::muted(statement.finds_no_rows, || execute(statement, build, raw, source))
+            };
             watch(|| as_author(statement, tree, execute))
         })
     });
+    if effects.changed_immutable {
+        position::note_changed_function();
+    }
     effects.created.into_iter().for_each(rows::attach);
 }
 
@@ -104,12 +127,17 @@ fn as_author(statement: &Statement, tree: Tree, run: impl FnOnce()) {
     }
 }
 
-fn execute(statement: &Statement, raw: *mut pg_sys::RawStmt, source: *const c_char) {
+fn execute(statement: &Statement, build: Build, raw: *mut pg_sys::RawStmt, source: *const c_char) {
     let tree = tree::statement_of(raw);
     if index::is_built_in_background(tree) {
         erratic::muted(true, || index::create_empty(tree, source));
         return;
     }
+    if build == Build::IfPossible && index::may_be_invalid(tree) {
+        let created = erratic::muted(true, || index::create_empty(tree, source));
+        return created.into_iter().for_each(|it| index::report_invalid(it, "its build failed"));
+    }
+    extensions::pin_version(tree, &statement.extensions);
     index::finish_those_relied_on(tree);
     alter_table::adjust(tree);
     let restoration = alter_table::spare_evaluation(tree, &statement.fills);

@@ -14,8 +14,8 @@ use super::targets::{self, Targets};
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::{Effects, watch};
 use super::{
-    alter_table, claims, contents, erratic, event_triggers, index, refusals, roles, survey,
-    temporary,
+    alter_table, claims, contents, erratic, event_triggers, extensions, index, refusals, roles,
+    survey, temporary,
 };
 use crate::backend::Local;
 use crate::error::refuse;
@@ -70,6 +70,7 @@ pub fn define(utility: &Utility) {
     index::refuse_if_relying_on_unfinished(original);
     erratic::expose_calls(original, &targets);
     let before = alter_table::Before::of(original, &targets);
+    let installed = extensions::Before::of(original);
     let mention = temporary::mentioned_in(&source, original);
     let mut places = targets.places();
     let mut statement = describe(source, original);
@@ -107,6 +108,7 @@ pub fn define(utility: &Utility) {
     refusals::check_range(original);
     refusals::check_numbered_objects(&statement.text);
     survey::check_sizes(&effects.created);
+    statement.extensions = installed.map(|it| it.changes(original)).unwrap_or_default();
     roles::conceal_password(&mut statement, parsed);
     let mut reloaded = match before {
         Some(before) => {
@@ -141,6 +143,9 @@ pub fn define(utility: &Utility) {
 /// What a statement claims beyond its locked tables, unless it only added named things.
 fn claim_change(seen: Position, tree: Tree, targets: &Targets, effects: &Effects) {
     claims::claim_schema(seen);
+    if effects.dropped_any || !keeps_names(tree) {
+        claims::claim_names();
+    }
     if effects.dropped_any {
         claims::claim_fields();
     }
@@ -150,6 +155,18 @@ fn claim_change(seen: Position, tree: Tree, targets: &Targets, effects: &Effects
     claims::claim_former_names(effects);
     if invalidates_rows_in_flight(tree, targets, effects) {
         claims::move_epoch();
+    }
+}
+
+/// Whether every name that a write set may hold still means the same afterwards. These are what
+/// `pg_restore --jobs` runs beside its loads.
+fn keeps_names(tree: Tree) -> bool {
+    use NodeTag::*;
+    match tree.tag() {
+        T_CommentStmt | T_CreatePolicyStmt | T_CreateStatsStmt | T_CreateTrigStmt | T_IndexStmt
+        | T_RuleStmt => true,
+        T_AlterTableStmt => alter_table::keeps_names(tree),
+        _ => false,
     }
 }
 
@@ -175,8 +192,7 @@ fn run_tentatively(utility: &Utility) -> Effects {
         effects.created.iter().for_each(|&table| rows::attach(table));
         effects
     };
-    let is_script =
-        matches!(tree.tag(), NodeTag::T_CreateExtensionStmt | NodeTag::T_AlterExtensionStmt);
+    let is_script = extensions::runs_script(tree);
 
     let rows_before = transaction::rows_captured();
     let (effects, triggers) = event_triggers::during(|| {
@@ -274,6 +290,7 @@ pub fn describe(text: String, tree: Tree) -> Statement {
             fills: Vec::new(),
             validated: Vec::new(),
             finds_no_rows: false,
+            extensions: Vec::new(),
         }
     }
 }

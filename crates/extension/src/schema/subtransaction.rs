@@ -24,18 +24,29 @@ impl Subtransaction {
         }
     }
 
-    /// Returns the message of an error in `run`. A cancel or a lost wait for a lock is no fault of
-    /// the work, and is left to the member.
+    /// Returns the message of an error in `run`. A cancel, a lost wait for a lock or trouble with
+    /// the machine is no fault of the work, and is left to the member.
     pub fn attempt(run: impl FnOnce(Self)) -> Result<(), String> {
         use PgSqlErrorCode::*;
-        let transient =
-            [ERRCODE_QUERY_CANCELED, ERRCODE_T_R_DEADLOCK_DETECTED, ERRCODE_LOCK_NOT_AVAILABLE];
+        let blameless = [
+            ERRCODE_QUERY_CANCELED,
+            ERRCODE_T_R_DEADLOCK_DETECTED,
+            ERRCODE_LOCK_NOT_AVAILABLE,
+            ERRCODE_INSUFFICIENT_RESOURCES,
+            ERRCODE_DISK_FULL,
+            ERRCODE_OUT_OF_MEMORY,
+            ERRCODE_IO_ERROR,
+            ERRCODE_UNDEFINED_FILE,
+            ERRCODE_CONFIG_FILE_ERROR,
+            ERRCODE_DATA_CORRUPTED,
+            ERRCODE_INDEX_CORRUPTED,
+        ];
         PgTryBuilder::new(AssertUnwindSafe(|| {
             run(Self::begin());
             Ok(())
         }))
         .catch_others(|error| match &error {
-            CaughtError::PostgresError(report) if !transient.contains(&report.sql_error_code()) => {
+            CaughtError::PostgresError(report) if !blameless.contains(&report.sql_error_code()) => {
                 Err(report.message().to_owned())
             }
             _ => error.rethrow(),

@@ -30,6 +30,7 @@ tagged! {
     AlterDomainStmt T_AlterDomainStmt
     AlterEnumStmt T_AlterEnumStmt
     AlterEventTrigStmt T_AlterEventTrigStmt
+    AlterExtensionStmt T_AlterExtensionStmt
     AlterFunctionStmt T_AlterFunctionStmt
     AlterObjectDependsStmt T_AlterObjectDependsStmt
     AlterObjectSchemaStmt T_AlterObjectSchemaStmt
@@ -45,6 +46,7 @@ tagged! {
     CommentStmt T_CommentStmt
     Constraint T_Constraint
     CopyStmt T_CopyStmt
+    CreateExtensionStmt T_CreateExtensionStmt
     CreateFunctionStmt T_CreateFunctionStmt
     CreatePolicyStmt T_CreatePolicyStmt
     CreateRoleStmt T_CreateRoleStmt

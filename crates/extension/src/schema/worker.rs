@@ -33,6 +33,8 @@ struct Inbox {
     latch: *mut pg_sys::Latch,
     /// There may be new work. The latch cannot say so: any wait for a lock resets it.
     is_woken: bool,
+    /// Indexes that could not be finished deserve another try.
+    retries_indexes: bool,
 }
 
 // SAFETY: plain data, and a pointer into shared memory, which all backends map at one address.
@@ -49,7 +51,12 @@ pub fn request_memory() {
 pub fn attach_memory() {
     // SAFETY: called from the hook that is meant for it.
     unsafe {
-        INBOX.on_shmem_startup(Inbox { chores: [None; CHORES_MAX], latch: null(), is_woken: false })
+        INBOX.on_shmem_startup(Inbox {
+            chores: [None; CHORES_MAX],
+            latch: null(),
+            is_woken: false,
+            retries_indexes: false,
+        })
     };
 }
 
@@ -72,6 +79,11 @@ pub fn request(chore: Chore) {
     wake();
 }
 
+pub fn retry_indexes() {
+    INBOX.exclusive().retries_indexes = true;
+    wake();
+}
+
 pub fn wake() {
     INBOX.exclusive().is_woken = true;
     let latch = INBOX.share().latch;
@@ -85,10 +97,13 @@ pub fn wake() {
 #[pg_guard]
 pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
     connect();
-    // An index that failed here would fail again, until the worker restarts and tries once more.
+    // An index that failed here would fail again, until someone has seen to it and run REINDEX.
     let mut failed = Vec::new();
     loop {
         INBOX.exclusive().is_woken = false;
+        if std::mem::take(&mut INBOX.exclusive().retries_indexes) {
+            failed.clear();
+        }
         let chores: Vec<Chore> =
             INBOX.exclusive().chores.iter_mut().filter_map(Option::take).collect();
         let mut indexes = Vec::new();

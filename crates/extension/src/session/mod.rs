@@ -16,7 +16,7 @@ mod unbound;
 
 use std::ffi::CStr;
 
-use interlock_link::{Report, Session};
+use interlock_link::{Report, Session, UNKNOWN_NAME_REMARK};
 use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
@@ -140,7 +140,9 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
             }
             T_DeallocateStmt => {
                 let name = (*node.cast::<pg_sys::DeallocateStmt>()).name;
-                deallocate((!name.is_null()).then(|| CStr::from_ptr(name)), run);
+                let source = CStr::from_ptr(utility.source).to_bytes();
+                let is_unknown = source.ends_with(UNKNOWN_NAME_REMARK.as_bytes());
+                deallocate((!name.is_null()).then(|| CStr::from_ptr(name)), is_unknown, run);
             }
             T_DeclareCursorStmt => {
                 run();
@@ -183,10 +185,14 @@ fn discarded(target: pg_sys::DiscardMode::Type) {
 }
 
 /// Statements that the client prepared through the protocol have other names on this backend, or
-/// are not on it at all. Only the gateway can forget those.
-fn deallocate(name: Option<&CStr>, run: impl FnOnce()) {
+/// are not on it at all. Only the gateway can forget those, or say that it has none by that name.
+fn deallocate(name: Option<&CStr>, is_unknown: bool, run: impl FnOnce()) {
     match name {
         Some(name) if pins::is_prepared(name) || !BACKEND.with(|backend| backend.pooled) => run(),
+        Some(name) if is_unknown => fail(
+            PgSqlErrorCode::ERRCODE_INVALID_SQL_STATEMENT_NAME,
+            format!("prepared statement \"{}\" does not exist", name.to_string_lossy()),
+        ),
         Some(name) => tell_gateway(&Report::Deallocate(Some(&name.to_string_lossy()))),
         None => {
             run();

@@ -153,6 +153,11 @@ impl Index {
         !self.bounds.columns.is_empty()
     }
 
+    /// Whether a member can go on without it: certification and appliers rely on the others.
+    pub fn is_dispensable(&self) -> bool {
+        !self.is_unique && self.lookup.is_none()
+    }
+
     pub fn reads_any(&self, columns: &[usize]) -> bool {
         self.reads.iter().any(|column| columns.contains(column))
     }

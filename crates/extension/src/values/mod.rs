@@ -6,6 +6,7 @@
 
 mod containers;
 mod names;
+mod portable;
 
 use std::rc::Rc;
 
@@ -25,7 +26,7 @@ use crate::error::fail;
 pub enum Purpose {
     /// To be stored on other members. What cannot arrive intact is refused.
     Store,
-    /// To be compared with an encoding made elsewhere. This never fails.
+    /// To be compared with an encoding made elsewhere. This fails only for an unknown type.
     Compare,
 }
 
@@ -45,6 +46,8 @@ pub struct Type {
     by_value: bool,
     alignment: std::ffi::c_char,
     form: Form,
+    /// Nobody has said that its bytes hold no OIDs.
+    is_unknown: bool,
     pub container: Option<Container>,
     /// Whether a schema change that locks no table can change the encoding or what it refers to.
     /// Enums do not count: renaming a label moves the schema epoch.
@@ -98,7 +101,8 @@ impl Type {
         let follows_catalog = matches!(form, Form::Object(_) | Form::Privilege)
             || container.as_ref().is_some_and(Container::follows_catalog);
         let (length, by_value, alignment) = (entry.typlen, entry.typbyval, entry.typalign);
-        Self { base, length, by_value, alignment, form, container, follows_catalog }
+        let is_unknown = form == Form::Stored && !portable::is_vouched_for(base);
+        Self { base, length, by_value, alignment, form, is_unknown, container, follows_catalog }
     }
 
     pub fn travels_as_stored(&self) -> bool {
@@ -141,6 +145,9 @@ impl Type {
         out: &mut Vec<u8>,
     ) {
         let Some(value) = value else { return stream::write(&Field::Null { column }, out) };
+        if self.is_unknown {
+            portable::refuse_value(self.base);
+        }
         let mut field = |bytes: &[u8]| stream::write(&Field::Value { column, bytes }, out);
         // SAFETY: the form says what kind of datum this type has.
         unsafe {

@@ -133,7 +133,7 @@ impl Conversation {
             Err(error) => (Cause::Unavailable, errors::no_verdict(error)),
         };
         let is_retryable = handed_off.index_logged && cause.invites_retry();
-        let error = if is_retryable { errors::index_left_building() } else { error };
+        let error = if is_retryable { errors::index_left_invalid() } else { error };
         self.parameters = handed_off.parameters.clone();
         if !self.retry(Some(cause), &error) {
             self.fail(handed_off.at, error, false);

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use interlock_link::UNKNOWN_NAME_REMARK;
 use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target, put_function_call};
 use interlock_wire::{Diagnostic, put_message};
 
@@ -12,7 +13,7 @@ use super::requests::{Message, Step};
 use super::statements::{Form, Statement};
 use super::{Conversation, Need, Running, Transaction};
 use crate::errors;
-use crate::sql::Kind;
+use crate::sql::{self, Kind};
 
 /// How long a lone COMMIT or ROLLBACK is left to free its locks by itself.
 const CLOSING_GRACE: Duration = Duration::from_millis(20);
@@ -211,7 +212,10 @@ impl Conversation {
         self.statements.set(message.at, b"", None);
         self.running().has_unnamed = false;
         let blanks = vec![b' '; self.cursor.skip];
-        put_message(&mut self.backend().outgoing.bytes, b'Q', &[&blanks, text, b"\0"]);
+        let is_unknown = message.head.kind == Kind::Setting
+            && sql::deallocated_name(text).is_some_and(|name| self.statements.get(&name).is_none());
+        let remark = if is_unknown { UNKNOWN_NAME_REMARK.as_bytes() } else { b"" };
+        put_message(&mut self.backend().outgoing.bytes, b'Q', &[&blanks, text, remark, b"\0"]);
         self.expect(Reply::Query { empty: message.head.kind == Kind::Empty });
     }
 

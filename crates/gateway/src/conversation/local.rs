@@ -31,6 +31,13 @@ impl Conversation {
                 }
                 self.reply(backend::CLOSE_COMPLETE);
             }
+            Request::Describe(Target::Statement(name))
+                if matches!(self.transaction, Transaction::Failed(_))
+                    && let Some(types) = self.statements.types_if_rowless(name) =>
+            {
+                put_message(&mut self.output.bytes, backend::PARAMETER_DESCRIPTION, &[&types]);
+                self.reply(backend::NO_DATA);
+            }
             Request::Query { .. } if rolled_back && message.head.kind == Kind::Empty => {
                 self.reply(backend::EMPTY_QUERY_RESPONSE);
                 self.ready();

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use interlock_link::{REPORT_MESSAGE_TYPE, Report};
 use interlock_wire::backend::*;
+use interlock_wire::frontend::{Request, Target};
 use interlock_wire::{Diagnostic, Frame, Severity, Violation, diagnostic_field, put_message};
 use interlock_writeset::codec;
 
@@ -286,6 +287,7 @@ impl Conversation {
         let Some(&Expected { at, ref reply }) = front else { return };
         let (was_begin, was_parse) =
             (matches!(reply, Reply::Begin { .. }), matches!(reply, Reply::Parse));
+        let was_preparing = matches!(reply, Reply::Prepare(_) | Reply::Refusal(_));
         let refusal = match reply {
             Reply::Refusal(error) => Some(Diagnostic::clone(error)),
             // A stand-in lacks what the doomed transaction had created, so its errors mislead.
@@ -313,6 +315,9 @@ impl Conversation {
             let table = field(b't').map(|table| String::from_utf8_lossy(table).into_owned());
             self.count_loss(Cause::LocalConflict, table, false);
         }
+        if was_preparing && field(b'C') != Some(b"25P02") {
+            self.describe_parameters(at);
+        }
         match refusal {
             Some(error) => error.put(&mut self.output.bytes, Severity::Error),
             None => self.output.bytes.extend_from_slice(frame.bytes()),
@@ -327,6 +332,17 @@ impl Conversation {
             if self.expected.is_empty() {
                 self.skip = Skip::UntilSync;
             }
+        }
+    }
+
+    /// PostgreSQL answers a Describe with the parameters before it finds that the statement no
+    /// longer fits the schema.
+    fn describe_parameters(&mut self, at: u64) {
+        if let Ok(Some((Request::Describe(Target::Statement(name)), _))) =
+            Request::first(self.input.from(at), self.message_bytes_max)
+            && let Some(form) = self.statements.get(name).and_then(|it| it.form.get())
+        {
+            put_message(&mut self.output.bytes, PARAMETER_DESCRIPTION, &[&form.types]);
         }
     }
 

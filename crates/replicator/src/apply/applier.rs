@@ -44,6 +44,9 @@ impl Applier {
             if error.is_corruption() {
                 return Err(Failure::Damaged(what));
             }
+            if error.is_missing_file() {
+                return Err(Failure::Missing(what));
+            }
             if tries >= if error.is_transient() { TRIES_MAX } else { LASTING_TRIES_MAX } {
                 return Err(Failure::Apply(what));
             }

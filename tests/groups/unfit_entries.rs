@@ -1,0 +1,126 @@
+//! Index entries that fit where their row was written, and not where it is applied.
+
+use interlock_tests::{Group, Session, wait_until};
+
+const VALIDITY: &str = "SELECT indisvalid FROM pg_index WHERE indexrelid = 'i'::regclass";
+
+fn sessions(group: &Group) -> Vec<Session> {
+    group.members().into_iter().map(|id| group.synchronized(id)).collect()
+}
+
+/// GiST computes the area around both, which overflows. Each alone is harmless.
+fn commit_two_distant_boxes(all: &[Session]) {
+    all[0].run("INSERT INTO t SELECT i, box(point(i, 0)) FROM generate_series(1, 1000) i");
+    all[0].run("BEGIN; INSERT INTO t VALUES (-1, box(point(1e200, 0)))");
+    all[1].run("BEGIN; INSERT INTO t VALUES (-2, box(point(1e3, 1e200)))");
+    all[0].run("COMMIT");
+    all[1].run("COMMIT");
+}
+
+fn heal(group: &Group, all: &[Session]) {
+    all[0].run("DELETE FROM t WHERE n < 0");
+    all[0].run("REINDEX INDEX i");
+    for session in all {
+        wait_until("the index is valid again", || session.value(VALIDITY) == "t");
+    }
+    group.assert_identical();
+    assert!(group.members().into_iter().all(|id| group.status(id).failures == 0));
+}
+
+#[test]
+fn an_index_that_cannot_take_a_row_is_set_aside_until_it_can() {
+    let group = Group::start(3);
+    let all = sessions(&group);
+    all[0].run("CREATE TABLE t (n int, b box); CREATE INDEX i ON t USING gist (b)");
+    commit_two_distant_boxes(&all);
+    for (id, session) in (1..).zip(&all) {
+        session.run("SET enable_seqscan = off");
+        assert_eq!(session.value("SELECT n FROM t WHERE b |>> box(point(0, 1))"), "-2");
+        assert_eq!(session.value(VALIDITY), "f");
+        assert!(group.log(id).contains("index \"i\" is now invalid on this member"));
+    }
+    heal(&group, &all);
+}
+
+#[test]
+fn a_member_takes_no_rows_while_it_cannot_check_their_exclusion_constraint() {
+    let group = Group::start(3);
+    let all = sessions(&group);
+    all[0].run(
+        "CREATE EXTENSION btree_gist;
+         CREATE TABLE t (n int, b box, CONSTRAINT i EXCLUDE USING gist (b WITH &&, n WITH =))",
+    );
+    commit_two_distant_boxes(&all);
+    all[2].fails("INSERT INTO t VALUES (0, box(point(1, 0)))", "0A000");
+    heal(&group, &all);
+    all[2].fails("INSERT INTO t VALUES (1, box(point(1, 0)))", "23P01");
+}
+
+#[test]
+fn a_long_key_that_entered_one_members_index_stops_nobody() {
+    let group = Group::start(3);
+    let all = sessions(&group);
+    let noise = |first, parts| {
+        format!(
+            "INSERT INTO t SELECT '{first}' || string_agg(md5('{first}' || i), '')
+             FROM generate_series(1, {parts}) i"
+        )
+    };
+    all[0].run(&format!("CREATE TABLE t AS SELECT 'm' v; {}", noise('a', 140)));
+    all[0].fails("CREATE INDEX CONCURRENTLY i ON t USING brin (v)", "54000");
+    all[1].run("REINDEX INDEX i");
+    all[0].run(&noise('z', 120));
+    all[1].run("SET enable_seqscan = off");
+    assert_eq!(all[1].value("SELECT count(*) FROM t WHERE v > 'y'"), "1");
+    group.assert_identical();
+}
+
+#[test]
+fn an_index_that_one_member_cannot_build_stays_invalid_there() {
+    let group = Group::start(3);
+    let all = sessions(&group);
+    // Whether a function fails in a build can depend on the machine, such as on its memory.
+    group.superuser(1).run(
+        "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'show_config_by_name'",
+    );
+    all[0].run("CREATE TABLE t AS SELECT 2 n");
+    all[0].run("CREATE INDEX i ON t ((1 / (n - setting('interlock.member_id')::int)))");
+    assert_eq!(all.iter().map(|it| it.value(VALIDITY)).collect::<Vec<_>>(), ["t", "f", "t"]);
+    all[0].run("DELETE FROM t");
+    heal(&group, &all);
+}
+
+#[test]
+fn a_concurrent_index_whose_rows_cannot_be_sent_says_what_is_left() {
+    let group = Group::start(3);
+    let (all, watcher) = (sessions(&group), group.superuser(1));
+    // The rows are sent by the only transaction that calls this under a share lock.
+    all[0].run(
+        "SET app.shift = 1; CREATE SEQUENCE gate; CREATE TABLE t AS SELECT 1 n;
+         CREATE FUNCTION shifted(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+         BEGIN
+             n := n + current_setting('app.shift')::int;
+             WHILE NOT (SELECT is_called FROM public.gate) AND EXISTS (
+                 SELECT FROM pg_locks WHERE relation = 'public.t'::regclass AND mode = 'ShareLock'
+                     AND pid = pg_backend_pid())
+             LOOP PERFORM pg_sleep(0.01); END LOOP;
+             RETURN n;
+         END $$",
+    );
+    let create = "CREATE INDEX CONCURRENTLY i ON t (shifted(n))";
+    let build = all[0].send(create);
+    wait_until("the rows are being sent", || {
+        watcher.number("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") > 0
+    });
+    all[1].run("CREATE TABLE rival ()");
+    all[1].run("SELECT setval('gate', 1)");
+    let error = build.wait().unwrap_err();
+    assert_eq!(error.code, "57014");
+    assert_eq!(all[1].value(VALIDITY), "f");
+    assert!(error.hint.contains("Drop it"), "{error:?}");
+    all[0].run("DROP INDEX i");
+    all[0].run(create);
+    assert!(all.iter().all(|it| it.value(VALIDITY) == "t"));
+    group.assert_identical();
+}
