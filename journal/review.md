@@ -102,7 +102,8 @@ derived data, so a member can do without one. A subtransaction for every entry w
 so only a batch that has failed once gets them. The index is marked when its table is closed: doing it
 at once would advance the command counter under the rows being applied. A full disk or a damaged page
 is not blamed on the entry. Workers could retry invalid indexes on a timer, but each try scans the table,
-so they do it when someone runs `REINDEX`.
+so they try once, and again when someone runs `REINDEX`. The first test failed once because such a try
+succeeded: GiST breaks ties at random, and its boxes had no area.
 
 **Types.** A type's binary form is no cure, since even an array's holds an OID. Its text form is what
 dumps rely on, but it can depend on settings or name an object that is gone, and then an applier fails.

@@ -8,9 +8,12 @@ fn sessions(group: &Group) -> Vec<Session> {
     group.members().into_iter().map(|id| group.synchronized(id)).collect()
 }
 
-/// GiST computes the area around both, which overflows. Each alone is harmless.
+/// GiST computes the area around both, which overflows. Each alone is harmless. The other boxes
+/// have an area, or GiST could settle for a subtree at random before it came to the distant one.
 fn commit_two_distant_boxes(all: &[Session]) {
-    all[0].run("INSERT INTO t SELECT i, box(point(i, 0)) FROM generate_series(1, 1000) i");
+    all[0].run(
+        "INSERT INTO t SELECT i, box(point(i, 0), point(i + 1, 1)) FROM generate_series(1, 1000) i",
+    );
     all[0].run("BEGIN; INSERT INTO t VALUES (-1, box(point(1e200, 0)))");
     all[1].run("BEGIN; INSERT INTO t VALUES (-2, box(point(1e3, 1e200)))");
     all[0].run("COMMIT");
