@@ -77,8 +77,8 @@ that only reads a table was rejected too: every member has that table, so its wo
 ## A third pass: the known gaps
 
 The second pass left a list, none of it reproduced. Each item got a test first, in `extensions.rs`,
-`unfit_entries.rs`, `schema_races.rs` or `compatibility.rs`. The worst was no theory: **any role could
-stop a whole group with two boxes.**
+`unfit_entries.rs`, `schema_races.rs` or `compatibility.rs`. The worst was no theory: **an ordinary
+role could stop the members with two boxes.**
 
 | What a client did | Before | Now |
 |---|---|---|
@@ -95,6 +95,7 @@ stop a whole group with two boxes.**
 | `DEALLOCATE` of an unknown name | Succeeded. | `26000`, if it is a simple query by itself. |
 | Described a statement whose result had changed, or one without rows after a `40001` | No ParameterDescription; `25P02`. | As PostgreSQL. The fuzzer no longer overlooks the first. |
 
+One more test sets indexes aside and mends them under load, while readers compare index and table.
 All choices below were weighed on paper.
 
 **Indexes.** More limits at the origin would have been a third list that is no proof. An index is only

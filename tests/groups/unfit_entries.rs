@@ -1,6 +1,9 @@
 //! Index entries that fit where their row was written, and not where it is applied.
 
-use interlock_tests::{Group, Session, wait_until};
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::thread;
+
+use interlock_tests::{Group, Load, Session, eventually, wait_until};
 
 const VALIDITY: &str = "SELECT indisvalid FROM pg_index WHERE indexrelid = 'i'::regclass";
 
@@ -43,6 +46,62 @@ fn an_index_that_cannot_take_a_row_is_set_aside_until_it_can() {
         assert!(group.log(id).contains("index \"i\" is now invalid on this member"));
     }
     heal(&group, &all);
+}
+
+/// Writes numbered boxes until the counter is negative, and looks for the newest by the index.
+fn write_and_find(session: &Session, counter: &AtomicI64) {
+    session.run("SET enable_seqscan = off");
+    let near = "n > 0 AND b && box(point(2000, 0), point(1e9, 1))";
+    while let n @ 0.. = counter.fetch_add(1, Relaxed) {
+        let sql = format!(
+            "INSERT INTO t VALUES ({n}, box(point({n}, 0), point({n} + 0.5, 1)));
+             SELECT (SELECT count(*) FROM t WHERE {near}) - (SELECT count(*) FROM t WHERE n >= 2000),
+                 (SELECT count(*) FROM t WHERE b && box(point(1e3, 9), point(1e3, 1e200)))
+                 + (SELECT count(*) FROM t WHERE b && box(point(1e99, 0), point(1e200, 0)))
+                 - (SELECT count(*) FROM t WHERE n < 0)"
+        );
+        match session.try_run(&sql) {
+            Ok(missing) => assert_eq!(missing, ["0|0"]),
+            Err(error) => assert!(["40001", "25006"].contains(&&*error.code), "{error:?}"),
+        }
+    }
+}
+
+#[test]
+fn under_load_no_reader_misses_a_row_while_indexes_are_set_aside_and_mended() {
+    struct Stop<'a>(&'a AtomicI64);
+    impl Drop for Stop<'_> {
+        fn drop(&mut self) {
+            self.0.store(i64::MIN, Relaxed);
+        }
+    }
+    let group = Group::start_with(3, &["replication.appliers=4"]);
+    let (all, load, counter) = (sessions(&group), Load::start(&group), &AtomicI64::new(2000));
+    let insist = |session: &Session, sql: &str| eventually(|| session.try_run(sql));
+    all[0].run("CREATE TABLE t (n int, b box); CREATE INDEX i ON t USING gist (b)");
+    all[0].run(
+        "INSERT INTO t SELECT i, box(point(i, 0), point(i + 1, 1)) FROM generate_series(1, 1000) i",
+    );
+    thread::scope(|scope| {
+        let _stop = Stop(counter);
+        for session in sessions(&group).into_iter().chain(sessions(&group)) {
+            scope.spawn(move || write_and_find(&session, counter));
+        }
+        for extension in ["hstore", "citext"] {
+            all[0].run("BEGIN; INSERT INTO t VALUES (-1, box(point(1e200, 0)))");
+            all[1].run("BEGIN; INSERT INTO t VALUES (-2, box(point(1e3, 1e200)))");
+            all[..2].iter().for_each(|it| drop(it.run("COMMIT")));
+            load.wait_for_commits_on(&[1, 2, 3], 20);
+            insist(&all[2], "DELETE FROM t WHERE n < 0");
+            insist(&all[2], &format!("CREATE EXTENSION {extension}"));
+            // Through each, so that none keeps the distant keys for the next round.
+            all.iter().for_each(|it| drop(insist(it, "REINDEX INDEX i")));
+        }
+    });
+    load.finish(&group);
+    for id in group.members() {
+        assert!(group.log(id).contains("is now invalid") && group.status(id).failures == 0);
+    }
 }
 
 #[test]
