@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use interlock_consensus::Change;
 use interlock_writeset::MemberId;
 
@@ -13,7 +14,7 @@ const FAULTS: usize = 30;
 /// Time enough for the longest backoff, stragglers, and a state transfer or two.
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Fault {
     Kill,
     PowerCut,
@@ -35,29 +36,6 @@ enum Fault {
     Membership,
     HandOver,
 }
-
-const ALL_FAULTS: [Fault; 17] = {
-    use Fault::*;
-    [
-        Kill,
-        PowerCut,
-        PowerCutEverywhere,
-        Restart,
-        Pause,
-        Partition,
-        OneWay,
-        Links,
-        Rollback,
-        RollbackAcross,
-        Deposed,
-        Wipe,
-        Corrupt,
-        DiskFailure,
-        SlowDisk,
-        Membership,
-        HandOver,
-    ]
-};
 
 struct Nemesis {
     world: World,
@@ -112,7 +90,8 @@ impl Nemesis {
     fn rage(&mut self) {
         // Each run leaves some faults out, so that the others get to go deep.
         let dice = &mut self.world.dice;
-        let mut faults: Vec<Fault> = ALL_FAULTS.into_iter().filter(|_| dice.percent(50)).collect();
+        let mut faults: Vec<Fault> =
+            Fault::value_variants().iter().copied().filter(|_| dice.percent(50)).collect();
         faults.push(Fault::Partition);
         let (gap, mend_percent) = (dice.pick(&[300, 1000, 2500]), dice.pick(&[20, 50]));
         self.work_for(Duration::from_secs(1));

@@ -129,15 +129,13 @@ struct Control {
     shared: Arc<Shared>,
     pace: Pace,
     fences: FenceWatch,
-    standing_since: Duration,
     handed_over_at: Option<Duration>,
 }
 
 impl Control {
     fn new(shared: Arc<Shared>) -> Self {
         let fences = FenceWatch::new(shared.config.fence_age_max);
-        let standing_since = shared.now();
-        Self { shared, pace: Pace::default(), fences, standing_since, handed_over_at: None }
+        Self { shared, pace: Pace::default(), fences, handed_over_at: None }
     }
 
     fn tick(&mut self, seen: Observation, leads: bool) {
@@ -146,7 +144,6 @@ impl Control {
         let mut monitor = shared.monitor.lock();
         let before = monitor.standing();
         if let Some(reason) = monitor.tick(now, seen) {
-            self.standing_since = now;
             tracing::info!("now {}: {reason}", monitor.standing());
         }
         let standing = monitor.standing();
@@ -170,7 +167,8 @@ impl Control {
         shared.set_standing(standing);
 
         let lagging = standing == Standing::Lagging;
-        if standing == Standing::Minority || lagging && now - self.standing_since > LAGGING_PATIENCE
+        if standing == Standing::Minority
+            || lagging && now - monitor.standing_since() > LAGGING_PATIENCE
         {
             shared.abandon();
         }

@@ -275,6 +275,10 @@ impl Monitor {
         self.standing
     }
 
+    pub fn standing_since(&self) -> Duration {
+        self.standing_since
+    }
+
     pub fn gossip(&self) -> Gossip {
         let at_ease = self.standing == Standing::Online && self.strain < STRAIN_LOW;
         Gossip { standing: self.standing, applied: self.seen.applied, at_ease }
