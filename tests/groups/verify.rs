@@ -3,11 +3,11 @@
 
 use std::process::Command;
 
-use interlock_tests::{Group, eventually, interlock, run, scratch_dir, wait_until};
+use interlock_tests::{Group, Ordeal, eventually, interlock, run, scratch_dir, wait_until};
 use interlock_verify::check::Anomaly::{self, *};
 use interlock_verify::check::check;
 use interlock_verify::history::History;
-use interlock_verify::{Endpoint, Trial, prepare};
+use interlock_verify::{Endpoint, Fault, Trial, prepare};
 
 const RATE: u32 = 300;
 
@@ -111,4 +111,16 @@ fn it_catches_changes_that_no_client_of_its_own_made() {
     let expected =
         [LostCommit, DoubleApply, RepeatedSequenceValue, PhantomCommit, ForeignKeyViolation];
     assert_finds(&trial.finish(), &expected);
+}
+
+/// The random run above is too short to be sure of drawing these two.
+#[test]
+fn a_leader_that_wakes_deposed_serves_no_stale_read_and_a_proposal_sent_twice_counts_once() {
+    let group = Group::start(3);
+    let mut ordeal = Ordeal::start(&group);
+    for _ in 0..2 {
+        ordeal.endure(Fault::Oust(group.leader()));
+        ordeal.endure(Fault::LoseAnswers(group.follower()));
+    }
+    ordeal.finish();
 }

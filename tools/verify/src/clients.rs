@@ -17,6 +17,10 @@ use crate::plan::Plan;
 
 /// The resolution with which pauses in commits are measured, on a single member.
 const PULSE_PERIOD: Duration = Duration::from_millis(10);
+const STAMP_PERIOD: Duration = Duration::from_millis(40);
+/// A member that is this far behind the others in acknowledging writes has been left behind. It is
+/// well within the time that they take to replace a leader.
+const LEFT_BEHIND_MICROS: Micros = 200_000;
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 /// Some clients give up on a silent member and go elsewhere; others outwait any fault.
 const PATIENCES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(20)];
@@ -58,6 +62,11 @@ impl Stage {
         members.filter(|(_, began)| began.load(SeqCst) > time).map(|(e, _)| e.member).collect()
     }
 
+    fn is_left_behind(&self, endpoint: usize) -> bool {
+        let own = self.newest_writes[endpoint].load(SeqCst);
+        !self.writers_since(own + LEFT_BEHIND_MICROS).is_empty()
+    }
+
     /// For a tenth of each second, everyone wants the hot rows and nobody stops to think.
     fn is_rush(&self) -> bool {
         self.start.elapsed().subsec_millis() < 100
@@ -73,6 +82,11 @@ pub enum Role {
     /// Reads its own member at long intervals. So it is idle when that member is frozen or cut
     /// off, and sends its read only after the others have moved on.
     Sentry,
+    /// Reads its own member as soon as the others commit without it. So its read is waiting when a
+    /// leader that was replaced in its sleep wakes up.
+    Doubter,
+    /// Leaves stamps through its own member, so that one is under way whenever messages are lost.
+    Stamper,
 }
 
 pub struct Client {
@@ -170,7 +184,8 @@ impl Client {
     fn plan(&mut self, serial: Serial, member: Member) -> Plan {
         match self.role {
             Role::Pulse => Plan::pulse(member),
-            Role::Sentry => Plan::survey(),
+            Role::Sentry | Role::Doubter => Plan::survey(),
+            Role::Stamper => Plan::stamp(),
             Role::Roamer if self.stage.is_rush() => Plan::rush(&mut self.rng, serial),
             Role::Roamer => Plan::mixed(&mut self.rng, serial),
         }
@@ -178,11 +193,18 @@ impl Client {
 
     fn think(&mut self) {
         sleep(match self.role {
-            Role::Pulse => PULSE_PERIOD,
+            Role::Pulse | Role::Doubter => PULSE_PERIOD,
+            Role::Stamper => STAMP_PERIOD,
             Role::Sentry => Duration::from_millis(self.rng.random_range(0..1500)),
             Role::Roamer if self.stage.is_rush() => Duration::ZERO,
             Role::Roamer => self.think_time.mul_f64(self.rng.random_range(0.0..2.0)),
         });
+        while self.role == Role::Doubter
+            && !self.stage.is_left_behind(self.home)
+            && !self.stage.stopping.load(SeqCst)
+        {
+            sleep(PULSE_PERIOD);
+        }
     }
 }
 

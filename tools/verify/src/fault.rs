@@ -21,6 +21,10 @@ const FLAP_UP_TIME: Duration = Duration::from_millis(150);
 const FLAPS: usize = 3;
 /// Time for an election and some commits.
 const AMNESIA_STEP_TIME: Duration = Duration::from_millis(1500);
+/// Time for a read to reach a frozen member, and for that member to answer it once it is awake.
+const OUST_STEP_TIME: Duration = Duration::from_millis(150);
+/// Longer than a member waits before it takes a proposal for lost.
+const RESEND_TIME: Duration = Duration::from_millis(800);
 /// Transactions a second; far below any load that `verify` offers.
 const SLOW_APPLY_RATE: u64 = 20;
 
@@ -41,6 +45,11 @@ pub enum Fault {
     /// Leaves only this member's links.
     Star(Member),
     Flap(Member),
+    /// Freezes this member until the others have moved on, and wakes it out of their reach. If it
+    /// led, it believes for a moment that it still does.
+    Oust(Member),
+    /// This member hears nobody for so long that it sends again what has already arrived.
+    LoseAnswers(Member),
     KillPostgres(Member),
     /// Kills one of PostgreSQL's child processes.
     KillBackend(Member),
@@ -94,6 +103,12 @@ impl Fault {
                 sleep(FLAP_DOWN_TIME);
                 group.heal().map(|()| sleep(FLAP_UP_TIME))
             }),
+            Self::Oust(member) => {
+                Self::Partition(vec![*member]).and(Self::Pause(vec![*member])).strike(group)
+            }
+            Self::LoseAnswers(member) => {
+                Self::Deafen(*member).strike(group).map(|()| sleep(RESEND_TIME))
+            }
             Self::KillPostgres(member) => group.kill_postgres(MemberId(*member)),
             Self::KillBackend(member) => {
                 // One that has just ended by itself is no loss; take the next.
@@ -146,7 +161,13 @@ impl Fault {
             | Self::Mute(_)
             | Self::Deafen(_)
             | Self::Sever(..)
-            | Self::Star(_) => group.heal(),
+            | Self::Star(_)
+            | Self::LoseAnswers(_) => group.heal(),
+            Self::Oust(member) => {
+                sleep(OUST_STEP_TIME);
+                group.resume(MemberId(*member)).map(|()| sleep(OUST_STEP_TIME))?;
+                group.heal()
+            }
             Self::FreezePostgres(member) => {
                 // The member may have replaced its PostgreSQL already, or be about to.
                 let _ = signal_postgres(group, *member, Signal::SIGCONT);
@@ -206,7 +227,7 @@ impl Fault {
             | Self::CopyDisk(members)
             | Self::OldDisk(members)
             | Self::RollBack(members) => members.clone(),
-            Self::Wipe(member) => vec![*member],
+            Self::Wipe(member) | Self::Oust(member) => vec![*member],
             // Until it has caught up, the forgetful one must count for nothing.
             Self::Amnesia { keepers, forgetful } => [&keepers[..], &[*forgetful]].concat(),
             Self::Both(first, second) => [first.down(), second.down()].concat(),
@@ -236,7 +257,7 @@ impl Fault {
         match self {
             Self::Partition(side) => side.contains(&from) != side.contains(&to),
             Self::Mute(member) => from == *member,
-            Self::Deafen(member) => to == *member,
+            Self::Deafen(member) | Self::LoseAnswers(member) => to == *member,
             Self::Sever(a, b) => {
                 a.contains(&from) && b.contains(&to) || b.contains(&from) && a.contains(&to)
             }
@@ -260,6 +281,8 @@ impl fmt::Display for Fault {
             Self::Sever(a, b) => write!(f, "cut {} from {}", list(a), list(b)),
             Self::Star(hub) => write!(f, "cut all links but those of {hub}"),
             Self::Flap(member) => write!(f, "flap {member}"),
+            Self::Oust(member) => write!(f, "pause {member} and wake it cut off"),
+            Self::LoseAnswers(member) => write!(f, "drop all answers to {member}"),
             Self::KillPostgres(member) => write!(f, "kill PostgreSQL of {member}"),
             Self::KillBackend(member) => write!(f, "kill a backend of {member}"),
             Self::FreezePostgres(member) => write!(f, "freeze PostgreSQL of {member}"),

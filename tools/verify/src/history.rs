@@ -101,6 +101,8 @@ pub enum Statement {
     Board { train: u32 },
     /// Deletes a train and, by cascade, its tickets.
     CancelTrain { train: u32 },
+    /// Inserts a row that has no key. It is a transaction's only statement.
+    Stamp,
 }
 
 impl Statement {
@@ -118,7 +120,9 @@ impl Statement {
             Self::Read { first, last } => (first..=last).collect(),
             Self::Write { cell } | Self::UndoneWrite { cell } => vec![cell],
             Self::WriteAndRead { cell, other } => vec![cell.min(other), cell.max(other)],
-            Self::TakeSeat { .. } | Self::Board { .. } | Self::CancelTrain { .. } => Vec::new(),
+            Self::TakeSeat { .. } | Self::Board { .. } | Self::CancelTrain { .. } | Self::Stamp => {
+                Vec::new()
+            }
         }
     }
 }
@@ -170,9 +174,13 @@ impl ServerError {
 }
 
 impl Transaction {
-    /// Every transaction that writes at all writes a cell, so its receipts show its fate.
+    /// Every transaction that writes more than a stamp writes a cell, so its receipts show its fate.
     pub fn writes(&self) -> bool {
         self.statements().any(|statement| statement.written_cell().is_some())
+    }
+
+    pub fn stamps(&self) -> bool {
+        self.statements().eq([Statement::Stamp])
     }
 
     pub fn is_acknowledged_write(&self) -> bool {
@@ -182,7 +190,7 @@ impl Transaction {
     /// Whether the client was left not knowing if it committed.
     pub fn is_in_doubt(&self) -> bool {
         let Ending::Failed { error, commit_sent: true } = &self.ending else { return false };
-        self.writes()
+        (self.writes() || self.stamps())
             && error.as_ref().is_none_or(|error| error.code == "08007" || error.is_farewell())
     }
 
@@ -237,6 +245,7 @@ pub struct Tables {
     pub trains: Vec<u32>,
     /// A train and who boarded it.
     pub tickets: Vec<(u32, Serial)>,
+    pub stamps: Vec<Serial>,
 }
 
 /// The trace that a write leaves, in the same statement.

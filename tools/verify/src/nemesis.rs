@@ -36,6 +36,10 @@ pub enum Kind {
     Migrate,
     /// Faults that strike while the group is still recovering from the last
     Storm,
+    /// The leader sleeps through its replacement, and is asked for a read as it wakes
+    Oust,
+    /// A follower's proposals arrive, and it does not learn of that
+    LostAnswers,
 }
 
 impl Kind {
@@ -108,6 +112,11 @@ impl Nemesis {
                 forgetful: first,
             },
             (Kind::Migrate, _) => Fault::Migrate(first),
+            // Asleep for any longer, it would know on waking that it has lost touch.
+            (Kind::Oust, _) => return Some((Fault::Oust(leader.unwrap_or(first)), Duration::ZERO)),
+            (Kind::LostAnswers, _) => {
+                Fault::LoseAnswers(victims[usize::from(Some(first) == leader)])
+            }
             (Kind::Storm, _) => {
                 Fault::Storm((0..STORM_FAULTS).map(|_| gust(rng, &victims)).collect())
             }

@@ -59,6 +59,10 @@ impl Plan {
         })
     }
 
+    pub fn stamp() -> Self {
+        Self::one_shot(Statement::Stamp)
+    }
+
     pub fn survey() -> Self {
         Self::one_shot(Statement::Read { first: 0, last: CELLS - 1 })
     }

@@ -32,3 +32,6 @@ CREATE TABLE verify.tickets (
     holder bigint NOT NULL
 );
 CREATE INDEX ON verify.tickets (train);
+
+-- A row here conflicts with nothing, not even with a second copy of its own write set.
+CREATE TABLE verify.stamps (writer bigint NOT NULL);

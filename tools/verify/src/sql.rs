@@ -62,6 +62,7 @@ pub fn commands(statement: Statement, serial: Serial, step: usize) -> Vec<Comman
         Statement::CancelTrain { train } => {
             ("DELETE FROM verify.trains WHERE train = $1", vec![train.into()])
         }
+        Statement::Stamp => ("INSERT INTO verify.stamps VALUES ($1)", vec![serial]),
     };
     let command = Command { text, parameters, step: Some(step) };
     if let Statement::UndoneWrite { .. } = statement {
@@ -91,10 +92,11 @@ pub fn dump(connection: &mut Connection) -> anyhow::Result<Tables> {
          SELECT cell, number, writer, previous, drawn FROM verify.receipts;
          SELECT seat, holder FROM verify.seats;
          SELECT train FROM verify.trains;
-         SELECT train, holder FROM verify.tickets",
+         SELECT train, holder FROM verify.tickets;
+         SELECT writer FROM verify.stamps",
     )?;
-    let [cells, receipts, seats, trains, tickets] =
-        results.as_array().context("five queries did not give five results")?;
+    let [cells, receipts, seats, trains, tickets, stamps] =
+        results.as_array().context("six queries did not give six results")?;
     Ok(Tables {
         cells: versions(cells)?,
         receipts: sorted(receipts, |[cell, number, writer, previous, drawn]| {
@@ -104,6 +106,7 @@ pub fn dump(connection: &mut Connection) -> anyhow::Result<Tables> {
         seats: sorted(seats, |[seat, holder]| (seat as u32, holder))?,
         trains: sorted(trains, |[train]| train as u32)?,
         tickets: sorted(tickets, |[train, holder]| (train as u32, holder))?,
+        stamps: sorted(stamps, |[writer]| writer)?,
     })
 }
 

@@ -18,7 +18,9 @@ fn longest_pause(acknowledgements: &[Micros], episode: &Episode) -> Micros {
 
 fn fate(transaction: &Transaction) -> String {
     match (&transaction.ending, transaction.error()) {
-        (Ending::Acknowledged, _) if transaction.writes() => "committed".to_owned(),
+        (Ending::Acknowledged, _) if transaction.writes() || transaction.stamps() => {
+            "committed".to_owned()
+        }
         (Ending::Acknowledged, _) => "only read".to_owned(),
         (Ending::RolledBack, _) => "rolled back".to_owned(),
         (_, Some(error)) => format!("got {}", error.code),

@@ -83,6 +83,8 @@ impl Trial {
             roamers.into_iter().cycle().take(ROAMERS_PER_MEMBER).map(|f| (Role::Roamer, f)),
         );
         let seats = (0..members).flat_map(|home| cast.iter().map(move |&part| (home, part)));
+        let extras = [(Role::Doubter, Freshness::Synchronized), (Role::Stamper, Freshness::Client)];
+        let seats = seats.chain((0..members).flat_map(|home| extras.map(|part| (home, part))));
         let clients = (1..).zip(seats).map(|(id, (home, (role, freshness)))| {
             let (stage, rng) = (Arc::clone(&stage), StdRng::seed_from_u64(rng.random()));
             let client = Client { stage, id, role, home, freshness, think_time, rng };

@@ -12,12 +12,12 @@ const TRANSACTIONS_REMEMBERED_MIN: usize = 10_000;
 /// their constraints. The workload locks rows in one order, so it never earns a deadlock.
 pub fn check_error_codes(history: &History, findings: &mut Findings) {
     for transaction in &history.transactions {
-        let Ending::Failed { error: Some(error), commit_sent } = &transaction.ending else {
+        let Ending::Failed { error: Some(error), .. } = &transaction.ending else {
             continue;
         };
         let is_allowed = match error.code.as_str() {
             "40001" | "25006" | "53000" | "57P03" => true,
-            "08007" => *commit_sent && transaction.writes(),
+            "08007" => transaction.is_in_doubt(),
             code => code.starts_with("23") || error.is_farewell(),
         };
         if !is_allowed {

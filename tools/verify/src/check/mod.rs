@@ -9,6 +9,7 @@ mod graph;
 mod ledger;
 mod order;
 mod reads;
+mod stamps;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -137,6 +138,7 @@ pub fn check(history: &History) -> Findings {
     let reads = reads::check(history, &ledger, &mut findings);
     order::check(history, &ledger, &reads, &mut findings);
     constraints::check(history, &reference.tables, &ledger, &mut findings);
+    stamps::check(history, &reference.tables, &mut findings);
     answers::check_outcomes(history, &ledger, &mut findings);
     findings
 }
@@ -166,6 +168,7 @@ fn describe_difference(one: &Audit, other: &Audit) -> String {
         first("seats", &a.seats, &b.seats),
         first("trains", &a.trains, &b.trains),
         first("tickets", &a.tickets, &b.tickets),
+        first("stamps", &a.stamps, &b.stamps),
     ];
     let tables: String = tables.into_iter().flatten().collect();
     format!("members {:?} and {:?} differ in{tables}", one.members, other.members)

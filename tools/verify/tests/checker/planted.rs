@@ -1,7 +1,7 @@
 //! One story for each anomaly, next to its innocent twin where it has one.
 
 use interlock_verify::check::Anomaly::*;
-use interlock_verify::history::Statement::{Board, CancelTrain, TakeSeat, UndoneWrite};
+use interlock_verify::history::Statement::{Board, CancelTrain, Stamp, TakeSeat, UndoneWrite};
 use interlock_verify::history::*;
 
 use crate::story::*;
@@ -303,4 +303,24 @@ fn a_run_that_proves_nothing_fails() {
 
     let unaudited = interlock_verify::check::check(&one_write().history);
     assert_eq!(unaudited.anomalies(), [NoProgress]);
+}
+
+#[test]
+fn a_stamp_is_there_as_often_as_its_client_was_told() {
+    let cases: [(Ending, &[Serial], &[_]); 9] = [
+        (Ending::Acknowledged, &[1], &[]),
+        (Ending::Acknowledged, &[], &[LostCommit]),
+        (Ending::Acknowledged, &[1, 1], &[DoubleApply]),
+        (Ending::Acknowledged, &[1, 2], &[PhantomCommit]),
+        (error("08007"), &[], &[]),
+        (error("08007"), &[1], &[]),
+        (SILENCE, &[1, 1], &[DoubleApply]),
+        (error("25006"), &[], &[]),
+        (error("25006"), &[1], &[PhantomCommit]),
+    ];
+    for (ending, stamps, anomalies) in cases {
+        let mut story = Story::default();
+        story.vanish([run(Stamp)], ending);
+        story.tampered_shows(|tables| tables.stamps = stamps.to_vec(), anomalies);
+    }
 }
