@@ -1,12 +1,16 @@
 //! Makes the data directories of a new group.
 
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use interlock_link::SYSTEM_ROLE;
+use parking_lot::Mutex;
 
 use crate::config::is_name;
 use crate::data_dir::{DataDir, INCOMING, LOG};
 use crate::error::{Context, Error, Result, failed};
+use crate::files::Image;
 use crate::postgres::{Postgres, quote_literal, quote_name};
 use crate::{Config, files, wiring};
 
@@ -26,19 +30,44 @@ pub struct Login {
 
 /// Makes the data directories of a new group with an empty database, one for each of `members`.
 pub fn found(members: &[Config], founding: &Founding) -> Result<()> {
-    found_with(members, |postgres, _| {
-        let database = &members[0].database;
-        let script = founding.script(database)?;
-        postgres.initdb()?;
-        postgres.run_script("template1", &script)?;
-        postgres.run_script(database, EXTENSION_SQL).map(drop)
-    })
+    found_with(members, |postgres, _| founding.furnish(&members[0], postgres, || postgres.initdb()))
+}
+
+/// The same at a fraction of the cost, for the groups of tests, which need not survive a power
+/// cut. The database is not flushed, and `initdb` runs only once in this process.
+pub fn found_disposable(members: &[Config], founding: &Founding) -> Result<()> {
+    /// What `initdb` made, for each `postgres.bin_dir`.
+    static BLANKS: Mutex<BTreeMap<Option<PathBuf>, Arc<Image>>> = Mutex::new(BTreeMap::new());
+    let build = |postgres: &Postgres, dir: &DataDir| {
+        let (bin_dir, path) = (&members[0].postgres.bin_dir, dir.path(INCOMING));
+        founding.furnish(&members[0], postgres, || {
+            let mut blanks = BLANKS.lock();
+            let Some(blank) = blanks.get(bin_dir).cloned() else {
+                postgres.initdb()?;
+                blanks.insert(bin_dir.clone(), Arc::new(Image::of(&path)?));
+                return Ok(());
+            };
+            drop(blanks);
+            files::remove(&path)?;
+            blank.write(&path)?;
+            dir.make_private(INCOMING)
+        })
+    };
+    lay_out(members, build, |_| Ok(()))
 }
 
 /// Founds a group on the database that `build` leaves in the first member's `incoming`.
 pub(crate) fn found_with<T>(
     members: &[Config],
     build: impl FnOnce(&Postgres, &DataDir) -> Result<T>,
+) -> Result<T> {
+    lay_out(members, build, files::sync_tree)
+}
+
+fn lay_out<T>(
+    members: &[Config],
+    build: impl FnOnce(&Postgres, &DataDir) -> Result<T>,
+    flush: fn(&Path) -> Result<()>,
 ) -> Result<T> {
     let first = members.first().ok_or(Error::Refused("a group needs a member".into()))?;
     let dirs = members.iter().map(claim_unused).collect::<Result<Vec<_>>>()?;
@@ -53,7 +82,7 @@ pub(crate) fn found_with<T>(
     }
     let addresses: Vec<_> = members.iter().map(|it| (it.id, it.peers.address())).collect();
     let finish = |dir: &DataDir| {
-        files::sync_tree(&dir.path(INCOMING))?;
+        flush(&dir.path(INCOMING))?;
         interlock_peer::found(&dir.path(LOG), wiring::group_id(first), &addresses)
             .map_err(failed("write the founding log"))?;
         dir.promote_incoming()
@@ -78,6 +107,19 @@ fn claim_unused(config: &Config) -> Result<Arc<DataDir>> {
 }
 
 impl Founding {
+    /// Adds the roles and the extension to the database that `make_blank` makes.
+    fn furnish(
+        &self,
+        config: &Config,
+        postgres: &Postgres,
+        make_blank: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let script = self.script(&config.database)?;
+        make_blank()?;
+        postgres.run_script("template1", &script)?;
+        postgres.run_script(&config.database, EXTENSION_SQL).map(drop)
+    }
+
     fn script(&self, database: &str) -> Result<String> {
         let mut script = self.owner.creation("CREATEROLE")?;
         if let Some(superuser) = &self.superuser {

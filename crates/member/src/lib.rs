@@ -31,6 +31,6 @@ pub use certificates::Expiries;
 pub use check::{CheckReport, Difference};
 pub use config::Config;
 pub use error::{Error, Result};
-pub use found::{Founding, Login, found};
+pub use found::{Founding, Login, found, found_disposable};
 pub use process::run;
 pub use status::{Listing, State, Status, Transfer};
