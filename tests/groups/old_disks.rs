@@ -2,7 +2,7 @@
 //! tell the rest about some commits. Each story makes such commits, and brings a majority
 //! together that knows nothing of them.
 
-use interlock_tests::{Group, Ordeal};
+use interlock_tests::{Group, Ordeal, State, wait_until};
 use interlock_verify::Fault;
 
 #[test]
@@ -79,6 +79,39 @@ fn an_old_disk_meets_a_deposed_leader_first() {
 #[test]
 fn an_empty_disk_meets_a_deposed_leader_first() {
     a_deposed_leader_is_met_first(Fault::Wipe);
+}
+
+/// In the story above, other things than the rule for suspects can keep the two from committing:
+/// news that the forgetful one sent while it led, or a meeting that comes too late. Here it never
+/// led, it has a database to serve, and the standstill lasts until both name the rule as its cause.
+#[test]
+fn only_suspicion_keeps_a_deposed_leader_from_committing_with_an_old_disk() {
+    let group = Group::start(3);
+    let mut ordeal = Ordeal::start(&group);
+    ordeal.endure(Fault::CopyDisk(group.members()));
+    let deposed = group.leader();
+    ordeal.strike(Fault::Oust(deposed));
+    ordeal.await_writes(&group.others(&[deposed]));
+    let keeper = group.leader();
+    let forgetful = group.others(&[deposed, keeper])[0];
+
+    ordeal.strike(Fault::RollBack(vec![forgetful]));
+    group.heal();
+    group.partition(&[keeper]);
+    group.restart(forgetful);
+    group.wait_for_state(forgetful, State::Recovering);
+    group.resume(deposed);
+    ordeal.expect_standstill("only a member that is cut off has the latest commits");
+    wait_until("both wait for the keeper, because of the restart", || {
+        assert_ne!(group.state(forgetful), Some(State::Online), "the old disk serves");
+        [deposed, forgetful].iter().all(|&id| {
+            let awaited = format!("all members (no word from {keeper}), because too many");
+            group.status(id).reason.is_some_and(|reason| reason.contains(&awaited))
+        })
+    });
+
+    group.heal();
+    ordeal.finish();
 }
 
 /// The stories above use copies that the member recognizes as such. This one it cannot.
