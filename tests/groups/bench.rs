@@ -3,6 +3,7 @@
 use std::process::Command;
 use std::thread;
 
+use interlock_dev::Rig;
 use interlock_tests::{Group, Output, eventually, executable, run};
 use serde_json::Value;
 
@@ -31,6 +32,14 @@ fn every_kind_of_transaction_passes_the_audit() {
     let group = Group::start(3);
     for scenario in ["hot", "hot-sale", "hot-interactive", "reprice", "enquiries"] {
         bench(&group, &format!("{scenario} --seconds=3 --rate=50")).succeeds();
+    }
+}
+
+#[test]
+fn sales_pass_the_audit_beside_a_slow_disk_and_a_slow_link() {
+    let group = Group::start_rigged(3, &[Rig::Disks, Rig::Links]);
+    for scenario in ["slow-disk", "slow-link"] {
+        bench(&group, &format!("{scenario} --seconds=6 --rate=50")).succeeds();
     }
 }
 

@@ -10,6 +10,7 @@ mod compatibility;
 mod conflicts;
 mod constraints;
 mod extensions;
+mod failing_disks;
 mod failover;
 mod haproxy;
 mod hermitage;

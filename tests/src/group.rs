@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::thread;
 
-use interlock_dev::{DevGroup, MemberId, Plan};
+use interlock_dev::{DevGroup, MemberId, Plan, Rig};
 use interlock_member::{State, Status, admin};
 use parking_lot::{Condvar, Mutex};
 use tempfile::TempDir;
@@ -40,11 +40,23 @@ impl Group {
     /// With settings as for `dev up --set`, such as `replication.log_retention=1MB`.
     #[track_caller]
     pub fn start_with(members: u64, settings: &[&str]) -> Self {
+        Self::found(members, settings, &[])
+    }
+
+    /// As with `dev up --rig`.
+    #[track_caller]
+    pub fn start_rigged(members: u64, rigs: &[Rig]) -> Self {
+        Self::found(members, &[], rigs)
+    }
+
+    #[track_caller]
+    fn found(members: u64, settings: &[&str], rigs: &[Rig]) -> Self {
         let (executable, dir) = (executable().to_owned(), scratch_dir());
         let plan = Plan {
             executable: Some(executable),
             is_temporary: !is_kept_on_failure(),
             settings: settings.iter().map(|text| text.parse().expect("a bad setting")).collect(),
+            rigs: rigs.to_vec(),
             ..Plan::small(dir.path(), members)
         };
         let turn = Turn::wait();

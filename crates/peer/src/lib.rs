@@ -26,8 +26,8 @@ pub use handle::Peer;
 pub use interlock_consensus::{
     COMMAND_BYTES_MAX, Committed, Index, LogBase, Proposal, Repeats, Timing,
 };
-pub use net::Stream;
 pub use net::tls::Tls;
+pub use net::{Stream, caller_in};
 pub use offline::{Recovery, force_recover, found};
 pub use reader::Reader;
 pub use status::{LogFigures, PeerStatus};

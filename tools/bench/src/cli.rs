@@ -109,7 +109,8 @@ fn start_groups(args: &BenchArgs) -> Result<Site> {
         groups.saturating_mul(args.members)
     );
     let dir = std::env::temp_dir().join(format!("interlock-bench-{}", std::process::id()));
-    Site::up(&Plan { groups, settings: args.settings.clone(), ..Plan::new(dir, args.members) })
+    let (settings, rigs) = (args.settings.clone(), args.scenario.rigs());
+    Site::up(&Plan { groups, settings, rigs, ..Plan::new(dir, args.members) })
 }
 
 fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {

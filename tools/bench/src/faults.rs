@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use interlock_dev::{DevGroup, MemberId, map_in_parallel, wait_until};
+use interlock_dev::{DevGroup, Disk, Link, MemberId, map_in_parallel, wait_until};
 use rand::seq::IndexedRandom;
 
 use crate::report::grouped;
@@ -15,6 +15,12 @@ const RETURN_TIME_MAX: Duration = Duration::from_secs(900);
 
 /// The share of the offered rate that a slow member can apply.
 const SLOW_SHARE: f64 = 0.8;
+
+/// What a slow disk adds to each flush: first as an overloaded volume does, then as a dying one.
+const FLUSH_DELAYS_MS: [u32; 2] = [50, 500];
+
+/// What a slow link adds each way, as between two continents.
+const LINK_DELAY_MS: u32 = 50;
 
 /// How long a stuttering member is frozen, and then how long it runs.
 const STUTTER: Duration = Duration::from_millis(100);
@@ -121,6 +127,42 @@ pub fn slow_leader(scene: &Scene) -> Result<()> {
 pub fn slow_majority(scene: &Scene) -> Result<()> {
     let majority = scene.group().members().len() / 2 + 1;
     scene.slow_down(|| Ok(scene.followers()?[..majority].to_vec()))
+}
+
+/// Strikes the leader, which must hand over and is a slow follower from then on.
+pub fn slow_disk(scene: &Scene) -> Result<()> {
+    scene.followers()?;
+    scene.at_sixth(1);
+    let (group, id) = (scene.group(), scene.leader()?);
+    for (flush_delay_ms, until) in FLUSH_DELAYS_MS.into_iter().zip([3, 5]) {
+        scene.stage.begin_phase(format!("member {id} takes {flush_delay_ms} ms to flush"));
+        group.set_disk(id, Disk { flush_delay_ms, failure: None })?;
+        scene.at_sixth(until);
+    }
+    scene.stage.begin_phase("its disk is mended");
+    group.set_disk(id, Disk::default())?;
+    scene.await_return(&[id])
+}
+
+/// Strikes the leader too. The link is first long, and then too narrow for the log.
+pub fn slow_link(scene: &Scene) -> Result<()> {
+    let (group, id, followers) = (scene.group(), scene.leader()?, scene.followers()?.len());
+    let sent_bytes = || anyhow::Ok(group.admin(id)?.status()?.log.sent_bytes);
+    scene.at_sixth(0);
+    let (before, since) = (sent_bytes()?, Instant::now());
+    scene.at_sixth(1);
+    let sent_to_each = sent_bytes()?.saturating_sub(before) as f64 / followers as f64;
+    let cap = ((SLOW_SHARE * sent_to_each / since.elapsed().as_secs_f64()) as u64).max(1);
+
+    scene.stage.begin_phase(format!("member {id} is {LINK_DELAY_MS} ms away"));
+    group.set_link(id, Link { delay_ms: LINK_DELAY_MS, bytes_per_s: None })?;
+    scene.at_sixth(3);
+    scene.stage.begin_phase(format!("its link carries {} kB/s", grouped(cap / 1000)));
+    group.set_link(id, Link { delay_ms: 0, bytes_per_s: Some(cap) })?;
+    scene.at_sixth(5);
+    scene.stage.begin_phase("its link is mended");
+    group.set_link(id, Link::default())?;
+    scene.await_return(&[id])
 }
 
 pub fn stutter(scene: &Scene) -> Result<()> {

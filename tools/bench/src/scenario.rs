@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::ValueEnum;
-use interlock_dev::DevGroup;
+use interlock_dev::{DevGroup, Rig};
 
 use crate::faults;
 use crate::stage::Stage;
@@ -37,6 +37,10 @@ pub enum Scenario {
     SlowLeader,
     /// A majority can apply only 80% of the load
     SlowMajority,
+    /// The leader's disk takes 50 ms to flush, and later 500 ms
+    SlowDisk,
+    /// The leader's link adds 50 ms each way, and later carries only 80% of the log
+    SlowLink,
     /// A follower is frozen half of the time
     Stutter,
     /// One row is incremented by single statements through all members
@@ -90,6 +94,7 @@ impl Scenario {
             Self::Demo => 15,
             Self::Rejoin => 180,
             Self::Wipe | Self::SlowMember | Self::SlowLeader | Self::SlowMajority => 90,
+            Self::SlowDisk | Self::SlowLink => 90,
             Self::Stutter | Self::IdleConnections | Self::ManyGroups => 60,
             _ => 30,
         }
@@ -105,6 +110,14 @@ impl Scenario {
 
     pub fn groups(self) -> u64 {
         if self == Self::ManyGroups { 36 } else { 1 }
+    }
+
+    pub fn rigs(self) -> Vec<Rig> {
+        match self {
+            Self::SlowDisk => vec![Rig::Disks],
+            Self::SlowLink => vec![Rig::Links],
+            _ => Vec::new(),
+        }
     }
 
     pub fn clients(self, members: usize) -> usize {
@@ -224,6 +237,8 @@ impl Scenario {
             Self::SlowMember => faults::slow_member,
             Self::SlowLeader => faults::slow_leader,
             Self::SlowMajority => faults::slow_majority,
+            Self::SlowDisk => faults::slow_disk,
+            Self::SlowLink => faults::slow_link,
             Self::Stutter => faults::stutter,
             Self::Backlog => faults::backlog,
             Self::ManyGroups => faults::at_random,

@@ -7,7 +7,9 @@ use std::time::Instant;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 
-use crate::{DevGroup, MemberId, MemberStatus, Plan, Setting, Site, map_in_parallel};
+use crate::{
+    DevGroup, Disk, Link, MemberId, MemberStatus, Plan, Rig, Setting, Site, map_in_parallel,
+};
 
 /// Groups that are asked for their status at once.
 const STATUS_THREADS: usize = 16;
@@ -60,6 +62,23 @@ enum Verb {
         #[arg(long)]
         apply_rate: u64,
     },
+    /// Make a member's disk slow or failing; without options, sound again
+    Disk {
+        #[command(flatten)]
+        member: Member,
+        #[command(flatten)]
+        disk: Disk,
+    },
+    /// Make a member's link to the others slow; without options, fast again
+    Link {
+        #[command(flatten)]
+        member: Member,
+        #[command(flatten)]
+        link: Link,
+    },
+    /// Carry the bytes between members; "up --rig links" starts this
+    #[command(hide = true)]
+    Relay,
     /// Cut these members from the others, until heal
     Partition {
         #[arg(required = true, value_delimiter = ',', value_parser = member_id)]
@@ -91,6 +110,9 @@ struct Up {
     /// Override a setting, such as clients.loops=4 or postgres.settings.work_mem=8MB
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<Setting>,
+    /// Prepare the members for "dev disk" or "dev link"
+    #[arg(long = "rig", value_delimiter = ',', value_name = "WHAT")]
+    rigs: Vec<Rig>,
 }
 
 #[derive(Args)]
@@ -129,6 +151,9 @@ pub fn run(DevArgs { dir, group: number, verb }: DevArgs) -> Result<()> {
         Verb::Resume(Member { id }) => group()?.resume(id),
         Verb::Wipe(Member { id }) => group()?.wipe(id),
         Verb::Slow { member, apply_rate } => group()?.slow(member.id, apply_rate),
+        Verb::Disk { member, disk } => group()?.set_disk(member.id, disk),
+        Verb::Link { member, link } => group()?.set_link(member.id, link),
+        Verb::Relay => group()?.run_relay(),
         Verb::Partition { ids } => group()?.partition(&ids),
         Verb::Heal => groups()?.iter().try_for_each(DevGroup::heal),
         Verb::Add => print(&group()?.add_member()?.to_string()),
@@ -138,7 +163,7 @@ pub fn run(DevArgs { dir, group: number, verb }: DevArgs) -> Result<()> {
     }
 }
 
-fn up(dir: PathBuf, Up { members, groups, port, small, settings }: Up) -> Result<()> {
+fn up(dir: PathBuf, Up { members, groups, port, small, settings, rigs }: Up) -> Result<()> {
     let start = Instant::now();
     let plan = Plan {
         groups,
@@ -146,6 +171,7 @@ fn up(dir: PathBuf, Up { members, groups, port, small, settings }: Up) -> Result
         is_small: small,
         is_temporary: false,
         settings,
+        rigs,
         ..Plan::new(dir, members)
     };
     let first = DevGroup::up(&plan)?.status_of(MemberId(1))?;

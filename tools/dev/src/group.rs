@@ -13,7 +13,7 @@ use crate::ports::check_free;
 use crate::processes::{Family, Process};
 use crate::site::create_passable_dir;
 use crate::wait::{map_in_parallel, wait_until};
-use crate::{MemberId, Plan, Setting, Site};
+use crate::{MemberId, Plan, Rig, Setting, Site};
 
 pub(crate) const DATABASE: &str = "interlock";
 pub(crate) const OWNER: &str = "app";
@@ -24,9 +24,9 @@ const LOG_LINES_SHOWN: usize = 15;
 
 #[derive(Clone)]
 pub struct DevGroup {
-    site: Site,
+    pub(crate) site: Site,
     number: u64,
-    dir: PathBuf,
+    pub(crate) dir: PathBuf,
 }
 
 /// One element of `interlock dev status --json`. Scripts rely on these names.
@@ -214,6 +214,7 @@ impl DevGroup {
         if self.process(id).is_none() {
             let mut command = Command::new(&self.site.manifest.executable);
             command.args(["run", "--config"]).arg(self.config_path(id)).current_dir("/");
+            command.envs(self.disk_library(id).map(|library| ("LD_PRELOAD", library)));
             Process::start(&mut command, &self.log_path(id), &self.member_dir(id).join("pid"))?;
         }
         Ok(())
@@ -226,6 +227,7 @@ impl DevGroup {
         let mut config = Config { id, data_dir: self.data_dir(id), ..self.config(sponsor)? };
         config.clients.pin_to_cores.clear();
         config.peers.blocked.clear();
+        config.peers.advertise = None;
         let addresses = self.members().into_iter().map(|id| Ok(self.config(id)?.peers.address()));
         config.peers.seeds = addresses.collect::<Result<_>>()?;
         let [clients, peers, http] = self.unused_ports()?;
@@ -275,6 +277,9 @@ impl DevGroup {
     pub(crate) fn enrol(&self, config: &Config) -> Result<()> {
         create_passable_dir(&self.dir)?;
         create_passable_dir(&self.member_dir(config.id))?;
+        if self.site.manifest.rigs.contains(&Rig::Disks) {
+            self.rig_disk(config.id)?;
+        }
         let token_file = self.member_dir(config.id).join("admin.token");
         secret::write(&token_file, &secret::draw())?;
         let mut config = config.clone();
@@ -284,6 +289,7 @@ impl DevGroup {
 
     pub(crate) fn remove(&self) -> Result<()> {
         self.members_ever().into_iter().try_for_each(|id| self.family(id).kill())?;
+        self.stop_relay()?;
         if self.dir.exists() {
             let removed = fs::remove_dir_all(&self.dir);
             removed.with_context(|| format!("could not remove \"{}\"", self.dir.display()))?;

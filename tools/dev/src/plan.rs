@@ -6,6 +6,8 @@ use std::str::FromStr;
 use anyhow::{Context, Result, anyhow};
 use interlock_member::Config;
 
+use crate::Rig;
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub dir: PathBuf,
@@ -19,6 +21,7 @@ pub struct Plan {
     /// Take everything down when this process ends, however it ends.
     pub is_temporary: bool,
     pub settings: Vec<Setting>,
+    pub rigs: Vec<Rig>,
     /// The `interlock` executable. None means the one that is running.
     pub executable: Option<PathBuf>,
 }
@@ -34,6 +37,7 @@ impl Plan {
             is_small: false,
             is_temporary: true,
             settings: Vec::new(),
+            rigs: Vec::new(),
             executable: None,
         }
     }

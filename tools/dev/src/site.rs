@@ -18,7 +18,7 @@ use crate::ports::{Reservation, check_free};
 use crate::processes::spawn_detached;
 use crate::share::{Machine, Share};
 use crate::wait::map_in_parallel;
-use crate::{MemberId, Plan};
+use crate::{MemberId, Plan, Rig};
 
 const MANIFEST: &str = "interlock-dev.json";
 
@@ -44,6 +44,7 @@ pub(crate) struct Manifest {
     pub executable: PathBuf,
     pub owner_password: String,
     pub superuser_password: String,
+    pub rigs: Vec<Rig>,
     groups: u64,
 }
 
@@ -56,7 +57,8 @@ impl Site {
             "a group has 1 to {MEMBERS_MAX} members"
         );
         ensure!(plan.groups >= 1, "there must be at least one group");
-        let count = plan.members.saturating_mul(plan.groups).saturating_mul(3);
+        let ports_each = 3 + u64::from(plan.rigs.contains(&Rig::Links));
+        let count = plan.members.saturating_mul(plan.groups).saturating_mul(ports_each);
         let (first_port, reservation) = choose_ports(plan.port, count)?;
         let site = Self::create(plan, reservation)?;
         let started = site.found_and_start(plan, first_port);
@@ -122,6 +124,7 @@ impl Site {
             executable: plan.executable.clone().map_or_else(std::env::current_exe, Ok)?,
             owner_password: secret::draw(),
             superuser_password: secret::draw(),
+            rigs: plan.rigs.clone(),
             groups: plan.groups,
         };
         secret::write(&dir.join(MANIFEST), &serde_json::to_string_pretty(&manifest)?)?;
@@ -142,7 +145,13 @@ impl Site {
         let started = map_in_parallel(&groups, cores(), |group| {
             let configs = configure(group, plan, &machine, first_port)?;
             configs.iter().try_for_each(|config| group.enrol(config))?;
-            interlock_member::found(&configs, &founding)?;
+            if plan.rigs.contains(&Rig::Links) {
+                group.start_relay()?;
+            }
+            match plan.is_small && plan.is_temporary {
+                true => interlock_member::found_disposable(&configs, &founding)?,
+                false => interlock_member::found(&configs, &founding)?,
+            }
             group.members().into_iter().try_for_each(|id| group.start(id))
         });
         started.into_iter().collect::<Result<()>>()?;
@@ -163,10 +172,14 @@ fn configure(
     for id in (1..=plan.members).map(MemberId) {
         let index = ((group.number() - 1) * plan.members + id.0 - 1) as usize;
         let mut config = Config::new(id, &identity, DATABASE, group.data_dir(id));
+        let port = |kind: usize| first_port + (kind * total + index) as u16;
         let listeners =
             [&mut config.clients.listen, &mut config.peers.listen, &mut config.http.listen];
         for (kind, address) in listeners.into_iter().enumerate() {
-            address.set_port(first_port + (kind * total + index) as u16);
+            address.set_port(port(kind));
+        }
+        if plan.rigs.contains(&Rig::Links) {
+            config.peers.advertise = Some(format!("{}:{}", config.peers.listen.ip(), port(3)));
         }
         let share = if plan.is_small { Share::small() } else { Share::of(machine, index, total) };
         share.apply_to(&mut config);

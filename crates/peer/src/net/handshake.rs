@@ -119,6 +119,12 @@ pub async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> 
     codec::decode(&body).map_err(|error| invalid(error.to_string()))
 }
 
+/// Who is calling, given the first bytes of a connection without TLS.
+pub fn caller_in(bytes: &[u8]) -> Option<MemberId> {
+    let body = bytes.strip_prefix(MAGIC)?.get(2 * size_of::<u32>()..)?;
+    Some(codec::decode::<Hello>(body).ok()?.from)
+}
+
 impl Network {
     pub(super) async fn dial_member(
         &self,

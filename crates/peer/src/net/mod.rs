@@ -22,6 +22,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
 use self::frame::Outgoing;
+pub use self::handshake::caller_in;
 use self::handshake::{DialError, Purpose, Refusal};
 use self::link::{DUPLICATE_WAIT_MAX, Link, REDIAL_WAIT_MAX};
 use crate::driver::Event;

@@ -1,0 +1,68 @@
+//! Promise 1, when a real member's write or flush of the log ends in an I/O error.
+
+use interlock_dev::{Disk, DiskFailure, Rig};
+use interlock_tests::{Group, Load, MemberId, State, wait_until};
+
+fn set_failure(group: &Group, id: u64, failure: Option<DiskFailure>) {
+    group.dev().set_disk(MemberId(id), Disk { failure, ..Disk::default() }).unwrap();
+}
+
+fn wait_for_stop(group: &Group, id: u64) {
+    wait_until(&format!("member {id} has stopped, and blames its disk"), || {
+        let status = group.status(id);
+        status.state == State::Stopped
+            && status.reason.is_some_and(|reason| reason.contains("Input/output error"))
+    });
+}
+
+/// With the third member cut off, a commit needs the failing disk.
+fn nothing_is_acknowledged_on_its_word(group: &Group, failing: u64, failure: DiskFailure) {
+    let leader = group.leader();
+    let absent = group.others(&[leader, failing])[0];
+    let sound = group.others(&[absent, failing])[0];
+    let session = group.session(sound);
+    group.partition(&[absent]);
+    session.run("INSERT INTO sale VALUES (true)");
+
+    set_failure(group, failing, Some(failure));
+    let error = session.try_run("INSERT INTO sale VALUES (false)").expect_err("acknowledged");
+    assert!(["08007", "25006"].contains(&&*error.code), "{error:?}");
+    wait_for_stop(group, failing);
+
+    group.heal();
+    set_failure(group, failing, None);
+    group.assert_identical();
+}
+
+fn the_others_go_on_and_it_comes_back(group: &Group, failing: u64, failure: DiskFailure) {
+    let load = Load::start(group);
+    load.wait_for_commits_on(&group.members(), 10);
+    set_failure(group, failing, Some(failure));
+    wait_for_stop(group, failing);
+    load.wait_for_commits_on(&group.others(&[failing]), 10);
+    assert_eq!(group.try_session(failing).err().expect("it let a client in").code, "57P03");
+
+    set_failure(group, failing, None);
+    load.wait_for_commits_on(&[failing], 10);
+    load.finish(group);
+}
+
+fn the_log_fails(failure: DiskFailure) {
+    let group = Group::start_rigged(3, &[Rig::Disks]);
+    group.run("CREATE TABLE sale (is_acknowledged bool)");
+    for role in [Group::follower, Group::leader] {
+        nothing_is_acknowledged_on_its_word(&group, role(&group), failure);
+        the_others_go_on_and_it_comes_back(&group, role(&group), failure);
+    }
+    assert_eq!(group.run("SELECT count(*) FROM sale WHERE is_acknowledged"), ["2"]);
+}
+
+#[test]
+fn a_member_whose_flush_fails_stops_and_comes_back_right() {
+    the_log_fails(DiskFailure::Flushes);
+}
+
+#[test]
+fn a_member_whose_write_fails_stops_and_comes_back_right() {
+    the_log_fails(DiskFailure::Writes);
+}

@@ -1,0 +1,77 @@
+// Preloaded into a member and its PostgreSQL, this makes their disk slow, or makes it fail under
+// the group's log. It is steered by the file "disk" beside it, which disk.rs writes.
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { FLUSHES_FAIL = 1, WRITES_FAIL = 2 };
+
+static const volatile struct { uint32_t flush_delay_ms, failure; } *disk;
+static char log_dir[PATH_MAX];
+
+// As in Linux, a write that never reached the device is reported by the next flush, and only once.
+static _Thread_local bool has_lost_a_write;
+
+__attribute__((constructor)) static void attach(void) {
+    Dl_info self;
+    char path[PATH_MAX];
+    if (!dladdr(log_dir, &self)) abort();
+    int dir_length = strrchr(self.dli_fname, '/') - self.dli_fname;
+    snprintf(log_dir, sizeof log_dir, "%.*s/data/log/", dir_length, self.dli_fname);
+    snprintf(path, sizeof path, "%.*s/disk", dir_length, self.dli_fname);
+    int file = open(path, O_RDONLY);
+    disk = mmap(NULL, sizeof *disk, PROT_READ, MAP_SHARED, file, 0);
+    if (disk == MAP_FAILED) abort();
+    close(file);
+}
+
+static bool suffers(uint32_t failure, int file) {
+    if (disk->failure != failure) return false;
+    char link[32], path[PATH_MAX] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, log_dir, strlen(log_dir));
+}
+
+static int fail(void) {
+    errno = EIO;
+    return -1;
+}
+
+static int flush(long call, int file) {
+    if (has_lost_a_write || suffers(FLUSHES_FAIL, file)) {
+        has_lost_a_write = false;
+        return fail();
+    }
+    uint32_t ms = disk->flush_delay_ms;
+    struct timespec left = {ms / 1000, ms % 1000 * 1000000L};
+    while (ms && nanosleep(&left, &left)) {}
+    return syscall(call, file);
+}
+
+int fsync(int file) { return flush(SYS_fsync, file); }
+
+int fdatasync(int file) { return flush(SYS_fdatasync, file); }
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    if (suffers(WRITES_FAIL, file)) {
+        syscall(SYS_pwrite64, file, bytes, count / 2, offset);
+        return fail();
+    }
+    if (suffers(FLUSHES_FAIL, file)) {
+        has_lost_a_write = true;
+        return count;
+    }
+    return syscall(SYS_pwrite64, file, bytes, count, offset);
+}

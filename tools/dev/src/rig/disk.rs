@@ -1,0 +1,59 @@
+//! Steers `disk.c`.
+
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum};
+
+use crate::{DevGroup, MemberId};
+
+const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/disk.so"));
+
+/// How a member's disk behaves. The default is a sound one.
+#[derive(Args, Clone, Copy, Debug, Default)]
+pub struct Disk {
+    /// Added to every flush by the member or its PostgreSQL
+    #[arg(long, default_value_t = 0)]
+    pub flush_delay_ms: u32,
+    /// What ends in an I/O error, on the group's log
+    #[arg(long = "fail")]
+    pub failure: Option<DiskFailure>,
+}
+
+/// Numbered as in `disk.c`.
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum DiskFailure {
+    /// A write seems to succeed and is lost, which only the flush reveals
+    Flushes = 1,
+    /// A write stops halfway
+    Writes = 2,
+}
+
+impl DevGroup {
+    /// Holds until the next call, also across restarts.
+    pub fn set_disk(&self, id: MemberId, disk: Disk) -> Result<()> {
+        self.config(id)?;
+        ensure!(self.disk_library(id).is_some(), "this needs a group started with \"--rig disks\"");
+        let words = [disk.flush_delay_ms, disk.failure.map_or(0, |failure| failure as u32)];
+        // In place, because running processes have it mapped.
+        let mut file = File::options().write(true).open(self.member_dir(id).join("disk"))?;
+        Ok(file.write_all(words.map(u32::to_ne_bytes).as_flattened())?)
+    }
+
+    pub(crate) fn rig_disk(&self, id: MemberId) -> Result<()> {
+        for (name, content) in [("disk.so", LIBRARY), ("disk", &[0; 8])] {
+            let path = self.member_dir(id).join(name);
+            fs::write(&path, content)?;
+            // For PostgreSQL's user.
+            fs::set_permissions(path, Permissions::from_mode(0o644))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn disk_library(&self, id: MemberId) -> Option<PathBuf> {
+        Some(self.member_dir(id).join("disk.so")).filter(|path| path.exists())
+    }
+}
