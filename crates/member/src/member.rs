@@ -225,7 +225,9 @@ impl Parts {
             (Some((_, reason)), _) => reason,
             (None, State::Recovering) if group.has_quorum => "replaying the log",
             (None, State::Recovering | State::Minority) => "not in touch with a majority",
-            (None, State::Lagging) => "applying more slowly than the group commits",
+            (None, State::Lagging) => {
+                "slower than the majority, in applying or by its disk or link"
+            }
             _ => return None,
         };
         Some(match &group.waiting_for {

@@ -97,6 +97,9 @@ pub async fn watch_reach(shared: Arc<Shared>) -> Result<(), Failure> {
         tokio::select! {
             Some((from, bytes)) = probes.recv() => {
                 let Ok(probe) = codec::decode(&bytes) else { continue };
+                if matches!(probe, Probe::YouAreFar) {
+                    shared.monitor.lock().hear_far(shared.now());
+                }
                 let replies = reach.hear(shared.now(), &status.borrow().voters, from, probe);
                 replies.into_iter().for_each(|(to, probe)| send(to, probe));
             }
@@ -107,6 +110,9 @@ pub async fn watch_reach(shared: Arc<Shared>) -> Result<(), Failure> {
                 }
                 let (ping, successor) = reach.lead(shared.now(), &status.borrow().voters);
                 send(None, ping);
+                for member in reach.far(shared.now(), &status.borrow().voters) {
+                    send(Some(member), Probe::YouAreFar);
+                }
                 if let Some(successor) = successor {
                     tracing::info!("handing over: member {successor} reaches a majority sooner");
                     hand_over(&shared, Some(successor));

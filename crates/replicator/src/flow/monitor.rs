@@ -36,6 +36,9 @@ const LARGE_ENTRY_FACTOR: u32 = 10;
 const STRAINED_LAG: Duration = Duration::from_millis(50);
 const STRAINED_TICK: Duration = Duration::from_millis(15);
 
+/// So does the time after the leader has said that this member is far, which it repeats sooner.
+const STRAINED_WHEN_FAR: Duration = Duration::from_millis(500);
+
 /// The strained share of about this long decides: over the upper mark a member lags, if a
 /// majority is under the lower.
 const STRAIN_MEMORY: Duration = Duration::from_secs(3);
@@ -114,6 +117,7 @@ pub struct Monitor {
     rate_sample: (Position, Duration),
     busy: bool,
     strain: f64,
+    far_until: Duration,
     /// When this member last started, froze or was cut off. It may have missed anything until a
     /// barrier that began after then has passed.
     out_of_touch_at: Duration,
@@ -136,6 +140,7 @@ impl Monitor {
             rate_sample: (Position::default(), Duration::ZERO),
             busy: false,
             strain: 0.0,
+            far_until: Duration::ZERO,
             out_of_touch_at: Duration::ZERO,
             confirmed: false,
             keeping_up_since: None,
@@ -145,6 +150,10 @@ impl Monitor {
 
     pub fn hear(&mut self, now: Duration, member: MemberId, gossip: Gossip) {
         self.others.insert(member, (now, gossip));
+    }
+
+    pub fn hear_far(&mut self, now: Duration) {
+        self.far_until = now + STRAINED_WHEN_FAR;
     }
 
     /// A barrier that began at `began` has passed.
@@ -169,7 +178,9 @@ impl Monitor {
         self.behind_front.follow(seen_at, front, seen.applied);
         self.behind_majority.follow(seen_at, self.majority(), seen.applied);
 
-        let strained = late > STRAINED_TICK || self.behind_majority.age(now) >= STRAINED_LAG;
+        let strained = late > STRAINED_TICK
+            || self.behind_majority.age(now) >= STRAINED_LAG
+            || now < self.far_until;
         let weight = (now - then).min(QUIET_TICK).div_duration_f64(STRAIN_MEMORY);
         self.strain += weight * (f64::from(self.busy && strained) - self.strain);
         // Working off a backlog says nothing of how the member will do once that is gone.

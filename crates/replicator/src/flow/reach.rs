@@ -3,6 +3,9 @@
 //! A member's reach is its round trip to a majority. A working leader keeps measuring its own, and
 //! only while that is long has the others measure theirs. It hands over if most of them are much
 //! better placed, so a group that is slow everywhere keeps its leader.
+//!
+//! A follower behind a slow link cannot tell either: it hears of the others' progress as late as it
+//! hears of the commits. So the leader tells it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,10 +19,14 @@ pub const PING_PERIOD: Duration = Duration::from_millis(200);
 /// A shorter reach is not worth a change of leader.
 const REACH_TOLERATED: Duration = Duration::from_millis(20);
 
+/// Each commit through a follower takes a round trip to the leader. This one is too long, if it is
+/// also `ADVANTAGE_MIN` times the leader's reach.
+const FAR_ROUND_TRIP: Duration = Duration::from_millis(50);
+
 /// Another member is better placed if its reach is this many times shorter.
 const ADVANTAGE_MIN: u32 = 4;
 
-/// Pings in a row that must find a majority better placed. One stall spoils fewer.
+/// Pings in a row that must find a majority better placed, or a follower far. One stall spoils fewer.
 const STRIKES_MAX: u32 = 4;
 
 /// An older answer says nothing of the network as it is now.
@@ -30,6 +37,7 @@ const ANSWER_AGE_MAX: Duration = Duration::from_secs(1);
 pub enum Probe {
     Ping { sent_at: Duration, is_survey: bool },
     Pong { sent_at: Duration, reach: Option<Duration> },
+    YouAreFar,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +51,7 @@ struct Answer {
 pub struct Reach {
     answers: BTreeMap<MemberId, Answer>,
     strikes: u32,
+    far_strikes: BTreeMap<MemberId, u32>,
 }
 
 impl Reach {
@@ -65,6 +74,7 @@ impl Reach {
                 self.answers.insert(from, Answer { heard_at: now, round_trip, reach });
                 Vec::new()
             }
+            Probe::YouAreFar => Vec::new(),
         }
     }
 
@@ -82,6 +92,17 @@ impl Reach {
             successor = better.iter().min().map(|&(_, member)| member);
         }
         (Probe::Ping { sent_at: now, is_survey: long.is_some() }, successor)
+    }
+
+    /// For the leader, once a period: the followers to tell that they are far.
+    pub fn far(&mut self, now: Duration, voters: &[MemberId]) -> Vec<MemberId> {
+        let limit = self.own(now, voters).map(|own| FAR_ROUND_TRIP.max(own * ADVANTAGE_MIN));
+        self.far_strikes = (self.recent(now, voters))
+            .filter(|(_, answer)| limit.is_some_and(|limit| answer.round_trip > limit))
+            .map(|(member, _)| (member, self.far_strikes.get(&member).map_or(1, |it| it + 1)))
+            .collect();
+        let lasting = self.far_strikes.iter().filter(|(_, strikes)| **strikes >= STRIKES_MAX);
+        lasting.map(|(&member, _)| member).collect()
     }
 
     fn own(&self, now: Duration, voters: &[MemberId]) -> Option<Duration> {
@@ -154,6 +175,30 @@ mod tests {
     fn a_leader_stays_if_no_other_would_do_better() {
         assert_eq!(hand_over(|_, _, _| 60), None);
         assert_eq!(hand_over(|_, from, _| if from >= 4 { 100 } else { 1 }), None);
+    }
+
+    /// Whom member 1 finds far after these pings, given their round trips to members 2 to 5.
+    fn far_after(round_trips_ms: &[[u64; 4]]) -> Vec<u64> {
+        let (voters, mut reach, mut far) =
+            ([1, 2, 3, 4, 5].map(MemberId), Reach::default(), vec![]);
+        for (ping, round_trips_ms) in (10..).zip(round_trips_ms) {
+            let now = PING_PERIOD * ping;
+            for (&from, &ms) in voters[1..].iter().zip(round_trips_ms) {
+                let sent_at = now - Duration::from_millis(ms);
+                reach.hear(now, &voters, from, Probe::Pong { sent_at, reach: None });
+            }
+            far = reach.far(now, &voters);
+        }
+        far.iter().map(|member| member.0).collect()
+    }
+
+    #[test]
+    fn a_follower_is_far_only_if_it_stays_so_and_the_majority_is_near() {
+        let (near, one_far) = ([1; 4], [1, 1, 100, 1]);
+        assert_eq!(far_after(&[one_far; 4]), [4]);
+        assert_eq!(far_after(&[one_far, one_far, near, one_far, one_far, one_far]), [0; 0]);
+        assert_eq!(far_after(&[[1, 1, 40, 40]; 9]), [0; 0]);
+        assert_eq!(far_after(&[[1, 100, 100, 150]; 9]), [0; 0]);
     }
 
     #[test]

@@ -221,3 +221,15 @@ fn a_member_that_was_frozen_is_not_fresh_until_it_has_asked() {
     assert_eq!(group.members[0].monitor.fresh_until(), Duration::ZERO);
     assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
 }
+
+#[test]
+fn a_member_that_is_told_it_is_far_steps_aside_once_and_comes_back() {
+    let mut group = Group::warm();
+    for _ in 0..100 {
+        group.members[0].monitor.hear_far(Duration::from_millis(group.ms));
+        assert_eq!(group.run(200), [1000, 1000]);
+    }
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
+    group.run(10_000);
+    assert_eq!(group.changes(), only_first(&[Standing::Online]));
+}
