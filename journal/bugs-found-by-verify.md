@@ -50,11 +50,40 @@ each with one 25 s run on 3 members and a random seed.
 
 Chance did not bring together a majority that had forgotten a commit, so that became a fault of its own,
 `amnesia`. With it, the same bug gave 270 lost commits and 88 lost updates. It also failed three of the
-four tests then in `old_disks.rs`; `an_old_disk_meets_a_deposed_leader_first` passed, and we do not know why.
+four tests then in `old_disks.rs`; `an_old_disk_meets_a_deposed_leader_first` passed.
 
-The other two misses stand. Our guesses, not checked: on one machine a deposed leader steps down by its
-own clock before its successor commits, and a repeated write set loses to its first copy. Both are left
-to the tests of the consensus core.
+### The test that passed without the rule
+
+We could not make it pass again. With every member trusted from its start, or with suspects counted in
+every quorum, it ran 18 times: 14 failed with lost commits, and 4 hung until we ended them.
+
+What does make it blind is news of the successor. If the frozen leader is not cut off, it reads what
+waits in its sockets as it wakes. With the rule off, it then applied at most 8 positions during the
+standstill, in 6 runs of 6, against over 500 in each of 3 runs when it was cut off. Presumably another
+guard holds it: a member that has heard of a commit beyond its log does not stand. The test was first
+written without that cut, and even now the news can slip through, if the forgetful member was the
+successor and the cut is lifted before the sockets are drained. We cannot tell which happened that day.
+
+A standstill alone does not show what caused it. In
+`only_suspicion_keeps_a_deposed_leader_from_committing_with_an_old_disk` the forgetful member never
+led, and both members must name the rule as what they wait for. It failed in 6 runs of 6 without the
+rule, three of each kind, and passed with it.
+
+### The other two misses
+
+- **Reads without a quorum.** A leader that is cut off resigns about when its successor is elected, and
+  one that is only frozen learns of it on waking. It takes both faults, and a read that is already
+  waiting. So there is the fault `oust`, and a client that reads a member once the others commit without it.
+- **Repeats.** A repeated write set loses to its first copy, and every transaction wrote a cell. Now
+  some only insert a row without a key, and the fault `lost-answers` deafens a follower until it resends.
+
+| Planted again, on 3 members | `--faults oust,lost-answers --seconds 15` | The test of both in `verify.rs` |
+|---|---|---|
+| The leader confirms reads without asking a quorum | 3 stale reads | 2 stale reads |
+| A repeated proposal is not dropped | 2 applied twice | 2 applied twice |
+| Nothing | Passed | Passed |
+
+One run each. Both faults are in the default deck.
 
 ## The runs so far
 

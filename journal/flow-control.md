@@ -50,3 +50,25 @@ forgotten while a member recovers or is past the staleness bound, and
 its lateness is averaged over 3 s and must fall from nearly all of the time to a tenth. A shorter
 memory would bring it back sooner, and would also let a passing hiccup send a member's clients away.
 We left it. The runs are in [docs/scenarios.md](../docs/scenarios.md).
+
+## A slow disk and a slow link
+
+`bench slow-disk` and `slow-link` strike the leader, so they show the hand-over and then a slow follower.
+
+**A bug.** A follower 50 ms away stayed online, and held the group's p99 at 136 to 180 ms. It hears the
+others' gossip as late as it hears of the commits, so it never saw itself behind. Comparing clocks was
+rejected on paper, since nothing else trusts them. The leader already times a ping to each follower,
+and now tells one that is far, which counts that as lateness. The price: a member placed on another
+continent on purpose serves only local reads while the group is busy.
+
+After the fix, 4,000 sales/s on five members for 48 s, in a debug build, the two runs side by side on
+an otherwise quiet machine. All sales committed, and neither member flapped.
+
+| Fault | Handed over after | Stepped aside after | p99 |
+|---|---|---|---|
+| Flushes take 50 ms | 1 s | 2 s | 14 ms |
+| Then 500 ms | | | 7 ms |
+| 50 ms each way | 2 s | 4 s | 1.2 s until the hand-over, 170 ms until it stepped aside, then 7 ms |
+| Then 80% of the log's bytes | | | 8 ms |
+
+Each was online 0.4 s after the mending.

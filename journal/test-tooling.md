@@ -21,6 +21,22 @@ Packet filters need root. Instead the members are told whom to ignore, at both e
 and the same list goes into their settings files, so that a restart does not leak a single message.
 The cost is that TCP itself never sees a partition.
 
+## Slow and failing disks, and slow links
+
+These must happen underneath the code that is tested, and without root. Device mapper and `tc` need
+root, and so does attaching `strace` where Yama is on. A switch in the log store would cost the hot path
+and test only itself. All were rejected on paper.
+
+- **Disks.** A preloaded library stands between the member and three system calls. While flushes fail
+  it also discards the writes, as Linux does, so a member that carried on would really lack the entry.
+  The member now passes `LD_PRELOAD` on, so that a slow disk is slow for PostgreSQL too.
+- **Links.** Members advertise the ports of a relay, which delays or meters the bytes. It learns who
+  is calling from the hello. It loses no packets.
+
+`failing_disks.rs` fails a follower's log and a leader's, both when a commit needs that disk and under
+load. It found no bug. With the error of the flush, or of the write, ignored in the log store, it
+failed because the commit was acknowledged.
+
 ## Leaving nothing behind
 
 Members are detached, because `dev up` must return. A destructor cleans up after a test that panics,
