@@ -2,9 +2,10 @@
 
 use std::process::Command;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use interlock_dev::Rig;
-use interlock_tests::{Group, Output, eventually, executable, run};
+use interlock_tests::{Group, Output, eventually, executable, interlock, run, wait_until};
 use serde_json::Value;
 
 fn bench(group: &Group, arguments: &str) -> Output {
@@ -36,8 +37,24 @@ fn every_kind_of_transaction_passes_the_audit() {
 }
 
 #[test]
-fn sales_pass_the_audit_beside_a_slow_disk_and_a_slow_link() {
+fn a_slow_disk_and_a_slow_link_delay_commits_and_sales_beside_them_pass_the_audit() {
     let group = Group::start_rigged(3, &[Rig::Disks, Rig::Links]);
+    let dev = |words: &[&str]| {
+        interlock(&[&["dev", "--dir", group.dir().to_str().unwrap()], words].concat()).succeeds()
+    };
+    group.run("CREATE TABLE sale (id int)");
+    let session = group.session(2);
+    for (verb, delay) in [("disk", "--flush-delay-ms=200"), ("link", "--delay-ms=100")] {
+        dev(&[verb, "2", delay]);
+        // Twice in a row, so that a hiccup of the machine cannot pass for the fault.
+        let is_slow = || {
+            let began = Instant::now();
+            session.try_run("INSERT INTO sale VALUES (1)").is_ok()
+                && began.elapsed() >= Duration::from_millis(200)
+        };
+        wait_until(&format!("the {verb} delays commits"), || is_slow() && is_slow());
+        dev(&[verb, "2"]);
+    }
     for scenario in ["slow-disk", "slow-link"] {
         bench(&group, &format!("{scenario} --seconds=6 --rate=50")).succeeds();
     }

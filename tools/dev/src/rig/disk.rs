@@ -14,6 +14,7 @@ const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/disk.so"));
 
 /// How a member's disk behaves. The default is a sound one.
 #[derive(Args, Clone, Copy, Debug, Default)]
+#[group(skip)]
 pub struct Disk {
     /// Added to every flush by the member or its PostgreSQL
     #[arg(long, default_value_t = 0)]

@@ -14,6 +14,7 @@ use crate::{DevGroup, MemberId};
 
 /// What lies between a member and all the others. The default is nothing.
 #[derive(Args, Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[group(skip)]
 pub struct Link {
     /// Added each way
     #[arg(long, default_value_t = 0)]
