@@ -120,12 +120,23 @@ average of 60 to 110, which inflates them all.
   harness allowed a test for every four cores, so eight cores were hardly faster than two. Now it is
   one more than there are cores, and at most twelve. They took 207 s here before, and 127 s after.
 - **Founding** three members takes over 2 s of CPU, which is most of a typical test: `initdb`, and
-  creating and flushing three thousand files. One `initdb` for all would save about a tenth of the
-  total, and was left undone. Data in memory was rejected on paper: it changes the timing of every flush.
+  creating and flushing three thousand files. Data in memory was rejected on paper: it changes the timing of every flush.
 
 On two cores the tests of groups cannot take less than half their CPU time, which is nine minutes by
 these figures. So **a first run there, with its compiling, misses the 15 minutes**.
 Measured afterwards on two of those busy cores: 9 min 20 s with everything compiled, and 7 min 25 s to compile.
+
+Two cuts since, both measured as CPU time on a busy machine, in single runs:
+
+- **Founding.** Small temporary groups share one `initdb` for each process, and their first copy is not
+  flushed; no test cuts the power under the page cache. Six short tests fell from 16.5 s to 12.2 s. Tests
+  that use `interlock init` found their groups as an operator does.
+- **Five dependencies** that no test waits for are not optimized: 63 s less, of 753 for the build.
+  `protobuf` and our own tests would have saved 42 s more, but run while a fault test does, and so stay.
+  Turning off incremental compilation saved nothing that we could measure.
+
+By arithmetic that is two minutes on two cores, less the tests added since. **It has not been timed
+there, and leaves no margin.** What remains is spread thin: PostgreSQL, the kernel, and creating files.
 
 In eight parts, each on two of those busy cores, they took 750 s in all, and one failed. That test
 truncates a table behind a member's back, and the member had rightly cancelled the statement for
