@@ -23,6 +23,8 @@ const THREADS: usize = 2;
 pub fn run(config: Config) -> Result<()> {
     config.validate()?;
     abort_on_panic();
+    #[cfg(target_env = "gnu")]
+    give_back_large_blocks();
     // Each client is a descriptor, and the usual soft limit is 1024.
     if let Ok((_, most)) = getrlimit(Resource::RLIMIT_NOFILE) {
         let _ = setrlimit(Resource::RLIMIT_NOFILE, most, most);
@@ -33,6 +35,19 @@ pub fn run(config: Config) -> Result<()> {
     let ended = runtime.block_on(run_until_signalled(config));
     runtime.shutdown_background();
     ended
+}
+
+/// Once glibc has seen a large block freed, it carves the next ones out of its heaps, which it
+/// rarely shrinks. Every checkpoint then leaves a hole, and the process grows to twice what it
+/// uses. Fixed thresholds turn that off.
+#[cfg(target_env = "gnu")]
+fn give_back_large_blocks() {
+    const LARGE_BYTES: libc::c_int = 1 << 20;
+    // SAFETY: these take no pointers, and no other thread is allocating yet.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, LARGE_BYTES);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * LARGE_BYTES);
+    }
 }
 
 async fn run_until_signalled(config: Config) -> Result<()> {
