@@ -2,6 +2,7 @@
 
 use interlock_tests::requests::*;
 use interlock_tests::{Group, Raw, wait_until};
+use interlock_wire::startup::Startup;
 
 fn group_with_backends(count: usize) -> Group {
     let group =
@@ -72,6 +73,47 @@ fn a_crowd_is_shed_before_it_runs_and_a_few_hundred_wait() {
     let done = count("C:INSERT 0 1, Z:I");
     assert_eq!((count("E:53000, Z:I"), done + count("E:57014, Z:I")), (40, SPARED));
     assert_eq!(group.session(1).number("SELECT count(*) FROM t"), done as i64);
+}
+
+/// How many of forty logins that begin together are refused before they are asked for a password.
+fn logins_refused(group: &Group) -> usize {
+    let (url, mut packet) = (group.url(1), Vec::new());
+    Startup::new(&[("user", "app")]).put(&mut packet);
+    let mut callers: Vec<_> = (0..40).map(|_| Raw::dial(&url)).collect();
+    callers.iter_mut().for_each(|it| it.write(&packet));
+    let replies: Vec<_> = callers.iter_mut().map(Raw::reply).collect();
+    assert!(replies.iter().all(|it| it == "R" || it == "E:53000"), "{replies:?}");
+    assert!(replies.iter().any(|it| it == "R"), "an operator could not get in");
+    replies.iter().filter(|it| *it == "E:53000").count()
+}
+
+fn has_answer(client: &Raw) -> bool {
+    client.socket().set_nonblocking(true).expect("a socket");
+    client.socket().peek(&mut [0]).is_ok()
+}
+
+#[test]
+fn logins_are_slowed_only_while_shed_clients_hang_up() {
+    let group = group_with_backends(2);
+    let (mut crowd, mut latecomers) = (clients(&group, 520), clients(&group, 40));
+    let sleep = [query("SELECT pg_sleep(1000)")];
+    crowd.iter_mut().for_each(|it| it.send(&sleep));
+    wait_until("some are shed", || group.status(1).gateway.aborts.values().sum::<u64>() > 0);
+    assert_eq!(logins_refused(&group), 0);
+
+    // Each latecomer pushes somebody out of the queue, who hangs up on hearing it.
+    wait_until("logins are refused", || {
+        crowd.retain(|it| !has_answer(it));
+        crowd.extend(latecomers.pop().map(|mut latecomer| {
+            latecomer.send(&sleep);
+            latecomer
+        }));
+        logins_refused(&group) > 0
+    });
+
+    drop(crowd);
+    wait_until("none are refused", || logins_refused(&group) == 0);
+    assert_eq!(group.session(1).value("SELECT 1"), "1");
 }
 
 #[test]

@@ -5,10 +5,12 @@
 //! statement takes no room, so the pool grows past those, up to its limit. At the limit, those
 //! that stall others are evicted. Times are read from any one monotonic clock.
 //!
-//! A short queue is served in order and never shed. Past that length the oldest are shed, and the
-//! newest are served, so that what gets through an overload does so without waiting.
+//! A short queue is served in order and never shed. In an overload the clients that were there
+//! before it keep that service. Of the others the oldest are shed and the newest are served, so
+//! that what gets through does so without waiting.
 
 mod door;
+mod load;
 mod shedding;
 
 use std::collections::BTreeMap;
@@ -18,6 +20,7 @@ use slab::Slab;
 
 use self::door::Door;
 pub use self::door::Entry;
+use self::load::Load;
 pub use self::shedding::HEAD_COUNT_PERIOD;
 use self::shedding::Shedding;
 use crate::PoolStats;
@@ -43,6 +46,10 @@ const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 /// A backend unused for this long is closed, unless it is the last.
 const IDLE_MAX: Duration = Duration::from_secs(30);
+
+/// In an overload, ordinary transactions get a turn after being passed over this many times, so
+/// that regulars cannot shut them out.
+const PASSED_OVER_MAX: usize = 7;
 
 /// Backends with equal keys are interchangeable.
 pub type RoleKey = u64;
@@ -80,6 +87,8 @@ pub enum Purpose {
     Login,
     /// The whole group waits for a transaction that has the turn at a hot row.
     Turn,
+    /// A transaction that goes ahead of others in an overload. See [`Shedding::is_regular`].
+    Regular,
     Transaction,
 }
 
@@ -134,8 +143,10 @@ pub struct Pool<B, C> {
     leases: Slab<Lease<C>>,
     queue: BTreeMap<Ticket, Waiter<C>>,
     next_ticket: u64,
-    /// How many leases are running, connecting and pinned.
-    running: usize,
+    regulars_queued: usize,
+    passed_over: usize,
+    load: Load,
+    /// How many leases are connecting and pinned.
     connecting: usize,
     pinned: usize,
     committing: usize,
@@ -152,7 +163,9 @@ impl<B, C: Clone> Pool<B, C> {
             leases: Slab::new(),
             queue: BTreeMap::new(),
             next_ticket: 0,
-            running: 0,
+            regulars_queued: 0,
+            passed_over: 0,
+            load: Load::default(),
             connecting: 0,
             pinned: 0,
             committing: 0,
@@ -168,26 +181,31 @@ impl<B, C: Clone> Pool<B, C> {
         client: C,
         now: Duration,
     ) -> Result<Grant<B>, Ticket> {
-        if self.queue.is_empty() && self.has_room_for(role) {
+        if self.queue.is_empty() && self.has_room_for(role) && !self.must_yield(purpose, now) {
             return Ok(self.grant(role, client, now));
         }
         let ticket = Ticket(purpose, self.next_ticket);
         self.next_ticket += 1;
+        self.regulars_queued += usize::from(purpose == Purpose::Regular);
         self.queue.insert(ticket, Waiter { role, client, since: now });
         Err(ticket)
     }
 
     pub fn withdraw(&mut self, ticket: Ticket) {
-        self.queue.remove(&ticket);
+        self.dequeue(ticket);
     }
 
     /// Admits the next in the queue if there is room. Call it after every change.
     pub fn next_grant(&mut self, now: Duration) -> Option<(C, Grant<B>)> {
         let (&ticket, waiter) = self.next_in_queue(now)?;
-        if !self.has_room_for(waiter.role) {
+        if !self.has_room_for(waiter.role) || self.must_yield(ticket.0, now) {
             return None;
         }
-        let Waiter { role, client, .. } = self.queue.remove(&ticket)?;
+        let Waiter { role, client, .. } = self.dequeue(ticket)?;
+        self.passed_over = match ticket.0 {
+            Purpose::Transaction => 0,
+            _ => self.passed_over + 1,
+        };
         Some((client.clone(), self.grant(role, client, now)))
     }
 
@@ -202,12 +220,12 @@ impl<B, C: Clone> Pool<B, C> {
     /// Also says that the lease has just made progress.
     pub fn set_activity(&mut self, id: LeaseId, activity: Activity, now: Duration) {
         let lease = &mut self.leases[id.0];
-        self.running -= usize::from(lease.running);
+        let others = self.load.running() - usize::from(lease.running);
         self.connecting -= usize::from(lease.activity == Activity::Connecting);
         (lease.activity, lease.since) = (activity, now);
         lease.running = activity == Activity::Executing;
         lease.evicted &= activity != Activity::Pinned;
-        self.running += usize::from(lease.running);
+        self.load.set_running(others + usize::from(lease.running), now);
         self.connecting += usize::from(activity == Activity::Connecting);
     }
 
@@ -240,7 +258,7 @@ impl<B, C: Clone> Pool<B, C> {
     /// Whether [`Self::tick`] should be called every few milliseconds, and not just now and then.
     pub fn is_busy(&self) -> bool {
         let watched = |(_, it): (_, &Lease<C>)| it.activity == Activity::Executing && !it.lingering;
-        !self.queue.is_empty() || self.running > 0 || self.leases.iter().any(watched)
+        !self.queue.is_empty() || self.load.running() > 0 || self.leases.iter().any(watched)
     }
 
     pub fn tick(&mut self, now: Duration) -> Vec<(C, Order)> {
@@ -248,7 +266,7 @@ impl<B, C: Clone> Pool<B, C> {
         for (_, lease) in self.leases.iter_mut().filter(|it| it.1.activity == Activity::Executing) {
             let age = now.saturating_sub(lease.since);
             if age >= SHORT_STATEMENT_MAX && std::mem::take(&mut lease.running) {
-                self.running -= 1;
+                self.load.set_running(self.load.running() - 1, now);
             }
             if age >= LINGER_AFTER && !std::mem::replace(&mut lease.lingering, true) {
                 orders.push((lease.client.clone(), Order::Linger));
@@ -278,27 +296,62 @@ impl<B, C: Clone> Pool<B, C> {
         }
     }
 
-    fn next_in_queue(&self, now: Duration) -> Option<(&Ticket, &Waiter<C>)> {
-        let first @ (Ticket(purpose, _), _) = self.queue.first_key_value()?;
-        let newest_first = *purpose == Purpose::Transaction
-            && self.shedding.serves_newest(self.longest_wait(now), now);
-        if newest_first { self.queue.last_key_value() } else { Some(first) }
+    fn dequeue(&mut self, ticket: Ticket) -> Option<Waiter<C>> {
+        let waiter = self.queue.remove(&ticket)?;
+        self.regulars_queued -= usize::from(ticket.0 == Purpose::Regular);
+        Some(waiter)
     }
 
-    /// The oldest transaction, if it is past its deadline in a crowd.
+    fn oldest(&self, purpose: Purpose) -> Option<(&Ticket, &Waiter<C>)> {
+        self.queue.range(Ticket(purpose, 0)..=Ticket(purpose, u64::MAX)).next()
+    }
+
+    fn next_in_queue(&self, now: Duration) -> Option<(&Ticket, &Waiter<C>)> {
+        let first @ (&Ticket(purpose, number), _) = self.queue.first_key_value()?;
+        let Some(other) = self.oldest(Purpose::Transaction) else { return Some(first) };
+        let goes_first = match purpose {
+            Purpose::Login | Purpose::Turn => true,
+            Purpose::Regular if self.shedding.is_overloaded(now) => {
+                self.passed_over < PASSED_OVER_MAX
+            }
+            Purpose::Regular | Purpose::Transaction => number < other.0.1,
+        };
+        if goes_first {
+            Some(first)
+        } else if self.shedding.serves_newest(now.saturating_sub(other.1.since), now) {
+            self.queue.last_key_value()
+        } else {
+            Some(other)
+        }
+    }
+
+    /// The oldest transaction, if it is past its deadline in a crowd. Regulars count only if they
+    /// are a crowd by themselves.
     fn shed(&mut self, now: Duration) -> Option<C> {
-        let (&ticket, oldest) = self.queue.range(Ticket(Purpose::Transaction, 0)..).next()?;
         // Clients that reconnect when shed are dear to refuse, so as few of them as possible are.
         let is_crowd = self.queue.len() > self.limits.queue_spared
             || self.shedding.is_mobbed(now) && !self.door.is_narrow(now);
-        if !is_crowd || !self.shedding.sheds(now.saturating_sub(oldest.since), now) {
+        let regulars_crowd = self.regulars_queued > self.limits.queue_spared;
+        let regular = self.oldest(Purpose::Regular).filter(|_| regulars_crowd);
+        let other = self.oldest(Purpose::Transaction).filter(|_| is_crowd);
+        let (&ticket, oldest) = regular.into_iter().chain(other).min_by_key(|it| it.0.1)?;
+        if !self.shedding.sheds(now.saturating_sub(oldest.since), now) {
             return None;
         }
-        self.queue.remove(&ticket).map(|waiter| waiter.client)
+        self.dequeue(ticket).map(|waiter| waiter.client)
+    }
+
+    /// A crowd can fill every lull, and each statement of a regular then waits behind several of
+    /// the crowd's. So in an overload others get in only while the core is not quite full.
+    fn must_yield(&self, purpose: Purpose, now: Duration) -> bool {
+        purpose == Purpose::Transaction
+            && self.shedding.is_overloaded(now)
+            && self.passed_over < PASSED_OVER_MAX
+            && self.load.mean(now) >= self.limits.running_max as f64 / 2.0
     }
 
     fn has_room_for(&self, role: RoleKey) -> bool {
-        self.running < self.limits.running_max
+        self.load.running() < self.limits.running_max
             && self.committing < self.limits.committing_max
             && self.leases.len() < self.limits.backends_max
             && (self.connecting < CONNECTING_MAX || self.idle.iter().any(|it| it.role == role))
@@ -324,13 +377,15 @@ impl<B, C: Clone> Pool<B, C> {
         }));
         let activity = if backend.is_some() { Activity::Executing } else { Activity::Connecting };
         self.set_activity(lease, activity, now);
-        self.shedding.count_grant();
+        self.shedding.count_grant(self.load.has_time_to_spare(now));
         self.last_progress = now;
         Grant { lease, backend }
     }
 
     fn longest_wait(&self, now: Duration) -> Duration {
-        self.queue.first_key_value().map_or(Duration::ZERO, |it| now.saturating_sub(it.1.since))
+        let oldest =
+            self.queue.first_key_value().into_iter().chain(self.oldest(Purpose::Transaction));
+        oldest.map(|(_, waiter)| now.saturating_sub(waiter.since)).max().unwrap_or_default()
     }
 
     fn victim(&self, now: Duration) -> Option<usize> {

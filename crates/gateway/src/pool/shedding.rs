@@ -4,6 +4,7 @@
 //! transaction will hardly be served, and the kindest thing is to say so at once.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 /// The deadline in an overload.
@@ -16,14 +17,26 @@ const MEMORY: Duration = Duration::from_millis(100);
 /// bound, clients that retry at once would have the loop do nothing but refuse.
 const REFUSALS_PER_GRANT: usize = 4;
 
+/// The same while the core has no time to spare. Refusing then comes out of what is committed,
+/// at up to a quarter of a short transaction each, so the rest wait for the full deadline.
+const REFUSALS_PER_GRANT_WHEN_BUSY: usize = 1;
+
 /// The time over which shed clients are counted, each only once.
 pub const HEAD_COUNT_PERIOD: Duration = Duration::from_secs(1);
+
+/// A regular has gone this long without being shed when an overload begins. It is longer than a
+/// stampede takes from its first login to the first missed deadline.
+const TENURE: Duration = Duration::from_secs(2);
+
+/// Overloads this close together are one, so that a lull does not make regulars of a stampede.
+const LULL_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Shedding {
     wait_max: Duration,
     spared: usize,
-    overloaded_until: Duration,
+    /// The latest overload, with its lulls.
+    overload: Range<Duration>,
     prompt_refusals: usize,
     /// When the last `spared + 1` clients were counted.
     heads: VecDeque<Duration>,
@@ -31,12 +44,29 @@ pub struct Shedding {
 
 impl Shedding {
     pub fn new(wait_max: Duration, spared: usize) -> Self {
-        let heads = VecDeque::new();
-        Self { wait_max, spared, overloaded_until: Duration::ZERO, prompt_refusals: 0, heads }
+        let (overload, heads) = Default::default();
+        Self { wait_max, spared, overload, prompt_refusals: 0, heads }
     }
 
-    pub fn count_grant(&mut self) {
-        self.prompt_refusals = (self.prompt_refusals + REFUSALS_PER_GRANT).min(self.spared);
+    pub fn is_overloaded(&self, now: Duration) -> bool {
+        now < self.overload.end
+    }
+
+    /// Whether a client that logged in or was last shed at `since` was there before the trouble.
+    pub fn is_regular(&self, since: Duration, now: Duration) -> bool {
+        since + TENURE <= self.overload_began(now)
+    }
+
+    /// When the overload began, if there were one now.
+    fn overload_began(&self, now: Duration) -> Duration {
+        let goes_on = !self.overload.is_empty() && now < self.overload.end + LULL_MAX;
+        if goes_on { self.overload.start } else { now }
+    }
+
+    pub fn count_grant(&mut self, has_time_to_spare: bool) {
+        let earned =
+            if has_time_to_spare { REFUSALS_PER_GRANT } else { REFUSALS_PER_GRANT_WHEN_BUSY };
+        self.prompt_refusals = (self.prompt_refusals + earned).min(self.spared);
     }
 
     /// A client was shed that has not been counted within [`HEAD_COUNT_PERIOD`].
@@ -55,11 +85,11 @@ impl Shedding {
 
     /// Whether the oldest in a crowd, who has waited so long, is shed now.
     pub fn sheds(&mut self, waited: Duration, now: Duration) -> bool {
-        let is_prompt = now < self.overloaded_until && waited >= PROMPT && self.prompt_refusals > 0;
+        let is_prompt = self.is_overloaded(now) && waited >= PROMPT && self.prompt_refusals > 0;
         self.prompt_refusals -= usize::from(is_prompt);
         let sheds = is_prompt || waited >= self.wait_max;
         if sheds {
-            self.overloaded_until = now + MEMORY;
+            self.overload = self.overload_began(now)..now + MEMORY;
         }
         sheds
     }
@@ -67,6 +97,6 @@ impl Shedding {
     /// In an overload the waiting is left to those who will be shed. When few are, the oldest
     /// moves up slowly, so there is a limit to how long it is overtaken.
     pub fn serves_newest(&self, oldest_waited: Duration, now: Duration) -> bool {
-        now < self.overloaded_until && oldest_waited < 2 * self.wait_max
+        self.is_overloaded(now) && oldest_waited < 2 * self.wait_max
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use super::Purpose::{Login, Transaction};
+use super::Purpose::{Login, Regular, Transaction};
 use super::*;
 
 type TestPool = Pool<&'static str, u32>;
@@ -162,6 +162,75 @@ fn clients_that_retry_at_once_cannot_keep_the_loop_refusing() {
     let mut pool = busy_loop();
     let [served, shed] = offer(&mut pool, 1_000, 1_000, 0..5_000);
     assert!(shed.len() <= 6 * served.len(), "{} refusals", shed.len());
+}
+
+/// A loop that has just shed somebody, and has `regulars` and then two others in its queue.
+fn overloaded(regulars: Range<u32>) -> TestPool {
+    let mut pool = crowded(1..=3);
+    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
+    regulars.for_each(|client| assert!(pool.request(1, Regular, client, ms(50)).is_err()));
+    pool
+}
+
+fn serve_all(pool: &mut TestPool, now: Duration) -> Vec<u32> {
+    pool.end_commit();
+    let serve = || {
+        let (client, grant) = pool.next_grant(now)?;
+        pool.release(grant.lease, Some("backend"), now);
+        Some(client)
+    };
+    std::iter::from_fn(serve).collect()
+}
+
+#[test]
+fn regulars_go_first_only_in_an_overload_and_shut_nobody_out() {
+    let served = serve_all(&mut overloaded(10..19), ms(50));
+    assert_eq!(served, [10, 11, 12, 13, 14, 15, 16, 3, 17, 18, 2]);
+    assert_eq!(serve_all(&mut overloaded(10..12), ms(200)), [2, 3, 10, 11]);
+}
+
+#[test]
+fn regulars_are_shed_only_when_they_are_a_crowd_themselves() {
+    let shed = |pool: &mut TestPool| pool.tick(ms(60_000)).into_iter().map(|(client, _)| client);
+    assert!(shed(&mut overloaded(10..12)).eq([2, 3]));
+    assert!(shed(&mut overloaded(10..13)).eq([2, 3, 10]));
+}
+
+#[test]
+fn in_an_overload_a_lull_on_a_full_core_is_left_to_regulars() {
+    let mut pool = Pool::new(PoolLimits { queue_wait_max: ms(50), ..pool(10).limits });
+    let leases = [8, 9].map(|client| start(&mut pool, client, Activity::Executing, ms(20)));
+    (1..=3).for_each(|client| assert!(pool.request(1, Transaction, client, ms(0)).is_err()));
+    leases.iter().for_each(|&lease| pool.set_activity(lease, Activity::AwaitingClient, ms(50)));
+    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
+    assert_eq!(admitted(&mut pool, ms(51)), None);
+    assert!(pool.request(1, Regular, 4, ms(51)).is_err());
+    assert_eq!([51, 51, 70].map(|now| admitted(&mut pool, ms(now))), [Some(4), None, Some(3)]);
+}
+
+#[test]
+fn a_full_core_spends_less_of_itself_on_refusals() {
+    let mut pool = busy_loop();
+    let statement = pool.grant(1, 0, ms(0)).lease;
+    offer(&mut pool, 1_000, 1_000, 0..1_000);
+    let (mut served, mut shed) = (0, 0);
+    for now in 1_000..3_000 {
+        pool.set_activity(statement, Activity::Executing, ms(now));
+        let waits = offer(&mut pool, 1_000, 1_000, now..now + 1);
+        (served, shed) = (served + waits[0].len(), shed + waits[1].len());
+    }
+    assert!(served == 2_000 && shed <= 2 * served, "{served} served and {shed} refused");
+}
+
+#[test]
+fn a_stampede_does_not_become_regular_by_lasting_or_by_a_lull() {
+    let mut shedding = Shedding::new(ms(500), 2);
+    let (regular, newcomer) = (ms(1_000), ms(5_000));
+    for now in [5_500, 5_550, 7_000, 8_500, 10_000].map(ms) {
+        assert!(shedding.sheds(ms(500), now));
+        assert!(shedding.is_regular(regular, now) && !shedding.is_regular(newcomer, now));
+    }
+    assert!(shedding.is_regular(newcomer, ms(13_000)));
 }
 
 #[test]

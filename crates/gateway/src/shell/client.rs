@@ -76,6 +76,7 @@ pub(super) struct Client<'a> {
     writing: bool,
     /// TLS may be holding on to bytes that it took.
     unflushed: bool,
+    logged_in_at: Duration,
     /// When it was last shed, and when the pool last counted it for that.
     shed_at: Option<Duration>,
     counted_at: Option<Duration>,
@@ -100,6 +101,7 @@ impl<'a> Client<'a> {
             reading: true,
             writing: true,
             unflushed: false,
+            logged_in_at: now(),
             shed_at: None,
             counted_at: None,
         }
@@ -131,11 +133,7 @@ impl<'a> Client<'a> {
                     if !self.contend(role).await {
                         continue;
                     }
-                    let purpose = if self.contender.keeps_others_waiting() {
-                        Purpose::Turn
-                    } else {
-                        Purpose::Transaction
-                    };
+                    let purpose = self.purpose();
                     match self.during(Need::Backend, pin!(Lease::take(seat, role, purpose))).await {
                         Some(Ok(leased)) => self.lease(leased),
                         Some(Err(Refusal::Shed)) => {
@@ -223,6 +221,17 @@ impl<'a> Client<'a> {
         while let Some(loss) = self.conversation.take_loss() {
             self.contender.lost(loss.cause);
             self.seat.home.stats().record_loss(loss);
+        }
+    }
+
+    fn purpose(&self) -> Purpose {
+        let since = self.shed_at.unwrap_or(self.logged_in_at);
+        if self.contender.keeps_others_waiting() {
+            Purpose::Turn
+        } else if self.seat.home.pool.borrow().shedding.is_regular(since, now()) {
+            Purpose::Regular
+        } else {
+            Purpose::Transaction
         }
     }
 
