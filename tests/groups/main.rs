@@ -9,6 +9,7 @@ mod command_line;
 mod compatibility;
 mod conflicts;
 mod constraints;
+mod executors;
 mod extensions;
 mod failing_disks;
 mod failover;

@@ -10,7 +10,7 @@ use crate::backend::Local;
 use crate::passage;
 use crate::settings::{is_background, is_client};
 use crate::transaction::{self, hand_off};
-use crate::{convoy, position, rows, session, wal_writer};
+use crate::{convoy, executors, position, rows, session, wal_writer};
 use crate::{schema, sequences};
 
 /// The hooks that other libraries installed before ours.
@@ -218,6 +218,7 @@ unsafe extern "C-unwind" fn object_access(
     if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE && is_client() {
         session::before_function(object);
         convoy::before_function(object);
+        executors::before_function(object);
     }
     schema::on_object_access(access, catalog, object, part);
 }
@@ -268,8 +269,12 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
     unsafe {
         passage::hook(|| {
             session::before_query();
-            let next = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
-            passage::call(|| next(query, flags));
+            let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
+            if keeps_executors() {
+                passage::call(|| executors::start(&mut *query, flags, |query| build(query, flags)));
+            } else {
+                passage::call(|| build(query, flags));
+            }
             schema::on_plan(&*(*query).plannedstmt);
             if transaction::is_capturing() && flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int == 0 {
                 transaction::guard::check_plan((*query).plannedstmt);
@@ -290,9 +295,19 @@ unsafe extern "C-unwind" fn executor_end(query: *mut pg_sys::QueryDesc) {
         transaction::statement::at_executor_end(query);
         match PREVIOUS.get().executor_end {
             Some(next) => pg_guard_ffi_boundary(|| next(query)),
+            None if keeps_executors() && pg_guard_ffi_boundary(|| executors::park(&mut *query)) => {
+            }
             None => pg_sys::standard_ExecutorEnd(query),
         }
     }
+}
+
+/// A convoy and a schema change must see each executor being built, and so may a library that was
+/// loaded before this one.
+fn keeps_executors() -> bool {
+    let Previous { executor_start, executor_end, object_access, .. } = PREVIOUS.get();
+    let is_alone = executor_start.is_none() && executor_end.is_none() && object_access.is_none();
+    is_alone && is_client() && !convoy::is_running() && !schema::is_watching()
 }
 
 /// Not guarded itself: the rollback after a hand-off is on the hot path, and jumping from a frame

@@ -10,6 +10,7 @@ mod compat;
 mod convoy;
 mod digest;
 mod error;
+mod executors;
 mod hooks;
 mod huge_pages;
 mod isolation;
@@ -44,6 +45,7 @@ pub extern "C-unwind" fn _PG_init() {
     table::watch_catalog();
     schema::snapshots::install();
     schema::worker::register();
+    executors::watch_catalog();
     huge_pages::register();
     // SAFETY: the name is copied. A misspelled setting is now an error, not a silent placeholder.
     unsafe { pg_sys::MarkGUCPrefixReserved(c"interlock".as_ptr()) };

@@ -34,7 +34,7 @@ use self::kinds::Kind;
 pub use self::statement::as_role;
 pub use self::subtransaction::Subtransaction;
 use self::tree::Tree;
-pub use self::watch::{on_object_access, on_plan};
+pub use self::watch::{is_watching, on_object_access, on_plan};
 use crate::hooks::Utility;
 use crate::sequences;
 use crate::settings::{is_background, is_client, refuse_in_background};
