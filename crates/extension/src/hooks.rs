@@ -10,7 +10,7 @@ use crate::backend::Local;
 use crate::passage;
 use crate::settings::{is_background, is_client};
 use crate::transaction::{self, hand_off};
-use crate::{convoy, executors, position, rows, session, wal_writer};
+use crate::{convoy, executors, memory, position, rows, session, wal_writer};
 use crate::{schema, sequences};
 
 /// The hooks that other libraries installed before ours.
@@ -102,7 +102,7 @@ unsafe extern "C-unwind" fn memory_request() {
     wal_writer::request_memory();
     sequences::request_memory();
     schema::request_memory();
-    crate::huge_pages::prepare_place();
+    memory::prepare_place();
 }
 
 #[pg_guard]

@@ -12,10 +12,10 @@ mod digest;
 mod error;
 mod executors;
 mod hooks;
-mod huge_pages;
 mod isolation;
 mod keys;
 mod link;
+mod memory;
 mod passage;
 mod position;
 mod rows;
@@ -46,7 +46,7 @@ pub extern "C-unwind" fn _PG_init() {
     schema::snapshots::install();
     schema::worker::register();
     executors::watch_catalog();
-    huge_pages::register();
+    memory::arrange();
     // SAFETY: the name is copied. A misspelled setting is now an error, not a silent placeholder.
     unsafe { pg_sys::MarkGUCPrefixReserved(c"interlock".as_ptr()) };
     hooks::install();

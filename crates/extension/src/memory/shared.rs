@@ -1,29 +1,23 @@
 //! Puts PostgreSQL's shared memory on huge pages, without any having been reserved.
 //!
-//! Applying is a walk through random pages of the buffer pool, and in a virtual machine a miss in
-//! the address cache costs as much as the miss in memory that follows. Each backend also has to
-//! fault in every small page for itself. Linux 6.1 and later will gather shared memory into huge
-//! pages when asked, if the mapping starts on a huge page's boundary. So the postmaster arranges
-//! that, and a worker does the asking. It is only a matter of speed: any failure just ends it.
+//! Applying is a walk through random pages of the buffer pool, and each backend has to fault in
+//! every small page for itself. Linux 6.1 and later will gather shared memory into huge pages when
+//! asked, if the mapping starts on a huge page's boundary. So the postmaster arranges that, and the
+//! worker does the asking.
 
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::ptr::null_mut;
 
-use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
-use pgrx::{pg_guard, pg_sys};
+use pgrx::pg_sys;
 
+use super::HUGE_BYTES;
 use crate::backend::Local;
 
-const HUGE_BYTES: usize = 2 << 20;
 const BUFFER_BYTES: usize = pg_sys::BLCKSZ as usize;
-
-/// A smaller pool gains too little to be worth a process.
-const POOL_BYTES_MIN: usize = 512 << 20;
 
 /// How far ahead of the buffers in use to work. A pool that is never filled is never paid for.
 const AHEAD_BYTES: usize = 64 << 20;
-const POLL_MILLIS: i64 = 500;
 
 /// Gathering fails for a moment while a page is under I/O.
 const TRIES: usize = 3;
@@ -31,21 +25,9 @@ const TRIES: usize = 3;
 /// Where the shared memory is expected to start and end.
 static SEGMENT: Local<(usize, usize)> = Local::new((0, 0));
 
-fn pool_bytes() -> usize {
+pub fn pool_bytes() -> usize {
     // SAFETY: a setting that is fixed before libraries are loaded.
     unsafe { pg_sys::NBuffers as usize * BUFFER_BYTES }
-}
-
-pub fn register() {
-    if pool_bytes() >= POOL_BYTES_MIN {
-        BackgroundWorkerBuilder::new("interlock huge pages")
-            .set_library("interlock")
-            .set_function("interlock_huge_pages")
-            .enable_shmem_access(None)
-            .set_start_time(BgWorkerStartTime::PostmasterStart)
-            .set_restart_time(None)
-            .load();
-    }
 }
 
 /// Leaves a gap in the address space into which the shared memory will fit aligned. The kernel
@@ -64,34 +46,36 @@ pub fn prepare_place() {
     }
 }
 
-#[unsafe(no_mangle)]
-#[pg_guard]
-pub extern "C-unwind" fn interlock_huge_pages(_argument: pg_sys::Datum) {
-    // SAFETY: the default handlers end the worker, which holds nothing. The pool has its place.
-    let pool = unsafe {
-        pg_sys::BackgroundWorkerUnblockSignals();
-        pg_sys::BufferBlocks.addr()..pg_sys::BufferBlocks.addr() + pool_bytes()
-    };
-    let (start, end) = SEGMENT.get();
-    if pool.start < start || pool.end > end {
-        return;
+/// The huge pages of the pool that are still to be gathered, by number.
+pub struct Gathering(Range<usize>);
+
+impl Gathering {
+    /// Gathers what lies around the pool, which is in use from the start: its hash table, the
+    /// locks and the WAL buffers.
+    pub fn begin() -> Self {
+        // SAFETY: the pool has its place.
+        let first = unsafe { pg_sys::BufferBlocks.addr() };
+        let ((start, end), last) = (SEGMENT.get(), first + pool_bytes());
+        let pages = first / HUGE_BYTES..last / HUGE_BYTES;
+        let works = start <= first
+            && last <= end
+            && gather(start / HUGE_BYTES..pages.start)
+            && gather(pages.end..end / HUGE_BYTES);
+        Self(if works { pages } else { 0..0 })
     }
-    // What lies around the pool is in use from the start: its hash table, locks and WAL buffers.
-    let (mut next, last) = (pool.start / HUGE_BYTES, pool.end / HUGE_BYTES);
-    let mut works = gather(start / HUGE_BYTES..next) && gather(last..end / HUGE_BYTES);
-    while works && next < last {
-        // Buffers are first handed out in order.
-        let behind = (next * HUGE_BYTES).saturating_sub(pool.start + AHEAD_BYTES);
-        if behind == 0 || is_used(behind / BUFFER_BYTES) {
-            works = gather(next..next + 1);
-            next += 1;
-            continue;
+
+    /// Keeps ahead of the buffers in use, which are first handed out in order.
+    pub fn advance(&mut self) {
+        // SAFETY: the pool has its place.
+        let first = unsafe { pg_sys::BufferBlocks.addr() };
+        while !self.0.is_empty() {
+            let next = self.0.start;
+            let behind = (next * HUGE_BYTES).saturating_sub(first + AHEAD_BYTES);
+            if behind > 0 && !is_used(behind / BUFFER_BYTES) {
+                return;
+            }
+            self.0.start = if gather(next..next + 1) { next + 1 } else { self.0.end };
         }
-        let events = pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
-        // SAFETY: no latch is waited for.
-        unsafe {
-            pg_sys::WaitLatch(null_mut(), events as _, POLL_MILLIS, pg_sys::PG_WAIT_EXTENSION)
-        };
     }
 }
 
