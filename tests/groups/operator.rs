@@ -8,7 +8,8 @@ use std::process::Command;
 
 use interlock_member::admin;
 use interlock_tests::{
-    Group, Load, Machine, MemberId, Session, State, interlock, run, scratch_dir, wait_until,
+    Group, Load, Machine, MemberId, Session, State, executable, interlock, run, scratch_dir,
+    wait_until,
 };
 use nix::sys::signal::Signal;
 
@@ -164,6 +165,39 @@ fn a_backup_taken_under_load_becomes_a_new_group() {
     sell(restored);
     sell(first.session(password));
     first.interlock(&["check"]).succeeds();
+}
+
+/// As under the package, where the directory of the settings is the service's.
+#[test]
+fn what_root_does_for_a_member_belongs_to_the_owner_of_its_settings() {
+    let (operators, mut machine) = (scratch_dir(), Machine::bare());
+    if nix::unistd::geteuid().is_root() {
+        run(Command::new("chown").arg("nobody:").arg(machine.path(""))).succeeds();
+    }
+    let owner = fs::metadata(machine.path("")).unwrap().uid().to_string();
+    let strays = |dir: &Path| run(Command::new("find").arg(dir).args(["!", "-uid", &owner]));
+    machine.init(&[]).succeeds();
+    // The build directory may be closed to that user.
+    let extension = operators.path().join("extension.so");
+    fs::copy(executable().with_file_name("libinterlock_extension.so"), &extension).unwrap();
+    machine.edit("[postgres]", &format!("[postgres]\nextension = {extension:?}"));
+    machine.start();
+    machine.wait_for_state(State::Online);
+
+    let path = |name| operators.path().join(name).display().to_string();
+    machine.interlock(&["certificate", "issue", &path("new")]).succeeds();
+    machine.interlock(&["certificate", "renew", &path("new/member1.renewal")]).succeeds();
+    machine.interlock(&["backup", &path("backups/monday")]).succeeds();
+    assert_eq!(strays(path("backups/monday").as_ref()).succeeds(), "");
+
+    let mut doomed = Machine::bare();
+    doomed.join(&machine, &["add", "2"]);
+    doomed.start();
+    wait_until("both vote", || machine.admin().status().unwrap().voters.len() == 2);
+    machine.end(Signal::SIGTERM);
+    machine.interlock(&["recover", "--survivors", "1", "--accept-loss"]).succeeds();
+    fs::remove_file(machine.path("log")).unwrap();
+    assert_eq!(strays(&machine.path("")).succeeds(), "");
 }
 
 /// Runs one of PostgreSQL's own programs, as the owner of `dir`.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use interlock_member::setup::{self, CERTIFICATE_DAYS, Signer};
+use interlock_member::setup::{CERTIFICATE_DAYS, Renewal, Signer};
 use interlock_member::{Config, secret};
 
 use crate::ConfigFile;
@@ -82,8 +82,9 @@ impl CertificateCommand {
 }
 
 fn renew(file: &ConfigFile, renewal: &Path) -> Result<()> {
+    let (contents, config) = (Renewal::load(renewal)?, file.load_as_owner()?);
     let client = file.client()?;
-    setup::renew(&file.load()?, renewal)?;
+    contents.install(&config)?;
     if client.status().is_ok() {
         client.reload_certificates().context("the certificates are installed, but not in use")?;
         println!("The member uses its new certificates.");

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Args, Parser, Subcommand};
-use interlock_member::{Config, admin};
+use interlock_member::{Config, Owner, admin};
 use tracing_subscriber::EnvFilter;
 
 const CONFIG_FILE: &str = "/etc/interlock/interlock.toml";
@@ -66,6 +66,12 @@ impl ConfigFile {
         Ok(Config::load(&self.config)?)
     }
 
+    /// For the commands that write the member's files, or run what its settings name.
+    fn load_as_owner(&self) -> anyhow::Result<Config> {
+        Owner::of(&self.config).map(Owner::assume).transpose()?;
+        self.load()
+    }
+
     fn client(&self) -> anyhow::Result<admin::Client> {
         Ok(admin::Client::for_member(&self.load()?)?)
     }
@@ -95,7 +101,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(init) => init.run(),
         Command::Join(join) => join.run(),
-        Command::Run(file) => Ok(interlock_member::run(file.load()?)?),
+        Command::Run(file) => Ok(interlock_member::run(file.load_as_owner()?)?),
         Command::Status(status) => status.run(),
         Command::Member(command) => command.run(),
         Command::Certificate(command) => command.run(),

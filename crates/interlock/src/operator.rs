@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use interlock_member::setup::{self, Invitation, Origin, Place, Recovery};
-use interlock_member::{Founding, Login, secret};
+use interlock_member::{Founding, Login, Owner, secret};
 use interlock_writeset::MemberId;
 
 use crate::certificate::Signing;
@@ -221,7 +221,12 @@ pub struct Backup {
 
 impl Backup {
     pub fn run(self) -> Result<()> {
-        setup::back_up(&self.file.load()?, &self.target)?;
+        if let Some(owner) = Owner::of(&self.file.config).filter(|_| !self.target.exists()) {
+            let context = || format!("could not create \"{}\"", self.target.display());
+            std::fs::create_dir_all(&self.target).with_context(context)?;
+            owner.give(&self.target)?;
+        }
+        setup::back_up(&self.file.load_as_owner()?, &self.target)?;
         println!(
             "Restore it into a new group with: interlock init --from {}",
             self.target.display()
@@ -251,7 +256,7 @@ impl Recover {
              Make sure that the other members stay down, and repeat this with --accept-loss"
         );
         let survivors: Vec<_> = self.survivors.into_iter().map(MemberId).collect();
-        let Recovery { last, expelled } = setup::recover(&self.file.load()?, &survivors)?;
+        let Recovery { last, expelled } = setup::recover(&self.file.load_as_owner()?, &survivors)?;
         let expelled: Vec<_> = expelled.iter().map(MemberId::to_string).collect();
         println!("Expelled from the group: {}. Never start those again.", expelled.join(", "));
         println!("This member's log ends at entry {last}. Whatever was committed past the end");

@@ -4,7 +4,6 @@
 //! that is carried to another member holds it.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -101,44 +100,54 @@ impl Signer {
     }
 }
 
-/// Puts the certificates in the file `renewal` where `config` says. The one for clients is left
-/// alone if the operator obtained it elsewhere.
-pub fn renew(config: &Config, renewal: &Path) -> Result<()> {
-    let keys: Keys = load(renewal, "a renewal")?;
-    let refuse = |why: String| Err(Error::Refused(format!("cannot use this renewal: {why}")));
-    let facts = Facts::of(&keys.member.certificate).map_err(failed("read the renewal"))?;
-    if keys.group != config.group {
-        return refuse(format!("it is for group {}, not {}", keys.group, config.group));
-    } else if keys.id != config.id {
-        return refuse(format!("it is for member {}, and this is member {}", keys.id, config.id));
-    } else if facts.expires <= SystemTime::now() {
-        return refuse("it has expired".into());
+/// A file that [`Signer::issue`] wrote.
+pub struct Renewal(Keys);
+
+impl Renewal {
+    pub fn load(path: &Path) -> Result<Self> {
+        load(path, "a renewal").map(Self)
     }
 
-    let Config { peers, clients, .. } = config;
-    replace(authority_path(config)?, &keys.authority)?;
-    let is_ours = |path: &PathBuf| certificates::facts(path).is_ok_and(|it| it.is_from_a_group);
-    let clients_certificate = clients.certificate.clone().filter(is_ours);
-    for (certificate, key, new) in [
-        (&peers.certificate, &peers.key, &keys.member),
-        (&clients_certificate, &clients.key, &keys.clients),
-    ] {
-        if let (Some(certificate), Some(key)) = (certificate, key) {
-            replace(key, &new.key)?;
-            replace(certificate, &new.certificate)?;
+    /// Puts the certificates where `config` says. The one for clients is left alone if the operator
+    /// obtained it elsewhere.
+    pub fn install(self, config: &Config) -> Result<()> {
+        let Self(keys) = self;
+        let refuse = |why: String| Err(Error::Refused(format!("cannot use this renewal: {why}")));
+        let facts = Facts::of(&keys.member.certificate).map_err(failed("read the renewal"))?;
+        if keys.group != config.group {
+            return refuse(format!("it is for group {}, not {}", keys.group, config.group));
+        } else if keys.id != config.id {
+            return refuse(format!(
+                "it is for member {}, and this is member {}",
+                keys.id, config.id
+            ));
+        } else if facts.expires <= SystemTime::now() {
+            return refuse("it has expired".into());
         }
+
+        let Config { peers, clients, .. } = config;
+        replace(authority_path(config)?, &keys.authority)?;
+        let is_ours = |path: &PathBuf| certificates::facts(path).is_ok_and(|it| it.is_from_a_group);
+        let clients_certificate = clients.certificate.clone().filter(is_ours);
+        for (certificate, key, new) in [
+            (&peers.certificate, &peers.key, &keys.member),
+            (&clients_certificate, &clients.key, &keys.clients),
+        ] {
+            if let (Some(certificate), Some(key)) = (certificate, key) {
+                replace(key, &new.key)?;
+                replace(certificate, &new.certificate)?;
+            }
+        }
+        Ok(())
     }
-    Ok(())
 }
 
-/// Keeps the owner and the mode, or root would leave a key that the member cannot read.
+/// Keeps the mode, and is private until then.
 fn replace(path: &Path, text: &str) -> Result<()> {
     let (old, draft) = (fs::metadata(path).on("read", path)?, path.with_extension("new"));
     files::remove(&draft)?;
     secret::write(&draft, text)?;
-    std::os::unix::fs::chown(&draft, Some(old.uid()), Some(old.gid()))
-        .and_then(|()| fs::set_permissions(&draft, old.permissions()))
-        .on("write", path)?;
+    fs::set_permissions(&draft, old.permissions()).on("write", path)?;
     files::rename(&draft, path)
 }
 

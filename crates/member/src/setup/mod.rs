@@ -13,14 +13,14 @@ use interlock_link::SYSTEM_ROLE;
 pub use interlock_peer::Recovery;
 use interlock_writeset::MemberId;
 pub use invitation::Invitation;
-pub use keys::{CERTIFICATE_DAYS, Signer, renew};
+pub use keys::{CERTIFICATE_DAYS, Renewal, Signer};
 use nix::sys::signal::Signal;
 
 use crate::config::is_address;
 use crate::data_dir::{DataDir, LOG};
 use crate::error::{Context, Error, Result, failed};
 use crate::postgres::{PORT, Postgres, run_to_end};
-use crate::{Config, Founding, admin, files, secret};
+use crate::{Config, Founding, Owner, admin, files, secret};
 
 const TEMPLATE: &str = include_str!("../config/template.toml");
 
@@ -64,7 +64,8 @@ pub fn join(place: &Place, invitation: &Invitation) -> Result<()> {
     settle(place, invitation, |config| DataDir::claim(config).map(drop))
 }
 
-/// Writes a member's settings and credentials, and takes them back if `prepare` fails.
+/// Writes a member's settings and credentials, and takes them back if `prepare` fails. The
+/// member belongs to whoever owns the directory of its settings.
 fn settle<T>(
     place: &Place,
     invitation: &Invitation,
@@ -84,7 +85,15 @@ fn settle<T>(
         Some(kind) if kind == "key" || kind == "token" => secret::write(path, text),
         _ => files::replace(path, text.as_bytes()),
     };
-    let settled = contents.iter().try_for_each(write).and_then(|()| prepare(&Config::load(&file)?));
+    let settled = contents.iter().try_for_each(write).and_then(|()| {
+        let config = Config::load(&file)?;
+        let prepared = prepare(&config)?;
+        if let Some(owner) = Owner::of(dir) {
+            owner.give(&config.data_dir.canonicalize().on("resolve", &config.data_dir)?)?;
+            contents.iter().try_for_each(|(path, _)| owner.give(path))?;
+        }
+        Ok(prepared)
+    });
     settled.inspect_err(|_| contents.iter().for_each(|(path, _)| drop(files::remove(path))))
 }
 
