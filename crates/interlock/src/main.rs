@@ -1,16 +1,15 @@
 //! The command line. It parses arguments and prints results; the work is done in libraries.
 
 mod certificate;
+mod logging;
 mod operator;
 mod status;
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Args, Parser, Subcommand};
 use interlock_member::{Config, Owner, admin};
-use tracing_subscriber::EnvFilter;
 
 const CONFIG_FILE: &str = "/etc/interlock/interlock.toml";
 
@@ -79,15 +78,7 @@ impl ConfigFile {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    let filter = EnvFilter::try_from_env("INTERLOCK_LOG").unwrap_or_else(|_| "info".into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_target(false)
-        // A full disk under the log must not end the member.
-        .log_internal_errors(false)
-        .init();
+    logging::start();
     match execute(cli.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
