@@ -67,4 +67,25 @@ mod tests {
             prop_assert_eq!(id.to_string().parse::<TransactionId>().unwrap(), id);
         }
     }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        /// Noise seldom gets past the first fields, so this starts from valid bytes.
+        #[test]
+        fn a_damaged_write_set_is_refused_or_survives_another_trip(
+            keys in prop::collection::vec(any::<u64>(), 0..4),
+            damage in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 1..4),
+        ) {
+            let claims = keys.iter().map(|&key| Claim::exclusive(Key::from_hash(key))).collect();
+            let mut bytes = encode(&WriteSet { claims, changes: b"rows", ..WriteSet::default() });
+            for (at, byte) in damage {
+                *at.get_mut(&mut bytes) = byte;
+            }
+            if let Ok(set) = decode::<WriteSet>(&bytes) {
+                let again = encode(&set);
+                prop_assert_eq!(decode::<WriteSet>(&again).unwrap(), set);
+            }
+        }
+    }
 }
