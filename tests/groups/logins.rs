@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use interlock_tests::{Group, Raw, eventually, run, scratch_dir};
+use interlock_tests::{Group, Raw, eventually, run, scratch_dir, wait_until};
 use interlock_wire::startup::Startup;
 
 fn url_as(url: &str, user: &str, password: &str) -> String {
@@ -88,6 +88,24 @@ fn the_first_packet_may_ask_for_more_than_there_is() {
     assert_eq!(answer(b"\0\0\0\x09\0\x03\0\0\0"), "E:28000, closed");
     assert_eq!(answer(b"\x7f\0\0\0"), "E:08P01, closed");
     assert_eq!(silent.reply(), "closed", "a connection has only so long to log in");
+}
+
+/// libpq goes on to its next host after 57P03, but not after a connection that just ends.
+#[test]
+fn a_member_that_shuts_down_answers_those_who_are_midway_through_connecting() {
+    let group = Group::start(1);
+    let mut raw = Raw::dial(&group.url(1));
+    raw.write(b"\0\0\0\x08\x04\xd2\x16\x2f");
+    assert_eq!(raw.bytes(1).unwrap(), b"N");
+    let address = raw.socket().peer_addr().unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| group.stop(1));
+        wait_until("it has stopped listening", || std::net::TcpStream::connect(address).is_err());
+        let mut packet = Vec::new();
+        Startup::new(&[("user", "app")]).put(&mut packet);
+        raw.write(&packet);
+        assert_eq!(raw.replies_through("R"), "E:57P03, closed");
+    });
 }
 
 #[test]

@@ -285,6 +285,7 @@ impl Supervisor {
         // It may have been elected again meanwhile.
         hand_over(&member).await;
         self.close_log().await;
+        member.gateway.close().await;
         tracing::info!("shut down");
     }
 }

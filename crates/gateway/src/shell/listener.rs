@@ -43,14 +43,21 @@ pub fn start(shared: Arc<Shared>, socket: Socket) -> io::Result<Handle> {
         TcpListener::from_std(socket.into())?
     };
     let thread = std::thread::Builder::new().name("gateway-accept".to_owned());
-    thread.spawn(move || runtime.block_on(accept(&shared, socket)))?;
+    runtime.spawn(async move { accept(&shared, socket).await });
+    thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
     Ok(handle)
 }
 
 async fn accept(shared: &Shared, socket: TcpListener) {
     let (mut last, mut failing) = (0, false);
     loop {
-        match socket.accept().await.and_then(|(client, _)| client.into_std()) {
+        let accepted = tokio::select! {
+            // Closing the socket resets those in its backlog, so they go first.
+            biased;
+            accepted = socket.accept() => accepted,
+            () = shared.stop_listening.notified() => return,
+        };
+        match accepted.and_then(|(client, _)| client.into_std()) {
             Ok(client) => {
                 failing = false;
                 // Ties go round in turn, so that clients who arrive together are spread out.

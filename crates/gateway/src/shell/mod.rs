@@ -41,6 +41,9 @@ const DRAIN_GRACE: Duration = Duration::from_millis(300);
 /// How long transactions in flight are given to finish before they are rolled back.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(10);
 
+/// How long those who are midway through connecting are given to hear that they must go elsewhere.
+const CLOSE_TIME_MAX: Duration = Duration::from_secs(3);
+
 /// Commands that wait for one loop. Past it, connections wait in the kernel's backlog, and a
 /// pre-emption waits to be repeated.
 const COMMANDS_MAX: usize = 1024;
@@ -71,6 +74,7 @@ struct Shared {
     attachment: RwLock<Option<Arc<Attachment>>>,
     attachments: AtomicU64,
     drain: AtomicU8,
+    stop_listening: Notify,
     /// Which loop has the backend with each process id.
     backends: Mutex<FxHashMap<i32, usize>>,
     logging_in: AtomicUsize,
@@ -121,6 +125,7 @@ impl Gateway {
             attachment: RwLock::default(),
             attachments: AtomicU64::new(0),
             drain: AtomicU8::new(Drain::No as u8),
+            stop_listening: Notify::new(),
             backends: Mutex::default(),
             logging_in: AtomicUsize::new(0),
             held_bytes: AtomicUsize::new(0),
@@ -189,6 +194,20 @@ impl Gateway {
         }
         self.detach();
         self.wait_for_no_clients(DRAIN_GRACE).await;
+    }
+
+    /// Stops listening, and lets the logins under way be refused. libpq tries its next host after
+    /// a refusal, but gives up if the connection just ends.
+    pub async fn close(&self) {
+        self.shared.stop_listening.notify_one();
+        let deadline = now() + CLOSE_TIME_MAX;
+        loop {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            let is_empty = |handle: &LoopHandle| handle.connections.load(Relaxed) == 0;
+            if self.shared.loops.iter().all(is_empty) || now() >= deadline {
+                return;
+            }
+        }
     }
 
     async fn wait_for_no_clients(&self, patience: Duration) {
