@@ -1,12 +1,14 @@
 //! Turns, convoys and fences. None of them can be asked for, so each test makes a row hot with a
 //! crowd of clients, goes on until the group has answered that, and then checks what all were told.
 
-use std::sync::atomic::AtomicBool;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
 
 use interlock_tests::requests::{self, EXECUTE, bind, parse, pipeline};
 use interlock_tests::{Group, Raw, Session, SqlError, wait_until};
+use parking_lot::Mutex;
 
 const CLIENTS: u64 = 18;
 
@@ -23,6 +25,14 @@ fn crowd<T: Send>(
     client: impl Fn(u64, u64, &dyn Fn() -> bool) -> Vec<T> + Sync,
     meanwhile: impl FnOnce(),
 ) -> Vec<T> {
+    crowd_of(CLIENTS, client, meanwhile)
+}
+
+fn crowd_of<T: Send>(
+    clients: u64,
+    client: impl Fn(u64, u64, &dyn Fn() -> bool) -> Vec<T> + Sync,
+    meanwhile: impl FnOnce(),
+) -> Vec<T> {
     struct Stop<'a>(&'a AtomicBool);
     impl Drop for Stop<'_> {
         fn drop(&mut self) {
@@ -34,7 +44,7 @@ fn crowd<T: Send>(
         let stop = Stop(goes_on);
         let run =
             |number| scope.spawn(move || client(number, 1 + number % 3, &|| goes_on.load(Relaxed)));
-        let threads: Vec<_> = (0..CLIENTS).map(run).collect();
+        let threads: Vec<_> = (0..clients).map(run).collect();
         meanwhile();
         drop(stop);
         threads.into_iter().flat_map(|thread| thread.join().expect("a client failed")).collect()
@@ -286,6 +296,230 @@ fn the_queue_moves_on_when_a_member_dies_in_it() {
     let sold = group.synchronized(1).number("SELECT sold FROM train") as usize;
     assert!((counts.len()..=told.len()).contains(&sold), "{sold} sold, {} told so", counts.len());
     group.assert_identical_on(&[1, 2]);
+}
+
+#[test]
+fn a_rider_that_is_told_of_its_cancel_has_not_committed() {
+    let group = start("SELECT");
+    let canceled = AtomicU64::new(0);
+    let client = |number, member, goes_on: &dyn Fn() -> bool| {
+        let (mut raw, mut counts) = (Raw::connect(&group.url(member)), Vec::new());
+        raw.query("SET interlock.retries = 1000");
+        let cancel = raw.canceller(false);
+        while goes_on() {
+            raw.send(&[requests::query("UPDATE train SET sold = sold + 1 RETURNING sold")]);
+            // Each finds its statement in line, on its convoy or awaiting the verdict, by chance.
+            if number < CLIENTS / 2 {
+                cancel();
+            }
+            let replies = raw.replies_through("Z:");
+            let count = replies.strip_prefix("T:sold, D:");
+            match count.and_then(|it| it.strip_suffix(", C:UPDATE 1, Z:I")) {
+                Some(count) => counts.push(count.parse().unwrap()),
+                None if replies.ends_with("E:57014, Z:I") => drop(canceled.fetch_add(1, Relaxed)),
+                // What was canceled too late to stop it is not run again if it loses.
+                None if number < CLIENTS / 2 && replies.ends_with("E:40001, Z:I") => {}
+                None => panic!("{replies}"),
+            }
+        }
+        counts
+    };
+    let counts = crowd(client, || {
+        wait_for_followers(&group, 100);
+        let before = canceled.load(Relaxed);
+        wait_until("cancels took effect", || canceled.load(Relaxed) > before + 200);
+        wait_for_followers(&group, 300);
+    });
+    assert_counted_once(&group, counts);
+}
+
+/// Interactive sales on several trains, and how they have fared.
+#[derive(Default)]
+struct Tally(Mutex<BTreeMap<u64, Fared>>);
+
+#[derive(Clone, Default)]
+struct Fared {
+    counts: Vec<i64>,
+    losses: usize,
+}
+
+impl Tally {
+    /// One transaction, with a statement for each of `trains`, in which `which` finds the train.
+    /// A loss is no error.
+    fn sell(
+        &self,
+        session: &Session,
+        trains: &[u64],
+        which: impl Fn(u64) -> String,
+    ) -> Result<(), SqlError> {
+        let sell = |&train: &u64| {
+            let sql = format!(
+                "UPDATE train SET sold = sold + 1 WHERE {} RETURNING id, sold",
+                which(train)
+            );
+            session.try_run(&sql).map(|rows| rows[0].clone())
+        };
+        let sold = session.try_run("BEGIN").and_then(|_| trains.iter().map(sell).collect());
+        let ended = session.try_run(if sold.is_ok() { "COMMIT" } else { "ROLLBACK" });
+        let (sold, mut all): (Result<Vec<String>, _>, _) = (ended.and(sold), self.0.lock());
+        match sold {
+            Ok(rows) => rows.iter().for_each(|row| {
+                let (train, count) = row.split_once('|').unwrap();
+                all.entry(train.parse().unwrap()).or_default().counts.push(count.parse().unwrap());
+            }),
+            Err(error) if ["40001", "40P01"].contains(&&*error.code) => {
+                trains.iter().for_each(|&train| all.entry(train).or_default().losses += 1);
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Waits for a stretch in which each of `trains` sells twice as often as it loses. Clients that
+    /// take no turns lose several times for each sale, however fast the machine is.
+    #[track_caller]
+    fn wait_for_order(&self, trains: &[u64]) {
+        const STRETCH_SALES: usize = 60;
+        let look = || -> Vec<_> {
+            let all = self.0.lock();
+            let of = |train| all.get(train).map_or((0, 0), |it| (it.counts.len(), it.losses));
+            trains.iter().map(of).collect()
+        };
+        let mut start = look();
+        wait_until("the contenders for every train take turns", || {
+            let now = look();
+            let gains: Vec<_> =
+                now.iter().zip(&start).map(|(a, b)| (a.0 - b.0, a.1 - b.1)).collect();
+            let is_over = gains.iter().all(|&(sales, _)| sales >= STRETCH_SALES);
+            if is_over {
+                start = now;
+            }
+            is_over && gains.iter().all(|&(sales, losses)| 2 * losses <= sales)
+        });
+    }
+
+    #[track_caller]
+    fn assert_counted_once(self, group: &Group) {
+        let (session, mut all) = (group.synchronized(1), self.0.into_inner());
+        for row in session.run("SELECT id, sold FROM train") {
+            let (train, sold) = row.split_once('|').unwrap();
+            let mut counts = all.remove(&train.parse().unwrap()).unwrap_or_default().counts;
+            counts.sort_unstable();
+            assert!(
+                counts.into_iter().eq(1..=sold.parse().unwrap()),
+                "train {train} is miscounted"
+            );
+        }
+        group.assert_identical();
+    }
+}
+
+fn by_id(train: u64) -> String {
+    format!("id = {train}")
+}
+
+#[test]
+fn many_rows_are_hot_at_once() {
+    let group = start("INSERT INTO train SELECT id, 0 FROM generate_series(2, 6) id");
+    let tally = Tally::default();
+    let client = |number: u64, member, goes_on: &dyn Fn() -> bool| {
+        let session = group.session(member);
+        while goes_on() {
+            tally.sell(&session, &[1 + number / 9], by_id).unwrap();
+        }
+        Vec::<()>::new()
+    };
+    crowd_of(54, client, || tally.wait_for_order(&[1, 2, 3, 4, 5, 6]));
+    tally.assert_counted_once(&group);
+}
+
+/// The statement stays the same to the letter, so what was learned about it must be unlearned.
+#[test]
+fn turns_follow_a_hot_row_that_moves_and_end_when_it_cools() {
+    let group = start(
+        "INSERT INTO train SELECT id, 0 FROM generate_series(2, 5) id;
+         CREATE TABLE boarding AS SELECT 1 AS id; ALTER TABLE boarding ADD PRIMARY KEY (id)",
+    );
+    let (tally, boarding) = (Tally::default(), AtomicU64::new(1));
+    let sell = |session: &Session| {
+        tally.sell(session, &[boarding.load(Relaxed)], |_| "id = (TABLE boarding)".into()).unwrap();
+    };
+    let client = |_, member, goes_on: &dyn Fn() -> bool| {
+        let session = group.session(member);
+        while goes_on() {
+            sell(&session);
+        }
+        Vec::<()>::new()
+    };
+    crowd(client, || {
+        for train in 1..=5 {
+            group.run(&format!("UPDATE boarding SET id = {train}"));
+            boarding.store(train, Relaxed);
+            tally.wait_for_order(&[train]);
+            // By now the queue of the train before can no longer be what keeps the order.
+            tally.wait_for_order(&[train]);
+        }
+    });
+    let session = group.session(1);
+    let turns = || {
+        let waits = group.status(1).gateway.latency.into_iter();
+        waits.filter(|(stage, _)| stage.name() == "turn").map(|(_, it)| it.counts).next()
+    };
+    wait_until("a lone client takes no turn", || {
+        let before = turns();
+        (0..10).for_each(|_| sell(&session));
+        turns() == before
+    });
+    tally.assert_counted_once(&group);
+}
+
+/// Each pair of trains is written in both orders, and the pairs form a circle.
+#[test]
+fn transactions_that_want_several_hot_rows_do_not_wait_in_a_circle() {
+    let group = start("INSERT INTO train VALUES (2, 0), (3, 0)");
+    let tally = Tally::default();
+    let client = |number: u64, member, goes_on: &dyn Fn() -> bool| {
+        let trains = [[1, 2], [2, 3], [3, 1], [2, 1], [3, 2], [1, 3]][number as usize / 3];
+        let session = group.session(member);
+        // Nothing but the first statement tells which rows a transaction will want.
+        let which = |train| format!("id = {train} AND '{trains:?}' <> ''");
+        while goes_on() {
+            tally.sell(&session, &trains, which).unwrap();
+        }
+        Vec::<()>::new()
+    };
+    crowd(client, || tally.wait_for_order(&[1, 2, 3]));
+    tally.assert_counted_once(&group);
+}
+
+/// The member's own timer cannot end the turn, and its connections stay open.
+#[test]
+fn interactive_clients_go_on_when_a_member_freezes_in_their_queue() {
+    let group = start("SELECT");
+    let (frozen, tally) = (group.follower(), Tally::default());
+    let client = |_, member, goes_on: &dyn Fn() -> bool| {
+        let session = group.session(member);
+        while goes_on() {
+            if let Err(error) = tally.sell(&session, &[1], by_id) {
+                assert_eq!(member, frozen, "{error:?}");
+                return vec![error];
+            }
+        }
+        Vec::new()
+    };
+    let unanswered = crowd(client, || {
+        tally.wait_for_order(&[1]);
+        group.pause(frozen);
+        tally.wait_for_order(&[1]);
+        group.kill(frozen);
+    });
+    let (mut counts, others) = (tally.0.lock()[&1].counts.clone(), group.others(&[frozen]));
+    counts.sort_unstable();
+    assert!(counts.is_sorted_by(|one, next| one < next), "two sales were told one count");
+    let sold = group.synchronized(others[0]).number("SELECT sold FROM train") as usize;
+    let (least, most) = (counts.len(), counts.len() + unanswered.len());
+    assert!((least..=most).contains(&sold), "{sold} sold, {least} told so");
+    group.assert_identical_on(&others);
 }
 
 #[test]

@@ -164,6 +164,10 @@ impl Conversation {
         Some(Leg { statement, parse, values, is_described, execute })
     }
 
+    pub fn is_ride_canceled(&self) -> bool {
+        matches!(&self.phase, Phase::Riding(ride) if ride.is_canceled)
+    }
+
     pub fn alight(&mut self, arrival: Arrival) {
         let Phase::Riding(ride) = std::mem::replace(&mut self.phase, Phase::Serving) else {
             unreachable!("only a rider arrives");

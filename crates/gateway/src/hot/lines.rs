@@ -1,7 +1,8 @@
-//! Where riders wait for their convoy. A line that has riders has exactly one conductor on its
+//! Where riders wait for their convoy. A line has exactly one conductor on its
 //! way, so each method says whether the caller must send for one.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
@@ -42,6 +43,12 @@ impl<Route: Clone + Eq + Hash, Rider> Lines<Route, Rider> {
         conductor
     }
 
+    /// Takes a rider out, unless its convoy has left with it. The conductor comes all the same.
+    pub fn leave(&mut self, route: &Route, is_it: impl Fn(&Rider) -> bool) -> Option<Rider> {
+        let line = self.0.get_mut(route)?;
+        line.remove(line.iter().position(is_it)?)
+    }
+
     /// The conductor's turn has come.
     pub fn depart(&mut self, route: &Route) -> (Vec<Rider>, Conductor) {
         let mut riders = Vec::from(self.0.remove(route).unwrap_or_default());
@@ -50,9 +57,10 @@ impl<Route: Clone + Eq + Hash, Rider> Lines<Route, Rider> {
     }
 
     fn line(&mut self, route: &Route) -> (&mut VecDeque<Rider>, Conductor) {
-        let line = self.0.entry(route.clone()).or_default();
-        let conductor = if line.is_empty() { Conductor::Needed } else { Conductor::NotNeeded };
-        (line, conductor)
+        match self.0.entry(route.clone()) {
+            Entry::Occupied(line) => (line.into_mut(), Conductor::NotNeeded),
+            Entry::Vacant(place) => (place.insert(VecDeque::new()), Conductor::Needed),
+        }
     }
 }
 
@@ -61,6 +69,16 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_rider_can_leave_only_until_it_departs_and_its_conductor_takes_the_next() {
+        let mut lines = Lines::default();
+        assert_eq!(lines.join(&(), 1), Conductor::Needed);
+        assert_eq!(lines.leave(&(), |&it| it == 1), Some(1));
+        assert_eq!(lines.join(&(), 2), Conductor::NotNeeded);
+        assert_eq!(lines.depart(&()), (vec![2], Conductor::NotNeeded));
+        assert_eq!(lines.leave(&(), |&it| it == 2), None);
+    }
 
     proptest! {
         #[test]

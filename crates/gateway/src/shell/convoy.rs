@@ -2,7 +2,7 @@
 //! then, runs them on one backend and gets them one verdict.
 
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use interlock_link::Session;
 use interlock_replicator::{CommitError, Turn};
+use interlock_wire::startup::CancelKey;
 use interlock_writeset::{Key, Verdict};
 use tokio::sync::oneshot;
 
@@ -42,6 +43,7 @@ pub struct Route {
 }
 
 pub struct Rider {
+    seat: CancelKey,
     trip: Trip,
     cues: Cues,
     arrival: oneshot::Sender<Arrival>,
@@ -61,16 +63,30 @@ impl Client<'_> {
         let (began, session) = (now(), self.conversation.session());
         let (settings, shape) = (session.settings().to_vec(), cues.iter().next());
         let route = Route { keys, role: role.key, settings, shape };
-        let (arrival, arrived) = oneshot::channel();
-        if self.attachment.hot.lines.lock().join(&route, Rider { trip, cues, arrival })
-            == Conductor::Needed
-        {
+        let (lines, seat) = (&self.attachment.hot.lines, self.seat.cancel_key());
+        let (arrival, mut arrived) = oneshot::channel();
+        if lines.lock().join(&route, Rider { seat, trip, cues, arrival }) == Conductor::Needed {
             let (home, attachment) = (self.seat.home.clone(), self.attachment.clone());
-            let convoy =
-                Convoy { home, attachment, route, role: role.clone(), session: session.clone() };
+            let convoy = Convoy {
+                home,
+                attachment,
+                route: route.clone(),
+                role: role.clone(),
+                session: session.clone(),
+            };
             convoy.send_for(Conductor::Needed);
         }
-        if let Some(arrival) = self.during(Need::Convoy, arrived).await {
+        let arrival = poll_fn(|cx| {
+            if let Poll::Ready(arrival) = Pin::new(&mut arrived).poll(cx) {
+                return Poll::Ready(Some(arrival));
+            }
+            let polled = self.poll_until_not(Need::Convoy, cx).map(|_| None);
+            // Once its convoy has left, only the verdict can say whether it was canceled in time.
+            let leaves = self.conversation.is_ride_canceled()
+                && lines.lock().leave(&route, |rider| rider.seat == seat).is_some();
+            if leaves { Poll::Ready(Some(Ok(Arrival::Alone))) } else { polled }
+        });
+        if let Some(arrival) = arrival.await {
             self.conversation.alight(arrival.unwrap_or(Arrival::Unknown));
         }
         self.seat.home.record(Stage::Convoy, now() - began);
