@@ -21,7 +21,7 @@ use crate::shared::{Inbox, Shared};
 use crate::storage::{self, Storage};
 use crate::{
     COMMAND_BYTES_MAX, Index, LogBase, LogFigures, PeerConfig, PeerError, PeerStatus, Reader,
-    Stream, offline,
+    Stream, Vigil, offline,
 };
 
 /// A request to the leader is repeated this often until it shows its effect.
@@ -36,6 +36,7 @@ const CHANGE_WAIT_MAX: Duration = Duration::from_secs(20);
 pub struct Peer {
     shared: Arc<Shared>,
     running: Arc<Running>,
+    vigil: Vigil,
 }
 
 struct Running {
@@ -86,6 +87,8 @@ impl Peer {
         let driver = runtime.spawn(driver.run(inbound));
         runtime.spawn(network.clone().accept(listener));
         runtime.spawn(network.consult(config.seeds, shared.status.subscribe()));
+        let vigil = Vigil::default();
+        runtime.spawn(vigil.keep());
 
         let parts = shared.clone();
         let thread = thread::Builder::new()
@@ -93,7 +96,7 @@ impl Peer {
             .spawn(move || run(&parts, runtime, driver, log, survivors, events))
             .map_err(PeerError::Thread)?;
         let running = Running { shared: shared.clone(), thread: Mutex::new(Some(thread)) };
-        Ok(Self { shared, running: Arc::new(running) })
+        Ok(Self { shared, running: Arc::new(running), vigil })
     }
 
     /// Drawn at random at each start.
@@ -104,15 +107,27 @@ impl Peer {
     /// Queues a command, which is then sent until it is committed, after those before it. It never
     /// blocks: the caller bounds what is in flight.
     pub fn propose(&self, command: Bytes) {
-        assert!(command.len() <= COMMAND_BYTES_MAX, "command of {} bytes", command.len());
+        self.propose_together([command]);
+    }
+
+    /// Like [`propose`](Self::propose), and lets no round start between two of them.
+    pub fn propose_together(&self, commands: impl IntoIterator<Item = Bytes>) {
         let mut inbox = self.shared.inbox.lock();
-        if !inbox.closed {
-            inbox.requests.commands.push(command);
+        for command in commands {
+            assert!(command.len() <= COMMAND_BYTES_MAX, "command of {} bytes", command.len());
+            if !inbox.closed {
+                inbox.requests.commands.push(command);
+            }
         }
         if std::mem::take(&mut inbox.wants_commands) {
             drop(inbox);
             self.shared.wake.notify_one();
         }
+    }
+
+    /// The one that the core's thread keeps.
+    pub fn vigil(&self) -> &Vigil {
+        &self.vigil
     }
 
     /// An index that covers every commit acknowledged before the call. Pending without a quorum.

@@ -18,6 +18,7 @@ mod reader;
 mod shared;
 mod status;
 mod storage;
+mod vigil;
 
 pub use config::{GroupId, PeerConfig};
 pub use credentials::{Authority, Credentials, Facts};
@@ -31,3 +32,4 @@ pub use net::{Stream, caller_in};
 pub use offline::{Recovery, force_recover, found};
 pub use reader::Reader;
 pub use status::{LogFigures, PeerStatus};
+pub use vigil::Vigil;

@@ -18,6 +18,7 @@ mod asks;
 mod checkpoint;
 mod command;
 mod config;
+mod contenders;
 mod error;
 mod flow;
 mod guards;
@@ -37,6 +38,7 @@ pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig};
 pub use error::{CommitError, Failure, Unavailable};
 pub use flow::Standing;
 pub use guards::{Fence, Turn};
+pub use interlock_peer::Vigil;
 use interlock_peer::{Index, Peer};
 use interlock_writeset::{FenceId, Key, Outcome, TransactionId, Verdict, WriteSet, codec};
 pub use stats::{MemberProgress, Stats, Tally};
@@ -122,8 +124,10 @@ impl Replicator {
         }
         // An entry that no member can read would stop them all.
         codec::decode::<WriteSet>(&write_set).map_err(|_| CommitError::Malformed)?;
-        let reply = self.shared.propose(next_ticket(), Command::Write(&write_set)).await?;
-        drop((write_set, turns));
+        let (command, reply) =
+            self.shared.enroll(next_ticket(), Command::Write(&write_set)).await?;
+        drop(write_set);
+        Turn::end_behind(&self.shared, command, turns);
         let Reply::Verdict(verdict) = reply.await.map_err(|_| CommitError::Unknown)? else {
             unreachable!("a write set is answered with a verdict");
         };
@@ -136,8 +140,9 @@ impl Replicator {
     }
 
     /// Waits for a turn at the row with this key. A snapshot taken then sees all earlier turns.
-    pub async fn turn(&self, key: Key) -> Result<Turn, CommitError> {
-        Turn::take(&self.shared, key).await
+    /// Contenders that name the same `place` are best run one after the other.
+    pub async fn turn(&self, key: Key, place: usize) -> Result<Turn, CommitError> {
+        Turn::take(&self.shared, key, place).await
     }
 
     /// A fence around nothing yet. `id` must be drawn at random.

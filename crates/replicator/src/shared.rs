@@ -7,16 +7,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use interlock_certifier::Fence;
-use interlock_peer::{Index, Peer, PeerStatus};
-use interlock_writeset::{FenceId, Key, MemberId, Position};
+use interlock_peer::{Index, Peer, PeerStatus, Vigil};
+use interlock_writeset::{FenceId, MemberId, Position};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::advisory::Advisory;
 use crate::command::{Command, Reply, Ticket};
+use crate::contenders::Contenders;
 use crate::flow::Monitor;
-use crate::guards::Contenders;
 use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
 
 /// This member's commands that are proposed and not yet answered. Further ones wait their turn,
@@ -62,7 +62,11 @@ pub struct Shared {
     pub pace: watch::Sender<Position>,
     pub fences: watch::Sender<Vec<(FenceId, MemberId)>>,
     pub advisory: Advisory,
-    pub contenders: Mutex<FxHashMap<Key, Contenders>>,
+    pub contenders: Mutex<Contenders>,
+    /// The one that the replicator's thread keeps.
+    pub vigil: Vigil,
+    /// Whether the last turn had its round to itself.
+    pub is_log_quiet: AtomicBool,
     pub standings: watch::Sender<Standing>,
     pub monitor: Mutex<Monitor>,
     pub tally: Mutex<Tally>,
@@ -91,6 +95,8 @@ impl Shared {
             fences: watch::Sender::default(),
             advisory: Advisory::default(),
             contenders: Mutex::default(),
+            vigil: Vigil::default(),
+            is_log_quiet: AtomicBool::new(false),
             standings: watch::Sender::new(Standing::Recovering),
             tally: Mutex::default(),
             apply_rate: AtomicU64::new(0),
@@ -154,21 +160,13 @@ impl Shared {
 
     /// Proposes a command, and waits until it is applied here.
     pub async fn submit(&self, command: Command<'_>) -> Result<Reply, CommitError> {
-        self.propose(next_ticket(), command).await?.await.map_err(|_| CommitError::Unknown)
-    }
-
-    /// Proposes a command. The receiver fails if its fate can no longer be learned.
-    pub async fn propose(
-        &self,
-        ticket: Ticket,
-        command: Command<'_>,
-    ) -> Result<oneshot::Receiver<Reply>, CommitError> {
-        let (bytes, reply) = self.enroll(ticket, command).await?;
+        let (bytes, reply) = self.enroll(next_ticket(), command).await?;
         self.peer.propose(bytes);
-        Ok(reply)
+        reply.await.map_err(|_| CommitError::Unknown)
     }
 
-    /// All of [`propose`](Self::propose) but the proposing, which the caller owes.
+    /// Makes ready a command, which the caller must then propose. The receiver fails if its fate
+    /// can no longer be learned.
     pub async fn enroll(
         &self,
         ticket: Ticket,
@@ -239,6 +237,15 @@ impl Shared {
     /// Proposes a command that nobody waits for. Each undoes one that had to wait for room.
     pub fn announce(&self, command: Command) {
         self.peer.propose(command.encode(next_ticket()));
+    }
+
+    /// A turn has passed to one who waited for it, in a round with this many commits. The next
+    /// round is then awaited by a whole queue. If there were others, the threads are busy anyway.
+    pub fn turn_passed(&self, commits: usize) {
+        self.is_log_quiet.store(commits <= 1, Relaxed);
+        if commits <= 1 && self.peer.status().borrow().leader == Some(self.config.member) {
+            self.peer.vigil().call();
+        }
     }
 
     pub fn set_fences(&self, fences: &[Fence]) {

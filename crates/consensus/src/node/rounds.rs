@@ -30,6 +30,8 @@ pub struct Rounds {
     gathered_bytes: usize,
     started_at: Duration,
     was_busy: bool,
+    /// The member whose proposal ended the last round.
+    last_proposer: Option<MemberId>,
     /// The commit index that the followers have been told.
     announced: Index,
 }
@@ -73,12 +75,21 @@ impl Node {
             entries.extend(self.proposer.take_unsent(self.now));
             let commands = entries.iter().filter_map(|entry| Head::peek_proposal(&entry.head));
             let was_busy = commands.map(|id| id.3).sum::<usize>() >= BUSY_ROUND_COMMANDS;
-            *rounds =
-                Rounds { started_at: self.now, was_busy, announced: commit, ..Rounds::default() };
+            let last = entries.last().and_then(|entry| Head::peek_proposal(&entry.head));
+            *rounds = Rounds {
+                started_at: self.now,
+                was_busy,
+                last_proposer: last.map(|id| id.0),
+                announced: commit,
+                ..Rounds::default()
+            };
             self.append(entries);
         } else if rounds.announced < commit && (due.is_none() || !is_settled && !rounds.was_busy) {
             rounds.announced = commit;
-            self.others().into_iter().for_each(|to| self.send(to, Body::Commit { term, commit }));
+            // Each message takes a while to send, and most followers have nobody waiting for it.
+            let (waiting, mut others) = (rounds.last_proposer, self.others());
+            others.sort_by_key(|&other| Some(other) != waiting);
+            others.into_iter().for_each(|to| self.send(to, Body::Commit { term, commit }));
         }
     }
 

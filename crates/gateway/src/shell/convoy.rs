@@ -103,7 +103,8 @@ impl Convoy {
     async fn conduct(self) {
         let seat = Seat::take(self.home.clone()).await;
         // Out of service there are no turns, and the convoy finds that out like any transaction.
-        let turns = queue_for(&self.attachment, &self.route.keys).await.unwrap_or_default();
+        let turns =
+            queue_for(&self.home, &self.attachment, &self.route.keys).await.unwrap_or_default();
         let (mut riders, next) = self.attachment.hot.lines.lock().depart(&self.route);
         self.send_for(next);
         for _ in 0..RUNS_MAX {

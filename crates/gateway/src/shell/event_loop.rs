@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 use std::time::Duration;
 
+use interlock_replicator::Vigil;
 use interlock_wire::startup::CancelKey;
 use parking_lot::MutexGuard;
 use slab::Slab;
@@ -66,6 +67,7 @@ pub struct EventLoop {
     pub openings: RefCell<Openings>,
     /// Every socket is read into this, so that an idle client needs no buffer.
     pub scratch: RefCell<Vec<u8>>,
+    pub vigil: Vigil,
     mailboxes: RefCell<Slab<Rc<Mailbox>>>,
     quiet: Cell<bool>,
     stirred: Notify,
@@ -79,6 +81,7 @@ pub fn start(shared: Arc<Shared>, index: usize, inbox: mpsc::Receiver<Command>) 
                 let _ = report.send(Ok(()));
                 let event_loop = Rc::new(EventLoop::new(shared, index));
                 runtime.spawn_local(event_loop.clone().keep_house());
+                runtime.spawn_local(event_loop.vigil.keep());
                 runtime.block_on(event_loop.obey(inbox));
             }
             Err(error) => drop(report.send(Err(error))),
@@ -104,6 +107,7 @@ impl EventLoop {
             pool: RefCell::new(pool),
             openings: RefCell::default(),
             scratch: RefCell::new(vec![0; READ_BYTES]),
+            vigil: Vigil::default(),
             mailboxes: RefCell::default(),
             quiet: Cell::new(false),
             stirred: Notify::new(),

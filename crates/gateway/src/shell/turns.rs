@@ -15,6 +15,7 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use super::client::Client;
 use super::convoy::{Rider, Route};
+use super::event_loop::EventLoop;
 use super::lease::PoolRole;
 use super::{Attachment, now};
 use crate::conversation::Need;
@@ -103,10 +104,14 @@ impl Contender {
 }
 
 /// Takes the turns one after the other.
-pub async fn queue_for(attachment: &Attachment, keys: &[Key]) -> Result<Vec<Turn>, CommitError> {
+pub async fn queue_for(
+    home: &EventLoop,
+    attachment: &Attachment,
+    keys: &[Key],
+) -> Result<Vec<Turn>, CommitError> {
     let mut turns = Vec::new();
     for &key in keys {
-        let mut queued = pin!(attachment.replicator.turn(key));
+        let mut queued = pin!(attachment.replicator.turn(key, home.index));
         let turn = loop {
             match timeout(COOLS_AFTER / 2, &mut queued).await {
                 Ok(turn) => break turn?,
@@ -173,11 +178,15 @@ impl Client<'_> {
     }
 
     async fn wait_for_turns(&mut self, keys: &[Key]) -> bool {
-        let (began, queued) = (now(), timeout(TURN_WAIT_MAX, queue_for(self.attachment, keys)));
+        let queued = queue_for(&self.seat.home, self.attachment, keys);
+        let (began, queued) = (now(), timeout(TURN_WAIT_MAX, queued));
         let waited = self.during(Need::Backend, pin!(queued)).await;
         self.seat.home.record(Stage::Turn, now() - began);
         match waited {
-            Some(Ok(Ok(turns))) => self.contender.hold(turns, None, TURN_TIME_MAX),
+            Some(Ok(Ok(turns))) => {
+                turns.iter().for_each(|turn| turn.hurry(&self.seat.home.vigil));
+                self.contender.hold(turns, None, TURN_TIME_MAX);
+            }
             Some(Ok(Err(_))) => {}
             Some(Err(_)) => {
                 self.conversation.refuse(Some(Cause::Shed), |_| errors::overloaded());

@@ -49,6 +49,7 @@ pub async fn start(shared: Arc<Shared>, ledger: Ledger) -> Result<LedgerRequests
     let follow = shared.guard({
         let shared = shared.clone();
         async move {
+            tokio::spawn(shared.vigil.keep());
             let follower = Follower::connect(shared, ledger).await?;
             let _ = ready.send(());
             follower.run(requested).await
@@ -148,8 +149,11 @@ impl Follower {
 
     fn certify(&mut self, entries: &[Committed]) -> Result<(), Failure> {
         let me = self.shared.peer.incarnation();
+        let (mut tasks, mut passes_turn) = (0, false);
         for entry in entries {
             let read = self.ledger.read(entry, |Step { position, caller, effect }| {
+                tasks += usize::from(effect.task.is_some());
+                passes_turn |= !effect.released.is_empty();
                 self.schedule.push(position, effect.task);
                 let released = effect.released.into_iter().map(|other| (other, Reply::Waited));
                 for (caller, reply) in
@@ -165,6 +169,9 @@ impl Follower {
             self.entries.push_back((self.ledger.certifier.position(), entry.index));
             let commands = entry.proposal.iter().flat_map(|proposal| &proposal.commands);
             self.tally.log_bytes += commands.map(|bytes| bytes.len() as u64).sum::<u64>();
+        }
+        if passes_turn {
+            self.shared.turn_passed(tasks);
         }
         self.shared.advisory.publish(self.ledger.certifier.locks());
         self.tally.history = self.ledger.certifier.history_len() as u64;
