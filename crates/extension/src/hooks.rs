@@ -11,7 +11,7 @@ use crate::passage;
 use crate::settings::{is_background, is_client};
 use crate::transaction::{self, hand_off};
 use crate::{convoy, executors, memory, position, rows, session, wal_writer};
-use crate::{schema, sequences};
+use crate::{schema, sequences, small_tables};
 
 /// The hooks that other libraries installed before ours.
 #[derive(Clone, Copy)]
@@ -21,6 +21,7 @@ struct Previous {
     executor_end: pg_sys::ExecutorEnd_hook_type,
     object_access: pg_sys::object_access_hook_type,
     planner: pg_sys::planner_hook_type,
+    relation_info: pg_sys::get_relation_info_hook_type,
     needs_call_hook: pg_sys::needs_fmgr_hook_type,
     call_hook: pg_sys::fmgr_hook_type,
     memory_request: pg_sys::shmem_request_hook_type,
@@ -33,6 +34,7 @@ static PREVIOUS: Local<Previous> = Local::new(Previous {
     executor_end: None,
     object_access: None,
     planner: None,
+    relation_info: None,
     needs_call_hook: None,
     call_hook: None,
     memory_request: None,
@@ -69,6 +71,7 @@ pub fn install() {
             executor_end: pg_sys::ExecutorEnd_hook,
             object_access: pg_sys::object_access_hook,
             planner: pg_sys::planner_hook,
+            relation_info: pg_sys::get_relation_info_hook,
             needs_call_hook: pg_sys::needs_fmgr_hook,
             call_hook: pg_sys::fmgr_hook,
             memory_request: pg_sys::shmem_request_hook,
@@ -78,6 +81,7 @@ pub fn install() {
         pg_sys::ExecutorStart_hook = Some(executor_start);
         pg_sys::object_access_hook = Some(object_access);
         pg_sys::planner_hook = Some(planner);
+        pg_sys::get_relation_info_hook = Some(relation_info);
         pg_sys::needs_fmgr_hook = Some(needs_call_hook);
         pg_sys::fmgr_hook = Some(call_hook);
         pg_sys::ExecutorEnd_hook = Some(executor_end);
@@ -115,6 +119,22 @@ unsafe extern "C-unwind" fn memory_startup() {
     wal_writer::attach_memory();
     sequences::attach_memory();
     schema::attach_memory();
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn relation_info(
+    root: *mut pg_sys::PlannerInfo,
+    table: pg_sys::Oid,
+    is_parent: bool,
+    relation: *mut pg_sys::RelOptInfo,
+) {
+    // SAFETY: the planner has just filled in `relation`, which is one of `root`'s.
+    unsafe {
+        if let Some(next) = PREVIOUS.get().relation_info {
+            pg_guard_ffi_boundary(|| next(root, table, is_parent, relation));
+        }
+        small_tables::allow_for_growth(&*(*root).parse, &mut *relation);
+    }
 }
 
 /// One utility statement on its way to being run. The pointers live as long as the hook's call.

@@ -23,6 +23,7 @@ mod schema;
 mod sequences;
 mod session;
 mod settings;
+mod small_tables;
 mod table;
 mod transaction;
 mod values;
