@@ -18,7 +18,6 @@ mod asks;
 mod checkpoint;
 mod command;
 mod config;
-mod contenders;
 mod error;
 mod flow;
 mod guards;
@@ -113,7 +112,7 @@ impl Replicator {
         self.commit_in_turn(write_set, Vec::new()).await
     }
 
-    /// Like [`commit`](Self::commit), and passes `turns` on right behind the write set.
+    /// Like [`commit`](Self::commit), and passes `turns` on with the verdict.
     pub async fn commit_in_turn(
         &self,
         write_set: Bytes,
@@ -125,9 +124,9 @@ impl Replicator {
         // An entry that no member can read would stop them all.
         codec::decode::<WriteSet>(&write_set).map_err(|_| CommitError::Malformed)?;
         let (command, reply) =
-            self.shared.enroll(next_ticket(), Command::Write(&write_set)).await?;
+            self.shared.enroll(next_ticket(), Command::Write(&write_set), turns).await?;
         drop(write_set);
-        Turn::end_behind(&self.shared, command, turns);
+        self.shared.peer.propose(command);
         let Reply::Verdict(verdict) = reply.await.map_err(|_| CommitError::Unknown)? else {
             unreachable!("a write set is answered with a verdict");
         };
