@@ -18,5 +18,5 @@ mod sql;
 mod stats;
 
 pub use config::{GatewayConfig, Limits, Tls};
-pub use shell::{Gateway, Owner, StartError, Tunnel};
+pub use shell::{Gateway, StartError};
 pub use stats::{Cause, Histogram, PoolStats, Stage, Stats};

@@ -211,7 +211,7 @@ impl Supervisor {
                     Err(failure) => return failure,
                 };
             member.replace_replicator(Some(replicator.clone()));
-            member.gateway.attach(replicator.clone(), visit::owner(member.config.id, peer.clone()));
+            member.gateway.attach(replicator.clone());
             member.serve();
             replicator.failed().await
         };

@@ -2,17 +2,14 @@
 //!
 //! The peer has authenticated the stream, and checked that both ends speak one version.
 
-use std::any::Any;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_gateway::{Owner, Tunnel};
 use interlock_peer::{Peer, Stream};
 use interlock_writeset::{MemberId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -41,8 +38,6 @@ pub enum Request {
     Digests { token: u64 },
     /// See `extensions`.
     Extensions,
-    /// Serve the client's session that follows.
-    Session,
 }
 
 /// Answers other members for as long as this peer runs.
@@ -72,30 +67,7 @@ async fn answer(member: Arc<Member>, from: MemberId, mut stream: Stream) -> Resu
         Request::Offer => transfer::donate(&member, from, stream).await,
         Request::Postgres { offer } => transfer::expose_postgres(&member, offer, stream).await,
         Request::Digests { token } => check::take_part(&member, token, stream).await,
-        Request::Session => {
-            member.gateway.host(tunnel(stream)?).await;
-            Ok(())
-        }
     }
-}
-
-fn tunnel(stream: Stream) -> Result<Tunnel> {
-    if !(&*stream as &dyn Any).is::<TcpStream>() {
-        return Ok(Tunnel::Encrypted(Box::new(stream)));
-    }
-    let socket = (stream as Box<dyn Any>).downcast::<TcpStream>().expect("it was just looked at");
-    socket.into_std().map(Tunnel::Plain).doing("take its socket")
-}
-
-/// The leader owns all hot rows, since its commits are the quickest.
-pub fn owner(me: MemberId, peer: Peer) -> Owner {
-    Box::new(move || {
-        let leader = peer.status().borrow().leader.filter(|&leader| leader != me)?;
-        let peer = peer.clone();
-        Some(Box::pin(async move {
-            Some(Box::new(begin(&peer, leader, Request::Session).await.ok()?) as _)
-        }))
-    })
 }
 
 pub async fn begin(peer: &Peer, to: MemberId, request: Request) -> Result<Stream> {

@@ -18,6 +18,7 @@ mod asks;
 mod checkpoint;
 mod command;
 mod config;
+mod contenders;
 mod error;
 mod flow;
 mod guards;
@@ -112,7 +113,7 @@ impl Replicator {
         self.commit_in_turn(write_set, Vec::new()).await
     }
 
-    /// Like [`commit`](Self::commit), and passes `turns` on with the verdict.
+    /// Like [`commit`](Self::commit), and passes `turns` on right behind the write set.
     pub async fn commit_in_turn(
         &self,
         write_set: Bytes,
@@ -124,9 +125,9 @@ impl Replicator {
         // An entry that no member can read would stop them all.
         codec::decode::<WriteSet>(&write_set).map_err(|_| CommitError::Malformed)?;
         let (command, reply) =
-            self.shared.enroll(next_ticket(), Command::Write(&write_set), turns).await?;
+            self.shared.enroll(next_ticket(), Command::Write(&write_set)).await?;
         drop(write_set);
-        self.shared.peer.propose(command);
+        Turn::end_behind(&self.shared, command, turns);
         let Reply::Verdict(verdict) = reply.await.map_err(|_| CommitError::Unknown)? else {
             unreachable!("a write set is answered with a verdict");
         };

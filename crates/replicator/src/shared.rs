@@ -15,8 +15,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::advisory::Advisory;
 use crate::command::{Command, Reply, Ticket};
+use crate::contenders::Contenders;
 use crate::flow::Monitor;
-use crate::guards::{Queues, Turn};
 use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
 
 /// This member's commands that are proposed and not yet answered. Further ones wait their turn,
@@ -43,8 +43,6 @@ pub struct Applied {
 struct InFlight {
     waiter: Option<oneshot::Sender<Reply>>,
     _room: OwnedSemaphorePermit,
-    /// These pass on with the answer, and from the thread that gives it.
-    turns: Vec<Turn>,
 }
 
 pub fn next_ticket() -> Ticket {
@@ -64,7 +62,7 @@ pub struct Shared {
     pub pace: watch::Sender<Position>,
     pub fences: watch::Sender<Vec<(FenceId, MemberId)>>,
     pub advisory: Advisory,
-    pub queues: Mutex<Queues>,
+    pub contenders: Mutex<Contenders>,
     /// The one that the replicator's thread keeps.
     pub vigil: Vigil,
     /// Whether the last turn had its round to itself.
@@ -96,7 +94,7 @@ impl Shared {
             pace: watch::Sender::new(Position(u64::MAX)),
             fences: watch::Sender::default(),
             advisory: Advisory::default(),
-            queues: Mutex::default(),
+            contenders: Mutex::default(),
             vigil: Vigil::default(),
             is_log_quiet: AtomicBool::new(false),
             standings: watch::Sender::new(Standing::Recovering),
@@ -162,7 +160,7 @@ impl Shared {
 
     /// Proposes a command, and waits until it is applied here.
     pub async fn submit(&self, command: Command<'_>) -> Result<Reply, CommitError> {
-        let (bytes, reply) = self.enroll(next_ticket(), command, Vec::new()).await?;
+        let (bytes, reply) = self.enroll(next_ticket(), command).await?;
         self.peer.propose(bytes);
         reply.await.map_err(|_| CommitError::Unknown)
     }
@@ -173,7 +171,6 @@ impl Shared {
         &self,
         ticket: Ticket,
         command: Command<'_>,
-        turns: Vec<Turn>,
     ) -> Result<(Bytes, oneshot::Receiver<Reply>), CommitError> {
         let bytes = command.encode(ticket);
         let room = self.admit(bytes.len()).await.map_err(CommitError::Refused)?;
@@ -185,7 +182,7 @@ impl Shared {
                 Standing::Online => {}
                 standing => return Err(CommitError::Refused(standing)),
             }
-            in_flight.insert(ticket, InFlight { waiter: Some(waiter), _room: room, turns });
+            in_flight.insert(ticket, InFlight { waiter: Some(waiter), _room: room });
         }
         Ok((bytes, reply))
     }
@@ -222,7 +219,6 @@ impl Shared {
                 .collect()
         };
         for (command, reply) in found {
-            drop(command.turns);
             if let Some(waiter) = command.waiter {
                 let _ = waiter.send(reply);
             }
@@ -231,10 +227,7 @@ impl Shared {
 
     /// Tells everyone who waits for a verdict that it is unknown.
     pub fn abandon(&self) {
-        self.in_flight.lock().values_mut().for_each(|command| {
-            command.waiter = None;
-            command.turns.clear();
-        });
+        self.in_flight.lock().values_mut().for_each(|command| command.waiter = None);
     }
 
     pub fn in_flight(&self) -> usize {

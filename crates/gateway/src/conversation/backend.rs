@@ -113,7 +113,7 @@ impl Backend {
 
 /// The settings that PostgreSQL reports, as ParameterStatus messages in the order of their names.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Parameters(pub(super) Rc<[u8]>);
+pub struct Parameters(Rc<[u8]>);
 
 impl Parameters {
     pub fn update(&mut self, report: Frame) -> Result<(), Violation> {

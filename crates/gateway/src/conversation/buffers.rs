@@ -102,10 +102,6 @@ impl Outbox {
         &self.bytes[self.written..self.shown]
     }
 
-    pub fn unwritten(&self) -> &[u8] {
-        &self.bytes[self.written..]
-    }
-
     pub fn wrote(&mut self, count: usize) {
         self.written += count;
         if self.written >= self.bytes.len() / 2 {

@@ -13,7 +13,6 @@ mod convoy;
 mod ending;
 mod forward;
 mod local;
-mod luggage;
 mod postponing;
 mod preview;
 mod replies;
@@ -34,7 +33,6 @@ use interlock_replicator::Standing;
 use interlock_wire::Diagnostic;
 use interlock_wire::backend::{Status, put_ready_for_query};
 use interlock_writeset::Key;
-pub use luggage::Luggage;
 pub use trip::{Arrival, Trip};
 
 use self::buffers::{Outbox, Place, Tape};

@@ -36,7 +36,7 @@ pub struct Statement {
 
 /// What PostgreSQL made of a statement when the client prepared it. The client relies on this for
 /// as long as it keeps the statement, whichever backend runs it.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Form {
     /// The parameter types, all resolved.
     pub types: Box<[u8]>,
@@ -107,10 +107,6 @@ impl Statements {
     pub fn types_if_rowless(&self, name: &[u8]) -> Option<Box<[u8]>> {
         let form = self.get(name)?.form.get()?;
         (!form.returns_rows).then(|| form.types.clone())
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &Statement)> {
-        self.by_name.iter().map(|(name, statement)| (&**name, &**statement))
     }
 
     pub fn bytes(&self) -> usize {

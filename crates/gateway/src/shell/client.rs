@@ -51,14 +51,22 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
         limits.message_bytes_max,
         rand::random(),
     );
-    Client::new(&seat, &attachment, Some(stream), conversation).serve(&role).await;
+    let mut client = Client::new(&seat, &attachment, Some(stream), conversation);
+    client.run(&role).await;
+    if client.shed_at.is_some_and(|at| now() - at < WALK_OUT_TIME_MAX) {
+        home.pool.borrow_mut().door.narrow(now());
+    }
+    if let Some(lease) = client.lease.take() {
+        lease.socket.interrupt();
+    }
+    let _ = Box::pin(timeout(FAREWELL_TIME_MAX, client.say_farewell())).await;
 }
 
 pub(super) struct Client<'a> {
     pub seat: &'a Seat,
     pub attachment: &'a Arc<Attachment>,
     /// A convoy has none, and its replies stay in the conversation.
-    pub stream: Option<Stream>,
+    stream: Option<Stream>,
     pub conversation: Conversation,
     pub contender: Contender,
     lease: Option<Lease>,
@@ -102,17 +110,6 @@ impl<'a> Client<'a> {
     pub fn lease(&mut self, (lease, backend): (Lease, Box<Backend>)) {
         self.lease = Some(lease);
         self.conversation.lease(backend);
-    }
-
-    pub async fn serve(&mut self, role: &PoolRole) {
-        self.run(role).await;
-        if self.shed_at.is_some_and(|at| now() - at < WALK_OUT_TIME_MAX) {
-            self.seat.home.pool.borrow_mut().door.narrow(now());
-        }
-        if let Some(lease) = self.lease.take() {
-            lease.socket.interrupt();
-        }
-        let _ = Box::pin(timeout(FAREWELL_TIME_MAX, self.say_farewell())).await;
     }
 
     async fn run(&mut self, role: &PoolRole) {

@@ -16,7 +16,6 @@ use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::affinity::Affinity;
-use super::forwarding::{self, Tunnel};
 use super::lease::Pooled;
 use super::login::Openings;
 use super::{LoopHandle, Shared, client, now};
@@ -37,7 +36,6 @@ const READ_BYTES: usize = 16 << 10;
 
 pub enum Command {
     Serve(std::net::TcpStream),
-    Host(Tunnel),
     Preempt {
         pid: i32,
         seen_at: Duration,
@@ -159,13 +157,6 @@ impl EventLoop {
                 let this = self.clone();
                 tokio::task::spawn_local(async move {
                     client::serve(&this, socket).await;
-                    this.handle().connections.fetch_sub(1, Relaxed);
-                });
-            }
-            Command::Host(tunnel) => {
-                let this = self.clone();
-                tokio::task::spawn_local(async move {
-                    let _ = forwarding::host(&this, tunnel).await;
                     this.handle().connections.fetch_sub(1, Relaxed);
                 });
             }

@@ -205,7 +205,9 @@ async fn admit<'a>(
     let place = place.ok_or_else(|| refuse("53300", "sorry, too many clients already"))?;
     let role_place = RolePlace::take(shared, &user, role)?;
 
-    let role = PoolRole::of(&attachment, user, role);
+    let mut hasher = DefaultHasher::new();
+    (attachment.number, role.oid, &user, &role.defaults).hash(&mut hasher);
+    let role = PoolRole { name: user, key: hasher.finish() };
     let mut opened = open_session(seat, &role, startup).await?;
     let local = opened.session.consistency == Some(Consistency::Local);
     if check_standing(shared, &attachment, local)? != Standing::Online {
@@ -213,14 +215,6 @@ async fn admit<'a>(
         opened.parameters.set(b"default_transaction_read_only", b"on");
     }
     Ok((attachment, role, opened, (place, role_place)))
-}
-
-impl PoolRole {
-    pub(super) fn of(attachment: &Attachment, name: String, role: &Role) -> Self {
-        let mut hasher = DefaultHasher::new();
-        (attachment.number, role.oid, &name, &role.defaults).hash(&mut hasher);
-        Self { name, key: hasher.finish() }
-    }
 }
 
 async fn pass_door(home: &EventLoop) -> Result<(), Failure> {

@@ -9,7 +9,6 @@ mod budget;
 mod client;
 mod convoy;
 mod event_loop;
-mod forwarding;
 mod identity;
 mod lease;
 mod listener;
@@ -30,7 +29,6 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc};
 
 use self::event_loop::Command;
-pub use self::forwarding::{Owner, Tunnel};
 use self::identity::Identity;
 use self::roles::Roles;
 use crate::conversation::Drain;
@@ -101,7 +99,6 @@ struct Attachment {
     replicator: Replicator,
     roles: Roles,
     hot: turns::HotRows,
-    owner: Owner,
     number: u64,
     ended: AtomicBool,
 }
@@ -153,20 +150,12 @@ impl Gateway {
     }
 
     /// Serves clients from the PostgreSQL that this replicator follows.
-    pub fn attach(&self, replicator: Replicator, owner: Owner) {
+    pub fn attach(&self, replicator: Replicator) {
         let roles = Roles::start(&self.control, self.shared.config.clone(), replicator.clone());
         let number = self.shared.attachments.fetch_add(1, Relaxed);
         let (hot, ended) = Default::default();
-        let attachment = Attachment { replicator, roles, hot, owner, number, ended };
+        let attachment = Attachment { replicator, roles, hot, number, ended };
         self.replace_attachment(Some(Arc::new(attachment)));
-    }
-
-    /// Takes in a session that another member forwards.
-    pub async fn host(&self, tunnel: Tunnel) {
-        let loops = self.shared.loops.iter();
-        let emptiest = loops.min_by_key(|it| it.connections.load(Relaxed)).expect("there is one");
-        emptiest.connections.fetch_add(1, Relaxed);
-        let _ = emptiest.commands.send(Command::Host(tunnel)).await;
     }
 
     /// Closes all clients and backends.

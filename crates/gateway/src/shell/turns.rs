@@ -153,9 +153,6 @@ impl Client<'_> {
         }
         let (keys, may_ride) =
             hot.with(|it| (it.advise(&cues, retry, now), it.may_ride(&cues, now)));
-        if !keys.is_empty() && Box::pin(self.move_to_owner(role)).await {
-            return false;
-        }
         if !keys.is_empty()
             && may_ride
             && let Some(trip) = self.conversation.board()

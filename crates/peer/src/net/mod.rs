@@ -39,9 +39,9 @@ const CONTROL_NOTE_BYTES_MAX: usize = 64 << 10;
 
 const CONSULT_EVERY: Duration = Duration::from_secs(1);
 
-pub trait Duplex: std::any::Any + AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
-impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static> Duplex for T {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 
 /// A connection to a member that has proved who it is. What is written must be flushed.
 pub type Stream = Box<dyn Duplex>;
