@@ -4,11 +4,11 @@ With no help, 300 clients on one row got 341 commits a second, and one member al
 attempts in seven seconds to commit 415 of them. `crates/gateway/src/hot/README.md` describes what
 was built. This is why.
 
-## The figures, and how little to trust them
+## The first figures, and how little to trust them
 
 All are single runs of 4 to 12 s, with 60 clients a member, on 32 cores **shared with other builds and
 tests** (load average 50 to 290). The same build gave 92 to 425 interactive commits a second within six
-minutes. Only differences of several times mean anything. Nothing here has been run on a quiet machine.
+minutes. Only differences of several times mean anything. The later sections are from quiet machines.
 
 Five members, the yardstick; every run passed its check. Latency is from arrival, so it is seconds
 wherever the rate is not kept.
@@ -35,21 +35,103 @@ More of the last variant:
 | `bench hot-beside-sales` | 5 | 19,200 sales a second before the hot row joined, 21,200 after |
 | `bench reprice`, beside 2,200 sales a second (before the joining) | 5 | 8 batches, at most 3 tries; it had taken up to 29, at another rate |
 
-Those in bold miss the goals of 100 ms and 500/s. Whether the noise explains them is not known.
+Those in bold miss the goals of 100 ms and 500/s. Noise turned out to explain only part of that.
+
+## Where a turn's time goes
+
+Every step of `hot-interactive` at 2,500/s was stamped with the clock, in a build made for that. Medians
+in µs, for a holder that is not the leader, one run each. [Speed](speed.md) describes the two machines.
+
+| | Xeon, 5 | Xeon, 9 | EPYC, 5 | EPYC, 9 |
+|---|--:|--:|--:|--:|
+| Three statements, and the client's trips between them | 388 | 406 | 515 | 380 |
+| To the leader, and on to a follower's disk | 218 | 280 | 293 | 338 |
+| The flush | 239 | 326 | 430 | 408 |
+| Acknowledgements, and the news of the commit | 149 | 206 | 293 | 299 |
+| Certifying and applying | 165 | 214 | 282 | 256 |
+| Waking the next holder | 57 | 65 | 96 | 86 |
+| The whole turn | 1,268 | 1,565 | 2,020 | 1,894 |
+
+We had expected to find spare rounds. There were none: 1.00 to 1.02 a turn. Nor was there much to gain by
+letting a member keep the turn, since 98 in 100 already passed within a member. Instead a turn is some
+twenty steps, each by a thread that was asleep, and waking one takes 30 to 60 µs on these machines.
+
+| Change | Why |
+|---|---|
+| **A vigil**: the holder's loop, its member's consensus and replicator threads, and the leader's consensus thread look for work without sleeping, for 2 ms | On the holder's member alone, with the next line, it gave 667 against 487/s on five members, in one pair of runs on EPYC. |
+| The leader tells the last proposer of a commit first | Each message takes a while to send. That step fell from 299 to 244 µs on nine members, with no gain in the rate that we could see. |
+| A write set and the end of its turn are proposed together | With the consensus thread awake, up to one turn in eight took two rounds. |
+| A member's contenders join as one run, sorted by loop | The next holder finds its loop awake, and its backend warm. It has no figure of its own. |
+
+Together, taking turns on EPYC, with 400 services, 60 clients a member and runs of 5 s:
+
+| `hot-interactive` | Members | Before | After |
+|---|--:|--:|--:|
+| Committed of 2,500/s | 5 | 623 / 559 / 560 | 810 / 793 / 786 |
+| | 9 | **473 / 444 / 457** | 621 / 691 / 689 |
+| p99 at 500/s, ms | 5 | 13 / 11 / 97 | 5 / 5 / 6 |
+| | 9 | **713 / 1,147 / 1,065** | 53 / 16 / 49 |
+
+No client saw an abort. In those overloaded runs the least served member got at least half of what the best
+served did: a member's run is up to 60 turns long, and 5 s hold only about six for each of nine members. On Xeon,
+single runs gave 789 and 640/s before, and 1,010 and 973/s after.
+
+The price is up to three busy cores on the holder's member and one on the leader, while a queue stands
+and the log carries nothing else. Where members are a real network apart, the gain will be a smaller share.
+
+Tried and left out: a vigil on every member's consensus thread gave 672 against 673/s on five members, and
+599 against 638 on nine. Flushing with `O_DIRECT` took 485 against 442 µs with five writers, and 537 against
+577 with nine, in a small program. Rejected on paper: starting the next holder before the commit, which shows it
+what may yet be lost; and appending to only a majority at first, which makes one slow follower everyone's.
 
 ## Turns, or one owner
 
-Forwarding a hot row's transactions to one member was **not built**. Its upper bound was measured by
-pointing all clients at one member, which leaves out the forwarding itself:
+Both were built. Forwarding is commit `e2345e3`, which the next one reverts. There the leader owns all hot
+rows and queues their contenders in memory, with no joining in the log. A session whose next transaction is
+predicted to want one moves to the leader, with its settings and prepared statements, and its own member
+relays bytes. It has the same convoys, and the holder's vigil, but its queue is not sorted by loop.
 
-- With no other help, `hot` got 198/s. Only the applier commits, so even on one member a row changes
-  once a round. An owner would need the queue and the convoys too.
-- With turns, `hot-interactive` got 608/s, against 488/s spread over five a moment before. That is within
-  the noise, and forwarding would add a hop to each of the holder's statements.
-- With convoys there is no figure: twice the driver's 300 logins to one member timed out.
+The same runs as above, alternating. Both were measured just before a rebase over other work. Every run passed the yardstick's check, and kept the rate where a
+latency is given.
 
-Spread convoys already carry several times the goal, and forwarding would have to move sessions between
-members.
+| | Members | Turns | One owner |
+|---|--:|--:|--:|
+| `hot-interactive`, committed of 2,500/s | 5 | 810 / 793 / 786 | 735 / 745 / 572 |
+| | 9 | 621 / 691 / 689 | 602 / 682 / 626 |
+| `hot-interactive` at 500/s, p99 in ms | 5 | 5 / 5 / 6 | 3 / 4 / 7 |
+| | 9 | 53 / 16 / 49 | 69 / 3 / 4 |
+| `hot` at 500/s a member, p99 in ms | 5 | 10 / 7 / 10 | 5 / 4 / 5 |
+| | 9 | 28 / 12 / 14 | 6 / 6 / 6 |
+
+It is closer than we had guessed. **One owner has the lower latency**: nobody joins a queue through the log, and
+one convoy takes everyone. **Turns have the slightly higher ceiling**, and that is the goal with little margin. An owner
+saves two hops at the commit, and pays two for each statement, while the whole queue waits.
+
+We kept turns, also because of what forwarding still lacks. A session never moves back, so its ordinary
+transactions load the leader too, and end when the leader dies. Its cancel key stays behind, and its own
+types must have the same OIDs on both members.
+
+## Whole sales, neighbours and batches
+
+Quiet Xeon, `interlock bench`. Every audit passed. `hot-sale` had 400 services, and its figures include the
+first second, in which the row is found and the backends start.
+
+| `hot-sale` | 5 members, 2,500/s: p99, ms | 9 members, 4,500/s: p99, ms |
+|---|---|---|
+| At first, two runs of 6 s | 49 / 41 | **148 / 179**, and the second left 235 unserved |
+| With `enable_seqscan` off, 8 s | | 73 |
+| With `106b269` and the other changes before it, one run | 16 over 10 s | 25 over 30 s; **142** in the first second, then at most 30 |
+
+The clue was that latency rose with every second. The seat map is a table of one row, so PostgreSQL planned to read it
+whole, and kept that plan while dead versions added page after page. The extension now has an `UPDATE` planned as if its
+table had at least ten pages. The yardstick never showed this, since its seat map has a row for each service.
+
+Before that change, one run each:
+
+- `hot-beside-sales`: 23,288 sales a second for 8 s, and 22,906 once the hot row had joined, which is 1.6% fewer.
+  All 2,500 increments a second committed, with a p99 of 36 ms.
+- `reprice`, beside 11,210 sales a second: all 7 batches got through within 40 ms, and their client saw no abort.
+  The sales' p99 rose from 13 to 22 ms.
 
 ## Choices made on paper
 
@@ -96,10 +178,18 @@ deferred triggers left to the end, the first test did not object to that: a fore
 only sends everyone to run alone, with the right result. It now has a trigger that records what it saw,
 and failed with 1,046 that saw later riders.
 
+A client is never told of a cancel for a transaction that committed. While it is still in line it leaves, and
+is told at once. After that it gets whatever the verdict was. With that wait removed, 474 clients were told of
+615 sales. The test at first took a `40001` for a failure, but that is right: a cancel ends the gateway's retries.
+
+With interactive turns switched off, none of the four tests of many rows, a row that moves, several rows and a frozen
+member had passed after 30 s. With turns, all eleven tests of hot rows took under 10 s together.
+
 ## Not done
 
 - A session that keeps its backend takes no turns.
 - A query string of several statements takes a turn, but joins no convoy.
 - A look-up by a unique key other than the primary one counts as reading the whole table.
-- A client that cancels while in line is answered only when its convoy has run, and may have committed.
-- Several hot rows, and one that moves, are tested only in the pure core and by `interlock verify`'s two.
+- Ordinary sales beside an *interactive* hot row were not measured. A vigil is meant to stay off then.
+- A hot row is found only by each member's own losses, though the log shows everyone's queues.
+- The tests of many, moving and overlapping rows are of turns. Convoys are tested on one row, and on `interlock verify`'s two.
