@@ -86,6 +86,7 @@ pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
             backends_max: sizing.backends_max,
             held_bytes_max: sizing.memory.0 as usize / 4,
             running_max: clients.running_max.unwrap_or(defaults.running_max),
+            brisk_max: clients.brisk_max.unwrap_or(defaults.brisk_max),
             clients_max: clients.connections_max.unwrap_or(defaults.clients_max),
             queue_wait_max: clients
                 .queue_wait_max_ms

@@ -11,6 +11,9 @@ const MEMORY: Duration = Duration::from_millis(20);
 /// With a mean this high, there is next to always a statement that wants the core.
 const FULL: f64 = 0.9;
 
+/// With a mean below this, the core mostly waits for clients.
+const WELL_USED: f64 = 0.4;
+
 #[derive(Debug, Default)]
 pub struct Load {
     running: usize,
@@ -30,6 +33,10 @@ impl Load {
 
     pub fn has_time_to_spare(&self, now: Duration) -> bool {
         self.mean(now) < FULL
+    }
+
+    pub fn is_well_used(&self, now: Duration) -> bool {
+        self.mean(now) >= WELL_USED
     }
 
     pub fn mean(&self, now: Duration) -> f64 {

@@ -29,6 +29,9 @@ use crate::PoolStats;
 /// to share the core fairly. It stops counting as running.
 const SHORT_STATEMENT_MAX: Duration = Duration::from_millis(5);
 
+/// A transaction is brisk if it has sent a statement or had an answer this recently.
+const BRISK_WITHIN: Duration = Duration::from_millis(2);
+
 /// A statement that has run this long is better off on any core than on the loop's.
 const LINGER_AFTER: Duration = Duration::from_millis(50);
 
@@ -58,6 +61,7 @@ pub type RoleKey = u64;
 pub struct PoolLimits {
     pub backends_max: usize,
     pub running_max: usize,
+    pub brisk_max: usize,
     pub committing_max: usize,
     pub queue_wait_max: Duration,
     pub queue_spared: usize,
@@ -344,10 +348,25 @@ impl<B, C: Clone> Pool<B, C> {
     /// A crowd can fill every lull, and each statement of a regular then waits behind several of
     /// the crowd's. So in an overload others get in only while the core is not quite full.
     fn must_yield(&self, purpose: Purpose, now: Duration) -> bool {
-        purpose == Purpose::Transaction
+        let to_regulars = purpose == Purpose::Transaction
             && self.shedding.is_overloaded(now)
             && self.passed_over < PASSED_OVER_MAX
-            && self.load.mean(now) >= self.limits.running_max as f64 / 2.0
+            && self.load.mean(now) >= self.limits.running_max as f64 / 2.0;
+        to_regulars || purpose > Purpose::Turn && self.has_enough_under_way(now)
+    }
+
+    /// Clients that share the cores answer late only because the cores are busy. Filling their
+    /// lulls with more transactions adds no work, and leaves each backend's caches colder. Clients
+    /// that are slow for reasons of their own leave the core mostly unused, and are not held to it.
+    fn has_enough_under_way(&self, now: Duration) -> bool {
+        let is_brisk = |(_, lease): &(_, &Lease<C>)| {
+            matches!(lease.activity, Activity::Executing | Activity::AwaitingClient)
+                && now.saturating_sub(lease.since) < BRISK_WITHIN
+        };
+        let max = self.limits.brisk_max;
+        self.leases.len() >= max
+            && self.load.is_well_used(now)
+            && self.leases.iter().filter(is_brisk).count() >= max
     }
 
     fn has_room_for(&self, role: RoleKey) -> bool {
