@@ -5,9 +5,9 @@
 //! statement takes no room, so the pool grows past those, up to its limit. At the limit, those
 //! that stall others are evicted. Times are read from any one monotonic clock.
 //!
-//! A short queue is served in order and never shed. In an overload the clients that were there
-//! before it keep that service. Of the others the oldest are shed and the newest are served, so
-//! that what gets through does so without waiting.
+//! A short queue is served in order and never shed. When a crowd comes, the clients that were there
+//! before it keep that service. If the others wait too long, the oldest are shed and the newest
+//! are served, so that what gets through does so without waiting.
 
 mod door;
 mod load;
@@ -50,8 +50,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(5);
 /// A backend unused for this long is closed, unless it is the last.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 
-/// In an overload, ordinary transactions get a turn after being passed over this many times, so
-/// that regulars cannot shut them out.
+/// A crowd gets a turn after being passed over this many times, so that nobody is shut out.
 const PASSED_OVER_MAX: usize = 7;
 
 /// Backends with equal keys are interchangeable.
@@ -91,7 +90,7 @@ pub enum Purpose {
     Login,
     /// The whole group waits for a transaction that has the turn at a hot row.
     Turn,
-    /// A transaction that goes ahead of others in an overload. See [`Shedding::is_regular`].
+    /// A transaction that goes ahead of a crowd. See [`Shedding::is_regular`].
     Regular,
     Transaction,
 }
@@ -277,6 +276,9 @@ impl<B, C: Clone> Pool<B, C> {
             }
         }
         orders.extend(std::iter::from_fn(|| self.shed(now)).map(|client| (client, Order::Shed)));
+        if self.queue.len() > self.limits.queue_spared {
+            self.shedding.note_crowd(now);
+        }
         if self.queue.len() > self.limits.queue_spared / 2 {
             self.door.hold(now);
         }
@@ -315,9 +317,7 @@ impl<B, C: Clone> Pool<B, C> {
         let Some(other) = self.oldest(Purpose::Transaction) else { return Some(first) };
         let goes_first = match purpose {
             Purpose::Login | Purpose::Turn => true,
-            Purpose::Regular if self.shedding.is_overloaded(now) => {
-                self.passed_over < PASSED_OVER_MAX
-            }
+            Purpose::Regular if self.favors_regulars(now) => self.passed_over < PASSED_OVER_MAX,
             Purpose::Regular | Purpose::Transaction => number < other.0.1,
         };
         if goes_first {
@@ -327,6 +327,13 @@ impl<B, C: Clone> Pool<B, C> {
         } else {
             Some(other)
         }
+    }
+
+    /// A crowd may stand just short of the deadline, so this does not wait for one to be missed.
+    fn favors_regulars(&self, now: Duration) -> bool {
+        let spared = self.limits.queue_spared;
+        self.shedding.is_overloaded(now)
+            || self.queue.len() > spared && self.regulars_queued <= spared
     }
 
     /// The oldest transaction, if it is past its deadline in a crowd. Regulars count only if they

@@ -24,19 +24,20 @@ const REFUSALS_PER_GRANT_WHEN_BUSY: usize = 1;
 /// The time over which shed clients are counted, each only once.
 pub const HEAD_COUNT_PERIOD: Duration = Duration::from_secs(1);
 
-/// A regular has gone this long without being shed when an overload begins. It is longer than a
-/// stampede takes from its first login to the first missed deadline.
-const TENURE: Duration = Duration::from_secs(2);
+/// A regular has gone this long without being shed when a crowd forms. It is longer than a
+/// stampede takes from its first login to being a crowd.
+const TENURE: Duration = Duration::from_millis(1500);
 
-/// Overloads this close together are one, so that a lull does not make regulars of a stampede.
+/// Crowds this close together are one, so that a lull does not make regulars of a stampede.
 const LULL_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Shedding {
     wait_max: Duration,
     spared: usize,
-    /// The latest overload, with its lulls.
-    overload: Range<Duration>,
+    overloaded_until: Duration,
+    /// When the latest crowd formed, and when it will count as gone.
+    crowd: Range<Duration>,
     prompt_refusals: usize,
     /// When the last `spared + 1` clients were counted.
     heads: VecDeque<Duration>,
@@ -44,23 +45,26 @@ pub struct Shedding {
 
 impl Shedding {
     pub fn new(wait_max: Duration, spared: usize) -> Self {
-        let (overload, heads) = Default::default();
-        Self { wait_max, spared, overload, prompt_refusals: 0, heads }
+        let (overloaded_until, crowd, heads) = Default::default();
+        Self { wait_max, spared, overloaded_until, crowd, prompt_refusals: 0, heads }
     }
 
     pub fn is_overloaded(&self, now: Duration) -> bool {
-        now < self.overload.end
+        now < self.overloaded_until
     }
 
-    /// Whether a client that logged in or was last shed at `since` was there before the trouble.
+    /// Whether a client that logged in or was last shed at `since` was there before the crowd.
     pub fn is_regular(&self, since: Duration, now: Duration) -> bool {
-        since + TENURE <= self.overload_began(now)
+        since + TENURE <= self.crowd_formed(now)
     }
 
-    /// When the overload began, if there were one now.
-    fn overload_began(&self, now: Duration) -> Duration {
-        let goes_on = !self.overload.is_empty() && now < self.overload.end + LULL_MAX;
-        if goes_on { self.overload.start } else { now }
+    pub fn note_crowd(&mut self, now: Duration) {
+        self.crowd = self.crowd_formed(now)..now + LULL_MAX;
+    }
+
+    /// When the crowd formed, if there is one now.
+    fn crowd_formed(&self, now: Duration) -> Duration {
+        if self.crowd.contains(&now) { self.crowd.start } else { now }
     }
 
     pub fn count_grant(&mut self, has_time_to_spare: bool) {
@@ -89,7 +93,8 @@ impl Shedding {
         self.prompt_refusals -= usize::from(is_prompt);
         let sheds = is_prompt || waited >= self.wait_max;
         if sheds {
-            self.overload = self.overload_began(now)..now + MEMORY;
+            self.overloaded_until = now + MEMORY;
+            self.note_crowd(now);
         }
         sheds
     }

@@ -197,10 +197,18 @@ fn serve_all(pool: &mut TestPool, now: Duration) -> Vec<u32> {
 }
 
 #[test]
-fn regulars_go_first_only_in_an_overload_and_shut_nobody_out() {
+fn regulars_go_first_in_an_overload_and_shut_nobody_out() {
     let served = serve_all(&mut overloaded(10..19), ms(50));
     assert_eq!(served, [10, 11, 12, 13, 14, 15, 16, 3, 17, 18, 2]);
-    assert_eq!(serve_all(&mut overloaded(10..12), ms(200)), [2, 3, 10, 11]);
+}
+
+#[test]
+fn before_any_is_shed_a_few_regulars_go_ahead_of_a_crowd_and_of_nobody_else() {
+    for (others, regulars, first) in [(3, 1, 10), (1, 1, 1), (3, 3, 1)] {
+        let mut pool = crowded(1..=others);
+        (10..10 + regulars).for_each(|it| assert!(pool.request(1, Regular, it, ms(0)).is_err()));
+        assert_eq!(serve_all(&mut pool, ms(1))[0], first);
+    }
 }
 
 #[test]
@@ -238,13 +246,14 @@ fn a_full_core_spends_less_of_itself_on_refusals() {
 
 #[test]
 fn a_stampede_does_not_become_regular_by_lasting_or_by_a_lull() {
-    let mut shedding = Shedding::new(ms(500), 2);
+    let mut pool = crowded(1..=3);
+    pool.shedding = Shedding::new(ms(60_000), 2);
     let (regular, newcomer) = (ms(1_000), ms(5_000));
     for now in [5_500, 5_550, 7_000, 8_500, 10_000].map(ms) {
-        assert!(shedding.sheds(ms(500), now));
-        assert!(shedding.is_regular(regular, now) && !shedding.is_regular(newcomer, now));
+        assert_eq!(pool.tick(now), []);
+        assert!(pool.shedding.is_regular(regular, now) && !pool.shedding.is_regular(newcomer, now));
     }
-    assert!(shedding.is_regular(newcomer, ms(13_000)));
+    assert!(pool.shedding.is_regular(newcomer, ms(13_000)));
 }
 
 #[test]
