@@ -29,6 +29,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [gateway-pools](gateway-pools.md): how many backends, and who waits.
 - [gateway-statements](gateway-statements.md): prepared statements across pooled backends.
 - [overload](overload.md): who is served when not all can be, and when the others are told.
+- [memory](memory.md): why a member grew although what it held did not.
 - [hot-rows](hot-rows.md): turns and convoys for a row that everyone wants, and forwarding, which lost.
 
 ## Running a member

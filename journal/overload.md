@@ -36,21 +36,55 @@ one. Two things had to be added, both found on paper and now held by tests in `p
 - Clients that retry at once could keep a loop doing nothing but refuse. Prompt refusals are limited
   to four for each transaction admitted; past that, the long deadline holds those clients back.
 
-## Where it falls short
+## With the driver on the same cores
 
-With five members as `dev up` starts them, and the driver on the same cores, **no policy met the
-targets**. Each was offered three times a peak measured just before, at a load average of 80 to 125:
+There that policy kept 49 to 88% of the peak on a busy machine. On a quiet one it kept 58%, and the
+regulars ended 6.6 s behind. A profile showed the driver taking 6.3 cores and the loops 5.7, for 15,000
+sales and 60,000 refusals a second. Over half of both was the kernel's, for loopback packets.
 
-| Queue | Share of the peak | The stampede's p50 | p99 from 5 s after the fall |
+One run each, offered 79,200/s against a peak of about 26,400. The figures are the means of the third
+to fifth seconds. The regulars offer 13,200/s.
+
+| | Sales/s | Of them regulars' | Refusals/s |
 |---|---|---|---|
-| In order, 500 ms (an older build) | 91% | 3.4 s | 8.1 s |
-| As it is now | 58%, 49%, 88% | 0.3, 2.0, 0.4 s | 5.4, 4.9, 3.4 s |
-| The same, with one prompt refusal for each admission | 69% | 2.3 s | 5.0 s |
+| As above | 15,900 | 600 | 63,400 |
+| Regulars first | 16,300 | 11,400 | 65,200 |
+| And 10 backends a loop, with twice the driver's threads | 15,800 | 10,700 | 63,800 |
+| Regulars first, two prompt refusals for each admission (and half again the driver's threads) | 20,300 | 11,900 | 41,300 |
+| Regulars first, one | 26,900 and 23,900 | 10,200 and 9,700 | 27,500 and 24,700 |
+| **And others only while under 2 statements run, on average** | 24,300 | 14,200 | 27,800 |
+| The same, under 1.2 | 22,400 | 16,400 | 26,500 |
 
-So prompt refusals probably cost throughput there. The old queue refused few, and left over half
-of the stampede's buyers waiting inside the driver. We kept the new one, since it answers the excess and
-recovers sooner, but these runs are too noisy to settle it. The next thing to try is a cheaper
-refusal: today a client is refused at its first statement, after BEGIN, and must then roll back.
+**A refusal costs about a quarter of a sale,** counting the driver's side. So answering all the excess
+of three times the peak, and keeping 80% of it, do not both fit on this machine. We chose the sales. A
+loop with time to spare still refuses four for each admission, and a full one refuses one. The others
+wait out the deadline, which is what limits 14,000 connections to 28,000 refusals a second.
+
+**Regulars** are connections that had gone 1.5 s without being shed when the crowd formed. They go
+first, seven times in eight. That alone left them falling behind: the crowd's transactions, let in
+during lulls, made each of their six round trips wait. Looking at the statements running at one moment
+did not help; their mean over 20 ms did.
+
+**Wrong guess: a missed deadline marks the overload.** With that, three full runs kept 83, 79 and 90%,
+and in the last two some regulars were shed, from the fourth second on. The 79% run was not normal within
+5 s. We read it so: on a fast loop the crowd stood just short of 500 ms until it counted as regular
+too. Now a long queue is enough, and [three more runs](../docs/scenarios.md#overload) shed no regular.
+
+**Refusing BEGIN** would save up to two of a refusal's three round trips, and was rejected on paper. If
+it left the session idle, a client that did not look would run its statements one by one, outside any
+transaction. If it left a failed block, drivers that take a failed BEGIN for no transaction would be stuck in it.
+
+## A crowd of libpq clients
+
+Threads of one process stretch passwords no faster together: `pgbench -C` logged in 381 times a second
+with one thread, and 570 to 770 with 2 to 100. The yardstick took 6.6 s to connect 800 clients, and
+with 3,000 its logins timed out until it gave up. Two things were built and taken out again:
+
+- **1,000 iterations for a dev group's password** connected 3,000 in 3.6 s. JDBC refuses fewer than 4,096.
+- **Challenging only 32, or 6, local clients at a time** did not get 3,000 in either: with 6, about 170
+  a second. And 6 held up the bench's stampede by seconds.
+
+It stays the client's problem. The server's part of a login is small: 14,000 take about a second.
 
 ## Clients that reconnect
 
