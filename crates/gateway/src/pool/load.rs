@@ -8,9 +8,6 @@ use std::time::Duration;
 /// About how far back the mean looks: a few transactions.
 const MEMORY: Duration = Duration::from_millis(20);
 
-/// With a mean this high, there is next to always a statement that wants the core.
-const FULL: f64 = 0.9;
-
 /// With a mean below this, the core mostly waits for clients.
 const WELL_USED: f64 = 0.4;
 
@@ -29,10 +26,6 @@ impl Load {
 
     pub fn set_running(&mut self, running: usize, now: Duration) {
         *self = Self { running, mean: self.mean(now), since: now.max(self.since) };
-    }
-
-    pub fn has_time_to_spare(&self, now: Duration) -> bool {
-        self.mean(now) < FULL
     }
 
     pub fn is_well_used(&self, now: Duration) -> bool {

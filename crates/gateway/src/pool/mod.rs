@@ -354,12 +354,14 @@ impl<B, C: Clone> Pool<B, C> {
 
     /// A crowd can fill every lull, and each statement of a regular then waits behind several of
     /// the crowd's. So in an overload others get in only while the core is not quite full.
+    /// That replaces the usual limit, which a crowd that is slow to answer would leave half unused.
     fn must_yield(&self, purpose: Purpose, now: Duration) -> bool {
-        let to_regulars = purpose == Purpose::Transaction
-            && self.shedding.is_overloaded(now)
+        if !self.shedding.is_overloaded(now) {
+            return purpose > Purpose::Turn && self.has_enough_under_way(now);
+        }
+        purpose == Purpose::Transaction
             && self.passed_over < PASSED_OVER_MAX
-            && self.load.mean(now) >= self.limits.running_max as f64 / 2.0;
-        to_regulars || purpose > Purpose::Turn && self.has_enough_under_way(now)
+            && self.load.mean(now) >= self.limits.running_max as f64 / 2.0
     }
 
     /// Clients that share the cores answer late only because the cores are busy. Filling their
@@ -403,7 +405,7 @@ impl<B, C: Clone> Pool<B, C> {
         }));
         let activity = if backend.is_some() { Activity::Executing } else { Activity::Connecting };
         self.set_activity(lease, activity, now);
-        self.shedding.count_grant(self.load.has_time_to_spare(now));
+        self.shedding.count_grant(!self.load.is_well_used(now));
         self.last_progress = now;
         Grant { lease, backend }
     }
