@@ -68,7 +68,11 @@ did not help; their mean over 20 ms did.
 **Wrong guess: a missed deadline marks the overload.** With that, three full runs kept 83, 79 and 90%,
 and in the last two some regulars were shed, from the fourth second on. The 79% run was not normal within
 5 s. We read it so: on a fast loop the crowd stood just short of 500 ms until it counted as regular
-too. Now a long queue is enough, and [three more runs](../docs/scenarios.md#overload) shed no regular.
+too. Now a long queue is enough, and three more runs shed no regular and kept 87, 83 and 85%.
+
+**Then `brisk_max` came,** and the share fell to 55%. With two transactions under way the mean stayed
+low, so a full loop seemed to have time for refusals. A lower bar for "full" gave 65%, and lifting that
+limit during an overload 83%, one short run each. [The final runs](../docs/scenarios.md#overload) have both.
 
 **Refusing BEGIN** would save up to two of a refusal's three round trips, and was rejected on paper. If
 it left the session idle, a client that did not look would run its statements one by one, outside any
