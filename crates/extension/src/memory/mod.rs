@@ -5,6 +5,7 @@
 //! used all the time goes on huge pages, and what is written only once is given back.
 
 mod code;
+mod growth;
 mod shared;
 mod wal_cache;
 
@@ -43,9 +44,12 @@ pub extern "C-unwind" fn interlock_tend_memory(_argument: pg_sys::Datum) {
     // SAFETY: the default handlers end the worker, which holds nothing.
     unsafe { pg_sys::BackgroundWorkerUnblockSignals() };
     let (mut pool, mut wal) = (shared::Gathering::begin(), wal_cache::Sweep::begin());
+    let mut files = growth::Trickle::begin();
     loop {
         pool.advance();
-        wal.advance();
+        if wal.advance() {
+            files.advance();
+        }
         let events = pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
         // SAFETY: no latch is waited for.
         unsafe {

@@ -30,15 +30,18 @@ impl Sweep {
         Self(current().1)
     }
 
-    pub fn advance(&mut self) {
+    /// Returns whether any segment has been finished since the last call.
+    pub fn advance(&mut self) -> bool {
         let (timeline, until) = current();
         let each = (1 << 32) / segment_bytes();
-        for segment in std::mem::replace(&mut self.0, until)..until {
+        let finished = std::mem::replace(&mut self.0, until)..until;
+        for segment in finished.clone() {
             let name = format!("pg_wal/{timeline:08X}{:08X}{:08X}", segment / each, segment % each);
             if let Ok(file) = File::open(name) {
                 // SAFETY: the advice does not change what the file holds.
                 unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
             }
         }
+        !finished.is_empty()
     }
 }
