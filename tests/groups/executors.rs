@@ -1,6 +1,8 @@
 //! A statement whose executor is kept from run to run answers as one with a new executor does.
 
-use interlock_tests::{Group, Plain, Session};
+use interlock_tests::requests::{Request, parse};
+use interlock_tests::{Group, Plain, Raw, Session, wait_until};
+use interlock_wire::frontend::NO_VALUES;
 
 const SCHEMA: &str = "
     CREATE DOMAIN price AS int CHECK (VALUE >= 0);
@@ -10,6 +12,25 @@ const SCHEMA: &str = "
         twice int GENERATED ALWAYS AS (pence * 2) STORED, CHECK (id <> 13));
     CREATE INDEX seat_train ON seat (train, abs(id));
     CREATE TABLE note (n int);
+    CREATE TABLE leg (id int, miles int) PARTITION BY RANGE (id);
+    CREATE TABLE short_leg PARTITION OF leg FOR VALUES FROM (0) TO (8);
+    CREATE TABLE long_leg PARTITION OF leg FOR VALUES FROM (8) TO (14);
+    CREATE FUNCTION chain(first int) RETURNS text LANGUAGE plpgsql AS $$
+    DECLARE it record; word text := first; sum text := '';
+    BEGIN
+        FOR it IN SELECT id, word || id AS word FROM seat WHERE id > first ORDER BY id LIMIT 1 LOOP
+            sum := it.word || chain(it.id + 2);
+            SELECT sum || pence INTO sum FROM seat WHERE id = it.id;
+        END LOOP;
+        RETURN sum;
+    END $$;
+    CREATE FUNCTION next_seat(first int) RETURNS int LANGUAGE plpgsql AS $$
+    BEGIN
+        SELECT id INTO first FROM seat WHERE id > first ORDER BY id FOR UPDATE;
+        UPDATE seat SET pence = 9 / (id % 3) WHERE id = first;
+        RETURN first;
+    EXCEPTION WHEN division_by_zero THEN RETURN -first;
+    END $$;
     SET plan_cache_mode = force_generic_plan; SET enable_bitmapscan = off;
     SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off;
     SET enable_sort = off";
@@ -26,6 +47,19 @@ const STATEMENTS: &[&str] = &[
     "SELECT seat.*, name FROM seat LEFT JOIN train ON train.id = train WHERE seat.id = $1",
     "SELECT id FROM seat WHERE id >= $1 ORDER BY id LIMIT $1 % 3 OFFSET 1",
     "SELECT id FROM train WHERE id = ANY (ARRAY[$1, $1 + 1]) ORDER BY id FOR UPDATE",
+    "SELECT id FROM seat WHERE id >= $1 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+    "SELECT * FROM train LEFT JOIN seat ON seat.id = train.id + $1 ORDER BY train.id",
+    "SELECT train.id, seat FROM train LEFT JOIN seat ON seat.id = $1 ORDER BY train.id",
+    "SELECT id FROM train WHERE NOT EXISTS (SELECT FROM seat WHERE seat.id = train.id + $1)
+     ORDER BY id",
+    "SELECT id FROM seat WHERE (train, abs(id)) > (1, $1) ORDER BY train, abs(id) LIMIT 2",
+    "SELECT json_populate_record(seat, json_build_object('pence', 40 - $1 * 4)) FROM seat
+     WHERE id = $1",
+    "SELECT ($1 * 4 - 9)::text::price, format('%s', ARRAY[$1]), $1 IN (1, 2, 3, 4, 5, 6, 7, 8, 9)",
+    "SELECT chain($1), next_seat($1)",
+    "INSERT INTO leg VALUES ($1, $1) RETURNING tableoid::regclass",
+    "INSERT INTO short_leg VALUES ($1, 0) RETURNING *",
+    "UPDATE leg SET id = id + 1 WHERE id = 7 AND miles = $1 % 8 RETURNING tableoid::regclass",
     "SELECT id FROM seat WHERE $1 % 2 = 0 AND id = $1",
     "SELECT n FROM note WHERE n = 60 / (abs($1 - 5) + 1)",
     "SELECT upper($1::text), set_config('app.last', $1::text, false)",
@@ -61,7 +95,32 @@ fn outcome(session: &Session, sql: &str, in_block: bool) -> Result<Vec<String>, 
 
 #[test]
 fn prepared_statements_answer_as_in_plain_postgres_through_errors_and_schema_changes() {
-    let (group, plain) = (Group::start(2), Plain::start());
+    compare_with_plain_postgres(&Group::start(2));
+}
+
+/// A pool of this size also has PostgreSQL's code moved, before any backend is forked.
+#[test]
+fn so_they_do_on_huge_pages_and_beside_libraries_that_watch_executors() {
+    let libraries = "postgres.settings.shared_preload_libraries=pg_stat_statements,auto_explain";
+    let group = Group::start_with(1, &["postgres.settings.shared_buffers=512MB", libraries]);
+    let watcher = group.superuser(1);
+    watcher.run("CREATE EXTENSION pg_stat_statements");
+    compare_with_plain_postgres(&group);
+
+    let calls = "SELECT calls FROM pg_stat_statements WHERE query LIKE 'PREPARE%upper(%'";
+    assert_eq!(watcher.number(calls) as usize, 15 * (CHANGES.len() + 1));
+    watcher.run("SET auto_explain.log_min_duration = 0; PREPARE told AS SELECT 'a tale'");
+    watcher.run("EXECUTE told; EXECUTE told; SET auto_explain.log_analyze = on; EXECUTE told");
+    wait_until("each run is explained", || group.log(1).matches("Result  (cost").count() >= 3);
+
+    let maps = watcher.run("SELECT pg_read_file('/proc/self/maps')").concat();
+    let is_anonymous_code = |line: &str| line.contains("r-xp") && line.trim_end().ends_with(" 0");
+    assert!(maps.lines().any(is_anonymous_code), "{maps}");
+}
+
+#[track_caller]
+fn compare_with_plain_postgres(group: &Group) {
+    let plain = Plain::start();
     let plain = Session::connect(&plain.url).unwrap();
     // A superuser could not have a right taken away.
     plain.run("CREATE ROLE clerk; GRANT ALL ON SCHEMA public TO clerk; SET ROLE clerk");
@@ -83,6 +142,7 @@ fn prepared_statements_answer_as_in_plain_postgres_through_errors_and_schema_cha
         }
         assert_eq!(sessions[0].run(change), sessions[1].run(change));
     }
+    assert_eq!(sessions[0].notices(), sessions[1].notices());
     group.assert_identical();
 }
 
@@ -107,6 +167,13 @@ fn executors_are_kept_within_a_bound_and_check_the_rights_of_whoever_runs_them()
     session.fails("EXECUTE digest ('c')", "42501");
     session.run("RESET ROLE");
 
+    // What captures a write is a function of ours, and must not count as a user's.
+    session.run("PREPARE put (int) AS INSERT INTO t VALUES ($1)");
+    session.run("PREPARE renumber (int) AS UPDATE t SET id = -id WHERE id = $1");
+    session.run("EXECUTE put (1); EXECUTE renumber (1)");
+    session.run("EXECUTE put (2); EXECUTE renumber (2)");
+    assert!(kept() >= 2);
+
     for n in 0..200 {
         session
             .run(&format!("PREPARE s{n} (int) AS SELECT * FROM t WHERE id = $1; EXECUTE s{n} (1)"));
@@ -114,4 +181,46 @@ fn executors_are_kept_within_a_bound_and_check_the_rights_of_whoever_runs_them()
     assert!((2..100).contains(&kept()));
     session.run("DEALLOCATE ALL");
     assert_eq!(kept(), 0);
+}
+
+/// PostgreSQL reads the body of such a function each time that it compiles the constraint.
+#[test]
+fn a_function_that_is_inlined_in_a_constraint_is_read_anew_for_each_run() {
+    let group = Group::start(1);
+    let session = group.session(1);
+    session.run(
+        "CREATE FUNCTION is_past(timestamptz) RETURNS bool STABLE LANGUAGE sql
+             AS $$ SELECT $1 <= 'now' $$;
+         CREATE TABLE t (at timestamptz CHECK (is_past(at)))",
+    );
+    session.run("PREPARE stamp AS INSERT INTO t VALUES (now())");
+    (0..5).for_each(|_| drop(session.run("EXECUTE stamp")));
+}
+
+#[test]
+fn clients_that_share_a_statement_see_their_own_rows_and_portals_keep_their_places() {
+    let group = Group::start_with(1, &["clients.loops=1", "clients.backends_max=1"]);
+    group.superuser(1).run(
+        "CREATE TABLE t AS SELECT generate_series(1, 6) id; GRANT SELECT ON t TO PUBLIC;
+         ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+         CREATE POLICY own ON t USING (id % 2 = current_setting('app.side')::int)",
+    );
+    let mut clients = [0, 1].map(|side| {
+        let mut raw = Raw::connect(&group.url(1));
+        raw.query(&format!("SET app.side = {side}"));
+        raw.exchange(&[parse("all", "SELECT id FROM t"), Request::Sync]);
+        raw
+    });
+    let open = |portal| Request::Bind { portal, statement: b"all", values: NO_VALUES };
+    let fetch = |portal, rows_max| Request::Execute { portal, rows_max };
+    for (side, first) in [(0, 2), (1, 1), (0, 2), (1, 1)] {
+        let script = [open(b"a"), fetch(b"a", 1), open(b"b"), fetch(b"b", 2), fetch(b"a", 1)];
+        let replies = clients[side].exchange(&[&script[..], &[Request::Sync]].concat());
+        let rows: Vec<_> = replies.split(", ").filter_map(|it| it.strip_prefix("D:")).collect();
+        assert_eq!(
+            rows,
+            [first, first, first + 2, first + 2].map(|id| id.to_string()),
+            "{replies}"
+        );
+    }
 }

@@ -249,6 +249,8 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     let asks = |next: unsafe extern "C-unwind" fn(_) -> bool| unsafe {
         pg_guard_ffi_boundary(|| next(function))
     };
+    // Inlining passes no other hook, and reads the body by the session's settings and clock.
+    executors::before_function(function);
     schema::event_triggers::is_of_interest(function)
         || schema::erratic::is_muted(function)
         || PREVIOUS.get().needs_call_hook.is_some_and(asks)

@@ -77,7 +77,7 @@ struct Kept {
 }
 
 pub fn watch_catalog() {
-    use SysCacheIdentifier::{AUTHMEMROLEMEM, AUTHOID, CONSTROID, PROCOID, TYPEOID};
+    use SysCacheIdentifier::{AUTHMEMROLEMEM, AUTHOID, CONSTROID, DATABASEOID, PROCOID, TYPEOID};
     unsafe extern "C-unwind" fn on_relation(_: pg_sys::Datum, _: Oid) {
         CATALOG_VERSION.with(|version| *version += 1);
     }
@@ -87,13 +87,13 @@ pub fn watch_catalog() {
     // SAFETY: the callbacks live as long as the process.
     unsafe {
         pg_sys::CacheRegisterRelcacheCallback(Some(on_relation), 0.into());
-        for cache in [PROCOID, TYPEOID, CONSTROID, AUTHOID, AUTHMEMROLEMEM] {
+        for cache in [PROCOID, TYPEOID, CONSTROID, AUTHOID, AUTHMEMROLEMEM, DATABASEOID] {
             pg_sys::CacheRegisterSyscacheCallback(cache as _, Some(on_row), 0.into());
         }
     }
 }
 
-/// A function is being compiled into an expression.
+/// A function is being compiled into an expression, or its body is being inlined in one.
 pub fn before_function(function: Oid) {
     let function = function.to_u32();
     if function >= pg_sys::FirstNormalObjectId

@@ -12,6 +12,8 @@ const RELATIONS_MAX: usize = 24;
 
 unsafe extern "C-unwind" {
     fn DecrTupleDescRefCount(columns: pg_sys::TupleDesc);
+    fn EvalPlanQualEnd(recheck: *mut pg_sys::EPQState);
+    fn ExecStoreAllNullTuple(slot: *mut TupleTableSlot) -> *mut TupleTableSlot;
     fn IncrTupleDescRefCount(columns: pg_sys::TupleDesc);
     fn LockRelationOid(relation: Oid, mode: c_int);
     fn ReScanExprContext(context: *mut pg_sys::ExprContext);
@@ -138,14 +140,10 @@ impl Holdings {
                         let scan = &*node.cast::<pg_sys::IndexOnlyScanState>();
                         add(scan.ioss_RelationDesc, scan_lock(node), NONE)
                     }
-                    NodeTag::T_LockRowsState => {
-                        (*node.cast::<pg_sys::LockRowsState>()).lr_epqstate.recheckestate.is_null()
-                    }
                     NodeTag::T_ModifyTableState => {
                         let write = &*node.cast::<pg_sys::ModifyTableState>();
                         let table = &*write.resultRelInfo;
-                        write.mt_epqstate.recheckestate.is_null()
-                            && write.mt_partition_tuple_routing.is_null()
+                        write.mt_partition_tuple_routing.is_null()
                             && (0..table.ri_NumIndices as usize)
                                 .all(|at| add(*table.ri_IndexRelationDescs.add(at), WRITE, WRITE))
                     }
@@ -215,6 +213,10 @@ unsafe fn rewind(node: *mut PlanState) {
             NodeTag::T_NestLoopState => {
                 let it = &mut *node.cast::<pg_sys::NestLoopState>();
                 (it.nl_NeedNewOuter, it.nl_MatchedOuter) = (true, false);
+                // It was filled once, for rows without a match, and has just been cleared.
+                if !it.nl_NullInnerTupleSlot.is_null() {
+                    ExecStoreAllNullTuple(it.nl_NullInnerTupleSlot);
+                }
             }
             NodeTag::T_LimitState => {
                 (*node.cast::<pg_sys::LimitState>()).lstate = pg_sys::LimitStateCond::LIMIT_INITIAL;
@@ -235,8 +237,13 @@ unsafe fn rewind(node: *mut PlanState) {
                     ReleaseBuffer(std::mem::take(&mut it.ioss_VMBuffer));
                 }
             }
+            // The row that it locked last is pinned in a slot of its own, unless it ran to its end.
+            NodeTag::T_LockRowsState => {
+                EvalPlanQualEnd(&raw mut (*node.cast::<pg_sys::LockRowsState>()).lr_epqstate);
+            }
             NodeTag::T_ModifyTableState => {
                 let it = &mut *node.cast::<pg_sys::ModifyTableState>();
+                EvalPlanQualEnd(&raw mut it.mt_epqstate);
                 (it.mt_done, it.fireBSTriggers) = (false, true);
             }
             _ => {}
