@@ -326,9 +326,10 @@ fn a_rider_that_is_told_of_its_cancel_has_not_committed() {
             let count = replies.strip_prefix("T:sold, D:");
             match count.and_then(|it| it.strip_suffix(", C:UPDATE 1, Z:I")) {
                 Some(count) => counts.push(count.parse().unwrap()),
+                None if number >= CLIENTS / 2 => panic!("it canceled nothing, and got {replies}"),
                 None if replies.ends_with("E:57014, Z:I") => drop(canceled.fetch_add(1, Relaxed)),
                 // What was canceled too late to stop it is not run again if it loses.
-                None if number < CLIENTS / 2 && replies.ends_with("E:40001, Z:I") => {}
+                None if replies.ends_with("E:40001, Z:I") => {}
                 None => panic!("{replies}"),
             }
         }

@@ -11,12 +11,16 @@ use interlock_verify::{Endpoint, Fault, Trial, prepare};
 
 const RATE: u32 = 300;
 
+/// What a seed draws depends on the kinds. They are listed, so that a new one changes no old run.
+const FAULTS: &str = "--faults=kill,kill-majority,kill-all,stop,pause,partition,one-way,partial,\
+    flap,cut-and-kill,postgres-crash,postgres-hang,slow,wipe,old-disk,amnesia,migrate,storm";
+
 #[test]
 fn a_short_run_passes_and_its_history_can_be_checked_again() {
     let dir = scratch_dir();
     let out = dir.path().to_str().unwrap();
-    let arguments = ["verify", "--members=3", "--seconds=20", "--rate=300", "--seed=1", "--out"];
-    let printed = interlock(&[&arguments[..], &[out]].concat()).succeeds();
+    let arguments = ["verify", "--members=3", "--seconds=20", "--rate=300", "--seed=1", FAULTS];
+    let printed = interlock(&[&arguments[..], &["--out", out]].concat()).succeeds();
     assert!(printed.starts_with("seed 1\n") && printed.contains("longest pause"), "{printed}");
 
     let path = dir.path().join("history.jsonl");
@@ -113,7 +117,7 @@ fn it_catches_changes_that_no_client_of_its_own_made() {
     assert_finds(&trial.finish(), &expected);
 }
 
-/// The random run above is too short to be sure of drawing these two.
+/// The random run above does not draw these two.
 #[test]
 fn a_leader_that_wakes_deposed_serves_no_stale_read_and_a_proposal_sent_twice_counts_once() {
     let group = Group::start(3);
