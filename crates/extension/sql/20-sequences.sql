@@ -1,6 +1,7 @@
 -- PostgreSQL has no hook in nextval, and calls a built-in function by its OID whatever pg_proc
 -- says. So the sequence functions keep their names and get our code under OIDs that no release
--- uses. Defaults and dumps read as before. 9901 is also known to src/sequences/identity.rs.
+-- uses. Defaults and dumps read as before. src/sequences/identity.rs and src/convoy/mod.rs know
+-- these numbers too.
 WITH moved(old, new, symbol) AS (
     VALUES (1574, 9901, 'nextval'), (1575, 9902, 'currval'), (1576, 9903, 'setval'),
            (1765, 9904, 'setval'), (2559, 9905, 'lastval')
@@ -13,7 +14,9 @@ SET oid = new, probin = 'interlock', prosrc = 'interlock_' || symbol,
     prolang = (SELECT oid FROM pg_language WHERE lanname = 'c')
 FROM moved WHERE oid = old;
 
--- A database that existed before may hold expressions that call them by their old OIDs.
+-- A database that existed before may hold expressions that call them by their old OIDs, such as
+-- every serial column's default. They would draw values that no other member knows of. A stored
+-- tree is text in which nothing that a user wrote has a bare space.
 CREATE CAST (text AS pg_node_tree) WITHOUT FUNCTION;
 
 DO $$

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_char};
+use std::time::Duration;
 
 use pgrx::pg_sys;
 
@@ -134,6 +135,14 @@ impl Scratch {
         // SAFETY: it is not current outside `run`.
         unsafe { pg_sys::MemoryContextDelete(self.0) };
     }
+}
+
+/// `CLOCK_MONOTONIC`. Unlike an `Instant`, it means the same in every process.
+pub fn now() -> Duration {
+    let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it fills in `now`.
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut now) };
+    Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
 /// A number that no other member will draw, nor this one with an old disk.

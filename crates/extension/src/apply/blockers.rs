@@ -3,10 +3,12 @@
 //! A report is advice. A lock taken just after the look is missed, and the member finds that by
 //! watching appliers that take long.
 
+use std::time::Duration;
+
 use interlock_link::Report;
 use pgrx::pg_sys::{self, MultiXactStatus, Oid, Relation, TransactionId};
 
-use crate::backend::text;
+use crate::backend::{now, text};
 use crate::settings::is_applier;
 use crate::table::Version;
 use crate::{compat, link};
@@ -29,14 +31,10 @@ pub unsafe fn open_relation(oid: Oid, lock: u32) -> Relation {
                 locktag_lockmethodid: pg_sys::DEFAULT_LOCKMETHOD as _,
                 ..pg_sys::LOCKTAG::default()
             };
-            let (seen_at_nanos, mut count) = (now_nanos(), 0);
+            let (seen_at, mut count) = (now(), 0);
             let holders = pg_sys::GetLockConflicts(&tag, lock as _, &mut count);
             for at in 0..count as usize {
-                report(
-                    compat::pid_of(*holders.add(at)),
-                    seen_at_nanos,
-                    text(pg_sys::get_rel_name(oid)),
-                );
+                report(compat::pid_of(*holders.add(at)), seen_at, text(pg_sys::get_rel_name(oid)));
             }
             pg_sys::LockRelationOid(oid, lock as _);
         }
@@ -73,10 +71,10 @@ fn report_transaction(xid: TransactionId, table: &str) {
         if !pg_sys::TransactionIdIsCurrentTransactionId(xid)
             && pg_sys::TransactionIdIsInProgress(xid)
         {
-            let seen_at_nanos = now_nanos();
+            let seen_at = now();
             report(
                 pg_sys::BackendXidGetPid(pg_sys::SubTransGetTopmostTransaction(xid)),
-                seen_at_nanos,
+                seen_at,
                 table,
             );
         }
@@ -84,16 +82,10 @@ fn report_transaction(xid: TransactionId, table: &str) {
 }
 
 /// A `pid` of 0 is one that has finished meanwhile.
-fn report(pid: i32, seen_at_nanos: u64, table: &str) {
+fn report(pid: i32, seen_at: Duration, table: &str) {
     if pid != 0 {
+        let seen_at_nanos = seen_at.as_nanos() as u64;
         link::report(&Report::Blocked { pid, seen_at_nanos, table: Some(table) });
         link::flush();
     }
-}
-
-fn now_nanos() -> u64 {
-    let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: writes only to `now`.
-    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut now) };
-    now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
 }

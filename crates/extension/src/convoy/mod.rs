@@ -18,6 +18,7 @@ pub use reads::take_checks;
 
 use crate::backend::Local;
 use crate::error::{fail, fail_with};
+use crate::schema::catalog::{self, C_LANGUAGE};
 use crate::sequences::memory;
 use crate::{sql_function, transaction};
 
@@ -126,25 +127,15 @@ pub fn after_savepoint_rollback() {
 
 /// There is no telling what a function in C reads or keeps, unless it is immutable.
 pub fn before_function(function: Oid) {
-    const C_LANGUAGE: u32 = 13;
     if !is_running()
         || function == BOARD_FUNCTION.get()
         || SEQUENCE_FUNCTIONS.contains(&function.to_u32())
     {
         return;
     }
-    // SAFETY: the caller is in a transaction, and the row is released after it is read.
-    let is_opaque = unsafe {
-        let row =
-            pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::PROCOID as _, function.into());
-        row.is_null() || {
-            let it = &*pg_sys::GETSTRUCT(row).cast::<pg_sys::FormData_pg_proc>();
-            let is = it.prolang.to_u32() == C_LANGUAGE
-                && it.provolatile as u8 != pg_sys::PROVOLATILE_IMMUTABLE;
-            pg_sys::ReleaseSysCache(row);
-            is
-        }
-    };
+    let is_opaque = catalog::function(function).is_none_or(|it| {
+        it.prolang == C_LANGUAGE && it.provolatile as u8 != pg_sys::PROVOLATILE_IMMUTABLE
+    });
     if is_opaque || TRANSACTION_FUNCTIONS.contains(&function.to_u32()) {
         mark_unfit();
     }

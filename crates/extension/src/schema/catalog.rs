@@ -9,6 +9,8 @@ use pgrx::{PgRelation, PgSqlErrorCode};
 use super::tree::{Tree, c_text, word};
 use crate::error::fail;
 
+pub const C_LANGUAGE: Oid = Oid::from_u32(13);
+
 /// A relation's row in `pg_class`.
 #[derive(Clone, Copy)]
 pub struct Class(pub pg_sys::FormData_pg_class);
@@ -70,6 +72,10 @@ pub fn with_row<R>(
 pub fn row<Form>(cache: SysCacheIdentifier::Type, key: Oid) -> Option<Form> {
     // SAFETY: as documented; the struct is plain data.
     with_row(cache, key, |tuple| unsafe { pg_sys::GETSTRUCT(tuple).cast::<Form>().read() })
+}
+
+pub fn function(function: Oid) -> Option<pg_sys::FormData_pg_proc> {
+    row(SysCacheIdentifier::PROCOID, function)
 }
 
 /// A copy of a row that is known to exist, to change and write back.

@@ -10,6 +10,7 @@ use super::catalog::{self, Class, null};
 use super::naming::Naming;
 use super::statement::{self, push};
 use super::targets::{self, Targets};
+use super::text::{describe, source_text};
 use super::tree::Tree;
 use super::watch::{Effects, watch};
 use super::{claims, erratic, index, refusals, temporary};
@@ -83,7 +84,7 @@ pub fn create_as(utility: &Utility) {
     statement::refuse_unlogged();
 
     let is_view = class.is(pg_sys::RELKIND_MATVIEW);
-    let text = if is_view { statement::source_text(utility) } else { definition_of(table) };
+    let text = if is_view { source_text(utility) } else { definition_of(table) };
     let mention = if is_view { temporary::mentioned_in(&text, tree) } else { None };
     if mention.is_some() || has_temporary_column_type(table) {
         statement::refuse_temporary(tree, mention);
@@ -92,7 +93,7 @@ pub fn create_as(utility: &Utility) {
         refusals::check_numbered_objects(&text);
     }
     transaction::excused(|| rows::attach(table));
-    push(Schema::Statement(Box::new(statement::describe(text, tree))));
+    push(Schema::Statement(Box::new(describe(text, tree))));
     if is_view {
         push(Schema::Refresh { view: class.name(), populated: class.0.relispopulated });
     }

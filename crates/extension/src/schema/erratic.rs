@@ -4,7 +4,7 @@
 //! with a call or a read that the tentative run makes too, and `watch` sees. The rows then travel
 //! with their index entries, and the replay finds empty tables and calls no such function at all.
 
-use pgrx::pg_sys::{self, Datum, NodeTag, Oid, SysCacheIdentifier};
+use pgrx::pg_sys::{self, Datum, NodeTag, Oid};
 
 use super::catalog::{self, Class};
 use super::kinds::command;
@@ -119,9 +119,7 @@ pub fn is_muted(function: Oid) -> bool {
     let is_users = |it: pg_sys::FormData_pg_proc| {
         it.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE && !is_compiled(&it)
     };
-    MUTED.get()
-        && !is_founding(function)
-        && catalog::row(SysCacheIdentifier::PROCOID, function).is_some_and(is_users)
+    MUTED.get() && !is_founding(function) && catalog::function(function).is_some_and(is_users)
 }
 
 /// PostgreSQL is about to call `function`, or has just done so.

@@ -17,6 +17,7 @@ use super::catalog::{self, Class, null, resolve};
 use super::naming::Naming;
 use super::subtransaction::Subtransaction;
 use super::targets::Targets;
+use super::text::{describe, parse_again, source_text};
 use super::tree::{Tree, each};
 use super::watch::watch;
 use super::{
@@ -79,8 +80,8 @@ pub fn create_concurrently(utility: &Utility) {
         pg_sys::PreventCommandIfReadOnly(command);
         pg_sys::PreventInTransactionBlock(utility.is_top_level(), command);
     }
-    let text = statement::source_text(utility);
-    statement::parse_again(&text, tree);
+    let text = source_text(utility);
+    parse_again(&text, tree);
     if let Some(name) = temporary::mentioned_in(&text, tree) {
         statement::refuse_temporary(tree, Some(name));
     }
@@ -100,7 +101,7 @@ pub fn create_concurrently(utility: &Utility) {
     };
     let Some((index, table)) = rehearse() else { return };
 
-    let change = Change::Schema(Schema::Statement(Box::new(statement::describe(text, tree))));
+    let change = Change::Schema(Schema::Statement(Box::new(describe(text, tree))));
     let late_claims = [keys::DDL, table.key()].map(|key| (seen, Claim::exclusive(key))).into();
     let (snapshot, fence) = (seen, transaction::fence());
     let set = WriteSet { snapshot, late_claims, fence, alone: true, ..WriteSet::default() };

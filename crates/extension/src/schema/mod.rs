@@ -21,6 +21,7 @@ mod subtransaction;
 mod survey;
 mod targets;
 mod temporary;
+mod text;
 pub mod tree;
 mod validation;
 mod watch;

@@ -3,7 +3,7 @@
 use pgrx::pg_sys::{self, NodeTag, ObjectType, Oid};
 
 use super::catalog::{self, Class};
-use super::statement::stored_settings;
+use super::text::stored_settings;
 use super::tree::{Tree, each, tokens, word};
 use crate::error::refuse;
 use crate::values::{Type, Variance, is_founding};

@@ -6,8 +6,9 @@ use interlock_changes::schema::Statement;
 use pgrx::pg_sys;
 
 use super::catalog::{self, null};
-use super::statement::{as_role, lock_on_role, stored_settings};
+use super::statement::{as_role, lock_on_role};
 use super::subtransaction::Subtransaction;
+use super::text::stored_settings;
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::watch;
 use super::{alter_table, erratic, extensions, index, naming, temporary, validation};

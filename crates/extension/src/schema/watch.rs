@@ -3,7 +3,7 @@
 //! The parse tree cannot say what a cascade reaches or which functions a rewrite calls.
 
 use interlock_changes::schema::Name;
-use pgrx::pg_sys::{self, ObjectAccessType, Oid, SysCacheIdentifier};
+use pgrx::pg_sys::{self, ObjectAccessType, Oid};
 
 use super::catalog::{self, Class};
 use super::erratic;
@@ -122,7 +122,8 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
         ObjectAccessType::OAT_TRUNCATE => note(|effects| effects.truncated.push(object)),
         ObjectAccessType::OAT_FUNCTION_EXECUTE => {
             let impure = !is_repeatable(object);
-            let erratic = impure && function(object).is_some_and(|it| erratic::is_erratic(&it));
+            let erratic =
+                impure && catalog::function(object).is_some_and(|it| erratic::is_erratic(&it));
             note(|effects| {
                 effects.impure |= impure;
                 effects.erratic |= erratic;
@@ -144,13 +145,10 @@ pub fn on_plan(plan: &pg_sys::PlannedStmt) {
     }
 }
 
-fn function(function: Oid) -> Option<pg_sys::FormData_pg_proc> {
-    catalog::row(SysCacheIdentifier::PROCOID, function)
-}
-
 fn note_if_immutable(catalog: Oid, object: Oid) {
     if catalog == pg_sys::ProcedureRelationId
-        && function(object).is_some_and(|it| it.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE)
+        && catalog::function(object)
+            .is_some_and(|it| it.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE)
     {
         note(|effects| effects.changed_immutable = true);
     }
@@ -166,7 +164,7 @@ fn is_repeatable(oid: Oid) -> bool {
         pg_sys::TIMETZOID,
         pg_sys::INTERVALOID,
     ];
-    let Some(function) = function(oid) else { return false };
+    let Some(function) = catalog::function(oid) else { return false };
     match function.provolatile as u8 {
         pg_sys::PROVOLATILE_IMMUTABLE => true,
         pg_sys::PROVOLATILE_STABLE if oid.to_u32() < pg_sys::FirstNormalObjectId => {

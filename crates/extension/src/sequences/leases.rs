@@ -11,7 +11,7 @@ use pgrx::pg_sys::{self, Oid};
 use pgrx::{PGRXSharedMemory, PgLwLock, PgRelation, PgSharedMemoryInitialization, PgSqlErrorCode};
 
 use super::{class_of, limits, private, stored};
-use crate::backend::random;
+use crate::backend::{now, random};
 use crate::error::fail;
 use crate::schema::claims;
 
@@ -68,13 +68,6 @@ impl Leases {
             (slot.sequence, slot.file) == (sequence.oid(), class_of(sequence).0.relfilenode);
         is_its.then_some(&mut slot.lease)
     }
-}
-
-fn now() -> Duration {
-    let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: it fills in `now`. Unlike `Instant`, the result means the same in every backend.
-    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut now) };
-    Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
 /// The next value; none if the sequence had to be made private to this transaction instead.

@@ -29,6 +29,7 @@ use crate::backend::{Local, text};
 use crate::error::fail;
 use crate::hooks::Utility;
 use crate::link;
+use crate::schema::catalog::{self, C_LANGUAGE};
 use crate::sequences::memory::{self, Memory};
 use crate::settings::is_client;
 
@@ -221,20 +222,9 @@ pub fn before_function(function: pg_sys::Oid) {
 }
 
 fn is_volatile_c(function: pg_sys::Oid) -> bool {
-    const C_LANGUAGE: u32 = 13;
-    // SAFETY: the caller is in a transaction, and the row is released after it is read.
-    unsafe {
-        let tuple =
-            pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::PROCOID as _, function.into());
-        if tuple.is_null() {
-            return false;
-        }
-        let row = &*pg_sys::GETSTRUCT(tuple).cast::<pg_sys::FormData_pg_proc>();
-        let is = row.prolang.to_u32() == C_LANGUAGE
-            && row.provolatile as u8 == pg_sys::PROVOLATILE_VOLATILE;
-        pg_sys::ReleaseSysCache(tuple);
-        is
-    }
+    catalog::function(function).is_some_and(|it| {
+        it.prolang == C_LANGUAGE && it.provolatile as u8 == pg_sys::PROVOLATILE_VOLATILE
+    })
 }
 
 /// The transaction has reached its commit, and it is not yet decided whether to hand it off.

@@ -1,0 +1,108 @@
+//! What schema changes and sequences do to a relation.
+
+use std::ffi::{c_char, c_int, c_void};
+
+use pgrx::PgRelation;
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{self, Oid};
+
+unsafe extern "C-unwind" {
+    fn find_inheritance_children(table: Oid, lock: c_int) -> *mut pg_sys::List;
+    fn RelationGetPartitionKey(table: pg_sys::Relation) -> *const PartitionKey;
+    fn nextval_internal(sequence: Oid, check_rights: bool) -> i64;
+    fn SequenceChangePersistence(sequence: Oid, persistence: c_char);
+    fn SetMatViewPopulatedState(view: pg_sys::Relation, populated: bool);
+    fn transformIndexStmt(
+        table: Oid,
+        statement: *mut pg_sys::IndexStmt,
+        source: *const c_char,
+    ) -> *mut pg_sys::IndexStmt;
+    pub fn RangeVarCallbackOwnsRelation(
+        name: *const pg_sys::RangeVar,
+        relation: Oid,
+        former: Oid,
+        argument: *mut c_void,
+    );
+}
+
+/// A list of the OIDs of the tables that inherit directly from one. Takes no lock.
+pub fn children_of(table: Oid) -> *mut pg_sys::List {
+    // SAFETY: any OID may be looked up.
+    unsafe { pg_guard_ffi_boundary(|| find_inheritance_children(table, pg_sys::NoLock as _)) }
+}
+
+/// PostgreSQL's own `nextval`, without its check of rights.
+pub fn next_value(sequence: Oid) -> i64 {
+    // SAFETY: it checks that the OID is a sequence's.
+    unsafe { pg_guard_ffi_boundary(|| nextval_internal(sequence, false)) }
+}
+
+/// Moves a sequence's state to a file that a rollback would discard.
+pub fn copy_to_new_file(sequence: Oid) {
+    let persistence = pg_sys::RELPERSISTENCE_PERMANENT as _;
+    // SAFETY: it checks that the OID is a sequence's, and locks it.
+    unsafe { pg_guard_ffi_boundary(|| SequenceChangePersistence(sequence, persistence)) }
+}
+
+/// Gives a relation, which must be locked exclusively, an empty file. From 16 on, the function is
+/// `RelationSetNewRelfilenumber`.
+pub fn set_new_file(relation: &PgRelation) {
+    // SAFETY: the relation is open.
+    unsafe {
+        pg_sys::RelationSetNewRelfilenode(relation.as_ptr(), (*relation.rd_rel).relpersistence)
+    }
+}
+
+/// From 16 on, the second field is `rd_firstRelfilelocatorSubid`.
+pub fn has_file_of_this_transaction(relation: &PgRelation) -> bool {
+    relation.rd_createSubid != 0 || relation.rd_firstRelfilenodeSubid != 0
+}
+
+/// The start of `PartitionKeyData`. From 16 on, the strategy is an enum.
+#[repr(C)]
+pub struct PartitionKey {
+    pub strategy: u8,
+    columns: i16,
+    expressions_and_operators: [*mut c_void; 6],
+    types: *const Oid,
+}
+
+impl PartitionKey {
+    pub fn types(&self) -> &[Oid] {
+        // SAFETY: the key has a type for each of its columns.
+        unsafe { std::slice::from_raw_parts(self.types, self.columns as usize) }
+    }
+}
+
+/// The table must be partitioned.
+pub fn partition_key(table: &PgRelation) -> &PartitionKey {
+    // SAFETY: the key is kept with the open relation.
+    unsafe { pg_guard_ffi_boundary(|| RelationGetPartitionKey(table.as_ptr())).as_ref() }
+        .expect("the table is partitioned")
+}
+
+pub fn set_populated(view: &PgRelation, populated: bool) {
+    // SAFETY: the view is open.
+    unsafe { pg_guard_ffi_boundary(|| SetMatViewPopulatedState(view.as_ptr(), populated)) }
+}
+
+/// Enters an index in the catalogs and leaves its file unwritten. From 16 on, `DefineIndex` also
+/// takes the number of partitions.
+///
+/// # Safety
+/// `statement` was parsed from `source`, and `table` is its table, locked.
+pub unsafe fn define_unbuilt_index(
+    table: Oid,
+    statement: *mut pg_sys::IndexStmt,
+    source: *const c_char,
+) -> Oid {
+    let (none, altering, check, skip_build, quiet) = (Oid::INVALID, false, true, true, false);
+    // SAFETY: as the caller promises.
+    unsafe {
+        let index = pg_guard_ffi_boundary(|| transformIndexStmt(table, statement, source));
+        pg_sys::DefineIndex(
+            table, index, none, none, none, altering, check, check, skip_build, quiet,
+        )
+        .objectId
+    }
+}
