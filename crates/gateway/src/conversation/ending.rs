@@ -4,21 +4,17 @@
 //! step is the same: its backend is *unwound* to idle, unseen by the client. Then the cursor goes
 //! back to the message that was cut short, which is answered, failed, or run again with its unit.
 
-use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use interlock_link::{HandOff, Report, Resume};
-use interlock_replicator::CommitError;
-use interlock_wire::backend::{EMPTY_QUERY_RESPONSE, Status, put_command_complete};
+use interlock_wire::backend::Status;
 use interlock_wire::frontend::Request;
-use interlock_wire::{Diagnostic, Severity, Violation, put_message};
-use interlock_writeset::{Verdict, codec};
+use interlock_wire::{Diagnostic, Severity};
 
 use super::buffers::Place;
 use super::forward::POISON;
+use super::hand_off::HandedOff;
 use super::replies::Reply;
-use super::{Begin, Conversation, Need, Parameters, Phase, Running, Skip, Transaction};
+use super::{Conversation, Need, Phase, Skip, Transaction};
 use crate::sql::Kind;
 use crate::stats::Loss;
 use crate::{Cause, errors};
@@ -28,31 +24,6 @@ pub enum Ending {
     Submit(HandedOff),
     Abort(Abort),
     Close,
-}
-
-pub struct HandedOff {
-    /// The encoded [`Report::HandOff`], and the write set within it.
-    report: Bytes,
-    write_set: Bytes,
-    /// The message during which the transaction reached its commit.
-    at: u64,
-    cut_short: CutShort,
-    /// If it commits, the session will need this very backend.
-    pub pins: bool,
-    /// The session's reported settings after the rollback.
-    parameters: Parameters,
-    /// It only completes an index, which exists whatever the verdict.
-    index_logged: bool,
-}
-
-/// PostgreSQL commits before it sends the tag of a Query or an Execute, but after the replies
-/// that come before a Sync and the result of a FunctionCall.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum CutShort {
-    Query,
-    EmptyQuery,
-    Execute,
-    Nothing,
 }
 
 pub struct Abort {
@@ -69,117 +40,6 @@ pub struct Abort {
 }
 
 impl Conversation {
-    pub(super) fn on_hand_off(&mut self, body: &[u8], hand_off: &HandOff) -> Result<(), Violation> {
-        let expected = self.expected.front().ok_or(Violation::Format)?;
-        let (at, cut_short) = match expected.reply {
-            Reply::Query { empty: false } => (expected.at, CutShort::Query),
-            Reply::Query { empty: true } => (expected.at, CutShort::EmptyQuery),
-            Reply::Execute => (expected.at, CutShort::Execute),
-            Reply::Sync | Reply::Call => (expected.at, CutShort::Nothing),
-            _ => return Err(Violation::Format),
-        };
-        self.skip_to_sync();
-        // A write set that is dropped here has simply not committed.
-        if matches!(self.phase, Phase::Serving) {
-            let report = Bytes::copy_from_slice(body);
-            let start = hand_off.write_set.as_ptr().addr() - body.as_ptr().addr();
-            let write_set = report.slice(start..start + hand_off.write_set.len());
-            let pins = hand_off.session.as_ref().is_some_and(|session| session.pinned);
-            if hand_off.session.is_some() {
-                self.parameters = self.backend().parameters.clone();
-            }
-            let parameters = self.parameters.clone();
-            let index_logged =
-                matches!(&self.transaction, Transaction::Running(it) if it.index_logged);
-            let handed_off =
-                HandedOff { report, write_set, at, cut_short, pins, parameters, index_logged };
-            self.phase = Phase::Unwinding(Box::new(Ending::Submit(handed_off)));
-            self.interrupt = false;
-        }
-        Ok(())
-    }
-
-    pub fn write_set(&self) -> Bytes {
-        match &self.phase {
-            Phase::Certifying(handed_off) => handed_off.write_set.clone(),
-            _ => unreachable!("there is a write set only while its verdict is needed"),
-        }
-    }
-
-    pub fn decided(&mut self, outcome: Result<Verdict, CommitError>, now: Duration) {
-        let Phase::Certifying(handed_off) = std::mem::replace(&mut self.phase, Phase::Serving)
-        else {
-            unreachable!("a verdict comes only while it is needed");
-        };
-        let Ok(Report::HandOff(hand_off)) = codec::decode(&handed_off.report) else {
-            unreachable!("it was decoded when it arrived");
-        };
-        let (cause, error) = match outcome {
-            Ok(Verdict::Commit) => return self.resume(&handed_off, hand_off, now),
-            Ok(Verdict::Conflict { claim, .. }) => {
-                (Cause::Conflict, errors::conflict(hand_off.table_of(claim)))
-            }
-            Ok(Verdict::Fenced { claim, .. }) => {
-                (Cause::Fenced, errors::fenced(hand_off.table_of(claim)))
-            }
-            Ok(Verdict::SnapshotTooOld) => (Cause::SnapshotTooOld, errors::snapshot_too_old()),
-            Ok(Verdict::Disowned) => (Cause::Disowned, errors::disowned()),
-            Err(error @ CommitError::Unknown) => {
-                // Whatever the client reads next must include this commit, if there was one.
-                (self.first, self.synchronized_before) = (true, 0);
-                (Cause::Unknown, errors::no_verdict(error))
-            }
-            Err(error @ CommitError::TooLarge) => (Cause::TooLarge, errors::no_verdict(error)),
-            Err(error) => (Cause::Unavailable, errors::no_verdict(error)),
-        };
-        let is_retryable = handed_off.index_logged && cause.invites_retry();
-        let error = if is_retryable { errors::index_left_invalid() } else { error };
-        self.parameters = handed_off.parameters.clone();
-        if !self.retry(Some(cause), &error) {
-            self.fail(handed_off.at, error, false);
-        }
-    }
-
-    /// Makes up for what the rollback cut short, and carries on after the commit.
-    fn resume(&mut self, handed_off: &HandedOff, hand_off: HandOff, now: Duration) {
-        let HandOff { mut resume, session, .. } = hand_off;
-        if matches!(handed_off.cut_short, CutShort::Query | CutShort::Execute) {
-            put_command_complete(&mut self.output.bytes, resume.tag);
-        } else {
-            // No statement was running, so this describes an earlier one, maybe another client's.
-            resume = Resume::default();
-        }
-        if handed_off.cut_short == CutShort::EmptyQuery {
-            put_message(&mut self.output.bytes, EMPTY_QUERY_RESPONSE, &[]);
-        }
-        self.show();
-        self.first = false;
-        // A Query has dropped the unnamed statement; that stays, and only later messages are undone.
-        self.statements.undo_from(handed_off.at + 1);
-        (self.cursor, self.skip) = match resume.rest_at {
-            Some(rest_at) if handed_off.cut_short == CutShort::Query => {
-                (Place { at: handed_off.at, skip: rest_at as usize }, Skip::Nothing)
-            }
-            _ => (Place::start_of(handed_off.at), Skip::Answered),
-        };
-        match session {
-            // Its reported settings came with the hand-off.
-            Some(session) => self.session = Rc::new(session),
-            None => self.parameters = handed_off.parameters.clone(),
-        }
-        if let Some(chain) = resume.chain {
-            self.begin = Some(Begin { text: chain.as_bytes().into(), chained: true });
-            self.transaction = Transaction::Deferred;
-        } else if self.backend.is_some() && self.session.pinned {
-            // A LISTEN must take effect now, and not when the client next speaks.
-            self.adopt();
-            if !self.expected.is_empty() {
-                let running = Running { began: now, stalled: true, ..Running::default() };
-                self.transaction = Transaction::Running(running);
-            }
-        }
-    }
-
     /// An applier waits for the transaction that the backend was running at `seen_at`.
     pub fn preempt(&mut self, seen_at: Duration, table: Option<&str>, now: Duration) {
         if let Transaction::Running(running) = &self.transaction
@@ -305,8 +165,9 @@ impl Conversation {
         let (closing, parameters) = (self.running().closing, self.backend().parameters.clone());
         (self.transaction, self.interrupt) = (Transaction::None, false);
         match *ending {
-            Ending::Submit(handed_off) => {
-                self.phase = Phase::Certifying(HandedOff { parameters, ..handed_off });
+            Ending::Submit(mut handed_off) => {
+                handed_off.parameters = parameters;
+                self.phase = Phase::Certifying(handed_off);
             }
             Ending::Abort(abort) => {
                 self.parameters = parameters;
@@ -349,7 +210,7 @@ impl Conversation {
     }
 
     /// Counts a loss, and goes back to the start of the unit if that is allowed.
-    fn retry(&mut self, cause: Option<Cause>, error: &Diagnostic) -> bool {
+    pub(super) fn retry(&mut self, cause: Option<Cause>, error: &Diagnostic) -> bool {
         let Some(cause) = cause else { return false };
         let retried = cause.invites_retry() && self.can_retry();
         self.count_loss(cause, error.table.clone(), retried);
@@ -376,54 +237,5 @@ impl Conversation {
         self.show();
         self.transaction =
             if in_block { Transaction::Failed(Box::new(error)) } else { Transaction::None };
-    }
-
-    /// The client's socket has reached its end. If it said goodbye first, what it sent before that
-    /// is still served.
-    pub fn hang_up(&mut self) {
-        let mut unread = self.input.from(self.cursor.at);
-        while let Ok(Some((request, length))) = Request::first(unread, self.message_bytes_max) {
-            if request == Request::Terminate {
-                return;
-            }
-            unread = &unread[length..];
-        }
-        self.close(None);
-    }
-
-    /// Ends the conversation, and rolls back so that the backend can serve others.
-    pub fn close(&mut self, error: Option<&Diagnostic>) {
-        self.say_last_word(error);
-        self.interrupt |= !matches!(self.phase, Phase::Unwinding(_));
-        self.just_leased = false;
-        self.phase = if self.is_running() {
-            Phase::Unwinding(Box::new(Ending::Close))
-        } else {
-            Phase::Closed
-        };
-    }
-
-    /// Ends the conversation, and gives up on the backend.
-    pub fn terminate(&mut self, error: &Diagnostic) {
-        self.say_last_word(Some(error));
-        (self.phase, self.transaction, self.backend) = (Phase::Closed, Transaction::None, None);
-        self.expected.clear();
-    }
-
-    fn say_last_word(&mut self, error: Option<&Diagnostic>) {
-        let unknown;
-        let error = match &self.phase {
-            Phase::Closed => return,
-            Phase::Unwinding(ending) if matches!(**ending, Ending::Close) => return,
-            Phase::Certifying(_) | Phase::Riding(_) => {
-                unknown = errors::no_verdict(CommitError::Unknown);
-                Some(&unknown)
-            }
-            _ => error,
-        };
-        self.show();
-        if let Some(error) = error {
-            error.put(&mut self.output.bytes, Severity::Fatal);
-        }
     }
 }

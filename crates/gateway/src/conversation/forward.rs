@@ -7,10 +7,11 @@ use interlock_link::UNKNOWN_NAME_REMARK;
 use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target, put_function_call};
 use interlock_wire::{Diagnostic, put_message};
 
-use super::backend::{ADOPT_OID, OPEN_SESSION_OID, SLOT_PREFIX, Slot, SlotKey};
-use super::replies::{Expected, Preparation, Reply};
+use super::backend::{ADOPT_OID, OPEN_SESSION_OID, Slot};
+use super::preparing::Resolved;
+use super::replies::{Expected, Reply};
 use super::requests::{Message, Step};
-use super::statements::{Form, Statement};
+use super::statements::Statement;
 use super::{Conversation, Need, Running, Transaction};
 use crate::errors;
 use crate::sql::{self, Kind};
@@ -20,16 +21,6 @@ const CLOSING_GRACE: Duration = Duration::from_millis(20);
 
 /// Fails in any state, and so stands in for an error that the gateway has found.
 pub const POISON: Request = Request::Execute { portal: b"interlock/refusal", rows_max: 0 };
-
-/// What a client's name for a statement comes to on this backend.
-enum Resolved {
-    Slot(Slot),
-    /// The unnamed statement, or one that SQL prepared.
-    Same,
-    Refused(Diagnostic),
-    /// It is being prepared.
-    Later,
-}
 
 impl Conversation {
     pub(super) fn forward(&mut self, message: Message, now: Duration) -> Step {
@@ -44,25 +35,13 @@ impl Conversation {
                 self.running().has_unnamed = true;
                 self.send(request, Reply::Parse);
             }
-            Request::Parse { name, text, types } => {
-                if self.statements.get(name).is_some() {
-                    // A DEALLOCATE may be on its way.
-                    if !self.expected.is_empty() {
-                        return self.stall();
-                    }
-                    // PostgreSQL complains about the text before it complains about the name.
-                    let slot = self.new_slot();
-                    self.send(Request::Parse { name: slot.name(), text, types }, Reply::Reload);
-                    self.backend().unwanted.push(slot);
-                    self.send_refusal(errors::duplicate_statement(name));
-                } else if self.statements.is_full() {
-                    self.send_refusal(errors::too_many_statements());
-                } else {
-                    let statement = Rc::new(Statement::new(text, types));
-                    self.statements.set(at, name, Some(statement.clone()));
-                    self.prepare(statement);
-                }
+            // A DEALLOCATE may be on its way.
+            Request::Parse { name, .. }
+                if self.statements.get(name).is_some() && !self.expected.is_empty() =>
+            {
+                return self.stall();
             }
+            Request::Parse { name, text, types } => self.parse_named(at, name, text, types),
             // PostgreSQL describes these even in a failed block, or once their table is gone, when
             // they could not be prepared again. An empty statement gets the same description.
             Request::Describe(Target::Statement(name))
@@ -202,7 +181,7 @@ impl Conversation {
 
     /// The backend is made to fail at this very point, so that its transaction, its savepoints
     /// and the rest of the pipeline fare as they would after an error of its own.
-    fn send_refusal(&mut self, error: Diagnostic) {
+    pub(super) fn send_refusal(&mut self, error: Diagnostic) {
         self.send(POISON, Reply::Refusal(Box::new(error)));
     }
 
@@ -237,76 +216,5 @@ impl Conversation {
         running.has_snapshot &= !running.closing;
         running.closing = closing;
         running.spared_until = if alone { now + CLOSING_GRACE } else { Duration::ZERO };
-    }
-
-    /// The slot stays, for other clients. Closing something that does not exist gets the reply
-    /// into its place among the others.
-    fn close_target(&mut self, mut target: Target) {
-        if let Target::Statement(name) = target {
-            if self.statements.get(name).is_some() || name.starts_with(SLOT_PREFIX) {
-                target = Target::Statement(Slot::NOTHING.name());
-            }
-            self.statements.set(self.cursor.at, name, None);
-        }
-        self.send(Request::Close(target), Reply::Close);
-    }
-
-    fn resolve(&mut self, name: &[u8]) -> Resolved {
-        let Some(statement) = self.statements.get(name).cloned() else {
-            // What the backend has under these names is not this client's.
-            if name.is_empty() || name.starts_with(SLOT_PREFIX) {
-                return Resolved::Refused(errors::unknown_statement(name));
-            }
-            return Resolved::Same;
-        };
-        if name.is_empty() {
-            if !std::mem::replace(&mut self.running().has_unnamed, true) {
-                let (text, types) = (&*statement.text, &*statement.declared);
-                self.send(Request::Parse { name, text, types }, Reply::Reload);
-            }
-            return Resolved::Same;
-        }
-        let Some(form) = statement.form.get() else {
-            let slot = self.expected.iter().find_map(|expected| match &expected.reply {
-                Reply::Prepare(it) if Rc::ptr_eq(&it.statement, &statement) => Some(it.slot),
-                _ => None,
-            });
-            return Resolved::Slot(slot.expect("a statement without a form is being prepared"));
-        };
-        if std::mem::take(&mut self.running().shape_changed) {
-            return Resolved::Refused(errors::result_type_changed());
-        }
-        // A slot from before a SET will do, as the client's own statement would have.
-        let keys = [self.slot_key(form), (form.digest, self.session.parsing)];
-        if let Some(slot) = keys.into_iter().find_map(|key| self.backend().find(key)) {
-            return Resolved::Slot(slot);
-        }
-        self.prepare(statement);
-        Resolved::Later
-    }
-
-    /// Where a statement belongs if it is parsed now.
-    pub(super) fn slot_key(&mut self, form: &Form) -> SlotKey {
-        let unsettled = self.running().unsettled.filter(|_| form.has_literal);
-        (form.digest, unsettled.unwrap_or(self.session.parsing))
-    }
-
-    /// First closes the slots that are no longer wanted, which bounds their number.
-    fn new_slot(&mut self) -> Slot {
-        while let Some(slot) = self.backend().unwanted.pop() {
-            self.send(Request::Close(Target::Statement(slot.name())), Reply::Evict(slot));
-        }
-        self.backend().new_slot()
-    }
-
-    /// Parses a statement in a new slot, and asks what it has become. A client's own Parse always
-    /// comes here, even if an equal text is at hand, because the schema may have changed.
-    fn prepare(&mut self, statement: Rc<Statement>) {
-        let slot = self.new_slot();
-        let types = statement.form.get().map_or(&statement.declared, |form| &form.types);
-        let parse = Request::Parse { name: slot.name(), text: &statement.text, types };
-        parse.put(&mut self.backend().outgoing.bytes);
-        let preparation = Box::new(Preparation { statement, slot, types: Vec::new() });
-        self.send(Request::Describe(Target::Statement(slot.name())), Reply::Prepare(preparation));
     }
 }

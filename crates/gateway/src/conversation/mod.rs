@@ -1,25 +1,31 @@
 //! One client's session as a state machine: bytes and events go in, bytes and a [`Need`] come out.
 //!
 //! - `requests` walks the client's messages, and decides when each may go ahead.
-//! - `local` answers those that need no backend; `forward` sends the others to one.
+//! - `local` answers those that need no backend. `forward` sends the others to one, and `preparing`
+//!   gives that backend the statements they name.
 //! - `replies` matches what the backend says with what was sent.
-//! - `ending` deals with transactions that do not simply run to their end: hand-off, pre-emption,
-//!   and running a unit again. `postponing` chooses when a pre-empted client is told.
+//! - `hand_off` takes a commit to its verdict.
+//! - `ending` rolls a transaction back under its client, and runs a unit again. `postponing` chooses
+//!   when a pre-empted client is told, and `closing` ends the conversation.
 //! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
 
 mod backend;
 mod buffers;
+mod closing;
 mod convoy;
 mod ending;
 mod forward;
+mod hand_off;
 mod local;
 mod postponing;
+mod preparing;
 mod preview;
 mod replies;
 mod requests;
 mod statements;
 #[cfg(test)]
 mod tests;
+mod transaction;
 mod trip;
 
 use std::collections::VecDeque;
@@ -36,9 +42,11 @@ use interlock_writeset::Key;
 pub use trip::{Arrival, Trip};
 
 use self::buffers::{Outbox, Place, Tape};
-use self::ending::{Ending, HandedOff};
+use self::ending::Ending;
+use self::hand_off::HandedOff;
 use self::replies::{Expected, Reply};
 use self::statements::Statements;
+use self::transaction::{Begin, Running, Transaction, Unit};
 use crate::pool::Activity;
 use crate::stats::Loss;
 
@@ -88,83 +96,6 @@ pub enum Drain {
     Refusing,
     /// Idle clients are closed as well.
     Closing,
-}
-
-/// The client's transaction.
-enum Transaction {
-    None,
-    /// BEGIN has been answered, and will be sent with the first statement.
-    Deferred,
-    /// A backend has it, or has messages that its next ReadyForQuery will account for.
-    Running(Running),
-    /// It has been rolled back, and its next statement is to be told why.
-    Doomed {
-        error: Box<Diagnostic>,
-        in_block: bool,
-    },
-    /// It has been rolled back, and the client knows. Only ending the block is allowed.
-    Failed(Box<Diagnostic>),
-}
-
-/// A BEGIN with modes.
-struct Begin {
-    text: Box<[u8]>,
-    /// It stands for the AND CHAIN of an earlier transaction.
-    chained: bool,
-}
-
-#[derive(Default)]
-struct Running {
-    /// No later than its first message was written.
-    began: Duration,
-    /// It began as [`Transaction::Deferred`].
-    deferred: bool,
-    /// A statement has been bound or has failed, so there is something that the client could have seen.
-    executed: bool,
-    /// A statement that takes a snapshot has completed.
-    has_snapshot: bool,
-    /// The last statement sent was COMMIT or ROLLBACK.
-    closing: bool,
-    /// It is left alone until then, being about to end by itself.
-    spared_until: Duration,
-    /// A COPY has been bound, so an Execute may turn out to read from the client.
-    copy_bound: bool,
-    /// The backend is reading COPY data.
-    copying: bool,
-    /// Settings have changed, and the session has not been reported since. The number stands for
-    /// them where statements are shared.
-    unsettled: Option<u64>,
-    /// The backend's unnamed statement is the client's.
-    has_unnamed: bool,
-    /// The statement at the cursor was prepared again, and its result has changed.
-    shape_changed: bool,
-    /// The backend needs a Sync before it will say ReadyForQuery.
-    unsynced: bool,
-    /// The backend may keep replies to itself until it gets a Flush.
-    unflushed: bool,
-    /// Nothing more is sent until all that was sent has been answered.
-    stalled: bool,
-    /// It is a CREATE INDEX CONCURRENTLY that has taken effect, and only waits for the build.
-    index_logged: bool,
-    /// The client has been sent an error since the last ReadyForQuery.
-    errored: bool,
-}
-
-/// Work of which the client has seen nothing, so that it can be run again from its start. While
-/// there is a unit, its messages stay on the tape and its replies are held back.
-#[derive(Default)]
-struct Unit {
-    start: Place,
-    /// Output that was held already, and is not the unit's.
-    output_before: usize,
-    /// It starts inside a deferred BEGIN.
-    deferred: bool,
-    retries: u32,
-    /// It has been put off a convoy.
-    runs_alone: bool,
-    /// A long statement's notices report its progress, so they are not held back.
-    has_notice: bool,
-    is_long: bool,
 }
 
 enum Phase {

@@ -1,56 +1,38 @@
 //! From a new connection to a session: TLS, the startup packet, SCRAM, and the session's settings.
 
+mod encryption;
+mod password;
+mod session;
+
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
-use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
-use interlock_link::{Consistency, Session};
+use interlock_link::Consistency;
 use interlock_replicator::Standing;
-use interlock_wire::backend::{Authentication, put_backend_key_data};
-use interlock_wire::frontend::put_function_call;
-use interlock_wire::scram::{self, Channel, Exchange};
+use interlock_wire::backend::put_backend_key_data;
+use interlock_wire::scram::Channel;
 use interlock_wire::startup::{Opening, Startup};
-use interlock_wire::{Diagnostic, Fields, Frame, HEADER_BYTES, Severity, Violation};
+use interlock_wire::{Diagnostic, Severity, Violation};
 use ring::digest::Digest;
-use rustc_hash::FxHashMap;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
+pub use self::encryption::Stream;
+use self::encryption::negotiate;
+use self::password::authenticate;
+pub use self::session::Openings;
+use self::session::{Opened, open_session};
 use super::event_loop::{EventLoop, Seat};
-use super::lease::{Lease, PoolRole, Refusal};
-use super::roles::{Account, Role};
+use super::lease::PoolRole;
+use super::roles::Role;
 use super::{Attachment, Counted, Shared, now};
-use crate::conversation::{ADOPT_OID, Drain, OPEN_SESSION_OID, Parameters};
+use crate::conversation::Drain;
 use crate::errors;
-use crate::pool::{Entry, Purpose, RoleKey};
-
-/// Several times what an honest SCRAM message takes.
-const SASL_BYTES_MAX: usize = 1024;
+use crate::pool::Entry;
 
 /// PostgreSQL cuts longer names short.
 const NAME_BYTES_MAX: usize = 63;
-
-/// What a startup packet came to is remembered this long, for this many distinct packets in each
-/// loop, so that a stampede of like clients does not queue for backends just to log in.
-const OPENING_AGE_MAX: Duration = Duration::from_secs(1);
-const OPENINGS_MAX: usize = 64;
-
-pub trait Duplex: AsyncRead + AsyncWrite + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
-
-/// A client's socket, with or without TLS.
-pub type Stream = Box<dyn Duplex>;
-
-#[derive(Clone)]
-pub struct Opened {
-    pub session: Rc<Session>,
-    pub parameters: Parameters,
-}
-
-#[derive(Default)]
-pub struct Openings(FxHashMap<(RoleKey, Vec<u8>), (Duration, Opened)>);
 
 /// A client that is in, and has been told so up to its cancel key.
 pub struct Admitted<'a> {
@@ -127,46 +109,6 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
             None
         }
     }
-}
-
-/// Settles encryption, and returns what a login can be bound to and the packet that follows.
-/// Nothing is read ahead, so bytes sent in the clear can never pass for part of the encrypted
-/// session.
-async fn negotiate(
-    shared: &Shared,
-    mut socket: TcpStream,
-) -> io::Result<(Stream, Option<Digest>, Result<Opening, Failure>)> {
-    let mut declined = Vec::new();
-    let opening = loop {
-        match (read_opening(&mut socket).await, &shared.identity) {
-            (Ok(Opening::Tls), Some(identity)) => {
-                let identity = identity.read().clone();
-                socket.write_all(b"S").await?;
-                let mut stream: Stream = Box::new(identity.acceptor.accept(socket).await?);
-                let opening = read_opening(&mut stream).await;
-                return Ok((stream, identity.end_point, opening));
-            }
-            (Ok(request @ (Opening::Tls | Opening::Gss)), _) if !declined.contains(&request) => {
-                declined.push(request);
-                socket.write_all(b"N").await?;
-            }
-            (Ok(Opening::Startup(_)), _)
-                if shared.config.tls.as_ref().is_some_and(|it| it.required) =>
-            {
-                break Err(refuse("28000", "this member accepts only connections that use TLS"));
-            }
-            (opening, _) => break opening,
-        }
-    };
-    Ok((Box::new(socket), None, opening))
-}
-
-async fn read_opening(stream: &mut impl Duplex) -> Result<Opening, Failure> {
-    let mut prefix = [0; 4];
-    stream.read_exact(&mut prefix).await?;
-    let mut body = vec![0; Opening::body_length(prefix)?];
-    stream.read_exact(&mut body).await?;
-    Ok(Opening::decode(&body)?)
 }
 
 type Admission<'a> = (Arc<Attachment>, PoolRole, Opened, (Counted<'a>, RolePlace<'a>));
@@ -251,61 +193,6 @@ fn check_standing(
     }
 }
 
-async fn authenticate<'a>(
-    stream: &mut Stream,
-    channel: Channel<'_>,
-    user: &str,
-    account: &'a Account,
-    out: &mut Vec<u8>,
-) -> Result<&'a Role, Failure> {
-    let failed = |failure| match failure {
-        scram::Failure::Malformed | scram::Failure::Mechanism => {
-            refuse("08P01", failure.to_string())
-        }
-        scram::Failure::Downgraded | scram::Failure::OtherChannel => {
-            refuse("28000", failure.to_string())
-        }
-        scram::Failure::WrongPassword => {
-            refuse("28P01", format!("password authentication failed for user \"{user}\""))
-        }
-    };
-    let first = ask(stream, Authentication::Sasl { mechanisms: channel.mechanisms() }, out).await?;
-    let mut fields = Fields(&first);
-    let mechanism = fields.string()?;
-    if fields.u32()? as usize != fields.0.len() {
-        return Err(Violation::Format.into());
-    }
-    let (exchange, challenge) =
-        Exchange::begin(account.verifier.clone(), channel, mechanism, fields.0, rand::random())
-            .map_err(failed)?;
-    let proof = ask(stream, Authentication::SaslContinue(&challenge), out).await?;
-    let signature = exchange.finish(&proof).map_err(failed)?;
-    let role = account.role.as_ref().ok_or_else(|| failed(scram::Failure::WrongPassword))?;
-    Authentication::SaslFinal(&signature).put(out);
-    Authentication::Ok.put(out);
-    Ok(role)
-}
-
-/// Sends a step of the exchange after what is in `out`, and returns the body of the answer.
-async fn ask(
-    stream: &mut Stream,
-    step: Authentication<'_>,
-    out: &mut Vec<u8>,
-) -> Result<Vec<u8>, Failure> {
-    step.put(out);
-    stream.write_all(&std::mem::take(out)).await?;
-    stream.flush().await?;
-    let mut header = [0; HEADER_BYTES];
-    stream.read_exact(&mut header).await?;
-    if header[0] != b'p' {
-        return Err(Violation::Type(header[0]).into());
-    }
-    Frame::first(&header, SASL_BYTES_MAX)?;
-    let mut body = vec![0; Fields(&header[1..]).u32()? as usize - 4];
-    stream.read_exact(&mut body).await?;
-    Ok(body)
-}
-
 fn check_rights(shared: &Shared, user: &str, database: &str, role: &Role) -> Result<(), Failure> {
     if !role.can_log_in {
         Err(refuse("28000", format!("role \"{user}\" is not permitted to log in")))
@@ -320,48 +207,6 @@ fn check_rights(shared: &Shared, user: &str, database: &str, role: &Role) -> Res
     } else {
         Ok(())
     }
-}
-
-/// Has a backend turn the startup packet's settings into a session.
-async fn open_session(seat: &Seat, role: &PoolRole, startup: &Startup) -> Result<Opened, Failure> {
-    let key = (role.key, startup.encoded_pairs().to_vec());
-    if let Some(opened) = recall(&seat.home, &key) {
-        return Ok(opened);
-    }
-    let (mut lease, mut backend) =
-        Lease::take(seat, role, Purpose::Login).await.map_err(|refusal| match refusal {
-            Refusal::Shed => Failure::Refused(errors::overloaded()),
-            Refusal::Failed(error) => Failure::Refused(error),
-        })?;
-    // Someone who was ahead in the queue may have done it meanwhile.
-    if let Some(opened) = recall(&seat.home, &key) {
-        lease.give_back(backend);
-        return Ok(opened);
-    }
-    let mut calls = Vec::new();
-    put_function_call(&mut calls, ADOPT_OID, &[]);
-    put_function_call(&mut calls, OPEN_SESSION_OID, startup.encoded_pairs());
-    backend.session = None;
-    lease.socket.exchange(&calls, 2, &mut backend).await.map_err(Failure::Refused)?;
-    let session =
-        backend.session.clone().ok_or_else(|| Failure::Refused(errors::backend_lost()))?;
-    let opened = Opened { session, parameters: backend.parameters.clone() };
-    lease.give_back(backend);
-
-    let (now, openings) = (now(), &mut seat.home.openings.borrow_mut().0);
-    openings.retain(|_, (since, _)| now - *since < OPENING_AGE_MAX);
-    // The right to become another role may be revoked at any moment.
-    let changes_role = mentions(startup, "role") || mentions(startup, "authorization");
-    if openings.len() < OPENINGS_MAX && !changes_role {
-        openings.insert(key, (now, opened.clone()));
-    }
-    Ok(opened)
-}
-
-fn recall(home: &EventLoop, key: &(RoleKey, Vec<u8>)) -> Option<Opened> {
-    let openings = home.openings.borrow();
-    let (since, opened) = openings.0.get(key)?;
-    (now() - *since < OPENING_AGE_MAX).then(|| opened.clone())
 }
 
 /// Counts a client against its role's connection limit, on this member, until it is dropped.

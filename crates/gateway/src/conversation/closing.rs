@@ -1,0 +1,60 @@
+//! The end of a conversation, whoever ends it.
+
+use interlock_replicator::CommitError;
+use interlock_wire::frontend::Request;
+use interlock_wire::{Diagnostic, Severity};
+
+use super::ending::Ending;
+use super::{Conversation, Phase, Transaction};
+use crate::errors;
+
+impl Conversation {
+    /// The client's socket has reached its end. If it said goodbye first, what it sent before that
+    /// is still served.
+    pub fn hang_up(&mut self) {
+        let mut unread = self.input.from(self.cursor.at);
+        while let Ok(Some((request, length))) = Request::first(unread, self.message_bytes_max) {
+            if request == Request::Terminate {
+                return;
+            }
+            unread = &unread[length..];
+        }
+        self.close(None);
+    }
+
+    /// Ends the conversation, and rolls back so that the backend can serve others.
+    pub fn close(&mut self, error: Option<&Diagnostic>) {
+        self.say_last_word(error);
+        self.interrupt |= !matches!(self.phase, Phase::Unwinding(_));
+        self.just_leased = false;
+        self.phase = if self.is_running() {
+            Phase::Unwinding(Box::new(Ending::Close))
+        } else {
+            Phase::Closed
+        };
+    }
+
+    /// Ends the conversation, and gives up on the backend.
+    pub fn terminate(&mut self, error: &Diagnostic) {
+        self.say_last_word(Some(error));
+        (self.phase, self.transaction, self.backend) = (Phase::Closed, Transaction::None, None);
+        self.expected.clear();
+    }
+
+    fn say_last_word(&mut self, error: Option<&Diagnostic>) {
+        let unknown;
+        let error = match &self.phase {
+            Phase::Closed => return,
+            Phase::Unwinding(ending) if matches!(**ending, Ending::Close) => return,
+            Phase::Certifying(_) | Phase::Riding(_) => {
+                unknown = errors::no_verdict(CommitError::Unknown);
+                Some(&unknown)
+            }
+            _ => error,
+        };
+        self.show();
+        if let Some(error) = error {
+            error.put(&mut self.output.bytes, Severity::Fatal);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! A transaction that reached its commit: its write set leaves, the verdict comes back, and the
+//! client gets what PostgreSQL would have told it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use interlock_link::{HandOff, Report, Resume};
+use interlock_replicator::CommitError;
+use interlock_wire::backend::{EMPTY_QUERY_RESPONSE, put_command_complete};
+use interlock_wire::{Violation, put_message};
+use interlock_writeset::{Verdict, codec};
+
+use super::buffers::Place;
+use super::ending::Ending;
+use super::replies::Reply;
+use super::{Begin, Conversation, Parameters, Phase, Running, Skip, Transaction};
+use crate::{Cause, errors};
+
+pub struct HandedOff {
+    /// The encoded [`Report::HandOff`], and the write set within it.
+    report: Bytes,
+    write_set: Bytes,
+    /// The message during which the transaction reached its commit.
+    at: u64,
+    cut_short: CutShort,
+    /// If it commits, the session will need this very backend.
+    pub pins: bool,
+    /// The session's reported settings after the rollback.
+    pub parameters: Parameters,
+    /// It only completes an index, which exists whatever the verdict.
+    index_logged: bool,
+}
+
+/// PostgreSQL commits before it sends the tag of a Query or an Execute, but after the replies
+/// that come before a Sync and the result of a FunctionCall.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CutShort {
+    Query,
+    EmptyQuery,
+    Execute,
+    Nothing,
+}
+
+impl Conversation {
+    pub(super) fn on_hand_off(&mut self, body: &[u8], hand_off: &HandOff) -> Result<(), Violation> {
+        let expected = self.expected.front().ok_or(Violation::Format)?;
+        let (at, cut_short) = match expected.reply {
+            Reply::Query { empty: false } => (expected.at, CutShort::Query),
+            Reply::Query { empty: true } => (expected.at, CutShort::EmptyQuery),
+            Reply::Execute => (expected.at, CutShort::Execute),
+            Reply::Sync | Reply::Call => (expected.at, CutShort::Nothing),
+            _ => return Err(Violation::Format),
+        };
+        self.skip_to_sync();
+        // A write set that is dropped here has simply not committed.
+        if matches!(self.phase, Phase::Serving) {
+            let report = Bytes::copy_from_slice(body);
+            let start = hand_off.write_set.as_ptr().addr() - body.as_ptr().addr();
+            let write_set = report.slice(start..start + hand_off.write_set.len());
+            let pins = hand_off.session.as_ref().is_some_and(|session| session.pinned);
+            if hand_off.session.is_some() {
+                self.parameters = self.backend().parameters.clone();
+            }
+            let parameters = self.parameters.clone();
+            let index_logged =
+                matches!(&self.transaction, Transaction::Running(it) if it.index_logged);
+            let handed_off =
+                HandedOff { report, write_set, at, cut_short, pins, parameters, index_logged };
+            self.phase = Phase::Unwinding(Box::new(Ending::Submit(handed_off)));
+            self.interrupt = false;
+        }
+        Ok(())
+    }
+
+    pub fn write_set(&self) -> Bytes {
+        match &self.phase {
+            Phase::Certifying(handed_off) => handed_off.write_set.clone(),
+            _ => unreachable!("there is a write set only while its verdict is needed"),
+        }
+    }
+
+    pub fn decided(&mut self, outcome: Result<Verdict, CommitError>, now: Duration) {
+        let Phase::Certifying(handed_off) = std::mem::replace(&mut self.phase, Phase::Serving)
+        else {
+            unreachable!("a verdict comes only while it is needed");
+        };
+        let Ok(Report::HandOff(hand_off)) = codec::decode(&handed_off.report) else {
+            unreachable!("it was decoded when it arrived");
+        };
+        let (cause, error) = match outcome {
+            Ok(Verdict::Commit) => return self.resume(&handed_off, hand_off, now),
+            Ok(Verdict::Conflict { claim, .. }) => {
+                (Cause::Conflict, errors::conflict(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::Fenced { claim, .. }) => {
+                (Cause::Fenced, errors::fenced(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::SnapshotTooOld) => (Cause::SnapshotTooOld, errors::snapshot_too_old()),
+            Ok(Verdict::Disowned) => (Cause::Disowned, errors::disowned()),
+            Err(error @ CommitError::Unknown) => {
+                // Whatever the client reads next must include this commit, if there was one.
+                (self.first, self.synchronized_before) = (true, 0);
+                (Cause::Unknown, errors::no_verdict(error))
+            }
+            Err(error @ CommitError::TooLarge) => (Cause::TooLarge, errors::no_verdict(error)),
+            Err(error) => (Cause::Unavailable, errors::no_verdict(error)),
+        };
+        let is_retryable = handed_off.index_logged && cause.invites_retry();
+        let error = if is_retryable { errors::index_left_invalid() } else { error };
+        self.parameters = handed_off.parameters.clone();
+        if !self.retry(Some(cause), &error) {
+            self.fail(handed_off.at, error, false);
+        }
+    }
+
+    /// Makes up for what the rollback cut short, and carries on after the commit.
+    fn resume(&mut self, handed_off: &HandedOff, hand_off: HandOff, now: Duration) {
+        let HandOff { mut resume, session, .. } = hand_off;
+        if matches!(handed_off.cut_short, CutShort::Query | CutShort::Execute) {
+            put_command_complete(&mut self.output.bytes, resume.tag);
+        } else {
+            // No statement was running, so this describes an earlier one, maybe another client's.
+            resume = Resume::default();
+        }
+        if handed_off.cut_short == CutShort::EmptyQuery {
+            put_message(&mut self.output.bytes, EMPTY_QUERY_RESPONSE, &[]);
+        }
+        self.show();
+        self.first = false;
+        // A Query has dropped the unnamed statement; that stays, and only later messages are undone.
+        self.statements.undo_from(handed_off.at + 1);
+        (self.cursor, self.skip) = match resume.rest_at {
+            Some(rest_at) if handed_off.cut_short == CutShort::Query => {
+                (Place { at: handed_off.at, skip: rest_at as usize }, Skip::Nothing)
+            }
+            _ => (Place::start_of(handed_off.at), Skip::Answered),
+        };
+        match session {
+            // Its reported settings came with the hand-off.
+            Some(session) => self.session = Rc::new(session),
+            None => self.parameters = handed_off.parameters.clone(),
+        }
+        if let Some(chain) = resume.chain {
+            self.begin = Some(Begin { text: chain.as_bytes().into(), chained: true });
+            self.transaction = Transaction::Deferred;
+        } else if self.backend.is_some() && self.session.pinned {
+            // A LISTEN must take effect now, and not when the client next speaks.
+            self.adopt();
+            if !self.expected.is_empty() {
+                let running = Running { began: now, stalled: true, ..Running::default() };
+                self.transaction = Transaction::Running(running);
+            }
+        }
+    }
+}

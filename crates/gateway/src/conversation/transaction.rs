@@ -1,0 +1,84 @@
+//! What a conversation knows of its client's transaction.
+
+use std::time::Duration;
+
+use interlock_wire::Diagnostic;
+
+use super::buffers::Place;
+
+/// The client's transaction.
+pub enum Transaction {
+    None,
+    /// BEGIN has been answered, and will be sent with the first statement.
+    Deferred,
+    /// A backend has it, or has messages that its next ReadyForQuery will account for.
+    Running(Running),
+    /// It has been rolled back, and its next statement is to be told why.
+    Doomed {
+        error: Box<Diagnostic>,
+        in_block: bool,
+    },
+    /// It has been rolled back, and the client knows. Only ending the block is allowed.
+    Failed(Box<Diagnostic>),
+}
+
+/// A BEGIN with modes.
+pub struct Begin {
+    pub text: Box<[u8]>,
+    /// It stands for the AND CHAIN of an earlier transaction.
+    pub chained: bool,
+}
+
+#[derive(Default)]
+pub struct Running {
+    /// No later than its first message was written.
+    pub began: Duration,
+    /// It began as [`Transaction::Deferred`].
+    pub deferred: bool,
+    /// A statement has been bound or has failed, so there is something that the client could have seen.
+    pub executed: bool,
+    /// A statement that takes a snapshot has completed.
+    pub has_snapshot: bool,
+    /// The last statement sent was COMMIT or ROLLBACK.
+    pub closing: bool,
+    /// It is left alone until then, being about to end by itself.
+    pub spared_until: Duration,
+    /// A COPY has been bound, so an Execute may turn out to read from the client.
+    pub copy_bound: bool,
+    /// The backend is reading COPY data.
+    pub copying: bool,
+    /// Settings have changed, and the session has not been reported since. The number stands for
+    /// them where statements are shared.
+    pub unsettled: Option<u64>,
+    /// The backend's unnamed statement is the client's.
+    pub has_unnamed: bool,
+    /// The statement at the cursor was prepared again, and its result has changed.
+    pub shape_changed: bool,
+    /// The backend needs a Sync before it will say ReadyForQuery.
+    pub unsynced: bool,
+    /// The backend may keep replies to itself until it gets a Flush.
+    pub unflushed: bool,
+    /// Nothing more is sent until all that was sent has been answered.
+    pub stalled: bool,
+    /// It is a CREATE INDEX CONCURRENTLY that has taken effect, and only waits for the build.
+    pub index_logged: bool,
+    /// The client has been sent an error since the last ReadyForQuery.
+    pub errored: bool,
+}
+
+/// Work of which the client has seen nothing, so that it can be run again from its start. While
+/// there is a unit, its messages stay on the tape and its replies are held back.
+#[derive(Default)]
+pub struct Unit {
+    pub start: Place,
+    /// Output that was held already, and is not the unit's.
+    pub output_before: usize,
+    /// It starts inside a deferred BEGIN.
+    pub deferred: bool,
+    pub retries: u32,
+    /// It has been put off a convoy.
+    pub runs_alone: bool,
+    /// A long statement's notices report its progress, so they are not held back.
+    pub has_notice: bool,
+    pub is_long: bool,
+}

@@ -1,0 +1,77 @@
+//! Turns a startup packet's settings into a session, which like clients then share.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use interlock_link::Session;
+use interlock_wire::frontend::put_function_call;
+use interlock_wire::startup::Startup;
+use rustc_hash::FxHashMap;
+
+use super::{Failure, mentions};
+use crate::conversation::{ADOPT_OID, OPEN_SESSION_OID, Parameters};
+use crate::errors;
+use crate::pool::{Purpose, RoleKey};
+use crate::shell::event_loop::{EventLoop, Seat};
+use crate::shell::lease::{Lease, PoolRole, Refusal};
+use crate::shell::now;
+
+/// What a startup packet came to is remembered this long, for this many distinct packets in each
+/// loop, so that a stampede of like clients does not queue for backends just to log in.
+const OPENING_AGE_MAX: Duration = Duration::from_secs(1);
+const OPENINGS_MAX: usize = 64;
+
+#[derive(Clone)]
+pub struct Opened {
+    pub session: Rc<Session>,
+    pub parameters: Parameters,
+}
+
+#[derive(Default)]
+pub struct Openings(FxHashMap<(RoleKey, Vec<u8>), (Duration, Opened)>);
+
+/// Has a backend turn the startup packet's settings into a session.
+pub(super) async fn open_session(
+    seat: &Seat,
+    role: &PoolRole,
+    startup: &Startup,
+) -> Result<Opened, Failure> {
+    let key = (role.key, startup.encoded_pairs().to_vec());
+    if let Some(opened) = recall(&seat.home, &key) {
+        return Ok(opened);
+    }
+    let (mut lease, mut backend) =
+        Lease::take(seat, role, Purpose::Login).await.map_err(|refusal| match refusal {
+            Refusal::Shed => Failure::Refused(errors::overloaded()),
+            Refusal::Failed(error) => Failure::Refused(error),
+        })?;
+    // Someone who was ahead in the queue may have done it meanwhile.
+    if let Some(opened) = recall(&seat.home, &key) {
+        lease.give_back(backend);
+        return Ok(opened);
+    }
+    let mut calls = Vec::new();
+    put_function_call(&mut calls, ADOPT_OID, &[]);
+    put_function_call(&mut calls, OPEN_SESSION_OID, startup.encoded_pairs());
+    backend.session = None;
+    lease.socket.exchange(&calls, 2, &mut backend).await.map_err(Failure::Refused)?;
+    let session =
+        backend.session.clone().ok_or_else(|| Failure::Refused(errors::backend_lost()))?;
+    let opened = Opened { session, parameters: backend.parameters.clone() };
+    lease.give_back(backend);
+
+    let (now, openings) = (now(), &mut seat.home.openings.borrow_mut().0);
+    openings.retain(|_, (since, _)| now - *since < OPENING_AGE_MAX);
+    // The right to become another role may be revoked at any moment.
+    let changes_role = mentions(startup, "role") || mentions(startup, "authorization");
+    if openings.len() < OPENINGS_MAX && !changes_role {
+        openings.insert(key, (now, opened.clone()));
+    }
+    Ok(opened)
+}
+
+fn recall(home: &EventLoop, key: &(RoleKey, Vec<u8>)) -> Option<Opened> {
+    let openings = home.openings.borrow();
+    let (since, opened) = openings.0.get(key)?;
+    (now() - *since < OPENING_AGE_MAX).then(|| opened.clone())
+}
