@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use interlock_member::setup::{self, Invitation, Origin, Place, Recovery};
-use interlock_member::{Founding, Login, Owner, secret};
+use interlock_member::setup::{self, Founding, Invitation, Login, Origin, Place, Recovery};
+use interlock_member::{Owner, secret};
 use interlock_writeset::MemberId;
 
 use crate::certificate::Signing;

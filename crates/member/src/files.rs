@@ -2,8 +2,8 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::time::SystemTime;
 
 use crate::error::{Context, Error, Result};
@@ -77,33 +77,6 @@ pub fn copy_tree(from: &Path, to: &Path) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// A small tree in memory: each path below its root, parents first, with the content of a file.
-pub struct Image(Vec<(PathBuf, Option<Vec<u8>>)>);
-
-impl Image {
-    pub fn of(root: &Path) -> Result<Self> {
-        let mut entries = Vec::new();
-        let mut add = |path: &Path| {
-            let content = path.is_file().then(|| fs::read(path)).transpose()?;
-            entries.push((path.strip_prefix(root).map_err(io::Error::other)?.into(), content));
-            Ok(())
-        };
-        walk(root, &mut add).on("read", root)?;
-        entries.reverse();
-        Ok(Self(entries))
-    }
-
-    /// Private to its owner, and not flushed.
-    pub fn write(&self, root: &Path) -> Result<()> {
-        self.0.iter().try_for_each(|(name, content)| {
-            let path = root.join(name);
-            let Some(content) = content else { return make_dir(&path, 0o700) };
-            let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
-            file.and_then(|mut file| file.write_all(content)).on("write", &path)
-        })
-    }
 }
 
 /// Flushes a tree. Flushes that wait side by side share a commit of the file system's journal,

@@ -42,7 +42,7 @@ pub use interlock_peer::Vigil;
 use interlock_peer::{Index, Peer};
 use interlock_writeset::{FenceId, Key, Outcome, TransactionId, Verdict, WriteSet, codec};
 pub use stats::{MemberProgress, Stats, Tally};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::command::{Command, Reply};
 use crate::shared::{Shared, next_ticket};
@@ -80,10 +80,6 @@ impl Replicator {
 
     pub fn standing(&self) -> Standing {
         self.shared.standing()
-    }
-
-    pub fn standings(&self) -> watch::Receiver<Standing> {
-        self.shared.standings.subscribe()
     }
 
     /// Whether clients that asked for local reads may read here: this PostgreSQL has passed

@@ -10,7 +10,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use interlock_member::{Config, Founding, Login, secret};
+use interlock_member::setup::{Founding, Login, found, found_disposable};
+use interlock_member::{Config, secret};
 use serde::{Deserialize, Serialize};
 
 use crate::group::{DATABASE, DevGroup, OWNER, SUPERUSER};
@@ -149,8 +150,8 @@ impl Site {
                 group.start_relay()?;
             }
             match plan.is_small && plan.is_temporary {
-                true => interlock_member::found_disposable(&configs, &founding)?,
-                false => interlock_member::found(&configs, &founding)?,
+                true => found_disposable(&configs, &founding)?,
+                false => found(&configs, &founding)?,
             }
             group.members().into_iter().try_for_each(|id| group.start(id))
         });

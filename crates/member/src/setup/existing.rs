@@ -5,9 +5,9 @@ use std::path::Path;
 
 use interlock_link::SYSTEM_ROLE;
 
+use super::found::{EXTENSION_SQL, found_with};
 use crate::data_dir::INCOMING;
 use crate::error::{Error, Result};
-use crate::found::{EXTENSION_SQL, found_with};
 use crate::{Config, files};
 
 const SURVEY: &str = include_str!("survey.sql");
@@ -46,7 +46,6 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
         if run("SELECT 1 FROM pg_extension WHERE extname = 'interlock'")?.is_empty() {
             run(&format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION"))?;
             run(EXTENSION_SQL)?;
-            run(include_str!("repoint.sql"))?;
             // One transaction each, because there may be more tables than room for locks.
             let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
             run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;

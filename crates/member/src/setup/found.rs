@@ -1,20 +1,17 @@
 //! Makes the data directories of a new group.
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use interlock_link::SYSTEM_ROLE;
-use parking_lot::Mutex;
 
 use crate::config::is_name;
 use crate::data_dir::{DataDir, INCOMING, LOG};
 use crate::error::{Context, Error, Result, failed};
-use crate::files::Image;
 use crate::postgres::{Postgres, quote_literal, quote_name};
 use crate::{Config, files, wiring};
 
-pub(crate) const EXTENSION_SQL: &str = include_str!(concat!(env!("OUT_DIR"), "/extension.sql"));
+pub(super) const EXTENSION_SQL: &str = include_str!(concat!(env!("OUT_DIR"), "/extension.sql"));
 
 /// What a new group starts with.
 pub struct Founding {
@@ -33,38 +30,15 @@ pub fn found(members: &[Config], founding: &Founding) -> Result<()> {
     found_with(members, |postgres, _| founding.furnish(&members[0], postgres, || postgres.initdb()))
 }
 
-/// The same at a fraction of the cost, for the groups of tests, which need not survive a power
-/// cut. The database is not flushed, and `initdb` runs only once in this process.
-pub fn found_disposable(members: &[Config], founding: &Founding) -> Result<()> {
-    /// What `initdb` made, for each `postgres.bin_dir`.
-    static BLANKS: Mutex<BTreeMap<Option<PathBuf>, Arc<Image>>> = Mutex::new(BTreeMap::new());
-    let build = |postgres: &Postgres, dir: &DataDir| {
-        let (bin_dir, path) = (&members[0].postgres.bin_dir, dir.path(INCOMING));
-        founding.furnish(&members[0], postgres, || {
-            let mut blanks = BLANKS.lock();
-            let Some(blank) = blanks.get(bin_dir).cloned() else {
-                postgres.initdb()?;
-                blanks.insert(bin_dir.clone(), Arc::new(Image::of(&path)?));
-                return Ok(());
-            };
-            drop(blanks);
-            files::remove(&path)?;
-            blank.write(&path)?;
-            dir.make_private(INCOMING)
-        })
-    };
-    lay_out(members, build, |_| Ok(()))
-}
-
 /// Founds a group on the database that `build` leaves in the first member's `incoming`.
-pub(crate) fn found_with<T>(
+pub(super) fn found_with<T>(
     members: &[Config],
     build: impl FnOnce(&Postgres, &DataDir) -> Result<T>,
 ) -> Result<T> {
     lay_out(members, build, files::sync_tree)
 }
 
-fn lay_out<T>(
+pub(super) fn lay_out<T>(
     members: &[Config],
     build: impl FnOnce(&Postgres, &DataDir) -> Result<T>,
     flush: fn(&Path) -> Result<()>,
@@ -108,7 +82,7 @@ fn claim_unused(config: &Config) -> Result<Arc<DataDir>> {
 
 impl Founding {
     /// Adds the roles and the extension to the database that `make_blank` makes.
-    fn furnish(
+    pub(super) fn furnish(
         &self,
         config: &Config,
         postgres: &Postgres,

@@ -1,6 +1,8 @@
 //! What an operator does to a machine before a member runs on it, or while it is stopped.
 
+mod disposable;
 mod existing;
+mod found;
 mod invitation;
 mod keys;
 
@@ -8,7 +10,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub use disposable::found_disposable;
 pub use existing::Finding;
+pub use found::{Founding, Login, found};
 use interlock_link::SYSTEM_ROLE;
 pub use interlock_peer::Recovery;
 use interlock_writeset::MemberId;
@@ -20,7 +24,7 @@ use crate::config::is_address;
 use crate::data_dir::{DataDir, LOG};
 use crate::error::{Context, Error, Result, failed};
 use crate::postgres::{PORT, Postgres, run_to_end};
-use crate::{Config, Founding, Owner, admin, files, secret};
+use crate::{Config, Owner, admin, files, secret};
 
 const TEMPLATE: &str = include_str!("../config/template.toml");
 
@@ -47,7 +51,7 @@ pub fn init(place: &Place, address: &str, database: &str, origin: &Origin) -> Re
         let was_empty = std::fs::read_dir(&config.data_dir).map_or(true, |it| it.count() == 0);
         let founded = match origin {
             Origin::Empty(founding) => {
-                crate::found(std::slice::from_ref(config), founding).map(|()| Vec::new())
+                found(std::slice::from_ref(config), founding).map(|()| Vec::new())
             }
             Origin::Existing(source) => existing::found_on(config, source),
         };
