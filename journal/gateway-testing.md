@@ -5,7 +5,7 @@ while it commits by rolling back and moves clients between backends. Written-out
 what their author already thought of: ours all passed against the first version, bar one wrong
 expectation.
 
-**What we did.** `tests/groups/protocol_fuzz.rs` sends the same random conversation to a member and
+**What we did.** `tests/groups/clients/protocol_fuzz.rs` sends the same random conversation to a member and
 to a plain PostgreSQL, cut into random pieces, and requires the same replies. Six clients share one
 loop's backends, with the same statement texts over different schemas.
 

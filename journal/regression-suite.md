@@ -1,7 +1,7 @@
 # What PostgreSQL's regression suite and sqlsmith found
 
 [docs/compatibility.md](../docs/compatibility.md) has the results. Each fix has a test in
-`tests/groups/compatibility.rs`.
+`tests/groups/data/compatibility.rs`.
 
 ## How to run them so that they can fail
 

@@ -2,7 +2,7 @@
 
 Someone who wrote none of it read the extension, the gateway, the replicator and the certifier
 for whatever SQL could make members differ, or stop them. Each suspicion became a test on three members, in
-`tests/groups/sabotage.rs`, and was run before anything was fixed. Of the first fourteen tests
+`tests/groups/ddl/sabotage.rs`, and was run before anything was fixed. Of the first fourteen tests
 thirteen failed, and of the next four all did. The existing tests and `interlock verify` had
 caught none of these.
 

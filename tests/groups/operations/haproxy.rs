@@ -20,7 +20,7 @@ fn haproxy_leads_clients_only_to_members_that_take_writes() {
     group.run("CREATE TABLE visit (member text)");
     let port = Reservation::find(1).unwrap();
     let front = format!("127.0.0.1:{}", port.first);
-    let mut example = include_str!("../../deploy/haproxy.cfg").replace("127.0.0.1:6432", &front);
+    let mut example = include_str!("../../../deploy/haproxy.cfg").replace("127.0.0.1:6432", &front);
     let config = |id| group.dev().config(MemberId(id)).unwrap();
     for id in group.members() {
         let actual =

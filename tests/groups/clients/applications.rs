@@ -1,4 +1,4 @@
-//! Software that others wrote, unchanged. The programs that drive it are in `../applications`.
+//! Software that others wrote, unchanged. The programs that drive it are in `tests/applications`.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

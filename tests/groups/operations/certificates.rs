@@ -9,7 +9,7 @@ use interlock_peer::{Authority, Credentials, GroupId};
 use interlock_tests::{Machine, MemberId, Output, State, run, wait_until};
 use nix::sys::signal::Signal;
 
-use crate::operator::set_up;
+use super::operator::set_up;
 
 const DAY_SECONDS: u64 = 24 * 3600;
 

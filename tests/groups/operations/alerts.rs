@@ -5,7 +5,7 @@ use std::process::Command;
 
 use interlock_tests::{Group, Machine, State, run, wait_until};
 
-const RULES: &str = include_str!("../../deploy/alerts.yml");
+const RULES: &str = include_str!("../../../deploy/alerts.yml");
 const STORIES: &str = include_str!("alerts.yml");
 
 /// The words of `text` that start with `prefix`.
@@ -17,7 +17,7 @@ fn words<'a>(text: &'a str, prefix: &str) -> BTreeSet<&'a str> {
 #[test]
 fn each_rule_fires_in_its_story_and_in_no_other() {
     assert_eq!(words(RULES, "Interlock"), words(STORIES, "Interlock"));
-    let stories = concat!(env!("CARGO_MANIFEST_DIR"), "/groups/alerts.yml");
+    let stories = concat!(env!("CARGO_MANIFEST_DIR"), "/groups/operations/alerts.yml");
     run(Command::new("promtool").args(["test", "rules", stories])).succeeds();
 }
 

@@ -1,6 +1,6 @@
 # Stories for `promtool test rules`. In a series, '1x2 0+5x2' is 1 1 1 0 5 10.
 # Each check lists all the alerts that are firing, so one without samples says that none is.
-rule_files: [../../deploy/alerts.yml]
+rule_files: [../../../deploy/alerts.yml]
 evaluation_interval: 15s
 tests:
   - name: The only member that answers stops taking writes

@@ -1,0 +1,10 @@
+//! What clients see of the gateway, with stock drivers and with raw messages.
+
+mod applications;
+mod logins;
+mod notifications;
+mod pgbench;
+mod pools;
+mod protocol;
+mod protocol_fuzz;
+mod sessions;

@@ -1,0 +1,8 @@
+//! Every member ends up with the same rows and values, as one PostgreSQL would have them.
+
+mod compatibility;
+mod executors;
+mod rows;
+mod sequences;
+mod unfit_entries;
+mod values;

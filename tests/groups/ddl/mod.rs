@@ -1,0 +1,8 @@
+//! Schema changes, roles and extensions: replicated correctly, or refused.
+
+mod extensions;
+mod roles;
+mod sabotage;
+mod schema;
+mod schema_fuzz;
+mod schema_races;

@@ -1,0 +1,9 @@
+//! The promises hold while members die, forget, come and go.
+
+mod failing_disks;
+mod failover;
+mod membership;
+mod old_disks;
+mod restarts;
+mod state_transfer;
+mod supervision;

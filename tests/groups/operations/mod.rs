@@ -1,0 +1,7 @@
+//! The operator's commands, and what `deploy/` ships.
+
+mod alerts;
+mod certificates;
+mod haproxy;
+mod operator;
+mod status_page;

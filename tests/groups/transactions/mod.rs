@@ -1,0 +1,8 @@
+//! Who wins, who waits and what a read sees, when transactions meet across members.
+
+mod advisory_locks;
+mod conflicts;
+mod constraints;
+mod hermitage;
+mod hot_rows;
+mod reads;
