@@ -1,4 +1,5 @@
-//! Tests against real groups, a module for each topic. The harness is in `../src`.
+//! Tests against real groups, a folder for each subject and a module for each topic. The harness
+//! is in `../src`.
 
 mod clients;
 mod data;

@@ -1,6 +1,6 @@
-//! Fences keep a schema change from being starved by the writers of a busy table.
+//! Fences keep a schema change or a large batch from being starved by other writers.
 //!
-//! They are only for progress. The schema change's own claims keep it safe, so a fence may be
+//! They are only for progress. The transaction's own claims keep it safe, so a fence may be
 //! lifted or ignored at any time, as long as every member does the same.
 
 use std::collections::BTreeSet;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 /// Fences that stand at once. A further one is ignored, and its transaction takes its chances.
 const FENCES_MAX: usize = 64;
 
-/// Keys behind one fence, a table each. Further ones are ignored.
+/// Keys behind one fence, a table or a row each. Further ones are ignored.
 const FENCE_KEYS_MAX: usize = 1 << 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -53,7 +53,7 @@ pub enum Answer {
     Verdict(Verdict),
     Outcome(Outcome),
     Held(bool),
-    /// The JSON that `interlock status --json` prints.
+    /// The JSON that the member serves at `/status`.
     Status(String),
     Extensions(Vec<(MemberId, Vec<String>)>),
     /// The member could not do it. Raise this error.

@@ -7,8 +7,8 @@
 //! One [`Replicator`] serves one life of PostgreSQL. A restarted PostgreSQL may have forgotten its
 //! last commits, so nothing that was known about the previous life is carried over.
 //!
-//! The decisions are in `ledger`, `apply::schedule`, `flow::monitor` and `flow::pace`, which do no
-//! I/O. `README.md` has the argument.
+//! The decisions are in `ledger`, `turns`, `contenders`, `apply::schedule` and
+//! `flow::{monitor, pace, reach, fences}`, which do no I/O. `README.md` has the argument.
 
 #![forbid(unsafe_code)]
 

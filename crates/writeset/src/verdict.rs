@@ -15,7 +15,7 @@ pub enum Verdict {
         key: Key,
         winner: Position,
     },
-    /// A schema change has fenced off the key of this claim.
+    /// A schema change or a large batch has fenced off the key of this claim.
     Fenced {
         claim: u32,
         fence: FenceId,

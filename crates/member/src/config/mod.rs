@@ -171,7 +171,8 @@ impl Default for Replication {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Postgres {
-    /// Where `postgres` and `initdb` are. Unset, where `pg_config` says.
+    /// Where `postgres` and `initdb` are. Unset, where they were at build time, or else where
+    /// `pg_config` says.
     pub bin_dir: Option<PathBuf>,
     /// Who PostgreSQL runs as when the member is root. Unset, `postgres`.
     pub user: Option<String>,

@@ -64,7 +64,7 @@ fn replication(page: &mut Page, stats: &ReplicationStats) {
     page.one("history_entries", "Claims and outcomes that the certifier holds.", tally.history);
     page.one("lag_seconds", "The age of what is still to apply.", stats.staleness.as_secs_f64());
     page.one("paced", "Whether writers are held back for a slow majority.", u8::from(stats.paced));
-    page.one("fences", "Schema changes that keep writers off their tables.", stats.fences);
+    page.one("fences", "Schema changes and batches that keep other writers out.", stats.fences);
 }
 
 fn gateway(page: &mut Page, stats: &GatewayStats) {
