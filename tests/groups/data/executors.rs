@@ -1,6 +1,6 @@
 //! A statement whose executor is kept from run to run answers as one with a new executor does.
 
-use interlock_tests::requests::{Request, parse};
+use interlock_tests::requests::{EXECUTE, Request, bind, parse};
 use interlock_tests::{Group, Plain, Raw, Session, wait_until};
 use interlock_wire::frontend::NO_VALUES;
 
@@ -79,6 +79,7 @@ const CHANGES: &[&str] = &[
      CREATE TRIGGER bump BEFORE UPDATE ON seat FOR EACH ROW EXECUTE FUNCTION bump()",
     "REVOKE SELECT ON train FROM CURRENT_USER",
     "GRANT SELECT ON train TO CURRENT_USER; DROP TRIGGER bump ON seat",
+    "ALTER INDEX seat_pkey SET (fillfactor = 50); ALTER INDEX train_pkey SET (fillfactor = 50)",
 ];
 
 /// Rows, or the code of the error. In a block, an error undoes only its own statement.
@@ -165,6 +166,10 @@ fn executors_are_kept_within_a_bound_and_check_the_rights_of_whoever_runs_them()
     assert_eq!(kept(), 1);
     session.run("SET ROLE clerk");
     session.fails("EXECUTE digest ('c')", "42501");
+    session.run("RESET ROLE; GRANT EXECUTE ON FUNCTION md5(text) TO clerk; SET ROLE clerk");
+    session.run("EXECUTE digest ('d'); EXECUTE digest ('e')");
+    group.superuser(1).run("REVOKE EXECUTE ON FUNCTION md5(text) FROM clerk");
+    session.fails("EXECUTE digest ('f')", "42501");
     session.run("RESET ROLE");
 
     // What captures a write is a function of ours, and must not count as a user's.
@@ -198,7 +203,7 @@ fn a_function_that_is_inlined_in_a_constraint_is_read_anew_for_each_run() {
 }
 
 #[test]
-fn clients_that_share_a_statement_see_their_own_rows_and_portals_keep_their_places() {
+fn clients_that_share_a_statement_keep_their_own_rows_portals_and_settings() {
     let group = Group::start_with(1, &["clients.loops=1", "clients.backends_max=1"]);
     group.superuser(1).run(
         "CREATE TABLE t AS SELECT generate_series(1, 6) id; GRANT SELECT ON t TO PUBLIC;
@@ -207,8 +212,9 @@ fn clients_that_share_a_statement_see_their_own_rows_and_portals_keep_their_plac
     );
     let mut clients = [0, 1].map(|side| {
         let mut raw = Raw::connect(&group.url(1));
-        raw.query(&format!("SET app.side = {side}"));
-        raw.exchange(&[parse("all", "SELECT id FROM t"), Request::Sync]);
+        raw.query(&format!("SET app.side = {side}; SET app.n = ''"));
+        let count = "SELECT set_config('app.n', current_setting('app.n') || 'i', false)";
+        raw.exchange(&[parse("all", "SELECT id FROM t"), parse("count", count), Request::Sync]);
         raw
     });
     let open = |portal| Request::Bind { portal, statement: b"all", values: NO_VALUES };
@@ -223,4 +229,20 @@ fn clients_that_share_a_statement_see_their_own_rows_and_portals_keep_their_plac
             "{replies}"
         );
     }
+    for count in ["D:i,", "D:ii,", "D:iii,"] {
+        for client in &mut clients {
+            let replies = client.exchange(&[bind("count"), EXECUTE, Request::Sync]);
+            assert!(replies.contains(count), "{replies}");
+        }
+    }
+}
+
+#[test]
+fn a_temporary_table_is_emptied_at_each_commit_of_a_prepared_insert() {
+    let group = Group::start(1);
+    let session = group.session(1);
+    session.run("CREATE TEMP TABLE t (n int) ON COMMIT DELETE ROWS");
+    session.run("PREPARE put AS INSERT INTO t VALUES (1)");
+    (0..3).for_each(|_| drop(session.run("EXECUTE put")));
+    assert_eq!(session.number("SELECT count(*) FROM t"), 0);
 }

@@ -134,6 +134,7 @@ fn a_long_key_that_entered_one_members_index_stops_nobody() {
     all[0].run(&noise('z', 120));
     all[1].run("SET enable_seqscan = off");
     assert_eq!(all[1].value("SELECT count(*) FROM t WHERE v > 'y'"), "1");
+    assert!(group.log(2).contains("index \"i\" is now invalid on this member"));
     group.assert_identical();
 }
 
