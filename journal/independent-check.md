@@ -141,3 +141,22 @@ nothing requires a worker to try. The test needs an index that only the workers 
 Since then it has one, and requires both other members' workers to log that they tried. The fuzzer's
 ParameterDescription and the `40001` of `schema_races` are strict again too, after fixes to the system
 (`review.md`). The fuzzer still describes no unnamed statement in a failed block.
+
+## Tests that were changed since `035777d`
+
+Judged by someone who made none of the changes, from the differences. Two were made before their
+test was first committed, so only the result could be judged.
+
+| Change | Was the test wrong? | Verdict |
+|---|---|---|
+| `schema_races` expects `40001`; the fuzzer overlooks no ParameterDescription; `roles` makes the workers try | No; the first two follow fixes to the system | Stricter. |
+| `unfit_entries` gives its boxes an area, after a failure | Yes: a worker may mend the index, and by chance one could | As strict. The assertions are the same. |
+| `a_long_key_…` got other data, before its first commit | Not seen | It would have passed had no entry failed. It now requires that the index was set aside. |
+| `verify` has two more clients a member, and stamps | No failure | Stricter. The other clients keep their seeds and rates. |
+| Two more kinds of fault changed what seed 1 draws | No failure | **Undone.** The short run names its 18 kinds, and passed. The new two have a test of their own. |
+| `08007` is allowed if `is_in_doubt()` | No failure | The same rule, extended to stamps. |
+| Groups share one `initdb`, and are founded without a flush | No failure | As strict: no test cuts the power, and `operator` still founds the real way. |
+| `Machine::join` passes the authority's key, and `operator` checks its mode where it now lies; `data_dir` tries format 99 | They follow the system: members get no such key, and 2 is a real format | As strict. |
+| The simulation derives its list of faults | No failure | The same faults in the same order. |
+| `silent_connections_are_closed…` failed once | No | The system was fixed, and the test is untouched. |
+| A rider that cancels may get `40001`, after a failure before its first commit | Yes: a cancel ends the retries, and may come too late to stop the statement | Accepted, and now a documented difference; each commit is still counted once. But it took `57014` from any client. Now those who cancel nothing must always commit. |

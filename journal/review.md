@@ -119,6 +119,35 @@ three tries, and fetch a database that needed the same files.
 gateway adds a remark to the statement. Covering strings of several statements would mean searching
 every query for the word.
 
+## A fourth pass: kept executors
+
+Someone who did not write `executors` read it beside what PostgreSQL does to start and end each kind
+of node. Three suspicions failed as tests, in `executors.rs`. **The first two are everyday SQL.**
+
+| What a client did, in a prepared statement or PL/pgSQL | Before | Cause |
+|---|---|---|
+| Ran a `LEFT JOIN` again, with a row that has no match | `XX000` | Parking cleared every slot, also the row of nulls that the join fills only once. The test's join always matched. |
+| Ran a `FOR UPDATE` again that had stopped before its end, as `SELECT INTO` and `LIMIT` do | `XX000` | The last locked row stayed pinned, in a slot that is not in the executor's list. |
+| Inserted under a `CHECK` whose SQL function says `'now'` | `23514` for a good row | An inlined function passes no object access hook, so its first reading was kept. Now such an executor is not. |
+
+By reading only: a new owner of the database changes what `pg_database_owner` may call, so that now
+makes executors stale too. Recursion, suspended portals, row security on a shared backend, partitions,
+domains, `pg_stat_statements`, `auto_explain` and a pool large enough for huge pages got tests, and
+passed. Foreign-key queries are never kept.
+
+Since reading had missed these once, the statements of 24 files of PostgreSQL's regression suite were
+prepared after the fixes and run three times each, with nested loops favoured. Of 5,142, eight differed
+between runs, all through a sequence. That was done once, by a script that was not kept.
+
+**Do the tests bite?** Eight guards were taken out in turn, and five went unnoticed. Three of those
+now have a test: a revoked function, `set_config` on a shared backend, and a temporary table. Two still
+have none. Checking table rights on resuming repeats what staleness already ensures. And no test was
+found that fails without news of relations, since most such news discards the plan as well.
+
+Read without a finding: `memory`, `small_tables`, setting indexes aside, turns that end with their
+write set, and vigils. One wrong guess: that a removal which never commits could shut a member out.
+Only a committed membership is ever in force.
+
 ## Known, and not fixed
 
 - A build in a replay meets rows in that member's order, so GiST could overflow there and not at the
