@@ -9,6 +9,7 @@
 //! before it keep that service. If the others wait too long, the oldest are shed and the newest
 //! are served, so that what gets through does so without waiting.
 
+mod brisk;
 mod door;
 mod load;
 mod shedding;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use slab::Slab;
 
+use self::brisk::{Effect, Trial};
 use self::door::Door;
 pub use self::door::Entry;
 use self::load::Load;
@@ -149,6 +151,7 @@ pub struct Pool<B, C> {
     regulars_queued: usize,
     passed_over: usize,
     load: Load,
+    trial: Trial,
     /// How many leases are connecting and pinned.
     connecting: usize,
     pinned: usize,
@@ -169,6 +172,7 @@ impl<B, C: Clone> Pool<B, C> {
             regulars_queued: 0,
             passed_over: 0,
             load: Load::default(),
+            trial: Trial::default(),
             connecting: 0,
             pinned: 0,
             committing: 0,
@@ -200,10 +204,15 @@ impl<B, C: Clone> Pool<B, C> {
 
     /// Admits the next in the queue if there is room. Call it after every change.
     pub fn next_grant(&mut self, now: Duration) -> Option<(C, Grant<B>)> {
-        let (&ticket, waiter) = self.next_in_queue(now)?;
-        if !self.has_room_for(waiter.role) || self.must_yield(ticket.0, now) {
-            return None;
-        }
+        let next = self.next_in_queue(now).filter(|(_, waiter)| self.has_room_for(waiter.role));
+        let next = next.map(|(&ticket, _)| (ticket, self.must_yield(ticket.0, now)));
+        let effect = match next {
+            Some((_, true)) if self.load.running() == 0 => Effect::Wasting,
+            Some((_, true)) => Effect::Holding,
+            _ => Effect::Nothing,
+        };
+        self.trial.note(effect, now);
+        let (ticket, false) = next? else { return None };
         let Waiter { role, client, .. } = self.dequeue(ticket)?;
         self.passed_over = match ticket.0 {
             Purpose::Transaction => 0,
@@ -364,9 +373,7 @@ impl<B, C: Clone> Pool<B, C> {
             && self.load.mean(now) >= self.limits.running_max as f64 / 2.0
     }
 
-    /// Clients that share the cores answer late only because the cores are busy. Filling their
-    /// lulls with more transactions adds no work, and leaves each backend's caches colder. Clients
-    /// that are slow for reasons of their own leave the core mostly unused, and are not held to it.
+    /// `brisk.rs` says why that can be enough.
     fn has_enough_under_way(&self, now: Duration) -> bool {
         let is_brisk = |(_, lease): &(_, &Lease<C>)| {
             matches!(lease.activity, Activity::Executing | Activity::AwaitingClient)
@@ -375,6 +382,7 @@ impl<B, C: Clone> Pool<B, C> {
         let max = self.limits.brisk_max;
         self.leases.len() >= max
             && self.load.is_well_used(now)
+            && !self.trial.is_lifted(now)
             && self.leases.iter().filter(is_brisk).count() >= max
     }
 
