@@ -80,7 +80,8 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("checkpoint_warning", "0"),
     // Every write leaves a tentative row behind as well as the applied one.
     ("autovacuum_vacuum_scale_factor", "0.05"),
-    ("autovacuum_vacuum_cost_limit", "800"),
+    // Twice the default. At four times, the pages that it wrote slowed the log's flushes.
+    ("autovacuum_vacuum_cost_limit", "400"),
     // The default would force a pass over every table each few hours at full load.
     ("autovacuum_freeze_max_age", "1000000000"),
     // One batch holds the locks of many transactions.
