@@ -18,6 +18,7 @@ It found these. The first four came within 400 conversations a client.
 | A write ran where PostgreSQL refused it | After an error, `ROLLBACK AND CHAIN` keeps `READ ONLY` if it was inherited by a chain, and we replayed the chain as a BEGIN | The chain is replayed too |
 | `42P05` for a duplicate name hid an error in the text | PostgreSQL parses first | So do we |
 | A wrong code for executing a finished BEGIN's named portal, once in about 60,000 conversations | The gateway keeps no portals | Such a BEGIN goes to a backend |
+| Much later, six clients on two backends never finished | A `Parse` of a duplicate name waited for the adoption of its own session. That ends idle, so the backend went to another client, each time | It does not wait for an adoption |
 
 Two differences remain, and the test steps around them. Describing the unnamed statement in a failed block
 gets `25P02` if the backend has to prepare it first. A changed result type may be refused before the

@@ -25,6 +25,13 @@ pub const POISON: Request = Request::Execute { portal: b"interlock/refusal", row
 impl Conversation {
     pub(super) fn forward(&mut self, message: Message, now: Duration) -> Step {
         let Message { request, at, .. } = message;
+        if let Request::FunctionCall { function: OPEN_SESSION_OID | ADOPT_OID, .. } = request {
+            if !self.expected.is_empty() {
+                return self.stall();
+            }
+            self.turn_away(Kind::Other, None, errors::forbidden_function());
+            return Step::Again;
+        }
         if !self.is_running() {
             self.start_running(now);
         }
@@ -35,9 +42,11 @@ impl Conversation {
                 self.running().has_unnamed = true;
                 self.send(request, Reply::Parse);
             }
-            // A DEALLOCATE may be on its way.
+            // A DEALLOCATE may be on its way. An adoption is none, and must not be waited for: alone
+            // it ends idle, which gives the backend away before this message has been sent.
             Request::Parse { name, .. }
-                if self.statements.get(name).is_some() && !self.expected.is_empty() =>
+                if self.statements.get(name).is_some()
+                    && self.expected.iter().any(|it| !matches!(it.reply, Reply::Adopt)) =>
             {
                 return self.stall();
             }
@@ -71,13 +80,6 @@ impl Conversation {
                 }
             }
             Request::Close(target) => self.close_target(target),
-            Request::FunctionCall { function: OPEN_SESSION_OID | ADOPT_OID, .. } => {
-                if !self.expected.is_empty() {
-                    return self.stall();
-                }
-                self.turn_away(Kind::Other, None, errors::forbidden_function());
-                return Step::Again;
-            }
             Request::FunctionCall { .. } => {
                 self.note_statement(Kind::Other, now);
                 self.send(request, Reply::Call);

@@ -247,3 +247,21 @@ fn a_barrier_covers_only_what_was_sent_before_it_began() {
     assert_eq!(it.backend_says("CSELECT ZI"), Need::Nothing);
     assert_eq!(it.backend_says("CSELECT ZI"), Need::Barrier);
 }
+
+/// An adoption that goes alone ends idle, and so would cost the client its backend, each time.
+#[test]
+fn a_message_that_will_be_refused_does_not_wait_behind_its_own_adoption() {
+    let parse = [Request::Parse { name: b"a", text: b"UPDATE", types: NO_TYPES }, Request::Sync];
+    let mut it = Script::local();
+    let statement = Rc::new(statements::Statement::new(b"UPDATE", NO_TYPES));
+    it.conversation.statements.set(0, b"a", Some(statement));
+    it.idle.as_mut().unwrap().session = None;
+    it.client_sends(&parse);
+    assert_eq!(it.backend_gets(), "F P E S");
+
+    let (mut it, mut call) = (Script::local(), Vec::new());
+    it.idle.as_mut().unwrap().session = None;
+    interlock_wire::frontend::put_function_call(&mut call, ADOPT_OID, b"");
+    it.conversation.receive_from_client(&call);
+    assert_eq!((it.client_gets().as_str(), it.idle.is_some()), ("E42501 ZI", true));
+}
