@@ -33,7 +33,7 @@ pub fn arrange() {
         .set_library("interlock")
         .set_function("interlock_tend_memory")
         .enable_shmem_access(None)
-        .set_start_time(BgWorkerStartTime::ConsistentState)
+        .set_start_time(BgWorkerStartTime::PostmasterStart)
         .set_restart_time(None)
         .load();
 }
@@ -43,7 +43,7 @@ pub fn arrange() {
 pub extern "C-unwind" fn interlock_tend_memory(_argument: pg_sys::Datum) {
     // SAFETY: the default handlers end the worker, which holds nothing.
     unsafe { pg_sys::BackgroundWorkerUnblockSignals() };
-    let (mut pool, mut wal) = (shared::Gathering::begin(), wal_cache::Sweep::begin());
+    let (mut pool, mut wal) = (shared::Gathering::begin(), wal_cache::Sweep::default());
     let mut files = growth::Trickle::begin();
     loop {
         pool.advance();

@@ -9,8 +9,9 @@ use std::os::fd::AsRawFd;
 
 use pgrx::pg_sys;
 
-/// The first segment that is still cached.
-pub struct Sweep(u64);
+/// The first segment that is still cached, once crash recovery is over.
+#[derive(Default)]
+pub struct Sweep(Option<u64>);
 
 /// The timeline, and the segment that is being written. All before it are flushed.
 fn current() -> (pg_sys::TimeLineID, u64) {
@@ -26,15 +27,15 @@ fn segment_bytes() -> u64 {
 }
 
 impl Sweep {
-    pub fn begin() -> Self {
-        Self(current().1)
-    }
-
     /// Returns whether any segment has been finished since the last call.
     pub fn advance(&mut self) -> bool {
+        // SAFETY: it reads shared memory.
+        if unsafe { pg_sys::RecoveryInProgress() } {
+            return false;
+        }
         let (timeline, until) = current();
         let each = (1 << 32) / segment_bytes();
-        let finished = std::mem::replace(&mut self.0, until)..until;
+        let finished = self.0.replace(until).unwrap_or(until)..until;
         for segment in finished.clone() {
             let name = format!("pg_wal/{timeline:08X}{:08X}{:08X}", segment / each, segment % each);
             if let Ok(file) = File::open(name) {
