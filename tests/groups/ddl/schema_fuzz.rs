@@ -111,10 +111,11 @@ fn run_client(url: &str, seed: u64, share_of_changes: f64, transactions: usize) 
     }
 }
 
-/// `INTERLOCK_FUZZ=SEED,TRANSACTIONS` runs another, longer course.
+/// `INTERLOCK_SCHEMA_FUZZ=SEED,TRANSACTIONS` runs another, longer course.
 #[test]
 fn no_mix_of_schema_changes_and_writes_stops_a_member() {
-    let course = std::env::var("INTERLOCK_FUZZ").unwrap_or(format!("1,{TRANSACTIONS_PER_CLIENT}"));
+    let course =
+        std::env::var("INTERLOCK_SCHEMA_FUZZ").unwrap_or(format!("1,{TRANSACTIONS_PER_CLIENT}"));
     let (seed, transactions) = course.split_once(',').expect("two numbers");
     let (seed, transactions): (u64, usize) = (seed.parse().unwrap(), transactions.parse().unwrap());
     let group = Group::start(3);

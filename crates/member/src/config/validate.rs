@@ -19,6 +19,7 @@ impl Config {
             clients.connections_max,
             clients.backends_max,
             clients.running_max,
+            clients.brisk_max,
             replication.appliers,
         ];
         let rules = [
