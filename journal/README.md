@@ -8,6 +8,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [architecture](architecture.md): stock PostgreSQL behind a gateway, and why only the applier commits.
 - [baseline](baseline.md): v0.1.0, beside Galera and quorum PostgreSQL.
 - [speed](speed.md): where a sale's time goes, what paid and what did not.
+- [separate-machines](separate-machines.md): two attempts at the goal, and the settings that made no difference.
 
 ## Ordering and verdicts
 
