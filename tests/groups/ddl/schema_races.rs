@@ -458,3 +458,15 @@ fn a_reader_may_go_on_to_write_while_a_schema_change_waits_for_it() {
         changed.wait().expect(change);
     }
 }
+
+/// `pg_restore --jobs` truncates a table in the transaction that loads it.
+#[test]
+fn a_load_after_a_truncation_survives_a_change_to_another_table() {
+    let group = Group::start(3);
+    let (writer, changer) = (group.synchronized(1), group.synchronized(2));
+    changer.run("CREATE TYPE leg AS (a int); CREATE TABLE t (leg leg); CREATE TABLE other (n int)");
+    writer.run("BEGIN; TRUNCATE ONLY t; INSERT INTO t VALUES (ROW(1))");
+    changer.run("CREATE POLICY p ON other USING (true)");
+    writer.run("COMMIT");
+    group.assert_identical();
+}

@@ -241,7 +241,8 @@ pub fn capture_all(table: Oid) {
         pg_sys::heap_endscan(scan);
         pg_sys::UnregisterSnapshot(own);
         pg_sys::relation_close(relation, pg_sys::NoLock as _);
-        let names = table.follows_catalog().then_some(Claim::shared(keys::DDL));
+        let has_names = !rows.stream.is_empty() && table.follows_catalog();
+        let names = has_names.then_some(Claim::shared(keys::DDL));
         transaction::add_rows(&table, &rows.stream, names.as_slice());
     }
     memory.free();
