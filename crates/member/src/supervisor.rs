@@ -129,6 +129,7 @@ impl Supervisor {
 
     async fn run_database(&mut self, peer: &Peer) -> Result<Infallible, Trouble> {
         self.secure_database(peer).await.map_err(|error| Trouble::Passing(error.to_string()))?;
+        peer.set_holds_state(true);
         let mut group = peer.status();
         tokio::select! {
             _ = group.wait_for(|group| group.needs_state) => Err(Trouble::Database(TOO_FAR_BEHIND.into())),

@@ -31,6 +31,7 @@ pub fn peer(member: &Member) -> Result<PeerConfig> {
         id: config.id,
         group: group_id(config),
         log_dir: dir.path(LOG),
+        holds_state: dir.has_database(),
         listen: peers.listen,
         seeds: peers.seeds.clone(),
         tls: files.map(|((authority, certificate), key)| Tls { authority, certificate, key }),

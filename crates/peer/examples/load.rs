@@ -42,6 +42,7 @@ fn found(dir: &std::path::Path) -> Outcome<Vec<PeerConfig>> {
             id: *id,
             group,
             log_dir,
+            holds_state: true,
             listen: address.parse()?,
             seeds: Vec::new(),
             tls: (setting("tls", 0) == 1).then_some(tls),

@@ -25,6 +25,8 @@ pub struct PeerConfig {
     pub group: GroupId,
     /// If missing or empty, this is a new or wiped member, which needs state.
     pub log_dir: PathBuf,
+    /// As for [`crate::Peer::set_holds_state`], from the first moment.
+    pub holds_state: bool,
     pub listen: SocketAddr,
     /// Other members' `host:port`. While it has no quorum, a member asks them who is in the group.
     pub seeds: Vec<String>,

@@ -62,6 +62,7 @@ impl Peer {
         let survivors = offline::read_survivors(&*storage.directory).map_err(LogError::Io)?;
         let incarnation = rand::random();
         let mut node = Node::new(config.id, incarnation, storage.shelf.outline(), config.timing);
+        node.set_holds_state(config.holds_state);
         survivors.iter().for_each(|survivors| node.recover(survivors.clone()));
 
         let runtime = runtime::Builder::new_current_thread()
@@ -204,6 +205,12 @@ impl Peer {
     pub async fn base_at(&self, index: Index) -> Result<LogBase, PeerError> {
         let base = self.call(move |node| node.base_at(index)).await?;
         Ok(base.ok_or(LogError::Trimmed(index))?)
+    }
+
+    /// Says whether the disk holds what the entries before the log came to. Until it does, a
+    /// suspect stays one.
+    pub fn set_holds_state(&self, holds_state: bool) {
+        self.shared.submit(move |node| node.set_holds_state(holds_state));
     }
 
     /// Makes the log go on after `base`, durably. The leader then sends what follows.

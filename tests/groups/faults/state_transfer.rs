@@ -177,3 +177,27 @@ fn damaged_files_are_healed_from_another_member() {
     }
     load.finish(&group);
 }
+
+/// It has the log long before the database, but is no copy of what came before that log.
+#[test]
+fn a_wiped_member_counts_for_nothing_until_it_has_the_database() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    let wiped = group.follower();
+    group.wipe(wiped);
+    set(&group, wiped, CRAWL);
+    group.restart(wiped);
+    transfer_under_way(&group, wiped);
+    for _ in 0..3 {
+        load.wait_for_commits(20);
+        let end = group.status(group.leader()).log.last;
+        wait_until("it has the log", || group.status(wiped).log.last >= end);
+    }
+    assert!(group.status(wiped).suspect);
+
+    group.kill(wiped);
+    set(&group, wiped, FULL_SPEED);
+    group.restart(wiped);
+    wait_until("it votes", || !group.status(wiped).suspect);
+    load.finish(&group);
+}

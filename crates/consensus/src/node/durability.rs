@@ -96,13 +96,19 @@ impl Node {
         self.commit().min(self.raft.raft_log.persisted)
     }
 
+    /// Says whether the disk holds what the entries before the log came to. A suspect that does
+    /// not is no copy of them, however much of the log it has, and is not cleared.
+    pub fn set_holds_state(&mut self, holds_state: bool) {
+        self.holds_state = holds_state;
+    }
+
     /// Ends the suspicion once this member holds a commit of the present term that lies after its
     /// own first proposal. README.md, "Clearing a suspect", says why that is enough.
     pub(super) fn clear_suspicion(&mut self) {
         if !self.trusted && self.proposer.has_committed() && self.is_of_this_term(self.commit()) {
             let commit = self.commit();
             let needed = *self.following.clears_at.get_or_insert(commit);
-            self.trusted = needed <= self.readable();
+            self.trusted = needed <= self.readable() && self.holds_state;
         }
     }
 

@@ -64,6 +64,7 @@ pub struct Node {
     timing: Timing,
     raft: Raft<Store>,
     trusted: bool,
+    holds_state: bool,
     /// The membership in force, and the index of the entry it came from.
     membership: Membership,
     membership_index: Index,
@@ -110,6 +111,7 @@ impl Node {
             timing,
             raft,
             trusted: false,
+            holds_state: true,
             membership: Membership::default(),
             membership_index: 0,
             survivors: None,
@@ -223,6 +225,11 @@ impl Node {
     /// The highest index this member knows to be committed, whether or not it holds it yet.
     pub fn commit_index(&self) -> Index {
         self.commit().max(self.following.leader_commit.1)
+    }
+
+    /// The log begins after this entry.
+    pub fn base(&self) -> Index {
+        self.outline().base()
     }
 
     pub fn last_index(&self) -> Index {

@@ -69,6 +69,7 @@ pub async fn fetch(member: &Member, peer: &Peer, reason: &str) -> Result<Fetched
 
 async fn copy(member: &Member, peer: &Peer, donor: MemberId, offer: &Offer) -> Result<u64> {
     // From here on a crash leaves no database, so the next start comes back here.
+    peer.set_holds_state(false);
     let dir = member.dir.clone();
     in_background(move || dir.discard_database()).await?;
     // A log that reaches the checkpoint is kept. Either way, new entries pile up during the copy.

@@ -93,6 +93,7 @@ impl Group {
             id: MemberId(id),
             group: self.id,
             log_dir: self.log_dir(id),
+            holds_state: true,
             listen: self.address(id),
             seeds: Vec::new(),
             tls,

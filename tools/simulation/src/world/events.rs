@@ -99,6 +99,8 @@ impl World {
         let process = machine.process.as_mut().expect("it was just seen to run");
         process.node.advance(now - process.started_at);
         action(process);
+        let base = process.node.base();
+        process.node.set_holds_state(machine.checkpoint.index >= base);
         let Output { messages, writes, fetch, committed, read } = process.node.poll();
         process.writes.extend(writes);
         let status = process.node.status();
