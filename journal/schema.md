@@ -52,6 +52,11 @@ and the others were sampled, not all explained. This was before the fixes from t
   as the superuser who ran it.
 - **`pg_restore --jobs` failed**, since all schema changes conflicted. Named indexes and constraints now
   share the DDL key, and `TRUNCATE` does not claim it.
+- **It still failed now and then**, once in our full runs of the tests. It truncates a table before loading it, and for a
+  table with a composite column the truncation claimed the whole schema, for rows that it did not send.
+- **A session in `CREATE INDEX CONCURRENTLY` was terminated**, once, under `schema_fuzz.rs`. By the log and by reading, it
+  waited for its verdict with a snapshot open, while an earlier replay waited for all snapshots to end. It now commits first.
+  We have no test that forces that order.
 - **`ADD FOREIGN KEY` deadlocked with writers that the fence had already doomed**, and **`VACUUM` lost
   its lock to an applier** while shrinking a file. Both caught by the test that alters busy tables.
 - **Writers of one table could starve every schema change.** Those whose rows depend on the catalogs

@@ -105,6 +105,8 @@ pub fn create_concurrently(utility: &Utility) {
     let late_claims = [keys::DDL, table.key()].map(|key| (seen, Claim::exclusive(key))).into();
     let (snapshot, fence) = (seen, transaction::fence());
     let set = WriteSet { snapshot, late_claims, fence, alone: true, ..WriteSet::default() };
+    // An earlier replay may wait for all snapshots here, and this wait cannot be cut short.
+    claims::across_commits(start_afresh);
     // A pre-emption must not get in between the commit and the report, or the gateway would run
     // the statement again.
     // SAFETY: a plain global, which an error resets.
@@ -126,17 +128,25 @@ pub fn create_concurrently(utility: &Utility) {
     }
 }
 
-/// No other member's worker has the session that an index function just read. Emptying the table
-/// there makes its indexes valid, and the rows come back with their entries.
-fn send_entries(table: Oid) {
-    // SAFETY: PostgreSQL's own `CREATE INDEX CONCURRENTLY` commits like this, at the top level. The
-    // rows must be claimed from a snapshot that is newer than the index.
+/// Ends a transaction that has changed nothing, and begins one that holds no snapshot or lock.
+fn start_afresh() {
+    // SAFETY: PostgreSQL's own `CREATE INDEX CONCURRENTLY` commits like this, at the top level.
     unsafe {
         if pg_sys::ActiveSnapshotSet() {
             pg_sys::PopActiveSnapshot();
         }
         pg_sys::CommitTransactionCommand();
         pg_sys::StartTransactionCommand();
+    }
+}
+
+/// No other member's worker has the session that an index function just read. Emptying the table
+/// there makes its indexes valid, and the rows come back with their entries.
+fn send_entries(table: Oid) {
+    // The rows must be claimed from a snapshot that is newer than the index.
+    start_afresh();
+    // SAFETY: a transaction is running.
+    unsafe {
         claims::fence([table]);
         pg_sys::LockRelationOid(table, pg_sys::ShareLock as _);
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
