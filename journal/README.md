@@ -8,6 +8,9 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [architecture](architecture.md): stock PostgreSQL behind a gateway, and why only the applier commits.
 - [baseline](baseline.md): v0.1.0, beside Galera and quorum PostgreSQL.
 - [speed](speed.md): where a sale's time goes, what paid and what did not.
+- [kept-executors](kept-executors.md): not building a prepared statement's executor for every run.
+- [few-under-way](few-under-way.md): fewer transactions at once sell more, but only for some clients.
+- [memory-and-the-tail](memory-and-the-tail.md): huge pages for code, and two causes of slow seconds.
 - [separate-machines](separate-machines.md): two attempts at the goal, and the settings that made no difference.
 
 ## Ordering and verdicts

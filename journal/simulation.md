@@ -12,12 +12,15 @@ transfers and 69,497 changes of membership.
 **593,742 seeds at `f33b59f`, one failed.** They ran on 33 machines, each from its own multiple of 100,000:
 174 days of simulated time, 3.1 billion messages, 7.1 million power cuts and 575,477 wipes.
 
-**Seed 518694 still fails.** Of three members, only two hold entries 19 to 27. One of those is wiped, takes up
+**Seed 518694 showed a real flaw.** Of three members, only two hold entries 19 to 27. One of those is wiped, takes up
 the log after 27, and loses power before it has saved the state. It is cleared of suspicion while it still has no
 database, so the simulation counts it as mended and wipes the other. The entries are then on no disk, and the group
-stops for good, without a wrong answer. No protocol could have kept them. But the faults are within
-[the assumption as it is worded](../crates/consensus/README.md): a wiped member must count as lost until it holds
-the database again, and not only until it is cleared.
+stops for good, without a wrong answer. The faults were within
+[our assumption](../crates/consensus/README.md), and real members were also cleared seconds before their transfer ended.
+Rewording the assumption would have made the seed pass, but promise 6 says that such a member catches up before it
+votes. So a suspect is now not cleared until it holds a database. The seed passes, with its faults chosen by the same rule
+as before, and a test of real members holds a transfer open to see it. The price: a wiped member helps no quorum for as long as
+its transfer takes.
 
 Planted bugs, and how many of 1,000 seeds catch each:
 

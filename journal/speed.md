@@ -91,3 +91,36 @@ housekeeping in step.**
 The one clean two-minute run came between those two changes: all 30,000 a second committed, but p99
 was 266 ms over the whole, and above 50 ms in 30 of the 120 seconds. The run after both had two seconds
 above 45 ms in its first 67. Then other work started on the machine, and it fell behind for good.
+
+## The second round
+
+The profile above looked flat because it was read by function. Read by caller, a fifth of a backend's time was
+[building executors](kept-executors.md). Two more gains came from asking why the same code ran so much slower under load:
+[address misses](memory-and-the-tail.md), and [too many backends](few-under-way.md). The unknown slow seconds are in the first of those.
+
+**How to measure on a machine that drifts.** Two runs of one build gave 34,700 and 39,900 a second, and over ten minutes the
+machine moved between 26,000 and 42,000. So settings were switched inside one run, every 240 ms in random order, and each was compared with the
+median of its own round. Twenty rounds give about ±1.5%. The switches were never committed. With that method,
+none of these was worth keeping, on Xeon:
+
+| Tried | Clients | Against no change |
+|---|--:|--:|
+| A follower forwards as soon as it has 3 commands, not with its next acknowledgement | 200 | +3% |
+| That, and rounds that overlap | 200, 160 | +2%, −2% |
+| Splitting each batch between two appliers | 200 | +3% |
+| Never overlapping batches | 200, 480 | +2%, +3% |
+| A 2 ms gap between rounds | 480 | +2% |
+| Clients' backends putting off pruning, as appliers do | 200, 480 | +1%, +2% |
+| A 100 µs scheduler slice for consensus, log and replicator | 200 | +1% |
+| A lowest-priority spinner on every core, so that none halts | 480 | +3% |
+
+Each difference has an error of about 2%, and opposite changes gained alike, so we take them all for noise.
+
+**Wrong guess: a fifth of the machine is idle, so there is a fifth to gain.** Neither spinning nor real-time priority
+turned that into sales; with priority, idle time fell from 19% to 14% and sales fell by a seventh. The 32 cores
+behave like threads of fewer, and only doing less work has ever helped.
+
+**What is left**, in µs a sale before the last of the three gains: backends 220, gateway 140 (two thirds in the kernel), appliers 110,
+driver 85, consensus 50. 60,000 a second would need 530 in all with no core ever idle. Rejected on paper: shared memory in place of the backends' sockets (about 4%,
+by intercepting PostgreSQL's `recv`), `COMMIT` without a trip to the backend (4%), and inserting a batch's rows together (1%).
+With 160 clients the limit is the commit's 3 to 4 ms: about two rounds of 1 ms, and a batch.

@@ -16,7 +16,7 @@ const TRIAL: Duration = Duration::from_millis(20);
 const LIFT_MAX: Duration = Duration::from_secs(2);
 
 /// The share of a trial for which no statement may have been running. Measured, it is about 0.3
-/// where the limit pays and 0.6 where it does not; see `journal/speed.md`.
+/// where the limit pays and 0.6 where it does not; see `journal/few-under-way.md`.
 const WASTE_MAX: f64 = 0.42;
 
 /// What the limit is doing at one moment.
