@@ -24,7 +24,7 @@ class Record:
             of_kind[event["kind"]].append(event)
         self.transactions = sorted(of_kind["transaction"], key=lambda t: t["began"])
         self.outcomes, self.cuts, self.finals = of_kind["outcome"], of_kind["cut"], of_kind["final"]
-        self.snapshots = [t for t in self.transactions if "saw" in t]
+        self.snapshots = with_snapshots(self.transactions)
         self.writes = [t for t in self.transactions if t["keys"]]
         self.acknowledged = [t for t in self.writes if t["answer"] == "ok"]
         self.answering = [final for final in self.finals if "receipts" in final]
@@ -34,18 +34,25 @@ class Record:
             self.committed[writer][key] = version
 
 
+def with_snapshots(transactions):
+    return [t for t in transactions if "saw" in t]
+
+
 def versions(transaction):
     return [version for version, _ in transaction["saw"]]
 
 
 def wrote(transaction):
+    if "raised" in transaction:
+        return dict(transaction["raised"])
     return {key: transaction["saw"][key][0] + 1 for key in transaction["keys"]}
 
 
 def learned(transaction):
     """The versions that its client knows to be committed once it is over."""
     own = wrote(transaction) if transaction["answer"] == "ok" else {}
-    return [own.get(key, version) for key, version in enumerate(versions(transaction))]
+    seen = versions(transaction) if "saw" in transaction else []
+    return dict(enumerate(seen)) | own
 
 
 def missed(readers, teachers):
@@ -55,7 +62,7 @@ def missed(readers, teachers):
     for reader in readers:
         while teachers and teachers[-1]["ended"] < reader["began"]:
             teacher = teachers.pop()
-            for key, version in enumerate(learned(teacher)):
+            for key, version in learned(teacher).items():
                 known[key] = max(known.get(key, (0, 0)), (version, teacher["id"]))
         seen = versions(reader)
         for key, (version, teacher) in known.items():
@@ -78,7 +85,7 @@ def acknowledged_commits_survive(record):
     for final in record.answering:
         held = set(map(tuple, final["receipts"]))
         for t in record.acknowledged:
-            if any((t["id"], key, version) not in held for key, version in wrote(t).items()):
+            if any((t["id"], key, wrote(t).get(key)) not in held for key in t["keys"]):
                 yield f"member {final['member']} lacks {t['id']}"
 
 
@@ -144,13 +151,14 @@ def reads_show_only_commits(record):
 
 
 def connections_never_go_back(record):
-    for transactions in grouped(record.snapshots, "connection"):
-        yield from missed(transactions, transactions)
+    for transactions in grouped(record.transactions, "connection"):
+        yield from missed(with_snapshots(transactions), transactions)
 
 
 def members_show_what_they_acknowledged(record):
-    for transactions in grouped(record.snapshots, "member"):
-        yield from missed(transactions, [t for t in transactions if t["keys"] and t["answer"] == "ok"])
+    for transactions in grouped(record.transactions, "member"):
+        acknowledged = [t for t in transactions if t["keys"] and t["answer"] == "ok"]
+        yield from missed(with_snapshots(transactions), acknowledged)
 
 
 def a_minority_refuses(record):
@@ -169,9 +177,23 @@ def new_connections_are_current(record):
 
 
 def clients_never_go_back(record):
-    promised = [t for t in record.snapshots if t["consistency"] != "local"]
+    promised = [t for t in record.transactions if t["consistency"] != "local"]
     for transactions in grouped(promised, "client"):
-        yield from missed(transactions, transactions)
+        yield from missed(with_snapshots(transactions), transactions)
+
+
+def prepared_joins_are_right(record):
+    for t in record.snapshots:
+        if "joined" in t:
+            if t["joined"] != [v if v and v % 2 == t["parity"] else -1 for v in versions(t)]:
+                yield f"{t['id']} on member {t['member']} joined the wrong receipts"
+
+
+def schema_is_as_new_as_rows(record):
+    """It may be newer, since PostgreSQL reads its catalog outside the snapshot."""
+    for t in record.snapshots:
+        if "edition" in t and t["edition"] < versions(t)[-1]:
+            yield f"{t['id']} ran edition {t['edition']} on the rows of {versions(t)[-1]}"
 
 
 def outcomes_are_true(record):
@@ -197,6 +219,12 @@ def every_member_served(record):
             yield f"member {final['member']} committed nothing, or did not answer at the end"
 
 
+def every_act_succeeded(record):
+    for transactions in grouped(record.transactions, "act"):
+        if all(t["answer"] != "ok" for t in transactions):
+            yield f"{transactions[0]['act']} never did"
+
+
 CHECKS = {
     acknowledged_commits_survive: "promise 1",
     no_two_writers_of_a_version: "promise 2",
@@ -211,9 +239,12 @@ CHECKS = {
     new_connections_are_current: "promise 6",
     clients_never_go_back: "promise 7",
     members_show_what_they_acknowledged: "interface",
+    prepared_joins_are_right: "interface",
+    schema_is_as_new_as_rows: "interface",
     outcomes_are_true: "interface",
     errors_are_documented: "interface",
     every_member_served: "progress",
+    every_act_succeeded: "progress",
 }
 
 
@@ -229,6 +260,7 @@ def report(record):
     """Prints the verdicts, and returns whether all are good."""
     print(f"{len(record.transactions)} transactions from {record.transactions[0]['began']:.1f}")
     print("writes:", dict(Counter(t["answer"] for t in record.writes)))
+    print("succeeded:", dict(Counter(t["act"] for t in record.transactions if t["answer"] == "ok")))
     print("outcomes:", dict(Counter(outcome["answer"] for outcome in record.outcomes)))
     print(f"cuts: {len(record.cuts)}")
     print("pauses of the group:", pauses(record, record.acknowledged))

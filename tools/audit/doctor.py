@@ -36,7 +36,7 @@ def fork(record):
 
 
 def tear_a_commit(record):
-    write = next(t for t in record.acknowledged if len(t["keys"]) == 2)
+    write = next(t for t in record.acknowledged if len(t["keys"]) == 2 and "saw" in t)
     key = write["keys"][0]
     write["saw"][key] = [check.wrote(write)[key], write["id"]]
 
@@ -54,6 +54,25 @@ def cut_a_member_that_wrote(record):
     write = record.acknowledged[0]
     window = {"from": write["began"] - 1, "to": write["ended"] + 1}
     return {"kind": "cut", "members": [write["member"]], **window}
+
+
+def last_prepared(record):
+    return [t for t in record.snapshots if "joined" in t][-1]
+
+
+def use_the_last_parameter(record):
+    last_prepared(record)["parity"] ^= 1
+
+
+def run_an_old_function(record):
+    read = last_prepared(record)
+    read["edition"] = check.versions(read)[-1] - 1
+
+
+def starve_schema_changes(record):
+    for t in record.writes:
+        if t["act"] == "change_schema":
+            t["answer"] = "40001"
 
 
 def deny_a_commit(record):
@@ -82,9 +101,12 @@ LIES = {
     check.new_connections_are_current: lambda r: stale(r, consistency="auto", first=True),
     check.clients_never_go_back: lambda r: stale(r, consistency="auto", first=True),
     check.members_show_what_they_acknowledged: lambda r: stale(r, consistency="local"),
+    check.prepared_joins_are_right: use_the_last_parameter,
+    check.schema_is_as_new_as_rows: run_an_old_function,
     check.outcomes_are_true: deny_a_commit,
     check.errors_are_documented: fail_oddly,
     check.every_member_served: stay_down,
+    check.every_act_succeeded: starve_schema_changes,
 }
 
 
