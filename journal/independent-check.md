@@ -7,6 +7,7 @@ partition is a filter inside the member and a kill leaves the page cache intact.
 **What we did.** Someone who wrote none of it listed the promises, wrote a second recorder and checker
 without reading `verify`'s (`tools/audit`, Python on libpq), and ran them on separate virtual
 machines with real faults. `make audit` repeats the check on one machine, in about two minutes.
+The newest outcome is [at the end](#repeated-for-58982e4).
 
 ## The promises, and how each is checked
 
@@ -160,3 +161,87 @@ test was first committed, so only the result could be judged.
 | The simulation derives its list of faults | No failure | The same faults in the same order. |
 | `silent_connections_are_closed…` failed once | No | The system was fixed, and the test is untouched. |
 | A rider that cancels may get `40001`, after a failure before its first commit | Yes: a cancel ends the retries, and may come too late to stop the statement | Accepted, and now a documented difference; each commit is still counted once. But it took `57014` from any client. Now those who cancel nothing must always commit. |
+
+## Repeated for `58982e4`
+
+By someone who wrote none of the system. **No record broke a promise.** No run was repeated after a
+failure, since none failed; there are three sets because the code changed twice meanwhile.
+
+### What the audit could not have seen
+
+It prepared no statement, so it never met a kept executor. It changed no schema, its pools were too
+small for `memory` to do anything, and it would have taken a crashed backend for one more fault. So the
+old clients were kept, and these were added:
+
+| Added | The record must show |
+|---|---|
+| Prepared statements with generic plans: a `LEFT JOIN` in which half the rows match, `FOR UPDATE` with `LIMIT`, `UPDATE`, `INSERT` | All of the above, and that each join found just the receipts of its snapshot and its parameter |
+| A schema change each second: a function is replaced, half of the time with a column's type, a column or an index | No statement ran a function older than its snapshot |
+| Ten clients that raise three hot rows in pipelines, without reading others | All of the above. In a trial of 8 s, 2,353 of 3,747 commits went in convoys |
+| Pools of 512 MB, and a follower behind a slow link | No log speaks of a backend that crashed |
+| | Each kind of transaction succeeded at least once |
+
+**It can fail.** There are now 19 checks and 19 lies, and each is noticed. Better, it finds a real bug:
+in 8 s on a build from before `f7102a0`, 456 transactions got `XX000`. The search of the logs for a crash was not made to fail.
+
+### The runs
+
+| Commit | Run | Transactions | Acknowledged writes |
+|---|---|--:|--:|
+| **`58982e4`** | **Separate machines** | 269,426 | 85,704, of which 299 changed the schema |
+| **`58982e4`** | `tools/audit/run` | 65,732 | 30,226 |
+| **`58982e4`** | `interlock verify`, 60 s, seed 3432216147 | 73,423 | 53,792 |
+| `b5455cc` | Separate machines, without the replacement | 289,854 | 90,782 |
+| `b5455cc` | `tools/audit/run` | 57,543 | 25,884 |
+| `b5455cc` | `interlock verify`, 60 s, seed 3683527094 | 65,495 | 47,214 |
+| `1f1885b` | Separate machines, without the wipes | 290,520 | 92,583 |
+| `1f1885b` | `tools/audit/run` | 53,504 | 23,627 |
+| `1f1885b` | `interlock verify`, 60 s, seed 3941862233 | 62,929 | 45,926 |
+
+On separate machines, five members had 8 cores and 8 GB of buffers each, on huge pages, and two had
+`brisk_max = 2`. Beside the recorder `interlock bench` offered 8,000 sales a second, 2.6 million in the last
+run, where another client also built 44 concurrent indexes. Each time the bench's audit and `interlock check` passed,
+and no member logged an error. The last run's faults, once each, with "pause" and "back" as above:
+
+| Fault | Pause | Back |
+|---|--:|--:|
+| Two followers cut off for 8 s | none | 1 s |
+| The leader and a follower cut off | 0.6 s | 1 s |
+| The leader is not heard | 0.5 s | 1 s |
+| The leader frozen for 6 s | 0.5 s | under 1 s |
+| The leader killed | none | 8 s |
+| A follower's link at 100 ms and 20 Mbit/s, for 15 s | none; it stepped aside in 1.6 s | 8 s |
+| The leader's disk at 20 operations a second, for 15 s | none | 1 s |
+| Power cut on the leader | 0.5 s | 15 s |
+| Two members wiped at once | none | 6 and 7 s |
+| Power cut on all for 4 s, while a wiped member fetched the database | 5.9 s | 2, 4, 4, 4 and 10 s |
+| The leader's machine destroyed, and `member replace` (894 MB) | 0.6 s | 9 s from its start |
+
+The recorder also saw nothing for 1.0 s at a time without a fault, when the sales did not pause.
+
+| Promise | Verdict |
+|---|---|
+| 1. Commits survive | Kept, with unsynced writes dropped on one member and on all |
+| 2. One writer wins | Kept; 18,780 writes got `40001`, and left no trace |
+| 3. One order, identical members | Kept |
+| 4. Reads | Kept. The stalest `auto` read was 0.4 s behind, against a bound of 1 s; the stalest `local` one 11 s |
+| 5. A minority refuses | Kept in three cuts |
+| 6. Catching up first | Kept for answers. For votes, see below |
+| 7. Reconnecting | Kept |
+| Errors, outcomes, prepared statements and schema changes | As documented; only three outcomes were asked for, and 1,688 by `verify` |
+
+**Votes show only in the members' logs.** At `1f1885b` the replacement voted 6 s before it had the
+database, and no record showed it; the [simulation](simulation.md) found that. At `58982e4` it waited. But promise 6
+has an exception, by design: when all have restarted, an election needs everyone, so an empty disk takes
+part. After the power cut the wiped member even led for 1.3 s, with a log and no database.
+
+**Not checked:** shedding with `53000`, which no client got; refusals with `0A000`; bounded memory;
+exclusion constraints; that a row lock stops anyone; a full or failing disk; an old disk on separate machines; certificates; backups;
+other sizes than five members; any speed. Only `verify` covers foreign keys and sequences.
+
+### Tests that were changed meanwhile
+
+| Change | Was the test wrong? | Verdict |
+|---|---|---|
+| The simulation tells the core whether its checkpoint reaches its log (`b5455cc`), after seed 518694 failed | No; the system was fixed, and needs that input | As strict. Faults, limits and checks are untouched. That seed and 372,000 new ones pass, and the four planted bugs that were tried are still caught. It works the fact out afresh at every step, so only the tests of real groups cover how a member reports it. |
+| The schema fuzzer's variable has a new name | No failure | The same default course. |

@@ -68,6 +68,7 @@ The extension's `sql/20-sequences.sql` now rewrites every stored expression.
 
 ## Removing the last member that has the data
 
-A newcomer is made a voter as soon as it has the log; in one test's log that was 8 s before it had the
+A newcomer was made a voter as soon as it has the log; in one test's log that was 8 s before it had the
 database. An operator who replaces members one by one, watching only the voters, could remove every copy
-of the data. A removal is now refused unless another member is online.
+of the data. A removal is now refused unless another member is online. Since `b5455cc` a newcomer also
+waits for its database before it votes.

@@ -31,7 +31,7 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
             if !member.peer()?.status().borrow().addresses.contains_key(&id) {
                 return Err(Error::Refused(format!("there is no member {id}")));
             }
-            // A newcomer votes as soon as it has the log, which may be hours before it has the data.
+            // A member whose log is sound votes even while it fetches the data, perhaps for hours.
             let mut others = member.group().await.into_iter().filter_map(|listing| listing.status);
             if !others.any(|other| other.id != id && other.state == State::Online) {
                 let refusal = format!("cannot remove member {id} while no other is online");
