@@ -44,6 +44,7 @@ running for 23 to 39% with the yardstick, and 44 to 71% with `interlock bench` (
 | pgbench sleeping 0.5 ms | 19,181 | 21,843 |
 | pgbench sleeping 3 ms | 14,795 | 15,439 |
 | pgbench `-S` | 133,319 | 129,345 |
+| pgbench `-N` | 21,309 | **17,820** |
 | `interlock bench`, 600 clients, minutes apart | 31,255 | 34,346 |
 
 The threshold comes from one machine. Where it is wrong, the cost is this gain, or the loss above for clients near the line.

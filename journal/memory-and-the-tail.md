@@ -30,6 +30,8 @@ extends a file by writing zeroes, and those all go out with the checkpoint's flu
 
 The next run was worse, with a p99 of 1,049 ms: it had one slow second in its first 90, and then the disk's flushes took two to four times as long
 until the end. Other work may have been deleting files then; we do not know. The run after that had a p99 of 29 ms, and one second at 52.
-Its slowest seconds came with vacuum writing 300 MB/s more, so autovacuum's cost limit was halved, without a comparison of its own.
+In its slowest seconds a vacuum often ran, and the disk took up to 400 MB/s more, so autovacuum's cost limit was halved, without a comparison of its own.
+
+Three runs since had a p99 of 303, 20 and 19 ms. The bad one was not sampled.
 
 **Still there:** when a member ends its crash recovery it writes all its buffers at once. On a disk shared with the others, that stopped sales for 204 ms.

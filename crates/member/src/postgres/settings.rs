@@ -80,7 +80,7 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("checkpoint_warning", "0"),
     // Every write leaves a tentative row behind as well as the applied one.
     ("autovacuum_vacuum_scale_factor", "0.05"),
-    // Twice the default. At four times, the pages that it wrote slowed the log's flushes.
+    // Only twice the default, since the log's flushes queue behind the pages that it writes.
     ("autovacuum_vacuum_cost_limit", "400"),
     // The default would force a pass over every table each few hours at full load.
     ("autovacuum_freeze_max_age", "1000000000"),
