@@ -66,6 +66,19 @@ pub unsafe fn cells<'a>(list: *const pg_sys::List) -> &'a [pg_sys::ListCell] {
     }
 }
 
+/// The triggers of a table.
+///
+/// # Safety
+/// `described` is null or a description that does not change while the slice lives.
+pub unsafe fn triggers<'a>(described: *const pg_sys::TriggerDesc) -> &'a [pg_sys::Trigger] {
+    // SAFETY: a description has `numtriggers` elements, and at least one.
+    unsafe {
+        described
+            .as_ref()
+            .map_or(&[], |it| std::slice::from_raw_parts(it.triggers, it.numtriggers as _))
+    }
+}
+
 /// Text from PostgreSQL. A group's database is always in UTF-8.
 ///
 /// # Safety

@@ -5,7 +5,7 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, EState, NodeTag, Oid, PlanState, QueryDesc, Relation, TupleTableSlot};
 
-use crate::backend::pointers;
+use crate::backend::{cells, pointers, triggers};
 
 /// Tables and indexes of one statement. One with more is not a short one.
 const RELATIONS_MAX: usize = 24;
@@ -61,10 +61,7 @@ pub unsafe fn are_simple(query: &QueryDesc) -> bool {
 
 unsafe fn is_simple_write(write: &pg_sys::ModifyTableState) -> bool {
     // SAFETY: a write has at least one table.
-    let triggers = unsafe {
-        let described = (*write.resultRelInfo).ri_TrigDesc.as_ref();
-        described.map_or(&[][..], |it| std::slice::from_raw_parts(it.triggers, it.numtriggers as _))
-    };
+    let triggers = unsafe { triggers((*write.resultRelInfo).ri_TrigDesc) };
     write.rootResultRelInfo == write.resultRelInfo
         && write.mt_nrels == 1
         && write.canSetTag
@@ -126,7 +123,7 @@ impl Holdings {
             };
             let scan_lock = |node: *mut PlanState| {
                 let entry = (*(*node).plan.cast::<pg_sys::Scan>()).scanrelid as usize - 1;
-                let entry = crate::backend::cells(state.es_range_table)[entry].ptr_value;
+                let entry = cells(state.es_range_table)[entry].ptr_value;
                 (*entry.cast::<pg_sys::RangeTblEntry>()).rellockmode
             };
             state.es_trig_target_relations.is_null()

@@ -7,6 +7,7 @@ use pgrx::pg_sys::{self, Datum, Oid};
 use pgrx::{PgBox, PgSqlErrorCode};
 
 use super::{Action, Event};
+use crate::backend::triggers;
 use crate::error::fail;
 use crate::table::place_of;
 use crate::{sql_function, transaction};
@@ -64,10 +65,7 @@ pub fn attach(table: Oid) {
         );
         let relation = pg_sys::relation_open(table, pg_sys::AccessShareLock as _);
         let class = &*(*relation).rd_rel;
-        let triggers = (*relation)
-            .trigdesc
-            .as_ref()
-            .map_or(&[][..], |it| std::slice::from_raw_parts(it.triggers, it.numtriggers as usize));
+        let triggers = triggers((*relation).trigdesc);
         let is_wanted = class.relkind as u8 == pg_sys::RELKIND_RELATION
             && class.relpersistence as u8 != pg_sys::RELPERSISTENCE_TEMP
             && !triggers.iter().any(|trigger| trigger.tgfoid == function && trigger.tgisinternal);
