@@ -5,4 +5,5 @@ mod conflicts;
 mod constraints;
 mod hermitage;
 mod hot_rows;
+mod moving_rows;
 mod reads;

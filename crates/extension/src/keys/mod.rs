@@ -112,7 +112,11 @@ impl Claimant<'_> {
         }
     }
 
-    /// Claims the values that a new version brings into the table.
+    /// Claims every constrained value of a new version: exclusively if it may be new to the table,
+    /// and shared if the row had it before.
+    ///
+    /// The shared claim is needed because a constraint check can miss both versions of a row that
+    /// an applier is replacing. Whoever ran that check then loses to the update.
     fn appear(&mut self, new: &Tuple, changed: Option<&[usize]>) {
         if self.primary().is_none() {
             // Identical rows may be inserted at will, but an applier must not look for one early.
@@ -120,10 +124,11 @@ impl Claimant<'_> {
             self.claims.push(Claim::shared(row));
         }
         for (at, index) in self.table.indexes.iter().enumerate() {
-            if index.constraint.is_some() && changed.is_none_or(|changed| index.reads_any(changed))
-            {
+            let is_new = changed.is_none_or(|changed| index.reads_any(changed));
+            // An unchanged primary key is the row key, which the update has claimed already.
+            if index.constraint.is_some() && (is_new || !index.is_primary) {
                 let key = self.index_key(at, new);
-                self.claims.extend(key.map(Claim::exclusive));
+                self.claims.extend(key.map(if is_new { Claim::exclusive } else { Claim::shared }));
             }
         }
     }
