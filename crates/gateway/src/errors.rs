@@ -146,6 +146,11 @@ pub fn backend_lost() -> Diagnostic {
     Diagnostic::new("08006", "terminating connection because contact with its backend was lost")
 }
 
+pub fn no_progress() -> Diagnostic {
+    Diagnostic::new("XX000", "terminating connection because its messages cannot be served")
+        .detail("The gateway made no progress with them, which is a defect of Interlock.")
+}
+
 pub fn out_of_memory() -> Diagnostic {
     Diagnostic::new("53200", "terminating connection because this member is out of memory")
         .detail("Its clients' long messages and prepared statements take all that is set aside.")

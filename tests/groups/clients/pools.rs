@@ -3,6 +3,8 @@
 use interlock_tests::requests::*;
 use interlock_tests::{Group, Raw, wait_until};
 use interlock_wire::startup::Startup;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 fn group_with_backends(count: usize) -> Group {
     let group =
@@ -168,4 +170,27 @@ fn long_rows_that_nobody_reads_cannot_take_all_memory() {
     }
     wait_until("one that fits is left", || group.status(1).gateway.clients <= 1);
     assert_eq!(group.session(1).value("SELECT 1"), "1");
+}
+
+#[test]
+fn a_copy_that_fails_with_data_unsent_leaves_nothing_for_the_next_client() {
+    let group = group_with_backends(2);
+    let (mut loader, mut other) = (Raw::connect(&group.url(1)), Raw::connect(&group.url(1)));
+    let pid = group.session(1).number("SELECT pg_backend_pid()");
+    let backend = Pid::from_raw(pid as i32);
+    loader.send(&[query("COPY t FROM STDIN")]);
+    assert_eq!(loader.reply(), "G");
+
+    // The backend is held still until the gateway has all the data that it will take.
+    kill(backend, Signal::SIGSTOP).unwrap();
+    let mut data = Vec::new();
+    CopyData(b"oops\n").put(&mut data);
+    CopyData(&[b'\n'; 8 << 20]).put(&mut data);
+    loader.write(&data);
+    other.query("SELECT");
+    kill(backend, Signal::SIGCONT).unwrap();
+
+    assert_eq!(loader.replies_through("Z"), "E:22P02, Z:I");
+    assert_eq!(other.query("INSERT INTO t DEFAULT VALUES"), "C:INSERT 0 1, Z:I");
+    assert_eq!(loader.exchange(&[CopyDone, query("SELECT 1 AS n")]), "T:n, D:1, C:SELECT 1, Z:I");
 }

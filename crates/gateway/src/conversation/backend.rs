@@ -105,6 +105,11 @@ impl Backend {
         self.unwanted.extend(self.slots.drain().map(|(_, (slot, _))| slot));
     }
 
+    /// Whether it is outside any transaction, with no message half sent or half received.
+    pub fn is_clean(&self) -> bool {
+        self.status == Status::Idle && self.outgoing.bytes.is_empty() && self.partial.is_empty()
+    }
+
     pub(super) fn shrink(&mut self) {
         self.outgoing.shrink();
         shrink(&mut self.partial);

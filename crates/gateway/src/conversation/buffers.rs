@@ -9,7 +9,7 @@ const IDLE_CAPACITY_BYTES_MAX: usize = 4 << 10;
 const BUSY_CAPACITY_BYTES_MAX: usize = 512 << 10;
 
 /// A place in all that the client has sent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place {
     /// Where a message starts.
     pub at: u64,

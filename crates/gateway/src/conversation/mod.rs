@@ -23,6 +23,7 @@ mod preview;
 mod replies;
 mod requests;
 mod statements;
+mod step_limit;
 #[cfg(test)]
 mod tests;
 mod transaction;
@@ -46,7 +47,9 @@ use self::ending::Ending;
 use self::hand_off::HandedOff;
 use self::replies::{Expected, Reply};
 use self::statements::Statements;
+use self::step_limit::StepLimit;
 use self::transaction::{Begin, Running, Transaction, Unit};
+use crate::errors;
 use crate::pool::Activity;
 use crate::stats::Loss;
 
@@ -199,11 +202,15 @@ impl Conversation {
 
     /// Does all that can be done without the shell. Call it after every input.
     pub fn advance(&mut self, conditions: &Conditions) -> Need {
+        let mut steps = StepLimit::default();
         self.need = loop {
+            if steps.is_exceeded(self.cursor) {
+                self.terminate(&errors::no_progress());
+            }
             let need = match self.phase {
                 Phase::Unwinding(_) => self.unwind(),
                 _ if self.can_release() => Some(Need::Release),
-                Phase::Serving => self.serve(conditions),
+                Phase::Serving => self.serve(conditions, &mut steps),
                 Phase::Certifying(_) => Some(Need::Verdict),
                 Phase::Riding(_) => Some(Need::Convoy),
                 Phase::Closed => Some(Need::Close),
@@ -263,11 +270,13 @@ impl Conversation {
         self.just_leased = true;
     }
 
-    pub fn release(&mut self) -> Box<Backend> {
+    /// Gives up the backend. It is returned only if it can serve another client, and must be closed
+    /// otherwise, as after a COPY that failed while its data was still being sent.
+    pub fn release(&mut self) -> Option<Box<Backend>> {
         assert!(self.can_release(), "the backend is in use");
         let mut backend = self.backend.take().expect("there is one to release");
         backend.shrink();
-        backend
+        (backend.is_clean() && self.expected.is_empty()).then_some(backend)
     }
 
     pub fn activity(&self) -> Activity {

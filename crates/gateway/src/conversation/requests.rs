@@ -6,6 +6,7 @@ use interlock_wire::frontend::{Request, Target};
 use interlock_wire::{Diagnostic, Violation};
 
 use super::buffers::{Place, Tape};
+use super::step_limit::StepLimit;
 use super::{Conditions, Conversation, Drain, Need, OUTPUT_BYTES_MAX, Phase, Skip};
 use super::{Transaction, Unit};
 use crate::sql::{self, Head, Kind};
@@ -52,7 +53,7 @@ pub enum Step {
 
 impl Conversation {
     /// Serves messages until one must wait. `None` means that the caller should look again.
-    pub(super) fn serve(&mut self, conditions: &Conditions) -> Option<Need> {
+    pub(super) fn serve(&mut self, conditions: &Conditions, steps: &mut StepLimit) -> Option<Need> {
         let mut input = std::mem::take(&mut self.input);
         let need = loop {
             let step = if self.is_copying() {
@@ -67,7 +68,10 @@ impl Conversation {
                 Step::Again => {}
                 Step::Wait(need) => break Some(need),
             }
-            if !matches!(self.phase, Phase::Serving) || self.can_release() {
+            if !matches!(self.phase, Phase::Serving)
+                || self.can_release()
+                || steps.is_exceeded(self.cursor)
+            {
                 break None;
             }
         };

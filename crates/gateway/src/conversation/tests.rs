@@ -63,7 +63,7 @@ impl Script {
         loop {
             match self.conversation.advance(&self.conditions) {
                 Need::Backend => self.conversation.lease(self.idle.take().unwrap()),
-                Need::Release => self.idle = Some(self.conversation.release()),
+                Need::Release => self.idle = self.conversation.release(),
                 need => return need,
             }
         }

@@ -12,6 +12,7 @@ use interlock_replicator::Unavailable;
 use interlock_writeset::Verdict;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
 use super::budget::Share;
@@ -30,6 +31,9 @@ const FAREWELL_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// A client that hangs up this soon after 53000 is taken to be reconnecting because of it.
 const WALK_OUT_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// Rounds of moving bytes after which a task lets the others on its loop run.
+const ROUNDS_MAX: u32 = 32;
 
 pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
     let limits = &home.shared.config.limits;
@@ -115,6 +119,8 @@ impl<'a> Client<'a> {
     async fn run(&mut self, role: &PoolRole) {
         let (seat, replicator) = (self.seat, &self.attachment.replicator);
         loop {
+            // Whatever is needed may be there at once, time after time. This yields now and then.
+            consume_budget().await;
             match poll_fn(|cx| self.poll_until_not(Need::Nothing, cx)).await {
                 Need::Barrier => {
                     let (received, began) = (self.conversation.received(), now());
@@ -185,7 +191,9 @@ impl<'a> Client<'a> {
         let mut progressed = self.read_backend(cx);
         self.read_client(cx);
         self.read_mailbox(conditions.now);
+        let mut rounds = 0;
         let need = loop {
+            rounds += 1;
             let need = self.conversation.advance(&conditions);
             let limit = self.seat.home.shared.config.limits.held_bytes_max;
             if self.stream.is_some() && !self.memory.resize(self.conversation.held_bytes(), limit) {
@@ -199,6 +207,10 @@ impl<'a> Client<'a> {
             }
             if need != current && need != Need::Nothing {
                 return Poll::Ready(need);
+            }
+            if rounds >= ROUNDS_MAX {
+                cx.waker().wake_by_ref();
+                break need;
             }
             let with_backend = self.write_backend(cx) | self.read_backend(cx);
             progressed |= with_backend;
@@ -265,7 +277,11 @@ impl<'a> Client<'a> {
 
     fn give_back(&mut self) {
         let (lease, backend) = (self.lease.take(), self.conversation.release());
-        lease.expect("the conversation's backend came with a lease").give_back(backend);
+        let lease = lease.expect("the conversation's backend came with a lease");
+        match backend {
+            Some(backend) => lease.give_back(backend),
+            None => drop(lease),
+        }
         if !self.conversation.has_handed_off() {
             self.count_losses();
             self.contender.ended(&self.attachment.hot);
