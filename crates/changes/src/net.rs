@@ -17,6 +17,16 @@ pub struct Write {
     pub new: Option<Place>,
 }
 
+/// The writes to one table whose new version a later write replaced or deleted. Sorts `writes`.
+pub fn superseded(writes: &mut [Write]) -> impl Iterator<Item = Write> {
+    writes.sort_unstable();
+    let writes = &*writes;
+    let replacing = &writes[writes.partition_point(|write| write.old.is_none())..];
+    // A delete has no new version, and none of these has no old one.
+    let is_replaced = |new| replacing.binary_search_by_key(&new, |it| it.old).is_ok();
+    writes.iter().copied().filter(move |write| is_replaced(write.new))
+}
+
 /// Joins the writes to one table into at most one for each row, in the order of their last
 /// places, so that applied rows lie as PostgreSQL would have left them. A row that was inserted and
 /// deleted again leaves nothing.
@@ -84,6 +94,12 @@ mod tests {
                 .prop_map(|rows| histories(&rows))
                 .prop_flat_map(|(writes, expected)| (Just(writes).prop_shuffle(), Just(expected)))
         ) {
+            let is_final = |write: &&Write| expected.iter().any(|it| it.new == write.new);
+            let mut passing: Vec<_> =
+                writes.iter().filter(|it| it.new.is_some() && !is_final(it)).copied().collect();
+            passing.sort();
+            prop_assert_eq!(superseded(&mut writes.clone()).collect::<Vec<_>>(), passing);
+
             net_effects(&mut writes);
             expected.sort_by_key(|write| (write.new, write.old));
             prop_assert_eq!(writes, expected);

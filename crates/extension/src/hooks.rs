@@ -10,7 +10,7 @@ use crate::backend::Local;
 use crate::passage;
 use crate::settings::{is_background, is_client};
 use crate::transaction::{self, hand_off};
-use crate::{convoy, executors, memory, position, rows, session, wal_writer};
+use crate::{convoy, executors, memory, position, session, wal_writer};
 use crate::{schema, sequences, small_tables};
 
 /// The hooks that other libraries installed before ours.
@@ -302,7 +302,6 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
                 transaction::guard::check_plan((*query).plannedstmt);
 
                 schema::snapshots::check_plan((*query).plannedstmt);
-                rows::locks::watch(query);
                 transaction::abandoned::prepare(query);
                 convoy::after_executor_start(query);
             }

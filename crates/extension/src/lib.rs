@@ -7,6 +7,7 @@
 mod apply;
 mod backend;
 mod compat;
+mod constant;
 mod convoy;
 mod digest;
 mod error;
@@ -43,6 +44,7 @@ pub extern "C-unwind" fn _PG_init() {
     session::define();
     settings::protect_builtins();
     isolation::enforce();
+    rows::locks::install();
     table::watch_catalog();
     schema::snapshots::install();
     schema::worker::register();

@@ -317,3 +317,43 @@ fn row_locks() {
     );
     track.group.assert_identical();
 }
+
+#[test]
+fn rows_that_are_locked_and_left_unchanged() {
+    let track = Track::new();
+    let close = "UPDATE train SET open = false WHERE id = 1";
+    let upsert =
+        "INSERT INTO train VALUES (1) ON CONFLICT (id) DO UPDATE SET open = true WHERE false";
+    let merge = |action| {
+        &*format!(
+            "MERGE INTO train t USING (VALUES (1)) v (id) ON t.id = v.id WHEN MATCHED THEN {action}"
+        )
+        .leak()
+    };
+    let book = "INSERT INTO ticket VALUES (1)";
+    track.race(
+        "CREATE TABLE train (id int PRIMARY KEY, open bool) PARTITION BY LIST (id);
+         CREATE TABLE any_train PARTITION OF train DEFAULT;
+         CREATE TABLE ticket (train int REFERENCES train);
+         CREATE VIEW timetable AS TABLE train;
+         CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+         CREATE TRIGGER kept BEFORE DELETE ON train FOR EACH ROW EXECUTE FUNCTION skip();
+         CREATE TRIGGER same BEFORE UPDATE ON train FOR EACH ROW
+         EXECUTE FUNCTION suppress_redundant_updates_trigger();
+         INSERT INTO train VALUES (1, true), (2, true)",
+        "UPDATE train SET open = true",
+        &[
+            clash(upsert, close),
+            clash("UPDATE train SET open = open WHERE id = 1", close),
+            clash("UPDATE timetable SET open = open WHERE id = 1", close),
+            clash("DELETE FROM train WHERE id = 1", close),
+            clash(merge("UPDATE SET open = t.open"), close),
+            clash(merge("DELETE"), close),
+            // Each lock is as strong as PostgreSQL's, and no stronger.
+            clash("DELETE FROM train WHERE id = 1", book),
+            pass(upsert, book),
+            pass("UPDATE train SET open = open WHERE id = 2", close),
+        ],
+    );
+    track.group.assert_identical();
+}

@@ -82,3 +82,14 @@ fn an_exclusion_check_that_misses_a_moving_row_loses() {
     }
     stage.group.assert_identical();
 }
+
+#[test]
+fn a_check_that_missed_a_row_loses_even_if_its_own_row_is_gone_by_the_commit() {
+    let stage = Stage::new();
+    stage.writer.run(ZONES);
+    for undo in ["DELETE FROM zone WHERE id = 3", "UPDATE zone SET area = NULL WHERE id = 3"] {
+        stage.writer.run(RESET_ZONES);
+        let outcome = stage.race(&format!("{OVERLAP}; {undo}"), MOVE);
+        assert_eq!(outcome.as_deref(), Some("40001"), "{undo}");
+    }
+}

@@ -79,11 +79,9 @@ unsafe extern "C-unwind" fn visit(node: *mut PlanState, context: *mut c_void) ->
             }
             NodeTag::T_ForeignScanState | NodeTag::T_CustomScanState => mark_unfit(),
             NodeTag::T_ModifyTableState => {
-                // These find a row with no scan, and may then leave it unclaimed.
+                // This finds a row with no scan, and then neither writes nor locks it.
                 let plan = &*state.plan.cast::<pg_sys::ModifyTable>();
-                if plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_NOTHING
-                    || !plan.onConflictWhere.is_null()
-                {
+                if plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_NOTHING {
                     let target = (*node.cast::<pg_sys::ModifyTableState>()).rootResultRelInfo;
                     read((*target).ri_RelationDesc, |_| None);
                 }

@@ -62,7 +62,7 @@ impl Constraint {
     }
 }
 
-/// How strongly `SELECT ... FOR` locked a row.
+/// How strongly a row is locked, by the names that `SELECT ... FOR` uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Strength {
     KeyShare,
@@ -94,6 +94,17 @@ impl Claimant<'_> {
 
     pub fn delete(&mut self, old: &Tuple) {
         self.lock(old, Strength::Update);
+    }
+
+    /// Claims the values that a version brought into the table, although the transaction has since
+    /// replaced or deleted it. Its statement was told that they were free.
+    pub fn superseded(&mut self, version: &Tuple, changed: Option<&[usize]>) {
+        for (at, index) in self.table.indexes.iter().enumerate() {
+            if index.constraint.is_some() && changed.is_none_or(|it| index.reads_any(it)) {
+                let key = self.index_key(at, version);
+                self.claims.extend(key.map(Claim::exclusive));
+            }
+        }
     }
 
     pub fn lock(&mut self, tuple: &Tuple, strength: Strength) {

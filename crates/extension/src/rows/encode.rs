@@ -1,6 +1,6 @@
 //! Turns what was noted about a table into changes and claims.
 
-use interlock_changes::net::{Place, Write, net_effects};
+use interlock_changes::net::{Place, Write, net_effects, superseded};
 use interlock_changes::{Row, keys, stream};
 use interlock_writeset::Claim;
 use pgrx::pg_sys::{self, Oid, Relation};
@@ -20,6 +20,7 @@ const ROW_BYTES_MAX: usize = 8160;
 #[derive(Default)]
 pub struct Encoder {
     writes: Vec<Write>,
+    superseded: Vec<Write>,
     locks: Vec<(Place, Strength)>,
     claims: Vec<Claim>,
     scratch: Vec<u8>,
@@ -49,6 +50,8 @@ impl Encoder {
                 Action::Locked(place, strength) => self.locks.push((place, strength)),
             }
         }
+        self.superseded.clear();
+        self.superseded.extend(superseded(&mut self.writes));
         net_effects(&mut self.writes);
         self.locks.sort_unstable();
         self.locks.dedup();
@@ -79,7 +82,7 @@ impl Encoder {
     }
 
     unsafe fn read_versions(&mut self, relation: Relation, table: &Table) {
-        let Self { writes, locks, claims, scratch, rows } = self;
+        let Self { writes, superseded, locks, claims, scratch, rows } = self;
         let room = transaction::room();
         let memory = Scratch::new();
         // SAFETY: the relation is open, and this transaction wrote or locked each version.
@@ -90,6 +93,17 @@ impl Encoder {
                 let version = Version::read(relation, place, &mut rows.old);
                 memory.run(|| claimant.lock(&rows.old, strength));
                 version.release();
+            }
+            for write in &*superseded {
+                let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
+                let new = write.new.map(|place| Version::read(relation, place, &mut rows.new));
+                if old.is_some() {
+                    rows.compare(table);
+                }
+                let changed = old.is_some().then_some(rows.changed.as_slice());
+                memory.run(|| claimant.superseded(&rows.new, changed));
+                old.into_iter().chain(new).for_each(Version::release);
+                room.check(size_of_val(claimant.claims.as_slice()));
             }
             for write in &*writes {
                 let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
@@ -129,14 +143,19 @@ impl RowWriter {
         stream::write(&Row::Insert(&self.fields), &mut self.stream);
     }
 
-    /// An update that changed nothing still claims its row, but is not sent.
-    fn update(&mut self, table: &Table, indexes: &mut OpenIndexes) {
+    /// Finds the columns in which the old and the new version differ.
+    fn compare(&mut self, table: &Table) {
         self.changed.clear();
         self.changed.extend((0..table.columns.len()).filter(|&column| {
             let (old, new) = (self.old.get(column), self.new.get(column));
             // SAFETY: both values are from this column.
             table.columns[column].as_ref().is_some_and(|it| unsafe { !it.is_unchanged(old, new) })
         }));
+    }
+
+    /// An update that changed nothing still claims its row, but is not sent.
+    fn update(&mut self, table: &Table, indexes: &mut OpenIndexes) {
+        self.compare(table);
         if !self.changed.is_empty() {
             self.entries(table, indexes);
             self.identify(table);

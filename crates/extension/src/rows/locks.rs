@@ -1,91 +1,92 @@
-//! Rows locked by `SELECT ... FOR`, which no trigger sees. PostgreSQL checks foreign keys with
-//! `FOR KEY SHARE`, so this is also how a child comes to claim its parent.
+//! Notes every row that PostgreSQL locks, which no trigger sees.
+//!
+//! `SELECT ... FOR`, the check of a foreign key, `ON CONFLICT DO UPDATE`, a `BEFORE` trigger and
+//! `MERGE` all lock a row by calling the table's access method. So the heap's `tuple_lock` is
+//! wrapped, and it does not matter who calls it or whether they go on to change the row.
 
-use std::ffi::c_void;
-use std::ptr::null_mut;
-
-use pgrx::pg_guard;
-use pgrx::pg_sys::{self, PlanState, RowMarkType, TupleTableSlot};
+use pgrx::pg_sys::{self, LockTupleMode, Relation, TM_Result, TupleTableSlot};
 
 use super::{Action, Event};
-use crate::backend::{Local, pointers};
+use crate::backend::Local;
 use crate::keys::Strength;
 use crate::table::place_of;
-use crate::transaction;
 use crate::values::is_founding;
+use crate::{constant, transaction};
 
-/// `ExecLockRows`, which PostgreSQL does not export.
-static LOCK_ROWS: Local<pg_sys::ExecProcNodeMtd> = Local::new(None);
+type TupleLock = unsafe extern "C-unwind" fn(
+    Relation,
+    pg_sys::ItemPointer,
+    pg_sys::Snapshot,
+    *mut TupleTableSlot,
+    pg_sys::CommandId,
+    LockTupleMode::Type,
+    pg_sys::LockWaitPolicy::Type,
+    u8,
+    *mut pg_sys::TM_FailureData,
+) -> TM_Result::Type;
 
-/// Steps in between each LockRows node of a query and its parent.
+/// The heap's own function.
+static HEAP_TUPLE_LOCK: Local<Option<TupleLock>> = Local::new(None);
+
+/// Wraps the heap's `tuple_lock` in the postmaster, from which every backend inherits it.
+///
+/// The heap's table of methods is changed in place. A copy would not do, because PostgreSQL
+/// recognizes a heap by the address of that table, and builds indexes on nothing else.
+pub fn install() {
+    // SAFETY: the table of methods is static, and the postmaster has one thread.
+    let replaced = unsafe {
+        let method = &raw const (*pg_sys::GetHeapamTableAmRoutine()).tuple_lock;
+        constant::replace(method, Some(tuple_lock))
+    };
+    match replaced {
+        Ok(original) => HEAP_TUPLE_LOCK.set(original),
+        Err(error) => pgrx::error!("could not intercept row locks: {error}"),
+    }
+}
+
+/// Locks a row as the heap does, and notes it. It is not guarded itself, so that an error from the
+/// heap reaches the client with all its fields.
 ///
 /// # Safety
-/// The executor has just started `query`.
-pub unsafe fn watch(query: *mut pg_sys::QueryDesc) {
-    // SAFETY: a started query has its plan and its state.
+/// As for `table_tuple_lock`.
+#[allow(clippy::too_many_arguments)]
+unsafe extern "C-unwind" fn tuple_lock(
+    relation: Relation,
+    tid: pg_sys::ItemPointer,
+    snapshot: pg_sys::Snapshot,
+    slot: *mut TupleTableSlot,
+    command: pg_sys::CommandId,
+    mode: LockTupleMode::Type,
+    wait: pg_sys::LockWaitPolicy::Type,
+    flags: u8,
+    failure: *mut pg_sys::TM_FailureData,
+) -> TM_Result::Type {
+    let original = HEAP_TUPLE_LOCK.get().expect("it is saved when it is replaced");
+    // SAFETY: these are the caller's arguments, and this frame owns nothing.
     unsafe {
-        if !(*(*query).plannedstmt).rowMarks.is_null() {
-            intercept((*query).planstate, null_mut());
-            // Nothing need refer to a `WITH` query that writes.
-            for plan in pointers((*(*query).estate).es_subplanstates) {
-                intercept(plan, null_mut());
-            }
+        let result = original(relation, tid, snapshot, slot, command, mode, wait, flags, failure);
+        if result == TM_Result::TM_Ok {
+            pg_sys::panic::pgrx_extern_c_guard(|| note_lock(relation, slot, mode));
         }
+        result
     }
 }
 
-#[pg_guard]
-unsafe extern "C-unwind" fn intercept(node: *mut PlanState, context: *mut c_void) -> bool {
-    // SAFETY: `node` is null or part of a started plan.
-    unsafe {
-        let Some(state) = node.as_mut() else { return false };
-        if state.type_ == pg_sys::NodeTag::T_LockRowsState {
-            // A node may be reached twice, but the first ever is still PostgreSQL's own.
-            LOCK_ROWS.set(LOCK_ROWS.get().or(state.ExecProcNodeReal));
-            pg_sys::ExecSetExecProcNode(node, Some(lock_rows));
-        }
-        pg_sys::planstate_tree_walker(node, Some(intercept), context)
-    }
-}
-
-/// Not guarded itself, so that an error below the node reaches the client with all its fields.
-unsafe extern "C-unwind" fn lock_rows(node: *mut PlanState) -> *mut TupleTableSlot {
-    let original = LOCK_ROWS.get().expect("it is saved before it is replaced");
-    // SAFETY: `node` is a LockRows node, and this frame owns nothing.
-    unsafe {
-        let slot = original(node);
-        if !slot.is_null() {
-            pg_sys::panic::pgrx_extern_c_guard(|| note_locks(node));
-        }
-        slot
-    }
-}
-
-unsafe fn note_locks(node: *mut PlanState) {
-    // SAFETY: the LockRows node has returned a row, so its active marks say what it locked.
-    unsafe {
-        for mark in
-            pointers::<pg_sys::ExecAuxRowMark>((*node.cast::<pg_sys::LockRowsState>()).lr_arowMarks)
-        {
-            let mark = &*(*mark).rowmark;
-            let strength = match mark.markType {
-                RowMarkType::ROW_MARK_EXCLUSIVE => Strength::Update,
-                RowMarkType::ROW_MARK_NOKEYEXCLUSIVE => Strength::NoKeyUpdate,
-                RowMarkType::ROW_MARK_SHARE => Strength::Share,
-                _ => Strength::KeyShare,
-            };
-            if mark.ermActive && is_replicated(mark.relation) {
-                let action = Action::Locked(place_of(mark.curCtid), strength);
-                transaction::note(Event { table: mark.relid, action });
-            }
-        }
-    }
-}
-
-unsafe fn is_replicated(relation: pg_sys::Relation) -> bool {
-    // SAFETY: the executor has it open.
-    let (oid, class) = unsafe { ((*relation).rd_id, &*(*relation).rd_rel) };
-    class.relkind as u8 == pg_sys::RELKIND_RELATION
+/// # Safety
+/// `relation` is open, and `slot` holds the version that was locked.
+unsafe fn note_lock(relation: Relation, slot: *mut TupleTableSlot, mode: LockTupleMode::Type) {
+    // SAFETY: as the caller promises.
+    let (table, class, tid) = unsafe { ((*relation).rd_id, &*(*relation).rd_rel, (*slot).tts_tid) };
+    let is_replicated = class.relkind as u8 == pg_sys::RELKIND_RELATION
         && class.relpersistence as u8 != pg_sys::RELPERSISTENCE_TEMP
-        && !is_founding(oid)
+        && !is_founding(table);
+    let strength = match mode {
+        LockTupleMode::LockTupleKeyShare => Strength::KeyShare,
+        LockTupleMode::LockTupleShare => Strength::Share,
+        LockTupleMode::LockTupleNoKeyExclusive => Strength::NoKeyUpdate,
+        _ => Strength::Update,
+    };
+    if is_replicated {
+        transaction::note(Event { table, action: Action::Locked(place_of(tid), strength) });
+    }
 }
