@@ -53,3 +53,4 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [regression-suite](regression-suite.md): what PostgreSQL's own tests and sqlsmith found.
 - [review](review.md): trying to break it as an ordinary role.
 - [independent-check](independent-check.md): a second checker, faults on separate machines, and tests that were changed after failing.
+- [lock-queues](lock-queues.md): an applier behind a queue of clients, and members that took turns at lagging.

@@ -23,6 +23,11 @@ AS 'interlock', 'interlock_apply' LANGUAGE c STRICT;
 CREATE FUNCTION interlock.flush() RETURNS int8
 AS 'interlock', 'interlock_flush' LANGUAGE c;
 
+CREATE FUNCTION interlock.rivals(pid int4) RETURNS int4[]
+AS 'interlock', 'interlock_rivals' LANGUAGE c STRICT;
+
+REVOKE ALL ON FUNCTION interlock.rivals FROM PUBLIC;
+
 CREATE FUNCTION interlock.enlist(relation oid) RETURNS void
 AS 'interlock', 'interlock_enlist' LANGUAGE c STRICT;
 

@@ -5,5 +5,6 @@ mod conflicts;
 mod constraints;
 mod hermitage;
 mod hot_rows;
+mod lock_queues;
 mod moving_rows;
 mod reads;

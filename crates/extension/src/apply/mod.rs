@@ -2,6 +2,7 @@
 
 mod blockers;
 mod finder;
+mod lock_queue;
 mod prefetch;
 mod target;
 

@@ -54,12 +54,6 @@ pub fn next_message() -> Option<u8> {
     unsafe { pq_buffer_has_data().then(|| pq_peekbyte() as u8) }
 }
 
-/// The process that runs a transaction, or 0 if none does.
-pub fn pid_of(transaction: pg_sys::VirtualTransactionId) -> i32 {
-    // SAFETY: process records are in shared memory. From 17 on they go by `procNumber`.
-    unsafe { BackendIdGetProc(transaction.backendId).as_ref().map_or(0, |process| process.pid) }
-}
-
 /// # Safety
 /// `layout` outlives the result. From 18 on, the attributes lie after a compact copy of them.
 pub unsafe fn attributes<'a>(layout: pg_sys::TupleDesc) -> &'a [pg_sys::FormData_pg_attribute] {

@@ -103,6 +103,8 @@ impl Tuple {
 /// A version of a row whose page is pinned. After an error, the abort unpins it.
 #[must_use]
 pub struct Version {
+    pub table: pg_sys::Oid,
+    pub tid: pg_sys::ItemPointerData,
     header: pg_sys::HeapTupleHeader,
     buffer: pg_sys::Buffer,
 }
@@ -123,7 +125,7 @@ impl Version {
             assert!(exists, "the version of a row at {place:?} is gone");
             tuple.deform(&mut found, (*relation).rd_att);
         }
-        Self { header: found.t_data, buffer }
+        Self { table: found.t_tableOid, tid: found.t_self, header: found.t_data, buffer }
     }
 
     /// Whoever last wrote or locked this version and may still be running, with the flags that

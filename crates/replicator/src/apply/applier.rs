@@ -16,6 +16,10 @@ use crate::postgres::{Connection, Event, SqlError};
 /// wait for a row itself, so this finds the others, and gives short readers time to end.
 const BLOCKER_POLL: Duration = Duration::from_millis(25);
 
+/// The first check after an applier has reported a wait. A request to roll back can be lost, and a
+/// newcomer can take the row first. The pause doubles until it is [`BLOCKER_POLL`] again.
+const CONTENDED_POLL: Duration = Duration::from_millis(1);
+
 /// Tries at a batch that fails for a passing reason, before the member gives up and says why.
 const TRIES_MAX: u32 = 50;
 
@@ -72,9 +76,11 @@ impl Applier {
 
         let mut failed = None;
         let mut standoff = Standoff::default();
+        let mut pause = BLOCKER_POLL;
         loop {
-            let Ok(event) = tokio::time::timeout(BLOCKER_POLL, self.connection.next()).await else {
+            let Ok(event) = tokio::time::timeout(pause, self.connection.next()).await else {
                 self.blockers.clear_way(self.connection.pid(), &mut standoff).await?;
+                pause = BLOCKER_POLL.min(2 * pause);
                 continue;
             };
             match event? {
@@ -84,6 +90,7 @@ impl Applier {
                     if let Ok(Report::Blocked { pid, seen_at_nanos, table }) = codec::decode(&bytes)
                     {
                         self.blockers.preempt(pid, seen_at_nanos, table);
+                        pause = CONTENDED_POLL;
                     }
                 }
                 Event::Value(_) => {}

@@ -38,11 +38,12 @@ impl Blockers {
         (self.shared.hooks.preempt)(pid, seen_at_nanos, table)
     }
 
-    /// Looks for backends that `applier` waits for, and moves against each.
+    /// Looks for backends that `applier` waits for, and moves against each. One that holds only a
+    /// brief lock, as to extend a table, is left alone.
     pub async fn clear_way(&self, applier: i32, standoff: &mut Standoff) -> Result<(), Failure> {
         let clock = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("the monotonic clock exists");
         let seen_at_nanos = Duration::from(clock).as_nanos() as u64;
-        let query = format!("SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids({applier}))");
+        let query = format!("SELECT pg_catalog.unnest(interlock.rivals({applier}))");
         let pids: Vec<i32> = self.control.lock().await.column(&query).await?;
 
         let now = Instant::now();
@@ -51,8 +52,8 @@ impl Blockers {
         for &(pid, since) in &standoff.0 {
             let overdue = now - since >= PATIENCE;
             let signal = if self.appliers.contains(&pid) {
-                // Appliers wait for each other briefly, to extend a table. A long wait means a
-                // later batch holds what an earlier one needs, and must start again.
+                // A long wait for another applier means that a later batch holds what an earlier
+                // one needs, and must start again.
                 (overdue && pid != applier).then_some(Signal::SIGINT)
             } else if overdue {
                 tracing::warn!("terminating backend {pid}, which holds up a commit");

@@ -1,7 +1,9 @@
 //! Decides whether this member should serve.
 //!
 //! A member lags only in comparison with the majority. When all are slow, or all wait for one
-//! long entry, none of them lags, and it is the pace that holds the writers back.
+//! long entry, none of them lags, and it is the pace that holds the writers back. Nor do members
+//! lag that all fall behind in turn, as on disks that are equally overloaded: sending the clients
+//! of one to the others would help nobody.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -44,6 +46,10 @@ const STRAINED_WHEN_FAR: Duration = Duration::from_millis(500);
 const STRAIN_MEMORY: Duration = Duration::from_secs(3);
 const STRAIN_HIGH: f64 = 0.35;
 const STRAIN_LOW: f64 = 0.1;
+
+/// A member counts as troubled for this long after it was too far behind or too often late. While
+/// most members are, one steps aside only when it is `LARGE_ENTRY_FACTOR` times too far behind.
+const TROUBLE_MEMORY: Duration = Duration::from_secs(60);
 
 /// A lagging member must keep up for this long before it serves again. The time doubles with
 /// each relapse, because a member may keep up only as long as it has no clients.
@@ -90,6 +96,7 @@ pub struct Gossip {
     standing: Standing,
     applied: Position,
     at_ease: bool,
+    troubled: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -118,6 +125,7 @@ pub struct Monitor {
     busy: bool,
     strain: f64,
     far_until: Duration,
+    troubled_until: Duration,
     /// When this member last started, froze or was cut off. It may have missed anything until a
     /// barrier that began after then has passed.
     out_of_touch_at: Duration,
@@ -141,6 +149,7 @@ impl Monitor {
             busy: false,
             strain: 0.0,
             far_until: Duration::ZERO,
+            troubled_until: Duration::ZERO,
             out_of_touch_at: Duration::ZERO,
             confirmed: false,
             keeping_up_since: None,
@@ -190,6 +199,7 @@ impl Monitor {
             self.strain = 0.0;
         }
         self.judge_rate(front);
+        self.note_trouble();
 
         let (standing, reason) = self.decide().filter(|&(next, _)| next != self.standing)?;
         if standing == Standing::Lagging {
@@ -209,6 +219,17 @@ impl Monitor {
         }
     }
 
+    fn note_trouble(&mut self) {
+        let is_behind =
+            self.behind_majority.age(self.now) > self.staleness_max && self.is_behind_by_many();
+        let is_strained = self.strain > STRAIN_HIGH;
+        if matches!(self.standing, Standing::Online | Standing::Lagging)
+            && (is_behind || is_strained)
+        {
+            self.troubled_until = self.now + TROUBLE_MEMORY;
+        }
+    }
+
     fn decide(&mut self) -> Option<(Standing, &'static str)> {
         let lag = self.behind_majority.age(self.now);
         let in_touch = self.confirmed && self.seen.has_quorum && !self.seen.suspect;
@@ -222,7 +243,11 @@ impl Monitor {
             _ if self.is_too_stale(lag) => {
                 Some((Standing::Lagging, "it is further behind than the staleness bound allows"))
             }
-            Standing::Online if self.strain > STRAIN_HIGH && self.majority_is_at_ease() => {
+            Standing::Online
+                if self.strain > STRAIN_HIGH
+                    && self.majority_is_at_ease()
+                    && !self.most_are_troubled() =>
+            {
                 Some((Standing::Lagging, "it is often late, and the majority is not"))
             }
             Standing::Lagging => {
@@ -238,8 +263,18 @@ impl Monitor {
     }
 
     fn is_too_stale(&self, lag: Duration) -> bool {
-        let many = self.majority().since(self.seen.applied) >= LAG_TRANSACTIONS_MIN;
-        lag > self.staleness_max * if many { 1 } else { LARGE_ENTRY_FACTOR }
+        let stands_out = self.is_behind_by_many() && !self.most_are_troubled();
+        lag > self.staleness_max * if stands_out { 1 } else { LARGE_ENTRY_FACTOR }
+    }
+
+    fn is_behind_by_many(&self) -> bool {
+        self.majority().since(self.seen.applied) >= LAG_TRANSACTIONS_MIN
+    }
+
+    /// Whether more than half of the members are troubled, if this one is.
+    fn most_are_troubled(&self) -> bool {
+        let troubled = self.present().filter(|(_, it)| it.troubled).count() + 1;
+        2 * troubled > self.present().count() + 1
     }
 
     fn majority_is_at_ease(&self) -> bool {
@@ -292,7 +327,8 @@ impl Monitor {
 
     pub fn gossip(&self) -> Gossip {
         let at_ease = self.standing == Standing::Online && self.strain < STRAIN_LOW;
-        Gossip { standing: self.standing, applied: self.seen.applied, at_ease }
+        let troubled = self.now < self.troubled_until;
+        Gossip { standing: self.standing, applied: self.seen.applied, at_ease, troubled }
     }
 
     pub fn is_busy(&self) -> bool {

@@ -233,3 +233,41 @@ fn a_member_that_is_told_it_is_far_steps_aside_once_and_comes_back() {
     group.run(10_000);
     assert_eq!(group.changes(), only_first(&[Standing::Online]));
 }
+
+/// Each disk in turn stalls for a second and a half, as equally overloaded disks do.
+#[test]
+fn members_that_are_equally_busy_do_not_take_turns_at_lagging() {
+    let mut group = Group::warm();
+    let round = |group: &mut Group| {
+        for at in 0..5 {
+            group.cap(at..at + 1, 0);
+            group.run(1_500);
+            group.cap(at..at + 1, 40);
+            group.run(6_500);
+        }
+        group.changes().iter().filter(|changes| !changes.is_empty()).count()
+    };
+    assert_eq!(round(&mut group), 2, "the first two cannot know that the others are no better");
+    (0..5).for_each(|_| assert_eq!(round(&mut group), 0));
+
+    // One that is far worse than the others still steps aside.
+    group.cap(0..1, 0);
+    group.run(11_000);
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
+}
+
+#[test]
+fn members_that_are_late_in_turn_do_not_take_turns_at_lagging() {
+    let mut group = Group::warm();
+    let round = |group: &mut Group| {
+        for at in 0..5 {
+            group.members[at].runs = |ms| ms % 100 < 20;
+            group.run(4_000);
+            group.members[at].runs = |_| true;
+            group.run(7_000);
+        }
+        group.changes().iter().flatten().filter(|&&it| it == Standing::Lagging).count()
+    };
+    assert_eq!(round(&mut group), 2);
+    (0..3).for_each(|_| assert_eq!(round(&mut group), 0));
+}

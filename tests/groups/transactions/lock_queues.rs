@@ -1,0 +1,102 @@
+//! An applier never queues behind clients, and rolls back only those that are really in its way.
+
+use std::process::Command;
+
+use interlock_tests::{Group, Pending, Session, run, wait_until};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+const SEATS: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
+                     INSERT INTO seat VALUES (1)";
+
+/// A backend that is stopped, and so keeps its locks, until this is dropped.
+struct Stopped(Pid);
+
+impl Stopped {
+    fn new(pid: i64) -> Self {
+        let pid = Pid::from_raw(pid as i32);
+        kill(pid, Signal::SIGSTOP).unwrap();
+        Self(pid)
+    }
+}
+
+impl Drop for Stopped {
+    fn drop(&mut self) {
+        let _ = kill(self.0, Signal::SIGCONT);
+    }
+}
+
+/// Creates the functions of `lock_queues.c`.
+fn install_lockers(group: &Group) {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/groups/transactions/lock_queues.c");
+    let headers = run(Command::new("pg_config").arg("--includedir-server")).succeeds();
+    let library = group.dir().join("lock_queues.so");
+    let options = ["-shared", "-fPIC", "-I", headers.trim(), source, "-o"];
+    run(Command::new("cc").args(options).arg(&library)).succeeds();
+    for name in ["lock_table", "extend_slowly"] {
+        let library = library.display();
+        let create =
+            format!("CREATE FUNCTION {name}(regclass) RETURNS void AS '{library}' LANGUAGE c");
+        group.superuser(1).run(&create);
+    }
+}
+
+/// Sends `sql` in a new transaction, and returns once it waits for a lock.
+fn enqueue(watcher: &Session, session: &Session, sql: &str) -> Pending {
+    let pid = session.number("BEGIN; SELECT pg_backend_pid()");
+    let pending = session.send(sql);
+    let blockers = format!("SELECT cardinality(pg_blocking_pids({pid}))");
+    wait_until("it waits for a lock", || watcher.number(&blockers) > 0);
+    pending
+}
+
+/// Only the applier's own report names the table. The member's later look does not.
+#[test]
+fn an_applier_reports_those_who_wait_for_a_row_along_with_its_holder() {
+    let group = Group::start_with(3, &["clients.backends_max=32"]);
+    group.run(SEATS);
+    let [holder, watcher, first, second] = [(); 4].map(|()| group.synchronized(2));
+    let pid = holder.number("BEGIN; UPDATE seat SET buyer = 'bob'; SELECT pg_backend_pid()");
+    let waiting = [&first, &second].map(|it| enqueue(&watcher, it, "UPDATE seat SET buyer = 'cy'"));
+
+    let stopped = Stopped::new(pid);
+    group.session(1).run("UPDATE seat SET buyer = 'ann'");
+    for pending in waiting {
+        let error = pending.wait().unwrap_err();
+        assert!(error.code == "40001" && error.detail.contains("seat"), "{error:?}");
+    }
+    drop(stopped);
+    assert_eq!(watcher.value("SELECT buyer FROM seat"), "ann");
+}
+
+#[test]
+fn an_applier_reports_those_who_wait_for_a_table() {
+    let group = Group::start_with(3, &["clients.backends_max=32"]);
+    group.run(SEATS);
+    install_lockers(&group);
+    let [reader, watcher, locker] = [(); 3].map(|()| group.synchronized(2));
+    reader.run("BEGIN; SELECT FROM seat");
+    let waiting = enqueue(&watcher, &locker, "SELECT lock_table('seat')");
+
+    group.session(1).run("UPDATE seat SET buyer = 'ann'");
+    let error = waiting.wait().unwrap_err();
+    assert!(error.code == "40001" && error.detail.contains("seat"), "{error:?}");
+    reader.run("COMMIT");
+}
+
+#[test]
+fn a_client_that_is_extending_a_table_is_no_rival() {
+    let group = Group::start_with(3, &["clients.backends_max=32"]);
+    group.run(SEATS);
+    install_lockers(&group);
+    let (loader, watcher) = (group.synchronized(2), group.synchronized(2));
+    loader.run("BEGIN; INSERT INTO seat VALUES (2)");
+    let extending = loader.send("SELECT extend_slowly('seat')");
+    let held = "SELECT count(*) FROM pg_locks WHERE locktype = 'extend'";
+    wait_until("it holds the lock", || watcher.number(held) == 1);
+
+    group.session(1).run("INSERT INTO seat SELECT generate_series(3, 1000)");
+    extending.wait().unwrap();
+    loader.run("COMMIT");
+    assert_eq!(watcher.number("SELECT count(*) FROM seat"), 1000);
+}
