@@ -20,7 +20,8 @@ fn a_short_run_passes_and_its_history_can_be_checked_again() {
     let dir = scratch_dir();
     let out = dir.path().to_str().unwrap();
     let arguments = ["verify", "--members=3", "--seconds=20", "--rate=300", "--seed=1", FAULTS];
-    let printed = interlock(&[&arguments[..], &["--out", out]].concat()).succeeds();
+    let printed =
+        interlock(&[&arguments[..], &["--workloads=cells", "--out", out]].concat()).succeeds();
     assert!(printed.starts_with("seed 1\n") && printed.contains("longest pause"), "{printed}");
 
     let path = dir.path().join("history.jsonl");

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use interlock_member::{Config, State, Status, admin, secret};
+use interlock_member::{Config, State, Status, admin, secret, setup};
 use serde::Serialize;
 
 use crate::ports::check_free;
@@ -251,6 +251,16 @@ impl DevGroup {
         self.admin(self.online_member(Some(id))?)?.remove_member(id)?;
         self.wipe(id)?;
         Ok(fs::remove_file(self.config_path(id))?)
+    }
+
+    /// Copies a member's database into the new directory `target`, as `interlock backup` does.
+    pub fn back_up(&self, id: MemberId, target: &Path) -> Result<()> {
+        Ok(setup::back_up(&self.config(id)?, target)?)
+    }
+
+    /// Founds and starts a temporary group of one member in `dir`, on a backup of this group.
+    pub fn restore(&self, backup: &Path, dir: &Path) -> Result<Self> {
+        self.site.restore(backup, dir)
     }
 
     fn online_member(&self, except: Option<MemberId>) -> Result<MemberId> {

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use interlock_member::setup::{Founding, Login, found, found_disposable};
+use interlock_member::setup::{Founding, Login, found, found_disposable, found_on};
 use interlock_member::{Config, secret};
 use serde::{Deserialize, Serialize};
 
@@ -61,12 +61,26 @@ impl Site {
         let ports_each = 3 + u64::from(plan.rigs.contains(&Rig::Links));
         let count = plan.members.saturating_mul(plan.groups).saturating_mul(ports_each);
         let (first_port, reservation) = choose_ports(plan.port, count)?;
-        let site = Self::create(plan, reservation)?;
+        let site = Self::create(plan, reservation, None)?;
         let started = site.found_and_start(plan, first_port);
         if started.is_err() {
             site.down()?;
         }
         started.map(|()| site)
+    }
+
+    /// Founds and starts a temporary group of one member in `dir`, on a backup of one of this
+    /// site's groups.
+    pub(crate) fn restore(&self, backup: &Path, dir: &Path) -> Result<DevGroup> {
+        let executable = Some(self.manifest.executable.clone());
+        let plan = Plan { executable, ..Plan::small(dir, 1) };
+        let (first_port, reservation) = choose_ports(None, 3)?;
+        let group = Self::create(&plan, reservation, Some(&self.manifest))?.group(1)?;
+        let config = &configure(&group, &plan, &Machine::observe(dir)?, first_port)?[0];
+        group.enrol(config)?;
+        found_on(config, backup)?;
+        group.start(config.id)?;
+        group.wait_online(&[config.id], START_TIME_MAX).map(|()| group)
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
@@ -108,7 +122,12 @@ impl Site {
         Ok(())
     }
 
-    fn create(plan: &Plan, reservation: Option<Reservation>) -> Result<Self> {
+    /// A site whose database comes from `ancestor` keeps that one's passwords.
+    fn create(
+        plan: &Plan,
+        reservation: Option<Reservation>,
+        ancestor: Option<&Manifest>,
+    ) -> Result<Self> {
         let shown = plan.dir.display();
         ensure!(
             !Self::exists(&plan.dir),
@@ -123,8 +142,9 @@ impl Site {
         let dir = plan.dir.canonicalize()?;
         let manifest = Manifest {
             executable: plan.executable.clone().map_or_else(std::env::current_exe, Ok)?,
-            owner_password: secret::draw(),
-            superuser_password: secret::draw(),
+            owner_password: ancestor.map_or_else(secret::draw, |it| it.owner_password.clone()),
+            superuser_password: ancestor
+                .map_or_else(secret::draw, |it| it.superuser_password.clone()),
             rigs: plan.rigs.clone(),
             groups: plan.groups,
         };

@@ -24,7 +24,7 @@ pub fn run(
     before_commit: impl Fn(&str),
 ) -> Attempt {
     let mut attempt = Attempt {
-        steps: plan.statements.iter().map(|&statement| Step { statement, seen: None }).collect(),
+        steps: plan.statements.iter().copied().map(Step::unanswered).collect(),
         ending: Ending::Failed { error: None, commit_sent: true },
         name: None,
         is_idle: false,
@@ -89,7 +89,7 @@ fn push(connection: &mut Connection, shape: Shape, commands: &[Command]) {
         return connection.push_query(&texts.join("; "));
     }
     for command in commands {
-        connection.push_execute(command.text, &command.parameters);
+        connection.push_execute(&command.text, &command.parameters);
     }
     connection.push_sync();
 }
@@ -121,10 +121,10 @@ impl Attempt {
 
     fn absorb_result(&mut self, command: &Command, completed: &Completed) -> Option<()> {
         if let Some(step) = command.step {
-            self.steps[step].seen = Some(sql::versions(completed).ok()?);
+            sql::record_result(&mut self.steps[step], completed).ok()?;
         } else if command.text == NAME {
             self.name = Some(completed.rows.first()?.first()?.clone());
-        } else if command.text.split(' ').next() != Some(&completed.tag) {
+        } else if command.text.split(' ').next() != completed.tag.split(' ').next() {
             return None;
         }
         Some(())

@@ -13,6 +13,7 @@ use crate::history::History;
 use crate::nemesis::{Kind, Nemesis};
 use crate::summary::Summary;
 use crate::trial::Trial;
+use crate::workloads::Workload;
 
 /// The calm before each fault.
 const QUIET_TIME: Duration = Duration::from_millis(500);
@@ -28,9 +29,13 @@ pub struct Verify {
     /// Decides the faults and the transactions, though not their timing [default: random]
     #[arg(long)]
     seed: Option<u64>,
-    /// Transactions a second, roughly, apart from a rush on the hot rows every second
+    /// Transactions a second on the cells, roughly, apart from a rush on the hot rows every second.
+    /// The other workloads add up to twice as many
     #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
+    /// What the clients do [default: all]
+    #[arg(long, value_delimiter = ',')]
+    workloads: Vec<Workload>,
     /// The kinds of fault to draw from [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Kind>,
@@ -75,8 +80,12 @@ impl Verify {
         judge(&history?)
     }
 
+    fn workloads(&self) -> &[Workload] {
+        if self.workloads.is_empty() { Workload::value_variants() } else { &self.workloads }
+    }
+
     fn record(&self, group: &DevGroup, seed: u64, out: &Path) -> Result<History> {
-        let history = Trial::on(group, seed, self.rate).map(|mut trial| {
+        let history = Trial::with(self.workloads(), group, seed, self.rate).map(|mut trial| {
             if let Err(error) = self.torment(&mut trial, group, seed) {
                 println!("stopping early: {error:#}");
             }
@@ -102,10 +111,14 @@ impl Verify {
             trial.endure(group, &Fault::CopyDisk(members.clone()), Duration::ZERO)?;
         }
         let mut nemesis = Nemesis::new(seed, members.clone(), kinds);
+        let mut wants_backup = self.workloads().contains(&Workload::Restore);
         let start = Instant::now();
         while start.elapsed().as_secs() < self.seconds {
             std::thread::sleep(QUIET_TIME);
             trial.await_writes(&members)?;
+            if std::mem::take(&mut wants_backup) {
+                trial.back_up(group, members[seed as usize % members.len()])?;
+            }
             if let Some((fault, length)) = nemesis.draw(leader_of(group)) {
                 println!("{:6.1} s  {fault}", start.elapsed().as_secs_f64());
                 trial.endure(group, &fault, length)?;

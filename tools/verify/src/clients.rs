@@ -10,10 +10,12 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use crate::attempt;
 use crate::connection::{Connection, Endpoint};
 use crate::history::{Freshness, Inquiry, Member, Micros, Serial, Transaction};
 use crate::plan::Plan;
+use crate::workloads::schema::Migrations;
+use crate::workloads::{bookings, locks};
+use crate::{attempt, sql};
 
 /// The resolution with which pauses in commits are measured, on a single member.
 const PULSE_PERIOD: Duration = Duration::from_millis(10);
@@ -21,6 +23,11 @@ const STAMP_PERIOD: Duration = Duration::from_millis(40);
 /// A member that is this far behind the others in acknowledging writes has been left behind. It is
 /// well within the time that they take to replace a leader.
 const LEFT_BEHIND_MICROS: Micros = 200_000;
+/// How many times longer than a roamer a migrator waits between transactions.
+const MIGRATOR_SLOWNESS: u32 = 40;
+/// For this long after a fault begins to strike, migrators do not wait. Changes are too rare
+/// otherwise for a fault to land in the middle of one.
+const STRIKE_MICROS: Micros = 100_000;
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 /// Some clients give up on a silent member and go elsewhere; others outwait any fault.
 const PATIENCES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(20)];
@@ -33,6 +40,8 @@ pub struct Stage {
     pub questions: Mutex<VecDeque<(Serial, String)>>,
     /// Acknowledged writes.
     pub commits: AtomicU64,
+    /// When the newest fault began to strike.
+    pub struck: AtomicU64,
     /// For each endpoint, when its newest acknowledged write began.
     newest_writes: Vec<AtomicU64>,
     serials: AtomicU64,
@@ -47,6 +56,7 @@ impl Stage {
             stopping: AtomicBool::new(false),
             questions: Mutex::default(),
             commits: AtomicU64::new(0),
+            struck: AtomicU64::new(0),
             serials: AtomicU64::new(1),
             start: Instant::now(),
         }
@@ -65,6 +75,10 @@ impl Stage {
     fn is_left_behind(&self, endpoint: usize) -> bool {
         let own = self.newest_writes[endpoint].load(SeqCst);
         !self.writers_since(own + LEFT_BEHIND_MICROS).is_empty()
+    }
+
+    fn is_striking(&self) -> bool {
+        self.now() < self.struck.load(SeqCst) + STRIKE_MICROS
     }
 
     /// For a tenth of each second, everyone wants the hot rows and nobody stops to think.
@@ -87,6 +101,12 @@ pub enum Role {
     Doubter,
     /// Leaves stamps through its own member, so that one is under way whenever messages are lost.
     Stamper,
+    /// Runs the bookings workload on its own member.
+    Booker,
+    /// Runs the locks workload on its own member.
+    Locker,
+    /// Runs the schema workload on its own member.
+    Migrator,
 }
 
 pub struct Client {
@@ -99,6 +119,7 @@ pub struct Client {
     /// A roamer's mean wait between transactions.
     pub think_time: Duration,
     pub rng: StdRng,
+    pub migrations: Migrations,
 }
 
 impl Client {
@@ -171,6 +192,7 @@ impl Client {
             }
             let is_refused =
                 transaction.error().is_some_and(|e| ["25006", "57P03"].contains(&&*e.code));
+            self.migrations.learn(&transaction);
             record.push(transaction);
 
             let restlessness = if is_refused { 0.3 } else { 0.02 };
@@ -186,18 +208,30 @@ impl Client {
             Role::Pulse => Plan::pulse(member),
             Role::Sentry | Role::Doubter => Plan::survey(),
             Role::Stamper => Plan::stamp(),
+            Role::Booker => bookings::plan(&mut self.rng, serial),
+            Role::Locker => locks::plan(&mut self.rng),
+            Role::Migrator => self.migrations.plan(&mut self.rng, serial),
             Role::Roamer if self.stage.is_rush() => Plan::rush(&mut self.rng, serial),
             Role::Roamer => Plan::mixed(&mut self.rng, serial),
         }
     }
 
     fn think(&mut self) {
+        let mut about = |mean: Duration| mean.mul_f64(self.rng.random_range(0.0..2.0));
         sleep(match self.role {
             Role::Pulse | Role::Doubter => PULSE_PERIOD,
             Role::Stamper => STAMP_PERIOD,
             Role::Sentry => Duration::from_millis(self.rng.random_range(0..1500)),
             Role::Roamer if self.stage.is_rush() => Duration::ZERO,
-            Role::Roamer => self.think_time.mul_f64(self.rng.random_range(0.0..2.0)),
+            Role::Roamer | Role::Locker => about(self.think_time),
+            Role::Booker => about(self.think_time / 8),
+            Role::Migrator => {
+                let until = Instant::now() + about(self.think_time * MIGRATOR_SLOWNESS);
+                while Instant::now() < until && !self.stage.is_striking() {
+                    sleep(PULSE_PERIOD);
+                }
+                about(PULSE_PERIOD)
+            }
         });
         while self.role == Role::Doubter
             && !self.stage.is_left_behind(self.home)
@@ -257,13 +291,13 @@ impl Inquirer {
             Some(connection) => connection,
             None => Connection::open(endpoint, "", patience)?,
         };
-        let results = connection.query(&format!("SELECT interlock.outcome('{name}')"))?;
+        let answer = sql::outcome(&mut connection, name)?;
         self.connections[at] = Some(connection);
         self.record.push(Inquiry {
             about: *about,
             member: endpoint.member,
             answered: self.stage.now(),
-            answer: results.into_iter().flat_map(|result| result.rows).flatten().collect(),
+            answer,
         });
         Ok(())
     }

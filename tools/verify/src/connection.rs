@@ -176,6 +176,11 @@ impl Connection {
         }
     }
 
+    /// Runs a query string that returns one value.
+    pub fn value(&mut self, text: &str) -> anyhow::Result<String> {
+        Ok(self.query(text)?.into_iter().flat_map(|result| result.rows).flatten().collect())
+    }
+
     fn receive(&mut self, reply: &mut Reply) -> io::Result<u8> {
         let mut rows = Vec::new();
         loop {

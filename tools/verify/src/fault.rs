@@ -3,12 +3,13 @@
 use std::fmt;
 use std::process::Command;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use interlock_dev::{DevGroup, MemberId, map_in_parallel};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use rand::Rng;
 
 use crate::connection::{Connection, Endpoint};
 use crate::disk;
@@ -25,6 +26,9 @@ const AMNESIA_STEP_TIME: Duration = Duration::from_millis(1500);
 const OUST_STEP_TIME: Duration = Duration::from_millis(150);
 /// Longer than a member waits before it takes a proposal for lost.
 const RESEND_TIME: Duration = Duration::from_millis(800);
+const STUTTER_TIME: Duration = Duration::from_secs(3);
+/// Long enough for a commit from elsewhere to be applied while a backend stands still.
+const STUTTER_STOP_MICROS_MAX: u64 = 8000;
 /// Transactions a second; far below any load that `verify` offers.
 const SLOW_APPLY_RATE: u64 = 20;
 
@@ -54,6 +58,9 @@ pub enum Fault {
     /// Kills one of PostgreSQL's child processes.
     KillBackend(Member),
     FreezePostgres(Member),
+    /// On every member, PostgreSQL's processes are stopped for some milliseconds at a time, as by a
+    /// scheduler with too few cores. A race whose window is a few instructions wide is then lost.
+    Stutter,
     Slow(Member),
     Wipe(Member),
     /// Pauses the members and copies their disks, as a snapshot of a virtual machine does.
@@ -117,6 +124,7 @@ impl Fault {
                 Ok(())
             }
             Self::FreezePostgres(member) => signal_postgres(group, *member, Signal::SIGSTOP),
+            Self::Stutter => each(&members_of(group), |id| stutter(group, id.0)),
             Self::Slow(member) => group.slow(MemberId(*member), SLOW_APPLY_RATE),
             Self::Wipe(member) => group.wipe(MemberId(*member)),
             Self::CopyDisk(members) => {
@@ -177,6 +185,7 @@ impl Fault {
             Self::Flap(_)
             | Self::KillPostgres(_)
             | Self::KillBackend(_)
+            | Self::Stutter
             | Self::Migrate(_)
             | Self::Storm(_) => Ok(()),
             Self::Both(first, second) => second.lift(group).and_then(|()| first.lift(group)),
@@ -286,6 +295,7 @@ impl fmt::Display for Fault {
             Self::KillPostgres(member) => write!(f, "kill PostgreSQL of {member}"),
             Self::KillBackend(member) => write!(f, "kill a backend of {member}"),
             Self::FreezePostgres(member) => write!(f, "freeze PostgreSQL of {member}"),
+            Self::Stutter => write!(f, "stop and go in every PostgreSQL"),
             Self::Slow(member) => write!(f, "slow apply on {member}"),
             Self::Wipe(member) => write!(f, "wipe {member}"),
             Self::CopyDisk(members) => write!(f, "pause and copy disk of {}", list(members)),
@@ -328,6 +338,23 @@ fn postgres_processes(group: &DevGroup, member: Member) -> Result<Vec<Pid>> {
         .chain(children.lines())
         .map(|pid| Ok(Pid::from_raw(pid.parse()?)))
         .collect()
+}
+
+fn stutter(group: &DevGroup, member: Member) -> Result<()> {
+    /// Listing the processes takes as long as several stops.
+    const STOPS_PER_LISTING: usize = 50;
+    let (mut rng, start) = (rand::rng(), Instant::now());
+    while start.elapsed() < STUTTER_TIME {
+        let processes = postgres_processes(group, member)?;
+        for _ in 0..STOPS_PER_LISTING {
+            let some: Vec<_> = processes[1..].iter().filter(|_| rng.random_bool(0.3)).collect();
+            // A process that has ended by itself cannot be signalled, which is no loss.
+            some.iter().for_each(|&&pid| _ = kill(pid, Signal::SIGSTOP));
+            sleep(Duration::from_micros(rng.random_range(0..STUTTER_STOP_MICROS_MAX)));
+            some.iter().for_each(|&&pid| _ = kill(pid, Signal::SIGCONT));
+        }
+    }
+    Ok(())
 }
 
 fn signal_postgres(group: &DevGroup, member: Member, signal: Signal) -> Result<()> {

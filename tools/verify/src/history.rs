@@ -9,6 +9,11 @@ use std::path::Path;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+use crate::workloads::bookings::{Action, Alias, Booking, Extra, Refund};
+use crate::workloads::locks::Lock;
+use crate::workloads::restore::Restore;
+use crate::workloads::schema::Change;
+
 /// Microseconds since the run began. All clients share one monotonic clock.
 pub type Micros = u64;
 /// Numbers a transaction within a run, from 1. Every row it writes carries this number.
@@ -27,6 +32,7 @@ pub struct History {
     pub episodes: Vec<Episode>,
     /// One for each distinct content found at the end; a healthy group has exactly one.
     pub audits: Vec<Audit>,
+    pub restore: Option<Restore>,
     /// What the driver waited for in vain.
     pub stalls: Vec<String>,
     /// Lines in the members' logs that admit a divergence or a crash of their own making.
@@ -83,6 +89,15 @@ pub struct Step {
     pub statement: Statement,
     /// The versions it returned, by cell; for a write, the one it replaced. `None` if unanswered.
     pub seen: Option<Vec<Version>>,
+    /// The bookings it returned.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bookings: Vec<Booking>,
+}
+
+impl Step {
+    pub fn unanswered(statement: Statement) -> Self {
+        Self { statement, seen: None, bookings: Vec::new() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,8 +116,16 @@ pub enum Statement {
     Board { train: u32 },
     /// Deletes a train and, by cascade, its tickets.
     CancelTrain { train: u32 },
-    /// Inserts a row that has no key. It is a transaction's only statement.
+    /// Inserts a row that has no key, in a transaction that writes no cell.
     Stamp,
+    /// Locks a cell without changing it.
+    Lock { cell: u32, how: Lock },
+    /// Reads or changes bookings.
+    Booking(Action),
+    /// Creates or drops a column, an index or a table.
+    Schema(Change),
+    /// Locks the table of cells, ahead of schema changes.
+    LockCells,
 }
 
 impl Statement {
@@ -120,9 +143,7 @@ impl Statement {
             Self::Read { first, last } => (first..=last).collect(),
             Self::Write { cell } | Self::UndoneWrite { cell } => vec![cell],
             Self::WriteAndRead { cell, other } => vec![cell.min(other), cell.max(other)],
-            Self::TakeSeat { .. } | Self::Board { .. } | Self::CancelTrain { .. } | Self::Stamp => {
-                Vec::new()
-            }
+            _ => Vec::new(),
         }
     }
 }
@@ -174,13 +195,29 @@ impl ServerError {
 }
 
 impl Transaction {
-    /// Every transaction that writes more than a stamp writes a cell, so its receipts show its fate.
+    /// Whether it writes a cell, so that its receipts show its fate.
     pub fn writes(&self) -> bool {
         self.statements().any(|statement| statement.written_cell().is_some())
     }
 
+    /// Whether it leaves a stamp, which shows its fate instead.
     pub fn stamps(&self) -> bool {
-        self.statements().eq([Statement::Stamp])
+        self.statements().any(|statement| statement == Statement::Stamp)
+    }
+
+    pub fn schema_changes(&self) -> impl Iterator<Item = Change> {
+        self.statements().filter_map(|statement| match statement {
+            Statement::Schema(change) => Some(change),
+            _ => None,
+        })
+    }
+
+    fn changes_anything(&self) -> bool {
+        self.writes() || self.stamps() || self.schema_changes().next().is_some()
+    }
+
+    pub fn is_acknowledged_change(&self) -> bool {
+        self.ending == Ending::Acknowledged && self.changes_anything()
     }
 
     pub fn is_acknowledged_write(&self) -> bool {
@@ -190,7 +227,7 @@ impl Transaction {
     /// Whether the client was left not knowing if it committed.
     pub fn is_in_doubt(&self) -> bool {
         let Ending::Failed { error, commit_sent: true } = &self.ending else { return false };
-        (self.writes() || self.stamps())
+        self.changes_anything()
             && error.as_ref().is_none_or(|error| error.code == "08007" || error.is_farewell())
     }
 
@@ -237,6 +274,7 @@ pub struct Audit {
 
 /// Each table's rows, sorted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Tables {
     pub cells: Vec<Version>,
     pub receipts: Vec<Receipt>,
@@ -246,6 +284,14 @@ pub struct Tables {
     /// A train and who boarded it.
     pub tickets: Vec<(u32, Serial)>,
     pub stamps: Vec<Serial>,
+    pub bookings: Vec<Booking>,
+    pub refunds: Vec<Refund>,
+    pub extras: Vec<Extra>,
+    pub aliases: Vec<Alias>,
+    /// The numbers of the columns, indexes and tables that clients created.
+    pub objects: Vec<u64>,
+    /// The rows of those tables.
+    pub annexes: Vec<u64>,
 }
 
 /// The trace that a write leaves, in the same statement.
@@ -269,6 +315,7 @@ enum Line {
     Transaction(Transaction),
     Inquiry(Inquiry),
     Audit(Audit),
+    Restore(Restore),
 }
 
 impl History {
@@ -280,7 +327,8 @@ impl History {
             .chain(self.alarms.iter().cloned().map(Line::Alarm))
             .chain(self.transactions.iter().cloned().map(Line::Transaction))
             .chain(self.inquiries.iter().cloned().map(Line::Inquiry))
-            .chain(self.audits.iter().cloned().map(Line::Audit));
+            .chain(self.audits.iter().cloned().map(Line::Audit))
+            .chain(self.restore.iter().cloned().map(Line::Restore));
         let write = || {
             let mut file = BufWriter::new(File::create(path)?);
             for line in lines {
@@ -309,6 +357,7 @@ impl History {
                 Line::Transaction(transaction) => history.transactions.push(transaction),
                 Line::Inquiry(inquiry) => history.inquiries.push(inquiry),
                 Line::Audit(audit) => history.audits.push(audit),
+                Line::Restore(restore) => history.restore = Some(restore),
             }
         }
         Ok(history)

@@ -16,8 +16,10 @@ mod plan;
 mod sql;
 mod summary;
 mod trial;
+pub mod workloads;
 
 pub use connection::Endpoint;
 pub use fault::Fault;
 pub use summary::Summary;
 pub use trial::{Trial, endpoints, prepare};
+pub use workloads::Workload;

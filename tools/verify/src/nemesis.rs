@@ -40,6 +40,8 @@ pub enum Kind {
     Oust,
     /// A follower's proposals arrive, and it does not learn of that
     LostAnswers,
+    /// PostgreSQL's processes stop and go at random, which widens every race between them
+    Stutter,
 }
 
 impl Kind {
@@ -117,6 +119,7 @@ impl Nemesis {
             (Kind::LostAnswers, _) => {
                 Fault::LoseAnswers(victims[usize::from(Some(first) == leader)])
             }
+            (Kind::Stutter, _) => return Some((Fault::Stutter, Duration::ZERO)),
             (Kind::Storm, _) => {
                 Fault::Storm((0..STORM_FAULTS).map(|_| gust(rng, &victims)).collect())
             }

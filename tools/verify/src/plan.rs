@@ -12,7 +12,7 @@ const HOT: Range<u32> = 0..2;
 /// One for each member, written only there, so that its writer never conflicts.
 const PULSES: Range<u32> = 2..18;
 /// Few enough that transactions often meet.
-const WARM: Range<u32> = 18..66;
+pub const WARM: Range<u32> = 18..66;
 pub const CELLS: u32 = WARM.end;
 /// Used up one after another; after that, boarding only ever fails.
 pub const TRAINS: u32 = 10_000;
@@ -78,8 +78,7 @@ impl Plan {
     }
 
     pub fn mixed(rng: &mut impl Rng, serial: Serial) -> Self {
-        let shapes = [Shape::Interactive, Shape::Implicit, Shape::Pipeline, Shape::Script];
-        let shape = *shapes.choose_weighted(rng, weight).expect("the weights are positive");
+        let shape = any_shape(rng);
         let in_block = shape != Shape::Implicit;
 
         // Rows are locked in one order, so a deadlock can only be the server's doing.
@@ -98,8 +97,16 @@ impl Plan {
         for _ in 0..rng.random_range(usize::from(cells.is_empty())..3) {
             statements.insert(rng.random_range(0..=statements.len()), read(rng));
         }
+        Self::of(shape, statements, rng)
+    }
 
-        let takes_name = shape == Shape::Interactive && !cells.is_empty() && rng.random_bool(0.6);
+    /// Draws how a transaction with these statements begins and ends.
+    pub fn of(shape: Shape, statements: Vec<Statement>, rng: &mut impl Rng) -> Self {
+        let in_block = shape != Shape::Implicit;
+        // An outcome can be checked only against a receipt or a stamp.
+        let leaves_trace =
+            statements.iter().any(|&it| it == Statement::Stamp || it.written_cell().is_some());
+        let takes_name = shape == Shape::Interactive && leaves_trace && rng.random_bool(0.6);
         let finish = match rng.random_range(0..100) {
             0..4 if in_block => Finish::RollBack,
             4..8 if takes_name => Finish::HangUp,
@@ -115,6 +122,11 @@ impl Plan {
             finish,
         }
     }
+}
+
+pub fn any_shape(rng: &mut impl Rng) -> Shape {
+    let shapes = [Shape::Interactive, Shape::Implicit, Shape::Pipeline, Shape::Script];
+    *shapes.choose_weighted(rng, weight).expect("the weights are positive")
 }
 
 fn weight(shape: &Shape) -> u32 {

@@ -35,3 +35,72 @@ CREATE INDEX ON verify.tickets (train);
 
 -- A row here conflicts with nothing, not even with a second copy of its own write set.
 CREATE TABLE verify.stamps (writer bigint NOT NULL);
+
+-- The bookings workload.
+
+CREATE EXTENSION IF NOT EXISTS btree_gist SCHEMA verify;
+CREATE TABLE verify.bookings (
+    holder    bigint PRIMARY KEY,
+    seat      int NOT NULL,
+    legs      int4range NOT NULL,
+    code      int UNIQUE,
+    indexed   bigint,
+    unindexed bigint,
+    EXCLUDE USING gist (seat WITH =, legs WITH &&)
+);
+CREATE INDEX ON verify.bookings (indexed);
+
+CREATE FUNCTION verify.insist(bigint, int, int4range, int) RETURNS SETOF verify.bookings
+LANGUAGE plpgsql AS $$
+BEGIN
+    FOR try IN 1..100 LOOP
+        BEGIN
+            RETURN QUERY INSERT INTO verify.bookings VALUES ($1, $2, $3, $4) RETURNING *;
+            RETURN;
+        EXCEPTION WHEN exclusion_violation OR unique_violation THEN
+        END;
+    END LOOP;
+END $$;
+
+CREATE TABLE verify.refunds (holder bigint NOT NULL, refunder bigint NOT NULL);
+
+CREATE TABLE verify.extras (
+    buyer       bigint PRIMARY KEY,
+    cascading   bigint REFERENCES verify.bookings ON DELETE CASCADE,
+    restricting bigint REFERENCES verify.bookings,
+    code        int REFERENCES verify.bookings (code) ON UPDATE CASCADE ON DELETE SET NULL
+);
+CREATE INDEX ON verify.extras (cascading);
+CREATE INDEX ON verify.extras (restricting);
+CREATE INDEX ON verify.extras (code);
+
+-- Each row fills one of the unique columns. In all of them, equal values need not be identical.
+CREATE COLLATION verify.any_case
+    (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+CREATE TABLE verify.aliases (
+    holder      bigint PRIMARY KEY,
+    key         int NOT NULL,
+    as_numeric  numeric UNIQUE,
+    as_interval interval UNIQUE,
+    as_jsonb    jsonb UNIQUE,
+    as_array    numeric[] UNIQUE,
+    as_range    numrange UNIQUE,
+    as_lowered  text,
+    as_text     text COLLATE verify.any_case UNIQUE,
+    as_name     name COLLATE verify.any_case UNIQUE,
+    as_bpchar   bpchar COLLATE verify.any_case UNIQUE
+);
+CREATE UNIQUE INDEX ON verify.aliases (lower(as_lowered));
+
+-- The locks workload. These are cells too.
+
+CREATE TABLE verify.gates (LIKE verify.cells INCLUDING ALL);
+CREATE FUNCTION verify.skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE TRIGGER skip_delete BEFORE DELETE ON verify.gates
+    FOR EACH ROW EXECUTE FUNCTION verify.skip();
+CREATE TRIGGER skip_update BEFORE UPDATE OF previous ON verify.gates
+    FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+
+-- The schema workload.
+
+CREATE TABLE verify.annexes (number bigint NOT NULL) PARTITION BY LIST (number);

@@ -3,9 +3,18 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::history::{Ending, Episode, History, Micros, Transaction, seconds};
+use crate::history::{Ending, Episode, History, Micros, Statement, Transaction, seconds};
 
 pub struct Summary<'a>(pub &'a History);
+
+type IsPart = fn(Statement) -> bool;
+
+/// The workloads that get a line of their own, so that one which never commits is noticed.
+const WORKLOADS: [(&str, IsPart); 3] = [
+    ("on bookings", |it| matches!(it, Statement::Booking(_))),
+    ("with row locks", |it| matches!(it, Statement::Lock { .. })),
+    ("with schema changes", |it| matches!(it, Statement::Schema(_))),
+];
 
 /// The longest time without an acknowledged write, on any member, that overlaps the episode.
 fn longest_pause(acknowledgements: &[Micros], episode: &Episode) -> Micros {
@@ -18,9 +27,7 @@ fn longest_pause(acknowledgements: &[Micros], episode: &Episode) -> Micros {
 
 fn fate(transaction: &Transaction) -> String {
     match (&transaction.ending, transaction.error()) {
-        (Ending::Acknowledged, _) if transaction.writes() || transaction.stamps() => {
-            "committed".to_owned()
-        }
+        (Ending::Acknowledged, _) if transaction.is_acknowledged_change() => "committed".to_owned(),
         (Ending::Acknowledged, _) => "only read".to_owned(),
         (Ending::RolledBack, _) => "rolled back".to_owned(),
         (_, Some(error)) => format!("got {}", error.code),
@@ -62,6 +69,17 @@ impl fmt::Display for Summary<'_> {
             transactions.len(),
             tally(transactions.iter().map(fate))
         )?;
+        for (name, is_part) in WORKLOADS {
+            let part = transactions.iter().filter(|t| t.statements().any(is_part));
+            let fates = tally(part.map(fate));
+            if !fates.is_empty() {
+                writeln!(f, "  of them {name}: {fates}")?;
+            }
+        }
+        if let Some(restore) = &self.0.restore {
+            let answers = tally(restore.answers.iter().map(|(_, answer)| answer.clone()));
+            writeln!(f, "a group that was founded on a backup answered: {answers}")?;
+        }
         let answers = tally(inquiries.iter().map(|inquiry| inquiry.answer.clone()));
         writeln!(f, "{} outcomes asked for: {answers}", inquiries.len())
     }

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use interlock_dev::DevGroup;
+use interlock_dev::{DevGroup, MemberId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -15,6 +15,9 @@ use crate::connection::{Connection, Endpoint};
 use crate::fault::{Fault, leader_of, members_of};
 use crate::history::{Audit, Episode, Freshness, History, Member, Micros, Tables, Transaction};
 use crate::sql;
+use crate::workloads::Workload;
+use crate::workloads::restore::Backup;
+use crate::workloads::schema::Migrations;
 
 /// How long the group may take over anything before the run fails. This bounds a hang on a
 /// small, busy machine; it is no measure of speed.
@@ -40,6 +43,7 @@ pub struct Trial {
     history: History,
     /// Whose logs to search for alarms.
     group: Option<DevGroup>,
+    backup: Option<Backup>,
 }
 
 pub fn endpoints(group: &DevGroup) -> Result<Vec<Endpoint>> {
@@ -53,17 +57,31 @@ pub fn prepare(endpoint: &Endpoint) -> Result<()> {
 }
 
 impl Trial {
-    /// Prepares a group and sets clients to work on it, at about `rate` transactions a second.
+    /// Prepares a group and sets clients to work on its cells, at about `rate` transactions a second.
     pub fn on(group: &DevGroup, seed: u64, rate: u32) -> Result<Self> {
+        Self::with(&[], group, seed, rate)
+    }
+
+    /// Like [`Self::on`], and adds the clients of these workloads.
+    pub fn with(workloads: &[Workload], group: &DevGroup, seed: u64, rate: u32) -> Result<Self> {
         let endpoints = endpoints(group)?;
         prepare(&endpoints[0])?;
-        let mut trial = Self::start(endpoints, seed, rate)?;
+        let mut trial = Self::start_with(workloads, endpoints, seed, rate)?;
         trial.group = Some(group.clone());
         Ok(trial)
     }
 
     /// Returns once every endpoint has acknowledged a write.
     pub fn start(endpoints: Vec<Endpoint>, seed: u64, rate: u32) -> Result<Self> {
+        Self::start_with(&[], endpoints, seed, rate)
+    }
+
+    fn start_with(
+        workloads: &[Workload],
+        endpoints: Vec<Endpoint>,
+        seed: u64,
+        rate: u32,
+    ) -> Result<Self> {
         // Clients that ask for `local` must not arrive before their tables.
         for endpoint in &endpoints {
             Connection::open(endpoint, SYNCHRONIZED, PATIENCE)?.query("TABLE verify.cells")?;
@@ -85,9 +103,15 @@ impl Trial {
         let seats = (0..members).flat_map(|home| cast.iter().map(move |&part| (home, part)));
         let extras = [(Role::Doubter, Freshness::Synchronized), (Role::Stamper, Freshness::Client)];
         let seats = seats.chain((0..members).flat_map(|home| extras.map(|part| (home, part))));
+        let specialists = workloads.iter().filter_map(|&workload| specialist(workload));
+        let seats = seats.chain(
+            specialists
+                .flat_map(|role| (0..members).map(move |home| (home, (role, Freshness::Client)))),
+        );
         let clients = (1..).zip(seats).map(|(id, (home, (role, freshness)))| {
             let (stage, rng) = (Arc::clone(&stage), StdRng::seed_from_u64(rng.random()));
-            let client = Client { stage, id, role, home, freshness, think_time, rng };
+            let migrations = Migrations::default();
+            let client = Client { stage, id, role, home, freshness, think_time, rng, migrations };
             thread::spawn(|| client.run())
         });
         let clients = clients.collect();
@@ -95,7 +119,7 @@ impl Trial {
         let inquirer = Some(thread::spawn(|| inquirer.run()));
 
         let history = History { seed, commits_min: COMMITS_PER_EPISODE_MIN, ..History::default() };
-        let mut trial = Self { stage, clients, inquirer, history, group: None };
+        let mut trial = Self { stage, clients, inquirer, history, group: None, backup: None };
         // A failure is in the history, which says more than an error could.
         let _ = trial.await_writes(&trial.members());
         Ok(trial)
@@ -107,6 +131,10 @@ impl Trial {
         let all = members_of(group);
         let leader = leader_of(group).map_or_else(|| "none".to_owned(), |id| id.to_string());
         let began = self.stage.now();
+        // It would only lose to the migrators.
+        if !matches!(fault, Fault::Migrate(_)) {
+            self.stage.struck.store(began, SeqCst);
+        }
         let struck = fault.strike(group);
         let (in_force, until) = (self.stage.now(), Instant::now() + length);
         let endured = struck.and_then(|()| self.writes_by(&fault.spared(&all), in_force));
@@ -137,6 +165,13 @@ impl Trial {
         self.note(result)
     }
 
+    /// Takes a backup through `member`, which [`Self::finish`] restores.
+    pub fn back_up(&mut self, group: &DevGroup, member: Member) -> Result<()> {
+        let backup = Backup::take(group, MemberId(member), self.stage.now());
+        self.backup = Some(self.note(backup)?);
+        Ok(())
+    }
+
     /// Runs `meanwhile`, during which the members in `cut_off` must not commit.
     pub fn forbid_writes<T>(
         &mut self,
@@ -165,10 +200,15 @@ impl Trial {
         self.history.transactions.sort_by_key(|transaction| transaction.serial);
         let inquirer = self.inquirer.take().expect("only finish takes it");
         let mut inquirer = inquirer.join().expect("the inquirer panicked");
+        let names = Vec::from(self.stage.questions.lock().clone());
         let asked = inquirer.ask_the_rest().context("could not learn an outcome");
         let _ = self.note(asked);
         self.history.inquiries = inquirer.record;
         self.audit();
+        if let (Some(backup), Some(group)) = (&self.backup, &self.group) {
+            let restore = backup.restore(group, &names).context("could not restore the backup");
+            self.history.restore = self.note(restore).ok();
+        }
         self.history.alarms = self.group.iter().flat_map(alarms).collect();
         std::mem::take(&mut self.history)
     }
@@ -228,6 +268,16 @@ impl Trial {
 impl Drop for Trial {
     fn drop(&mut self) {
         self.stage.stopping.store(true, SeqCst);
+    }
+}
+
+/// The client that each member gets for a workload.
+fn specialist(workload: Workload) -> Option<Role> {
+    match workload {
+        Workload::Bookings => Some(Role::Booker),
+        Workload::Locks => Some(Role::Locker),
+        Workload::Schema => Some(Role::Migrator),
+        Workload::Cells | Workload::Restore => None,
     }
 }
 

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use disposable::found_disposable;
-pub use existing::Finding;
+pub use existing::{Finding, found_on};
 pub use found::{Founding, Login, found};
 use interlock_link::SYSTEM_ROLE;
 pub use interlock_peer::Recovery;
@@ -53,7 +53,7 @@ pub fn init(place: &Place, address: &str, database: &str, origin: &Origin) -> Re
             Origin::Empty(founding) => {
                 found(std::slice::from_ref(config), founding).map(|()| Vec::new())
             }
-            Origin::Existing(source) => existing::found_on(config, source),
+            Origin::Existing(source) => found_on(config, source),
         };
         // What is left would belong to a group that never was, and block the next try.
         founded.inspect_err(|_| {

@@ -2,14 +2,15 @@
 
 use super::ledger::Ledger;
 use super::{Anomaly, Findings};
-use crate::history::{Ending, History, Inquiry, Micros};
+use crate::history::{Ending, History, Inquiry, Micros, Statement};
 
 /// `interlock.outcome` may answer "unknown" only of old transactions. No promise says
 /// how old; a group that forgets within this many is of no use to a client that reconnects.
 const TRANSACTIONS_REMEMBERED_MIN: usize = 10_000;
 
 /// Only the errors in the interface may reach a client. Constraints' errors are checked with
-/// their constraints. The workload locks rows in one order, so it never earns a deadlock.
+/// their constraints. Cells are locked in one order, so they never earn a deadlock. Two writers
+/// under an exclusion constraint can, in any PostgreSQL.
 pub fn check_error_codes(history: &History, findings: &mut Findings) {
     for transaction in &history.transactions {
         let Ending::Failed { error: Some(error), .. } = &transaction.ending else {
@@ -17,6 +18,7 @@ pub fn check_error_codes(history: &History, findings: &mut Findings) {
         };
         let is_allowed = match error.code.as_str() {
             "40001" | "25006" | "53000" | "57P03" => true,
+            "40P01" => transaction.statements().any(|it| matches!(it, Statement::Booking(_))),
             "08007" => transaction.is_in_doubt(),
             code => code.starts_with("23") || error.is_farewell(),
         };
@@ -27,7 +29,7 @@ pub fn check_error_codes(history: &History, findings: &mut Findings) {
 }
 
 pub fn check_minority_writes(history: &History, findings: &mut Findings) {
-    for transaction in history.transactions.iter().filter(|t| t.is_acknowledged_write()) {
+    for transaction in history.transactions.iter().filter(|t| t.is_acknowledged_change()) {
         for episode in &history.episodes {
             if episode.cut_off.contains(&transaction.member)
                 && episode.in_force < transaction.began

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::bookings::Obstacles;
 use super::ledger::Ledger;
 use super::{Anomaly, Findings};
 use crate::history::{History, Serial, Statement, Tables, Transaction};
@@ -30,11 +31,12 @@ pub fn check(history: &History, tables: &Tables, ledger: &Ledger, findings: &mut
         let example = format!("T{holder} holds a seat or a ticket, but wrote nothing else");
         findings.add(Anomaly::PartialCommit, example);
     }
+    let obstacles = Obstacles::new(history, tables, ledger);
     for transaction in &history.transactions {
         if ledger.committed(transaction.serial) {
             check_effects(transaction, tables, findings);
         }
-        check_refusal(transaction, tables, findings);
+        check_refusal(transaction, tables, &obstacles, findings);
     }
 }
 
@@ -60,7 +62,12 @@ fn check_effects(committed: &Transaction, tables: &Tables, findings: &mut Findin
 
 /// A constraint's error tells the client about other transactions, so they must have committed.
 /// Seats are never given up and trains never come back, so the final tables can tell.
-fn check_refusal(transaction: &Transaction, tables: &Tables, findings: &mut Findings) {
+fn check_refusal(
+    transaction: &Transaction,
+    tables: &Tables,
+    obstacles: &Obstacles,
+    findings: &mut Findings,
+) {
     let Some(error) = transaction.error().filter(|error| error.code.starts_with("23")) else {
         return;
     };
@@ -69,6 +76,7 @@ fn check_refusal(transaction: &Transaction, tables: &Tables, findings: &mut Find
             tables.seats.binary_search_by_key(&seat, |&(seat, _)| seat).is_ok()
         }
         ("23503", Statement::Board { train }) => !runs(tables, train),
+        (code, Statement::Booking(action)) => obstacles.explain(action, code),
         _ => false,
     });
     if !has_cause {

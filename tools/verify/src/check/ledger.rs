@@ -10,14 +10,20 @@ pub struct Ledger {
     receipts: BTreeMap<Serial, Vec<Receipt>>,
     /// Who made each version, by cell and number.
     writers: BTreeMap<(u32, u64), Serial>,
+    /// Committed, as their stamps show.
+    stamped: BTreeSet<Serial>,
     /// Acknowledged, yet without a trace.
     lost: BTreeSet<Serial>,
 }
 
 impl Ledger {
     pub fn new(history: &History, tables: &Tables, findings: &mut Findings) -> Self {
-        let mut ledger =
-            Self { receipts: BTreeMap::new(), writers: BTreeMap::new(), lost: BTreeSet::new() };
+        let mut ledger = Self {
+            receipts: BTreeMap::new(),
+            writers: BTreeMap::new(),
+            stamped: tables.stamps.iter().copied().collect(),
+            lost: BTreeSet::new(),
+        };
         for receipt in &tables.receipts {
             ledger.receipts.entry(receipt.made.writer).or_default().push(*receipt);
             ledger.writers.insert((receipt.made.cell, receipt.made.number), receipt.made.writer);
@@ -35,7 +41,7 @@ impl Ledger {
     }
 
     pub fn committed(&self, serial: Serial) -> bool {
-        self.receipts.contains_key(&serial)
+        self.receipts.contains_key(&serial) || self.stamped.contains(&serial)
     }
 
     /// Whether the transaction is already reported as lost, which explains any sight of it.

@@ -4,11 +4,14 @@
 //! order each cell's versions came. Everything the clients were told is held against that.
 
 mod answers;
+mod bookings;
 mod constraints;
 mod graph;
 mod ledger;
 mod order;
 mod reads;
+mod restore;
+mod schema;
 mod stamps;
 
 use std::collections::BTreeMap;
@@ -36,8 +39,10 @@ pub enum Anomaly {
     CommitHiddenOnItsMember,
     StaleSynchronizedRead,
     CommitsOutOfOrder,
+    LockIgnored,
     MinorityWrite,
     WrongOutcome,
+    ExclusionViolation,
     UniqueViolation,
     ForeignKeyViolation,
     RepeatedSequenceValue,
@@ -63,8 +68,10 @@ impl fmt::Display for Anomaly {
             Self::CommitHiddenOnItsMember => "commit not visible on its own member",
             Self::StaleSynchronizedRead => "stale synchronized read (promise 4)",
             Self::CommitsOutOfOrder => "commits visible against their real order (promise 3)",
+            Self::LockIgnored => "a locked row was changed before its locker committed",
             Self::MinorityWrite => "minority write (promise 5)",
             Self::WrongOutcome => "wrong answer from interlock.outcome",
+            Self::ExclusionViolation => "exclusion constraint violated: a seat was sold twice",
             Self::UniqueViolation => "unique constraint violated",
             Self::ForeignKeyViolation => "foreign key violated",
             Self::RepeatedSequenceValue => "repeated sequence value",
@@ -139,7 +146,12 @@ pub fn check(history: &History) -> Findings {
     order::check(history, &ledger, &reads, &mut findings);
     constraints::check(history, &reference.tables, &ledger, &mut findings);
     stamps::check(history, &reference.tables, &mut findings);
+    bookings::check(history, &reference.tables, &ledger, &mut findings);
+    schema::check(history, &reference.tables, &ledger, &mut findings);
     answers::check_outcomes(history, &ledger, &mut findings);
+    if let Some(restored) = &history.restore {
+        restore::check(history, restored, &ledger, &mut findings);
+    }
     findings
 }
 
@@ -169,6 +181,12 @@ fn describe_difference(one: &Audit, other: &Audit) -> String {
         first("trains", &a.trains, &b.trains),
         first("tickets", &a.tickets, &b.tickets),
         first("stamps", &a.stamps, &b.stamps),
+        first("bookings", &a.bookings, &b.bookings),
+        first("refunds", &a.refunds, &b.refunds),
+        first("extras", &a.extras, &b.extras),
+        first("aliases", &a.aliases, &b.aliases),
+        first("objects", &a.objects, &b.objects),
+        first("annexes", &a.annexes, &b.annexes),
     ];
     let tables: String = tables.into_iter().flatten().collect();
     format!("members {:?} and {:?} differ in{tables}", one.members, other.members)

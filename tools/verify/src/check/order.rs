@@ -11,7 +11,8 @@ use std::fmt::Write;
 use super::graph::{Edge, Graph, Node, shortest_cycle};
 use super::ledger::Ledger;
 use super::{Anomaly, Findings};
-use crate::history::{Freshness, History, Micros, Serial, Transaction, Version};
+use crate::history::{Freshness, History, Micros, Serial, Statement, Transaction, Version};
+use crate::workloads::locks::Lock;
 
 /// Cycles tried in each tangle; the shortest is reported. Each try may walk the whole tangle.
 const CYCLES_TRIED_MAX: usize = 16;
@@ -23,6 +24,8 @@ enum Reason {
     Saw(Version),
     /// The snapshot held this version, so it lacked the next.
     Missed(Version),
+    /// The transaction locked this version, so it committed before the next was made.
+    Locked(Version, Lock),
     /// A promise, named by the anomaly that breaks it.
     Promised(Anomaly),
     /// Leads to or along a chain of moments, which stands for the edges between all pairs.
@@ -76,12 +79,18 @@ pub fn check(history: &History, ledger: &Ledger, reads: &[Vec<Version>], finding
     let committed = |t: &Transaction| ledger.committed(t.serial);
     order.add_real_time(Anomaly::CommitsOutOfOrder, |_| true, committed, commit);
     order.report(Some(Anomaly::CommitsOutOfOrder), findings);
+
+    order.add_locks(ledger, reads);
+    order.report(Some(Anomaly::LockIgnored), findings);
 }
 
 impl Order<'_> {
+    fn index(&self) -> HashMap<Serial, usize> {
+        self.transactions.iter().enumerate().map(|(at, t)| (t.serial, at)).collect()
+    }
+
     fn add_reads(&mut self, ledger: &Ledger, reads: &[Vec<Version>]) {
-        let index: HashMap<Serial, usize> =
-            self.transactions.iter().enumerate().map(|(at, t)| (t.serial, at)).collect();
+        let index = self.index();
         for (reader, versions) in reads.iter().enumerate() {
             self.graph.add_edge(snapshot(reader), commit(reader), Reason::OwnSnapshot);
             for &version in versions {
@@ -91,6 +100,23 @@ impl Order<'_> {
                 let next = ledger.writer(version.cell, version.number + 1);
                 if let Some(&next) = next.and_then(|serial| index.get(&serial)) {
                     self.graph.add_edge(snapshot(reader), commit(next), Reason::Missed(version));
+                }
+            }
+        }
+    }
+
+    /// Whoever locked a version, and committed, did so before the writer of the next version.
+    fn add_locks(&mut self, ledger: &Ledger, reads: &[Vec<Version>]) {
+        let index = self.index();
+        let transactions = self.transactions.iter().enumerate();
+        for (locker, transaction) in transactions.filter(|(_, t)| ledger.committed(t.serial)) {
+            for statement in transaction.statements() {
+                if let Statement::Lock { cell, how } = statement
+                    && let Some(&version) = reads[locker].iter().find(|it| it.cell == cell)
+                    && let Some(next) = ledger.writer(cell, version.number + 1)
+                    && let Some(&next) = index.get(&next).filter(|&&next| next != locker)
+                {
+                    self.graph.add_edge(commit(locker), commit(next), Reason::Locked(version, how));
                 }
             }
         }
@@ -152,6 +178,7 @@ impl Order<'_> {
     fn report(&mut self, promise: Option<Anomaly>, findings: &mut Findings) {
         for tangle in self.graph.tangles() {
             let starts = tangle.iter().filter(|edge| match promise {
+                Some(Anomaly::LockIgnored) => matches!(edge.label, Reason::Locked(..)),
                 Some(promise) => edge.label == Reason::Promised(promise),
                 None => matches!(edge.label, Reason::Saw(_)),
             });
@@ -180,6 +207,9 @@ impl Order<'_> {
                 Reason::Saw(version) => write!(text, "\n{this} saw {version}"),
                 Reason::Missed(version) => {
                     write!(text, "\nT{before} saw {version}, and so missed {this}")
+                }
+                Reason::Locked(version, how) => {
+                    write!(text, "\nT{before} locked {version} by {how:?}, which {this} replaced")
                 }
                 Reason::Promised(_) => write!(text, "\n{this} began after T{before} had ended"),
             };

@@ -16,7 +16,7 @@ pub struct Story {
 
 pub fn read(cell: u32, number: u64, writer: Serial) -> Step {
     let statement = Statement::Read { first: cell, last: cell };
-    Step { statement, seen: Some(vec![Version { cell, number, writer }]) }
+    Step { seen: Some(vec![Version { cell, number, writer }]), ..Step::unanswered(statement) }
 }
 
 /// A write that replaces the given version.
@@ -25,7 +25,7 @@ pub fn write(cell: u32, number: u64, writer: Serial) -> Step {
 }
 
 pub fn run(statement: Statement) -> Step {
-    Step { statement, seen: Some(Vec::new()) }
+    Step { seen: Some(Vec::new()), ..Step::unanswered(statement) }
 }
 
 pub fn error(code: &str) -> Ending {

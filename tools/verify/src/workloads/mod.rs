@@ -1,0 +1,23 @@
+//! What can run beside the cells. Each module has a workload's statements, their SQL, and the
+//! rule by which a client draws them. `check/` has a module of the same name for each.
+
+pub mod bookings;
+pub mod locks;
+pub mod restore;
+pub mod schema;
+
+use clap::ValueEnum;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Workload {
+    /// Reads and writes of versioned rows. They measure progress, so they always run
+    Cells,
+    /// Exclusion constraints, unique keys and foreign keys, on rows that are also being updated
+    Bookings,
+    /// Rows that are locked and not changed, explicitly and implicitly
+    Locks,
+    /// Columns, indexes and tables that come and go, alone and together with rows
+    Schema,
+    /// A backup under load, on which a new group is founded at the end
+    Restore,
+}
