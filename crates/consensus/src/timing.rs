@@ -6,7 +6,8 @@ use std::time::Duration;
 pub struct Timing {
     /// How often the leader shows that it is alive, and every member looks at its timers.
     pub heartbeat: Duration,
-    /// A leader that is silent this long is replaced. One that hears no quorum resigns.
+    /// A leader that is silent this long is replaced. One that hears no quorum resigns. It is
+    /// stretched for a while after an election whose votes were slow.
     pub silence: Duration,
     /// A member reports no quorum after this long without a working leader. It outlasts an
     /// election, so that a failover delays writes instead of refusing them.

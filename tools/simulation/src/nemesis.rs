@@ -14,6 +14,10 @@ const FAULTS: usize = 30;
 /// Time enough for the longest backoff, stragglers, and a state transfer or two.
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
 
+/// A group with slow members is given this many of their delays as well. The timeouts take a few
+/// elections to grow, and each election, roll call and commit takes a few round trips.
+const SLOW_RECOVERY_DELAYS_MAX: u32 = 200;
+
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Fault {
     Kill,
@@ -58,7 +62,11 @@ pub fn simulate(seed: u64, bug: Option<Bug>, trace: bool) -> Tally {
     let mut nemesis = Nemesis::new(seed, weather, bug);
     nemesis.world.trace = trace;
     nemesis.rage();
-    nemesis.relent()
+    nemesis.relent();
+    if nemesis.world.dice.percent(25) {
+        nemesis.restart_among_slow_members();
+    }
+    nemesis.into_tally()
 }
 
 /// Only the faults, under the given weather.
@@ -242,12 +250,8 @@ impl Nemesis {
         }
     }
 
-    fn relent(mut self) -> Tally {
+    fn relent(&mut self) {
         self.world.weather = Weather { limits: self.world.weather.limits, ..Weather::calm() };
-        let members = |world: &World| -> Vec<u64> {
-            let membership = world.leader().map(|leader| world.node(leader).membership());
-            membership.iter().flat_map(|it| it.addresses.keys()).map(|member| member.0).collect()
-        };
         let is_over =
             |world: &World| !members(world).is_empty() && world.is_settled(&members(world));
         let end = self.world.now() + RECOVERY_MAX;
@@ -260,6 +264,43 @@ impl Nemesis {
                 self.world.run_for(Duration::from_millis(200));
             }
         }
+    }
+
+    /// Slows some links and disks for good, and restarts the leader and some others. The group must
+    /// elect, clear its suspects and answer every member's clients while they stay slow.
+    fn restart_among_slow_members(&mut self) {
+        let world = &mut self.world;
+        let (members, leader) = (members(world), world.leader());
+        let slowest = Duration::from_millis(world.dice.pick(&[300, 300, 1000, 3000, 8000]));
+        let slow_percent = world.dice.pick(&[0, 0, 30, 100]);
+        let surely_slow = world.dice.pick(&members);
+        for &member in &members {
+            if member == surely_slow || world.dice.percent(slow_percent) {
+                let delay = if member == surely_slow { slowest } else { world.dice.up_to(slowest) };
+                match world.dice.percent(60) {
+                    true => world.set_delay(member, delay),
+                    false => world.set_flush(member, Some(delay)),
+                }
+            }
+        }
+        for &member in &members {
+            if Some(member) == leader || world.dice.percent(50) {
+                world.cut_power(member);
+                world.start(member);
+            }
+            world.write(member, 0);
+            world.read(member);
+        }
+        world.tally.add("restarts among slow members", 1);
+        let end = world.now() + RECOVERY_MAX + slowest * SLOW_RECOVERY_DELAYS_MAX;
+        while !(world.is_settled(&members) && world.leader().is_some()) {
+            assert!(world.now() < end, "stuck at a delay of {slowest:?}:{}", world.describe());
+            members.iter().for_each(|&member| world.start(member));
+            world.run_for(Duration::from_millis(200));
+        }
+    }
+
+    fn into_tally(self) -> Tally {
         let mut world = self.world;
         let leader = world.leader().expect("a settled group has a leader");
         let counts = [
@@ -272,4 +313,10 @@ impl Nemesis {
         counts.into_iter().for_each(|(what, count)| world.tally.add(what, count));
         world.tally
     }
+}
+
+/// The members as the leader knows them, and none if there is no leader.
+fn members(world: &World) -> Vec<u64> {
+    let membership = world.leader().map(|leader| world.node(leader).membership());
+    membership.iter().flat_map(|it| it.addresses.keys()).map(|member| member.0).collect()
 }

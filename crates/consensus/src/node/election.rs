@@ -72,7 +72,7 @@ impl Node {
     pub(super) fn election_due(&self) -> Option<Duration> {
         let due = match self.leader() {
             Some(leader) if leader == self.id => return None,
-            Some(_) => self.following.heard_at + self.timing.silence,
+            Some(_) => self.following.heard_at + self.silence(),
             None => self.election.stand_at,
         };
         Some(due.max(self.patient_until))
@@ -98,8 +98,19 @@ impl Node {
         self.membership.voters.contains(&self.id) && (!is_behind || self.survivors.is_some())
     }
 
+    /// How long a follower goes without its leader, or a leader without a quorum, before it gives up.
+    pub(super) fn silence(&self) -> Duration {
+        self.timing.silence.max(self.slowness.timeout())
+    }
+
+    /// The least time that this member gives an election before it stands itself, or again.
+    fn election_timeout(&self) -> Duration {
+        let backoff = self.timing.heartbeat * (1 << self.election.attempts.min(4));
+        backoff.max(self.slowness.timeout())
+    }
+
     pub(super) fn postpone_standing(&mut self) {
-        let wait = self.timing.heartbeat * (1 << self.election.attempts.min(4));
+        let wait = self.election_timeout();
         self.election.stand_at = self.now + wait + self.election.up_to(wait);
     }
 
@@ -113,6 +124,10 @@ impl Node {
         let term_before = self.term();
         if let Body::Canvass { commit, .. } = body {
             self.election.rival_commit = self.election.rival_commit.max(commit.0);
+        }
+        if let Body::Grant { term, trial: false, .. } | Body::Deny { term, trial: false, .. } = body
+        {
+            self.slowness.answered(term, self.now);
         }
         match body {
             // raft-rs would vote for the same member twice in a term. But that member may have
@@ -137,6 +152,9 @@ impl Node {
         if self.term() != term_before {
             self.election.attempts += 1;
             self.postpone_standing();
+            if self.raft.state == StateRole::Candidate {
+                self.slowness.stood(self.term(), self.now, self.election_timeout());
+            }
         }
     }
 

@@ -66,6 +66,7 @@ impl Node {
         let Heartbeat { term, base: (base, base_term), pulse, working, .. } = heartbeat;
         if working {
             self.working_at = Some(self.now);
+            self.slowness.leader_works(self.now);
         }
         let stranded = self.commit() < base && self.outline().term(base) != Some(base_term);
         let since = self.following.stranded_since.unwrap_or(self.now);

@@ -198,7 +198,7 @@ impl Node {
     }
 
     fn is_heard(&self, follower: Follower) -> bool {
-        follower.heard_at.is_some_and(|at| self.now < at + self.timing.silence)
+        follower.heard_at.is_some_and(|at| self.now < at + self.silence())
     }
 
     pub(super) fn send_heartbeats(&mut self) {
@@ -219,7 +219,7 @@ impl Node {
         let Some(leading) = &self.leading else { return };
 
         let heard_at = self.on_quorum(Some(self.now), |_, follower| follower.heard_at).flatten();
-        let silent_at = heard_at.unwrap_or(leading.since) + self.timing.silence;
+        let silent_at = heard_at.unwrap_or(leading.since) + self.silence();
         if self.now >= silent_at.max(self.patient_until) {
             return self.resign();
         }
@@ -228,6 +228,7 @@ impl Node {
         }
         if self.is_of_this_term(self.commit()) {
             self.working_at = self.working_at.max(heard_at);
+            self.slowness.leader_works(self.now);
         }
         self.start_roll_call();
         self.send_heartbeats();

@@ -11,6 +11,7 @@ mod leader;
 mod reads;
 mod roll_call;
 mod rounds;
+mod slowness;
 mod status;
 mod translate;
 
@@ -82,6 +83,7 @@ pub struct Node {
     following: follower::Following,
     leading: Option<leader::Leading>,
     election: election::Election,
+    slowness: slowness::Slowness,
     proposer: Proposer,
     reads: reads::Asking,
     disk: durability::Durability,
@@ -123,6 +125,7 @@ impl Node {
             following: follower::Following::default(),
             leading: None,
             election: election::Election::new(incarnation, timing, is_alone),
+            slowness: slowness::Slowness::default(),
             proposer: Proposer::new(id, incarnation),
             reads: reads::Asking::default(),
             disk,
@@ -314,6 +317,7 @@ impl Node {
         if self.following.term != self.term() {
             self.following.start_term(self.raft.term);
             self.proposer.resend();
+            self.slowness.leader_lost();
             self.leading = None;
         }
         match (self.raft.state == StateRole::Leader, &self.leading) {

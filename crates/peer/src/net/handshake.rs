@@ -2,8 +2,9 @@
 //!
 //! Both open with the same magic and version, which no later version may move.
 
-use std::io;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, mem};
 
 use interlock_consensus::{Lane, Membership};
 use interlock_writeset::{MemberId, codec};
@@ -14,22 +15,13 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
+use super::patience::Patience;
 use super::{Network, Stream, tls};
 use crate::{GroupId, PeerError};
 
 const MAGIC: &[u8; 8] = b"ILOCKNET";
 const VERSION: u32 = 2;
 const GREETING_BYTES_MAX: u32 = 16 << 10;
-
-/// A connection that has not proved itself by then is closed.
-pub const HANDSHAKE_WAIT_MAX: Duration = Duration::from_secs(5);
-
-/// A lost SYN is repeated only after a second; starting afresh finds a healed network as soon.
-const CONNECT_WAIT_MAX: Duration = Duration::from_secs(1);
-
-/// A lane whose data goes unacknowledged this long is dialled again. Otherwise TCP would back off
-/// so far during a partition that it stayed silent long after the end of it.
-const UNACKNOWLEDGED_MILLIS_MAX: u32 = 3000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
@@ -127,7 +119,7 @@ pub fn caller_in(bytes: &[u8]) -> Option<MemberId> {
 
 impl Network {
     pub(super) async fn dial_member(
-        &self,
+        self: &Arc<Self>,
         to: MemberId,
         purpose: Purpose,
     ) -> Result<Stream, DialError> {
@@ -142,45 +134,113 @@ impl Network {
     }
 
     pub(super) async fn dial(
-        &self,
+        self: &Arc<Self>,
         address: &str,
         to: Option<MemberId>,
         purpose: Purpose,
     ) -> Result<Stream, DialError> {
-        let greet = async {
-            let socket = self.connect(address).await?;
-            if let Purpose::Lane(_) = purpose {
-                setsockopt(&socket, sockopt::TcpUserTimeout, &UNACKNOWLEDGED_MILLIS_MAX)
-                    .map_err(io::Error::from)?;
-            }
-            let mut stream = match &self.tls {
-                Some(tls) => tls.connect(socket, to).await?,
-                None => Box::new(socket),
-            };
-            let (group, from, incarnation) = (self.group, self.id, self.incarnation);
-            let roster = self.state.lock().membership.clone();
-            send(&mut stream, &Hello { group, from, incarnation, to, purpose, roster }).await?;
-            let roster = receive::<Answer>(&mut stream).await?.map_err(DialError::Refused)?;
-            if purpose == Purpose::Roster {
-                self.hear_of(roster);
-            }
-            Ok(stream)
-        };
-        timeout(HANDSHAKE_WAIT_MAX, greet).await.map_err(io::Error::from)?
+        let socket = self.connect(address).await?;
+        let patience = self.with_patience(address, |patience| *patience);
+        if let Purpose::Lane(_) = purpose {
+            end_when_unreachable(&socket, patience.unacknowledged()).map_err(io::Error::from)?;
+        }
+        let began = Instant::now();
+        let greeted = timeout(patience.handshake, self.say_hello(socket, to, purpose)).await;
+        // A connection that broke says nothing of how long a whole handshake takes.
+        if !matches!(greeted, Ok(Err(DialError::Absent(_)))) {
+            self.with_patience(address, |patience| patience.handshake_ended(began.elapsed()));
+        }
+        greeted.map_err(io::Error::from)?
     }
 
-    async fn connect(&self, address: &str) -> Result<TcpStream, DialError> {
+    async fn say_hello(
+        &self,
+        socket: TcpStream,
+        to: Option<MemberId>,
+        purpose: Purpose,
+    ) -> Result<Stream, DialError> {
+        let mut stream = match &self.tls {
+            Some(tls) => tls.connect(socket, to).await?,
+            None => Box::new(socket),
+        };
+        let (group, from, incarnation) = (self.group, self.id, self.incarnation);
+        let roster = self.state.lock().membership.clone();
+        send(&mut stream, &Hello { group, from, incarnation, to, purpose, roster }).await?;
+        let roster = receive::<Answer>(&mut stream).await?.map_err(DialError::Refused)?;
+        if purpose == Purpose::Roster {
+            self.hear_of(roster);
+        }
+        Ok(stream)
+    }
+
+    async fn connect(self: &Arc<Self>, address: &str) -> Result<TcpStream, DialError> {
         let mut failure = io::Error::other("its address resolves to nothing");
-        for address in lookup_host(address).await? {
-            if self.tls.is_none() && !address.ip().is_loopback() {
-                return Err(DialError::Unfit(PeerError::TlsRequired(address).to_string()));
+        let limit = self.with_patience(address, |patience| patience.connect);
+        for resolved in lookup_host(address).await? {
+            if self.tls.is_none() && !resolved.ip().is_loopback() {
+                return Err(DialError::Unfit(PeerError::TlsRequired(resolved).to_string()));
             }
-            match timeout(CONNECT_WAIT_MAX, TcpStream::connect(address)).await {
-                Ok(Ok(socket)) => return Ok(socket.set_nodelay(true).map(|()| socket)?),
+            let began = Instant::now();
+            let mut attempt = Box::pin(TcpStream::connect(resolved));
+            match timeout(limit, &mut attempt).await {
+                Ok(Ok(socket)) => {
+                    self.with_patience(address, |patience| patience.connected(began.elapsed()));
+                    return Ok(socket.set_nodelay(true).map(|()| socket)?);
+                }
                 Ok(Err(error)) => failure = error,
-                Err(elapsed) => failure = elapsed.into(),
+                Err(elapsed) => {
+                    self.watch_late_attempt(address.to_owned(), attempt);
+                    failure = elapsed.into();
+                }
             }
         }
         Err(DialError::Absent(failure))
     }
+
+    /// Lets one attempt that ran out of time go on, to tell a slow link from a dead one.
+    fn watch_late_attempt(
+        self: &Arc<Self>,
+        address: String,
+        attempt: impl Future<Output = io::Result<TcpStream>> + Send + 'static,
+    ) {
+        if self.with_patience(&address, |patience| mem::replace(&mut patience.is_watching, true)) {
+            return;
+        }
+        let network = self.clone();
+        self.runtime.spawn(async move {
+            let is_slow = attempt.await.is_ok();
+            network.with_patience(&address, |patience| {
+                patience.is_watching = false;
+                if is_slow {
+                    patience.connected_late();
+                }
+            });
+        });
+    }
+
+    /// Reads or changes the limits for `address`. Only those that differ from the default are kept.
+    fn with_patience<T>(&self, address: &str, act: impl FnOnce(&mut Patience) -> T) -> T {
+        let slow = &mut self.state.lock().patience;
+        let mut patience = slow.remove(address).unwrap_or_default();
+        let result = act(&mut patience);
+        if patience != Patience::default() {
+            slow.insert(address.to_owned(), patience);
+        }
+        result
+    }
+
+    /// How long a caller has to prove itself: as long as the slowest member needs when it is called.
+    pub(super) fn callers_wait_max(&self) -> Duration {
+        let slowest = self.state.lock().patience.values().map(|it| it.handshake).max();
+        slowest.unwrap_or(Patience::default().handshake)
+    }
+}
+
+/// Makes the kernel end a connection whose other end has been out of reach for `limit`, or has
+/// rebooted, even while this end only waits for an answer.
+fn end_when_unreachable(socket: &TcpStream, limit: Duration) -> nix::Result<()> {
+    setsockopt(socket, sockopt::TcpUserTimeout, &(limit.as_millis() as u32))?;
+    setsockopt(socket, sockopt::TcpKeepIdle, &1)?;
+    setsockopt(socket, sockopt::TcpKeepInterval, &1)?;
+    setsockopt(socket, sockopt::KeepAlive, &true)
 }

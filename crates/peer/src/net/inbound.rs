@@ -14,7 +14,7 @@ use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::frame::{self, Incoming};
-use super::handshake::{self, Answer, HANDSHAKE_WAIT_MAX, Hello, Purpose, Refusal};
+use super::handshake::{self, Answer, Hello, Purpose, Refusal};
 use super::link::PING_EVERY;
 use super::{Network, Stream, tls};
 use crate::driver::Event;
@@ -67,7 +67,7 @@ impl Network {
 
     async fn greet(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
         // The caller reports a refusal. Doing so here would let any stranger fill the log.
-        if let Ok(Err(error)) = timeout(HANDSHAKE_WAIT_MAX, self.answer(socket)).await {
+        if let Ok(Err(error)) = timeout(self.callers_wait_max(), self.answer(socket)).await {
             tracing::debug!("turned away {address}: {error}");
         }
     }

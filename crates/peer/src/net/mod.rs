@@ -5,6 +5,7 @@ mod frame;
 mod handshake;
 mod inbound;
 mod link;
+mod patience;
 pub mod tls;
 
 use std::collections::BTreeMap;
@@ -53,6 +54,8 @@ struct State {
     hearsay: Membership,
     links: BTreeMap<MemberId, Arc<Link>>,
     callers: BTreeMap<MemberId, inbound::Caller>,
+    /// By address, for those of the members and seeds that have been slow.
+    patience: BTreeMap<String, patience::Patience>,
     blocked: Vec<MemberId>,
     channels: BTreeMap<u8, mpsc::Sender<(MemberId, Bytes)>>,
     streams: Option<mpsc::Sender<(MemberId, Stream)>>,
@@ -176,7 +179,7 @@ impl Network {
         receiver
     }
 
-    pub async fn open_stream(&self, to: MemberId) -> Result<Stream, PeerError> {
+    pub async fn open_stream(self: &Arc<Self>, to: MemberId) -> Result<Stream, PeerError> {
         if self.state.lock().blocked.contains(&to) {
             return Err(PeerError::Unreachable(to, "it is blocked".into()));
         }

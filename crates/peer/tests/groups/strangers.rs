@@ -149,3 +149,23 @@ async fn another_protocol_version_is_refused_by_name() {
     group.run(1);
     is_told(group.peer(1), "it speaks protocol version 99").await;
 }
+
+/// Every connection to member 2 is held up for longer than a handshake is given at first.
+#[tokio::test]
+async fn a_member_whose_handshakes_are_very_slow_is_reached_in_the_end() {
+    let mut group = Group::found(2);
+    let relay = tokio::net::TcpListener::bind(group.address(2)).await.unwrap();
+    let behind = group.address(9);
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = relay.accept().await {
+            tokio::spawn(async move {
+                tokio::time::sleep(std::time::Duration::from_millis(5500)).await;
+                let mut member = TcpStream::connect(behind).await?;
+                tokio::io::copy_bidirectional(&mut caller, &mut member).await
+            });
+        }
+    });
+    let _slow = Peer::start(PeerConfig { listen: behind, ..group.config(2) }).unwrap();
+    group.run(1);
+    group.commit(1, "it takes both").await;
+}

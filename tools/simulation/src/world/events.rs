@@ -156,11 +156,13 @@ impl World {
             fuzz::garble(&mut bytes, &mut self.dice);
         }
         let bytes = Bytes::from(bytes);
+        let ends = [from, to].into_iter().filter_map(|id| self.machines.get(&id));
+        let links: Duration = ends.map(|machine| machine.delay).sum();
         for _ in 0..=u8::from(self.dice.percent(self.weather.repeat_percent)) {
             let straggles = self.dice.percent(self.weather.straggler_percent);
             let delay =
                 self.dice.up_to(if straggles { STRAGGLER_DELAY } else { self.weather.latency });
-            self.schedule(delay, to, Event::Message { from, bytes: bytes.clone() });
+            self.schedule(delay + links, to, Event::Message { from, bytes: bytes.clone() });
         }
     }
 

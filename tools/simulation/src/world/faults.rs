@@ -143,6 +143,11 @@ impl World {
         self.machines.entry(id).or_default().flush = flush;
     }
 
+    /// Delays every message to or from `id`.
+    pub fn set_delay(&mut self, id: u64, delay: Duration) {
+        self.machines.entry(id).or_default().delay = delay;
+    }
+
     /// Loses what any of `from` sends to any of `to`.
     pub fn cut(&mut self, from: &[u64], to: &[u64]) {
         self.cuts.extend(from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))));

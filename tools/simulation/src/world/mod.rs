@@ -30,6 +30,8 @@ struct Machine {
     forgetful: bool,
     /// In place of the weather's.
     flush: Option<Duration>,
+    /// Added to every message that it sends or receives.
+    delay: Duration,
 }
 
 pub struct World {

@@ -25,6 +25,7 @@ fn the_promises_hold_under_random_faults() {
         "transactions committed",
         "disk rollbacks",
         "wipes",
+        "restarts among slow members",
         "state transfers",
         "membership changes",
         "torn tails repaired",

@@ -146,3 +146,66 @@ fn a_group_whose_disks_are_all_slow_still_elects_and_keeps_its_leader() {
         assert_eq!(world.elections(), elections);
     }
 }
+
+/// The leader and another lose power and come back as suspects, so every quorum needs `all[4]`.
+fn time_election_that_needs(slow_down: impl Fn(&mut World, u64), limit: Duration) -> Duration {
+    let time = |seed| {
+        let (mut world, all) = group(seed, 5, None);
+        slow_down(&mut world, all[4]);
+        for &member in &all[..2] {
+            world.cut_power(member);
+            world.start(member);
+        }
+        let start = world.now();
+        world.write(all[2], 0);
+        assert!(world.run_until(limit, |world| world.is_idle(all[2])), "{}", world.describe());
+        world.now() - start
+    };
+    (0..TELLINGS).map(time).max().unwrap()
+}
+
+#[test]
+fn an_election_that_needs_a_slow_member_completes_at_any_delay() {
+    for delay in [300 * MILLISECOND, 3 * SECOND, 30 * SECOND] {
+        let link = time_election_that_needs(|world, id| world.set_delay(id, delay), 100 * delay);
+        let disk =
+            time_election_that_needs(|world, id| world.set_flush(id, Some(delay)), 100 * delay);
+        println!("{delay:?}: at most {link:?} for a link, {disk:?} for a disk");
+    }
+}
+
+#[test]
+fn a_slow_member_that_is_not_needed_does_not_delay_a_failover() {
+    let freeze = |world: &mut World, all: &[u64]| world.pause(all[0], 60 * SECOND);
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 7, None);
+        world.set_delay(all[6], 300 * MILLISECOND);
+        let mut fast = all[..6].to_vec();
+        for _ in 0..2 {
+            let leader = world.leader().unwrap();
+            fast.sort_by_key(|&member| member != leader);
+            freeze(&mut world, &fast);
+            fast.remove(0);
+            assert!(time_writes(&mut world, &fast) < SECOND);
+            world.run_for(SECOND);
+        }
+    }
+}
+
+#[test]
+fn failover_is_quick_again_some_time_after_a_slow_election() {
+    for seed in 0..TELLINGS {
+        let (mut world, mut all) = group(seed, 3, None);
+        world.set_delay(all[2], 300 * MILLISECOND);
+        world.cut_power(all[0]);
+        world.start(all[0]);
+        commit(&mut world, &all);
+        world.set_delay(all[2], Duration::ZERO);
+        world.run_for(20 * SECOND);
+
+        let leader = world.leader().unwrap();
+        world.pause(leader, 60 * SECOND);
+        all.retain(|&member| member != leader);
+        assert!(time_writes(&mut world, &all) < SECOND);
+    }
+}
