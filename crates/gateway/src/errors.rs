@@ -56,7 +56,13 @@ pub fn overloaded() -> Diagnostic {
         .hint("Retry after a pause.")
 }
 
-/// Nothing has run, so a statement that may write is refused as a write.
+/// In place of [`overloaded`], for a transaction that has been run and rolled back.
+pub fn too_busy_to_retry() -> Diagnostic {
+    Diagnostic::new("40001", "transaction was rolled back, and this member is too busy to retry it")
+        .hint("Retry the transaction after a pause.")
+}
+
+/// Nothing has committed, so a statement that may write is refused as a write.
 pub fn unavailable(standing: Standing, only_reads: bool) -> Diagnostic {
     if only_reads {
         Diagnostic::new("57P03", format!("could not read on a member that is {standing}"))

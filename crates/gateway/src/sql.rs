@@ -40,7 +40,15 @@ impl Kind {
     }
 
     pub fn ends_block(self) -> bool {
-        matches!(self, Self::Control(Control::Commit { .. } | Control::Rollback { .. }))
+        self.ending().is_some()
+    }
+
+    /// The COMMIT or ROLLBACK that this is, if it is one.
+    pub fn ending(self) -> Option<Control> {
+        match self {
+            Self::Control(it @ (Control::Commit { .. } | Control::Rollback { .. })) => Some(it),
+            _ => None,
+        }
     }
 }
 

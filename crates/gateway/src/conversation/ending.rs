@@ -7,15 +7,16 @@
 use std::time::Duration;
 
 use interlock_wire::backend::Status;
-use interlock_wire::frontend::Request;
+use interlock_wire::frontend::{Request, Target};
 use interlock_wire::{Diagnostic, Severity};
 
 use super::buffers::Place;
 use super::forward::POISON;
 use super::hand_off::HandedOff;
 use super::replies::Reply;
+use super::transaction::Doom;
 use super::{Conversation, Need, Phase, Skip, Transaction};
-use crate::sql::Kind;
+use crate::sql::{Head, Kind};
 use crate::stats::Loss;
 use crate::{Cause, errors};
 
@@ -57,31 +58,62 @@ impl Conversation {
         }
     }
 
+    /// Interrupts the backend. The transaction is not given up before the backend has answered,
+    /// because it may have ended already, and a commit of temporary rows or of settings stands.
     fn roll_back(&mut self, cause: Cause, error: Diagnostic) {
-        match &self.phase {
-            Phase::Serving => {
-                let front = self.expected.front();
-                if front.is_some_and(|it| matches!(it.reply, Reply::Adopt))
-                    && self.expected.len() == 1
-                {
-                    return;
-                }
-                let begun = self.expected.iter().any(|it| matches!(it.reply, Reply::Begin { .. }));
-                self.interrupt = true;
-                self.abort(front.map(|expected| expected.at), Some(cause), error, begun);
+        let only_adopts =
+            self.expected.len() == 1 && matches!(self.expected[0].reply, Reply::Adopt);
+        if matches!(self.phase, Phase::Serving) && !only_adopts {
+            self.running().doom.get_or_insert_with(|| Box::new(Doom { cause, error }));
+            if !self.expected.is_empty() {
+                self.stall();
             }
-            _ => self.interrupt_again(),
         }
+        self.interrupt_again();
+    }
+
+    /// Starts to roll a doomed transaction back if the backend has nothing to answer, or cannot
+    /// answer until the client does something. Returns whether it did.
+    pub(super) fn stop_waiting_for_interrupt(&mut self) -> bool {
+        if !self.is_doomed() {
+            return false;
+        }
+        let at = self.expected.front().map(|expected| expected.at);
+        // Its COMMIT or ROLLBACK has run, so it holds no lock, and only a Sync is still to come.
+        if at.is_none() && self.bound_ending.is_none() {
+            let running = self.running();
+            let has_ended = running.closing && !running.errored;
+            running.doom.take_if(|doom| has_ended && doom.cause == Cause::Preempted);
+        }
+        let begins = self.expected.iter().any(|it| matches!(it.reply, Reply::Begin { .. }));
+        (at.is_none() || self.is_copying() || self.is_output_full())
+            && self.abort_if_doomed(at, begins)
+    }
+
+    /// Starts to roll the transaction back if it is doomed, and returns whether it was. The
+    /// arguments are those of [`Self::abort`].
+    pub(super) fn abort_if_doomed(&mut self, at: Option<u64>, in_block: bool) -> bool {
+        if !self.is_doomed() {
+            return false;
+        }
+        let Doom { cause, error } = *self.running().doom.take().expect("just seen");
+        self.abort(at, Some(cause), error, in_block);
+        true
+    }
+
+    fn is_doomed(&self) -> bool {
+        matches!(self.phase, Phase::Serving)
+            && matches!(&self.transaction, Transaction::Running(it) if it.doom.is_some())
     }
 
     /// A signal is lost if it reaches the backend between two messages.
     pub(super) fn interrupt_again(&mut self) {
-        if let Phase::Unwinding(ending) = &self.phase {
-            self.interrupt |= matches!(
-                **ending,
-                Ending::Close | Ending::Abort(Abort { rolling_back: false, .. })
-            );
-        }
+        self.interrupt |= match &self.phase {
+            Phase::Unwinding(ending) => {
+                matches!(**ending, Ending::Close | Ending::Abort(Abort { rolling_back: false, .. }))
+            }
+            _ => self.is_doomed(),
+        };
     }
 
     /// The client has asked to cancel. Once there is a write set, it is too late.
@@ -162,7 +194,8 @@ impl Conversation {
             // 40001 would say that nothing happened, and invite a second index.
             abort.error = errors::index_left_building();
         }
-        let (closing, parameters) = (self.running().closing, self.backend().parameters.clone());
+        let query_is_ending = self.running().query_is_ending;
+        let parameters = self.backend().parameters.clone();
         (self.transaction, self.interrupt) = (Transaction::None, false);
         match *ending {
             Ending::Submit(mut handed_off) => {
@@ -171,29 +204,32 @@ impl Conversation {
             }
             Ending::Abort(abort) => {
                 self.parameters = parameters;
-                self.conclude_abort(abort, closing);
+                self.conclude_abort(abort, query_is_ending);
             }
             Ending::Close => self.phase = Phase::Closed,
         }
     }
 
-    fn conclude_abort(&mut self, abort: Abort, closing: bool) {
+    fn conclude_abort(&mut self, abort: Abort, query_is_ending: bool) {
         let Abort { at, cause, error, in_block, told, .. } = abort;
         if self.retry(cause, &error) {
             return;
         }
-        let can_wait = matches!(cause, Some(Cause::Preempted)) && in_block && !closing;
+        let can_wait = matches!(cause, Some(Cause::Preempted)) && in_block;
         match at {
             // Only ReadyForQuery was still owed.
             Some(at) if told => (self.cursor, self.skip) = (Place::start_of(at), Skip::Answered),
-            // It is served again, and the error is postponed.
-            Some(at) if can_wait && self.only_prepares(self.input.from(at)) => {
+            // It is served again without a backend. A COMMIT then fails and ends the block, a
+            // ROLLBACK succeeds, and after a batch that only prepares the error is still to come.
+            Some(at)
+                if self.is_part_of_ending(at, query_is_ending)
+                    || can_wait && self.only_prepares(self.input.from(at)) =>
+            {
                 self.rewind(Place::start_of(at));
                 self.transaction = Transaction::Doomed { error: Box::new(error), in_block };
                 return self.show();
             }
-            // A COMMIT that fails ends its block.
-            Some(at) => return self.fail(at, error, in_block && !closing),
+            Some(at) => return self.fail(at, error, in_block),
             None if told => {}
             None => {
                 self.transaction = Transaction::Doomed { error: Box::new(error), in_block };
@@ -202,6 +238,27 @@ impl Conversation {
         }
         if in_block {
             self.transaction = Transaction::Failed(Box::new(error));
+        }
+    }
+
+    /// Whether the message at `at` parses, binds, describes or runs a COMMIT or a ROLLBACK.
+    fn is_part_of_ending(&mut self, at: u64, query_is_ending: bool) -> bool {
+        // A later Parse may have replaced the statement that it names.
+        self.statements.undo_from(at);
+        let Ok(Some((request, _))) = Request::first(self.input.from(at), self.message_bytes_max)
+        else {
+            return false;
+        };
+        match request {
+            Request::Query { .. } => query_is_ending,
+            Request::Parse { text, .. } => Head::of(text).alone().ends_block(),
+            Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name)) => {
+                self.statements.get(name).is_some_and(|statement| statement.kind.ends_block())
+            }
+            Request::Execute { portal, .. } | Request::Describe(Target::Portal(portal)) => {
+                self.ending_in(portal).is_some()
+            }
+            _ => false,
         }
     }
 
@@ -217,6 +274,7 @@ impl Conversation {
         if retried && let Some(unit) = &mut self.unit {
             unit.retries += 1;
             self.output.retract(unit.output_before);
+            self.bound_ending = None;
             self.transaction =
                 if unit.deferred { Transaction::Deferred } else { Transaction::None };
             let start = unit.start;
@@ -233,6 +291,7 @@ impl Conversation {
     pub(super) fn fail(&mut self, at: u64, error: Diagnostic, in_block: bool) {
         self.rewind(Place::start_of(at));
         self.skip = Skip::Failed;
+        self.bound_ending = None;
         error.put(&mut self.output.bytes, Severity::Error);
         self.show();
         self.transaction =

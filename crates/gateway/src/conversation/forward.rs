@@ -192,6 +192,7 @@ impl Conversation {
         self.note_statement(message.head.alone(), now);
         self.statements.set(message.at, b"", None);
         self.running().has_unnamed = false;
+        self.running().query_is_ending = self.cursor.skip == 0 && message.head.kind.ends_block();
         let blanks = vec![b' '; self.cursor.skip];
         let is_unknown = message.head.kind == Kind::Setting
             && sql::deallocated_name(text).is_some_and(|name| self.statements.get(&name).is_none());
@@ -204,7 +205,8 @@ impl Conversation {
         if let Request::Bind { portal, values, .. } = message.request {
             self.note_statement(message.head.kind, now);
             self.running().copy_bound |= message.head.kind == Kind::Copy;
-            self.send(Request::Bind { portal, statement: name, values }, Reply::Bind);
+            let reply = Reply::Bind { ending: message.head.kind.ending() };
+            self.send(Request::Bind { portal, statement: name, values }, reply);
         } else {
             self.send(Request::Describe(Target::Statement(name)), Reply::Describe);
         }

@@ -53,6 +53,7 @@ impl Conversation {
             _ => return Err(Violation::Format),
         };
         self.skip_to_sync();
+        self.abort_if_doomed(Some(at), false);
         // A write set that is dropped here has simply not committed.
         if matches!(self.phase, Phase::Serving) {
             let report = Bytes::copy_from_slice(body);
@@ -106,8 +107,9 @@ impl Conversation {
             Err(error @ CommitError::TooLarge) => (Cause::TooLarge, errors::no_verdict(error)),
             Err(error) => (Cause::Unavailable, errors::no_verdict(error)),
         };
-        let is_retryable = handed_off.index_logged && cause.invites_retry();
-        let error = if is_retryable { errors::index_left_invalid() } else { error };
+        // The index exists, so no error will do that says that nothing has committed.
+        let has_index = handed_off.index_logged && cause != Cause::Unknown;
+        let error = if has_index { errors::index_left_invalid() } else { error };
         self.parameters = handed_off.parameters.clone();
         if !self.retry(Some(cause), &error) {
             self.fail(handed_off.at, error, false);
@@ -128,6 +130,7 @@ impl Conversation {
         }
         self.show();
         self.first = false;
+        self.bound_ending = None;
         // A Query has dropped the unnamed statement; that stays, and only later messages are undone.
         self.statements.undo_from(handed_off.at + 1);
         (self.cursor, self.skip) = match resume.rest_at {

@@ -9,15 +9,14 @@ use interlock_wire::{Diagnostic, Fields, Violation, put_message};
 
 use super::requests::{Message, Step};
 use super::statements::Statement;
-use super::{Begin, Conversation, Need, Transaction};
+use super::{Begin, BoundEnding, Conversation, Need, Transaction};
 use crate::errors;
 use crate::sql::{Control, Kind};
 
 impl Conversation {
     /// `None` if the message must go to a backend. No transaction is running on one.
     pub(super) fn answer_locally(&mut self, message: Message) -> Option<Step> {
-        let rolled_back =
-            matches!(self.transaction, Transaction::Doomed { .. } | Transaction::Failed(_));
+        let rolled_back = self.is_rolled_back();
         match message.request {
             Request::Flush => self.show(),
             Request::Sync => match self.transaction {
@@ -26,8 +25,11 @@ impl Conversation {
             },
             // Only a backend that the session has kept can have anything else to close.
             Request::Close(target) if rolled_back || self.backend.is_none() => {
-                if let Target::Statement(name) = target {
-                    self.statements.set(message.at, name, None);
+                match target {
+                    Target::Statement(name) => self.statements.set(message.at, name, None),
+                    Target::Portal(name) => {
+                        drop(self.bound_ending.take_if(|it| *it.portal == *name))
+                    }
                 }
                 self.reply(backend::CLOSE_COMPLETE);
             }
@@ -37,6 +39,18 @@ impl Conversation {
             {
                 put_message(&mut self.output.bytes, backend::PARAMETER_DESCRIPTION, &[&types]);
                 self.reply(backend::NO_DATA);
+            }
+            Request::Describe(Target::Portal(portal))
+                if rolled_back && self.ending_in(portal).is_some() =>
+            {
+                self.reply(backend::NO_DATA);
+            }
+            Request::Execute { portal, .. }
+                if rolled_back && let Some(control) = self.ending_in(portal) =>
+            {
+                if !self.execute(control, b"", message) {
+                    return Some(Step::Again);
+                }
             }
             Request::Query { .. } if rolled_back && message.head.kind == Kind::Empty => {
                 self.reply(backend::EMPTY_QUERY_RESPONSE);
@@ -53,17 +67,19 @@ impl Conversation {
         Some(Step::Consumed(message.length))
     }
 
+    fn is_rolled_back(&self) -> bool {
+        matches!(self.transaction, Transaction::Doomed { .. } | Transaction::Failed(_))
+    }
+
+    /// The COMMIT or ROLLBACK that the client has bound to this portal, if any.
+    pub(super) fn ending_in(&self, portal: &[u8]) -> Option<Control> {
+        self.bound_ending.as_ref().filter(|it| *it.portal == *portal).map(|it| it.control)
+    }
+
     fn allowed_control(&self, kind: Kind) -> Option<Control> {
         let Kind::Control(control) = kind else { return None };
-        let in_block = !matches!(
-            self.transaction,
-            Transaction::None | Transaction::Doomed { in_block: false, .. }
-        );
-        let allowed = match control {
-            Control::Begin { .. } => matches!(self.transaction, Transaction::None),
-            Control::Commit { .. } | Control::Rollback { .. } => in_block,
-        };
-        allowed.then_some(control)
+        let is_idle = matches!(self.transaction, Transaction::None);
+        (is_idle == matches!(control, Control::Begin { .. })).then_some(control)
     }
 
     fn control(&mut self, control: Control, message: Message) -> Option<Step> {
@@ -88,6 +104,11 @@ impl Conversation {
             Request::Bind { portal: [_, ..], .. } if matches!(control, Control::Begin { .. }) => {
                 return None;
             }
+            Request::Bind { portal, statement, values } if self.is_rolled_back() => {
+                self.parameterless(statement).filter(|_| is_empty_bind(values) == Ok(true))?;
+                self.bound_ending = Some(BoundEnding { portal: portal.into(), control });
+                self.reply(backend::BIND_COMPLETE);
+            }
             Request::Bind { .. } => return self.bind_and_execute(control, message),
             Request::Query { text } => {
                 if !self.execute(control, text, message) {
@@ -105,8 +126,9 @@ impl Conversation {
         Some(Step::Consumed(message.length))
     }
 
-    /// The gateway keeps no portals, so it takes a Bind only together with its Execute. Waiting
-    /// for that is allowed, since no reply is due before a Flush or a Sync.
+    /// A transaction that may still get a backend must have its portals there, so the gateway takes
+    /// its Bind only together with the Execute. Waiting for that is allowed, since no reply is due
+    /// before a Flush or a Sync.
     fn bind_and_execute(&mut self, control: Control, message: Message) -> Option<Step> {
         let Request::Bind { portal, statement, values } = message.request else { return None };
         let statement =
@@ -153,6 +175,7 @@ impl Conversation {
         if let Some(begin) = &mut self.begin {
             begin.chained = !matches!(control, Control::Begin { .. });
         }
+        self.bound_ending = None;
         self.transaction = if in_block { Transaction::Deferred } else { Transaction::None };
         put_command_complete(&mut self.output.bytes, tag);
         true

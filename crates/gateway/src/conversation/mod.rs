@@ -48,7 +48,7 @@ use self::hand_off::HandedOff;
 use self::replies::{Expected, Reply};
 use self::statements::Statements;
 use self::step_limit::StepLimit;
-use self::transaction::{Begin, Running, Transaction, Unit};
+use self::transaction::{Begin, BoundEnding, Running, Transaction, Unit};
 use crate::errors;
 use crate::pool::Activity;
 use crate::stats::Loss;
@@ -132,6 +132,7 @@ pub struct Conversation {
     transaction: Transaction,
     /// The BEGIN to send for a deferred transaction, unless it is a plain one.
     begin: Option<Begin>,
+    bound_ending: Option<BoundEnding>,
     unit: Option<Unit>,
     /// The error of a doomed transaction, while another stands in for it to prepare statements.
     postponed: Option<Box<Diagnostic>>,
@@ -178,6 +179,7 @@ impl Conversation {
             phase: Phase::Serving,
             transaction: Transaction::None,
             begin: None,
+            bound_ending: None,
             unit: None,
             postponed: None,
             session,
@@ -329,9 +331,8 @@ impl Conversation {
                 unit.is_long = true;
                 unit.has_notice
             });
-        } else {
-            self.interrupt_again();
         }
+        self.interrupt_again();
     }
 
     fn can_release(&self) -> bool {
@@ -378,6 +379,9 @@ impl Conversation {
             Transaction::Running(_) => self.backend().status,
             Transaction::Failed(_) => Status::FailedBlock,
         };
+        if status == Status::Idle {
+            self.bound_ending = None;
+        }
         put_ready_for_query(&mut self.output.bytes, status);
         self.show();
     }

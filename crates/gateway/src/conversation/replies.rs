@@ -10,8 +10,8 @@ use interlock_writeset::codec;
 
 use super::backend::{SLOT_PREFIX, Slot};
 use super::statements::Statement;
-use super::{Conversation, Phase, Skip, Transaction};
-use crate::sql::Kind;
+use super::{BoundEnding, Conversation, Phase, Skip, Transaction};
+use crate::sql::{Control, Kind};
 use crate::{Cause, errors};
 
 /// Replies held back for a unit. Past it they flow, and the unit cannot be run again.
@@ -27,7 +27,9 @@ pub struct Expected {
 pub enum Reply {
     // To the client's own messages. Parse is of the unnamed statement.
     Parse,
-    Bind,
+    Bind {
+        ending: Option<Control>,
+    },
     Describe,
     Execute,
     Close,
@@ -65,7 +67,7 @@ impl Reply {
     fn is_ended_by(&self, tag: u8) -> bool {
         match self {
             Self::Parse | Self::Reload => tag == PARSE_COMPLETE,
-            Self::Bind => tag == BIND_COMPLETE,
+            Self::Bind { .. } => tag == BIND_COMPLETE,
             Self::Describe | Self::Prepare(_) => matches!(tag, ROW_DESCRIPTION | NO_DATA),
             Self::Execute | Self::Begin { .. } => {
                 matches!(tag, COMMAND_COMPLETE | EMPTY_QUERY_RESPONSE | PORTAL_SUSPENDED)
@@ -77,7 +79,10 @@ impl Reply {
 
     fn is_for_client(&self) -> bool {
         use Reply::*;
-        matches!(self, Parse | Bind | Describe | Execute | Close | Sync | Query { .. } | Call)
+        matches!(
+            self,
+            Parse | Bind { .. } | Describe | Execute | Close | Sync | Query { .. } | Call
+        )
     }
 }
 
@@ -194,7 +199,9 @@ impl Conversation {
             }
         }
         if ended {
+            let at = self.expected[0].at;
             match self.pop_expected() {
+                Reply::Bind { ending } if serving => self.on_bound(at, ending),
                 Reply::Prepare(preparation) => self.on_prepared(*preparation, frame.body()),
                 Reply::Begin { plain } => self.backend().has_begin |= plain,
                 _ => {}
@@ -209,6 +216,18 @@ impl Conversation {
         expected.reply
     }
 
+    /// Keeps track of which portal holds a COMMIT or ROLLBACK.
+    fn on_bound(&mut self, at: u64, ending: Option<Control>) {
+        if (ending.is_some() || self.bound_ending.is_some())
+            && let Ok(Some((Request::Bind { portal, .. }, _))) =
+                Request::first(self.input.from(at), self.message_bytes_max)
+        {
+            let other = self.bound_ending.take().filter(|it| *it.portal != *portal);
+            let bound = ending.map(|control| BoundEnding { portal: portal.into(), control });
+            self.bound_ending = bound.or(other);
+        }
+    }
+
     fn on_command(&mut self, tag: &[u8]) {
         match tag {
             b"SET" | b"RESET" => self.unsettle(),
@@ -216,6 +235,8 @@ impl Conversation {
                 self.running().has_snapshot = false;
                 // Something has ended for good, and must not happen twice.
                 if self.is_serving() {
+                    self.running().query_is_ending = false;
+                    self.bound_ending = None;
                     self.show();
                 }
             }
@@ -258,7 +279,12 @@ impl Conversation {
         let owed = self.expected.front().is_some_and(|expected| expected.reply.ends_in_ready());
         let status = Status::decode(frame.body()).filter(|_| owed).ok_or(Violation::Format)?;
         self.backend().status = status;
+        let at = self.expected[0].at;
         let adopted = matches!(self.pop_expected(), Reply::Adopt);
+        // It outran the interrupt, but the client need not see any of it.
+        if status != Status::Idle && self.can_retry() {
+            self.abort_if_doomed(Some(at), false);
+        }
         if !self.is_serving() || adopted && !self.expected.is_empty() {
             return Ok(());
         }
@@ -293,11 +319,12 @@ impl Conversation {
             // A stand-in lacks what the doomed transaction had created, so its errors mislead.
             _ => self.postponed.as_deref().cloned(),
         };
+        let begins = self.expected.iter().any(|it| matches!(it.reply, Reply::Begin { .. }));
         let skipped = self.skip_to_sync();
         if field(b'R') == Some(errors::REVALIDATING_ROUTINE.as_bytes()) {
             self.backend().discard_slots();
         }
-        if !self.is_serving() {
+        if !self.is_serving() || self.abort_if_doomed(Some(at), begins) {
             return;
         }
         let conflict = field(b'C') == Some(b"40001") && field(b'R') != Some(b"exec_stmt_raise");

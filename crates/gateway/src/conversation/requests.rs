@@ -54,6 +54,9 @@ pub enum Step {
 impl Conversation {
     /// Serves messages until one must wait. `None` means that the caller should look again.
     pub(super) fn serve(&mut self, conditions: &Conditions, steps: &mut StepLimit) -> Option<Need> {
+        if self.stop_waiting_for_interrupt() {
+            return None;
+        }
         let mut input = std::mem::take(&mut self.input);
         let need = loop {
             let step = if self.is_copying() {
@@ -149,7 +152,7 @@ impl Conversation {
                 self.stall();
             }
         }
-        matches!(&self.transaction, Transaction::Running(running) if running.stalled)
+        matches!(&self.transaction, Transaction::Running(it) if it.stalled || it.doom.is_some())
             || self.is_backend_full()
     }
 
@@ -260,6 +263,23 @@ impl Conversation {
         let message = self.message(&self.input).ok().flatten();
         let kind = message.expect("a need comes from a whole message").head.alone();
         self.turn_away(kind, cause, error(kind));
+    }
+
+    /// The message that waits for a backend has lost its place in the queue. It gets 53000 only if
+    /// nothing of it has run. Returns false if it must queue again instead.
+    pub fn shed(&mut self) -> bool {
+        // An earlier statement of this query string may have committed.
+        if self.cursor.skip > 0 {
+            return false;
+        }
+        let has_run = self.unit.as_ref().is_some_and(|unit| unit.retries > 0 || unit.runs_alone);
+        let error = match self.postponed.as_deref() {
+            Some(error) => error.clone(),
+            None if has_run => errors::too_busy_to_retry(),
+            None => errors::overloaded(),
+        };
+        self.refuse(Some(Cause::Shed), |_| error);
+        true
     }
 
     /// Passes COPY data on. It is never sent twice, so it leaves the tape at once.

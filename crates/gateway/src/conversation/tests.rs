@@ -3,7 +3,7 @@
 
 use interlock_link::{Consistency, HandOff, REPORT_MESSAGE_TYPE, Report, Resume};
 use interlock_replicator::CommitError;
-use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request};
+use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target};
 use interlock_wire::{Frame, Severity, diagnostic_field, put_message};
 use interlock_writeset::{Verdict, codec};
 
@@ -264,4 +264,143 @@ fn a_message_that_will_be_refused_does_not_wait_behind_its_own_adoption() {
     interlock_wire::frontend::put_function_call(&mut call, ADOPT_OID, b"");
     it.conversation.receive_from_client(&call);
     assert_eq!((it.client_gets().as_str(), it.idle.is_some()), ("E42501 ZI", true));
+}
+
+impl Script {
+    /// A client that has seen one statement of its transaction block.
+    fn in_block() -> Self {
+        let mut it = Self::local();
+        it.query("BEGIN");
+        it.query("UPDATE");
+        it.backend_gets();
+        it.backend_says("2 CBEGIN CUPDATE ZT");
+        it.client_gets();
+        it
+    }
+
+    /// Pre-empts the transaction once any grace is over.
+    fn preempt(&mut self) {
+        let now = self.conditions.now;
+        self.conversation.preempt(now, None, now + Duration::from_secs(1));
+    }
+
+    /// Plays a backend in a failed block, which owes nothing but ReadyForQuery.
+    fn fail_block(&mut self) {
+        while self.idle.is_none() {
+            let is_rollback = self.backend_gets() == "Q";
+            self.backend_says(if is_rollback { "CROLLBACK ZI" } else { "ZE" });
+        }
+    }
+}
+
+fn extended(text: &str) -> [Request<'_>; 4] {
+    let parse = Request::Parse { name: b"", text: text.as_bytes(), types: NO_TYPES };
+    [parse, STATEMENT[1], Request::Describe(Target::Portal(b"")), STATEMENT[2]]
+}
+
+#[test]
+fn a_preempted_ending_ends_its_transaction_whichever_message_is_hit() {
+    let endings = [
+        ("COMMIT", "E40001 ZI"),
+        ("END AND CHAIN", "E40001 ZI"),
+        ("ROLLBACK", "C ZI"),
+        ("ABORT AND CHAIN", "C ZT"),
+    ];
+    let follower = extended("BEGIN");
+    for (text, outcome) in endings {
+        let alone = [&extended(text)[..], &[Request::Sync]].concat();
+        let followed = [&extended(text)[..], &follower, &[Request::Sync]].concat();
+        let batches = if outcome.starts_with('E') { vec![alone, followed] } else { vec![alone] };
+        for batch in &batches {
+            // So many messages have arrived, and the backend has answered so many of them.
+            for (arrived, answered) in (1..=batch.len()).flat_map(|n| (0..4).map(move |m| (n, m))) {
+                if answered > arrived {
+                    continue;
+                }
+                let mut it = Script::in_block();
+                it.client_sends(&batch[..arrived]);
+                ["1", "2", "n"][..answered].iter().for_each(|reply| _ = it.backend_says(reply));
+                it.preempt();
+                it.backend_gets();
+                if answered < arrived {
+                    it.backend_says("E57014");
+                }
+                it.fail_block();
+                it.client_sends(&batch[arrived..]);
+                let story = format!("{text}, {arrived} arrived, {answered} answered");
+                assert_eq!(it.client_gets(), format!("1 2 n {outcome}"), "{story}");
+            }
+        }
+        let mut it = Script::in_block();
+        it.query(text);
+        it.preempt();
+        it.backend_gets();
+        it.backend_says("E57014");
+        it.fail_block();
+        assert_eq!(it.client_gets(), outcome);
+    }
+}
+
+#[test]
+fn a_commit_that_is_skipped_after_a_preemption_leaves_the_block_failed() {
+    let mut it = Script::in_block();
+    it.client_sends(&[&STATEMENT[..], &extended("COMMIT"), &[Request::Sync]].concat());
+    it.preempt();
+    it.backend_gets();
+    it.backend_says("1 2 E57014");
+    it.fail_block();
+    assert_eq!(it.client_gets(), "1 2 E40001 ZE");
+}
+
+/// Such a commit is of temporary rows or of settings, and nothing takes it back.
+#[test]
+fn a_local_commit_that_outruns_its_preemption_is_reported_as_a_commit() {
+    let mut it = Script::in_block();
+    it.query("COMMIT");
+    it.preempt();
+    it.backend_gets();
+    it.backend_says("CCOMMIT ZI");
+    assert_eq!(it.client_gets(), "C ZI");
+}
+
+#[test]
+fn only_what_has_never_run_is_told_that_it_was_shed() {
+    let queues = |it: &mut Script| it.conversation.advance(&it.conditions) == Need::Backend;
+    let mut it = Script::local();
+    let mut bytes = Vec::new();
+    Request::Query { text: b"UPDATE" }.put(&mut bytes);
+    it.conversation.receive_from_client(&bytes);
+    assert!(queues(&mut it) && it.conversation.shed());
+    assert_eq!(it.client_gets(), "E53000 ZI");
+
+    it.query("UPDATE");
+    it.backend_gets();
+    it.backend_says("i ZI");
+    it.decide(Ok(Verdict::SnapshotTooOld));
+    assert!(queues(&mut it) && it.conversation.shed());
+    assert_eq!(it.client_gets(), "E40001 ZI");
+
+    it.conversation.receive_from_client(&bytes);
+    assert!(queues(&mut it));
+    it.conversation.unit.as_mut().unwrap().runs_alone = true;
+    assert!(it.conversation.shed());
+    assert_eq!(it.client_gets(), "E40001 ZI");
+
+    let mut it = Script::in_block();
+    it.preempt();
+    it.fail_block();
+    bytes.clear();
+    [STATEMENT[0], Request::Sync].iter().for_each(|request| request.put(&mut bytes));
+    it.conversation.receive_from_client(&bytes);
+    assert!(queues(&mut it) && it.conversation.shed());
+    assert_eq!(it.client_gets(), "E40001 ZE");
+
+    // The rest of a query string, after a COMMIT in it, waits for as long as it takes.
+    it = Script::in_block();
+    it.preempt();
+    it.fail_block();
+    bytes.clear();
+    Request::Query { text: b"ROLLBACK; UPDATE" }.put(&mut bytes);
+    it.conversation.receive_from_client(&bytes);
+    assert!(queues(&mut it) && !it.conversation.shed() && queues(&mut it));
 }

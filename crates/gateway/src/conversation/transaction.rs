@@ -5,6 +5,8 @@ use std::time::Duration;
 use interlock_wire::Diagnostic;
 
 use super::buffers::Place;
+use crate::Cause;
+use crate::sql::Control;
 
 /// The client's transaction.
 pub enum Transaction {
@@ -29,6 +31,18 @@ pub struct Begin {
     pub chained: bool,
 }
 
+/// Why a transaction is to be rolled back, and what its client will be told.
+pub struct Doom {
+    pub cause: Cause,
+    pub error: Diagnostic,
+}
+
+/// A COMMIT or ROLLBACK that the client has bound to a portal, and may yet execute.
+pub struct BoundEnding {
+    pub portal: Box<[u8]>,
+    pub control: Control,
+}
+
 #[derive(Default)]
 pub struct Running {
     /// No later than its first message was written.
@@ -41,6 +55,10 @@ pub struct Running {
     pub has_snapshot: bool,
     /// The last statement sent was COMMIT or ROLLBACK.
     pub closing: bool,
+    /// The Query that was sent last begins with COMMIT or ROLLBACK, which has not completed.
+    pub query_is_ending: bool,
+    /// It has been interrupted, and the backend has yet to show where that stopped it.
+    pub doom: Option<Box<Doom>>,
     /// It is left alone until then, being about to end by itself.
     pub spared_until: Duration,
     /// A COPY has been bound, so an Execute may turn out to read from the client.

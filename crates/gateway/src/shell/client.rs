@@ -144,7 +144,7 @@ impl<'a> Client<'a> {
                         Some(Ok(leased)) => self.lease(leased),
                         Some(Err(Refusal::Shed)) => {
                             self.note_shed(now());
-                            self.conversation.refuse(Some(Cause::Shed), |_| errors::overloaded());
+                            self.conversation.shed();
                         }
                         Some(Err(Refusal::Failed(error))) => self.conversation.close(Some(&error)),
                         None => {}

@@ -20,7 +20,7 @@ use super::lease::PoolRole;
 use super::{Attachment, now};
 use crate::conversation::Need;
 use crate::hot::{COOLS_AFTER, Cues, Heat, Lines, Retry, Siege};
-use crate::{Cause, Stage, errors};
+use crate::{Cause, Stage};
 
 /// A transaction that has not reached its commit by then goes on without its turns. Other members
 /// take a turn away only later, and that empties this member's whole queue.
@@ -188,10 +188,7 @@ impl Client<'_> {
                 self.contender.hold(turns, None, TURN_TIME_MAX);
             }
             Some(Ok(Err(_))) => {}
-            Some(Err(_)) => {
-                self.conversation.refuse(Some(Cause::Shed), |_| errors::overloaded());
-                return false;
-            }
+            Some(Err(_)) => return !self.conversation.shed(),
             None => return false,
         }
         true
