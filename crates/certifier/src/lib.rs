@@ -116,6 +116,13 @@ impl Certifier {
         })
     }
 
+    /// Says what is on record about a transaction whose id is not of this timeline. That nothing
+    /// is on record proves nothing, since it may have committed in a history that this log lacks.
+    pub fn recall(&mut self, name: TransactionId) -> Outcome {
+        self.advance();
+        self.known_outcome(name).unwrap_or(Outcome::Unknown)
+    }
+
     /// Turns away other write sets that claim `keys`, until the fence is lifted.
     pub fn raise_fence(&mut self, id: FenceId, holder: MemberId, keys: &[Key]) {
         self.advance();

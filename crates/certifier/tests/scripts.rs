@@ -7,7 +7,7 @@ use std::error::Error;
 use goldenscript::{Command, Context, Runner};
 use interlock_certifier::{Certifier, WindowSize};
 use interlock_writeset::{
-    Claim, FenceId, Key, MemberId, Position, TransactionId, Verdict, WriteSet,
+    Claim, FenceId, Key, MemberId, Position, Timeline, TransactionId, Verdict, WriteSet,
 };
 
 type Fallible<T> = Result<T, Box<dyn Error>>;
@@ -21,7 +21,7 @@ fn keys(letters: Option<&str>) -> impl Iterator<Item = Key> {
 /// Names are written `born.nonce`.
 fn name(text: &str) -> Fallible<TransactionId> {
     let (born, nonce) = text.split_once('.').ok_or("a name is born.nonce")?;
-    Ok(TransactionId { born: Position(born.parse()?), nonce: nonce.parse()? })
+    Ok(Timeline::default().issue(Position(born.parse()?), nonce.parse()?))
 }
 
 impl Runner for Script {

@@ -5,7 +5,7 @@ use interlock_logstore::Entry;
 use interlock_writeset::{MemberId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{Index, Membership};
+use crate::{Index, Membership, Term};
 
 /// The largest command: a write set of 256 MB, with room to spare. Every member holds a command
 /// in memory whole, and nothing else commits while it travels.
@@ -80,6 +80,8 @@ pub struct Committed {
     pub index: Index,
     /// `None` for an entry that only concerns consensus itself.
     pub proposal: Option<Proposal>,
+    /// The members from this entry on, and its term, if it changes the membership.
+    pub membership: Option<(Term, Box<Membership>)>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -90,6 +92,7 @@ impl TryFrom<&Entry> for Committed {
     type Error = MalformedEntry;
 
     fn try_from(entry: &Entry) -> Result<Self, MalformedEntry> {
+        let mut membership = None;
         let proposal = match codec::decode(&entry.head) {
             Ok(Head::Proposal { member, incarnation, sequence, lengths })
                 if fill(&lengths, &entry.body) =>
@@ -98,11 +101,14 @@ impl TryFrom<&Entry> for Committed {
                 let commands = lengths.iter().map(|&bytes| body.split_to(bytes as usize)).collect();
                 Some(Proposal { member, incarnation, sequence, commands })
             }
-            Ok(Head::Membership) => None,
+            Ok(Head::Membership) => {
+                membership = Membership::decode(&entry.body).map(|it| (entry.term, Box::new(it)));
+                None
+            }
             Err(_) if entry.head.is_empty() => None,
             _ => return Err(MalformedEntry(entry.index)),
         };
-        Ok(Self { index: entry.index, proposal })
+        Ok(Self { index: entry.index, proposal, membership })
     }
 }
 

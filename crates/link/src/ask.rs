@@ -7,7 +7,7 @@ use std::ffi::CStr;
 use std::time::Duration;
 
 use interlock_writeset::{
-    Claim, FenceId, HoldId, Key, MemberId, Outcome, TransactionId, Verdict, codec,
+    Claim, FenceId, HoldId, Key, MemberId, Outcome, Timeline, TransactionId, Verdict, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub enum Ask<'a> {
     Fence { fence: FenceId, keys: Vec<Key> },
     /// Settle what became of a transaction.
     Outcome(TransactionId),
+    /// The timeline that the log is on, as far as this member has read it.
+    Timeline,
     /// The group as this member sees it.
     Status,
     /// Take an advisory lock, waiting for it at most this long. The hold falls when this socket
@@ -52,6 +54,7 @@ pub enum Answer {
     Done,
     Verdict(Verdict),
     Outcome(Outcome),
+    Timeline(Timeline),
     Held(bool),
     /// The JSON that the member serves at `/status`.
     Status(String),

@@ -45,6 +45,7 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
     let Config { replication, .. } = &member.config;
     ReplicatorConfig {
         member: member.config.id,
+        group: group_id(&member.config).0,
         dir: member.dir.path(CERTIFIER),
         socket_dir: member.postgres.socket_dir(),
         port: PORT,

@@ -93,6 +93,7 @@ impl Backend {
                 Answer::Done
             }
             Ask::Outcome(name) => Answer::Outcome(self.replicator.outcome(name).await?),
+            Ask::Timeline => Answer::Timeline(*self.replicator.shared.timeline.lock()),
             Ask::Status => Answer::Status((self.replicator.shared.hooks.status)()),
             Ask::Extensions => (self.replicator.shared.hooks.extensions)().await,
             Ask::Lock { hold, claim, patience } => {

@@ -22,7 +22,7 @@ use crate::shared::Shared;
 const FILE_NAME: &str = "checkpoint";
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 8] = *b"ILCERT\0\x01";
+const MAGIC: [u8; 8] = *b"ILCERT\0\x02";
 
 /// How often to look whether enough log has been read for another checkpoint.
 const POLL: Duration = Duration::from_millis(500);
@@ -92,11 +92,11 @@ pub fn install_checkpoint(dir: &Path, bytes: &[u8]) -> io::Result<()> {
 }
 
 /// The last checkpoint, or the ledger of an empty log if none was ever taken.
-pub async fn load(dir: &Path) -> Result<Ledger, Failure> {
+pub async fn load(dir: &Path, group: u128) -> Result<Ledger, Failure> {
     let path = dir.join(FILE_NAME);
     let load = tokio::task::spawn_blocking(move || match fs::read(&path) {
         Ok(bytes) => decode(&bytes),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Ledger::default()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Ledger::of_group(group)),
         Err(error) => Err(Failure::Disk(format!("could not read {}: {error}", path.display()))),
     });
     load.await.map_err(|_| Failure::Stopped)?
@@ -128,11 +128,11 @@ mod tests {
     #[tokio::test]
     async fn a_checkpoint_comes_back_whole_or_not_at_all() {
         let dir = tempfile::tempdir().unwrap();
-        let mut ledger = load(dir.path()).await.unwrap();
+        let mut ledger = load(dir.path(), 1).await.unwrap();
         ledger.stored = ledger.certifier.advance();
         let bytes = encode(&ledger);
         install_checkpoint(dir.path(), &bytes).unwrap();
-        assert_eq!(load(dir.path()).await.unwrap().stored, ledger.stored);
+        assert_eq!(load(dir.path(), 1).await.unwrap().stored, ledger.stored);
 
         for at in 0..bytes.len() {
             let mut flipped = bytes.clone();

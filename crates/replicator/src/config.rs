@@ -10,6 +10,8 @@ use interlock_writeset::{MemberId, Position};
 #[derive(Clone, Debug)]
 pub struct ReplicatorConfig {
     pub member: MemberId,
+    /// The id that the group drew when it was founded.
+    pub group: u128,
     /// Where the certifier's checkpoint is kept.
     pub dir: PathBuf,
     /// PostgreSQL's private socket directory, and the port in its socket's name.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::apply::{Task, Work};
 use crate::command::{Caller, Command, Reply};
+use crate::lineage::Lineage;
 use crate::turns::Turns;
 
 /// The state a checkpoint holds.
@@ -20,6 +21,7 @@ pub struct Ledger {
     pub stored: Position,
     pub certifier: Certifier,
     pub turns: Turns,
+    pub lineage: Lineage,
     repeats: Repeats,
 }
 
@@ -40,6 +42,11 @@ pub struct Effect {
 }
 
 impl Ledger {
+    /// The ledger of the empty log of the group with this id.
+    pub fn of_group(group: u128) -> Self {
+        Self { lineage: Lineage::of_group(group), ..Self::default() }
+    }
+
     /// Reads the next entry, and passes on a step for each command that is not a repeat.
     pub fn read(
         &mut self,
@@ -48,6 +55,7 @@ impl Ledger {
     ) -> Result<(), codec::Malformed> {
         assert!(entry.index > self.index, "entry {} is not after {}", entry.index, self.index);
         self.index = entry.index;
+        self.lineage.read(entry);
         let Some(proposal) = entry.proposal.as_ref().filter(|it| self.repeats.admit(it)) else {
             return Ok(());
         };
@@ -89,7 +97,11 @@ impl Ledger {
                 });
             }
             Command::Settle(name) => {
-                effect.reply = Some(Reply::Outcome(self.certifier.settle(name)));
+                let outcome = match self.lineage.timeline.has_issued(name) {
+                    true => self.certifier.settle(name),
+                    false => self.certifier.recall(name),
+                };
+                effect.reply = Some(Reply::Outcome(outcome));
                 // Names are born at the stored position, which must keep ahead of what is forgotten.
                 effect.task = Some(Task::Apply(Work::default()));
             }

@@ -23,6 +23,7 @@ mod error;
 mod flow;
 mod guards;
 mod ledger;
+mod lineage;
 mod postgres;
 mod shared;
 mod stats;
@@ -65,7 +66,7 @@ impl Replicator {
         peer: Peer,
         hooks: Hooks,
     ) -> Result<Self, Failure> {
-        let ledger = checkpoint::load(&config.dir).await?;
+        let ledger = checkpoint::load(&config.dir, config.group).await?;
         let asks = asks::listen(&config.socket_dir)?;
         let shared = Arc::new(Shared::new(config, peer, hooks));
         let (checkpoints, requests) = mpsc::channel(1);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use interlock_certifier::Fence;
 use interlock_peer::{Index, Peer, PeerStatus, Vigil};
-use interlock_writeset::{FenceId, MemberId, Position};
+use interlock_writeset::{FenceId, MemberId, Position, Timeline};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
@@ -62,6 +62,8 @@ pub struct Shared {
     pub pace: watch::Sender<Position>,
     pub fences: watch::Sender<Vec<(FenceId, MemberId)>>,
     pub advisory: Advisory,
+    /// The timeline of the last entry that was read.
+    pub timeline: Mutex<Timeline>,
     pub contenders: Mutex<Contenders>,
     /// The one that the replicator's thread keeps.
     pub vigil: Vigil,
@@ -94,6 +96,7 @@ impl Shared {
             pace: watch::Sender::new(Position(u64::MAX)),
             fences: watch::Sender::default(),
             advisory: Advisory::default(),
+            timeline: Mutex::default(),
             contenders: Mutex::default(),
             vigil: Vigil::default(),
             is_log_quiet: AtomicBool::new(false),

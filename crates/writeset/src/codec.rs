@@ -62,8 +62,8 @@ mod tests {
         }
 
         #[test]
-        fn a_transaction_id_survives_as_text(born: u64, nonce: u64) {
-            let id = TransactionId { born: Position(born), nonce };
+        fn a_transaction_id_survives_as_text(born: u64, nonce: u64, checksum: u64) {
+            let id = TransactionId { born: Position(born), nonce, checksum };
             prop_assert_eq!(id.to_string().parse::<TransactionId>().unwrap(), id);
         }
     }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Names a member within its group. Members count from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,6 +51,35 @@ pub struct FenceId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HoldId(pub u64);
 
+/// Names one unbroken history of the log, as a timeline does in PostgreSQL. Positions can be
+/// compared only within it. Founding a group starts one, and so does a forced recovery.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline(u64);
+
+impl Timeline {
+    /// The first timeline of the group with this id.
+    pub fn of_group(group: u128) -> Self {
+        Self(xxh3_64(&group.to_le_bytes()))
+    }
+
+    /// The timeline that branches off this one. `cause` tells the branch from any other.
+    #[must_use]
+    pub fn branch(self, cause: &[u8]) -> Self {
+        Self(xxh3_64_with_seed(cause, self.0))
+    }
+
+    /// Makes a transaction id that belongs to this timeline.
+    pub fn issue(self, born: Position, nonce: u64) -> TransactionId {
+        let bytes = [born.0.to_le_bytes(), nonce.to_le_bytes()];
+        TransactionId { born, nonce, checksum: xxh3_64_with_seed(bytes.as_flattened(), self.0) }
+    }
+
+    /// Whether `id` was issued on this timeline, and has not been altered since.
+    pub fn has_issued(self, id: TransactionId) -> bool {
+        self.issue(id.born, id.nonce) == id
+    }
+}
+
 /// The name a client is given for its transaction, by which it can ask for the outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TransactionId {
@@ -58,11 +88,13 @@ pub struct TransactionId {
     pub born: Position,
     /// Random, so that a member with an old disk cannot give out a name again.
     pub nonce: u64,
+    /// Ties the other two fields to a [`Timeline`].
+    pub checksum: u64,
 }
 
 impl fmt::Display for TransactionId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{:016x}", self.born, self.nonce)
+        write!(f, "{}-{:016x}{:016x}", self.born, self.nonce, self.checksum)
     }
 }
 
@@ -75,9 +107,13 @@ impl FromStr for TransactionId {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parse = || {
-            let (born, nonce) = text.split_once('-').filter(|(_, nonce)| nonce.len() == 16)?;
-            let nonce = u64::from_str_radix(nonce, 16).ok()?;
-            Some(Self { born: Position(born.parse().ok()?), nonce })
+            let (born, digits) = text.split_once('-').filter(|(_, digits)| digits.len() == 32)?;
+            let (nonce, checksum) = digits.split_at_checked(16)?;
+            Some(Self {
+                born: Position(born.parse().ok()?),
+                nonce: u64::from_str_radix(nonce, 16).ok()?,
+                checksum: u64::from_str_radix(checksum, 16).ok()?,
+            })
         };
         parse().ok_or(InvalidTransactionId)
     }

@@ -11,7 +11,7 @@ mod ids;
 mod verdict;
 
 pub use claim::{Claim, Key, Mode};
-pub use ids::{FenceId, HoldId, MemberId, Position, TransactionId};
+pub use ids::{FenceId, HoldId, MemberId, Position, Timeline, TransactionId};
 use serde::{Deserialize, Serialize};
 pub use verdict::{Outcome, Verdict};
 

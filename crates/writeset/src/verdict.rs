@@ -31,6 +31,6 @@ pub enum Verdict {
 pub enum Outcome {
     Committed,
     Aborted,
-    /// The name is older than the group remembers.
+    /// The name is older than the group remembers, or was not given out in this history of the log.
     Unknown,
 }

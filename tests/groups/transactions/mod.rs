@@ -7,4 +7,5 @@ mod hermitage;
 mod hot_rows;
 mod lock_queues;
 mod moving_rows;
+mod outcomes;
 mod reads;

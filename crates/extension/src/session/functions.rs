@@ -1,12 +1,14 @@
 //! The SQL functions of `sql/30-session.sql` and `sql/40-status.sql`.
 
+use std::time::Duration;
+
 use interlock_link::{Answer, Ask};
-use interlock_writeset::{Outcome, TransactionId};
+use interlock_writeset::{Outcome, Timeline};
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
 
 use super::notify;
-use crate::backend::random;
+use crate::backend::{Local, now, random};
 use crate::error::fail;
 use crate::{link, sql_function, transaction};
 
@@ -54,12 +56,24 @@ unsafe fn pg_notify(call: FunctionCallInfo) -> Datum {
 }
 
 fn transaction_id(_: FunctionCallInfo) -> Datum {
-    let name = transaction::name().unwrap_or_else(|| TransactionId {
-        born: transaction::visible_position(),
-        nonce: random(),
-    });
+    let name = transaction::name()
+        .unwrap_or_else(|| timeline().issue(transaction::visible_position(), random()));
     transaction::set_name(name);
     text(&name.to_string())
+}
+
+/// The log's timeline, as of a second ago at most. An id from one that has ended is harmless: it
+/// gets `unknown` where it could have got `aborted`.
+fn timeline() -> Timeline {
+    static KNOWN: Local<Option<(Timeline, Duration)>> = Local::new(None);
+    if let Some((timeline, _)) = KNOWN.get().filter(|&(_, until)| now() < until) {
+        return timeline;
+    }
+    let Answer::Timeline(timeline) = link::ask(&Ask::Timeline) else {
+        unreachable!("asked for the timeline and got something else");
+    };
+    KNOWN.set(Some((timeline, now() + Duration::from_secs(1))));
+    timeline
 }
 
 unsafe fn outcome(call: FunctionCallInfo) -> Datum {

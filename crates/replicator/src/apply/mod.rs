@@ -242,6 +242,7 @@ impl Follower {
         self.shared.applied.send_if_modified(|old| std::mem::replace(old, applied) != applied);
         self.shared.set_fences(self.ledger.certifier.fences());
         *self.shared.tally.lock() = self.tally;
+        *self.shared.timeline.lock() = self.ledger.lineage.timeline;
 
         let due = self.replies.partition_point(|&(at, ..)| at <= position.min(limit));
         self.shared.answer(self.replies.drain(..due).map(|(_, ticket, reply)| (ticket, reply)));
