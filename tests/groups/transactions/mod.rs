@@ -3,6 +3,7 @@
 mod advisory_locks;
 mod conflicts;
 mod constraints;
+mod equality;
 mod hermitage;
 mod hot_rows;
 mod lock_queues;

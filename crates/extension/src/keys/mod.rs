@@ -1,66 +1,15 @@
 //! Which keys a row claims. The table of claims and the argument for it are in the README.
 
+mod comparison;
+mod constraint;
 mod equality;
 
-use std::rc::Rc;
-
-use equality::Equality;
+pub use constraint::Constraint;
 use interlock_changes::keys::{reference, within};
 use interlock_writeset::{Claim, Key};
-use pgrx::pg_sys::{self, Relation};
 
-use crate::table::{Entry, OpenIndexes, Table, Tuple};
-use crate::values::{Purpose, Type};
-
-/// A unique or exclusion constraint: two entries that could violate it have the same key.
-pub struct Constraint {
-    scope: Key,
-    columns: Vec<Equality>,
-    nulls_conflict: bool,
-}
-
-impl Constraint {
-    /// # Safety
-    /// `index` is open, and the slices have one item for each of its keys.
-    pub unsafe fn new(
-        index: Relation,
-        table: Key,
-        numbers: &[i16],
-        types: &[Rc<Type>],
-        operators: &[pg_sys::Oid],
-    ) -> Self {
-        // An index can be renamed or rebuilt while others write, but its columns stay.
-        let numbers: Vec<_> = numbers.iter().flat_map(|number| number.to_le_bytes()).collect();
-        // SAFETY: as the caller promises.
-        unsafe {
-            let column = |key: usize| {
-                Equality::of_operator(
-                    operators[key],
-                    types[key].clone(),
-                    *(*index).rd_indcollation.add(key),
-                )
-            };
-            Self {
-                scope: within(table, &numbers),
-                columns: (0..types.len()).map(column).collect(),
-                nulls_conflict: (*(*index).rd_index).indnullsnotdistinct,
-            }
-        }
-    }
-
-    /// `None` for an entry that conflicts with nothing.
-    pub fn key(&self, entry: &Entry, scratch: &mut Vec<u8>) -> Option<Key> {
-        if !self.nulls_conflict && entry.nulls[..self.columns.len()].contains(&true) {
-            return None;
-        }
-        scratch.clear();
-        for (at, column) in self.columns.iter().enumerate() {
-            // SAFETY: the entry is of this constraint's index.
-            unsafe { column.feed((!entry.nulls[at]).then_some(entry.datums[at]), scratch) };
-        }
-        Some(within(self.scope, scratch))
-    }
-}
+use crate::table::{OpenIndexes, Table, Tuple};
+use crate::values::Purpose;
 
 /// How strongly a row is locked, by the names that `SELECT ... FOR` uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -103,19 +103,6 @@ impl Index {
                 && (row.indisprimary || !row.indcheckxmin)
                 && types[..keys].iter().all(|it| !it.follows_catalog);
             let equalities = || (0..keys).map(|key| btree_equality(relation, key));
-            let operators: Option<Vec<_>> = if row.indisexclusion {
-                let (mut operators, mut functions, mut strategies) =
-                    (null_mut(), null_mut(), null_mut());
-                pg_sys::RelationGetExclusionInfo(
-                    relation,
-                    &mut operators,
-                    &mut functions,
-                    &mut strategies,
-                );
-                Some(std::slice::from_raw_parts(operators, keys).to_vec())
-            } else {
-                row.indisunique.then(|| equalities().collect())
-            };
             Self {
                 oid: (*relation).rd_id,
                 keys,
@@ -126,9 +113,7 @@ impl Index {
                 is_valid: row.indisvalid,
                 is_computed,
                 runs_user_code: trees.iter().any(|&tree| calls_user_code(tree, null_mut())),
-                constraint: operators.map(|it| {
-                    Constraint::new(relation, table, &numbers[..keys], &types[..keys], &it)
-                }),
+                constraint: Constraint::of(relation, table, &numbers[..keys], &types[..keys]),
                 lookup: can_find.then(|| equalities().map(|it| pg_sys::get_opcode(it)).collect()),
                 bounds: Bounds::of(relation, &types, keys),
                 columns,

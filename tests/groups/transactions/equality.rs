@@ -1,0 +1,216 @@
+//! Values that an index holds equal make the same claim, on whichever member they are written.
+//!
+//! Each case draws values from so few that many are equal without being identical. The index itself
+//! says which are equal. Two members then write each such pair at once, and one must lose.
+
+use interlock_tests::{Group, Session};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+/// How many values a case draws, and how many pairs of equal and of unequal ones it races.
+const VALUES: usize = 24;
+const EQUAL_PAIRS_MAX: usize = 12;
+const UNEQUAL_PAIRS_MAX: usize = 4;
+
+const SCHEMA: &str = r#"
+    CREATE EXTENSION citext; CREATE EXTENSION btree_gist; CREATE EXTENSION hstore;
+    CREATE EXTENSION ltree; CREATE EXTENSION cube;
+    CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+    CREATE COLLATION loose (provider = icu, locale = 'und-u-ks-level1-ka-shifted-kn', deterministic = false);
+    CREATE TYPE class AS ENUM ('first', 'second');
+    CREATE DOMAIN nick AS name COLLATE caseless;
+    CREATE TYPE person AS (nick nick, code bpchar COLLATE caseless, class class);
+    CREATE TYPE reading AS (value float8, price numeric);
+    CREATE TYPE names AS RANGE (subtype = name, collation = caseless);
+    CREATE TYPE padded AS RANGE (subtype = text, subtype_opclass = bpchar_ops);
+
+    -- It sorts by absolute value, and yet names the ordinary = and says that equal means identical.
+    CREATE FUNCTION by_size(int, int) RETURNS int IMMUTABLE RETURN btint4cmp(abs($1), abs($2));
+    CREATE OPERATOR CLASS size_ops FOR TYPE int USING btree AS
+        OPERATOR 1 <, OPERATOR 2 <=, OPERATOR 3 =, OPERATOR 4 >=, OPERATOR 5 >,
+        FUNCTION 1 by_size(int, int), FUNCTION 4 btequalimage(oid);
+    CREATE TYPE sizes AS RANGE (subtype = int, subtype_opclass = size_ops);
+
+    -- An equality of its own, which is declared to go with a hash function that does not fit it.
+    CREATE FUNCTION same_size(int, int) RETURNS bool IMMUTABLE RETURN abs($1) = abs($2);
+    CREATE OPERATOR |=| (leftarg = int, rightarg = int, function = same_size, commutator = |=|, hashes);
+    CREATE OPERATOR CLASS unfit_ops FOR TYPE int USING hash AS OPERATOR 1 |=|, FUNCTION 1 hashint4(int);
+    CREATE OPERATOR CLASS same_size_ops FOR TYPE int USING btree AS
+        OPERATOR 1 <, OPERATOR 2 <=, OPERATOR 3 |=|, OPERATOR 4 >=, OPERATOR 5 >,
+        FUNCTION 1 by_size(int, int);
+
+    -- The pairs of literals, by their numbers from 0, that a table does not take together.
+    CREATE FUNCTION clashes(target text, literals text[]) RETURNS SETOF int[] LANGUAGE plpgsql AS $$
+    BEGIN
+        FOR one IN 1..cardinality(literals) LOOP FOR other IN 1..one - 1 LOOP
+            BEGIN
+                EXECUTE format('INSERT INTO %I VALUES (%s), (%s)', target, literals[one], literals[other]);
+                RAISE 'undo';
+            EXCEPTION
+                WHEN unique_violation OR exclusion_violation THEN RETURN NEXT ARRAY[one - 1, other - 1];
+                WHEN raise_exception THEN
+            END;
+        END LOOP; END LOOP;
+    END $$"#;
+
+/// What each letter after a `$` in a case's pattern may become.
+fn choices(letter: char) -> &'static [&'static str] {
+    match letter {
+        'w' => &["a", "A", "a  ", "A ", "\u{e1}", "a\u{301}", "a\u{ad}", "b"],
+        'c' => &["a", "A", "b"],
+        'p' => &["", "0", "-", "\u{301}", "\u{323}"],
+        'n' => &["1", "1.0", "1.00", "0", "-0.0", "1e4", "10000.0"],
+        'N' => &["1", "1.0", "0", "-0.00", "NaN", "Infinity", "-Infinity"],
+        'f' => &["0", "-0", "NaN", "-NaN", "1"],
+        'i' => &["1", "-1", "2", "-2"],
+        'd' => &["1 day", "24 hours", "1 mon", "30 days", "1 mon -29 days", "0", "1 day -24 hours"],
+        't' => &["12:00+00", "13:00+01", "12:00:00.0+00"],
+        'e' => &["first", "second"],
+        'b' => &["", "0", "00", "1"],
+        'a' => &["10.0.0.1", "10.0.0.1/32", "10.0.0.1/8", "::1"],
+        _ => unreachable!("no such letter"),
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Claims {
+    /// Values that differ mostly make different claims.
+    Fine,
+    /// Nothing is known about the comparison, so every value makes the same claim.
+    Coarse,
+}
+
+/// The column's type, its constraint, a pattern for its values, and what they should claim.
+const CASES: &[(&str, &str, &str, Claims)] = {
+    use Claims::{Coarse, Fine};
+    &[
+        ("text", "v", "'$w'", Fine),
+        ("text", "v COLLATE \"und-x-icu\"", "'$w'", Fine),
+        ("text", "v COLLATE caseless", "'$w'", Fine),
+        ("text COLLATE loose", "v", "'$p$c$p$p1'", Fine),
+        ("varchar COLLATE caseless", "v", "'$w'", Fine),
+        ("text", "v text_pattern_ops", "'$w'", Fine),
+        ("text", "v bpchar_ops", "'$w'", Fine),
+        ("bpchar", "v", "'$w'", Fine),
+        ("bpchar COLLATE caseless", "v", "'$w'", Fine),
+        ("char(4) COLLATE caseless", "v", "'$w'", Fine),
+        ("bpchar", "v bpchar_pattern_ops", "'$w'", Fine),
+        ("name", "v", "'$w'", Fine),
+        ("name COLLATE caseless", "v", "'$w'", Fine),
+        ("nick", "v", "'$w'", Fine),
+        ("citext", "v", "'$w'", Fine),
+        ("citext COLLATE caseless", "v", "'$w'", Fine),
+        ("citext", "v citext_pattern_ops", "'$w'", Fine),
+        ("citext", "v text_ops", "'$w'", Fine),
+        ("text", "(v::name) COLLATE caseless", "'$w'", Fine),
+        ("float4", "v", "'$f'", Fine),
+        ("float8", "v", "'$f'", Fine),
+        ("numeric", "v", "'$N'", Fine),
+        ("interval", "v", "'$d'", Fine),
+        ("timetz", "v", "'$t'", Fine),
+        ("timestamptz", "v", "'203$b-01-01 $t'", Fine),
+        ("varbit", "v", "'$b$b'", Fine),
+        ("inet", "v", "'$a'", Fine),
+        ("money", "v", "'$i'", Fine),
+        ("class", "v", "'$e'", Fine),
+        ("jsonb", "v", r#"'{"$c": [$n]}'"#, Fine),
+        ("hstore", "v", "'$c=>1, $c=>1'", Fine),
+        ("ltree", "v", "'$c.$c'", Fine),
+        ("name[] COLLATE caseless", "v", r#"'{"$w",NULL}'"#, Fine),
+        ("nick[]", "v", r#"'{{$c},{"$w"}}'"#, Fine),
+        ("citext[] COLLATE caseless", "v", r#"'{"$w"}'"#, Fine),
+        ("float8[]", "v", "'{$f,$f}'", Fine),
+        ("jsonb[]", "v", "'{$n}'", Fine),
+        ("person", "v", r#"'($c,"$w",$e)'"#, Fine),
+        ("person[]", "v", r#"ARRAY['("$w",,$e)'::person]"#, Fine),
+        ("reading", "v", "'($f,$n)'", Fine),
+        ("reading", "v record_image_ops", "'($f,1)'", Fine),
+        ("numrange", "v", "'[$n,)'", Fine),
+        ("nummultirange", "v", "'{[$n,2e4),(,-1]}'", Fine),
+        ("names", "v", r#"'["$w",)'"#, Fine),
+        ("names_multirange", "v", r#"'{["$w",)}'"#, Fine),
+        ("padded", "v", r#"'["$w",)'"#, Fine),
+        ("sizes", "v", "'[$i,)'", Coarse),
+        ("int", "v size_ops", "$i", Coarse),
+        ("int", "v same_size_ops", "$i", Coarse),
+        ("tsvector", "v", "'$c $c'", Coarse),
+        ("cube", "v", "'($i),($i)'", Coarse),
+        ("name COLLATE caseless", "btree (v WITH =)", "'$w'", Fine),
+        ("int", "btree (v size_ops WITH =)", "$i", Coarse),
+        ("text COLLATE caseless", "hash (v WITH =)", "'$w'", Fine),
+        ("citext", "hash (v WITH =)", "'$w'", Fine),
+        ("numeric[]", "hash (v WITH =)", "'{$N}'", Fine),
+        ("bpchar COLLATE caseless", "gist (v WITH =)", "'$w'", Fine),
+        ("float8", "gist (v WITH =)", "'$f'", Fine),
+        ("interval", "gist (v WITH =)", "'$d'", Fine),
+        ("class", "gist (v WITH =)", "'$e'", Fine),
+        ("names", "gist (v WITH =)", r#"'["$w",)'"#, Fine),
+        ("box", "gist (v WITH ~=)", "'(0,$i),(0,0)'", Coarse),
+    ]
+};
+
+fn draw(pattern: &str, random: &mut impl Rng) -> String {
+    let mut pieces = pattern.split('$');
+    let mut literal = pieces.next().unwrap_or_default().to_owned();
+    for piece in pieces {
+        let letter = piece.chars().next().expect("a letter follows");
+        literal += choices(letter).choose(random).expect("there are choices");
+        literal += &piece[1..];
+    }
+    literal
+}
+
+/// Whether two members that write these values at once make conflicting claims. Neither leaves its
+/// row in the table, so the second member's own index can have no say.
+fn claims_conflict(sessions: &[Session; 2], table: &str, literals: [&String; 2]) -> bool {
+    let [one, other] =
+        literals.map(|it| format!("INSERT INTO {table} VALUES ({it}); DELETE FROM {table}"));
+    sessions[1].run(&format!("BEGIN; {other}"));
+    sessions[0].run(&one);
+    let error = sessions[1].try_run("COMMIT").err();
+    error.inspect(|error| assert_eq!(error.code, "40001")).is_some()
+}
+
+#[test]
+fn values_that_an_index_holds_equal_make_the_same_claim() {
+    let group = Group::start(3);
+    // Temporary objects use up OIDs on one member only.
+    group.session(2).run("CREATE TEMP TABLE skew (a text)");
+    group.superuser(1).run(SCHEMA);
+    let sessions = [1, 2].map(|id| group.synchronized(id));
+    let mut random = StdRng::seed_from_u64(1);
+    let mut wrong = Vec::new();
+    for (number, &(of_type, key, pattern, claims)) in CASES.iter().enumerate() {
+        let table = format!("t{number}");
+        let constraint = match key.contains(" WITH ") {
+            true => format!("ALTER TABLE {table} ADD EXCLUDE USING {key}"),
+            false => format!("CREATE UNIQUE INDEX ON {table} ({key})"),
+        };
+        sessions[0].run(&format!("CREATE TABLE {table} (v {of_type}); {constraint}"));
+
+        let literals: Vec<_> = (0..VALUES).map(|_| draw(pattern, &mut random)).collect();
+        let list = literals.join("$v$, $v$");
+        let clashes = sessions[0].run(&format!("SELECT clashes('{table}', ARRAY[$v${list}$v$])"));
+        let mut pairs: Vec<_> =
+            (0..VALUES).flat_map(|one| (0..one).map(move |other| [one, other])).collect();
+        pairs.shuffle(&mut random);
+        // Different spellings come first.
+        pairs.sort_by_key(|&[one, other]| literals[one] == literals[other]);
+        let (equal, unequal): (Vec<_>, Vec<_>) = pairs
+            .into_iter()
+            .partition(|[one, other]| clashes.contains(&format!("{{{one},{other}}}")));
+        assert!(!equal.is_empty() && !unequal.is_empty(), "{of_type}, {key}: {literals:?}");
+
+        let spell = |pair: &[usize; 2]| pair.map(|at| &literals[at]);
+        let pass = |pair: &[&String; 2]| !claims_conflict(&sessions, &table, *pair);
+        if let Some(pair) = equal.iter().take(EQUAL_PAIRS_MAX).map(spell).find(pass) {
+            wrong.push(format!("{of_type}, {key}: {pair:?} are equal, and both committed"));
+        }
+        let is_fine = unequal.iter().take(UNEQUAL_PAIRS_MAX).map(spell).any(|pair| pass(&pair));
+        if is_fine != (claims == Claims::Fine) {
+            wrong.push(format!("{of_type}, {key}: claims tell values apart: {is_fine}"));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
