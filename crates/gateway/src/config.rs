@@ -31,8 +31,8 @@ pub struct Tls {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Backends of all loops together. At the limit transactions queue, and then sessions that
-    /// sit on a backend without using it are rolled back.
+    /// Backends of all loops together. One role may have eight ninths of them. At the limit
+    /// transactions queue, and then slow ones are rolled back.
     pub backends_max: usize,
     /// Short statements that one loop has running at once before new transactions queue. More
     /// would only share the same core, with older snapshots and colder caches.
@@ -46,15 +46,18 @@ pub struct Limits {
     /// Clients that have logged in. Further ones get 53300.
     pub clients_max: usize,
     /// Connections that have not logged in yet, each worth at most some tens of kilobytes.
-    /// Further ones are closed.
+    /// Past it the oldest is closed.
     pub logins_max: usize,
+    /// File descriptors for all connections of clients. Those that have not logged in get what the
+    /// others leave.
+    pub sockets_max: usize,
     /// How long a connection may take to log in before it is closed.
     pub login_time_max: Duration,
     /// A transaction that has queued this long gets 53000, unless the queue is short. While
     /// that goes on, others get it much sooner.
     pub queue_wait_max: Duration,
-    /// A queue of up to this many, over all loops, is busy clients and not overload. Nobody in it
-    /// is shed, however long they wait.
+    /// A queue of up to this many of one role, over all loops, is busy clients and not overload.
+    /// Nobody in it is shed, however long they wait.
     pub queue_spared: usize,
     /// The longest message a client may send, since each is held whole. A longer one ends the
     /// connection.
@@ -73,6 +76,7 @@ impl Default for Limits {
             committing_max: 1024,
             clients_max: 25_000,
             logins_max: 16_384,
+            sockets_max: usize::MAX,
             login_time_max: Duration::from_secs(10),
             queue_wait_max: Duration::from_millis(500),
             queue_spared: 512,

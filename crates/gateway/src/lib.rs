@@ -18,5 +18,6 @@ mod sql;
 mod stats;
 
 pub use config::{GatewayConfig, Limits, Tls};
+pub use pool::RESERVED_BACKENDS;
 pub use shell::{Gateway, StartError};
 pub use stats::{Cause, Histogram, PoolStats, Stage, Stats};

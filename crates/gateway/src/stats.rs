@@ -42,6 +42,8 @@ pub enum Cause {
     Disowned,
     /// It sat on a backend that others were waiting for.
     Evicted,
+    /// It waited for a table lock on a backend that others needed.
+    Displaced,
     Shed,
     /// The member was not online.
     Unavailable,
@@ -60,6 +62,7 @@ impl Cause {
             Self::SnapshotTooOld => "snapshot_too_old",
             Self::Disowned => "disowned",
             Self::Evicted => "evicted",
+            Self::Displaced => "displaced",
             Self::Shed => "shed",
             Self::Unavailable => "unavailable",
             Self::TooLarge => "too_large",
@@ -70,7 +73,7 @@ impl Cause {
     /// Whether the same work is likely to succeed if it is run again at once.
     pub(crate) fn invites_retry(self) -> bool {
         use Cause::*;
-        matches!(self, Conflict | LocalConflict | Preempted | Fenced | SnapshotTooOld)
+        matches!(self, Conflict | LocalConflict | Preempted | Fenced | SnapshotTooOld | Displaced)
     }
 }
 
@@ -132,6 +135,8 @@ pub struct PoolStats {
     pub idle: u64,
     /// Kept by a session between its transactions.
     pub pinned: u64,
+    /// Closed by the gateway, and still running.
+    pub exiting: u64,
     /// Transactions that wait for a backend.
     pub queued: u64,
     /// Transactions that wait for their verdict.
@@ -179,6 +184,7 @@ impl Stats {
         self.pool.backends += other.pool.backends;
         self.pool.idle += other.pool.idle;
         self.pool.pinned += other.pool.pinned;
+        self.pool.exiting += other.pool.exiting;
         self.pool.queued += other.pool.queued;
         self.pool.committing += other.pool.committing;
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use interlock_gateway::{GatewayConfig, Limits};
 use interlock_peer::{GroupId, PeerConfig, Timing, Tls};
 use interlock_replicator::{Hooks, ReplicatorConfig};
+use nix::sys::resource::{Resource, getrlimit};
 
 use crate::config::{Config, Sizing};
 use crate::data_dir::{CERTIFIER, LOG};
@@ -17,6 +18,12 @@ use crate::{extensions, secret};
 /// A restart certifies at most this much log again. Each checkpoint writes the whole history, so
 /// it should not come much more often.
 const CHECKPOINT_BYTES_MAX: u64 = 256 << 20;
+
+/// File descriptors for the log, the other members, HTTP, and connections on their way to a loop.
+const OWN_DESCRIPTORS: usize = 2048;
+
+/// Its socket, a copy while that is full, and the socket on which it asks the member.
+const DESCRIPTORS_PER_BACKEND: usize = 3;
 
 pub fn group_id(config: &Config) -> GroupId {
     GroupId(config.group_id().expect("the settings were validated"))
@@ -73,10 +80,20 @@ pub fn hooks(member: &Arc<Member>) -> Hooks {
     }
 }
 
+/// How many file descriptors clients may take, so that the member itself never runs out.
+fn client_sockets_max(sizing: &Sizing) -> usize {
+    let limit = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+    let limit = usize::try_from(limit).unwrap_or(usize::MAX);
+    let own = OWN_DESCRIPTORS + DESCRIPTORS_PER_BACKEND * sizing.backends_max;
+    limit.saturating_sub(own).max(limit / 2)
+}
+
 pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
     let (clients, sizing, defaults) = (&config.clients, Sizing::of(config), Limits::default());
     let tls = clients.certificate.clone().zip(clients.key.clone());
     clients.key.as_deref().map(secret::read).transpose()?;
+    let clients_max = clients.connections_max.unwrap_or(defaults.clients_max);
+    let sockets_max = client_sockets_max(&sizing);
     Ok(GatewayConfig {
         listen: clients.listen,
         socket_dir: postgres.socket_dir(),
@@ -89,7 +106,8 @@ pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
             held_bytes_max: sizing.memory.0 as usize / 4,
             running_max: clients.running_max.unwrap_or(defaults.running_max),
             brisk_max: clients.brisk_max.unwrap_or(defaults.brisk_max),
-            clients_max: clients.connections_max.unwrap_or(defaults.clients_max),
+            clients_max: clients_max.min(sockets_max - sockets_max / 16),
+            sockets_max,
             queue_wait_max: clients
                 .queue_wait_max_ms
                 .map_or(defaults.queue_wait_max, Duration::from_millis),

@@ -58,6 +58,18 @@ impl Conversation {
         }
     }
 
+    /// Like [`Self::evict`], for a transaction that only waits for a lock, and may be run again.
+    pub fn displace(&mut self) {
+        if self.is_running() {
+            self.roll_back(Cause::Displaced, errors::evicted());
+        }
+    }
+
+    /// Whether the work in hand is being run again.
+    pub fn is_retrying(&self) -> bool {
+        self.unit.as_ref().is_some_and(|unit| unit.retries > 0)
+    }
+
     /// Interrupts the backend. The transaction is not given up before the backend has answered,
     /// because it may have ended already, and a commit of temporary rows or of settings stands.
     fn roll_back(&mut self, cause: Cause, error: Diagnostic) {

@@ -282,6 +282,9 @@ impl Conversation {
     }
 
     pub fn activity(&self) -> Activity {
+        if matches!(&self.phase, Phase::Unwinding(ending) if matches!(**ending, Ending::Close)) {
+            return Activity::Abandoned;
+        }
         match &self.transaction {
             Transaction::Running(running) => {
                 let owed = !self.expected.is_empty() && !running.unflushed;

@@ -243,8 +243,9 @@ fn a_barrier_covers_only_what_was_sent_before_it_began() {
     let received = it.conversation.received();
     it.query("SELECT");
     it.conversation.synchronized(received);
-    it.need();
+    assert_eq!(it.backend_gets(), "Q");
     assert_eq!(it.backend_says("CSELECT ZI"), Need::Nothing);
+    assert_eq!(it.backend_gets(), "Q");
     assert_eq!(it.backend_says("CSELECT ZI"), Need::Barrier);
 }
 

@@ -1,62 +1,72 @@
-//! One loop's backends, and the queue in front of them.
+//! One loop's backends, and the roles that share them.
 //!
 //! A transaction is admitted when the loop's core has room for it, which the pool judges by how
 //! many short statements are running. A backend that waits for its client, for a lock or on a long
-//! statement takes no room, so the pool grows past those, up to its limit. At the limit, those
-//! that stall others are evicted. Times are read from any one monotonic clock.
+//! statement takes no room, so the pool grows past those, up to its limit. A backend counts against
+//! its role until its process has exited. Times are read from any one monotonic clock.
 //!
-//! A short queue is served in order and never shed. When a crowd comes, the clients that were there
-//! before it keep that service. If the others wait too long, the oldest are shed and the newest
-//! are served, so that what gets through does so without waiting.
+//! - `share` has the rule by which roles divide a limit, and `admission` applies it.
+//! - `queue` orders and sheds one role's waiting transactions. Roles are served in turn.
+//! - `eviction` takes backends back.
 
+mod admission;
 mod brisk;
 mod door;
+mod eviction;
 mod load;
+mod queue;
+mod share;
 mod shedding;
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use self::admission::Admission;
+pub use self::admission::RESERVED_BACKENDS;
 use self::brisk::{Effect, Trial};
-use self::door::Door;
 pub use self::door::Entry;
+pub use self::eviction::Displaced;
 use self::load::Load;
+use self::queue::{Position, Queue, Waiter};
+pub use self::share::Usage;
 pub use self::shedding::HEAD_COUNT_PERIOD;
-use self::shedding::Shedding;
 use crate::PoolStats;
 
 /// A statement that has run this long is waiting for something, or is long enough for the kernel
 /// to share the core fairly. It stops counting as running.
 const SHORT_STATEMENT_MAX: Duration = Duration::from_millis(5);
 
-/// A transaction is brisk if it has sent a statement or had an answer this recently.
-const BRISK_WITHIN: Duration = Duration::from_millis(2);
-
 /// A statement that has run this long is better off on any core than on the loop's.
 const LINGER_AFTER: Duration = Duration::from_millis(50);
 
-/// Starting a backend costs milliseconds of CPU, so a burst must not start dozens at once.
-const CONNECTING_MAX: usize = 2;
+/// A transaction that has held its backend this long is slow.
+const SLOW_AFTER: Duration = Duration::from_millis(200);
 
-/// In a full pool, a transaction that has waited this long for its client is evicted in favor of
-/// one that has queued for [`STARVED_AFTER`].
-const STALLED_AFTER: Duration = Duration::from_secs(1);
-const STARVED_AFTER: Duration = Duration::from_millis(100);
+/// A backend that has not rolled back this long after it was evicted or abandoned is terminated.
+/// SQL can catch a cancel, but not that.
+const TERMINATE_AFTER: Duration = Duration::from_millis(400);
 
-/// If a full pool has admitted nobody for this long, its youngest transaction is evicted whatever
-/// it is doing. It has the least to lose.
-const STUCK_AFTER: Duration = Duration::from_secs(5);
-
-/// A backend unused for this long is closed, unless it is the last.
+/// A backend unused for this long is closed, unless it is the last. A role is forgotten likewise.
 const IDLE_MAX: Duration = Duration::from_secs(30);
-
-/// A crowd gets a turn after being passed over this many times, so that nobody is shut out.
-const PASSED_OVER_MAX: usize = 7;
 
 /// Backends with equal keys are interchangeable.
 pub type RoleKey = u64;
+
+/// The role that a client logged in as, to which all that it uses is charged. Unlike the
+/// [`RoleKey`], it does not change when the role alters its own settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RoleId(pub u64);
+
+/// Who asks for a backend.
+#[derive(Clone, Copy, Debug)]
+pub struct User {
+    pub role: RoleId,
+    pub key: RoleKey,
+    pub is_superuser: bool,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct PoolLimits {
@@ -77,13 +87,18 @@ pub enum Activity {
     AwaitingClient,
     /// Kept by its session between transactions.
     Pinned,
+    /// Being rolled back, because its client has gone.
+    Abandoned,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LeaseId(usize);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(Purpose, u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    role: RoleId,
+    position: Position,
+}
 
 /// A login goes ahead of transactions. It needs a backend for a moment, and a client that is
 /// refused one comes back for another, far dearer, round of SCRAM.
@@ -92,7 +107,7 @@ pub enum Purpose {
     Login,
     /// The whole group waits for a transaction that has the turn at a hot row.
     Turn,
-    /// A transaction that goes ahead of a crowd. See [`Shedding::is_regular`].
+    /// A transaction that goes ahead of a crowd. See [`Pool::is_regular`].
     Regular,
     Transaction,
 }
@@ -112,22 +127,24 @@ pub enum Order {
     Evict,
     /// Its statement has turned out to be a long one.
     Linger,
+    /// Its backend has not rolled back in time, and must be made to exit.
+    Terminate,
+}
+
+/// An idle backend that the pool no longer wants. It counts until [`Pool::end_exit`].
+pub struct Retired<B> {
+    pub role: RoleId,
+    pub backend: B,
 }
 
 struct Idle<B> {
-    role: RoleKey,
+    user: User,
     backend: B,
     since: Duration,
 }
 
-struct Waiter<C> {
-    role: RoleKey,
-    client: C,
-    since: Duration,
-}
-
 struct Lease<C> {
-    role: RoleKey,
+    user: User,
     client: C,
     granted: Duration,
     activity: Activity,
@@ -135,132 +152,249 @@ struct Lease<C> {
     running: bool,
     lingering: bool,
     pinned: bool,
-    evicted: bool,
+    /// When it was evicted or abandoned.
+    leaving_since: Option<Duration>,
+    /// The role for whose sake it was evicted.
+    evicted_for: Option<RoleId>,
+    terminated: bool,
 }
 
-/// `B` is a backend, closed by dropping it, and `C` is a way to reach a client.
-pub struct Pool<B, C> {
-    pub door: Door,
-    pub shedding: Shedding,
-    limits: PoolLimits,
-    /// The most recently used is last, and is taken first while its caches are warm.
-    idle: Vec<Idle<B>>,
-    leases: Slab<Lease<C>>,
-    queue: BTreeMap<Ticket, Waiter<C>>,
-    next_ticket: u64,
-    regulars_queued: usize,
-    passed_over: usize,
-    load: Load,
-    trial: Trial,
-    /// How many leases are connecting and pinned.
+/// How long a role's transactions keep their backends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum History {
+    /// It has not been granted one yet.
+    None,
+    Brief,
+    /// It has a slow transaction, or the last one to end was slow.
+    Slow,
+}
+
+/// One role's queue, and its part of each of the pool's totals.
+struct Role<C> {
+    queue: Queue<C>,
+    /// Leased or exiting.
+    backends: usize,
     connecting: usize,
     pinned: usize,
     committing: usize,
+    load: Load,
+    history: History,
+    /// Since when its queue has been waiting for a backend to be freed.
+    short_since: Option<Duration>,
+    /// When it was last granted a backend, or had one evicted for it.
     last_progress: Duration,
+}
+
+impl<C> Role<C> {
+    fn new(limits: &PoolLimits) -> Self {
+        Self {
+            queue: Queue::new(limits),
+            backends: 0,
+            connecting: 0,
+            pinned: 0,
+            committing: 0,
+            load: Load::default(),
+            history: History::None,
+            short_since: None,
+            last_progress: Duration::ZERO,
+        }
+    }
+
+    fn is_in_use(&self, now: Duration) -> bool {
+        self.backends + self.committing + self.queue.len() > 0
+            || now.saturating_sub(self.last_progress) < IDLE_MAX
+    }
+}
+
+/// `B` is a backend, and `C` is a way to reach a client.
+pub struct Pool<B, C> {
+    limits: PoolLimits,
+    /// The most recently used is last, and is taken first while its caches are warm.
+    idle: Vec<Idle<B>>,
+    retired: Vec<Retired<B>>,
+    leases: Slab<Lease<C>>,
+    roles: FxHashMap<RoleId, Role<C>>,
+    /// Exactly the roles whose queues are not empty. The one that was served last is at the back.
+    waiting: VecDeque<RoleId>,
+    load: Load,
+    trial: Trial,
+    connecting: usize,
+    pinned: usize,
+    committing: usize,
+    exiting: usize,
 }
 
 impl<B, C: Clone> Pool<B, C> {
     pub fn new(limits: PoolLimits) -> Self {
         Self {
-            door: Door::default(),
-            shedding: Shedding::new(limits.queue_wait_max, limits.queue_spared),
             limits,
             idle: Vec::new(),
+            retired: Vec::new(),
             leases: Slab::new(),
-            queue: BTreeMap::new(),
-            next_ticket: 0,
-            regulars_queued: 0,
-            passed_over: 0,
+            roles: FxHashMap::default(),
+            waiting: VecDeque::new(),
             load: Load::default(),
             trial: Trial::default(),
             connecting: 0,
             pinned: 0,
             committing: 0,
-            last_progress: Duration::ZERO,
+            exiting: 0,
         }
     }
 
     /// Grants a backend at once, or queues the client for [`Self::next_grant`].
     pub fn request(
         &mut self,
-        role: RoleKey,
+        user: User,
         purpose: Purpose,
         client: C,
         now: Duration,
     ) -> Result<Grant<B>, Ticket> {
-        if self.queue.is_empty() && self.has_room_for(role) && !self.must_yield(purpose, now) {
-            return Ok(self.grant(role, client, now));
+        let is_first = self.role(user.role).queue.is_empty();
+        let role = &self.roles[&user.role];
+        if self.waiting.is_empty() && self.admission(role, user, purpose, now) == Admission::Granted
+        {
+            return Ok(self.grant(user, client, now));
         }
-        let ticket = Ticket(purpose, self.next_ticket);
-        self.next_ticket += 1;
-        self.regulars_queued += usize::from(purpose == Purpose::Regular);
-        self.queue.insert(ticket, Waiter { role, client, since: now });
-        Err(ticket)
+        if is_first {
+            self.waiting.push_back(user.role);
+        }
+        let position =
+            self.role(user.role).queue.push(purpose, Waiter { user, client, since: now });
+        self.note_shortage(user.role, now);
+        Err(Ticket { role: user.role, position })
     }
 
     pub fn withdraw(&mut self, ticket: Ticket) {
-        self.dequeue(ticket);
+        if self.role(ticket.role).queue.remove(ticket.position).is_some() {
+            self.drop_if_served(ticket.role);
+        }
     }
 
-    /// Admits the next in the queue if there is room. Call it after every change.
+    /// Admits a waiting client if there is room for one. Call it after every change.
     pub fn next_grant(&mut self, now: Duration) -> Option<(C, Grant<B>)> {
-        let next = self.next_in_queue(now).filter(|(_, waiter)| self.has_room_for(waiter.role));
-        let next = next.map(|(&ticket, _)| (ticket, self.must_yield(ticket.0, now)));
-        let effect = match next {
-            Some((_, true)) if self.load.running() == 0 => Effect::Wasting,
-            Some((_, true)) => Effect::Holding,
-            _ => Effect::Nothing,
+        let mut effect = Effect::Nothing;
+        let try_role = |(turn, id): (usize, &RoleId)| {
+            let role = &self.roles[id];
+            let (&position, waiter) = role.queue.next(now)?;
+            let admission = self.admission(role, waiter.user, position.purpose, now);
+            if admission == Admission::Yields {
+                effect = self.effect_of_yielding();
+            }
+            (admission == Admission::Granted).then_some((turn, position))
         };
+        let found = self.roles_by_priority().find_map(try_role);
         self.trial.note(effect, now);
-        let (ticket, false) = next? else { return None };
-        let Waiter { role, client, .. } = self.dequeue(ticket)?;
-        self.passed_over = match ticket.0 {
-            Purpose::Transaction => 0,
-            _ => self.passed_over + 1,
-        };
-        Some((client.clone(), self.grant(role, client, now)))
+        let (turn, position) = found?;
+        let id = self.waiting.remove(turn)?;
+        self.waiting.push_back(id);
+        let Waiter { user, client, .. } = self.role(id).queue.serve(position)?;
+        self.drop_if_served(id);
+        Some((client.clone(), self.grant(user, client, now)))
     }
 
     /// Ends a lease, and keeps its backend if that is fit for another client.
     pub fn release(&mut self, id: LeaseId, backend: Option<B>, now: Duration) {
         self.set_activity(id, Activity::AwaitingClient, now);
-        let lease = self.leases.remove(id.0);
-        self.pinned -= usize::from(lease.pinned);
-        self.idle.extend(backend.map(|backend| Idle { role: lease.role, backend, since: now }));
+        let Lease { user, granted, pinned, terminated, .. } = self.leases.remove(id.0);
+        self.pinned -= usize::from(pinned);
+        let role = self.role(user.role);
+        role.pinned -= usize::from(pinned);
+        role.backends -= 1;
+        let was_slow = !pinned && now.saturating_sub(granted) >= SLOW_AFTER;
+        role.history = if was_slow { History::Slow } else { History::Brief };
+        match backend {
+            // It rolled back just too late, and the signal is on its way.
+            Some(backend) if terminated => self.retire(user.role, backend),
+            Some(backend) => self.idle.push(Idle { user, backend, since: now }),
+            None => {}
+        }
     }
 
     /// Also says that the lease has just made progress.
     pub fn set_activity(&mut self, id: LeaseId, activity: Activity, now: Duration) {
         let lease = &mut self.leases[id.0];
-        let others = self.load.running() - usize::from(lease.running);
-        self.connecting -= usize::from(lease.activity == Activity::Connecting);
-        (lease.activity, lease.since) = (activity, now);
-        lease.running = activity == Activity::Executing;
-        lease.evicted &= activity != Activity::Pinned;
-        self.load.set_running(others + usize::from(lease.running), now);
-        self.connecting += usize::from(activity == Activity::Connecting);
+        let role = self.roles.get_mut(&lease.user.role).expect("a role with a lease is known");
+        let was_running = std::mem::replace(&mut lease.running, activity == Activity::Executing);
+        for load in [&mut self.load, &mut role.load] {
+            let others = load.running() - usize::from(was_running);
+            load.set_running(others + usize::from(lease.running), now);
+        }
+        for connecting in [&mut self.connecting, &mut role.connecting] {
+            *connecting -= usize::from(lease.activity == Activity::Connecting);
+            *connecting += usize::from(activity == Activity::Connecting);
+        }
+        lease.activity = activity;
+        lease.since = now;
+        if activity == Activity::Abandoned {
+            lease.leaving_since.get_or_insert(now);
+        }
     }
 
-    /// Lets a session keep its backend between transactions, while half the pool is left to others.
+    /// Lets a session keep its backend between transactions. Half the pool may be kept like that.
     pub fn pin(&mut self, id: LeaseId) -> bool {
         let lease = &mut self.leases[id.0];
-        if !lease.pinned && self.pinned < self.limits.backends_max / 2 {
+        let role = self.roles.get_mut(&lease.user.role).expect("a role with a lease is known");
+        let limit = self.limits.backends_max / 2;
+        if !lease.pinned && (Usage { own: role.pinned, total: self.pinned, limit }).may_grow() {
             lease.pinned = true;
             self.pinned += 1;
+            role.pinned += 1;
         }
+        // If it was evicted, it has rolled back by now.
+        lease.leaving_since = None;
+        lease.evicted_for = None;
         lease.pinned
     }
 
-    pub fn begin_commit(&mut self) {
+    pub fn begin_commit(&mut self, role: RoleId) {
         self.committing += 1;
+        self.role(role).committing += 1;
     }
 
-    pub fn end_commit(&mut self) {
+    pub fn end_commit(&mut self, role: RoleId) {
         self.committing -= 1;
+        self.role(role).committing -= 1;
+    }
+
+    /// Counts a backend that has been closed against its role, until [`Self::end_exit`].
+    pub fn begin_exit(&mut self, role: RoleId) {
+        self.exiting += 1;
+        self.role(role).backends += 1;
+    }
+
+    pub fn end_exit(&mut self, role: RoleId) {
+        self.exiting -= 1;
+        self.role(role).backends -= 1;
+    }
+
+    /// The backends that the caller is to close.
+    pub fn take_retired(&mut self) -> Vec<Retired<B>> {
+        std::mem::take(&mut self.retired)
     }
 
     pub fn close_idle(&mut self) {
-        self.idle.clear();
+        self.retire_oldest(self.idle.len());
+    }
+
+    /// Whether a client that logged in or was last shed at `since` was there before its role's crowd.
+    pub fn is_regular(&mut self, role: RoleId, since: Duration, now: Duration) -> bool {
+        self.role(role).queue.shedding.is_regular(since, now)
+    }
+
+    /// A client was shed that has not been counted within [`HEAD_COUNT_PERIOD`].
+    pub fn count_shed_client(&mut self, role: RoleId, now: Duration) {
+        self.role(role).queue.shedding.count_head(now);
+    }
+
+    /// Slows the role's logins. Called when one of its clients has hung up on being shed.
+    pub fn throttle_logins(&mut self, role: RoleId, now: Duration) {
+        self.role(role).queue.door.narrow(now);
+    }
+
+    /// What becomes of a login under this name. It may be anyone's, so nothing is kept for it.
+    pub fn login_entry(&mut self, role: RoleId, now: Duration) -> Entry {
+        self.roles.get_mut(&role).map_or(Entry::Now, |role| role.queue.door.knock(now))
     }
 
     pub fn clients(&self) -> impl Iterator<Item = &C> {
@@ -269,139 +403,106 @@ impl<B, C: Clone> Pool<B, C> {
 
     /// Whether [`Self::tick`] should be called every few milliseconds, and not just now and then.
     pub fn is_busy(&self) -> bool {
-        let watched = |(_, it): (_, &Lease<C>)| it.activity == Activity::Executing && !it.lingering;
-        !self.queue.is_empty() || self.load.running() > 0 || self.leases.iter().any(watched)
+        let watched = |(_, it): (_, &Lease<C>)| {
+            it.activity == Activity::Executing && !it.lingering
+                || it.leaving_since.is_some() && !it.terminated
+        };
+        !self.waiting.is_empty() || self.load.running() > 0 || self.leases.iter().any(watched)
     }
 
     pub fn tick(&mut self, now: Duration) -> Vec<(C, Order)> {
-        let mut orders = Vec::new();
-        for (_, lease) in self.leases.iter_mut().filter(|it| it.1.activity == Activity::Executing) {
-            let age = now.saturating_sub(lease.since);
-            if age >= SHORT_STATEMENT_MAX && std::mem::take(&mut lease.running) {
-                self.load.set_running(self.load.running() - 1, now);
+        let mut orders = self.age_leases(now);
+        for id in self.waiting.clone() {
+            let shed = self.role(id).queue.tick(now);
+            orders.extend(shed.into_iter().map(|client| (client, Order::Shed)));
+            self.note_shortage(id, now);
+            self.drop_if_served(id);
+            if let Some(victim) = self.victim(id, now) {
+                self.leases[victim].leaving_since = Some(now);
+                self.leases[victim].evicted_for = Some(id);
+                self.role(id).last_progress = now;
+                orders.push((self.leases[victim].client.clone(), Order::Evict));
             }
-            if age >= LINGER_AFTER && !std::mem::replace(&mut lease.lingering, true) {
-                orders.push((lease.client.clone(), Order::Linger));
-            }
-        }
-        orders.extend(std::iter::from_fn(|| self.shed(now)).map(|client| (client, Order::Shed)));
-        if self.queue.len() > self.limits.queue_spared {
-            self.shedding.note_crowd(now);
-        }
-        if self.queue.len() > self.limits.queue_spared / 2 {
-            self.door.hold(now);
-        }
-        if let Some(victim) = self.victim(now) {
-            self.leases[victim].evicted = true;
-            self.last_progress = now;
-            orders.push((self.leases[victim].client.clone(), Order::Evict));
         }
         let expired = self.idle.partition_point(|idle| now.saturating_sub(idle.since) >= IDLE_MAX);
-        self.idle.drain(..expired.min(self.idle.len().saturating_sub(1)));
+        self.retire_oldest(expired.min(self.idle.len().saturating_sub(1)));
+        self.roles.retain(|_, role| role.is_in_use(now));
         orders
     }
 
     pub fn stats(&self) -> PoolStats {
         PoolStats {
-            backends: (self.idle.len() + self.leases.len()) as u64,
+            backends: (self.idle.len() + self.leases.len() + self.exiting) as u64,
             idle: self.idle.len() as u64,
             pinned: self.pinned as u64,
-            queued: self.queue.len() as u64,
+            exiting: self.exiting as u64,
+            queued: self.waiting.iter().map(|id| self.roles[id].queue.len() as u64).sum(),
             committing: self.committing as u64,
         }
     }
 
-    fn dequeue(&mut self, ticket: Ticket) -> Option<Waiter<C>> {
-        let waiter = self.queue.remove(&ticket)?;
-        self.regulars_queued -= usize::from(ticket.0 == Purpose::Regular);
-        Some(waiter)
+    fn role(&mut self, id: RoleId) -> &mut Role<C> {
+        self.roles.entry(id).or_insert_with(|| Role::new(&self.limits))
     }
 
-    fn oldest(&self, purpose: Purpose) -> Option<(&Ticket, &Waiter<C>)> {
-        self.queue.range(Ticket(purpose, 0)..=Ticket(purpose, u64::MAX)).next()
-    }
-
-    fn next_in_queue(&self, now: Duration) -> Option<(&Ticket, &Waiter<C>)> {
-        let first @ (&Ticket(purpose, number), _) = self.queue.first_key_value()?;
-        let Some(other) = self.oldest(Purpose::Transaction) else { return Some(first) };
-        let goes_first = match purpose {
-            Purpose::Login | Purpose::Turn => true,
-            Purpose::Regular if self.favors_regulars(now) => self.passed_over < PASSED_OVER_MAX,
-            Purpose::Regular | Purpose::Transaction => number < other.0.1,
-        };
-        if goes_first {
-            Some(first)
-        } else if self.shedding.serves_newest(now.saturating_sub(other.1.since), now) {
-            self.queue.last_key_value()
-        } else {
-            Some(other)
+    /// Takes a role out of `waiting` if its queue is empty now.
+    fn drop_if_served(&mut self, id: RoleId) {
+        let role = self.role(id);
+        if role.queue.is_empty() {
+            role.short_since = None;
+            self.waiting.retain(|&other| other != id);
         }
     }
 
-    /// A crowd may stand just short of the deadline, so this does not wait for one to be missed.
-    fn favors_regulars(&self, now: Duration) -> bool {
-        let spared = self.limits.queue_spared;
-        self.shedding.is_overloaded(now)
-            || self.queue.len() > spared && self.regulars_queued <= spared
+    fn note_shortage(&mut self, id: RoleId, now: Duration) {
+        let is_short = !self.backends(&self.roles[&id]).may_grow();
+        let since = &mut self.role(id).short_since;
+        *since = is_short.then(|| since.unwrap_or(now));
     }
 
-    /// The oldest transaction, if it is past its deadline in a crowd. Regulars count only if they
-    /// are a crowd by themselves.
-    fn shed(&mut self, now: Duration) -> Option<C> {
-        // Clients that reconnect when shed are dear to refuse, so as few of them as possible are.
-        let is_crowd = self.queue.len() > self.limits.queue_spared
-            || self.shedding.is_mobbed(now) && !self.door.is_narrow(now);
-        let regulars_crowd = self.regulars_queued > self.limits.queue_spared;
-        let regular = self.oldest(Purpose::Regular).filter(|_| regulars_crowd);
-        let other = self.oldest(Purpose::Transaction).filter(|_| is_crowd);
-        let (&ticket, oldest) = regular.into_iter().chain(other).min_by_key(|it| it.0.1)?;
-        if !self.shedding.sheds(now.saturating_sub(oldest.since), now) {
-            return None;
+    fn age_leases(&mut self, now: Duration) -> Vec<(C, Order)> {
+        let mut orders = Vec::new();
+        for (_, lease) in &mut self.leases {
+            let is_overdue = |since| now.saturating_sub(since) >= TERMINATE_AFTER;
+            if lease.leaving_since.is_some_and(is_overdue) && !lease.terminated {
+                lease.terminated = true;
+                orders.push((lease.client.clone(), Order::Terminate));
+            }
+            let role = self.roles.get_mut(&lease.user.role).expect("a role with a lease is known");
+            if lease.is_slow(now) {
+                role.history = History::Slow;
+            }
+            let age = now.saturating_sub(lease.since);
+            if age >= SHORT_STATEMENT_MAX && std::mem::take(&mut lease.running) {
+                for load in [&mut self.load, &mut role.load] {
+                    load.set_running(load.running() - 1, now);
+                }
+            }
+            let is_working = matches!(lease.activity, Activity::Executing | Activity::Abandoned);
+            if is_working && age >= LINGER_AFTER && !std::mem::replace(&mut lease.lingering, true) {
+                orders.push((lease.client.clone(), Order::Linger));
+            }
         }
-        self.dequeue(ticket).map(|waiter| waiter.client)
+        orders
     }
 
-    /// A crowd can fill every lull, and each statement of a regular then waits behind several of
-    /// the crowd's. So in an overload others get in only while the core is not quite full.
-    /// That replaces the usual limit, which a crowd that is slow to answer would leave half unused.
-    fn must_yield(&self, purpose: Purpose, now: Duration) -> bool {
-        if !self.shedding.is_overloaded(now) {
-            return purpose > Purpose::Turn && self.has_enough_under_way(now);
-        }
-        purpose == Purpose::Transaction
-            && self.passed_over < PASSED_OVER_MAX
-            && self.load.mean(now) >= self.limits.running_max as f64 / 2.0
-    }
-
-    /// `brisk.rs` says why that can be enough.
-    fn has_enough_under_way(&self, now: Duration) -> bool {
-        let is_brisk = |(_, lease): &(_, &Lease<C>)| {
-            matches!(lease.activity, Activity::Executing | Activity::AwaitingClient)
-                && now.saturating_sub(lease.since) < BRISK_WITHIN
-        };
-        let max = self.limits.brisk_max;
-        self.leases.len() >= max
-            && self.load.is_well_used(now)
-            && !self.trial.is_lifted(now)
-            && self.leases.iter().filter(is_brisk).count() >= max
-    }
-
-    fn has_room_for(&self, role: RoleKey) -> bool {
-        self.load.running() < self.limits.running_max
-            && self.committing < self.limits.committing_max
-            && self.leases.len() < self.limits.backends_max
-            && (self.connecting < CONNECTING_MAX || self.idle.iter().any(|it| it.role == role))
-    }
-
-    fn grant(&mut self, role: RoleKey, client: C, now: Duration) -> Grant<B> {
-        let found = self.idle.iter().rposition(|idle| idle.role == role);
+    fn grant(&mut self, user: User, client: C, now: Duration) -> Grant<B> {
+        let found = self.idle.iter().rposition(|idle| idle.user.key == user.key);
         let backend = found.map(|at| self.idle.remove(at).backend);
-        if self.idle.len() + self.leases.len() >= self.limits.backends_max {
+        if backend.is_none() && self.idle.len() + self.leases.len() >= self.limits.backends_max {
             // Another role's backend makes way.
-            self.idle.remove(0);
+            self.retire_oldest(self.idle.len().min(1));
         }
+        let has_time_to_spare = !self.load.is_well_used(now);
+        let role = self.role(user.role);
+        role.backends += 1;
+        role.last_progress = now;
+        if role.history == History::None {
+            role.history = History::Brief;
+        }
+        role.queue.shedding.count_grant(has_time_to_spare);
         let lease = LeaseId(self.leases.insert(Lease {
-            role,
+            user,
             client,
             granted: now,
             activity: Activity::AwaitingClient,
@@ -409,40 +510,28 @@ impl<B, C: Clone> Pool<B, C> {
             running: false,
             lingering: false,
             pinned: false,
-            evicted: false,
+            leaving_since: None,
+            evicted_for: None,
+            terminated: false,
         }));
         let activity = if backend.is_some() { Activity::Executing } else { Activity::Connecting };
         self.set_activity(lease, activity, now);
-        self.shedding.count_grant(!self.load.is_well_used(now));
-        self.last_progress = now;
         Grant { lease, backend }
     }
 
-    fn longest_wait(&self, now: Duration) -> Duration {
-        let oldest =
-            self.queue.first_key_value().into_iter().chain(self.oldest(Purpose::Transaction));
-        oldest.map(|(_, waiter)| now.saturating_sub(waiter.since)).max().unwrap_or_default()
+    fn retire_oldest(&mut self, count: usize) {
+        for idle in self.idle.drain(..count).collect::<Vec<_>>() {
+            self.retire(idle.user.role, idle.backend);
+        }
     }
 
-    fn victim(&self, now: Duration) -> Option<usize> {
-        let waited = self.longest_wait(now);
-        let leaving = || self.leases.iter().filter(|(_, lease)| lease.evicted).count();
-        if self.leases.len() < self.limits.backends_max
-            || waited < STARVED_AFTER
-            || leaving() >= self.queue.len()
-        {
-            return None;
-        }
-        let candidates = || self.leases.iter().filter(|(_, it)| !it.pinned && !it.evicted);
-        let stalled = candidates()
-            .filter(|(_, lease)| lease.activity == Activity::AwaitingClient)
-            .filter(|(_, lease)| now.saturating_sub(lease.since) >= STALLED_AFTER)
-            .min_by_key(|(_, lease)| lease.since);
-        let stuck = waited.min(now.saturating_sub(self.last_progress)) >= STUCK_AFTER;
-        let youngest = || candidates().filter(|_| stuck).max_by_key(|(_, lease)| lease.granted);
-        stalled.or_else(youngest).map(|(key, _)| key)
+    fn retire(&mut self, role: RoleId, backend: B) {
+        self.begin_exit(role);
+        self.retired.push(Retired { role, backend });
     }
 }
 
+#[cfg(test)]
+mod fairness_tests;
 #[cfg(test)]
 mod tests;

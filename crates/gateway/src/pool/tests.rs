@@ -1,12 +1,16 @@
 //! Admission, shedding and eviction, on a pool without sockets or a clock.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::Purpose::{Login, Regular, Transaction};
+use super::shedding::Shedding;
 use super::*;
 
 type TestPool = Pool<&'static str, u32>;
+
+const ANN: User = User { role: RoleId(1), key: 1, is_superuser: false };
+const BOB: User = User { role: RoleId(2), key: 2, is_superuser: false };
 
 fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -24,7 +28,7 @@ fn pool(backends_max: usize) -> TestPool {
 }
 
 fn start(pool: &mut TestPool, client: u32, activity: Activity, now: Duration) -> LeaseId {
-    let lease = pool.request(1, Transaction, client, now).expect("there is room").lease;
+    let lease = pool.request(ANN, Transaction, client, now).expect("there is room").lease;
     pool.set_activity(lease, activity, now);
     lease
 }
@@ -39,8 +43,9 @@ fn the_warmest_backend_of_the_role_is_taken_first() {
     let leases = [1, 2].map(|client| start(&mut pool, client, Activity::AwaitingClient, ms(0)));
     pool.release(leases[0], Some("cold"), ms(1));
     pool.release(leases[1], Some("warm"), ms(2));
-    assert_eq!(pool.request(1, Transaction, 3, ms(3)).unwrap().backend, Some("warm"));
-    assert_eq!(pool.request(2, Transaction, 4, ms(3)).unwrap().backend, None);
+    assert_eq!(pool.request(ANN, Transaction, 3, ms(3)).unwrap().backend, Some("warm"));
+    assert_eq!(pool.request(BOB, Transaction, 4, ms(3)).unwrap().backend, None);
+    pool.take_retired().iter().for_each(|retired| pool.end_exit(retired.role));
     assert_eq!(pool.stats().backends, 2, "the other role's backend made way");
 }
 
@@ -49,13 +54,13 @@ fn only_short_statements_take_up_the_core() {
     let mut pool = pool(10);
     let first = start(&mut pool, 1, Activity::Executing, ms(0));
     start(&mut pool, 2, Activity::Executing, ms(0));
-    assert!(pool.request(1, Transaction, 3, ms(0)).is_err());
+    assert!(pool.request(ANN, Transaction, 3, ms(0)).is_err());
     assert_eq!(admitted(&mut pool, ms(1)), None);
     pool.set_activity(first, Activity::AwaitingClient, ms(1));
     assert_eq!(admitted(&mut pool, ms(1)), Some(3));
 
     start(&mut pool, 4, Activity::Executing, ms(49));
-    assert!(pool.request(1, Transaction, 5, ms(49)).is_err());
+    assert!(pool.request(ANN, Transaction, 5, ms(49)).is_err());
     assert_eq!(pool.tick(ms(50)), [(2, Order::Linger)]);
     assert_eq!(admitted(&mut pool, ms(50)), Some(5));
 }
@@ -66,9 +71,9 @@ fn brisk_transactions_hold_back_others_only_while_they_keep_the_core_in_use() {
     let leases = [1, 2, 3].map(|client| start(&mut pool, client, Activity::AwaitingClient, ms(0)));
     pool.set_activity(leases[0], Activity::Executing, ms(0));
     leases.iter().for_each(|&lease| pool.set_activity(lease, Activity::AwaitingClient, ms(20)));
-    assert!(pool.request(1, Transaction, 4, ms(20)).is_err());
+    assert!(pool.request(ANN, Transaction, 4, ms(20)).is_err());
     assert_eq!(admitted(&mut pool, ms(21)), None);
-    assert!(pool.request(1, Purpose::Turn, 5, ms(21)).is_err());
+    assert!(pool.request(ANN, Purpose::Turn, 5, ms(21)).is_err());
     assert_eq!([(); 2].map(|()| admitted(&mut pool, ms(21))), [Some(5), None]);
     assert_eq!(admitted(&mut pool, ms(22)), Some(4), "the first three have gone quiet");
 }
@@ -76,21 +81,21 @@ fn brisk_transactions_hold_back_others_only_while_they_keep_the_core_in_use() {
 #[test]
 fn slow_commits_hold_back_new_transactions_and_logins_go_first() {
     let mut pool = pool(10);
-    pool.begin_commit();
-    pool.begin_commit();
-    assert!(pool.request(1, Transaction, 1, ms(0)).is_err());
-    assert!(pool.request(1, Login, 2, ms(0)).is_err());
-    pool.end_commit();
+    pool.begin_commit(ANN.role);
+    pool.begin_commit(ANN.role);
+    assert!(pool.request(ANN, Transaction, 1, ms(0)).is_err());
+    assert!(pool.request(ANN, Login, 2, ms(0)).is_err());
+    pool.end_commit(ANN.role);
     assert_eq!([(); 2].map(|()| admitted(&mut pool, ms(1))), [Some(2), Some(1)]);
 }
 
 #[test]
 fn a_long_queue_is_shed_by_age_and_a_short_one_never() {
     let mut pool = pool(10);
-    pool.begin_commit();
-    pool.begin_commit();
+    pool.begin_commit(ANN.role);
+    pool.begin_commit(ANN.role);
     (1..=4).for_each(|client| {
-        assert!(pool.request(1, Transaction, client, ms(client.into())).is_err())
+        assert!(pool.request(ANN, Transaction, client, ms(client.into())).is_err())
     });
     assert_eq!(pool.tick(ms(500)), []);
     assert_eq!(pool.tick(ms(600)), [(1, Order::Shed), (2, Order::Shed)]);
@@ -100,10 +105,10 @@ fn a_long_queue_is_shed_by_age_and_a_short_one_never() {
 /// A pool with no room until `end_commit`, and these clients in its queue since time zero.
 fn crowded(clients: std::ops::RangeInclusive<u32>) -> TestPool {
     let mut pool = pool(10);
-    pool.shedding = Shedding::new(ms(50), 2);
-    pool.begin_commit();
-    pool.begin_commit();
-    clients.for_each(|client| assert!(pool.request(1, Transaction, client, ms(0)).is_err()));
+    pool.role(ANN.role).queue.shedding = Shedding::new(ms(50), 2);
+    pool.begin_commit(ANN.role);
+    pool.begin_commit(ANN.role);
+    clients.for_each(|client| assert!(pool.request(ANN, Transaction, client, ms(0)).is_err()));
     pool
 }
 
@@ -112,7 +117,7 @@ fn the_newest_goes_first_only_while_others_are_shed() {
     for (shed_at, served_at, first) in [(50, 60, 3), (50, 150, 2), (90, 100, 2)] {
         let mut pool = crowded(1..=3);
         assert_eq!(pool.tick(ms(shed_at)), [(1, Order::Shed)]);
-        pool.end_commit();
+        pool.end_commit(ANN.role);
         assert_eq!(admitted(&mut pool, ms(served_at)), Some(first));
     }
 }
@@ -121,16 +126,17 @@ fn the_newest_goes_first_only_while_others_are_shed() {
 /// send one at a time. Returns the waits of the served and of the shed.
 fn offer(pool: &mut TestPool, clients: u32, per_ms: usize, time: Range<u64>) -> [Vec<Duration>; 2] {
     let (mut served, mut shed, mut counted) = (Vec::new(), Vec::new(), BTreeMap::new());
-    let mut waiting: BTreeMap<_, _> = pool.queue.values().map(|it| (it.client, it.since)).collect();
+    let mut waiting: BTreeMap<_, _> =
+        pool.role(ANN.role).queue.waiters.values().map(|it| (it.client, it.since)).collect();
     let mut free: VecDeque<_> = (0..clients).filter(|it| !waiting.contains_key(it)).collect();
     for now in time.map(ms) {
         for client in free.drain(..per_ms.min(free.len())) {
-            assert!(pool.request(1, Transaction, client, now).is_err());
+            assert!(pool.request(ANN, Transaction, client, now).is_err());
             waiting.insert(client, now);
         }
-        pool.end_commit();
+        pool.end_commit(ANN.role);
         let granted = pool.next_grant(now);
-        pool.begin_commit();
+        pool.begin_commit(ANN.role);
         let mut answer = |client, waits: &mut Vec<_>| {
             waits.push(now - waiting.remove(&client).unwrap());
             free.extend((client < clients).then_some(client));
@@ -143,7 +149,7 @@ fn offer(pool: &mut TestPool, clients: u32, per_ms: usize, time: Range<u64>) -> 
             answer(client, &mut shed);
             if counted.get(&client).is_none_or(|&at| now - at >= HEAD_COUNT_PERIOD) {
                 counted.insert(client, now);
-                pool.shedding.count_head(now);
+                pool.role(ANN.role).queue.shedding.count_head(now);
             }
         }
     }
@@ -152,8 +158,8 @@ fn offer(pool: &mut TestPool, clients: u32, per_ms: usize, time: Range<u64>) -> 
 
 fn busy_loop() -> TestPool {
     let mut pool = Pool::new(PoolLimits { queue_spared: 200, ..pool(10).limits });
-    pool.begin_commit();
-    pool.begin_commit();
+    pool.begin_commit(ANN.role);
+    pool.begin_commit(ANN.role);
     pool
 }
 
@@ -182,12 +188,12 @@ fn clients_that_retry_at_once_cannot_keep_the_loop_refusing() {
 fn overloaded(regulars: Range<u32>) -> TestPool {
     let mut pool = crowded(1..=3);
     assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
-    regulars.for_each(|client| assert!(pool.request(1, Regular, client, ms(50)).is_err()));
+    regulars.for_each(|client| assert!(pool.request(ANN, Regular, client, ms(50)).is_err()));
     pool
 }
 
 fn serve_all(pool: &mut TestPool, now: Duration) -> Vec<u32> {
-    pool.end_commit();
+    pool.end_commit(ANN.role);
     let serve = || {
         let (client, grant) = pool.next_grant(now)?;
         pool.release(grant.lease, Some("backend"), now);
@@ -206,7 +212,7 @@ fn regulars_go_first_in_an_overload_and_shut_nobody_out() {
 fn before_any_is_shed_a_few_regulars_go_ahead_of_a_crowd_and_of_nobody_else() {
     for (others, regulars, first) in [(3, 1, 10), (1, 1, 1), (3, 3, 1)] {
         let mut pool = crowded(1..=others);
-        (10..10 + regulars).for_each(|it| assert!(pool.request(1, Regular, it, ms(0)).is_err()));
+        (10..10 + regulars).for_each(|it| assert!(pool.request(ANN, Regular, it, ms(0)).is_err()));
         assert_eq!(serve_all(&mut pool, ms(1))[0], first);
     }
 }
@@ -222,18 +228,18 @@ fn regulars_are_shed_only_when_they_are_a_crowd_themselves() {
 fn in_an_overload_a_lull_on_a_full_core_is_left_to_regulars() {
     let mut pool = Pool::new(PoolLimits { queue_wait_max: ms(50), ..pool(10).limits });
     let leases = [8, 9].map(|client| start(&mut pool, client, Activity::Executing, ms(20)));
-    (1..=3).for_each(|client| assert!(pool.request(1, Transaction, client, ms(0)).is_err()));
+    (1..=3).for_each(|client| assert!(pool.request(ANN, Transaction, client, ms(0)).is_err()));
     leases.iter().for_each(|&lease| pool.set_activity(lease, Activity::AwaitingClient, ms(50)));
     assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
     assert_eq!(admitted(&mut pool, ms(51)), None);
-    assert!(pool.request(1, Regular, 4, ms(51)).is_err());
+    assert!(pool.request(ANN, Regular, 4, ms(51)).is_err());
     assert_eq!([51, 51, 70].map(|now| admitted(&mut pool, ms(now))), [Some(4), None, Some(3)]);
 }
 
 #[test]
 fn a_full_core_spends_less_of_itself_on_refusals() {
     let mut pool = busy_loop();
-    let statement = pool.grant(1, 0, ms(0)).lease;
+    let statement = pool.grant(ANN, 0, ms(0)).lease;
     offer(&mut pool, 1_000, 1_000, 0..1_000);
     let (mut served, mut shed) = (0, 0);
     for now in 1_000..3_000 {
@@ -247,21 +253,24 @@ fn a_full_core_spends_less_of_itself_on_refusals() {
 #[test]
 fn a_stampede_does_not_become_regular_by_lasting_or_by_a_lull() {
     let mut pool = crowded(1..=3);
-    pool.shedding = Shedding::new(ms(60_000), 2);
+    pool.role(ANN.role).queue.shedding = Shedding::new(ms(60_000), 2);
     let (regular, newcomer) = (ms(1_000), ms(5_000));
     for now in [5_500, 5_550, 7_000, 8_500, 10_000].map(ms) {
         assert_eq!(pool.tick(now), []);
-        assert!(pool.shedding.is_regular(regular, now) && !pool.shedding.is_regular(newcomer, now));
+        assert!(
+            pool.role(ANN.role).queue.shedding.is_regular(regular, now)
+                && !pool.role(ANN.role).queue.shedding.is_regular(newcomer, now)
+        );
     }
-    assert!(pool.shedding.is_regular(newcomer, ms(13_000)));
+    assert!(pool.role(ANN.role).queue.shedding.is_regular(newcomer, ms(13_000)));
 }
 
 #[test]
 fn a_login_is_neither_shed_nor_overtaken() {
     let mut pool = crowded(1..=2);
-    assert!(pool.request(1, Login, 3, ms(0)).is_err());
+    assert!(pool.request(ANN, Login, 3, ms(0)).is_err());
     assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
-    pool.end_commit();
+    pool.end_commit(ANN.role);
     assert_eq!(admitted(&mut pool, ms(50)), Some(3));
 }
 
@@ -269,17 +278,21 @@ fn a_login_is_neither_shed_nor_overtaken() {
 fn the_door_narrows_when_a_shed_client_walks_out_and_opens_when_the_queue_is_short() {
     let mut pool = crowded(1..=3);
     pool.tick(ms(50));
-    assert_eq!(pool.door.knock(ms(50)), Entry::Now, "shedding alone keeps nobody out");
+    assert_eq!(
+        pool.role(ANN.role).queue.door.knock(ms(50)),
+        Entry::Now,
+        "shedding alone keeps nobody out"
+    );
 
-    pool.door.narrow(ms(60));
+    pool.role(ANN.role).queue.door.narrow(ms(60));
     (1..=10).for_each(|step| drop(pool.tick(ms(500 * step))));
-    let entries = [(); 11].map(|()| pool.door.knock(ms(5_000)));
+    let entries = [(); 11].map(|()| pool.role(ANN.role).queue.door.knock(ms(5_000)));
     assert_eq!(entries[9..], [Entry::After(ms(900)), Entry::RefusedAfter(ms(1_000))]);
 
-    pool.end_commit();
+    pool.end_commit(ANN.role);
     while admitted(&mut pool, ms(5_000)).is_some() {}
     pool.tick(ms(5_500));
-    assert_eq!(pool.door.knock(ms(6_000)), Entry::Now);
+    assert_eq!(pool.role(ANN.role).queue.door.knock(ms(6_000)), Entry::Now);
 }
 
 #[test]
@@ -289,7 +302,7 @@ fn an_idle_transaction_is_evicted_only_for_someone_who_waits() {
     start(&mut pool, 2, Activity::AwaitingClient, ms(1));
     start(&mut pool, 3, Activity::AwaitingClient, ms(2));
     assert_eq!(pool.tick(ms(9_000)), [(1, Order::Linger)]);
-    assert!(pool.request(1, Transaction, 4, ms(9_000)).is_err());
+    assert!(pool.request(ANN, Transaction, 4, ms(9_000)).is_err());
     assert_eq!(pool.tick(ms(9_100)), [(2, Order::Evict)]);
     assert_eq!(pool.tick(ms(9_105)), [], "one waiter needs one victim");
 }
@@ -300,7 +313,7 @@ fn a_pool_full_of_long_statements_gives_up_its_youngest() {
     start(&mut pool, 1, Activity::Executing, ms(0));
     start(&mut pool, 2, Activity::Executing, ms(1));
     pool.tick(ms(100));
-    assert!(pool.request(1, Transaction, 3, ms(100)).is_err());
+    assert!(pool.request(ANN, Transaction, 3, ms(100)).is_err());
     assert_eq!(pool.tick(ms(5_000)), []);
     assert_eq!(pool.tick(ms(5_100)), [(2, Order::Evict)]);
 }

@@ -1,8 +1,10 @@
-//! The socket to one backend, and the process behind it.
+//! The socket to one backend.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
@@ -12,23 +14,21 @@ use interlock_wire::backend::{PARAMETER_STATUS, READY_FOR_QUERY};
 use interlock_wire::startup::Startup;
 use interlock_wire::{Diagnostic, Frame, Violation};
 use interlock_writeset::codec;
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::sys::signal::Signal;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::Shared;
 use super::affinity::Affinity;
 use super::event_loop::EventLoop;
+use super::process::Process;
 use crate::conversation::Backend;
 
 pub struct BackendSocket {
-    /// Watched for reading only. A Unix socket is reported writable each time its peer reads from
-    /// it, which would wake the loop once more for every statement.
-    reader: AsyncFd<UnixStream>,
-    /// The same socket, watched for writing while it is full.
+    pub process: Rc<Process>,
+    /// Its socket, watched for writing while it is full.
     writer: Option<AsyncFd<UnixStream>>,
-    pub pid: i32,
+    pid: i32,
     affinity: Option<Affinity>,
     roaming: bool,
     shared: Arc<Shared>,
@@ -44,25 +44,34 @@ fn watch(socket: UnixStream, interest: Interest) -> io::Result<AsyncFd<UnixStrea
 }
 
 impl BackendSocket {
-    /// Starts a backend. The private socket asks for no password.
-    pub async fn open(home: &EventLoop, role: &str) -> Result<(Self, Box<Backend>), Diagnostic> {
+    /// Has PostgreSQL fork a backend, which [`Self::log_in`] must then start.
+    pub async fn connect(home: &EventLoop) -> Result<Self, Diagnostic> {
         let config = &home.shared.config;
         let path = config.socket_dir.join(format!(".s.PGSQL.{}", config.port));
         let stream = tokio::net::UnixStream::connect(path).await.and_then(|it| it.into_std());
-        let reader = stream.and_then(|it| watch(it, Interest::READABLE));
-        let (reader, shared) = (reader.map_err(unreachable)?, home.shared.clone());
-        let mut socket =
-            Self { reader, writer: None, pid: 0, affinity: home.affinity, roaming: true, shared };
+        let socket = stream.and_then(|it| watch(it, Interest::READABLE)).map_err(unreachable)?;
+        let process = Rc::new(Process { socket, pid: Cell::new(None) });
+        let shared = home.shared.clone();
+        Ok(Self { process, writer: None, pid: 0, affinity: home.affinity, roaming: true, shared })
+    }
 
+    /// The private socket asks for no password.
+    pub async fn log_in(
+        &mut self,
+        home: &EventLoop,
+        role: &str,
+    ) -> Result<Box<Backend>, Diagnostic> {
         let (mut backend, mut packet) = (Box::new(Backend::new()), Vec::new());
-        Startup::new(&[("user", role), ("database", &config.database)]).put(&mut packet);
-        socket.exchange(&packet, 1, &mut backend).await?;
-        if socket.pid <= 0 {
+        Startup::new(&[("user", role), ("database", &home.shared.config.database)])
+            .put(&mut packet);
+        self.exchange(&packet, 1, &mut backend).await?;
+        if self.pid <= 0 {
             return Err(unreachable("it gave no process id"));
         }
-        socket.shared.backends.lock().insert(socket.pid, home.index);
-        socket.come_home();
-        Ok((socket, backend))
+        self.process.pid.set(Some(self.pid));
+        self.shared.backends.lock().insert(self.pid, home.index);
+        self.come_home();
+        Ok(backend)
     }
 
     /// Sends the gateway's own messages, and reads up to the `ready_count`th ReadyForQuery. After
@@ -80,8 +89,9 @@ impl BackendSocket {
         let (mut received, mut chunk) = (Vec::new(), vec![0; 2048]);
         while ready_count > 0 {
             let Some(frame) = Frame::first(&received, usize::MAX).map_err(unreachable)? else {
-                let count =
-                    poll_fn(|cx| self.poll_read(cx, &mut chunk)).await.map_err(unreachable)?;
+                let count = poll_fn(|cx| self.process.poll_read(cx, &mut chunk))
+                    .await
+                    .map_err(unreachable)?;
                 received.extend_from_slice(&chunk[..count]);
                 continue;
             };
@@ -113,37 +123,18 @@ impl BackendSocket {
         Ok(())
     }
 
-    /// The end of the stream is an error, since a backend never hangs up for a good reason.
-    pub fn poll_read(&self, cx: &mut Context, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
-        loop {
-            let mut guard = ready!(self.reader.poll_read_ready(cx))?;
-            match self.reader.get_ref().read(buffer) {
-                Ok(0) => return Poll::Ready(Err(ErrorKind::UnexpectedEof.into())),
-                Ok(count) => {
-                    // A short read has emptied the socket, which saves asking again.
-                    if count < buffer.len() {
-                        guard.clear_ready();
-                    }
-                    return Poll::Ready(Ok(count));
-                }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => guard.clear_ready(),
-                Err(error) => return Poll::Ready(Err(error)),
-            }
-        }
-    }
-
     pub fn poll_write(&mut self, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         loop {
             let guard = match &self.writer {
                 Some(writer) => Some(ready!(writer.poll_write_ready(cx))?),
                 None => None,
             };
-            match (self.reader.get_ref().write(bytes), guard) {
+            match (self.process.socket.get_ref().write(bytes), guard) {
                 (Err(error), Some(mut guard)) if error.kind() == ErrorKind::WouldBlock => {
                     guard.clear_ready();
                 }
                 (Err(error), None) if error.kind() == ErrorKind::WouldBlock => {
-                    let copy = self.reader.get_ref().try_clone()?;
+                    let copy = self.process.socket.get_ref().try_clone()?;
                     self.writer = Some(watch(copy, Interest::WRITABLE)?);
                 }
                 (written, _) => {
@@ -157,7 +148,8 @@ impl BackendSocket {
     /// An idle backend speaks only to say that it is being terminated. This costs no system call
     /// unless it has.
     pub fn is_silent(&self) -> bool {
-        let read = self.reader.try_io(Interest::READABLE, |mut socket| socket.read(&mut [0]));
+        let read =
+            self.process.socket.try_io(Interest::READABLE, |mut socket| socket.read(&mut [0]));
         read.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     }
 
@@ -165,7 +157,7 @@ impl BackendSocket {
     /// backend handles it before any message that is written afterwards, and an idle backend
     /// forgets it. PostgreSQL's own cancel request makes no such promise.
     pub fn interrupt(&self) {
-        let _ = kill(Pid::from_raw(self.pid), Signal::SIGINT);
+        self.process.signal(Signal::SIGINT);
     }
 
     pub fn roam(&mut self) {

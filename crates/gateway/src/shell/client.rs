@@ -18,11 +18,12 @@ use tokio::time::timeout;
 use super::budget::Share;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole, Refusal};
+use super::lock_waits::Table;
 use super::login::{self, Admitted, Stream};
 use super::turns::Contender;
-use super::{Attachment, Counted, now};
+use super::{Attachment, now};
 use crate::conversation::{Backend, Conditions, Conversation, Need};
-use crate::pool::{HEAD_COUNT_PERIOD, Purpose};
+use crate::pool::{HEAD_COUNT_PERIOD, Purpose, RoleId};
 use crate::sql::Kind;
 use crate::{Cause, Stage, errors};
 
@@ -37,15 +38,12 @@ const ROUNDS_MAX: u32 = 32;
 
 pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
     let limits = &home.shared.config.limits;
-    let Some(logging_in) = Counted::under(limits.logins_max, &home.shared.logging_in) else {
-        return;
-    };
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let seat = Seat::take(home.clone()).await;
     // Boxed, or every idle client would carry the room that a login takes.
     let login = Box::pin(timeout(limits.login_time_max, login::log_in(&seat, socket)));
-    let Ok(Some(admitted)) = login.await else { return };
-    drop(logging_in);
+    let login = home.pending_logins.run(home.shared.pending_logins_max(), login);
+    let Some(Ok(Some(admitted))) = login.await else { return };
 
     let Admitted { stream, attachment, role, opened, greeting, places: _places } = admitted;
     let conversation = Conversation::new(
@@ -55,10 +53,10 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
         limits.message_bytes_max,
         rand::random(),
     );
-    let mut client = Client::new(&seat, &attachment, Some(stream), conversation);
+    let mut client = Client::new(&seat, &attachment, role.id, Some(stream), conversation);
     client.run(&role).await;
     if client.shed_at.is_some_and(|at| now() - at < WALK_OUT_TIME_MAX) {
-        home.pool.borrow_mut().door.narrow(now());
+        home.pool.borrow_mut().throttle_logins(role.id, now());
     }
     if let Some(lease) = client.lease.take() {
         lease.socket.interrupt();
@@ -69,11 +67,14 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
 pub(super) struct Client<'a> {
     pub seat: &'a Seat,
     pub attachment: &'a Arc<Attachment>,
+    role: RoleId,
     /// A convoy has none, and its replies stay in the conversation.
     stream: Option<Stream>,
     pub conversation: Conversation,
     pub contender: Contender,
     lease: Option<Lease>,
+    /// The table whose lock its transaction was waiting for when it was last displaced.
+    awaited_table: Option<Table>,
     memory: Share<'a>,
     /// Which halves of the client's socket still work.
     reading: bool,
@@ -90,13 +91,16 @@ impl<'a> Client<'a> {
     pub fn new(
         seat: &'a Seat,
         attachment: &'a Arc<Attachment>,
+        role: RoleId,
         stream: Option<Stream>,
         conversation: Conversation,
     ) -> Self {
         let (contender, lease) = (Contender::default(), None);
         Self {
             seat,
-            memory: Share::of(&seat.home.shared.held_bytes),
+            role,
+            awaited_table: None,
+            memory: seat.home.shared.budget.share(role),
             attachment,
             stream,
             conversation,
@@ -136,7 +140,7 @@ impl<'a> Client<'a> {
                 }
                 Need::Backend => {
                     self.count_losses();
-                    if !self.contend(role).await {
+                    if !self.outwait_lock().await || !self.contend(role).await {
                         continue;
                     }
                     let purpose = self.purpose();
@@ -151,7 +155,7 @@ impl<'a> Client<'a> {
                     }
                 }
                 Need::Verdict => {
-                    let _committing = Committing::begin(&seat.home);
+                    let _committing = Committing::begin(&seat.home, role.id);
                     if let Some(outcome) = self.certify(self.conversation.write_set()).await {
                         seat.home.stats().commits += u64::from(outcome == Ok(Verdict::Commit));
                         self.conversation.decided(outcome, now());
@@ -163,6 +167,15 @@ impl<'a> Client<'a> {
                 }
             }
         }
+    }
+
+    /// Holds a displaced transaction back until its table is free. Returns false if it no longer
+    /// needs a backend.
+    async fn outwait_lock(&mut self) -> bool {
+        let table = self.awaited_table.take().filter(|_| self.conversation.is_retrying());
+        let Some(table) = table else { return true };
+        let free = Box::pin(self.seat.home.lock_waits.wait_until_free(table));
+        self.during(Need::Backend, free).await.is_some()
     }
 
     /// Awaits `work` while serving the sockets. Gives it up if it stops being what is needed.
@@ -195,8 +208,7 @@ impl<'a> Client<'a> {
         let need = loop {
             rounds += 1;
             let need = self.conversation.advance(&conditions);
-            let limit = self.seat.home.shared.config.limits.held_bytes_max;
-            if self.stream.is_some() && !self.memory.resize(self.conversation.held_bytes(), limit) {
+            if self.stream.is_some() && !self.memory.resize(self.conversation.held_bytes()) {
                 self.reading = false;
                 self.conversation.close(Some(&errors::out_of_memory()));
                 continue;
@@ -240,7 +252,7 @@ impl<'a> Client<'a> {
         let since = self.shed_at.unwrap_or(self.logged_in_at);
         if self.contender.keeps_others_waiting() {
             Purpose::Turn
-        } else if self.seat.home.pool.borrow().shedding.is_regular(since, now()) {
+        } else if self.seat.home.pool.borrow_mut().is_regular(self.role, since, now()) {
             Purpose::Regular
         } else {
             Purpose::Transaction
@@ -251,7 +263,7 @@ impl<'a> Client<'a> {
         self.shed_at = Some(now);
         if self.counted_at.is_none_or(|at| now - at >= HEAD_COUNT_PERIOD) {
             self.counted_at = Some(now);
-            self.seat.home.pool.borrow_mut().shedding.count_head(now);
+            self.seat.home.pool.borrow_mut().count_shed_client(self.role, now);
         }
     }
 
@@ -265,6 +277,10 @@ impl<'a> Client<'a> {
         }
         if mailbox.evict.take() {
             conversation.evict();
+        }
+        if let Some(table) = mailbox.displace.take() {
+            conversation.displace();
+            self.awaited_table = Some(table);
         }
         if mailbox.cancel.take() {
             conversation.cancel();
@@ -306,7 +322,7 @@ impl<'a> Client<'a> {
             return false;
         };
         let mut scratch = self.seat.home.scratch.borrow_mut();
-        match lease.socket.poll_read(cx, &mut scratch) {
+        match lease.socket.process.poll_read(cx, &mut scratch) {
             Poll::Ready(Ok(count)) => self.conversation.receive_from_backend(&scratch[..count]),
             Poll::Ready(Err(_)) => self.conversation.terminate(&errors::backend_lost()),
             Poll::Pending => return false,

@@ -146,7 +146,7 @@ impl Convoy {
         trips: &[&Trip],
     ) -> Result<(Option<Bytes>, Vec<Arrival>), Breakdown> {
         let conversation = Conversation::convoy(&self.session, trips, rand::random());
-        let mut client = Client::new(seat, &self.attachment, None, conversation);
+        let mut client = Client::new(seat, &self.attachment, self.role.id, None, conversation);
         let leased = Lease::take(seat, &self.role, Purpose::Turn).await;
         client.lease(leased.map_err(|_| Breakdown::Whole)?);
 
@@ -185,7 +185,7 @@ impl Convoy {
         let cues: Vec<_> = riders.iter().map(|rider| &rider.cues).collect();
         hot.with(|heat| heat.learn(&cues, &claims, now()));
         if let Some(write_set) = write_set {
-            let _committing = Committing::begin(&self.home);
+            let _committing = Committing::begin(&self.home, self.role.id);
             let cause = match replicator.commit_in_turn(write_set, turns).await {
                 Ok(Verdict::Commit) => None,
                 Ok(Verdict::Fenced { .. }) => Some(Cause::Fenced),

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use interlock_replicator::Vigil;
 use interlock_wire::startup::CancelKey;
+use nix::sys::signal::Signal;
 use parking_lot::MutexGuard;
 use slab::Slab;
 use tokio::runtime::{Builder, LocalOptions};
@@ -17,9 +18,12 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::affinity::Affinity;
 use super::lease::Pooled;
+use super::lock_waits::{self, LockWaits, Table};
 use super::login::Openings;
+use super::pending_logins::PendingLogins;
+use super::process::Process;
 use super::{LoopHandle, Shared, client, now};
-use crate::pool::{Grant, Order, Pool, PoolLimits};
+use crate::pool::{Grant, Order, Pool, PoolLimits, Retired, RoleId};
 use crate::{Stage, Stats};
 
 /// A cancel key's process id is the loop's index and then the client's number in that loop.
@@ -49,14 +53,31 @@ pub enum Command {
 pub struct Mailbox {
     waker: Waker,
     secret: u32,
-    /// The process id of the backend it holds.
-    pub backend: Cell<Option<i32>>,
+    /// The backend that it holds.
+    pub backend: RefCell<Option<Rc<Process>>>,
     /// Its turn in the queue, or `None` inside if it was shed.
     pub turn: Cell<Option<Option<Grant<Pooled>>>>,
     pub cancel: Cell<bool>,
     pub evict: Cell<bool>,
+    /// Like `evict`, for a transaction that waits for a lock on this table.
+    pub displace: Cell<Option<Table>>,
     pub linger: Cell<bool>,
     pub preempt: Cell<Option<(Duration, Option<String>)>>,
+}
+
+impl Mailbox {
+    pub fn wake(&self) {
+        self.waker.wake_by_ref();
+    }
+
+    pub fn backend_pid(&self) -> Option<i32> {
+        self.backend.borrow().as_ref()?.pid.get()
+    }
+
+    /// The client's task then reads the backend's last words, like those of any that dies.
+    fn terminate_backend(&self) {
+        self.backend.borrow().iter().for_each(|process| process.signal(Signal::SIGTERM));
+    }
 }
 
 pub struct EventLoop {
@@ -65,6 +86,8 @@ pub struct EventLoop {
     pub affinity: Option<Affinity>,
     pub pool: RefCell<Pool<Pooled, Rc<Mailbox>>>,
     pub openings: RefCell<Openings>,
+    pub pending_logins: PendingLogins,
+    pub lock_waits: LockWaits,
     /// Every socket is read into this, so that an idle client needs no buffer.
     pub scratch: RefCell<Vec<u8>>,
     pub vigil: Vigil,
@@ -81,6 +104,7 @@ pub fn start(shared: Arc<Shared>, index: usize, inbox: mpsc::Receiver<Command>) 
                 let _ = report.send(Ok(()));
                 let event_loop = Rc::new(EventLoop::new(shared, index));
                 runtime.spawn_local(event_loop.clone().keep_house());
+                runtime.spawn_local(lock_waits::watch(event_loop.clone()));
                 runtime.spawn_local(event_loop.vigil.keep());
                 runtime.block_on(event_loop.obey(inbox));
             }
@@ -107,6 +131,8 @@ impl EventLoop {
             affinity: core.and_then(|&core| Affinity::settle_on(core)),
             pool: RefCell::new(pool),
             openings: RefCell::default(),
+            pending_logins: PendingLogins::default(),
+            lock_waits: LockWaits::default(),
             scratch: RefCell::new(vec![0; READ_BYTES]),
             vigil: Vigil::default(),
             mailboxes: RefCell::default(),
@@ -140,11 +166,24 @@ impl EventLoop {
         }
     }
 
+    /// Ends a backend that the pool counts as exiting, and tells the pool when it has gone.
+    pub fn await_exit(self: &Rc<Self>, role: RoleId, process: Rc<Process>) {
+        let this = self.clone();
+        tokio::task::spawn_local(async move {
+            process.end().await;
+            this.pool.borrow_mut().end_exit(role);
+            this.admit(now());
+        });
+    }
+
     async fn obey(self: Rc<Self>, mut inbox: mpsc::Receiver<Command>) {
         loop {
             tokio::select! {
                 Some(command) = inbox.recv() => self.carry_out(command),
-                () = self.handle().trim.notified() => self.pool.borrow_mut().close_idle(),
+                () = self.handle().trim.notified() => {
+                    self.pool.borrow_mut().close_idle();
+                    self.admit(now());
+                }
                 () = self.handle().rouse.notified() => {
                     self.mailboxes.borrow().iter().for_each(|(_, it)| it.waker.wake_by_ref());
                 }
@@ -163,7 +202,7 @@ impl EventLoop {
             }
             Command::Preempt { pid, seen_at, table } => {
                 if let Some(client) =
-                    self.pool.borrow().clients().find(|it| it.backend.get() == Some(pid))
+                    self.pool.borrow().clients().find(|it| it.backend_pid() == Some(pid))
                 {
                     // A repeat may not know the table.
                     let known = client.preempt.take().and_then(|(_, table)| table);
@@ -203,11 +242,18 @@ impl EventLoop {
                     Order::Shed => client.turn.set(Some(None)),
                     Order::Evict => client.evict.set(true),
                     Order::Linger => client.linger.set(true),
+                    Order::Terminate => client.terminate_backend(),
                 }
                 client.waker.wake_by_ref();
             }
             self.quiet.set(false);
             self.admit(now);
+            for Retired { role, backend: (socket, _) } in self.pool.borrow_mut().take_retired() {
+                self.await_exit(role, socket.process.clone());
+            }
+            if self.pool.borrow().suspects_lock_waits() {
+                self.lock_waits.suspect();
+            }
             self.stats().pool = self.pool.borrow().stats();
             if !self.pool.borrow().is_busy() {
                 self.quiet.set(true);
@@ -229,10 +275,19 @@ impl Seat {
     /// Must be called by the task that is to be woken.
     pub async fn take(home: Rc<EventLoop>) -> Self {
         let waker = std::future::poll_fn(|cx| std::task::Poll::Ready(cx.waker().clone())).await;
-        let (backend, turn, cancel, evict, linger, preempt) = Default::default();
+        let (backend, turn, cancel, evict, displace, linger, preempt) = Default::default();
         let secret = rand::random();
-        let mailbox =
-            Rc::new(Mailbox { waker, secret, backend, turn, cancel, evict, linger, preempt });
+        let mailbox = Rc::new(Mailbox {
+            waker,
+            secret,
+            backend,
+            turn,
+            cancel,
+            evict,
+            displace,
+            linger,
+            preempt,
+        });
         let number = home.mailboxes.borrow_mut().insert(mailbox.clone());
         Self { home, mailbox, number }
     }

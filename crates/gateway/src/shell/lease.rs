@@ -1,6 +1,7 @@
 //! Waiting for a backend, and holding it. Both can be dropped at any point.
 
 use std::future::poll_fn;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use super::event_loop::{EventLoop, Mailbox, Seat};
 use super::now;
 use crate::Stage;
 use crate::conversation::Backend;
-use crate::pool::{Activity, Grant, LeaseId, Purpose, RoleKey, Ticket};
+use crate::pool::{Activity, Grant, LeaseId, Purpose, RoleId, RoleKey, Ticket, User};
 
 /// PostgreSQL may be at a connection limit only because backends are idle in other loops, or have
 /// not quite exited. So they are closed, and it is asked this many times, this far apart.
@@ -26,6 +27,23 @@ pub type Pooled = (BackendSocket, Box<Backend>);
 pub struct PoolRole {
     pub name: String,
     pub key: RoleKey,
+    pub id: RoleId,
+    pub is_superuser: bool,
+}
+
+impl PoolRole {
+    pub fn new(name: String, key: RoleKey, is_superuser: bool) -> Self {
+        Self { id: Self::id_of(&name), name, key, is_superuser }
+    }
+
+    /// A role is known by its name, since logins are throttled before it is looked up.
+    pub fn id_of(name: &str) -> RoleId {
+        RoleId(BuildHasherDefault::<DefaultHasher>::default().hash_one(name))
+    }
+
+    fn user(&self) -> User {
+        User { role: self.id, key: self.key, is_superuser: self.is_superuser }
+    }
 }
 
 pub enum Refusal {
@@ -34,22 +52,45 @@ pub enum Refusal {
     Failed(Diagnostic),
 }
 
-/// A place in the pool. Dropping it closes the backend, unless that was given back.
+/// A place in the pool. Dropping it ends the backend, unless that was given back.
 struct Place {
     home: Rc<EventLoop>,
     mailbox: Rc<Mailbox>,
     id: LeaseId,
+    role: RoleId,
     since: Duration,
     given_back: Option<Pooled>,
+}
+
+impl Place {
+    /// Makes the backend exit, if there is one. It counts against the role until it has.
+    fn end_backend(&self) {
+        if let Some(process) = self.mailbox.backend.take() {
+            self.home.pool.borrow_mut().begin_exit(self.role);
+            self.home.await_exit(self.role, process);
+        }
+    }
+
+    async fn start_backend(&self, role: &PoolRole) -> Result<Pooled, Diagnostic> {
+        let mut socket = BackendSocket::connect(&self.home).await?;
+        self.end_backend();
+        self.mailbox.backend.replace(Some(socket.process.clone()));
+        let backend = socket.log_in(&self.home, &role.name).await?;
+        Ok((socket, backend))
+    }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
         let now = now();
-        self.mailbox.backend.set(None);
         // These were meant for this lease, and must not hit the next.
         self.mailbox.evict.set(false);
+        self.mailbox.displace.set(None);
         self.mailbox.linger.set(false);
+        if self.given_back.is_none() {
+            self.end_backend();
+        }
+        self.mailbox.backend.take();
         self.home.pool.borrow_mut().release(self.id, self.given_back.take(), now);
         self.home.admit(now);
         self.home.record(Stage::Execute, now - self.since);
@@ -70,7 +111,7 @@ impl Lease {
     ) -> Result<(Self, Box<Backend>), Refusal> {
         let (home, asked) = (&seat.home, now());
         let requested =
-            home.pool.borrow_mut().request(role.key, purpose, seat.mailbox.clone(), asked);
+            home.pool.borrow_mut().request(role.user(), purpose, seat.mailbox.clone(), asked);
         home.admit(asked);
         let (Grant { lease: id, backend }, since) = match requested {
             Ok(grant) => (grant, asked),
@@ -78,12 +119,12 @@ impl Lease {
         };
         home.record(Stage::Queue, since - asked);
         let (home, mailbox) = (home.clone(), seat.mailbox.clone());
-        let place = Place { home, mailbox, id, since, given_back: None };
+        let place = Place { home, mailbox, id, role: role.id, since, given_back: None };
+        seat.mailbox.backend.replace(backend.as_ref().map(|(socket, _)| socket.process.clone()));
         let ((socket, backend), activity) = match backend.filter(|(socket, _)| socket.is_silent()) {
             Some(pooled) => (pooled, Activity::Executing),
-            None => (Box::pin(connect(&seat.home, role)).await?, Activity::Connecting),
+            None => (Box::pin(connect(&place, role)).await?, Activity::Connecting),
         };
-        seat.mailbox.backend.set(Some(socket.pid));
         Ok((Self { socket, place, activity }, backend))
     }
 
@@ -108,12 +149,12 @@ impl Lease {
     }
 }
 
-async fn connect(home: &EventLoop, role: &PoolRole) -> Result<Pooled, Refusal> {
+async fn connect(place: &Place, role: &PoolRole) -> Result<Pooled, Refusal> {
     let mut tries = 1;
     loop {
-        match BackendSocket::open(home, &role.name).await {
+        match place.start_backend(role).await {
             Err(error) if &*error.sqlstate == "53300" && tries < CONNECT_TRIES => {
-                home.shared.trim();
+                place.home.shared.trim();
                 tokio::time::sleep(CONNECT_PAUSE).await;
                 tries += 1;
             }
@@ -148,20 +189,21 @@ impl Drop for Queued<'_> {
 /// Counts towards the commits in flight until it is dropped.
 pub struct Committing<'a> {
     home: &'a EventLoop,
+    role: RoleId,
     since: Duration,
 }
 
 impl<'a> Committing<'a> {
-    pub fn begin(home: &'a EventLoop) -> Self {
-        home.pool.borrow_mut().begin_commit();
-        Self { home, since: now() }
+    pub fn begin(home: &'a EventLoop, role: RoleId) -> Self {
+        home.pool.borrow_mut().begin_commit(role);
+        Self { home, role, since: now() }
     }
 }
 
 impl Drop for Committing<'_> {
     fn drop(&mut self) {
         let now = now();
-        self.home.pool.borrow_mut().end_commit();
+        self.home.pool.borrow_mut().end_commit(self.role);
         self.home.admit(now);
         self.home.record(Stage::Commit, now - self.since);
     }

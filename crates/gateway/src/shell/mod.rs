@@ -12,7 +12,10 @@ mod event_loop;
 mod identity;
 mod lease;
 mod listener;
+mod lock_waits;
 mod login;
+mod pending_logins;
+mod process;
 mod roles;
 mod turns;
 
@@ -77,8 +80,7 @@ struct Shared {
     stop_listening: Notify,
     /// Which loop has the backend with each process id.
     backends: Mutex<FxHashMap<i32, usize>>,
-    logging_in: AtomicUsize,
-    held_bytes: AtomicUsize,
+    budget: budget::Budget,
     clients: AtomicUsize,
     /// Clients of each role, by OID.
     clients_by_role: Mutex<FxHashMap<u32, usize>>,
@@ -99,6 +101,7 @@ struct Attachment {
     replicator: Replicator,
     roles: Roles,
     hot: turns::HotRows,
+    lock_probe: lock_waits::LockProbe,
     number: u64,
     ended: AtomicBool,
 }
@@ -119,6 +122,7 @@ impl Gateway {
         };
         let (loops, inboxes): (Vec<_>, Vec<_>) = (0..config.loops).map(channel).unzip();
         let shared = Arc::new(Shared {
+            budget: budget::Budget::new(config.limits.held_bytes_max),
             config,
             identity,
             loops,
@@ -127,8 +131,6 @@ impl Gateway {
             drain: AtomicU8::new(Drain::No as u8),
             stop_listening: Notify::new(),
             backends: Mutex::default(),
-            logging_in: AtomicUsize::new(0),
-            held_bytes: AtomicUsize::new(0),
             clients: AtomicUsize::new(0),
             clients_by_role: Mutex::default(),
         });
@@ -153,8 +155,8 @@ impl Gateway {
     pub fn attach(&self, replicator: Replicator) {
         let roles = Roles::start(&self.control, self.shared.config.clone(), replicator.clone());
         let number = self.shared.attachments.fetch_add(1, Relaxed);
-        let (hot, ended) = Default::default();
-        let attachment = Attachment { replicator, roles, hot, number, ended };
+        let (hot, lock_probe, ended) = Default::default();
+        let attachment = Attachment { replicator, roles, hot, lock_probe, number, ended };
         self.replace_attachment(Some(Arc::new(attachment)));
     }
 
@@ -228,6 +230,13 @@ impl Gateway {
 impl Shared {
     fn drain(&self) -> Drain {
         [Drain::No, Drain::Refusing, Drain::Closing][usize::from(self.drain.load(SeqCst))]
+    }
+
+    /// How many connections each loop may have that are not logged in yet.
+    fn pending_logins_max(&self) -> usize {
+        let limits = &self.config.limits;
+        let sockets_left = limits.sockets_max.saturating_sub(self.clients.load(Relaxed));
+        limits.logins_max.min(sockets_left) / self.loops.len()
     }
 
     fn rouse(&self) {

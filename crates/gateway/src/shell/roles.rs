@@ -29,7 +29,8 @@ const LOOKUP: &str = "
            CASE WHEN rolsuper THEN -1 ELSE rolconnlimit END,
            has_database_privilege(oid, current_database(), 'CONNECT'),
            (SELECT coalesce(string_agg(setting::text, ' ' ORDER BY setdatabase, setrole), '')
-              FROM pg_db_role_setting setting WHERE setrole IN (0, pg_authid.oid)) || rolsuper
+              FROM pg_db_role_setting setting WHERE setrole IN (0, pg_authid.oid)) || rolsuper,
+           rolsuper
       FROM pg_authid WHERE rolname = ANY ($1::text[]::name[])";
 
 /// Known to no outsider, and the same on every member and after a restart, as real salts are.
@@ -40,6 +41,7 @@ const DECOY_SECRET: &str = "
 
 pub struct Role {
     pub oid: u32,
+    pub is_superuser: bool,
     pub can_log_in: bool,
     pub can_connect: bool,
     pub connections_max: Option<usize>,
@@ -98,6 +100,21 @@ async fn serve(config: GatewayConfig, replicator: Replicator, mut inbox: mpsc::R
     }
 }
 
+/// Opens a connection of the gateway's own, outside the pools.
+pub async fn connect(config: &GatewayConfig) -> Result<Client, Error> {
+    let (client, connection) = tokio_postgres::Config::new()
+        .host_path(&config.socket_dir)
+        .port(config.port)
+        .user(SYSTEM_ROLE)
+        .dbname(&config.database)
+        .application_name("interlock gateway")
+        .options(OPTIONS)
+        .connect(NoTls)
+        .await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
 struct Catalog {
     client: Client,
     lookup: Statement,
@@ -106,16 +123,7 @@ struct Catalog {
 
 impl Catalog {
     async fn open(config: &GatewayConfig) -> Result<Self, Error> {
-        let (client, connection) = tokio_postgres::Config::new()
-            .host_path(&config.socket_dir)
-            .port(config.port)
-            .user(SYSTEM_ROLE)
-            .dbname(&config.database)
-            .application_name("interlock gateway")
-            .options(OPTIONS)
-            .connect(NoTls)
-            .await?;
-        tokio::spawn(connection);
+        let client = connect(config).await?;
         let decoy_secret = client.query_one(DECOY_SECRET, &[]).await?.try_get(0)?;
         Ok(Self { lookup: client.prepare(LOOKUP).await?, client, decoy_secret })
     }
@@ -132,6 +140,7 @@ impl Catalog {
                 connections_max: row.try_get::<_, i32>(4)?.try_into().ok(),
                 can_connect: row.try_get::<_, Option<bool>>(5)?.unwrap_or(false),
                 defaults: row.try_get(6)?,
+                is_superuser: row.try_get("rolsuper")?,
             };
             if let Some(verifier) = verifier.filter(|_| name != SYSTEM_ROLE) {
                 accounts.insert(name, Arc::new(Account { verifier, role: Some(role) }));

@@ -81,6 +81,7 @@ fn gateway(page: &mut Page, stats: &GatewayStats) {
     page.one("pool_backends", "Backends in the pools.", pool.backends);
     page.one("pool_idle_backends", "Backends that no session is using.", pool.idle);
     page.one("pool_pinned_backends", "Backends kept between transactions.", pool.pinned);
+    page.one("pool_exiting_backends", "Backends that were closed and still run.", pool.exiting);
     page.one("queued_transactions", "Transactions that wait for a backend.", pool.queued);
     page.one("committing_transactions", "Transactions that wait for a verdict.", pool.committing);
 

@@ -2,6 +2,7 @@
 //! token, may give orders.
 
 mod calls;
+mod connections;
 mod metrics;
 mod page;
 
@@ -20,13 +21,11 @@ use hyper::{Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 
+use self::connections::{Connection, Connections};
 use crate::State;
 use crate::member::Member;
-
-/// Further connections wait in the kernel's queue.
-const CONNECTIONS_MAX: usize = 512;
 
 /// A connection serves one request, which must arrive within this time and size.
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -48,30 +47,41 @@ struct Site {
 
 pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<String>) {
     let site = Arc::new(Site { member, token, group: Mutex::default() });
-    let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    while let Ok(place) = room.clone().acquire_owned().await {
+    let mut connections = Connections::default();
+    loop {
         let Ok((socket, from)) = listener.accept().await else {
             // Out of descriptors, most likely.
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
         let site = site.clone();
+        let (connection, evicted) = connections.add();
         tokio::spawn(async move {
-            let answer = |request| async { Ok::<_, Infallible>(site.answer(request, from).await) };
-            let _ = http1::Builder::new()
+            let answer = |request| async {
+                Ok::<_, Infallible>(site.answer(request, from, &connection).await)
+            };
+            let served = http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(REQUEST_WAIT_MAX)
                 .max_buf_size(REQUEST_BYTES_MAX)
                 .keep_alive(false)
-                .serve_connection(TokioIo::new(socket), service_fn(answer))
-                .await;
-            drop(place);
+                .serve_connection(TokioIo::new(socket), service_fn(answer));
+            tokio::select! {
+                biased;
+                _ = served => {}
+                _ = evicted => {}
+            }
         });
     }
 }
 
 impl Site {
-    async fn answer(&self, request: Request<Incoming>, from: SocketAddr) -> Response {
+    async fn answer(
+        &self,
+        request: Request<Incoming>,
+        from: SocketAddr,
+        connection: &Connection,
+    ) -> Response {
         let member = &self.member;
         match (request.method().as_str(), request.uri().path()) {
             // HAProxy checks with OPTIONS unless it is told otherwise.
@@ -84,7 +94,7 @@ impl Site {
             ("GET", "/metrics") => {
                 respond(StatusCode::OK, metrics::CONTENT_TYPE, metrics::render(&member.status()))
             }
-            ("POST", "/admin") => self.admin(request, from).await,
+            ("POST", "/admin") => self.admin(request, from, connection).await,
             ("GET", path) if let Some((content_type, body)) = page::file(path) => {
                 respond(StatusCode::OK, content_type, body)
             }
@@ -109,7 +119,12 @@ impl Site {
         last.insert((Instant::now(), json.into())).1.clone()
     }
 
-    async fn admin(&self, request: Request<Incoming>, from: SocketAddr) -> Response {
+    async fn admin(
+        &self,
+        request: Request<Incoming>,
+        from: SocketAddr,
+        connection: &Connection,
+    ) -> Response {
         // From anywhere else, the token would have crossed the network in the clear.
         if !from.ip().to_canonical().is_loopback() {
             let refusal = "administrative calls must come from the member's own machine\n";
@@ -122,6 +137,7 @@ impl Site {
             let refusal = "administrative calls need the token in http.admin_token_file\n";
             return respond(StatusCode::UNAUTHORIZED, TEXT, refusal);
         }
+        connection.exempt();
         let body = Limited::new(request.into_body(), REQUEST_BYTES_MAX).collect();
         let Ok(Ok(body)) = tokio::time::timeout(REQUEST_WAIT_MAX, body).await else {
             return respond(StatusCode::BAD_REQUEST, TEXT, "could not read the call\n");

@@ -108,7 +108,8 @@ pub fn objection(name: &str, value: &Value) -> Option<String> {
 }
 
 pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
-    let Sizing { memory, appliers, backends_max, .. } = Sizing::of(config);
+    let Sizing { memory, appliers, backends_max, loops } = Sizing::of(config);
+    let pooled = backends_max + loops * interlock_gateway::RESERVED_BACKENDS;
     let share = |divisor: u64, least_mb: u64, most_mb: u64| {
         Size::megabytes(((memory.0 >> 20) / divisor).clamp(least_mb, most_mb)).to_string()
     };
@@ -123,7 +124,7 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
         ("interlock.database", config.database.clone()),
         ("interlock.member_id", config.id.to_string()),
         ("interlock.write_set_bytes_max", config.replication.write_set_max.0.to_string()),
-        ("max_connections", (backends_max + appliers + SPARE_CONNECTIONS).to_string()),
+        ("max_connections", (pooled + appliers + SPARE_CONNECTIONS).to_string()),
         ("shared_buffers", share(4, 16, 1 << 20)),
         ("effective_cache_size", share(2, 32, 1 << 22)),
         ("maintenance_work_mem", share(32, 16, 1024)),

@@ -34,6 +34,9 @@ use crate::pool::Entry;
 /// PostgreSQL cuts longer names short.
 const NAME_BYTES_MAX: usize = 63;
 
+/// Superusers that may log in beyond the limit on clients.
+const RESERVED_CLIENTS: usize = 8;
+
 /// A client that is in, and has been told so up to its cancel key.
 pub struct Admitted<'a> {
     pub stream: Stream,
@@ -138,18 +141,19 @@ async fn admit<'a>(
     let may_be_local = mentions(startup, "local");
     let attachment = shared.attachment.read().clone().ok_or_else(|| not_now("starting up"))?;
     check_standing(shared, &attachment, may_be_local)?;
-    pass_door(&seat.home).await?;
+    pass_door(&seat.home, &user).await?;
 
     let account = attachment.roles.look_up(&user).await.ok_or_else(|| not_now("starting up"))?;
     let role = authenticate(stream, channel, &user, &account, out).await?;
     check_rights(shared, &user, &database, role)?;
-    let place = Counted::under(shared.config.limits.clients_max, &shared.clients);
+    let reserved = if role.is_superuser { RESERVED_CLIENTS } else { 0 };
+    let place = Counted::under(shared.config.limits.clients_max + reserved, &shared.clients);
     let place = place.ok_or_else(|| refuse("53300", "sorry, too many clients already"))?;
     let role_place = RolePlace::take(shared, &user, role)?;
 
     let mut hasher = DefaultHasher::new();
     (attachment.number, role.oid, &user, &role.defaults).hash(&mut hasher);
-    let role = PoolRole { name: user, key: hasher.finish() };
+    let role = PoolRole::new(user, hasher.finish(), role.is_superuser);
     let mut opened = open_session(seat, &role, startup).await?;
     let local = opened.session.consistency == Some(Consistency::Local);
     if check_standing(shared, &attachment, local)? != Standing::Online {
@@ -159,8 +163,8 @@ async fn admit<'a>(
     Ok((attachment, role, opened, (place, role_place)))
 }
 
-async fn pass_door(home: &EventLoop) -> Result<(), Failure> {
-    let entry = home.pool.borrow_mut().door.knock(now());
+async fn pass_door(home: &EventLoop, user: &str) -> Result<(), Failure> {
+    let entry = home.pool.borrow_mut().login_entry(PoolRole::id_of(user), now());
     if let Entry::After(wait) | Entry::RefusedAfter(wait) = entry {
         tokio::time::sleep(wait).await;
     }

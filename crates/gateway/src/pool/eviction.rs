@@ -1,0 +1,129 @@
+//! Takes backends back for a role that is short of them.
+//!
+//! A role can only evict its own transactions, or slow ones of a role that has more than its share.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::{Activity, Lease, Pool, RoleId, SLOW_AFTER};
+
+/// Evictions begin once a role has been short of backends for this long.
+const STARVED_AFTER: Duration = Duration::from_millis(100);
+
+/// A transaction that has waited this long for its client is stalled.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
+
+/// If a role has had nobody admitted for this long, its youngest transaction is evicted whatever
+/// it is doing. It has the least to lose.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+
+/// A client whose transaction is to make way because it waits for a lock on `table`.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Displaced<C, T> {
+    pub client: C,
+    pub table: T,
+}
+
+impl<C> Lease<C> {
+    fn is_evictable(&self) -> bool {
+        matches!(self.activity, Activity::Executing | Activity::AwaitingClient)
+            && !self.pinned
+            && self.leaving_since.is_none()
+    }
+
+    pub(super) fn is_slow(&self, now: Duration) -> bool {
+        self.is_evictable() && now.saturating_sub(self.granted) >= SLOW_AFTER
+    }
+
+    fn is_stalled(&self, now: Duration) -> bool {
+        self.activity == Activity::AwaitingClient && now.saturating_sub(self.since) >= STALLED_AFTER
+    }
+}
+
+impl<B, C: Clone> Pool<B, C> {
+    /// The lease to evict now for the sake of this role's queue, if any.
+    pub(super) fn victim(&self, id: RoleId, now: Duration) -> Option<usize> {
+        let role = &self.roles[&id];
+        let short_for = now.saturating_sub(role.short_since?);
+        let leaving = || self.leases.iter().filter(|(_, it)| it.evicted_for == Some(id)).count();
+        if short_for < STARVED_AFTER || leaving() >= role.queue.len() {
+            return None;
+        }
+        if let Some(greedy) = self.greediest(id, now) {
+            let youngest = || self.youngest(greedy, |lease| lease.is_slow(now));
+            return self.longest_stalled(greedy, now).or_else(youngest);
+        }
+        let is_stuck = short_for.min(now.saturating_sub(role.last_progress)) >= STUCK_AFTER;
+        self.longest_stalled(id, now).or_else(|| self.youngest(id, |_| is_stuck))
+    }
+
+    /// The role with the most slow transactions, among those that should give way to `needy`.
+    fn greediest(&self, needy: RoleId, now: Duration) -> Option<RoleId> {
+        let mut slow = FxHashMap::<RoleId, usize>::default();
+        for (_, lease) in self.leases.iter().filter(|(_, lease)| lease.is_slow(now)) {
+            *slow.entry(lease.user.role).or_default() += 1;
+        }
+        let own_slow = slow.remove(&needy).unwrap_or(0);
+        let own = &self.roles[&needy];
+        let has_waited_long =
+            own.short_since.is_some_and(|it| now.saturating_sub(it) >= STUCK_AFTER);
+        let is_owed = own_slow == 0 && (self.is_owed(own) || own.backends == 0 && has_waited_long);
+        let gives_way = |(id, count): &(RoleId, usize)| {
+            let other = &self.roles[id];
+            *count > own_slow && (is_owed || other.backends > own.backends + 1)
+        };
+        let by_count = |&(id, count): &(RoleId, usize)| (count, self.roles[&id].last_progress);
+        slow.into_iter().filter(gives_way).max_by_key(by_count).map(|(id, _)| id)
+    }
+
+    fn evictable(&self, role: RoleId) -> impl Iterator<Item = (usize, &Lease<C>)> {
+        self.leases.iter().filter(move |(_, it)| it.user.role == role && it.is_evictable())
+    }
+
+    fn longest_stalled(&self, role: RoleId, now: Duration) -> Option<usize> {
+        let stalled = self.evictable(role).filter(|(_, lease)| lease.is_stalled(now));
+        stalled.min_by_key(|(_, lease)| lease.since).map(|(key, _)| key)
+    }
+
+    fn youngest(&self, role: RoleId, qualifies: impl Fn(&Lease<C>) -> bool) -> Option<usize> {
+        let candidates = self.evictable(role).filter(|(_, lease)| qualifies(lease));
+        candidates.max_by_key(|(_, lease)| lease.granted).map(|(key, _)| key)
+    }
+
+    /// How many backends may go on waiting for table locks while others are short of one.
+    fn lock_waiters_max(&self) -> usize {
+        (self.limits.backends_max / 4).max(1)
+    }
+
+    /// Whether a role is short of backends, and enough statements are long for locks to be the cause.
+    pub fn suspects_lock_waits(&self) -> bool {
+        let is_long = |(_, it): &(_, &Lease<C>)| it.lingering && it.activity == Activity::Executing;
+        self.waiting.iter().any(|id| self.roles[id].short_since.is_some())
+            && self.leases.iter().filter(is_long).count() >= self.lock_waiters_max()
+    }
+
+    /// Evicts all but the oldest of the transactions that wait for table locks, from roles that are
+    /// short of backends. `awaited` says which table a client's backend waited for at `seen_at`.
+    pub fn displace_lock_waiters<T>(
+        &mut self,
+        awaited: impl Fn(&C) -> Option<T>,
+        seen_at: Duration,
+        now: Duration,
+    ) -> Vec<Displaced<C, T>> {
+        let kept = self.lock_waiters_max();
+        let mut waiters: Vec<_> = (self.leases.iter_mut().map(|(_, lease)| lease))
+            .filter(|lease| lease.is_evictable() && lease.activity == Activity::Executing)
+            .filter(|lease| lease.since <= seen_at)
+            .filter(|lease| self.roles[&lease.user.role].short_since.is_some())
+            .filter_map(|lease| Some((awaited(&lease.client)?, lease)))
+            .collect();
+        waiters.sort_by_key(|(_, lease)| lease.since);
+        let displace = |(table, lease): (T, &mut Lease<C>)| {
+            lease.leaving_since = Some(now);
+            lease.evicted_for = Some(lease.user.role);
+            Displaced { client: lease.client.clone(), table }
+        };
+        waiters.into_iter().skip(kept).map(displace).collect()
+    }
+}

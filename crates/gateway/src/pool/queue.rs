@@ -1,0 +1,145 @@
+//! One role's transactions that wait for a backend. Each role has its own order, deadlines and login
+//! throttle, so one role's crowd never gets another role's clients shed.
+//!
+//! A short queue is served in order and never shed. When a crowd comes, the clients that were there
+//! before it keep that service. If the others wait too long, the oldest are shed and the newest
+//! are served, so that what gets through does so without waiting.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::door::Door;
+use super::shedding::Shedding;
+use super::{PoolLimits, Purpose, User};
+
+/// A crowd gets a turn after being passed over this many times, so that nobody is shut out.
+const PASSED_OVER_MAX: usize = 7;
+
+/// A place in the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    pub purpose: Purpose,
+    /// In order of arrival.
+    number: u64,
+}
+
+pub struct Waiter<C> {
+    pub user: User,
+    pub client: C,
+    pub since: Duration,
+}
+
+pub struct Queue<C> {
+    pub door: Door,
+    pub shedding: Shedding,
+    pub waiters: BTreeMap<Position, Waiter<C>>,
+    spared: usize,
+    next_number: u64,
+    regulars: usize,
+    passed_over: usize,
+}
+
+impl<C> Queue<C> {
+    pub fn new(limits: &PoolLimits) -> Self {
+        Self {
+            door: Door::default(),
+            shedding: Shedding::new(limits.queue_wait_max, limits.queue_spared),
+            waiters: BTreeMap::new(),
+            spared: limits.queue_spared,
+            next_number: 0,
+            regulars: 0,
+            passed_over: 0,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.waiters.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiters.is_empty()
+    }
+
+    pub fn push(&mut self, purpose: Purpose, waiter: Waiter<C>) -> Position {
+        let position = Position { purpose, number: self.next_number };
+        self.next_number += 1;
+        self.regulars += usize::from(purpose == Purpose::Regular);
+        self.waiters.insert(position, waiter);
+        position
+    }
+
+    pub fn remove(&mut self, position: Position) -> Option<Waiter<C>> {
+        let waiter = self.waiters.remove(&position)?;
+        self.regulars -= usize::from(position.purpose == Purpose::Regular);
+        Some(waiter)
+    }
+
+    /// Removes a waiter that is getting its backend.
+    pub fn serve(&mut self, position: Position) -> Option<Waiter<C>> {
+        self.passed_over = match position.purpose {
+            Purpose::Transaction => 0,
+            _ => self.passed_over + 1,
+        };
+        self.remove(position)
+    }
+
+    /// The waiter that should be served next.
+    pub fn next(&self, now: Duration) -> Option<(&Position, &Waiter<C>)> {
+        let first @ (&Position { purpose, number }, _) = self.waiters.first_key_value()?;
+        let Some(other) = self.oldest(Purpose::Transaction) else { return Some(first) };
+        let goes_first = match purpose {
+            Purpose::Login | Purpose::Turn => true,
+            Purpose::Regular if self.favors_regulars(now) => self.may_pass_over(),
+            Purpose::Regular | Purpose::Transaction => number < other.0.number,
+        };
+        if goes_first {
+            Some(first)
+        } else if self.shedding.serves_newest(now.saturating_sub(other.1.since), now) {
+            self.waiters.last_key_value()
+        } else {
+            Some(other)
+        }
+    }
+
+    /// Whether the crowd may be made to wait once more.
+    pub fn may_pass_over(&self) -> bool {
+        self.passed_over < PASSED_OVER_MAX
+    }
+
+    /// Removes and returns the clients that are shed now.
+    pub fn tick(&mut self, now: Duration) -> Vec<C> {
+        let shed = std::iter::from_fn(|| self.shed(now)).collect();
+        if self.len() > self.spared {
+            self.shedding.note_crowd(now);
+        }
+        if self.len() > self.spared / 2 {
+            self.door.hold(now);
+        }
+        shed
+    }
+
+    fn oldest(&self, purpose: Purpose) -> Option<(&Position, &Waiter<C>)> {
+        let at = |number| Position { purpose, number };
+        self.waiters.range(at(0)..=at(u64::MAX)).next()
+    }
+
+    /// A crowd may stand just short of the deadline, so this does not wait for one to be missed.
+    fn favors_regulars(&self, now: Duration) -> bool {
+        self.shedding.is_overloaded(now) || self.len() > self.spared && self.regulars <= self.spared
+    }
+
+    /// The oldest transaction, if it is past its deadline in a crowd. Regulars count only if they
+    /// are a crowd by themselves.
+    fn shed(&mut self, now: Duration) -> Option<C> {
+        // Clients that reconnect when shed are dear to refuse, so as few of them as possible are.
+        let is_crowd =
+            self.len() > self.spared || self.shedding.is_mobbed(now) && !self.door.is_narrow(now);
+        let regular = self.oldest(Purpose::Regular).filter(|_| self.regulars > self.spared);
+        let other = self.oldest(Purpose::Transaction).filter(|_| is_crowd);
+        let (&position, oldest) = regular.into_iter().chain(other).min_by_key(|it| it.0.number)?;
+        if !self.shedding.sheds(now.saturating_sub(oldest.since), now) {
+            return None;
+        }
+        self.remove(position).map(|waiter| waiter.client)
+    }
+}
