@@ -214,3 +214,18 @@ fn values_that_an_index_holds_equal_make_the_same_claim() {
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
+
+/// The `=` of `citext` ignores the collation, and its index does not. A scan for `=` therefore stops
+/// at the dead entry of another spelling, before it reaches the row.
+#[test]
+fn an_applier_finds_a_row_by_the_order_of_its_index() {
+    let group = Group::start(3);
+    group.superuser(1).run(SCHEMA);
+    let session = group.session(1);
+    session.run("CREATE TABLE guest (name citext COLLATE caseless PRIMARY KEY, visits int)");
+    session.run("INSERT INTO guest VALUES ('Ren\u{e9}', 1)");
+    session.run("UPDATE guest SET name = 'Rene\u{301}'");
+    session.run("UPDATE guest SET visits = 2");
+    assert_eq!(group.synchronized(2).value("SELECT visits FROM guest"), "2");
+    group.assert_identical();
+}

@@ -8,6 +8,7 @@ use pgrx::pg_sys::{self, Relation, ScanDirection, ScanKeyData, Snapshot};
 use rustc_hash::FxHashMap;
 
 use crate::backend::Scratch;
+use crate::keys::BTREE_COMPARISON;
 use crate::table::{OpenIndexes, Table, Tuple, place_of};
 use crate::values::fields;
 
@@ -43,10 +44,11 @@ impl Finder {
             let scan = match table.finder() {
                 Some(at) => {
                     let (index, _) = indexes.open(table, at);
-                    let keys = scan_keys(table, at, index);
+                    let columns: Vec<_> = table.indexes[at].key_columns().collect();
+                    let keys = scan_keys(index, columns.len());
                     let scan =
                         pg_sys::index_beginscan(relation, index, snapshot, keys.len() as _, 0);
-                    Scan::Index { scan, columns: table.indexes[at].key_columns().collect(), keys }
+                    Scan::Index { scan, columns, keys }
                 }
                 None => Scan::Table(pg_sys::table_beginscan_strat(
                     relation,
@@ -220,25 +222,47 @@ impl Finder {
 }
 
 /// An equality condition, as yet without a value, for each key of an index.
-unsafe fn scan_keys(table: &Table, at: usize, index: Relation) -> Vec<ScanKeyData> {
-    let functions = table.indexes[at].lookup.iter().flatten().enumerate();
-    functions
-        .map(|(column, &function)| {
-            let mut key = ScanKeyData::default();
-            // SAFETY: the caller passes the open index, which has this column.
-            unsafe {
-                pg_sys::ScanKeyInit(
-                    &mut key,
-                    column as i16 + 1,
-                    pg_sys::BTEqualStrategyNumber as _,
-                    function,
-                    pg_sys::Datum::null(),
-                );
-                key.sk_collation = *(*index).rd_indcollation.add(column);
-            }
-            key
-        })
-        .collect()
+///
+/// # Safety
+/// `index` is a B-tree with this many keys, and stays open while the conditions are used.
+unsafe fn scan_keys(index: Relation, keys: usize) -> Vec<ScanKeyData> {
+    // SAFETY: as the caller promises. An open index keeps its support functions.
+    let key = |column: usize| unsafe {
+        let sk_attno = column as i16 + 1;
+        let comparison = pg_sys::index_getprocinfo(index, sk_attno, BTREE_COMPARISON);
+        ScanKeyData {
+            sk_attno,
+            sk_strategy: pg_sys::BTEqualStrategyNumber as _,
+            sk_collation: *(*index).rd_indcollation.add(column),
+            sk_func: pg_sys::FmgrInfo {
+                fn_addr: Some(sort_together),
+                fn_nargs: 2,
+                fn_strict: true,
+                fn_extra: comparison.cast(),
+                ..Default::default()
+            },
+            ..Default::default()
+        }
+    };
+    (0..keys).map(key).collect()
+}
+
+/// Whether the index's comparison function holds two values equal. Its `=` operator may be stricter,
+/// as that of `citext` is, and a scan ends at the first entry that fails the condition.
+///
+/// # Safety
+/// The call is of a function that [`scan_keys`] described.
+unsafe extern "C-unwind" fn sort_together(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum {
+    // SAFETY: the comparison takes the same arguments. This frame owns nothing, so an error may
+    // jump over it.
+    unsafe {
+        let own = (*call).flinfo;
+        let comparison = (*own).fn_extra.cast::<pg_sys::FmgrInfo>();
+        (*call).flinfo = comparison;
+        let order = (*comparison).fn_addr.map(|compare| compare(call).value() as i32);
+        (*call).flinfo = own;
+        (order == Some(0)).into()
+    }
 }
 
 fn fill_keys(table: &Table, columns: &[usize], identity: &[u8], keys: &mut [ScanKeyData]) {

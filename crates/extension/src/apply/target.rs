@@ -256,7 +256,7 @@ impl Target {
                     self.tuple.clear(table.columns.len());
                     table.read(known, &mut self.tuple);
                     for (at, index) in table.indexes.iter().enumerate() {
-                        if index.lookup.is_some()
+                        if index.can_find
                             && only.is_none_or(|only| only == at)
                             && let Some(mut entry) = self.indexes.entry(table, at, &self.tuple)
                         {

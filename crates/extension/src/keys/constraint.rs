@@ -12,7 +12,7 @@ use crate::table::Entry;
 use crate::values::Type;
 
 /// The number of a B-tree's comparison function among its support functions.
-const BTREE_COMPARISON: u16 = 1;
+pub const BTREE_COMPARISON: u16 = 1;
 
 /// A unique or exclusion constraint: two entries that could violate it have the same key.
 pub struct Constraint {

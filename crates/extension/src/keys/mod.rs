@@ -4,7 +4,7 @@ mod comparison;
 mod constraint;
 mod equality;
 
-pub use constraint::Constraint;
+pub use constraint::{BTREE_COMPARISON, Constraint};
 use interlock_changes::keys::{reference, within};
 use interlock_writeset::{Claim, Key};
 

@@ -36,8 +36,8 @@ pub struct Index {
     /// depend on settings.
     pub runs_user_code: bool,
     pub constraint: Option<Constraint>,
-    /// The equality function for each key, if an applier can find rows with this index.
-    pub lookup: Option<Vec<Oid>>,
+    /// An applier can find rows with it.
+    pub can_find: bool,
 }
 
 impl Index {
@@ -102,7 +102,6 @@ impl Index {
                 && !is_computed
                 && (row.indisprimary || !row.indcheckxmin)
                 && types[..keys].iter().all(|it| !it.follows_catalog);
-            let equalities = || (0..keys).map(|key| btree_equality(relation, key));
             Self {
                 oid: (*relation).rd_id,
                 keys,
@@ -114,7 +113,7 @@ impl Index {
                 is_computed,
                 runs_user_code: trees.iter().any(|&tree| calls_user_code(tree, null_mut())),
                 constraint: Constraint::of(relation, table, &numbers[..keys], &types[..keys]),
-                lookup: can_find.then(|| equalities().map(|it| pg_sys::get_opcode(it)).collect()),
+                can_find,
                 bounds: Bounds::of(relation, &types, keys),
                 columns,
                 types,
@@ -140,19 +139,11 @@ impl Index {
 
     /// Whether a member can go on without it: certification and appliers rely on the others.
     pub fn is_dispensable(&self) -> bool {
-        !self.is_unique && self.lookup.is_none()
+        !self.is_unique && !self.can_find
     }
 
     pub fn reads_any(&self, columns: &[usize]) -> bool {
         self.reads.iter().any(|column| columns.contains(column))
-    }
-}
-
-unsafe fn btree_equality(index: Relation, key: usize) -> Oid {
-    // SAFETY: the caller passes an open B-tree and one of its keys.
-    unsafe {
-        let (family, input) = (*(*index).rd_opfamily.add(key), *(*index).rd_opcintype.add(key));
-        pg_sys::get_opfamily_member(family, input, input, pg_sys::BTEqualStrategyNumber as _)
     }
 }
 

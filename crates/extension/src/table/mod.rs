@@ -126,7 +126,7 @@ impl Table {
                 columns.dedup();
                 columns
             };
-            let identity = columns_of(|it| it.is_primary && it.is_immediate && it.lookup.is_some());
+            let identity = columns_of(|it| it.is_primary && it.is_immediate && it.can_find);
             let identity = Some(identity).filter(|columns| !columns.is_empty());
             let referable = columns_of(|it| it.is_unique && !it.is_computed);
             let is_plain = |&at: &usize| {
@@ -149,7 +149,7 @@ impl Table {
 
     /// The index to find a row by.
     pub fn finder(&self) -> Option<usize> {
-        let usable = self.indexes.iter().enumerate().filter(|(_, index)| index.lookup.is_some());
+        let usable = self.indexes.iter().enumerate().filter(|(_, index)| index.can_find);
         let best =
             usable.max_by_key(|(_, it)| (it.is_primary, it.is_unique, it.key_columns().count()));
         best.map(|(at, _)| at)
