@@ -48,10 +48,33 @@ pub fn next_message() -> Option<u8> {
     // From 17 on, the first is `pq_buffer_remaining_data`.
     unsafe extern "C" {
         fn pq_buffer_has_data() -> bool;
+        fn pq_is_reading_msg() -> bool;
+        fn pq_startmsgread();
         fn pq_peekbyte() -> c_int;
+        fn pq_endmsgread();
     }
-    // SAFETY: with data in the buffer, peeking reads nothing from the socket.
-    unsafe { pq_buffer_has_data().then(|| pq_peekbyte() as u8) }
+    // SAFETY: with data in the buffer, peeking reads nothing from the socket. PostgreSQL expects
+    // even a peek to be announced, which fails only in the middle of a message.
+    unsafe {
+        (pq_buffer_has_data() && !pq_is_reading_msg()).then(|| {
+            pq_startmsgread();
+            let kind = pq_peekbyte() as u8;
+            pq_endmsgread();
+            kind
+        })
+    }
+}
+
+/// Sets what `now()` and `statement_timestamp()` return.
+pub fn set_start_times(transaction: pg_sys::TimestampTz, statement: pg_sys::TimestampTz) {
+    // SAFETY: the setter only assigns two private globals, but asserts that it runs in a parallel
+    // worker. So we are one for as long as that takes, during which no other code runs.
+    unsafe {
+        let worker = pg_sys::ParallelWorkerNumber;
+        pg_sys::ParallelWorkerNumber = 0;
+        pg_sys::SetParallelStartTimestamps(transaction, statement);
+        pg_sys::ParallelWorkerNumber = worker;
+    }
 }
 
 /// # Safety

@@ -84,11 +84,9 @@ unsafe fn board(call: FunctionCallInfo) -> Datum {
     }
     let left = if memory::take_changed() { codec::encode(&memory::saved()) } else { Vec::new() };
     memory::restore(next);
-    // SAFETY: this only sets what `now()` and `statement_timestamp()` return.
-    unsafe {
-        let now = pg_sys::GetCurrentTimestamp();
-        pg_sys::SetParallelStartTimestamps(now, now);
-    }
+    // SAFETY: it only reads the clock.
+    let now = unsafe { pg_sys::GetCurrentTimestamp() };
+    crate::compat::set_start_times(now, now);
     left.into_datum().expect("bytes are never null")
 }
 

@@ -106,8 +106,7 @@ fn as_author(statement: &Statement, tree: Tree, run: impl FnOnce()) {
     struct RestoreClock(i64, i64);
     impl Drop for RestoreClock {
         fn drop(&mut self) {
-            // SAFETY: it only sets two globals.
-            unsafe { pg_sys::SetParallelStartTimestamps(self.0, self.1) };
+            crate::compat::set_start_times(self.0, self.1);
         }
     }
     // SAFETY: as above; the names are C strings.
@@ -116,7 +115,7 @@ fn as_author(statement: &Statement, tree: Tree, run: impl FnOnce()) {
             pg_sys::GetCurrentTransactionStartTimestamp(),
             pg_sys::GetCurrentStatementStartTimestamp(),
         );
-        pg_sys::SetParallelStartTimestamps(statement.transaction_start, statement.statement_start);
+        crate::compat::set_start_times(statement.transaction_start, statement.statement_start);
         let session_role = pg_sys::get_role_oid(c_text(&statement.session_role), false);
         assert_eq!(pg_sys::GetSessionUserId(), session_role, "still the applier's session");
         let restrictions = match lock_on_role(tree) {
