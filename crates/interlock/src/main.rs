@@ -49,6 +49,8 @@ enum Command {
     Dev(interlock_dev::cli::DevArgs),
     /// Put a group through random faults under load, and check that it keeps its promises
     Verify(interlock_verify::cli::Verify),
+    /// Send random SQL through all members at once, and check what it leaves
+    Fuzz(interlock_fuzz::cli::Fuzz),
     /// Sell seats through a group, under load and faults, and audit the result
     Bench(interlock_bench::cli::BenchArgs),
 }
@@ -102,6 +104,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Recover(recover) => recover.run(),
         Command::Dev(args) => interlock_dev::cli::run(args),
         Command::Verify(verify) => verify.run(),
+        Command::Fuzz(fuzz) => fuzz.run(),
         Command::Bench(args) => interlock_bench::cli::run(args),
     }
 }

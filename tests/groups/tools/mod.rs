@@ -1,5 +1,6 @@
-//! `interlock dev`, `bench` and `verify` themselves.
+//! `interlock dev`, `bench`, `verify` and `fuzz` themselves.
 
 mod bench;
 mod command_line;
+mod fuzz;
 mod verify;

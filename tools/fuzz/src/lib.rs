@@ -1,0 +1,24 @@
+//! `interlock fuzz`: random SQL through all members at once, and an oracle for what it leaves.
+//!
+//! `template`, `grammar` and `generator` are pure: they turn a seed and a picture of the catalog
+//! into statements. `workload` and `replay` send statements, and `oracle` judges the group.
+
+mod catalog;
+pub mod cli;
+mod connection;
+mod generator;
+mod grammar;
+mod log;
+mod oracle;
+mod replay;
+mod round;
+mod summary;
+mod target;
+mod template;
+mod workload;
+
+pub use log::Log;
+pub use oracle::{Finding, Kind, Verdict};
+pub use round::{Outcome, Round, inspect, replay};
+pub use summary::Summary;
+pub use target::Target;

@@ -1,0 +1,111 @@
+//! The servers under test, and how to log in to them.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use interlock_dev::DevGroup;
+use tokio_postgres::Config;
+
+use crate::connection::Connection;
+
+/// The ordinary role that owns the database.
+pub const OWNER: &str = "app";
+
+/// That of the roles in `setup.sql`.
+const PASSWORD: &str = "fuzz";
+
+/// Keep a session from waiting long for another, or from running away.
+const SESSION_OPTIONS: &str = "-c statement_timeout=10s -c lock_timeout=500ms";
+
+/// Override whatever the grammar has stored for the whole database, and forbid every use of an
+/// index or a hash function: the oracle must not trust what it is checking.
+const INSPECTOR_OPTIONS: &str = "-c interlock.consistency=synchronized -c search_path=pg_catalog \
+    -c timezone=UTC -c timezone_abbreviations=Default -c datestyle=iso,mdy -c intervalstyle=postgres \
+    -c extra_float_digits=1 -c bytea_output=hex -c standard_conforming_strings=on -c array_nulls=on \
+    -c quote_all_identifiers=off -c transform_null_equals=off -c xmloption=content -c row_security=off \
+    -c client_encoding=UTF8 -c client_min_messages=error -c constraint_exclusion=off -c lc_monetary=C \
+    -c default_transaction_read_only=off -c statement_timeout=0 -c lock_timeout=0 -c role=none \
+    -c force_parallel_mode=off -c max_parallel_workers_per_gather=0 -c jit=off -c work_mem=4MB \
+    -c enable_seqscan=on -c enable_indexscan=on -c enable_bitmapscan=on -c enable_hashjoin=on \
+    -c enable_nestloop=on -c enable_sort=on -c exit_on_error=off";
+
+/// A group, or a plain PostgreSQL that serves as the control.
+#[derive(Clone)]
+pub struct Target {
+    pub(crate) members: Vec<Member>,
+    pub(crate) group: Option<DevGroup>,
+}
+
+#[derive(Clone)]
+pub struct Member {
+    pub number: u64,
+    owner_url: String,
+    superuser_url: String,
+    /// Where `pg_dump` and `pg_amcheck` are.
+    bin_dir: PathBuf,
+}
+
+impl Target {
+    /// Aims at a group that has just been started.
+    pub fn group(group: &DevGroup) -> Result<Self> {
+        let member = |id: interlock_dev::MemberId| {
+            Ok(Member {
+                number: id.0,
+                owner_url: group.url(id)?,
+                superuser_url: group.superuser_url(id)?,
+                bin_dir: installed_bin_dir()?,
+            })
+        };
+        let members = group.members().into_iter().map(member).collect::<Result<_>>()?;
+        Ok(Self { members, group: Some(group.clone()) })
+    }
+
+    /// Aims at a new plain PostgreSQL that trusts every login. The role `app` owns the database.
+    pub fn plain(superuser_url: &str) -> Result<Self> {
+        let (owner_url, superuser_url) = (superuser_url.to_owned(), superuser_url.to_owned());
+        let member = Member { number: 1, owner_url, superuser_url, bin_dir: installed_bin_dir()? };
+        Ok(Self { members: vec![member], group: None })
+    }
+
+    /// Returns the member that a session uses. Sessions are dealt out in turn.
+    pub(crate) fn member_of(&self, session: usize) -> &Member {
+        &self.members[session % self.members.len()]
+    }
+}
+
+impl Member {
+    /// Connects as an ordinary role.
+    pub async fn session(&self, role: &str, options: &str) -> Result<Connection> {
+        let mut config: Config = self.owner_url.parse()?;
+        if role != OWNER {
+            config.password(PASSWORD);
+        }
+        Connection::open(config.user(role).options(format!("{SESSION_OPTIONS} {options}"))).await
+    }
+
+    /// Connects as a superuser who sees every commit that has been acknowledged.
+    pub async fn inspector(&self) -> Result<Connection> {
+        Connection::open(self.superuser_url.parse::<Config>()?.options(INSPECTOR_OPTIONS)).await
+    }
+
+    /// Runs one of PostgreSQL's client programs as the inspector, and returns what it printed.
+    pub async fn program(&self, name: &str, arguments: &[String]) -> Result<String> {
+        let mut command = tokio::process::Command::new(self.bin_dir.join(name));
+        command.args(arguments).arg(&self.superuser_url).env("PGOPTIONS", INSPECTOR_OPTIONS);
+        let output = command.kill_on_drop(true).output();
+        let output = tokio::time::timeout(crate::connection::PATIENCE, output).await??;
+        let printed = String::from_utf8_lossy(&output.stdout).into_owned();
+        ensure!(
+            output.status.success(),
+            "{name}: {}{printed:.2000}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Ok(printed)
+    }
+}
+
+fn installed_bin_dir() -> Result<PathBuf> {
+    let output = Command::new("pg_config").arg("--bindir").output();
+    Ok(String::from_utf8(output.context("could not run pg_config")?.stdout)?.trim().into())
+}

@@ -1,0 +1,204 @@
+//! One client session: it draws transactions, sends them, and carries on after any error.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use anyhow::Result;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::catalog::Catalog;
+use crate::connection::{Connection, Failure, Protocol};
+use crate::generator::Generator;
+use crate::grammar::Grammar;
+use crate::log::{Log, Purpose, Statement};
+use crate::target::{OWNER, Target};
+
+/// The logins of the sessions, in turn. Its length shares no factor with the usual sizes of a
+/// group, so each role meets several members.
+const ROLES: [&str; 4] = [OWNER, OWNER, "clerk", "partner"];
+
+/// How many statements a transaction has. None means one statement without `BEGIN`.
+const LENGTHS: [Option<usize>; 8] = [None, None, None, None, Some(1), Some(2), Some(3), Some(6)];
+
+const SESSION_STATEMENT_SHARE: f64 = 0.08;
+const SAVEPOINT_SHARE: f64 = 0.25;
+const RECONNECT_SHARE: f64 = 0.01;
+
+/// How often a recent statement is sent again, so that cached plans meet changed tables.
+const REPEAT_SHARE: f64 = 0.1;
+const RECENT_MAX: usize = 16;
+
+/// What all sessions of a round share.
+pub struct Shared {
+    pub target: Target,
+    pub grammar: Grammar,
+    pub catalog: Catalog,
+    pub log: Log,
+}
+
+/// A stretch of a round, after which the sessions pause for the oracle.
+pub struct Stage {
+    pub statements_left: AtomicI64,
+    pub schema_change_share: f64,
+    pub focus: u64,
+}
+
+pub struct Session<'a> {
+    shared: &'a Shared,
+    number: usize,
+    random: StdRng,
+    connection: Option<Connection>,
+    connections_opened: u64,
+    recent: VecDeque<String>,
+    has_changed_schema: bool,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(shared: &'a Shared, number: usize, seed: u64) -> Self {
+        Self {
+            shared,
+            number,
+            random: StdRng::seed_from_u64(seed),
+            connection: None,
+            connections_opened: 0,
+            recent: VecDeque::new(),
+            has_changed_schema: false,
+        }
+    }
+
+    /// Runs transactions until the stage's budget is spent. Fails if it cannot log in.
+    pub async fn work(&mut self, stage: &Stage) -> Result<()> {
+        while stage.statements_left.load(Ordering::Relaxed) > 0 {
+            let is_lost = self.connection.as_ref().is_none_or(Connection::is_closed);
+            if is_lost || self.random.random_bool(RECONNECT_SHARE) {
+                let member = self.shared.target.member_of(self.number);
+                self.connection = Some(member.session(self.role(), "").await?);
+                self.connections_opened += 1;
+            }
+            match *LENGTHS.choose(&mut self.random).expect("it is not empty") {
+                None => drop(self.step(stage).await),
+                Some(length) => self.transaction(stage, length).await,
+            }
+            if std::mem::take(&mut self.has_changed_schema) {
+                // An old picture only makes more statements fail.
+                drop(self.shared.catalog.refresh().await);
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Builds tables and what they need, before other sessions begin.
+    pub async fn furnish(&mut self, stage: &Stage) -> Result<()> {
+        self.connection = Some(self.shared.target.member_of(self.number).session(OWNER, "").await?);
+        for rule in ["furnish_types", "furnish_types", "furnish_tables", "furnish_tables"] {
+            self.shared.catalog.refresh().await?;
+            for sql in self.draw(rule, stage) {
+                stage.statements_left.fetch_sub(1, Ordering::Relaxed);
+                drop(self.send(Purpose::SchemaChange, Protocol::Simple, &sql).await);
+            }
+        }
+        self.shared.catalog.refresh().await
+    }
+
+    fn role(&self) -> &'static str {
+        ROLES[self.number % ROLES.len()]
+    }
+
+    async fn transaction(&mut self, stage: &Stage, length: usize) {
+        if self.try_transaction(stage, length).await.is_err() {
+            drop(self.control("ROLLBACK").await);
+        }
+    }
+
+    async fn try_transaction(&mut self, stage: &Stage, length: usize) -> Result<(), Failure> {
+        let begin = self.draw(Purpose::Control.rule(), stage).concat();
+        self.control(&begin).await?;
+        for _ in 0..length {
+            if !self.random.random_bool(SAVEPOINT_SHARE) {
+                self.step(stage).await?;
+                continue;
+            }
+            self.control("SAVEPOINT s").await?;
+            let outcome = self.step(stage).await;
+            match self.random.random_range(0..3) {
+                1 if outcome.is_ok() => self.control("RELEASE s").await?,
+                2 if outcome.is_ok() => {}
+                _ => self.control("ROLLBACK TO s").await?,
+            }
+        }
+        let end = self.draw(Purpose::Commit.rule(), stage).concat();
+        let purpose = if end == "ROLLBACK" { Purpose::Control } else { Purpose::Commit };
+        self.send(purpose, Protocol::Simple, &end).await
+    }
+
+    /// Draws one alternative of the grammar, and sends its statements until one fails.
+    async fn step(&mut self, stage: &Stage) -> Result<(), Failure> {
+        let purpose = if self.random.random_bool(SESSION_STATEMENT_SHARE) {
+            Purpose::Session
+        } else if self.random.random_bool(stage.schema_change_share) {
+            Purpose::SchemaChange
+        } else {
+            Purpose::Rows
+        };
+        let is_repeat = purpose == Purpose::Rows && self.random.random_bool(REPEAT_SHARE);
+        let repeated = self.recent.make_contiguous().choose(&mut self.random).filter(|_| is_repeat);
+        let statements = match repeated {
+            Some(sql) => vec![sql.clone()],
+            None => self.draw(purpose.rule(), stage),
+        };
+        for sql in &statements {
+            stage.statements_left.fetch_sub(1, Ordering::Relaxed);
+            let is_extended = !sql.contains("; ") && (is_repeat || self.random.random_bool(0.3));
+            let protocol = if is_extended { Protocol::Extended } else { Protocol::Simple };
+            self.send(purpose, protocol, sql).await?;
+            self.has_changed_schema |= purpose == Purpose::SchemaChange;
+            if purpose == Purpose::Rows && is_extended && statements.len() == 1 {
+                self.recent.push_front(sql.clone());
+                self.recent.truncate(RECENT_MAX);
+            }
+        }
+        Ok(())
+    }
+
+    fn draw(&mut self, rule: &str, stage: &Stage) -> Vec<String> {
+        let mut generator = Generator {
+            grammar: &self.shared.grammar,
+            catalog: &self.shared.catalog.objects(),
+            role: self.role(),
+            random: &mut self.random,
+            focus: stage.focus,
+        };
+        generator.statements(rule)
+    }
+
+    async fn control(&mut self, sql: &str) -> Result<(), Failure> {
+        self.send(Purpose::Control, Protocol::Simple, sql).await
+    }
+
+    async fn send(
+        &mut self,
+        purpose: Purpose,
+        protocol: Protocol,
+        sql: &str,
+    ) -> Result<(), Failure> {
+        let statement = Statement {
+            session: self.number,
+            connection: self.connections_opened,
+            role: self.role().into(),
+            purpose,
+            protocol,
+            sql: sql.into(),
+        };
+        let Some(connection) = &mut self.connection else {
+            return Err(Failure { code: Failure::CLOSED.into(), message: "not sent".into() });
+        };
+        let outcome = self.shared.log.record(statement, connection.run(sql, protocol)).await;
+        if connection.is_closed() {
+            self.connection = None;
+        }
+        outcome
+    }
+}
