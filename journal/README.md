@@ -33,6 +33,8 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [gateway-pools](gateway-pools.md): how many backends, and who waits.
 - [gateway-statements](gateway-statements.md): prepared statements across pooled backends.
 - [overload](overload.md): who is served when not all can be, and when the others are told.
+- [what-errors-promise](what-errors-promise.md): `53000`, a failed COMMIT and `interlock.outcome()` each said something untrue.
+- [session-identity](session-identity.md): keeping a session with its role, and ending sessions that have no backend.
 - [memory](memory.md): why a member grew although what it held did not.
 - [hot-rows](hot-rows.md): turns and convoys for a row that everyone wants, and forwarding, which lost.
 

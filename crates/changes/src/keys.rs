@@ -28,6 +28,11 @@ pub fn table(schema: &str, name: &str) -> Key {
     within(Key::from_hash(xxh3_64_with_seed(schema.as_bytes(), 0)), name.as_bytes())
 }
 
+/// Exclusive for a statement that creates, alters, renames or drops the role with this name.
+pub fn role(name: &str) -> Key {
+    within(DDL, name.as_bytes())
+}
+
 /// The key of something that `bytes` tell apart from all else in `scope`.
 pub fn within(scope: Key, bytes: &[u8]) -> Key {
     Key::from_hash(xxh3_64_with_seed(bytes, scope.bits()))

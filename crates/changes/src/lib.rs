@@ -26,6 +26,16 @@ pub enum Change<'a> {
     Notify(Notification<'a>),
     Schema(schema::Schema),
     Sequence(schema::Sequence),
+    #[serde(borrow)]
+    Terminate(Termination<'a>),
+}
+
+/// An order to end a role's sessions on every member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Termination<'a> {
+    pub role: &'a str,
+    /// The token of the session that gave the order, if that belongs to the same role.
+    pub spared: Option<u64>,
 }
 
 /// One `NOTIFY`, for the listeners on every member.

@@ -240,6 +240,9 @@ unsafe extern "C-unwind" fn object_access(
         convoy::before_function(object);
         executors::before_function(object);
     }
+    if catalog == pg_sys::AuthIdRelationId {
+        session::on_role_access(access, object);
+    }
     schema::on_object_access(access, catalog, object, part);
 }
 
@@ -344,6 +347,9 @@ unsafe extern "C-unwind" fn transaction_event(event: XactEvent::Type, _: *mut c_
 
 /// Returns whether the transaction was handed off.
 fn on_transaction_event(event: XactEvent::Type) -> bool {
+    if event == XactEvent::XACT_EVENT_PRE_COMMIT && !is_client() {
+        session::terminate::note_locked_out();
+    }
     match event {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
             sequences::private::ship_changed();
@@ -360,6 +366,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         }
         XactEvent::XACT_EVENT_PRE_PREPARE => hand_off::refuse_to_prepare(),
         XactEvent::XACT_EVENT_COMMIT => {
+            session::terminate::at_commit();
             position::at_commit();
             transaction::end();
             schema::on_transaction_end();

@@ -85,6 +85,11 @@ pub fn ask_briefly(mut socket: &UnixStream, ask: &Ask, patience: Duration) -> io
     exchange(&mut socket, ask)
 }
 
+/// Like [`ask_briefly`], on a socket that is opened for this one question.
+pub fn ask_once(ask: &Ask, patience: Duration) -> io::Result<Answer> {
+    ask_briefly(&connect()?, ask, patience)
+}
+
 fn raise_if_failed(answer: Answer) -> Answer {
     match answer {
         // A lease or a fence may be in doubt, but the client's transaction is not: this aborts it.

@@ -148,6 +148,10 @@ pub fn shutting_down() -> Diagnostic {
         .hint(ELSEWHERE)
 }
 
+pub fn terminated() -> Diagnostic {
+    Diagnostic::new("57P01", "terminating connection due to administrator command")
+}
+
 pub fn backend_lost() -> Diagnostic {
     Diagnostic::new("08006", "terminating connection because contact with its backend was lost")
 }

@@ -16,6 +16,7 @@ mod pool;
 mod shell;
 mod sql;
 mod stats;
+mod terminations;
 
 pub use config::{GatewayConfig, Limits, Tls};
 pub use pool::RESERVED_BACKENDS;

@@ -31,7 +31,10 @@ pub enum Ask<'a> {
     /// Turn away other write sets that claim these keys, adding to the fence if it stands
     /// already. Answered once all that came before the fence is applied here. The fence falls
     /// with the verdict on the write set that names it, when this socket closes, or with age.
-    Fence { fence: FenceId, keys: Vec<Key> },
+    Fence {
+        fence: FenceId,
+        keys: Vec<Key>,
+    },
     /// Settle what became of a transaction.
     Outcome(TransactionId),
     /// The timeline that the log is on, as far as this member has read it.
@@ -40,13 +43,38 @@ pub enum Ask<'a> {
     Status,
     /// Take an advisory lock, waiting for it at most this long. The hold falls when this socket
     /// closes, so a socket has at most one.
-    Lock { hold: HoldId, claim: Claim, patience: Duration },
+    Lock {
+        hold: HoldId,
+        claim: Claim,
+        patience: Duration,
+    },
     /// Whether this socket's hold still stands.
     Held,
     /// End this socket's hold. Answered once the group knows.
     Unlock,
     /// What [`OFFERED_EXTENSIONS_SQL`] gives on each other member that answers.
     Extensions,
+    Sessions(SessionAsk),
+}
+
+/// What is asked of the gateway, or said to it, about its clients' sessions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionAsk {
+    /// An applier has committed these, in this order.
+    Committed(Vec<RoleEvent>),
+    /// The backend with this process id has been told to exit, so its session must end too.
+    BackendTerminated(i32),
+    /// The roles that were altered lately, and whose sessions have not been terminated since.
+    AlteredRoles,
+}
+
+/// Something that happened to a role, which is named by its OID on this member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RoleEvent {
+    /// Its password, its name or its right to log in may have changed.
+    Altered { role: u32 },
+    /// Its sessions must end, except one that has reported this token.
+    Terminated { role: u32, spared: Option<u64> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +84,8 @@ pub enum Answer {
     Outcome(Outcome),
     Timeline(Timeline),
     Held(bool),
+    /// Their OIDs.
+    Roles(Vec<u32>),
     /// The JSON that the member serves at `/status`.
     Status(String),
     Extensions(Vec<(MemberId, Vec<String>)>),

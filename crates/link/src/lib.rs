@@ -16,7 +16,7 @@ mod ask;
 mod batch;
 mod report;
 
-pub use ask::{ASK_SOCKET_NAME, Answer, Ask, OFFERED_EXTENSIONS_SQL};
+pub use ask::{ASK_SOCKET_NAME, Answer, Ask, OFFERED_EXTENSIONS_SQL, RoleEvent, SessionAsk};
 pub use batch::{Batch, Changes};
 pub use report::{
     Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Report, Resume, Session,
@@ -24,6 +24,9 @@ pub use report::{
 
 /// The superuser that the member itself connects as. No client may log in as it.
 pub const SYSTEM_ROLE: &str = "interlock_system";
+
+/// In a backend's startup packet: the OID, as an `i32`, of the role that its user name must mean.
+pub const LOGIN_ROLE_SETTING: &str = "interlock.login_role";
 
 /// A transaction that writes this many rows is a batch, and gets a fence if it loses.
 pub const BATCH_ROWS_MIN: usize = 64;

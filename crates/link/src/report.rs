@@ -22,6 +22,9 @@ pub enum Report<'a> {
     Deallocate(Option<&'a str>),
     /// The running statement has committed an index to the log, which no rollback takes back.
     IndexLogged,
+    /// The running transaction terminates the sessions of its own role, except the one that knows
+    /// this token.
+    Terminating(u64),
     /// An applier is about to wait for the transaction that backend `pid` was running at
     /// `seen_at_nanos` on `CLOCK_MONOTONIC`.
     Blocked { pid: i32, seen_at_nanos: u64, table: Option<&'a str> },

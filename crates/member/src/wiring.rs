@@ -69,8 +69,10 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
 pub fn hooks(member: &Arc<Member>) -> Hooks {
     let (gateway, asked, marked) = (member.gateway.clone(), member.clone(), member.clone());
     let asker = member.clone();
+    let sessions = member.gateway.clone();
     Hooks {
         preempt: Box::new(move |pid, seen_at, table| gateway.preempt(pid, seen_at, table)),
+        sessions: Box::new(move |ask| sessions.answer(ask)),
         status: Box::new(move || asked.status_json()),
         mark: Box::new(move |token, position| Box::pin(marked.marks.reached(token, position))),
         extensions: Box::new(move || {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::pin::Pin;
 use std::time::Duration;
 
-use interlock_link::Answer;
+use interlock_link::{Answer, SessionAsk};
 use interlock_writeset::{MemberId, Position};
 
 #[derive(Clone, Debug)]
@@ -52,4 +52,6 @@ pub struct Hooks {
     pub mark: MarkHook,
     /// Answers [`Ask::Extensions`](interlock_link::Ask::Extensions).
     pub extensions: AskHook,
+    /// Answers [`Ask::Sessions`](interlock_link::Ask::Sessions).
+    pub sessions: Box<dyn Fn(SessionAsk) -> Answer + Send + Sync>,
 }

@@ -9,3 +9,4 @@ mod pools;
 mod protocol;
 mod protocol_fuzz;
 mod sessions;
+mod terminations;

@@ -84,6 +84,7 @@ impl<'a> Applier<'a> {
                     self.prepare_for_schema_change();
                     schema::apply(&change);
                 }
+                Change::Terminate(termination) => session::terminate::apply(&termination),
                 Change::Sequence(change) => sequences::apply(&change),
                 Change::Notify(notification) => session::notify::apply(&notification),
             }

@@ -7,11 +7,13 @@
 mod advisory;
 mod consistency;
 mod functions;
+mod identity;
 pub mod notify;
 mod pins;
 mod settings;
 mod startup;
 mod temporary;
+pub mod terminate;
 mod unbound;
 
 use std::ffi::CStr;
@@ -64,6 +66,7 @@ static SETTINGS_TOUCHED: Local<bool> = Local::new(false);
 
 pub fn define() {
     consistency::define();
+    identity::define();
     settings::remember_configuration();
 }
 
@@ -89,10 +92,15 @@ fn adopt(bytes: &[u8]) {
         state.settings.install();
         consistency::changed_client();
     }
+    let has_role_by_name = state.settings.has_role_by_name();
+    let settings = if has_role_by_name { Settings::read() } else { state.settings };
     BACKEND.with(|backend| {
-        backend.settings = Some(state.settings);
+        backend.settings = Some(settings);
         backend.known = (bytes.to_vec(), pins::any());
     });
+    if has_role_by_name {
+        report_if_changed();
+    }
 }
 
 fn forget() -> Option<Settings> {
@@ -113,6 +121,7 @@ fn forget() -> Option<Settings> {
 /// Wraps every utility statement.
 pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
     use pg_sys::NodeTag::*;
+    terminate::before_utility(utility);
     if !is_client() {
         return run();
     }
@@ -208,6 +217,14 @@ pub fn tell_gateway(report: &Report) {
     }
 }
 
+/// A role is being created, altered or dropped, tentatively or in an applier.
+pub fn on_role_access(access: pg_sys::ObjectAccessType::Type, role: pg_sys::Oid) {
+    if access == pg_sys::ObjectAccessType::OAT_POST_CREATE {
+        identity::note_created(role);
+    }
+    terminate::on_role_access(access, role);
+}
+
 /// A client's statement is about to call this function, perhaps many times.
 pub fn before_function(function: pg_sys::Oid) {
     match function.to_u32() {
@@ -266,6 +283,8 @@ pub fn after_transaction(committed: bool) {
     unsafe { pg_sys::IdleSessionTimeout = 0 };
     SETTINGS_TOUCHED.set(false);
     notify::clear();
+    identity::after_transaction();
+    terminate::after_transaction();
     consistency::after_transaction();
     temporary::after_transaction(committed);
     pins::after_transaction(committed);

@@ -8,9 +8,12 @@ use std::ffi::{CStr, CString};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ptr;
 
-use pgrx::pg_sys::{self, GucAction, GucSource, GucStackState, config_generic, config_type};
+use pgrx::pg_sys::{
+    self, GucAction, GucSource, GucStackState, config_generic, config_type, config_var_value,
+};
 use serde::{Deserialize, Serialize};
 
+use super::identity::{self, AUTHORIZATION};
 use crate::backend::Local;
 use crate::compat;
 
@@ -36,8 +39,6 @@ const OF_PARSING: [&CStr; 14] = [
     c"xmloption",
 ];
 
-const AUTHORIZATION: &CStr = c"session_authorization";
-
 /// Where a session differs from the server's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
@@ -50,6 +51,7 @@ pub struct Settings {
 /// A value, with the authority by which it was given.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Value {
+    /// For a role, see [`identity::to_travelling`].
     text: CString,
     source: GucSource::Type,
     context: pg_sys::GucContext::Type,
@@ -141,6 +143,12 @@ impl Settings {
         }
     }
 
+    /// Whether a role in them is given by name, and not yet by OID.
+    pub fn has_role_by_name(&self) -> bool {
+        let mut roles = self.sets.iter().filter(|(name, _)| identity::holds_role(name));
+        roles.any(|(_, value)| identity::is_by_name(&value.text))
+    }
+
     /// Equal for sessions that would parse every statement alike.
     pub fn parsing(&self) -> u64 {
         let mut hasher = DefaultHasher::new();
@@ -219,10 +227,10 @@ fn lasting_set(variable: &config_generic) -> Option<Value> {
             GucStackState::GUC_SET => break,
             GucStackState::GUC_SET_LOCAL => {
                 let source = GucSource::PGC_S_SESSION;
-                lasting = (saved.masked.val, source, saved.masked_scontext, saved.masked_srole);
+                lasting = (saved.masked, source, saved.masked_scontext, saved.masked_srole);
                 break;
             }
-            _ => lasting = (saved.prior.val, saved.source, saved.scontext, saved.srole),
+            _ => lasting = (saved.prior, saved.source, saved.scontext, saved.srole),
         }
         next = saved.prev;
     }
@@ -234,7 +242,7 @@ fn lasting_set(variable: &config_generic) -> Option<Value> {
 }
 
 /// The current value and the one that `RESET` gives.
-fn both_values(variable: &config_generic) -> (pg_sys::config_var_val, pg_sys::config_var_val) {
+fn both_values(variable: &config_generic) -> (config_var_value, config_var_value) {
     macro_rules! read {
         ($record:ident, $field:ident) => {{
             // SAFETY: `vartype` says which record begins with this header.
@@ -242,8 +250,14 @@ fn both_values(variable: &config_generic) -> (pg_sys::config_var_val, pg_sys::co
             // SAFETY: every record points at its variable.
             let current = unsafe { *record.variable };
             (
-                pg_sys::config_var_val { $field: current },
-                pg_sys::config_var_val { $field: record.reset_val },
+                config_var_value {
+                    val: pg_sys::config_var_val { $field: current },
+                    extra: variable.extra,
+                },
+                config_var_value {
+                    val: pg_sys::config_var_val { $field: record.reset_val },
+                    extra: record.reset_extra,
+                },
             )
         }};
     }
@@ -257,7 +271,14 @@ fn both_values(variable: &config_generic) -> (pg_sys::config_var_val, pg_sys::co
 }
 
 /// Text that parses back to exactly `value`, which `SHOW` does not promise for real numbers.
-fn text_of(variable: &config_generic, value: pg_sys::config_var_val) -> Option<CString> {
+fn text_of(variable: &config_generic, value: config_var_value) -> Option<CString> {
+    let config_var_value { val: value, extra } = value;
+    if identity::holds_role(name_of(variable)) {
+        // SAFETY: both settings are strings, and what their check hooks leave begins with the OID.
+        let (role, name) =
+            unsafe { (extra.cast::<pg_sys::Oid>().as_ref()?, CStr::from_ptr(value.stringval)) };
+        return Some(identity::to_travelling(*role, name));
+    }
     // SAFETY: `vartype` says which member of the union is set, and which record this is.
     unsafe {
         let text = match variable.vartype {
@@ -290,13 +311,15 @@ fn withdraw_default(name: &CStr) {
 fn assign(name: &CStr, value: Option<&Value>, source: GucSource::Type) {
     // A value can go stale, as when it names a tablespace that is gone, and that should not end
     // the session. But nothing may run with the wrong rights, not even what is already sent.
-    let decides_rights = name == c"role" || name == AUTHORIZATION;
+    let decides_rights = identity::holds_role(name);
+    let role = value.filter(|_| decides_rights).map(|value| identity::to_name(&value.text));
+    let text = role.as_ref().or(value.map(|value| &value.text));
     let level = if decides_rights { pg_sys::FATAL } else { pg_sys::WARNING };
     // SAFETY: both strings outlive the call, which copies them.
     unsafe {
         pg_sys::set_config_option_ext(
             name.as_ptr(),
-            value.map_or(ptr::null(), |value| value.text.as_ptr()),
+            text.map_or(ptr::null(), |text| text.as_ptr()),
             value.map_or(pg_sys::GucContext::PGC_SUSET, |value| value.context),
             source,
             value.map_or(pg_sys::BOOTSTRAP_SUPERUSERID, |value| value.role).into(),

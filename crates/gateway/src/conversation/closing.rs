@@ -22,6 +22,20 @@ impl Conversation {
         self.close(None);
     }
 
+    /// Ends the conversation on an operator's order. A commit that is under way is answered first,
+    /// so that its client is not left in doubt.
+    pub fn dismiss(&mut self) {
+        self.is_dismissed = true;
+        if let Phase::Riding(ride) = &mut self.phase {
+            ride.is_canceled = true;
+        }
+    }
+
+    /// The token with which this session last asked to terminate the other sessions of its role.
+    pub fn termination_token(&self) -> Option<u64> {
+        self.termination_token
+    }
+
     /// Ends the conversation, and rolls back so that the backend can serve others.
     pub fn close(&mut self, error: Option<&Diagnostic>) {
         self.say_last_word(error);

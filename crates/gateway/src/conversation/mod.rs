@@ -155,6 +155,9 @@ pub struct Conversation {
     /// The replies that the backend owes, in order.
     expected: VecDeque<Expected>,
     interrupt: bool,
+    /// An operator has terminated the session, which ends once any verdict has been passed on.
+    is_dismissed: bool,
+    termination_token: Option<u64>,
     /// What the last [`Self::advance`] returned.
     need: Need,
     losses: Vec<Loss>,
@@ -193,6 +196,8 @@ impl Conversation {
             just_leased: false,
             expected: VecDeque::new(),
             interrupt: false,
+            is_dismissed: false,
+            termination_token: None,
             need: Need::Nothing,
             losses: Vec::new(),
             abandoned: None,

@@ -157,6 +157,7 @@ impl Conversation {
                 self.running().index_logged = true;
                 self.show();
             }
+            Report::Terminating(token) => self.termination_token = Some(token),
             Report::Blocked { .. } => {}
         }
         Ok(())

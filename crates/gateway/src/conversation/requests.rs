@@ -59,7 +59,7 @@ impl Conversation {
         }
         let mut input = std::mem::take(&mut self.input);
         let need = loop {
-            let step = if self.is_copying() {
+            let step = if self.is_copying() && !self.is_dismissed {
                 self.relay_copy(&mut input)
             } else {
                 self.step(&input, conditions)
@@ -89,6 +89,10 @@ impl Conversation {
     }
 
     fn step(&mut self, input: &Tape, conditions: &Conditions) -> Step {
+        if self.is_dismissed && (self.skip != Skip::Answered || self.is_output_full()) {
+            self.close(Some(&errors::terminated()));
+            return Step::Again;
+        }
         if self.is_output_full() || self.is_held_up() {
             return Step::Wait(Need::Nothing);
         }

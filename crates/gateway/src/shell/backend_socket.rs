@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use interlock_link::{REPORT_MESSAGE_TYPE, Report};
+use interlock_link::{LOGIN_ROLE_SETTING, REPORT_MESSAGE_TYPE, Report};
 use interlock_wire::backend::{AUTHENTICATION, BACKEND_KEY_DATA, ERROR_RESPONSE};
 use interlock_wire::backend::{PARAMETER_STATUS, READY_FOR_QUERY};
 use interlock_wire::startup::Startup;
@@ -50,19 +50,21 @@ impl BackendSocket {
         let path = config.socket_dir.join(format!(".s.PGSQL.{}", config.port));
         let stream = tokio::net::UnixStream::connect(path).await.and_then(|it| it.into_std());
         let socket = stream.and_then(|it| watch(it, Interest::READABLE)).map_err(unreachable)?;
-        let process = Rc::new(Process { socket, pid: Cell::new(None) });
+        let process = Rc::new(Process { socket, pid: Cell::new(None), leases: Cell::new(0) });
         let shared = home.shared.clone();
         Ok(Self { process, writer: None, pid: 0, affinity: home.affinity, roaming: true, shared })
     }
 
-    /// The private socket asks for no password.
+    /// Logs in as the role with this name and OID. The private socket asks for no password.
     pub async fn log_in(
         &mut self,
         home: &EventLoop,
         role: &str,
+        oid: u32,
     ) -> Result<Box<Backend>, Diagnostic> {
         let (mut backend, mut packet) = (Box::new(Backend::new()), Vec::new());
-        Startup::new(&[("user", role), ("database", &home.shared.config.database)])
+        let (database, oid) = (&home.shared.config.database, oid.cast_signed().to_string());
+        Startup::new(&[("user", role), ("database", database), (LOGIN_ROLE_SETTING, &oid)])
             .put(&mut packet);
         self.exchange(&packet, 1, &mut backend).await?;
         if self.pid <= 0 {

@@ -272,6 +272,10 @@ impl<'a> Client<'a> {
         if self.attachment.ended.load(SeqCst) {
             conversation.terminate(&errors::shutting_down());
         }
+        let token = conversation.termination_token();
+        if mailbox.presence.is_terminated(&self.attachment.terminations, token) {
+            conversation.dismiss();
+        }
         if let Some((seen_at, table)) = mailbox.preempt.take() {
             conversation.preempt(seen_at, table.as_deref(), now);
         }

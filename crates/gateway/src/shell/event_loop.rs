@@ -22,6 +22,7 @@ use super::lock_waits::{self, LockWaits, Table};
 use super::login::Openings;
 use super::pending_logins::PendingLogins;
 use super::process::Process;
+use super::sessions::{Presence, Terminated};
 use super::{LoopHandle, Shared, client, now};
 use crate::pool::{Grant, Order, Pool, PoolLimits, Retired, RoleId};
 use crate::{Stage, Stats};
@@ -45,6 +46,7 @@ pub enum Command {
         seen_at: Duration,
         table: Option<String>,
     },
+    Terminate(Terminated),
     /// The sender is dropped once the client has been told.
     Cancel(CancelKey, oneshot::Sender<()>),
 }
@@ -53,6 +55,7 @@ pub enum Command {
 pub struct Mailbox {
     waker: Waker,
     secret: u32,
+    pub presence: Presence,
     /// The backend that it holds.
     pub backend: RefCell<Option<Rc<Process>>>,
     /// Its turn in the queue, or `None` inside if it was shed.
@@ -210,6 +213,11 @@ impl EventLoop {
                     client.waker.wake_by_ref();
                 }
             }
+            Command::Terminate(terminated) => {
+                let mailboxes = self.mailboxes.borrow();
+                let concerned = mailboxes.iter().filter(|(_, it)| it.presence.hear_of(terminated));
+                concerned.for_each(|(_, it)| it.waker.wake_by_ref());
+            }
             Command::Cancel(key, _done) => {
                 let number = (key.pid & ((1 << CLIENT_BITS) - 1)) as usize;
                 if let Some(client) = self.mailboxes.borrow().get(number)
@@ -280,6 +288,7 @@ impl Seat {
         let mailbox = Rc::new(Mailbox {
             waker,
             secret,
+            presence: Presence::default(),
             backend,
             turn,
             cancel,

@@ -25,15 +25,17 @@ pub type Pooled = (BackendSocket, Box<Backend>);
 /// The backends that a client can use.
 #[derive(Clone)]
 pub struct PoolRole {
+    /// What the role was called when the client logged in. Its identity is `oid`.
     pub name: String,
+    pub oid: u32,
     pub key: RoleKey,
     pub id: RoleId,
     pub is_superuser: bool,
 }
 
 impl PoolRole {
-    pub fn new(name: String, key: RoleKey, is_superuser: bool) -> Self {
-        Self { id: Self::id_of(&name), name, key, is_superuser }
+    pub fn new(name: String, oid: u32, key: RoleKey, is_superuser: bool) -> Self {
+        Self { id: Self::id_of(&name), name, oid, key, is_superuser }
     }
 
     /// A role is known by its name, since logins are throttled before it is looked up.
@@ -71,11 +73,27 @@ impl Place {
         }
     }
 
+    /// Starts a backend as `role`, whatever that is called by now. PostgreSQL takes only a name,
+    /// and the extension refuses the connection if that name has come to mean another role.
     async fn start_backend(&self, role: &PoolRole) -> Result<Pooled, Diagnostic> {
+        let error = match self.start_backend_as(&role.name, role.oid).await {
+            Ok(pooled) => return Ok(pooled),
+            Err(error) => error,
+        };
+        let Some(attachment) = self.home.shared.attachment.read().clone() else {
+            return Err(error);
+        };
+        match attachment.roles.name_of(role.oid).await {
+            Some(name) if name != role.name => self.start_backend_as(&name, role.oid).await,
+            _ => Err(error),
+        }
+    }
+
+    async fn start_backend_as(&self, name: &str, oid: u32) -> Result<Pooled, Diagnostic> {
         let mut socket = BackendSocket::connect(&self.home).await?;
         self.end_backend();
         self.mailbox.backend.replace(Some(socket.process.clone()));
-        let backend = socket.log_in(&self.home, &role.name).await?;
+        let backend = socket.log_in(&self.home, name, oid).await?;
         Ok((socket, backend))
     }
 }
@@ -125,6 +143,7 @@ impl Lease {
             Some(pooled) => (pooled, Activity::Executing),
             None => (Box::pin(connect(&place, role)).await?, Activity::Connecting),
         };
+        seat.mailbox.presence.lease(&socket.process);
         Ok((Self { socket, place, activity }, backend))
     }
 

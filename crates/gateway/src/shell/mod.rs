@@ -17,6 +17,7 @@ mod login;
 mod pending_logins;
 mod process;
 mod roles;
+mod sessions;
 mod turns;
 
 use std::io;
@@ -102,6 +103,7 @@ struct Attachment {
     roles: Roles,
     hot: turns::HotRows,
     lock_probe: lock_waits::LockProbe,
+    terminations: sessions::SharedTerminations,
     number: u64,
     ended: AtomicBool,
 }
@@ -155,8 +157,9 @@ impl Gateway {
     pub fn attach(&self, replicator: Replicator) {
         let roles = Roles::start(&self.control, self.shared.config.clone(), replicator.clone());
         let number = self.shared.attachments.fetch_add(1, Relaxed);
-        let (hot, lock_probe, ended) = Default::default();
-        let attachment = Attachment { replicator, roles, hot, lock_probe, number, ended };
+        let (hot, terminations, lock_probe, ended) = Default::default();
+        let attachment =
+            Attachment { replicator, roles, hot, terminations, lock_probe, number, ended };
         self.replace_attachment(Some(Arc::new(attachment)));
     }
 

@@ -24,6 +24,8 @@ pub struct Process {
     pub socket: AsyncFd<UnixStream>,
     /// Unknown until the backend has started.
     pub pid: Cell<Option<i32>>,
+    /// How often it has been leased.
+    pub leases: Cell<u64>,
 }
 
 impl Process {

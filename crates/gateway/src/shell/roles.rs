@@ -55,7 +55,12 @@ pub struct Account {
     pub role: Option<Role>,
 }
 
-type Request = (String, oneshot::Sender<Arc<Account>>);
+const NAMES: &str = "SELECT oid, rolname::text FROM pg_authid WHERE oid = ANY ($1)";
+
+enum Request {
+    Account(String, oneshot::Sender<Arc<Account>>),
+    Name(u32, oneshot::Sender<String>),
+}
 
 pub struct Roles(mpsc::Sender<Request>);
 
@@ -70,8 +75,15 @@ impl Roles {
     /// `None` if PostgreSQL could not be asked.
     pub async fn look_up(&self, name: &str) -> Option<Arc<Account>> {
         let (reply, account) = oneshot::channel();
-        self.0.send((name.to_owned(), reply)).await.ok()?;
+        self.0.send(Request::Account(name.to_owned(), reply)).await.ok()?;
         account.await.ok()
+    }
+
+    /// What the role with this OID is called now. `None` if it is gone, or PostgreSQL is.
+    pub async fn name_of(&self, role: u32) -> Option<String> {
+        let (reply, name) = oneshot::channel();
+        self.0.send(Request::Name(role, reply)).await.ok()?;
+        name.await.ok()
     }
 }
 
@@ -80,21 +92,15 @@ async fn serve(config: GatewayConfig, replicator: Replicator, mut inbox: mpsc::R
     while inbox.recv_many(&mut batch, BATCH_MAX).await > 0 {
         // A member that is not online lets in only clients that accept stale data.
         let _ = replicator.synchronize().await;
-        let mut names: Vec<&str> = batch.iter().map(|(name, _)| name.as_str()).collect();
-        names.sort_unstable();
-        names.dedup();
-        let found = async {
+        let answered = async {
             let open = match catalog.take().filter(|it| !it.client.is_closed()) {
                 Some(open) => open,
                 None => Catalog::open(&config).await?,
             };
-            catalog.insert(open).look_up(&names).await
+            catalog.insert(open).answer(&mut batch).await
         };
-        match found.await {
-            Ok(accounts) => {
-                batch.drain(..).for_each(|(name, reply)| drop(reply.send(accounts[&name].clone())));
-            }
-            Err(error) => tracing::warn!("could not look up roles: {error:?}"),
+        if let Err(error) = answered.await {
+            tracing::warn!("could not look up roles: {error:?}");
         }
         batch.clear();
     }
@@ -126,6 +132,32 @@ impl Catalog {
         let client = connect(config).await?;
         let decoy_secret = client.query_one(DECOY_SECRET, &[]).await?.try_get(0)?;
         Ok(Self { lookup: client.prepare(LOOKUP).await?, client, decoy_secret })
+    }
+
+    async fn answer(&self, batch: &mut Vec<Request>) -> Result<(), Error> {
+        let (mut names, mut oids) = (Vec::new(), Vec::new());
+        for request in batch.iter() {
+            match request {
+                Request::Account(name, _) => names.push(name.as_str()),
+                Request::Name(oid, _) => oids.push(*oid),
+            }
+        }
+        names.sort_unstable();
+        names.dedup();
+        let accounts = self.look_up(&names).await?;
+        let mut names = HashMap::<u32, String>::new();
+        if !oids.is_empty() {
+            for row in self.client.query(NAMES, &[&oids]).await? {
+                names.insert(row.try_get(0)?, row.try_get(1)?);
+            }
+        }
+        for request in batch.drain(..) {
+            match request {
+                Request::Account(name, reply) => _ = reply.send(accounts[&name].clone()),
+                Request::Name(oid, reply) => _ = names.get(&oid).map(|it| reply.send(it.clone())),
+            }
+        }
+        Ok(())
     }
 
     /// Has an entry for every name.

@@ -143,6 +143,7 @@ async fn admit<'a>(
     check_standing(shared, &attachment, may_be_local)?;
     pass_door(&seat.home, &user).await?;
 
+    let terminations = attachment.terminations.count();
     let account = attachment.roles.look_up(&user).await.ok_or_else(|| not_now("starting up"))?;
     let role = authenticate(stream, channel, &user, &account, out).await?;
     check_rights(shared, &user, &database, role)?;
@@ -151,10 +152,16 @@ async fn admit<'a>(
     let place = place.ok_or_else(|| refuse("53300", "sorry, too many clients already"))?;
     let role_place = RolePlace::take(shared, &user, role)?;
 
+    seat.mailbox.presence.log_in(role.oid, terminations);
+    // The right to become another role may be revoked at any moment.
+    let changes_role = ["role", "authorization"]
+        .iter()
+        .any(|word| mentions(startup, word) || role.defaults.contains(word));
+
     let mut hasher = DefaultHasher::new();
     (attachment.number, role.oid, &user, &role.defaults).hash(&mut hasher);
-    let role = PoolRole::new(user, hasher.finish(), role.is_superuser);
-    let mut opened = open_session(seat, &role, startup).await?;
+    let role = PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser);
+    let mut opened = open_session(seat, &role, startup, !changes_role).await?;
     let local = opened.session.consistency == Some(Consistency::Local);
     if check_standing(shared, &attachment, local)? != Standing::Online {
         // This is how libpq tells where to go with `target_session_attrs=read-write`.

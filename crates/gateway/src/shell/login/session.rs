@@ -8,7 +8,7 @@ use interlock_wire::frontend::put_function_call;
 use interlock_wire::startup::Startup;
 use rustc_hash::FxHashMap;
 
-use super::{Failure, mentions};
+use super::Failure;
 use crate::conversation::{ADOPT_OID, OPEN_SESSION_OID, Parameters};
 use crate::errors;
 use crate::pool::{Purpose, RoleKey};
@@ -35,6 +35,7 @@ pub(super) async fn open_session(
     seat: &Seat,
     role: &PoolRole,
     startup: &Startup,
+    may_remember: bool,
 ) -> Result<Opened, Failure> {
     let key = (role.key, startup.encoded_pairs().to_vec());
     if let Some(opened) = recall(&seat.home, &key) {
@@ -62,9 +63,7 @@ pub(super) async fn open_session(
 
     let (now, openings) = (now(), &mut seat.home.openings.borrow_mut().0);
     openings.retain(|_, (since, _)| now - *since < OPENING_AGE_MAX);
-    // The right to become another role may be revoked at any moment.
-    let changes_role = mentions(startup, "role") || mentions(startup, "authorization");
-    if openings.len() < OPENINGS_MAX && !changes_role {
+    if openings.len() < OPENINGS_MAX && may_remember {
         openings.insert(key, (now, opened.clone()));
     }
     Ok(opened)
