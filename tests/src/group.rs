@@ -158,6 +158,16 @@ impl Group {
         self.dev.partition(&member_ids(side)).expect("partition");
     }
 
+    /// Runs `act` while a member is cut off, so that it has no vote on what `act` commits.
+    #[track_caller]
+    pub fn behind_the_back_of(&self, id: u64, act: impl FnOnce()) {
+        self.partition(&[id]);
+        self.wait_for_state(id, State::Minority);
+        act();
+        self.heal();
+        self.wait_online(&[id]);
+    }
+
     #[track_caller]
     pub fn heal(&self) {
         self.dev.heal().expect("heal");

@@ -8,17 +8,21 @@
 
 mod fences;
 mod locks;
+mod reservations;
 mod window;
 
 pub use fences::Fence;
 use interlock_writeset::{
-    Claim, FenceId, HoldId, Key, MemberId, Outcome, Position, TransactionId, Verdict, WriteSet,
+    Claim, FenceId, HoldId, JobId, Key, MemberId, Outcome, Position, TransactionId, Verdict,
+    WriteSet,
 };
 pub use locks::{Hold, Locks};
+pub use reservations::JOBS_MAX;
 use serde::{Deserialize, Serialize};
 pub use window::WindowSize;
 
 use crate::fences::Fences;
+use crate::reservations::Reservations;
 use crate::window::Window;
 
 /// A verdict, and what the applier may conclude from it.
@@ -30,7 +34,8 @@ pub struct Certified {
     pub depends_on: Position,
 }
 
-/// Each method that takes `&mut self` consumes one command of the log, and so one position.
+/// Each method that takes `&mut self` consumes one command of the log, and so one position, unless
+/// it says otherwise.
 ///
 /// Cloning is cheap, because all but the newest history is shared.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +47,7 @@ pub struct Certifier {
     outcomes: Window<TransactionId, Outcome>,
     fences: Fences,
     locks: Locks,
+    reservations: Reservations,
 }
 
 impl Default for Certifier {
@@ -60,6 +66,7 @@ impl Certifier {
             outcomes: Window::new(size),
             fences: Fences::default(),
             locks: Locks::default(),
+            reservations: Reservations::default(),
         }
     }
 
@@ -86,25 +93,46 @@ impl Certifier {
     /// Decides the fate of a write set. A loser leaves no trace, except that its fence falls.
     pub fn certify(&mut self, set: &WriteSet) -> Certified {
         let at = self.advance();
-        let examined = self.examine(set);
-        if let Some(fence) = set.fence {
-            self.fences.lift(fence);
-        }
-        let depends_on = match examined {
+        let depends_on = match self.admit(set, false) {
             Ok(depends_on) => depends_on,
             Err(verdict) => return Certified { verdict, depends_on: Position::default() },
         };
-        for (_, claim) in set.all_claims() {
-            self.claims.record(at, claim, at);
-        }
-        if let Some(name) = set.name {
-            self.outcomes.record(at, name, Outcome::Committed);
-        }
+        self.record(at, set.all_claims().map(|(_, claim)| claim), set.name);
         Certified { verdict: Verdict::Commit, depends_on }
+    }
+
+    /// Certifies a job's write set, and reserves its claims until [`commit`](Self::commit) or
+    /// [`abort`](Self::abort). Its fence falls either way.
+    pub fn prepare(&mut self, job: JobId, set: &WriteSet) -> Result<(), Verdict> {
+        self.advance();
+        self.admit(set, true)?;
+        if let Some(oldest) = self.reservations.crowded_by() {
+            return Err(Verdict::Reserved { claim: u32::MAX, job: oldest });
+        }
+        self.reservations.add(job, set);
+        Ok(())
+    }
+
+    /// Commits a prepared job at the next position.
+    pub fn commit(&mut self, job: JobId) {
+        let at = self.advance();
+        let reservation = self.reservations.remove(job).expect("only a prepared job commits");
+        self.record(at, reservation.claims().into_iter(), reservation.name);
+    }
+
+    /// Ends a job's reservation without a trace. It takes no position of its own.
+    pub fn abort(&mut self, job: JobId) {
+        self.reservations.remove(job);
+    }
+
+    /// The prepared job that has this name. It must be aborted before the name is settled.
+    pub fn job_named(&self, name: TransactionId) -> Option<JobId> {
+        self.reservations.named(name)
     }
 
     /// Says what became of a transaction. If it has not committed yet, it now never will.
     pub fn settle(&mut self, name: TransactionId) -> Outcome {
+        assert_eq!(self.job_named(name), None, "a job that may yet commit has no outcome");
         let at = self.advance();
         // This log cannot have given out a name that was born after the question.
         if name.born >= at {
@@ -164,8 +192,29 @@ impl Certifier {
         self.position
     }
 
+    fn record(
+        &mut self,
+        at: Position,
+        claims: impl Iterator<Item = Claim>,
+        name: Option<TransactionId>,
+    ) {
+        claims.for_each(|claim| self.claims.record(at, claim, at));
+        if let Some(name) = name {
+            self.outcomes.record(at, name, Outcome::Committed);
+        }
+    }
+
+    /// Examines a write set, and lifts its fence.
+    fn admit(&mut self, set: &WriteSet, is_job: bool) -> Result<Position, Verdict> {
+        let examined = self.examine(set, is_job);
+        if let Some(fence) = set.fence {
+            self.fences.lift(fence);
+        }
+        examined
+    }
+
     /// The last position the write set depends on, or why it cannot commit.
-    fn examine(&self, set: &WriteSet) -> Result<Position, Verdict> {
+    fn examine(&self, set: &WriteSet, is_job: bool) -> Result<Position, Verdict> {
         match set.name.and_then(|name| self.known_outcome(name)) {
             None => {}
             // It may have been declared aborted in the part that is forgotten.
@@ -183,6 +232,9 @@ impl Certifier {
             let last = self.last_rival(claim, since);
             if last > since {
                 return Err(Verdict::Conflict { claim: index, key: claim.key(), winner: last });
+            }
+            if let Some(job) = self.reservations.in_the_way(claim, is_job) {
+                return Err(Verdict::Reserved { claim: index, job });
             }
             depends_on = depends_on.max(last);
         }

@@ -5,9 +5,9 @@
 use std::error::Error;
 
 use goldenscript::{Command, Context, Runner};
-use interlock_certifier::{Certifier, WindowSize};
+use interlock_certifier::{Certified, Certifier, WindowSize};
 use interlock_writeset::{
-    Claim, FenceId, Key, MemberId, Position, Timeline, TransactionId, Verdict, WriteSet,
+    Claim, FenceId, JobId, Key, MemberId, Position, Timeline, TransactionId, Verdict, WriteSet,
 };
 
 type Fallible<T> = Result<T, Box<dyn Error>>;
@@ -24,6 +24,15 @@ fn name(text: &str) -> Fallible<TransactionId> {
     Ok(Timeline::default().issue(Position(born.parse()?), nonce.parse()?))
 }
 
+fn loss(verdict: Verdict) -> String {
+    match verdict {
+        Verdict::Conflict { key, winner, .. } => {
+            format!("conflict key={} winner={winner}", (key.bits() >> 1) as u8 as char)
+        }
+        other => format!("{other:?}"),
+    }
+}
+
 impl Runner for Script {
     type Command = Command;
 
@@ -31,6 +40,7 @@ impl Runner for Script {
         let mut args = command.consume_args();
         let fence = args.take_key("fence").map(str::parse).transpose()?.map(FenceId);
         let name = args.take_key("name").map(name).transpose()?;
+        let job = args.take_key("job").map(str::parse).transpose()?.map(JobId);
         let said = match command.name.as_str() {
             "certify" => {
                 let snapshot = Position(args.take_key("snapshot").ok_or("no snapshot")?.parse()?);
@@ -38,7 +48,8 @@ impl Runner for Script {
                 let mut claims: Vec<_> = keys(args.take_key("x")).map(Claim::exclusive).collect();
                 claims.extend(keys(args.take_key("s")).map(Claim::shared));
                 let late = keys(args.take_key("late")).map(|key| (locked, Claim::exclusive(key)));
-                let late_claims = late.collect();
+                let future = keys(args.take_key("future")).map(Claim::exclusive);
+                let late_claims = late.chain(future.map(|it| (Position::FUTURE, it))).collect();
                 let checks = keys(args.take_key("read")).map(Claim::shared).collect();
                 let set = WriteSet {
                     snapshot,
@@ -49,14 +60,25 @@ impl Runner for Script {
                     fence,
                     ..<_>::default()
                 };
-                let certified = self.0.certify(&set);
-                match certified.verdict {
-                    Verdict::Commit => format!("commit depends_on={}", certified.depends_on),
-                    Verdict::Conflict { key, winner, .. } => {
-                        format!("conflict key={} winner={winner}", (key.bits() >> 1) as u8 as char)
+                match job {
+                    Some(job) => {
+                        self.0.prepare(job, &set).map_or_else(loss, |()| "prepared".into())
                     }
-                    other => format!("{other:?}"),
+                    None => match self.0.certify(&set) {
+                        Certified { verdict: Verdict::Commit, depends_on } => {
+                            format!("commit depends_on={depends_on}")
+                        }
+                        Certified { verdict, .. } => loss(verdict),
+                    },
                 }
+            }
+            "commit" => {
+                self.0.commit(job.ok_or("no job")?);
+                "committed".into()
+            }
+            "abort" => {
+                self.0.abort(job.ok_or("no job")?);
+                "aborted".into()
             }
             "settle" => format!("{:?}", self.0.settle(name.ok_or("no name")?)),
             "raise" => {

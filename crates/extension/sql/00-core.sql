@@ -20,6 +20,11 @@ AS 'interlock', 'interlock_recover' LANGUAGE c;
 CREATE FUNCTION interlock.apply(batch bytea) RETURNS void
 AS 'interlock', 'interlock_apply' LANGUAGE c STRICT;
 
+CREATE FUNCTION interlock.replay(fragment bytea) RETURNS void
+AS 'interlock', 'interlock_replay' LANGUAGE c STRICT;
+
+REVOKE ALL ON FUNCTION interlock.replay FROM PUBLIC;
+
 CREATE FUNCTION interlock.flush() RETURNS int8
 AS 'interlock', 'interlock_flush' LANGUAGE c;
 

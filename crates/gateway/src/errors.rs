@@ -78,6 +78,7 @@ pub fn no_verdict(error: CommitError) -> Diagnostic {
         CommitError::Refused(_) => diagnostic.hint(ELSEWHERE),
         CommitError::TooLarge => diagnostic.hint("Split it into smaller transactions."),
         CommitError::Malformed => diagnostic,
+        CommitError::Aborted(error) => Diagnostic { detail: error.detail.clone(), ..diagnostic },
         CommitError::Unknown => diagnostic
             .detail("The transaction may or may not have committed.")
             .hint("Ask any member with interlock.outcome()."),

@@ -48,6 +48,8 @@ pub enum Cause {
     /// The member was not online.
     Unavailable,
     TooLarge,
+    /// It was a job, and failed on some member or was canceled.
+    JobFailed,
     /// Contact was lost, so it may have committed after all.
     Unknown,
 }
@@ -66,6 +68,7 @@ impl Cause {
             Self::Shed => "shed",
             Self::Unavailable => "unavailable",
             Self::TooLarge => "too_large",
+            Self::JobFailed => "job_failed",
             Self::Unknown => "unknown",
         }
     }

@@ -23,3 +23,23 @@ pub struct Batch<'a> {
 /// The `changes` of one write set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes<'a>(#[serde(serialize_with = "codec::as_bytes")] pub &'a [u8]);
+
+/// Some of a job's changes. Its worker runs them all in one transaction, which an empty [`Batch`]
+/// then gives its position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fragment<'a> {
+    #[serde(borrow)]
+    pub changes: Changes<'a>,
+    pub attempt: Attempt,
+}
+
+/// Whether changes may still fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attempt {
+    /// The vote is open. An error aborts the job, so nothing is done to get around one.
+    Trial,
+    /// The log has committed them, so whatever is in their way on this member must go.
+    Decided,
+    /// As `Decided`, after an error.
+    Retry,
+}

@@ -4,7 +4,8 @@
 //!
 //! - [`Report`]s travel from a backend to whoever holds its connection, in a protocol message
 //!   type of our own that SQL cannot forge.
-//! - A [`Batch`] travels to an applier as the argument of `interlock.apply`.
+//! - A [`Batch`] travels to an applier as the argument of `interlock.apply`, and a [`Fragment`] to
+//!   a job's worker as that of `interlock.replay`.
 //! - An [`Ask`] travels over a socket of its own, for the rare statement that needs the group
 //!   while it runs.
 //!
@@ -17,7 +18,7 @@ mod batch;
 mod report;
 
 pub use ask::{ASK_SOCKET_NAME, Answer, Ask, OFFERED_EXTENSIONS_SQL, RoleEvent, SessionAsk};
-pub use batch::{Batch, Changes};
+pub use batch::{Attempt, Batch, Changes, Fragment};
 pub use report::{
     Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Report, Resume, Session,
 };

@@ -37,6 +37,8 @@ pub struct HandOff<'a> {
     /// An encoded [`WriteSet`](interlock_writeset::WriteSet).
     #[serde(serialize_with = "codec::as_bytes")]
     pub write_set: &'a [u8],
+    /// It commits in two phases, which may take long.
+    pub is_job: bool,
     /// Which table each claim came from, for error messages: runs of claims, each given by its
     /// length and its table's name, in the order of `WriteSet::all_claims`.
     #[serde(borrow)]

@@ -71,7 +71,7 @@ async fn take(shared: &Arc<Shared>, ledgers: &LedgerRequests) -> Result<(Index, 
     let save = tokio::task::spawn_blocking(move || {
         let _running = running;
         let bytes = encode(&ledger);
-        install_checkpoint(&dir, &bytes).map(|()| (ledger.index, bytes))
+        install_checkpoint(&dir, &bytes).map(|()| (ledger.log_needed_after(), bytes))
     });
     let saved = save.await.map_err(|_| Failure::Stopped)?;
     saved.map_err(|error| Failure::Disk(format!("could not write a checkpoint: {error}")))

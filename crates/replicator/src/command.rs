@@ -1,8 +1,14 @@
 //! What members put in the log.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use interlock_writeset::{Claim, FenceId, HoldId, Key, Outcome, TransactionId, Verdict, codec};
+use interlock_writeset::{
+    Claim, FenceId, HoldId, JobId, Key, Outcome, TransactionId, Verdict, codec,
+};
 use serde::{Deserialize, Serialize};
+
+use crate::jobs::{JobCommand, JobError};
 
 /// Tells a member's commands apart, so that each answer finds whoever waits for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,6 +38,7 @@ pub enum Command<'a> {
     /// Names the ticket that joined.
     LeaveQueue(Key, Ticket),
     EvictHolder(Key, Caller),
+    Job(JobId, #[serde(borrow)] JobCommand<'a>),
 }
 
 impl<'a> Command<'a> {
@@ -47,9 +54,11 @@ impl<'a> Command<'a> {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     Verdict(Verdict),
+    /// A job that was prepared did not commit.
+    Aborted(Arc<JobError>),
     Outcome(Outcome),
     Granted(bool),
     Done,

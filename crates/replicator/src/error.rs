@@ -1,6 +1,8 @@
 //! The ways in which the replicator says no.
 
-use crate::Standing;
+use std::sync::Arc;
+
+use crate::{JobError, Standing};
 
 /// Why a replicator stopped.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,7 +34,7 @@ pub enum Failure {
 pub struct Unavailable(pub Standing);
 
 /// A commit that got no verdict. After all but `Unknown`, it certainly did not commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommitError {
     #[error("cannot write on a member that is {0}")]
     Refused(Standing),
@@ -40,13 +42,17 @@ pub enum CommitError {
     TooLarge,
     #[error("write set is malformed")]
     Malformed,
+    /// It was a job, and failed on some member or was canceled.
+    #[error(transparent)]
+    Aborted(Arc<JobError>),
     #[error("lost contact with the group while the commit was in flight")]
     Unknown,
 }
 
 impl CommitError {
-    pub fn sqlstate(self) -> &'static str {
+    pub fn sqlstate(&self) -> &str {
         match self {
+            Self::Aborted(error) => &error.sqlstate,
             Self::Refused(_) => "25006",
             Self::TooLarge => "54000",
             Self::Malformed => "XX000",

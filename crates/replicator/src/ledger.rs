@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::apply::{Task, Work};
 use crate::command::{Caller, Command, Reply};
+use crate::jobs::{Board, Ending, JobCommand, Proposer};
 use crate::lineage::Lineage;
 use crate::turns::Turns;
 
@@ -22,6 +23,7 @@ pub struct Ledger {
     pub certifier: Certifier,
     pub turns: Turns,
     pub lineage: Lineage,
+    pub jobs: Board,
     repeats: Repeats,
 }
 
@@ -39,12 +41,19 @@ pub struct Effect {
     pub task: Option<Task>,
     /// Callers of earlier commands, whose wait for a turn is over.
     pub released: Vec<Caller>,
+    /// The job that this command ended, or refused.
+    pub ending: Option<Box<Ending>>,
 }
 
 impl Ledger {
     /// The ledger of the empty log of the group with this id.
     pub fn of_group(group: u128) -> Self {
         Self { lineage: Lineage::of_group(group), ..Self::default() }
+    }
+
+    /// The log can be trimmed up to this entry, once this state is saved.
+    pub fn log_needed_after(&self) -> Index {
+        self.jobs.first_needed().map_or(self.index, |first| first - 1)
     }
 
     /// Reads the next entry, and passes on a step for each command that is not a repeat.
@@ -93,10 +102,21 @@ impl Ledger {
                         changes,
                         depends_on: certified.depends_on,
                         alone: set.alone,
+                        job: None,
                     })
                 });
             }
+            Command::Job(job, command) => {
+                effect.reply = matches!(command, JobCommand::Prepare(_)).then_some(Reply::Done);
+                let from = Proposer { member, incarnation: caller.incarnation, index: self.index };
+                let ending = self.jobs.decide(&mut self.certifier, from, job, command)?;
+                effect.task = ending.as_ref().and_then(|it| it.source).map(Task::commit_of);
+                effect.ending = ending.map(Box::new);
+            }
             Command::Settle(name) => {
+                effect.ending = self.certifier.job_named(name).and_then(|job| {
+                    self.jobs.abort(&mut self.certifier, job, Ok(Verdict::Disowned)).map(Box::new)
+                });
                 let outcome = match self.lineage.timeline.has_issued(name) {
                     true => self.certifier.settle(name),
                     false => self.certifier.recall(name),

@@ -7,8 +7,8 @@
 //! One [`Replicator`] serves one life of PostgreSQL. A restarted PostgreSQL may have forgotten its
 //! last commits, so nothing that was known about the previous life is carried over.
 //!
-//! The decisions are in `ledger`, `turns`, `contenders`, `apply::schedule` and
-//! `flow::{monitor, pace, reach, fences}`, which do no I/O. `README.md` has the argument.
+//! The decisions are in `ledger`, `turns`, `contenders`, `jobs::{board, coordinator}`,
+//! `apply::schedule` and `flow::{monitor, pace, reach, fences}`, which do no I/O. `README.md` has the argument.
 
 #![forbid(unsafe_code)]
 
@@ -22,6 +22,7 @@ mod contenders;
 mod error;
 mod flow;
 mod guards;
+mod jobs;
 mod ledger;
 mod lineage;
 mod postgres;
@@ -42,6 +43,7 @@ pub use guards::{Fence, Turn};
 pub use interlock_peer::Vigil;
 use interlock_peer::{Index, Peer};
 use interlock_writeset::{FenceId, Key, Outcome, TransactionId, Verdict, WriteSet, codec};
+pub use jobs::{JobError, JobStatus, Vote};
 pub use stats::{MemberProgress, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
 
@@ -116,11 +118,10 @@ impl Replicator {
         write_set: Bytes,
         turns: Vec<Turn>,
     ) -> Result<Verdict, CommitError> {
-        if write_set.len() > self.shared.config.write_set_bytes_max {
-            return Err(CommitError::TooLarge);
+        if self.inspect(&write_set)?.job.is_some() {
+            drop(turns);
+            return Box::pin(self.commit_job(write_set, std::future::pending())).await;
         }
-        // An entry that no member can read would stop them all.
-        codec::decode::<WriteSet>(&write_set).map_err(|_| CommitError::Malformed)?;
         let (command, reply) =
             self.shared.enroll(next_ticket(), Command::Write(&write_set)).await?;
         drop(write_set);
@@ -128,12 +129,46 @@ impl Replicator {
         let Reply::Verdict(verdict) = reply.await.map_err(|_| CommitError::Unknown)? else {
             unreachable!("a write set is answered with a verdict");
         };
-        if let Verdict::Fenced { fence, .. } = verdict {
-            let mut fences = self.shared.fences.subscribe();
-            let lifted = fences.wait_for(|standing| standing.iter().all(|&(id, _)| id != fence));
-            let _ = tokio::time::timeout(FENCE_PATIENCE, lifted).await;
+        if matches!(verdict, Verdict::Fenced { .. } | Verdict::Reserved { .. }) {
+            self.hold_back(verdict).await;
         }
         Ok(verdict)
+    }
+
+    /// Like [`commit`](Self::commit), for a write set that is marked as a job. That can take hours,
+    /// so `cancel` may ask for an abort meanwhile. Dropping the future does the same.
+    pub async fn commit_job(
+        &self,
+        write_set: Bytes,
+        cancel: impl Future<Output = ()>,
+    ) -> Result<Verdict, CommitError> {
+        self.inspect(&write_set)?;
+        let verdict = jobs::run(&self.shared, write_set, cancel).await?;
+        self.hold_back(verdict).await;
+        Ok(verdict)
+    }
+
+    fn inspect<'a>(&self, write_set: &'a [u8]) -> Result<WriteSet<'a>, CommitError> {
+        if write_set.len() > self.shared.config.write_set_bytes_max {
+            return Err(CommitError::TooLarge);
+        }
+        // An entry that no member can read would stop them all.
+        codec::decode(write_set).map_err(|_| CommitError::Malformed)
+    }
+
+    /// Waits a while for the end of the fence or the job that a write set was turned away by.
+    async fn hold_back(&self, verdict: Verdict) {
+        let cleared = async {
+            match verdict {
+                Verdict::Fenced { fence, .. } => {
+                    let mut fences = self.shared.fences.subscribe();
+                    let _ = fences.wait_for(|active| active.iter().all(|it| it.0 != fence)).await;
+                }
+                Verdict::Reserved { job, .. } => self.shared.job_ended(job).await,
+                _ => {}
+            }
+        };
+        let _ = tokio::time::timeout(FENCE_PATIENCE, cleared).await;
     }
 
     /// Waits for a turn at the row with this key. A snapshot taken then sees all earlier turns.
@@ -169,8 +204,8 @@ impl Replicator {
         Stats::gather(&self.shared)
     }
 
-    /// Takes a checkpoint, and returns the index it stands at and its bytes. Any copy of
-    /// PostgreSQL's directory that is begun afterwards can follow the log from there.
+    /// Takes a checkpoint, and returns the index after which it needs the log, and its bytes. Any
+    /// copy of PostgreSQL's directory that is begun afterwards can follow the log from there.
     pub async fn checkpoint(&self) -> Result<(Index, Vec<u8>), Unavailable> {
         let (request, answer) = oneshot::channel();
         let _ = self.checkpoints.send(request).await;

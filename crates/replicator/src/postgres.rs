@@ -51,8 +51,9 @@ pub enum Event {
 
 #[derive(Debug, Default)]
 pub struct SqlError {
-    code: String,
-    text: String,
+    pub code: String,
+    pub text: String,
+    pub detail: Option<String>,
     routine: String,
     ends_session: bool,
 }
@@ -65,6 +66,7 @@ impl SqlError {
             let value = String::from_utf8_lossy(field.value_bytes());
             match field.type_() {
                 b'C' => error.code = value.into(),
+                b'D' => error.detail = Some(value.into()),
                 b'M' => error.text = value.into(),
                 b'R' => error.routine = value.into(),
                 b'V' => error.ends_session = value != "ERROR",
@@ -77,6 +79,10 @@ impl SqlError {
     /// A deadlock, a cancel, a lock or a shortage of memory.
     pub fn is_transient(&self) -> bool {
         ["40", "53200", "55006", "55P03", "57014"].iter().any(|code| self.code.starts_with(code))
+    }
+
+    pub fn is_timeout(&self) -> bool {
+        self.code == "55P03"
     }
 
     /// A library that is missing has the same SQLSTATE as a table's file that is.
@@ -98,6 +104,17 @@ impl fmt::Display for SqlError {
 
 fn lost(error: impl fmt::Display) -> Failure {
     Failure::PostgresLost(error.to_string())
+}
+
+fn put_execution(statement: &str, argument: &[u8], out: &mut BytesMut) -> io::Result<()> {
+    out.reserve(argument.len() + 64);
+    let put = |bytes, out: &mut BytesMut| {
+        out.put_slice(bytes);
+        Ok(IsNull::No)
+    };
+    frontend::bind("", statement, [1], [argument], put, [], out)
+        .map_err(|_| io::Error::other("the batch is too large"))?;
+    frontend::execute("", 0, out).map(|()| frontend::sync(out))
 }
 
 impl Connection {
@@ -124,6 +141,12 @@ impl Connection {
         values.ok_or_else(|| lost(format_args!("unexpected answer to {query}")))
     }
 
+    /// Runs statements that cannot fail, and return nothing.
+    pub async fn run(&mut self, statements: &str) -> Result<(), Failure> {
+        self.send(|out| frontend::query(statements, out)).await?;
+        self.values().await.map(drop)
+    }
+
     pub async fn position(&mut self, query: &str) -> Result<Position, Failure> {
         let position = self.column(query).await?.pop().map(Position);
         position.ok_or_else(|| lost(format_args!("no answer to {query}")))
@@ -138,15 +161,13 @@ impl Connection {
 
     /// Sends the prepared statement off with one binary argument, as a transaction of its own.
     pub async fn execute(&mut self, argument: &[u8]) -> Result<(), Failure> {
+        self.send(|out| put_execution("it", argument, out)).await
+    }
+
+    /// Sends off a statement that takes one binary argument.
+    pub async fn call(&mut self, query: &str, argument: &[u8]) -> Result<(), Failure> {
         self.send(|out| {
-            out.reserve(argument.len() + 64);
-            let put = |bytes, out: &mut BytesMut| {
-                out.put_slice(bytes);
-                Ok(IsNull::No)
-            };
-            frontend::bind("", "it", [1], [argument], put, [], out)
-                .map_err(|_| io::Error::other("the batch is too large"))?;
-            frontend::execute("", 0, out).map(|()| frontend::sync(out))
+            frontend::parse("", query, [], out).and_then(|()| put_execution("", argument, out))
         })
         .await
     }

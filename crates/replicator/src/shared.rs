@@ -8,15 +8,16 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use interlock_certifier::Fence;
 use interlock_peer::{Index, Peer, PeerStatus, Vigil};
-use interlock_writeset::{FenceId, MemberId, Position, Timeline};
+use interlock_writeset::{FenceId, JobId, MemberId, Position, Timeline, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use crate::advisory::Advisory;
 use crate::command::{Command, Reply, Ticket};
 use crate::contenders::Contenders;
-use crate::flow::Monitor;
+use crate::flow::{GOSSIP_CHANNEL, Monitor};
+use crate::jobs::{Coordinator, GroupView, Job};
 use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
 
 /// This member's commands that are proposed and not yet answered. Further ones wait their turn,
@@ -42,7 +43,8 @@ pub struct Applied {
 /// waits for it any more, because the proposer holds on to it for as long.
 struct InFlight {
     waiter: Option<oneshot::Sender<Reply>>,
-    _room: OwnedSemaphorePermit,
+    /// None for the end of a job, which is no command of its own.
+    room: Option<OwnedSemaphorePermit>,
 }
 
 pub fn next_ticket() -> Ticket {
@@ -61,6 +63,9 @@ pub struct Shared {
     /// Writers are answered up to this position.
     pub pace: watch::Sender<Position>,
     pub fences: watch::Sender<Vec<(FenceId, MemberId)>>,
+    /// The open jobs, as far as the log has been read.
+    pub jobs: watch::Sender<Vec<Job>>,
+    pub coordinator: Mutex<Coordinator>,
     pub advisory: Advisory,
     /// The timeline of the last entry that was read.
     pub timeline: Mutex<Timeline>,
@@ -71,6 +76,7 @@ pub struct Shared {
     pub is_log_quiet: AtomicBool,
     pub standings: watch::Sender<Standing>,
     pub monitor: Mutex<Monitor>,
+    gossip: Mutex<mpsc::Receiver<(MemberId, Bytes)>>,
     pub tally: Mutex<Tally>,
     pub apply_rate: AtomicU64,
     /// Copies of what the hot path asks, which take no lock to read.
@@ -89,12 +95,15 @@ impl Shared {
     pub fn new(config: ReplicatorConfig, peer: Peer, hooks: Hooks) -> Self {
         Self {
             monitor: Mutex::new(Monitor::new(config.staleness_max)),
+            gossip: Mutex::new(peer.listen(GOSSIP_CHANNEL)),
             config,
             peer,
             hooks,
             applied: watch::Sender::default(),
             pace: watch::Sender::new(Position(u64::MAX)),
             fences: watch::Sender::default(),
+            jobs: watch::Sender::default(),
+            coordinator: Mutex::default(),
             advisory: Advisory::default(),
             timeline: Mutex::default(),
             contenders: Mutex::default(),
@@ -185,9 +194,20 @@ impl Shared {
                 Standing::Online => {}
                 standing => return Err(CommitError::Refused(standing)),
             }
-            in_flight.insert(ticket, InFlight { waiter: Some(waiter), _room: room });
+            in_flight.insert(ticket, InFlight { waiter: Some(waiter), room: Some(room) });
         }
         Ok((bytes, reply))
+    }
+
+    /// Waits for an answer that the log will address to `ticket`. As with [`enroll`](Self::enroll),
+    /// the receiver fails if that can no longer be learned.
+    pub fn expect_answer(&self, ticket: Ticket) -> oneshot::Receiver<Reply> {
+        let (waiter, reply) = oneshot::channel();
+        let mut in_flight = self.in_flight.lock();
+        if self.standing() == Standing::Online {
+            in_flight.insert(ticket, InFlight { waiter: Some(waiter), room: None });
+        }
+        reply
     }
 
     /// Waits for room, and for a leader: a command that was never proposed can be refused
@@ -234,7 +254,7 @@ impl Shared {
     }
 
     pub fn in_flight(&self) -> usize {
-        self.in_flight.lock().len()
+        self.in_flight.lock().values().filter(|command| command.room.is_some()).count()
     }
 
     /// Proposes a command that nobody waits for. Each undoes one that had to wait for room.
@@ -255,6 +275,45 @@ impl Shared {
         let standing: Vec<_> = fences.iter().map(|fence| (fence.id, fence.holder)).collect();
         if *self.fences.borrow() != standing {
             self.fences.send_replace(standing);
+        }
+    }
+
+    pub fn set_jobs(&self, open: &[Job]) {
+        if *self.jobs.borrow() != open {
+            self.jobs.send_replace(open.to_vec());
+        }
+    }
+
+    pub async fn job_ended(&self, job: JobId) {
+        let _ = self.jobs.subscribe().wait_for(|open| open.iter().all(|it| it.id() != job)).await;
+    }
+
+    /// Which members serve, as far as this one knows. It counts itself as online.
+    pub fn group_view(&self) -> GroupView {
+        self.hear_gossip();
+        let members: Vec<_> = self.peer.status().borrow().addresses.keys().copied().collect();
+        let (monitor, me, now) = (self.monitor.lock(), self.config.member, self.now());
+        let that_are = |standing| {
+            let standing_of = |&id: &_| {
+                if id == me { Some(Standing::Online) } else { monitor.standing_of(now, id) }
+            };
+            members.iter().copied().filter(|id| standing_of(id) == Some(standing)).collect()
+        };
+        GroupView {
+            me,
+            incarnation: self.peer.incarnation(),
+            online: that_are(Standing::Online),
+            lagging: that_are(Standing::Lagging),
+        }
+    }
+
+    /// Takes in the gossip that has arrived. It wakes nobody, and waits until someone asks.
+    pub fn hear_gossip(&self) {
+        let mut arrived = self.gossip.lock();
+        while let Ok((member, bytes)) = arrived.try_recv() {
+            if let Ok(heard) = codec::decode(&bytes) {
+                self.monitor.lock().hear(self.now(), member, heard);
+            }
         }
     }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Standing;
 use crate::command::Reply;
+use crate::jobs::{self, JobStatus};
 use crate::shared::Shared;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +23,7 @@ pub struct Stats {
     /// This member's commits that wait for their verdict.
     pub in_flight: usize,
     pub fences: usize,
+    pub jobs: Vec<JobStatus>,
     pub tally: Tally,
     pub others: Vec<MemberProgress>,
 }
@@ -52,12 +54,12 @@ pub struct MemberProgress {
 }
 
 impl Tally {
-    pub(crate) fn count(&mut self, reply: Reply) {
+    pub(crate) fn count(&mut self, reply: &Reply) {
         let Reply::Verdict(verdict) = reply else { return };
         *match verdict {
             Verdict::Commit => &mut self.commits,
             Verdict::Conflict { .. } => &mut self.conflicts,
-            Verdict::Fenced { .. } => &mut self.fenced,
+            Verdict::Fenced { .. } | Verdict::Reserved { .. } => &mut self.fenced,
             Verdict::SnapshotTooOld => &mut self.too_old,
             Verdict::Disowned => &mut self.disowned,
         } += 1;
@@ -80,6 +82,7 @@ impl Stats {
             paced: *shared.pace.borrow() < applied,
             in_flight: shared.in_flight(),
             fences: shared.fences.borrow().len(),
+            jobs: jobs::describe(shared),
             tally: *shared.tally.lock(),
             others,
         }

@@ -26,6 +26,10 @@ impl fmt::Display for MemberId {
 pub struct Position(pub u64);
 
 impl Position {
+    /// A claim that is checked from here loses to no earlier commit, yet later ones lose to it. It
+    /// suits a change that committed rows survive, but that rows still in flight may not.
+    pub const FUTURE: Self = Self(u64::MAX);
+
     #[must_use]
     pub const fn next(self) -> Self {
         Self(self.0 + 1)
@@ -46,6 +50,17 @@ impl fmt::Display for Position {
 /// Names a fence. Drawn at random by the transaction that raises it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FenceId(pub u64);
+
+/// Names a job: a transaction that commits in two phases. Drawn at random by its origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct JobId(pub u64);
+
+impl fmt::Display for JobId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
 
 /// Names one hold on an advisory lock. Drawn at random by the backend that asks for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ mod ids;
 mod verdict;
 
 pub use claim::{Claim, Key, Mode};
-pub use ids::{FenceId, HoldId, MemberId, Position, Timeline, TransactionId};
+pub use ids::{FenceId, HoldId, JobId, MemberId, Position, Timeline, TransactionId};
 use serde::{Deserialize, Serialize};
 pub use verdict::{Outcome, Verdict};
 
@@ -33,9 +33,21 @@ pub struct WriteSet<'a> {
     pub fence: Option<FenceId>,
     /// Apply in a batch of its own, with no other batch under way.
     pub alone: bool,
+    /// Set if it must commit in two phases: the members try it first, and vote.
+    pub job: Option<JobSpec>,
     /// What to apply, in the extension's own format.
     #[serde(borrow, serialize_with = "codec::as_bytes")]
     pub changes: &'a [u8],
+}
+
+/// What the members need to know of a transaction that commits in two phases.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSpec {
+    /// What it does, for status: a command tag such as `CREATE INDEX`. It holds no row data.
+    pub label: String,
+    /// Limits each member's wait for readers: the shorter of the session's `lock_timeout` and
+    /// `statement_timeout`. 0 is no limit.
+    pub lock_timeout_ms: u32,
 }
 
 impl WriteSet<'_> {

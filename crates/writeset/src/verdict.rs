@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FenceId, Key, Position};
+use crate::{FenceId, JobId, Key, Position};
 
 /// The fate of a write set. Every member reaches the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,11 @@ pub enum Verdict {
     SnapshotTooOld,
     /// Someone had already asked for this transaction's outcome, and was told "aborted".
     Disowned,
+    /// An open job has reserved the key of this claim.
+    Reserved {
+        claim: u32,
+        job: JobId,
+    },
 }
 
 /// The answer to "what became of this transaction?". The first two are final.

@@ -148,7 +148,9 @@ fn an_index_that_one_member_cannot_build_stays_invalid_there() {
              AS 'show_config_by_name'",
     );
     all[0].run("CREATE TABLE t AS SELECT 2 n");
-    all[0].run("CREATE INDEX i ON t ((1 / (n - setting('interlock.member_id')::int)))");
+    let create = "CREATE INDEX i ON t ((1 / (n - setting('interlock.member_id')::int)))";
+    all[0].fails(create, "22012");
+    group.behind_the_back_of(2, || drop(eventually(|| all[0].try_run(create))));
     assert_eq!(all.iter().map(|it| it.value(VALIDITY)).collect::<Vec<_>>(), ["t", "f", "t"]);
     all[0].run("DELETE FROM t");
     heal(&group, &all);

@@ -237,7 +237,9 @@ fn an_old_writer_cannot_make_an_index_build_stop_its_member() {
     let writer = group.session(2);
     writer.run("BEGIN; INSERT INTO other VALUES (1)");
     client.run("DELETE FROM t");
-    eventually(|| client.try_run("CREATE INDEX ON t ((1 / n))"));
+    let create = "CREATE INDEX ON t ((1 / n))";
+    client.fails(create, "22012");
+    group.behind_the_back_of(2, || drop(eventually(|| client.try_run(create))));
     assert_unharmed(&group, &all);
 }
 

@@ -276,7 +276,10 @@ fn temporary_objects_stay_local_and_never_block_a_replay() {
         bystander.fails(statement, "0A000");
     }
 
-    group.session(1).run("DROP TABLE t");
+    // As on one server, the view forbids the drop. A member that has no vote must clear it away.
+    group.session(1).fails("DROP TABLE t", "2BP01");
+    dependent.run("TABLE over_t");
+    group.behind_the_back_of(2, || drop(group.session(1).run("DROP TABLE t")));
     group.assert_identical();
     assert_eq!(group.session(3).value("TABLE kept"), "2|2");
     eventually(|| dependent.try_run("SELECT 1").err().ok_or("its session was not ended"));
@@ -291,7 +294,11 @@ fn an_old_snapshot_cannot_make_an_index_build_fail_on_one_member() {
     reader.run("BEGIN; SELECT 1");
     let session = group.session(1);
     session.run("DELETE FROM t WHERE v <> '1'");
-    eventually(|| session.try_run("CREATE INDEX ON t ((v::int))"));
+    // As on one server, the build meets the deleted row. A member that has no vote must get past it.
+    let create = "CREATE INDEX ON t ((v::int))";
+    session.fails(create, "22P02");
+    reader.run("SELECT 1");
+    group.behind_the_back_of(2, || drop(eventually(|| session.try_run(create))));
     group.assert_identical();
     reader.fails("SELECT 1", "40001");
 }

@@ -8,7 +8,7 @@ mod target;
 
 pub use blockers::open_relation;
 use interlock_changes::{Change, Row, Rows, stream};
-use interlock_link::{Batch, Changes};
+use interlock_link::{Attempt, Batch, Changes, Fragment};
 use interlock_writeset::codec;
 use pgrx::pg_sys::{self, Datum};
 use prefetch::Walk;
@@ -21,6 +21,7 @@ use crate::values::{mismatch, well_formed};
 use crate::{position, schema, sequences, session, sql_function, wal_writer};
 
 sql_function!("interlock_apply", apply);
+sql_function!("interlock_replay", replay);
 
 /// Stays set after a batch that failed, which the member then sends again.
 static IS_UNDER_WAY: Local<bool> = Local::new(false);
@@ -29,21 +30,13 @@ static IS_UNDER_WAY: Local<bool> = Local::new(false);
 unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
     require_applier("interlock.apply()");
     wal_writer::leave_asleep();
-    // SAFETY: the function is strict, and its one argument is a `bytea` that outlives the call.
-    let bytes = unsafe {
-        let argument = (*call).args.as_slice(1)[0].value;
-        pgrx::varlena_to_byte_slice(pg_sys::pg_detoast_datum_packed(argument.cast_mut_ptr()))
-    };
+    // SAFETY: the function is strict, and takes one `bytea`.
+    let bytes = unsafe { argument(call) };
     let batch: Batch = well_formed(codec::decode(bytes));
     // The member may send a batch again if it never heard how the first try ended.
     if position::visible() < batch.upto {
         let is_retry = IS_UNDER_WAY.with(|it| std::mem::replace(it, true));
-        let mut applier = Applier {
-            targets: FxHashMap::default(),
-            snapshot: None,
-            memory: Scratch::new(),
-            is_retry,
-        };
+        let mut applier = Applier::new(if is_retry { Attempt::Retry } else { Attempt::Decided });
         if prefetch::is_worthwhile() {
             applier.prefetch(&batch, Walk::Leaves);
             applier.prefetch(&batch, Walk::Rows);
@@ -59,12 +52,34 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
         }
         applier.drop_snapshot();
         applier.apply_all(&batch.late);
-        applier.close_tables();
-        applier.memory.free();
+        applier.close();
+        schema::before_commit();
         position::store(batch.upto);
         IS_UNDER_WAY.set(false);
     }
     Datum::null()
+}
+
+/// Runs some of a job's changes. The caller's transaction stays open until the vote is over.
+unsafe fn replay(call: pg_sys::FunctionCallInfo) -> Datum {
+    require_applier("interlock.replay()");
+    // SAFETY: the function is strict, and takes one `bytea`.
+    let fragment: Fragment = well_formed(codec::decode(unsafe { argument(call) }));
+    let mut applier = Applier::new(fragment.attempt);
+    applier.is_job = true;
+    applier.apply_all(&[fragment.changes]);
+    applier.close();
+    Datum::null()
+}
+
+/// # Safety
+/// The call's first argument is a `bytea` that is not null, and the bytes do not outlive the call.
+unsafe fn argument<'a>(call: pg_sys::FunctionCallInfo) -> &'a [u8] {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let argument = (*call).args.as_slice(1)[0].value;
+        pgrx::varlena_to_byte_slice(pg_sys::pg_detoast_datum_packed(argument.cast_mut_ptr()))
+    }
 }
 
 struct Applier<'a> {
@@ -72,20 +87,32 @@ struct Applier<'a> {
     snapshot: Option<pg_sys::Snapshot>,
     /// For one row.
     memory: Scratch,
-    is_retry: bool,
+    attempt: Attempt,
+    /// A job may be rolled back for good, and stays uncommitted while others commit.
+    is_job: bool,
 }
 
 impl<'a> Applier<'a> {
+    fn new(attempt: Attempt) -> Self {
+        let (targets, memory) = (FxHashMap::default(), Scratch::new());
+        Self { targets, snapshot: None, memory, attempt, is_job: false }
+    }
+
+    fn close(mut self) {
+        self.close_tables();
+        self.memory.free();
+    }
+
     fn apply_all(&mut self, write_sets: &[Changes<'a>]) {
         for change in write_sets.iter().flat_map(|changes| Change::read_all(changes.0)) {
             match well_formed(change) {
                 Change::Rows(rows) => self.apply_rows(rows),
                 Change::Schema(change) => {
                     self.prepare_for_schema_change();
-                    schema::apply(&change);
+                    schema::apply(&change, self.attempt);
                 }
                 Change::Terminate(termination) => session::terminate::apply(&termination),
-                Change::Sequence(change) => sequences::apply(&change),
+                Change::Sequence(change) => sequences::apply(&change, self.is_job),
                 Change::Notify(notification) => session::notify::apply(&notification),
             }
         }
@@ -125,7 +152,7 @@ impl<'a> Applier<'a> {
             let target = self
                 .targets
                 .entry((schema, table))
-                .or_insert_with(|| Target::open(schema, table, self.is_retry));
+                .or_insert_with(|| Target::open(schema, table, self.attempt == Attempt::Retry));
             (target, snapshot, &self.memory)
         }
     }
@@ -133,7 +160,6 @@ impl<'a> Applier<'a> {
     /// Clears the way for DDL, which refuses to touch an open table and must see the rows so far.
     fn prepare_for_schema_change(&mut self) {
         self.close_tables();
-        position::expect_schema_change();
         // SAFETY: a transaction is running.
         unsafe { pg_sys::CommandCounterIncrement() };
     }

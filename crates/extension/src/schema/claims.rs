@@ -15,10 +15,6 @@ use super::watch::Effects;
 use crate::backend::{Local, random};
 use crate::{link, transaction};
 
-/// A claim checked from here loses to no earlier commit, yet later ones lose to it. It suits a
-/// change that earlier rows survive, but that rows still in flight may not.
-const FUTURE: Position = Position(u64::MAX);
-
 /// What conflicts are blamed on when no table is.
 const SCHEMA: &str = "the schema";
 
@@ -40,7 +36,7 @@ fn held<R>(use_it: impl FnOnce(&mut Held) -> R) -> R {
     HELD.with(|held| use_it(held.get_or_insert_default()))
 }
 
-/// An applier holds this lock exclusively from its first schema change until it has committed.
+/// An applier holds this lock exclusively while it commits a schema change.
 pub fn lock_replay(mode: u32) {
     // SAFETY: an advisory tag needs no object behind it.
     unsafe { pg_sys::LockDatabaseObject(pg_sys::ExtensionRelationId, Oid::INVALID, 0, mode as _) };
@@ -161,7 +157,7 @@ pub fn claim_locked(created: &[Oid]) {
 pub fn claim_former_names(effects: &Effects) {
     for (relation, name) in &effects.former {
         if Class::of(*relation).is_none_or(|now| now.name() != *name) {
-            transaction::claim_from(FUTURE, Claim::exclusive(name.key()), &name.relation);
+            transaction::claim_late(Claim::exclusive(name.key()), &name.relation);
         }
     }
 }
@@ -173,12 +169,12 @@ pub fn claim_schema(seen: Position) {
 
 /// For a statement after which a name in a write set may lead elsewhere, or nowhere.
 pub fn claim_names() {
-    transaction::claim_from(FUTURE, Claim::exclusive(keys::CATALOG), SCHEMA);
+    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::CATALOG), SCHEMA);
 }
 
 /// For a statement that dropped something, which may have been a field of a composite type.
 pub fn claim_fields() {
-    transaction::claim_from(FUTURE, Claim::exclusive(keys::FIELDS), SCHEMA);
+    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::FIELDS), SCHEMA);
 }
 
 pub fn claim_schema_from_snapshot() {
@@ -197,7 +193,7 @@ pub fn claim_additions(seen: Position, effects: &Effects) {
 
 /// Aborts every write set in flight.
 pub fn move_epoch() {
-    transaction::claim_from(FUTURE, Claim::exclusive(keys::SCHEMA_EPOCH), SCHEMA);
+    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::SCHEMA_EPOCH), SCHEMA);
 }
 
 pub fn note_renamed_schema() {

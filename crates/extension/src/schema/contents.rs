@@ -74,8 +74,8 @@ pub fn push_truncations(tables: &[Class]) {
 /// `CREATE TABLE AS`, `SELECT INTO` and `CREATE MATERIALIZED VIEW`.
 pub fn create_as(utility: &Utility) {
     let tree = Tree(utility.node());
-    let seen = claims::settled_position();
     let naming = (!targets::creates_temporary(tree)).then(Naming::begin);
+    let seen = claims::settled_position();
     let created = FILLING.during(true, || run_watched(utility)).created;
     let Some(class) = catalog::replicated(created.iter().copied()).pop() else {
         return naming.into_iter().for_each(Naming::withdraw);

@@ -86,6 +86,8 @@ pub fn create_concurrently(utility: &Utility) {
         statement::refuse_temporary(tree, Some(name));
     }
     let tables = Targets::of(tree).relations;
+    // This may wait for a job, and so comes before the fence.
+    Naming::begin().withdraw();
     claims::fence(tables.iter().copied());
     let seen = claims::settled_position();
 
@@ -104,7 +106,8 @@ pub fn create_concurrently(utility: &Utility) {
     let change = Change::Schema(Schema::Statement(Box::new(describe(text, tree))));
     let late_claims = [keys::DDL, table.key()].map(|key| (seen, Claim::exclusive(key))).into();
     let (snapshot, fence) = (seen, transaction::fence());
-    let set = WriteSet { snapshot, late_claims, fence, alone: true, ..WriteSet::default() };
+    let job = Some(transaction::job_spec("CREATE INDEX"));
+    let set = WriteSet { snapshot, late_claims, fence, job, ..WriteSet::default() };
     // An earlier replay may wait for all snapshots here, and this wait cannot be cut short.
     claims::across_commits(start_afresh);
     // A pre-emption must not get in between the commit and the report, or the gateway would run
@@ -179,7 +182,6 @@ pub fn create_empty(tree: Tree, source: *const c_char) -> Option<Oid> {
         pg_sys::CommandCounterIncrement();
         as_for_rows(&catalog::open(table, pg_sys::NoLock), || build_empty(table, index));
         set_valid(index, false);
-        worker::wake();
         Some(index)
     }
 }

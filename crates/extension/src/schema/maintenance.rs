@@ -11,8 +11,8 @@ use pgrx::{PgSqlErrorCode, PgTryBuilder};
 use super::catalog::{self, Class, resolve};
 use super::targets::Targets;
 use super::tree::{Tree, all, c_text, option_is_on};
-use super::worker::{self, Chore};
-use super::{claims, statement};
+use super::worker::Chore;
+use super::{announcement, claims, statement};
 use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::settings::MEMBER_ID;
@@ -102,7 +102,7 @@ fn names_of_own(relations: &[Oid]) -> Vec<Name> {
 pub fn apply(tables: &[Name], vacuum: bool, analyze: bool, done_by: Option<MemberId>) {
     if done_by != Some(this_member()) {
         let tables = tables.iter().filter_map(catalog::find);
-        tables.for_each(|table| worker::request(Chore { table, vacuum, analyze }));
+        tables.for_each(|table| announcement::note_chore(Chore { table, vacuum, analyze }));
     }
 }
 

@@ -2,6 +2,7 @@
 //! README.md has the argument.
 
 mod alter_table;
+mod announcement;
 pub mod catalog;
 pub mod claims;
 mod contents;
@@ -28,8 +29,10 @@ mod watch;
 pub mod worker;
 
 use interlock_changes::schema::Schema;
+use interlock_link::Attempt;
 use pgrx::pg_sys;
 
+pub use self::announcement::before_commit;
 pub use self::index::set_aside;
 use self::kinds::Kind;
 pub use self::statement::as_role;
@@ -85,21 +88,22 @@ pub fn on_savepoint_rollback() {
 }
 
 pub fn on_transaction_end() {
+    announcement::on_transaction_end();
     claims::on_transaction_end();
     snapshots::on_transaction_end();
     sequences::private::on_transaction_end();
 }
 
 /// Applies a certified change.
-pub fn apply(change: &Schema) {
-    claims::lock_replay(pg_sys::ExclusiveLock);
+pub fn apply(change: &Schema, attempt: Attempt) {
+    announcement::note_change();
     // SAFETY: we are in the applier's transaction; after an error, the abort pops the snapshot.
     unsafe {
         pg_sys::CommandCounterIncrement();
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
     }
     match change {
-        Schema::Statement(statement) => replay::statement(statement),
+        Schema::Statement(statement) => replay::statement(statement, attempt),
         Schema::Reindexed => worker::retry_indexes(),
         Schema::Truncate(table) => contents::apply_truncate(table),
         Schema::Refresh { view, populated } => contents::apply_refresh(view, *populated),

@@ -3,6 +3,7 @@
 use std::ffi::{CStr, c_char};
 
 use interlock_changes::schema::Statement;
+use interlock_link::Attempt;
 use pgrx::pg_sys;
 
 use super::catalog::{self, null};
@@ -12,17 +13,21 @@ use super::text::stored_settings;
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::watch;
 use super::{alter_table, erratic, extensions, index, naming, temporary, validation};
-use crate::{position, rows};
+use crate::rows;
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
-/// that only this member has is in the way: clear that, starting with the least disruptive step.
-pub fn statement(statement: &Statement) {
+/// that only this member has is in the way. In a trial that aborts the job. Once the job has
+/// committed, the obstacle must be cleared, starting with the least disruptive step.
+pub fn statement(statement: &Statement, tries: Attempt) {
     // Before the remedies, which would end sessions and bring no files.
     if !statement.extensions.is_empty() {
         catalog::with_settings(&settings_of(statement), || {
             let raw = tree::parse(c_text(&statement.text)).expect("the origin parsed this text");
             extensions::require(tree::statement_of(raw), &statement.extensions);
         });
+    }
+    if tries == Attempt::Trial {
+        return run(statement, Build::Whole);
     }
     let remedies: [fn(); 3] = [
         end_older_snapshots,
@@ -97,7 +102,7 @@ fn run(statement: &Statement, build: Build) {
         })
     });
     if effects.changed_immutable {
-        position::note_changed_function();
+        super::announcement::note_changed_function();
     }
     effects.created.into_iter().for_each(rows::attach);
 }

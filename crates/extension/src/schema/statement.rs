@@ -10,7 +10,7 @@ use super::kinds::command;
 use super::naming::{self, Naming};
 use super::targets::{self, Targets};
 use super::text::{describe, parse_again, source_text};
-use super::tree::Tree;
+use super::tree::{self, Tree};
 use super::watch::{Effects, watch};
 use super::{
     alter_table, claims, contents, erratic, event_triggers, extensions, index, refusals, roles,
@@ -35,6 +35,11 @@ pub fn define(utility: &Utility) {
     let parsed = parse_again(&source, original);
 
     let targets = Targets::of(original);
+    let mut places = targets.places();
+    let is_temporary =
+        places.temporary && !places.permanent || targets::creates_temporary(original);
+    // This may wait for a job, and so comes before the fence.
+    let naming = (!is_temporary).then(Naming::begin);
     let foothold = claims::clear_the_way(targets.tables_at_stake(original), original);
     let seen = claims::settled_position();
     index::refuse_if_relying_on_unfinished(original);
@@ -42,16 +47,12 @@ pub fn define(utility: &Utility) {
     let before = alter_table::Before::of(original, &targets);
     let installed = extensions::Before::of(original);
     let mention = temporary::mentioned_in(&source, original);
-    let mut places = targets.places();
     let mut statement = describe(source, original);
     sequences::private::ship_changed();
 
     let utility = utility.with_own_tree();
     alter_table::adjust(Tree(utility.node()));
     let only_adds = naming::only_adds_named(original);
-    let is_temporary =
-        places.temporary && !places.permanent || targets::creates_temporary(original);
-    let naming = (!is_temporary).then(Naming::begin);
     let mut effects = Effects::default();
     let opened_temporary = temporary::is_opened_by(|| effects = run_tentatively(&utility));
     // Checking a function's body opens the tables it reads, but appliers do not check it.
@@ -158,8 +159,17 @@ pub fn push(change: Schema) {
             "Run it as a statement of its own.",
         );
     }
+    match &change {
+        Schema::Statement(statement) => {
+            let raw = tree::parse(tree::c_text(&statement.text)).expect("it is one statement");
+            transaction::make_job(command(tree::statement_of(raw)));
+        }
+        Schema::Truncate(_) => transaction::make_job("TRUNCATE TABLE"),
+        Schema::Refresh { .. } => transaction::make_job("REFRESH MATERIALIZED VIEW"),
+        // Advice cannot fail.
+        Schema::Maintain { .. } | Schema::Reindexed => transaction::set_alone(),
+    }
     transaction::push(&Change::Schema(change));
-    transaction::set_alone();
 }
 
 /// Runs the statement as the appliers will, so that what would fail there fails here first.

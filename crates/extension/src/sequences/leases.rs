@@ -166,7 +166,7 @@ fn publish(sequence: &PgRelation, seen: Position, state: (i64, bool), voids_leas
     let set = WriteSet { snapshot: seen, claims, ..WriteSet::default() };
     match claims::commit_apart(&Change::Sequence(change), set) {
         // The schema change may be waiting for one of our locks, which no deadlock check can see.
-        Verdict::Fenced { .. } => give_up(sequence),
+        Verdict::Fenced { .. } | Verdict::Reserved { .. } => give_up(sequence),
         verdict => verdict == Verdict::Commit,
     }
 }

@@ -190,9 +190,15 @@ fn store(sequence: &PgRelation, last_value: i64, is_called: bool) {
     unsafe { pgrx::direct_function_call_as_datum(pg_sys::setval3_oid, &arguments) };
 }
 
-/// Applies a certified change. The page is written in place, so doing it again does no harm.
-pub fn apply(change: &Sequence) {
+/// Applies a certified change. The page is written in place, so doing it again does no harm. But no
+/// rollback would undo that, so a job, which may yet abort, writes to a file of its own.
+pub fn apply(change: &Sequence, is_job: bool) {
     let sequence = catalog::open_named(&change.name, pg_sys::RowExclusiveLock);
+    if is_job && !private::is_private(&sequence) {
+        crate::compat::copy_to_new_file(sequence.oid());
+        // SAFETY: a transaction is running.
+        unsafe { pg_sys::CommandCounterIncrement() };
+    }
     store(&sequence, change.last_value, change.is_called);
     if change.voids_leases {
         leases::void(sequence.oid());

@@ -55,6 +55,7 @@ pub fn send(session: Option<Session>) {
             name: it.name,
             fence: it.fence,
             alone: it.alone,
+            job: it.job.map(super::job_spec),
             changes: &it.changes,
         };
         let mut bytes =
@@ -79,6 +80,7 @@ pub fn send(session: Option<Session>) {
     let tag = last.tag();
     link::report(&Report::HandOff(HandOff {
         write_set: &write_set,
+        is_job: with(|it| it.job.is_some()),
         tables: tables.iter().map(|(length, table)| (*length, &**table)).collect(),
         resume: Resume { tag: &tag, rest_at: last.rest_at, chain: last.chain },
         session,

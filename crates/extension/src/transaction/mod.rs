@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use guard::{Ledger, Occasion};
 use interlock_changes::{Change, Rows};
-use interlock_writeset::{Claim, FenceId, Position, TransactionId};
+use interlock_writeset::{Claim, FenceId, JobSpec, Position, TransactionId};
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{PgSqlErrorCode, pg_sys};
 
@@ -37,6 +37,8 @@ struct Transaction {
     tables: Vec<(u32, Rc<str>)>,
     late_claims: Vec<(Position, Claim, Rc<str>)>,
     alone: bool,
+    /// The command that made it a job, if one has.
+    job: Option<&'static str>,
     name: Option<TransactionId>,
     fence: Option<FenceId>,
     savepoints: Vec<Savepoint>,
@@ -55,6 +57,7 @@ struct Savepoint {
     tables: usize,
     late_claims: usize,
     alone: bool,
+    job: Option<&'static str>,
 }
 
 static CURRENT: Local<Option<Transaction>> = Local::new(None);
@@ -229,6 +232,19 @@ pub fn set_alone() {
     with(|transaction| transaction.alone = true);
 }
 
+/// Has the members try the write set, and vote, before it commits. `label` is for status.
+pub fn make_job(label: &'static str) {
+    with(|transaction| transaction.job = transaction.job.or(Some(label)));
+}
+
+/// Describes a job of this session's.
+pub fn job_spec(label: &str) -> JobSpec {
+    // SAFETY: plain globals.
+    let timeouts = unsafe { [pg_sys::LockTimeout, pg_sys::StatementTimeout] };
+    let shortest = timeouts.into_iter().filter(|&ms| ms > 0).min();
+    JobSpec { label: label.into(), lock_timeout_ms: shortest.unwrap_or(0) as u32 }
+}
+
 pub fn name() -> Option<TransactionId> {
     with(|transaction| transaction.name)
 }
@@ -288,6 +304,7 @@ pub fn savepoint() {
             tables: it.tables.len(),
             late_claims: it.late_claims.len(),
             alone: it.alone,
+            job: it.job,
         };
         it.savepoints.push(savepoint);
     });
@@ -308,6 +325,7 @@ pub fn roll_back_to_savepoint() {
         it.tables.truncate(savepoint.tables);
         it.late_claims.truncate(savepoint.late_claims);
         it.alone = savepoint.alone;
+        it.job = savepoint.job;
     });
 }
 

@@ -139,7 +139,12 @@ impl Conversation {
                 self.show();
                 self.interrupt = true;
             }
-            (Phase::Unwinding(ending), _) if matches!(**ending, Ending::Abort(_)) => self.show(),
+            (Phase::Unwinding(ending), _) => match &mut **ending {
+                Ending::Abort(_) => self.show(),
+                Ending::Submit(handed_off) => handed_off.is_canceled = true,
+                _ => {}
+            },
+            (Phase::Certifying(handed_off), _) => handed_off.is_canceled = true,
             _ => {}
         }
     }

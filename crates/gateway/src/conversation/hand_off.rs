@@ -30,6 +30,9 @@ pub struct HandedOff {
     pub parameters: Parameters,
     /// It only completes an index, which exists whatever the verdict.
     index_logged: bool,
+    is_job: bool,
+    /// The client has asked to cancel. Only a job takes notice.
+    pub is_canceled: bool,
 }
 
 /// PostgreSQL commits before it sends the tag of a Query or an Execute, but after the replies
@@ -66,8 +69,17 @@ impl Conversation {
             let parameters = self.parameters.clone();
             let index_logged =
                 matches!(&self.transaction, Transaction::Running(it) if it.index_logged);
-            let handed_off =
-                HandedOff { report, write_set, at, cut_short, pins, parameters, index_logged };
+            let handed_off = HandedOff {
+                report,
+                write_set,
+                at,
+                cut_short,
+                pins,
+                parameters,
+                index_logged,
+                is_job: hand_off.is_job,
+                is_canceled: false,
+            };
             self.phase = Phase::Unwinding(Box::new(Ending::Submit(handed_off)));
             self.interrupt = false;
         }
@@ -79,6 +91,15 @@ impl Conversation {
             Phase::Certifying(handed_off) => handed_off.write_set.clone(),
             _ => unreachable!("there is a write set only while its verdict is needed"),
         }
+    }
+
+    /// Whether the write set that needs a verdict is a job.
+    pub fn is_job(&self) -> bool {
+        matches!(&self.phase, Phase::Certifying(handed_off) if handed_off.is_job)
+    }
+
+    pub fn is_commit_canceled(&self) -> bool {
+        matches!(&self.phase, Phase::Certifying(handed_off) if handed_off.is_canceled)
     }
 
     pub fn decided(&mut self, outcome: Result<Verdict, CommitError>, now: Duration) {
@@ -94,7 +115,7 @@ impl Conversation {
             Ok(Verdict::Conflict { claim, .. }) => {
                 (Cause::Conflict, errors::conflict(hand_off.table_of(claim)))
             }
-            Ok(Verdict::Fenced { claim, .. }) => {
+            Ok(Verdict::Fenced { claim, .. } | Verdict::Reserved { claim, .. }) => {
                 (Cause::Fenced, errors::fenced(hand_off.table_of(claim)))
             }
             Ok(Verdict::SnapshotTooOld) => (Cause::SnapshotTooOld, errors::snapshot_too_old()),
@@ -105,6 +126,7 @@ impl Conversation {
                 (Cause::Unknown, errors::no_verdict(error))
             }
             Err(error @ CommitError::TooLarge) => (Cause::TooLarge, errors::no_verdict(error)),
+            Err(error @ CommitError::Aborted(_)) => (Cause::JobFailed, errors::no_verdict(error)),
             Err(error) => (Cause::Unavailable, errors::no_verdict(error)),
         };
         // The index exists, so no error will do that says that nothing has committed.

@@ -89,8 +89,13 @@ impl Script {
                 b'C' => put_message(&mut bytes, b'C', &[body.as_bytes(), b"\0"]),
                 REPORT_MESSAGE_TYPE => {
                     let resume = Resume { tag: "COMMIT", ..Resume::default() };
-                    let hand_off =
-                        HandOff { write_set: b"set", tables: Vec::new(), resume, session: None };
+                    let hand_off = HandOff {
+                        write_set: b"set",
+                        is_job: false,
+                        tables: Vec::new(),
+                        resume,
+                        session: None,
+                    };
                     put_message(&mut bytes, b'i', &[&codec::encode(&Report::HandOff(hand_off))]);
                 }
                 tag => put_message(&mut bytes, tag, &[body.as_bytes()]),

@@ -155,8 +155,13 @@ impl<'a> Client<'a> {
                     }
                 }
                 Need::Verdict => {
-                    let _committing = Committing::begin(&seat.home, role.id);
-                    if let Some(outcome) = self.certify(self.conversation.write_set()).await {
+                    let outcome = if self.conversation.is_job() {
+                        Box::pin(self.commit_job()).await
+                    } else {
+                        let _committing = Committing::begin(&seat.home, role.id);
+                        self.certify(self.conversation.write_set()).await
+                    };
+                    if let Some(outcome) = outcome {
                         seat.home.stats().commits += u64::from(outcome == Ok(Verdict::Commit));
                         self.conversation.decided(outcome, now());
                     }

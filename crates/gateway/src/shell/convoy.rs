@@ -188,7 +188,7 @@ impl Convoy {
             let _committing = Committing::begin(&self.home, self.role.id);
             let cause = match replicator.commit_in_turn(write_set, turns).await {
                 Ok(Verdict::Commit) => None,
-                Ok(Verdict::Fenced { .. }) => Some(Cause::Fenced),
+                Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
                 Ok(_) => Some(Cause::Conflict),
                 Err(CommitError::Unknown) => return dismiss(riders, || Arrival::Unknown),
                 Err(_) => return dismiss(riders, || Arrival::Alone),

@@ -10,6 +10,7 @@ mod client;
 mod convoy;
 mod event_loop;
 mod identity;
+mod job;
 mod lease;
 mod listener;
 mod lock_waits;

@@ -83,6 +83,11 @@ impl Contender {
         self.advantage = Some(Box::new(Advantage { turns, fence, expiry }));
     }
 
+    /// Lets go of whoever the running transaction keeps waiting.
+    pub fn step_aside(&mut self) {
+        (self.advantage, self.cues, self.siege) = Default::default();
+    }
+
     pub fn lost(&mut self, cause: Cause) {
         if matches!(cause, Cause::LocalConflict | Cause::Preempted) {
             (self.cues, self.retry) = (Cues::default(), Retry::AfterLoss);
@@ -227,7 +232,7 @@ impl Client<'_> {
                 self.contender.retry = Retry::AfterConflict(key);
                 self.contender.siege.lost(&set.claims);
             }
-            Ok(Verdict::Fenced { .. }) => {}
+            Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => {}
             _ => self.contender.siege = Siege::default(),
         }
         Some(outcome)

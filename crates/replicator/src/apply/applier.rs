@@ -7,7 +7,7 @@ use bytes::Bytes;
 use interlock_link::{Changes, Report};
 use interlock_writeset::codec;
 
-use super::blockers::{Blockers, Standoff};
+use super::blockers::{Blockers, Precedence, Standoff};
 use super::schedule::Batch;
 use crate::Failure;
 use crate::postgres::{Connection, Event, SqlError};
@@ -28,6 +28,30 @@ const TRIES_MAX: u32 = 50;
 const LASTING_TRIES_MAX: u32 = 3;
 const RETRY_STEP: Duration = Duration::from_millis(2);
 
+/// Counts the failed tries at one batch.
+#[derive(Default)]
+pub struct Retries(u32);
+
+impl Retries {
+    /// Pauses before the next try, or says why there will be none.
+    pub async fn after(&mut self, batch: &Batch, error: &SqlError) -> Result<(), Failure> {
+        self.0 += 1;
+        let what = format!("after position {}: {error}", batch.after);
+        if error.is_corruption() {
+            return Err(Failure::Damaged(what));
+        }
+        if error.is_missing_file() {
+            return Err(Failure::Missing(what));
+        }
+        if self.0 >= if error.is_transient() { TRIES_MAX } else { LASTING_TRIES_MAX } {
+            return Err(Failure::Apply(what));
+        }
+        tracing::debug!("applying a batch again {what}");
+        tokio::time::sleep(RETRY_STEP * self.0).await;
+        Ok(())
+    }
+}
+
 pub struct Applier {
     connection: Connection,
     blockers: Arc<Blockers>,
@@ -40,24 +64,12 @@ impl Applier {
     }
 
     pub async fn apply(&mut self, mut batch: Batch) -> Result<(), Failure> {
-        let mut tries = 0;
+        let mut retries = Retries::default();
         loop {
             let Some(error) = self.attempt(&batch).await? else { return Ok(()) };
-            tries += 1;
-            let what = format!("after position {}: {error}", batch.after);
-            if error.is_corruption() {
-                return Err(Failure::Damaged(what));
-            }
-            if error.is_missing_file() {
-                return Err(Failure::Missing(what));
-            }
-            if tries >= if error.is_transient() { TRIES_MAX } else { LASTING_TRIES_MAX } {
-                return Err(Failure::Apply(what));
-            }
-            tracing::debug!("applying a batch again {what}");
+            retries.after(&batch, &error).await?;
             // If it was in the way of an earlier batch, it must now wait for its turn.
             batch.late.splice(..0, batch.early.drain(..));
-            tokio::time::sleep(RETRY_STEP * tries).await;
         }
     }
 
@@ -79,7 +91,8 @@ impl Applier {
         let mut pause = BLOCKER_POLL;
         loop {
             let Ok(event) = tokio::time::timeout(pause, self.connection.next()).await else {
-                self.blockers.clear_way(self.connection.pid(), &mut standoff).await?;
+                let pid = self.connection.pid();
+                self.blockers.clear_way(pid, Precedence::Commit, &mut standoff).await?;
                 pause = BLOCKER_POLL.min(2 * pause);
                 continue;
             };
@@ -89,7 +102,7 @@ impl Applier {
                 Event::Report(bytes) => {
                     if let Ok(Report::Blocked { pid, seen_at_nanos, table }) = codec::decode(&bytes)
                     {
-                        self.blockers.preempt(pid, seen_at_nanos, table);
+                        self.blockers.preempt(pid, Precedence::Commit, seen_at_nanos, table);
                         pause = CONTENDED_POLL;
                     }
                 }

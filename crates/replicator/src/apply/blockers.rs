@@ -1,15 +1,20 @@
-//! Gets whoever holds a lock out of an applier's way.
+//! Gets whoever holds a lock out of the way of an applier, or of a job's worker.
 //!
 //! What an applier brings is already committed, and what a client's backend holds is tentative,
-//! so the applier always wins: first by asking, and within a bound by force.
+//! so the applier always wins: first by asking, and within a bound by force. A job's trial lies in
+//! between. It gives way to appliers and to older jobs, waits for readers, and rolls back writers,
+//! which its reservation has doomed anyway.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use interlock_writeset::Position;
 use nix::sys::signal::{Signal, kill};
 use nix::time::{ClockId, clock_gettime};
 use nix::unistd::Pid;
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
 
 use crate::Failure;
 use crate::postgres::Connection;
@@ -18,10 +23,49 @@ use crate::shared::Shared;
 /// A backend that is still in the way after this long is terminated.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// Of two that want a lock, the lesser has the way. The order is the same on every member, so jobs
+/// cannot deadlock across members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Precedence {
+    Commit,
+    /// Of the job that was prepared at this position.
+    Trial(Position),
+}
+
 pub struct Blockers {
     shared: Arc<Shared>,
-    control: Mutex<Connection>,
+    control: tokio::sync::Mutex<Connection>,
     appliers: Vec<i32>,
+    workers: Mutex<FxHashMap<i32, Worker>>,
+}
+
+struct Worker {
+    precedence: Precedence,
+    give_way: Arc<Notify>,
+}
+
+/// Makes a worker's backend known, until it is dropped.
+pub struct Registration {
+    blockers: Arc<Blockers>,
+    pid: i32,
+    give_way: Arc<Notify>,
+}
+
+impl Registration {
+    pub fn set(&self, precedence: Precedence) {
+        self.blockers.workers.lock().entry(self.pid).and_modify(|it| it.precedence = precedence);
+    }
+
+    /// Waits until something with precedence needs one of this worker's locks.
+    pub async fn must_give_way(&self) {
+        self.give_way.notified().await;
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.blockers.workers.lock().remove(&self.pid);
+    }
 }
 
 /// The backends that blocked one applier when it was last looked at, and since when.
@@ -30,42 +74,89 @@ pub struct Standoff(Vec<(i32, Instant)>);
 
 impl Blockers {
     pub fn new(shared: Arc<Shared>, control: Connection, appliers: Vec<i32>) -> Self {
-        Self { shared, control: Mutex::new(control), appliers }
+        Self { shared, control: control.into(), appliers, workers: Mutex::default() }
     }
 
-    /// Asks the gateway to roll back what the backend was running at that time.
-    pub fn preempt(&self, pid: i32, seen_at_nanos: u64, table: Option<&str>) -> bool {
-        (self.shared.hooks.preempt)(pid, seen_at_nanos, table)
+    pub fn register(self: &Arc<Self>, pid: i32, prepared_at: Position) -> Registration {
+        let give_way = Arc::new(Notify::new());
+        let precedence = Precedence::Trial(prepared_at);
+        self.workers.lock().insert(pid, Worker { precedence, give_way: give_way.clone() });
+        Registration { blockers: self.clone(), pid, give_way }
     }
 
-    /// Looks for backends that `applier` waits for, and moves against each. One that holds only a
-    /// brief lock, as to extend a table, is left alone.
-    pub async fn clear_way(&self, applier: i32, standoff: &mut Standoff) -> Result<(), Failure> {
+    /// Asks for the rollback of what a backend was running at that time. Returns false if it is
+    /// neither a client's nor a worker's.
+    pub fn preempt(
+        &self,
+        pid: i32,
+        by: Precedence,
+        seen_at_nanos: u64,
+        table: Option<&str>,
+    ) -> bool {
+        self.overrule_worker(pid, by) || (self.shared.hooks.preempt)(pid, seen_at_nanos, table)
+    }
+
+    /// Tells a worker to give way, if it must. Returns whether `pid` is a worker's.
+    fn overrule_worker(&self, pid: i32, by: Precedence) -> bool {
+        let workers = self.workers.lock();
+        let Some(worker) = workers.get(&pid) else { return false };
+        if by < worker.precedence {
+            worker.give_way.notify_one();
+        }
+        true
+    }
+
+    /// Looks for backends that `waiter` waits for, and moves against each. One that holds only a
+    /// brief lock, as to extend a table, is left alone. Returns whether it waits for readers.
+    pub async fn clear_way(
+        &self,
+        waiter: i32,
+        precedence: Precedence,
+        standoff: &mut Standoff,
+    ) -> Result<bool, Failure> {
         let clock = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("the monotonic clock exists");
         let seen_at_nanos = Duration::from(clock).as_nanos() as u64;
-        let query = format!("SELECT pg_catalog.unnest(interlock.rivals({applier}))");
-        let pids: Vec<i32> = self.control.lock().await.column(&query).await?;
+        let query = format!("SELECT pg_catalog.unnest(interlock.rivals({waiter}))");
+        let mut pids: Vec<i32> = self.control.lock().await.column(&query).await?;
+        pids.retain(|&pid| pid > 0 && pid != waiter && !self.overrule_worker(pid, precedence));
+        let mut has_readers = false;
+        if precedence != Precedence::Commit && !pids.is_empty() {
+            let writers: Vec<i32> = self.control.lock().await.column(&writers_sql(waiter)).await?;
+            pids.retain(|pid| !self.appliers.contains(pid));
+            has_readers = pids.extract_if(.., |pid| !writers.contains(pid)).count() > 0;
+        }
 
         let now = Instant::now();
         let since = |pid| standoff.0.iter().find(|old| old.0 == pid).map_or(now, |old| old.1);
-        standoff.0 = pids.into_iter().filter(|&pid| pid > 0).map(|pid| (pid, since(pid))).collect();
+        standoff.0 = pids.into_iter().map(|pid| (pid, since(pid))).collect();
         for &(pid, since) in &standoff.0 {
             let overdue = now - since >= PATIENCE;
             let signal = if self.appliers.contains(&pid) {
                 // A long wait for another applier means that a later batch holds what an earlier
                 // one needs, and must start again.
-                (overdue && pid != applier).then_some(Signal::SIGINT)
+                overdue.then_some(Signal::SIGINT)
             } else if overdue {
                 tracing::warn!("terminating backend {pid}, which holds up a commit");
                 Some(Signal::SIGTERM)
             } else {
-                (!self.preempt(pid, seen_at_nanos, None)).then_some(Signal::SIGINT)
+                (!self.preempt(pid, precedence, seen_at_nanos, None)).then_some(Signal::SIGINT)
             };
             if let Some(signal) = signal {
                 // It may have ended by itself meanwhile.
                 let _ = kill(Pid::from_raw(pid), signal);
             }
         }
-        Ok(())
+        Ok(has_readers)
     }
+}
+
+/// Lists the backends that hold or want what `waiter` wants, other than to read a relation.
+fn writers_sql(waiter: i32) -> String {
+    format!(
+        "WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
+         SELECT other.pid FROM locks wanted, locks other
+         WHERE wanted.pid = {waiter} AND NOT wanted.granted AND other.pid IS NOT NULL
+           AND (wanted.locktype <> 'relation'
+                OR other.relation = wanted.relation AND other.mode <> 'AccessShareLock')"
+    )
 }

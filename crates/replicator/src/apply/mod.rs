@@ -2,7 +2,9 @@
 
 mod applier;
 mod blockers;
+mod job_session;
 mod schedule;
+mod worker;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,11 +21,12 @@ use tokio::time::MissedTickBehavior;
 use self::applier::Applier;
 use self::blockers::Blockers;
 use self::schedule::{Batch, Next, Schedule};
+use self::worker::Workers;
 use crate::command::{Caller, Command, Reply, Ticket};
 use crate::ledger::{Ledger, Step};
 use crate::postgres::Connection;
 use crate::shared::{Applied, Shared};
-use crate::{Failure, Tally};
+use crate::{Failure, JobError, Standing, Tally};
 
 /// Log read at one go. Certifying more than this between batches would leave appliers idle.
 const READ_BYTES: usize = 128 << 10;
@@ -72,6 +75,7 @@ struct Follower {
     /// Free appliers. The last to come back goes first, because its caches are warm.
     free: Vec<Applier>,
     busy: JoinSet<Result<(Applier, Position), Failure>>,
+    workers: Workers,
     /// Entries that are not all applied yet, each with its last position.
     entries: VecDeque<(Position, Index)>,
     /// Answers for this process that wait for their position to be applied.
@@ -102,6 +106,7 @@ impl Follower {
             free.push(Applier::new(connection, blockers.clone()).await?);
         }
         Ok(Self {
+            workers: Workers::new(shared.clone(), blockers),
             shared,
             schedule: Schedule::new(ledger.certifier.position(), stored),
             entries: VecDeque::from([(ledger.certifier.position(), ledger.index)]),
@@ -120,11 +125,13 @@ impl Follower {
     ) -> Result<(), Failure> {
         let mut reader = self.shared.peer.reader(self.ledger.index);
         let mut pace = self.shared.pace.subscribe();
+        let mut standings = self.shared.standings.subscribe();
         let mut looks = tokio::time::interval(TURN_LOOK);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut holders = Vec::new();
         loop {
             self.dispatch().await;
+            let awaits_recovery = self.start_trials();
             let limit = *pace.borrow_and_update();
             self.publish(limit);
             let paced = self.replies.front().is_some_and(|&(position, ..)| position > limit);
@@ -141,6 +148,7 @@ impl Follower {
                     self.certify(&entries.map_err(|error| Failure::Log(error.to_string()))?)?;
                 }
                 _ = looks.tick(), if !self.ledger.turns.is_empty() => self.evict(&mut holders),
+                _ = standings.changed(), if awaits_recovery => {}
                 _ = pace.changed(), if paced => {}
                 () = async { tokio::time::sleep(CAP_STEP).await }, if capped => {}
             }
@@ -156,10 +164,16 @@ impl Follower {
                 passes_turn |= !effect.released.is_empty();
                 self.schedule.push(position, effect.task);
                 let released = effect.released.into_iter().map(|other| (other, Reply::Waited));
-                for (caller, reply) in
-                    effect.reply.map(|it| (caller, it)).into_iter().chain(released)
-                {
-                    self.tally.count(reply);
+                let ended = effect.ending.map(|ending| {
+                    if ending.source.is_none() {
+                        self.workers.roll_back(ending.job);
+                    }
+                    let aborted = |error: JobError| Reply::Aborted(error.into());
+                    (ending.waiter, ending.outcome.map_or_else(aborted, Reply::Verdict))
+                });
+                let own = effect.reply.map(|it| (caller, it));
+                for (caller, reply) in own.into_iter().chain(released).chain(ended) {
+                    self.tally.count(&reply);
                     if caller.incarnation == me {
                         self.replies.push_back((position, caller.ticket, reply));
                     }
@@ -192,6 +206,23 @@ impl Follower {
         }
     }
 
+    /// Has a worker try each open job that all earlier commits are applied for. Says whether one
+    /// must wait for the end of recovery: until then the job may be long over, and may be what
+    /// crashed PostgreSQL.
+    fn start_trials(&mut self) -> bool {
+        let open = self.ledger.jobs.open();
+        if open.is_empty() || !self.schedule.has_caught_up_with_postgres() {
+            return false;
+        }
+        if self.shared.standing() == Standing::Recovering {
+            return true;
+        }
+        let applied = self.schedule.applied();
+        let due = open.iter().filter(|job| job.source.prepared_at <= applied);
+        due.for_each(|job| self.workers.start_trial(job));
+        false
+    }
+
     async fn dispatch(&mut self) {
         while !self.free.is_empty() {
             let allowance = self.allowance();
@@ -212,10 +243,17 @@ impl Follower {
             self.spent_until += Duration::from_secs_f64(batch.commits as f64 / cap as f64);
         }
         let mut applier = self.free.pop().expect("batches are cut for free appliers");
-        self.busy.spawn(async move {
-            let upto = batch.upto;
-            applier.apply(batch).await.map(|()| (applier, upto))
-        });
+        let upto = batch.upto;
+        match batch.job {
+            // A job goes alone, so the applier would be idle anyway.
+            Some(job) => {
+                let committed = self.workers.commit(job, batch);
+                self.busy.spawn(async move { committed.await.map(|()| (applier, upto)) })
+            }
+            None => {
+                self.busy.spawn(async move { applier.apply(batch).await.map(|()| (applier, upto)) })
+            }
+        };
     }
 
     fn cap(&self) -> u64 {
@@ -241,6 +279,7 @@ impl Follower {
         let applied = Applied { position, index };
         self.shared.applied.send_if_modified(|old| std::mem::replace(old, applied) != applied);
         self.shared.set_fences(self.ledger.certifier.fences());
+        self.shared.set_jobs(self.ledger.jobs.open());
         *self.shared.tally.lock() = self.tally;
         *self.shared.timeline.lock() = self.ledger.lineage.timeline;
 

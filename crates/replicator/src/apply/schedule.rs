@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use interlock_writeset::Position;
 
+use crate::jobs::Source;
+
 /// Commits in one batch. More would save little, and hold back the first of them for longer.
 const BATCH_COMMITS_MAX: usize = 256;
 
@@ -26,11 +28,19 @@ pub enum Task {
     Mark(u64),
 }
 
+impl Task {
+    pub fn commit_of(job: Source) -> Self {
+        Self::Apply(Work { alone: true, job: Some(job), ..Work::default() })
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Work {
     pub changes: Bytes,
     pub depends_on: Position,
     pub alone: bool,
+    /// Set for a job's commit. Its worker has the changes.
+    pub job: Option<Source>,
 }
 
 /// The owned form of [`interlock_link::Batch`].
@@ -41,6 +51,8 @@ pub struct Batch {
     pub commits: usize,
     pub early: Vec<Bytes>,
     pub late: Vec<Bytes>,
+    /// Set if the batch is this job's commit, and nothing else.
+    pub job: Option<Source>,
 }
 
 #[derive(Debug)]
@@ -78,6 +90,12 @@ impl Schedule {
         let under_way = self.under_way.front().map(|batch| batch.first);
         let first_missing = under_way.or(self.waiting.front().map(|&(position, _)| position));
         first_missing.map_or(self.certified, |position| Position(position.0 - 1))
+    }
+
+    /// Whether the log has been read as far as PostgreSQL had got. Until then, a job that seems
+    /// open may have committed there already.
+    pub fn has_caught_up_with_postgres(&self) -> bool {
+        self.certified >= self.dispatched
     }
 
     pub fn has_room(&self) -> bool {
@@ -146,6 +164,7 @@ impl Schedule {
                 break;
             };
             batch.upto = position;
+            batch.job = work.job;
             batch.commits += 1;
             bytes += work.changes.len();
             if work.changes.is_empty() {
@@ -168,7 +187,7 @@ mod tests {
     /// A commit whose changes spell its position.
     fn commit(at: u64, depends_on: u64, alone: bool) -> Option<Task> {
         let changes = Bytes::copy_from_slice(&at.to_le_bytes());
-        Some(Task::Apply(Work { changes, depends_on: Position(depends_on), alone }))
+        Some(Task::Apply(Work { changes, depends_on: Position(depends_on), alone, job: None }))
     }
 
     fn positions(changes: &[Bytes]) -> Vec<u64> {

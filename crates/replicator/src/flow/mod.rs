@@ -18,15 +18,15 @@ use interlock_writeset::{MemberId, codec};
 pub use monitor::{Monitor, Standing};
 
 use self::fences::FenceWatch;
-use self::monitor::{Gossip, Observation};
+use self::monitor::Observation;
 use self::pace::Pace;
 use self::reach::{PING_PERIOD, Probe, Reach};
 use crate::command::Command;
 use crate::shared::{Shared, has_leader};
-use crate::{Failure, advisory};
+use crate::{Failure, advisory, jobs};
 
 /// The peer channels that gossip and probes travel on.
-const GOSSIP_CHANNEL: u8 = 1;
+pub const GOSSIP_CHANNEL: u8 = 1;
 const PROBE_CHANNEL: u8 = 2;
 
 /// A lagging member gives its waiting writers this long before it says their outcome is unknown.
@@ -36,19 +36,13 @@ const LAGGING_PATIENCE: Duration = Duration::from_secs(5);
 const HAND_OVER_PAUSE: Duration = Duration::from_secs(2);
 
 pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
-    let mut gossip = shared.peer.listen(GOSSIP_CHANNEL);
     let mut status = shared.peer.status();
     let mut applied = shared.applied.subscribe();
     let mut control = Control::new(shared.clone());
     let mut barrier = pin!(shared.barrier());
     let mut barrier_began = Some(shared.now());
     loop {
-        // Gossip waits for the tick, which saves a wake-up for each message.
-        while let Ok((member, bytes)) = gossip.try_recv() {
-            if let Ok(heard) = codec::decode::<Gossip>(&bytes) {
-                shared.monitor.lock().hear(shared.now(), member, heard);
-            }
-        }
+        shared.hear_gossip();
         let position = applied.borrow().position;
         let peer = status.borrow_and_update().clone();
         shared.has_leader.store(has_leader(&peer), Relaxed);
@@ -59,6 +53,7 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
             suspect: peer.suspect,
         };
         control.tick(seen, peer.leader == Some(shared.config.member));
+        jobs::coordinate(&shared);
 
         let (pause, busy, wants_barrier) = {
             let monitor = shared.monitor.lock();

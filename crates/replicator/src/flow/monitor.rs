@@ -290,6 +290,20 @@ impl Monitor {
         present.map(|(&member, (_, gossip))| (member, gossip))
     }
 
+    /// What another member last said of itself, or nothing if it has fallen silent. One that this
+    /// member has had no time to hear from is presumed online.
+    pub fn standing_of(&self, now: Duration, member: MemberId) -> Option<Standing> {
+        match self.others.get(&member) {
+            Some((heard_at, gossip)) if now.saturating_sub(*heard_at) < SILENCE => {
+                Some(gossip.standing)
+            }
+            // A tick that is overdue will find that it was this member that froze.
+            _ => (self.now.saturating_sub(self.out_of_touch_at) < SILENCE
+                || now.saturating_sub(self.now) >= SILENCE / 2)
+                .then_some(Standing::Online),
+        }
+    }
+
     /// What at least half of the members present have applied.
     pub fn majority(&self) -> Position {
         let mut applied: Vec<_> = self.present().map(|(_, it)| it.applied).collect();

@@ -1,0 +1,228 @@
+//! The backend that runs one job on this member: it tries the job, votes, and commits it in turn.
+//!
+//! There is one path for every case. A member that reaches a job's commit without having tried it,
+//! or after losing its trial, does the work there and then.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use interlock_link::{Attempt, Changes, Fragment};
+use interlock_writeset::{JobId, WriteSet, codec};
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+use super::applier::Retries;
+use super::blockers::Blockers;
+use super::job_session::{Interruption, JobSession, Spares};
+use super::schedule::Batch;
+use crate::Failure;
+use crate::command::Command;
+use crate::jobs::{Job, JobCommand, JobError, Source, Vote};
+use crate::postgres::SqlError;
+use crate::shared::Shared;
+
+/// A trial that took less than this is cheap to repeat: after an error that may pass, and at the
+/// commit if it had to give way.
+const BRIEF: Duration = Duration::from_millis(100);
+
+/// Tries at a trial that fails at once, or keeps having to give way, before the job is aborted.
+const TRIALS_MAX: u32 = 4;
+const RETRY_STEP: Duration = Duration::from_millis(20);
+
+/// What all workers of a member share.
+pub struct Workshop {
+    pub shared: Arc<Shared>,
+    pub blockers: Arc<Blockers>,
+    pub spares: Spares,
+}
+
+/// The workers of the jobs that this member has tried, or is trying.
+pub struct Workers {
+    workshop: Arc<Workshop>,
+    running: FxHashMap<JobId, Worker>,
+}
+
+impl Workers {
+    pub fn new(shared: Arc<Shared>, blockers: Arc<Blockers>) -> Self {
+        let workshop = Arc::new(Workshop { shared, blockers, spares: Spares::default() });
+        Self { workshop, running: FxHashMap::default() }
+    }
+
+    /// Starts to try a job, unless that has been done. Everything before it must be applied.
+    pub fn start_trial(&mut self, job: &Job) {
+        self.running.entry(job.id()).or_insert_with(|| {
+            Worker::start(self.workshop.clone(), job.source, job.spec.lock_timeout_ms)
+        });
+    }
+
+    pub fn roll_back(&mut self, job: JobId) {
+        self.running.remove(&job);
+    }
+
+    /// Commits a job as this batch, after doing whatever is left of it.
+    pub fn commit(
+        &mut self,
+        source: Source,
+        batch: Batch,
+    ) -> impl Future<Output = Result<(), Failure>> + use<> {
+        let started = self.running.remove(&source.job);
+        let mut worker = started.unwrap_or_else(|| Worker::start(self.workshop.clone(), source, 0));
+        worker.turn.send_replace(Some(batch));
+        async move { worker.end().await }
+    }
+}
+
+/// Dropping it rolls the job back here.
+struct Worker {
+    turn: watch::Sender<Option<Batch>>,
+    task: JoinHandle<Result<(), Failure>>,
+}
+
+impl Worker {
+    fn start(workshop: Arc<Workshop>, source: Source, lock_timeout_ms: u32) -> Self {
+        let (turn, ordered) = watch::channel(None);
+        let run = Run { workshop, source, lock_timeout_ms, turn: ordered };
+        Self { turn, task: tokio::spawn(run.work()) }
+    }
+
+    async fn end(&mut self) -> Result<(), Failure> {
+        (&mut self.task).await.expect("a worker panicked")
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct Run {
+    workshop: Arc<Workshop>,
+    source: Source,
+    lock_timeout_ms: u32,
+    /// Set once the job has committed in the log, and all before it is applied.
+    turn: watch::Receiver<Option<Batch>>,
+}
+
+impl Run {
+    async fn work(mut self) -> Result<(), Failure> {
+        let mut tried = self.try_and_vote().await;
+        let batch = self.await_turn().await;
+        let (mut retries, mut attempt) = (Retries::default(), Attempt::Decided);
+        loop {
+            let committed = async {
+                let mut session = match tried.take() {
+                    Some(session) => session,
+                    None => self.replay(attempt).await?,
+                };
+                session.commit(&batch).await
+            };
+            match committed.await {
+                Ok(()) => return Ok(()),
+                Err(Interruption::GaveWay) => {}
+                Err(Interruption::Error(error)) => {
+                    retries.after(&batch, &error).await?;
+                    attempt = Attempt::Retry;
+                }
+                Err(Interruption::Failure(failure)) => return Err(failure),
+            }
+        }
+    }
+
+    /// Returns the finished trial, if it is still there when the job's turn comes.
+    async fn try_and_vote(&mut self) -> Option<JobSession> {
+        for trial in 1.. {
+            if self.turn.borrow().is_some() {
+                break;
+            }
+            let began = Instant::now();
+            let replayed = self.replay(Attempt::Trial).await;
+            let is_brief = began.elapsed() < BRIEF;
+            let error = match replayed {
+                Ok(mut session) => {
+                    self.propose(JobCommand::Vote(Vote::Ready));
+                    tokio::select! {
+                        biased;
+                        _ = self.await_turn() => return Some(session),
+                        () = session.lost() => {}
+                    }
+                    if is_brief {
+                        break;
+                    }
+                    self.propose(JobCommand::Vote(Vote::Working));
+                    continue;
+                }
+                Err(Interruption::GaveWay) if trial < TRIALS_MAX => None,
+                // An index build, for one, may meet a row that was deleted only a moment ago.
+                Err(Interruption::Error(error))
+                    if trial < TRIALS_MAX && is_brief && !error.is_timeout() =>
+                {
+                    None
+                }
+                Err(interruption) => Some(self.explain(interruption)),
+            };
+            if let Some(error) = error {
+                tracing::info!("job {} failed here: {error} ({})", self.source.job, error.sqlstate);
+                self.propose(JobCommand::Abort(error));
+                break;
+            }
+            tokio::time::sleep(RETRY_STEP * trial).await;
+        }
+        None
+    }
+
+    async fn await_turn(&mut self) -> Batch {
+        let turn = self.turn.wait_for(Option::is_some).await.map(|turn| turn.clone());
+        // Otherwise the worker was dropped, and this task is about to be.
+        let Ok(Some(batch)) = turn else { return std::future::pending().await };
+        batch
+    }
+
+    /// Runs the job's changes in a transaction that stays open.
+    async fn replay(&self, attempt: Attempt) -> Result<JobSession, Interruption> {
+        let lock_timeout_ms = if attempt == Attempt::Trial { self.lock_timeout_ms } else { 0 };
+        let (workshop, turn) = (self.workshop.clone(), self.turn.clone());
+        let mut session = JobSession::begin(workshop, self.source, turn, lock_timeout_ms).await?;
+        let mut reader = self.workshop.shared.peer.reader(self.source.first - 1);
+        let unreadable = |error: &dyn std::fmt::Display| Failure::Log(error.to_string());
+        loop {
+            let entries = reader.next(0).await.map_err(|error| unreadable(&error))?;
+            let proposals = entries.iter().filter_map(|entry| entry.proposal.as_ref());
+            for bytes in proposals.flat_map(|proposal| &proposal.commands) {
+                let (_, command) = Command::decode(bytes).map_err(|error| unreadable(&error))?;
+                if let Command::Job(job, JobCommand::Prepare(prepare)) = command
+                    && job == self.source.job
+                {
+                    let set: WriteSet =
+                        codec::decode(prepare.write_set).map_err(|error| unreadable(&error))?;
+                    session.replay(&Fragment { changes: Changes(set.changes), attempt }).await?;
+                    return Ok(session);
+                }
+            }
+        }
+    }
+
+    fn explain(&self, interruption: Interruption) -> JobError {
+        let member = self.workshop.shared.config.member;
+        let place = format!("It failed on member {member}, and was rolled back on all members.");
+        match interruption {
+            Interruption::Error(SqlError { code, text, detail, .. }) => {
+                let detail = detail.map_or(place.clone(), |detail| format!("{detail}\n{place}"));
+                JobError::new(&code, &text, Some(&detail))
+            }
+            Interruption::GaveWay => {
+                let message = "could not serialize access due to commits that need its locks";
+                JobError::new("40001", message, Some(&place))
+            }
+            // The job may have caused it, and would then do the same to every member in turn.
+            Interruption::Failure(failure) => {
+                JobError::new("58000", &failure.to_string(), Some(&place))
+            }
+        }
+    }
+
+    fn propose(&self, command: JobCommand) {
+        self.workshop.shared.announce(Command::Job(self.source.job, command));
+    }
+}

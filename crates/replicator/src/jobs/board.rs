@@ -1,0 +1,229 @@
+//! The open jobs and their votes. Like the certifier, this is a function of the log alone.
+
+use std::collections::BTreeMap;
+
+use interlock_certifier::Certifier;
+use interlock_peer::Index;
+use interlock_writeset::{JobId, JobSpec, MemberId, Position, Verdict, WriteSet, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{JobCommand, JobError, Prepare, Vote};
+use crate::command::Caller;
+
+/// Where in the log a job's changes lie. No member keeps them in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub job: JobId,
+    /// The entry that holds the first of them.
+    pub first: Index,
+    /// All commits before this position must be visible before the job is tried.
+    pub prepared_at: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    pub source: Source,
+    pub spec: JobSpec,
+    pub origin: MemberId,
+    /// Who waits for its end.
+    pub waiter: Caller,
+    pub quorum: usize,
+    /// Every participant, and any other member that has voted.
+    pub votes: BTreeMap<MemberId, Vote>,
+}
+
+impl Job {
+    pub fn id(&self) -> JobId {
+        self.source.job
+    }
+
+    pub fn ready_count(&self) -> usize {
+        self.votes.values().filter(|&&vote| vote == Vote::Ready).count()
+    }
+}
+
+/// The end of a job, or its refusal.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Ending {
+    pub job: JobId,
+    pub waiter: Caller,
+    pub outcome: Result<Verdict, JobError>,
+    /// Set if it commits.
+    pub source: Option<Source>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Board {
+    /// Oldest first. The certifier bounds their number.
+    open: Vec<Job>,
+}
+
+/// Who proposed a command, and where it lies.
+#[derive(Clone, Copy)]
+pub struct Proposer {
+    pub member: MemberId,
+    pub incarnation: u64,
+    pub index: Index,
+}
+
+impl Board {
+    pub fn open(&self) -> &[Job] {
+        &self.open
+    }
+
+    /// The first entry of the log that an open job still needs.
+    pub fn first_needed(&self) -> Option<Index> {
+        self.open.iter().map(|job| job.source.first).min()
+    }
+
+    /// Consumes one command, and one of the certifier's positions. Commands about a job that has
+    /// ended change nothing, so the first decision in the log stands.
+    pub fn decide(
+        &mut self,
+        certifier: &mut Certifier,
+        from: Proposer,
+        job: JobId,
+        command: JobCommand,
+    ) -> Result<Option<Ending>, codec::Malformed> {
+        let commits = match (command, self.open.iter_mut().find(|it| it.id() == job)) {
+            (JobCommand::Prepare(prepare), None) => {
+                return self.prepare(certifier, from, job, prepare);
+            }
+            (JobCommand::Vote(vote), Some(open)) => {
+                open.votes.insert(from.member, vote);
+                open.ready_count() >= open.quorum.max(open.votes.len())
+            }
+            (JobCommand::Commit, Some(open)) => open.ready_count() >= open.quorum,
+            (JobCommand::Abort(error), Some(_)) => {
+                certifier.advance();
+                return Ok(self.abort(certifier, job, Err(error)));
+            }
+            (JobCommand::Prepare(_), Some(_)) | (_, None) => false,
+        };
+        if !commits {
+            certifier.advance();
+            return Ok(None);
+        }
+        certifier.commit(job);
+        let end = |it: Job| Ending {
+            job,
+            waiter: it.waiter,
+            outcome: Ok(Verdict::Commit),
+            source: Some(it.source),
+        };
+        Ok(self.remove(job).map(end))
+    }
+
+    /// Ends a job without a commit. It takes no position.
+    pub fn abort(
+        &mut self,
+        certifier: &mut Certifier,
+        job: JobId,
+        outcome: Result<Verdict, JobError>,
+    ) -> Option<Ending> {
+        certifier.abort(job);
+        self.remove(job).map(|it| Ending { job, waiter: it.waiter, outcome, source: None })
+    }
+
+    fn prepare(
+        &mut self,
+        certifier: &mut Certifier,
+        from: Proposer,
+        job: JobId,
+        prepare: Prepare,
+    ) -> Result<Option<Ending>, codec::Malformed> {
+        let set: WriteSet = codec::decode(prepare.write_set)?;
+        let waiter = Caller { incarnation: from.incarnation, ticket: prepare.waiter };
+        if let Err(verdict) = certifier.prepare(job, &set) {
+            return Ok(Some(Ending { job, waiter, outcome: Ok(verdict), source: None }));
+        }
+        self.open.push(Job {
+            source: Source { job, first: from.index, prepared_at: certifier.position() },
+            spec: set.job.unwrap_or_default(),
+            origin: from.member,
+            waiter,
+            quorum: prepare.quorum,
+            votes: prepare.participants.into_iter().map(|it| (it, Vote::Working)).collect(),
+        });
+        Ok(None)
+    }
+
+    fn remove(&mut self, job: JobId) -> Option<Job> {
+        Some(self.open.remove(self.open.iter().position(|it| it.id() == job)?))
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+    use crate::command::Ticket;
+
+    const JOB: JobId = JobId(7);
+
+    #[derive(Default)]
+    pub struct Log {
+        pub board: Board,
+        certifier: Certifier,
+    }
+
+    impl Log {
+        /// With a job from member 1 that these members take part in.
+        pub fn prepared(participants: &[u64], quorum: usize) -> Self {
+            let mut log = Self::default();
+            let write_set = &codec::encode(&WriteSet::default());
+            let participants = participants.iter().copied().map(MemberId).collect();
+            let prepare = Prepare { write_set, waiter: Ticket(0), participants, quorum };
+            assert_eq!(log.append(1, JobCommand::Prepare(prepare)), None);
+            log
+        }
+
+        /// Returns the job's outcome, if this command ends it.
+        pub fn append(
+            &mut self,
+            by: u64,
+            command: JobCommand,
+        ) -> Option<Result<Verdict, JobError>> {
+            let before = self.certifier.position();
+            let from = Proposer { member: MemberId(by), incarnation: by, index: 1 };
+            let ending = self.board.decide(&mut self.certifier, from, JOB, command).unwrap();
+            assert_eq!(self.certifier.position(), before.next());
+            ending.map(|it| it.outcome)
+        }
+
+        pub fn vote(&mut self, by: u64, vote: Vote) -> Option<Result<Verdict, JobError>> {
+            self.append(by, JobCommand::Vote(vote))
+        }
+    }
+
+    #[test]
+    fn a_job_commits_with_the_last_vote_and_one_that_was_withdrawn_does_not_count() {
+        let mut log = Log::prepared(&[1, 2, 3], 2);
+        assert_eq!(log.vote(1, Vote::Ready), None);
+        assert_eq!(log.vote(2, Vote::Ready), None);
+        assert_eq!(log.vote(2, Vote::Working), None);
+        assert_eq!(log.vote(3, Vote::Ready), None);
+        assert_eq!(log.vote(2, Vote::Ready), Some(Ok(Verdict::Commit)));
+    }
+
+    #[test]
+    fn nothing_commits_a_job_that_too_few_have_tried() {
+        let mut log = Log::prepared(&[1], 2);
+        assert_eq!(log.vote(1, Vote::Ready), None);
+        assert_eq!(log.append(1, JobCommand::Commit), None);
+        assert_eq!(log.vote(3, Vote::Ready), Some(Ok(Verdict::Commit)));
+    }
+
+    #[test]
+    fn the_first_decision_stands() {
+        let abort = || JobCommand::Abort(JobError::canceled());
+        let mut log = Log::prepared(&[1, 2, 3], 1);
+        log.vote(1, Vote::Ready);
+        assert_eq!(log.append(3, abort()), Some(Err(JobError::canceled())));
+        assert_eq!(log.append(2, JobCommand::Commit), None);
+
+        let mut log = Log::prepared(&[1, 2, 3], 1);
+        log.vote(1, Vote::Ready);
+        assert_eq!(log.append(2, JobCommand::Commit), Some(Ok(Verdict::Commit)));
+        assert_eq!(log.append(3, abort()), None);
+    }
+}

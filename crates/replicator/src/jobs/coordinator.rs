@@ -1,0 +1,160 @@
+//! Decides what the votes alone cannot: when to stop waiting for a member, and when a job has lost
+//! its origin. Every online member runs this, and the first decision in the log stands.
+
+use std::time::Duration;
+
+use interlock_writeset::{JobId, MemberId};
+use rustc_hash::FxHashMap;
+
+use super::{Job, JobCommand, JobError, JobStatus, Vote};
+
+/// A job is aborted once its origin has not served for this long.
+const ORIGIN_ABSENCE: Duration = Duration::from_secs(2);
+
+/// Once enough members are ready, the rest get as long again as those took, and at least this.
+const STRAGGLER_PATIENCE_MIN: Duration = Duration::from_secs(5);
+
+/// After a longer gap between two looks, what this member knew of the others is out of date.
+const LOOK_GAP_MAX: Duration = Duration::from_secs(1);
+
+/// A decision that has not ended its job is proposed again after this long.
+const REPEAT_AFTER: Duration = Duration::from_secs(1);
+
+/// What this member knows of the group now.
+pub struct GroupView {
+    pub me: MemberId,
+    pub incarnation: u64,
+    /// This member included.
+    pub online: Vec<MemberId>,
+    pub lagging: Vec<MemberId>,
+}
+
+struct Timers {
+    first_seen: Duration,
+    origin_served_at: Duration,
+    /// Since when one more member than the quorum has been ready.
+    enough_since: Option<Duration>,
+    proposed_at: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Coordinator {
+    timers: FxHashMap<JobId, Timers>,
+    looked_at: Duration,
+}
+
+impl Coordinator {
+    /// The decisions to propose now.
+    pub fn due(
+        &mut self,
+        now: Duration,
+        jobs: &[Job],
+        group: &GroupView,
+    ) -> Vec<(JobId, JobCommand<'static>)> {
+        let was_away = now - std::mem::replace(&mut self.looked_at, now) > LOOK_GAP_MAX;
+        self.timers.retain(|id, _| jobs.iter().any(|job| job.id() == *id));
+        let mut due = Vec::new();
+        for job in jobs {
+            let timers = self.timers.entry(job.id()).or_insert(Timers {
+                first_seen: now,
+                origin_served_at: now,
+                enough_since: None,
+                proposed_at: None,
+            });
+            if was_away || group.online.contains(&job.origin) || group.lagging.contains(&job.origin)
+            {
+                timers.origin_served_at = now;
+            }
+            timers.enough_since =
+                (job.ready_count() > job.quorum).then(|| timers.enough_since.unwrap_or(now));
+            if timers.proposed_at.is_none_or(|at| now - at >= REPEAT_AFTER)
+                && let Some(decision) = timers.decide(now, job, group)
+            {
+                timers.proposed_at = Some(now);
+                due.push((job.id(), decision));
+            }
+        }
+        due
+    }
+
+    pub fn describe(&self, now: Duration, job: &Job) -> JobStatus {
+        let first_seen = self.timers.get(&job.id()).map_or(now, |it| it.first_seen);
+        JobStatus {
+            id: job.id(),
+            label: job.spec.label.clone(),
+            origin: job.origin,
+            age: now.saturating_sub(first_seen),
+            votes: job.votes.clone(),
+        }
+    }
+}
+
+impl Timers {
+    fn decide(&self, now: Duration, job: &Job, group: &GroupView) -> Option<JobCommand<'static>> {
+        let is_from_earlier_life =
+            job.origin == group.me && job.waiter.incarnation != group.incarnation;
+        if is_from_earlier_life || now - self.origin_served_at > ORIGIN_ABSENCE {
+            return Some(JobCommand::Abort(JobError::origin_lost(job.origin)));
+        }
+        let vote_of = |member| job.votes.get(member).copied().unwrap_or(Vote::Working);
+        let mut votes = group.online.iter().map(vote_of);
+        let is_overdue = self.enough_since.is_some_and(|since| {
+            now - since >= STRAGGLER_PATIENCE_MIN.max(since - self.first_seen)
+        });
+        // A member that waits for a reader is waited for, as one PostgreSQL would wait.
+        let may_go = |vote| vote == Vote::Ready || is_overdue && vote == Vote::Working;
+        (job.ready_count() >= job.quorum && votes.all(may_go)).then_some(JobCommand::Commit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::board::tests::Log;
+    use super::*;
+
+    /// Looks ten times a second as member 2, and says in which second it first decides what.
+    fn first_decision(log: &Log, online: &[u64]) -> Option<(u64, JobCommand<'static>)> {
+        let online = online.iter().copied().map(MemberId).collect();
+        let group = GroupView { me: MemberId(2), incarnation: 2, online, lagging: Vec::new() };
+        let mut coordinator = Coordinator::default();
+        (0..1000).map(|tenths| Duration::from_millis(100 * tenths)).find_map(|now| {
+            let (_, decision) = coordinator.due(now, log.board.open(), &group).pop()?;
+            Some((now.as_secs(), decision))
+        })
+    }
+
+    fn with_ready(ready: &[u64]) -> Log {
+        let mut log = Log::prepared(&[1, 2, 3, 4, 5], 3);
+        ready.iter().for_each(|&member| assert_eq!(log.vote(member, Vote::Ready), None));
+        log
+    }
+
+    #[test]
+    fn members_that_are_not_online_are_not_waited_for_unless_the_quorum_needs_them() {
+        assert_eq!(
+            first_decision(&with_ready(&[1, 2, 3]), &[1, 2, 3]),
+            Some((0, JobCommand::Commit))
+        );
+        assert_eq!(first_decision(&with_ready(&[1, 2]), &[1, 2]), None);
+    }
+
+    #[test]
+    fn a_straggler_is_left_behind_only_if_the_group_can_spare_another_member() {
+        let all = [1, 2, 3, 4, 5];
+        assert_eq!(first_decision(&with_ready(&[1, 2, 3, 4]), &all), Some((5, JobCommand::Commit)));
+        assert_eq!(first_decision(&with_ready(&[1, 2, 3]), &all), None);
+    }
+
+    #[test]
+    fn a_member_that_waits_for_a_reader_is_no_straggler() {
+        let mut log = with_ready(&[1, 2, 3, 4]);
+        log.vote(5, Vote::WaitingForLock);
+        assert_eq!(first_decision(&log, &[1, 2, 3, 4, 5]), None);
+    }
+
+    #[test]
+    fn a_job_does_not_outlive_its_origin() {
+        let lost = JobCommand::Abort(JobError::origin_lost(MemberId(1)));
+        assert_eq!(first_decision(&with_ready(&[2]), &[2, 3, 4, 5]), Some((2, lost)));
+    }
+}

@@ -1,0 +1,190 @@
+//! Schema changes are tried by every member, and voted on, before they commit.
+//!
+//! A reader keeps a job open for as long as a test likes, because the job waits for its lock.
+
+use interlock_replicator::{JobStatus, Vote};
+use interlock_tests::{Group, Load, MemberId, Pending, Session, block_on, eventually, wait_until};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+const TIMETABLE: &str =
+    "CREATE TABLE timetable (id serial PRIMARY KEY); INSERT INTO timetable DEFAULT VALUES";
+
+/// Mixes a schema change with rows, so that half of it would show.
+const CHANGE: &str = "ALTER TABLE timetable ADD platform int; INSERT INTO timetable VALUES (0, 9)";
+
+fn jobs(group: &Group, member: u64) -> Vec<JobStatus> {
+    group.status(member).replication.map(|it| it.jobs).unwrap_or_default()
+}
+
+fn reading(group: &Group, member: u64) -> Session {
+    let reader = group.synchronized(member);
+    reader.run("BEGIN; SELECT FROM timetable");
+    reader
+}
+
+/// Waits until the one open job is ready everywhere but on `member`, where it waits for a reader.
+fn wait_until_held_up_by(group: &Group, member: u64) {
+    let expected = |id| if id == member { Vote::WaitingForLock } else { Vote::Ready };
+    wait_until("the job waits for the reader alone", || {
+        let is_held_up = |job: &JobStatus| {
+            group
+                .members()
+                .into_iter()
+                .all(|id| job.votes.get(&MemberId(id)) == Some(&expected(id)))
+        };
+        jobs(group, member).iter().any(is_held_up)
+    });
+}
+
+/// Has member 1 begin [`CHANGE`], which a reader on the last member holds up.
+fn open_job(group: &Group) -> (Session, Pending, Session) {
+    group.run(TIMETABLE);
+    let last = group.members().len() as u64;
+    let (reader, changer) = (reading(group, last), group.synchronized(1));
+    let change = changer.send(CHANGE);
+    wait_until_held_up_by(group, last);
+    (changer, change, reader)
+}
+
+fn assert_timetable(group: &Group, expected: &[&str]) {
+    for member in group.members() {
+        let rows = || group.try_session(member)?.try_run("SELECT t FROM timetable t ORDER BY id");
+        assert_eq!(eventually(rows), expected, "on member {member}");
+    }
+    group.assert_identical();
+}
+
+const CHANGED: &[&str] = &["(0,9)", "(1,)"];
+const UNCHANGED: &[&str] = &["(1)"];
+
+#[test]
+fn a_change_that_fails_on_one_member_is_rolled_back_on_all() {
+    let group = Group::start(3);
+    group.run(&format!("{TIMETABLE}; CREATE TABLE spare (n int)"));
+    let (bystander, changer) = (group.synchronized(3), group.synchronized(1));
+    bystander.run("CREATE TEMP VIEW mine AS TABLE spare");
+
+    let error = changer.fails("TRUNCATE timetable RESTART IDENTITY; DROP TABLE spare", "2BP01");
+    assert!(format!("{error:?}").contains("failed on member 3"), "{error:?}");
+    bystander.run("TABLE mine");
+    assert_timetable(&group, UNCHANGED);
+    // A sequence is written in place, and the trial must not have restarted it.
+    for member in group.members() {
+        assert!(group.synchronized(member).number("SELECT nextval('timetable_id_seq')") > 1);
+        assert_eq!(group.status(member).failures, 0);
+    }
+}
+
+#[test]
+fn a_change_waits_for_a_reader_elsewhere_while_other_tables_are_written() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    group.run("CREATE TABLE sale (id serial PRIMARY KEY)");
+    let (_changer, change, reader) = open_job(&group);
+    assert_eq!(jobs(&group, 2)[0].label, "ALTER TABLE");
+
+    load.wait_for_commits(100);
+    group
+        .members()
+        .into_iter()
+        .for_each(|id| drop(group.session(id).run("INSERT INTO sale DEFAULT VALUES")));
+    assert!(!change.is_answered());
+    // Its own member's lock does not keep the reader from writing, but the reservation does.
+    reader.run("INSERT INTO timetable VALUES (2)");
+    reader.fails("COMMIT", "40001");
+    change.wait().unwrap();
+    load.finish(&group);
+    assert_timetable(&group, CHANGED);
+}
+
+#[test]
+fn a_change_gives_up_at_its_timeout_at_a_cancel_and_when_its_outcome_is_asked() {
+    let group = Group::start(3);
+    group.run(TIMETABLE);
+    let (reader, changer) = (reading(&group, 3), group.synchronized(1));
+    changer.fails(&format!("SET LOCAL lock_timeout = '200ms'; {CHANGE}"), "55P03");
+
+    let change = changer.send(CHANGE);
+    wait_until_held_up_by(&group, 3);
+    block_on(changer.client().cancel_token().cancel_query(tokio_postgres::NoTls)).unwrap();
+    assert_eq!(change.wait().unwrap_err().code, "57014");
+
+    changer.run(&format!("BEGIN; {CHANGE}"));
+    let name = changer.value("SELECT interlock.transaction_id()");
+    let commit = changer.send("COMMIT");
+    wait_until_held_up_by(&group, 3);
+    assert_eq!(group.session(2).value(&format!("SELECT interlock.outcome('{name}')")), "aborted");
+    assert_eq!(commit.wait().unwrap_err().code, "40001");
+
+    reader.run("SELECT FROM timetable; COMMIT");
+    assert_timetable(&group, UNCHANGED);
+}
+
+#[test]
+fn a_job_is_rolled_back_when_its_origin_is_lost() {
+    let group = Group::start(3);
+    type Act = fn(&Group);
+    let faults: [(Act, Act); 3] = [
+        (|group| group.kill(1), |group| group.restart(1)),
+        (|group| group.pause(1), |group| group.resume(1)),
+        (|group| group.partition(&[1]), Group::heal),
+    ];
+    for (strike, mend) in faults {
+        let (_changer, change, reader) = open_job(&group);
+        strike(&group);
+        wait_until("the table is free", || jobs(&group, 2).is_empty());
+        reader.run("COMMIT");
+        eventually(|| group.try_session(2)?.try_run("UPDATE timetable SET id = 1"));
+        mend(&group);
+        change.wait().unwrap_err();
+        group.wait_online(&[1, 2, 3]);
+        assert_timetable(&group, UNCHANGED);
+        group.run("DROP TABLE timetable");
+    }
+}
+
+#[test]
+fn a_member_that_loses_its_trial_does_the_work_again() {
+    let group = Group::start(5);
+    let (_changer, change, reader) = open_job(&group);
+    // One comes back from its own disk, and one from a copy that is taken while the job is open.
+    group.kill(2);
+    group.restart(2);
+    group.wait_online(&[2]);
+    group.wipe(3);
+    group.restart(3);
+    group.wait_online(&[3]);
+    // A third is away until the job has committed.
+    group.kill(4);
+    reader.run("COMMIT");
+    change.wait().unwrap();
+    group.restart(4);
+    assert_timetable(&group, CHANGED);
+}
+
+#[test]
+fn a_job_that_is_open_when_all_members_die_commits_everywhere_or_nowhere() {
+    let group = Group::start(3);
+    let (_changer, change, _reader) = open_job(&group);
+    group.members().into_iter().for_each(|id| group.pause(id));
+    group.members().into_iter().for_each(|id| group.kill(id));
+    change.wait().unwrap_err();
+    group.members().into_iter().for_each(|id| group.restart(id));
+    group.wait_online(&[1, 2, 3]);
+    wait_until("the job has ended", || jobs(&group, 1).is_empty());
+    let has_committed = group.synchronized(1).number("SELECT count(*) FROM timetable") == 2;
+    assert_timetable(&group, if has_committed { CHANGED } else { UNCHANGED });
+}
+
+/// Otherwise a change that crashes PostgreSQL would do so on every member, at every start.
+#[test]
+fn a_job_whose_trial_crashes_is_aborted() {
+    let group = Group::start(3);
+    let (_changer, change, _reader) = open_job(&group);
+    let waiting = "SELECT pid FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock'";
+    let worker = group.superuser(3).number(waiting);
+    kill(Pid::from_raw(worker as i32), Signal::SIGKILL).unwrap();
+    assert_eq!(change.wait().unwrap_err().code, "58000");
+    assert_timetable(&group, UNCHANGED);
+}
