@@ -25,6 +25,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [capture](capture.md): noting where rows were written, and knowing that none was missed.
 - [apply](apply.md): writing straight to the heap, and what that costs.
 - [schema](schema.md): replicating schema changes without stopping a member.
+- [user-code](user-code.md): a sandbox and a digest instead of guessing what a user's function will do.
 - [sequences](sequences.md): drawing values on every member without repeating one.
 - [sessions](sessions.md): settings, temporary tables, `NOTIFY` and advisory locks on pooled backends.
 

@@ -55,10 +55,22 @@ pub struct Statement {
     pub fills: Vec<(String, Option<String>)>,
     /// Constraints that it found to hold, by table and name. They must not be checked again.
     pub validated: Vec<(Name, String)>,
-    /// The tables whose rows it would evaluate have been emptied, and their rows follow it.
-    pub finds_no_rows: bool,
+    /// The `FOR VALUES` clause that it evaluated, with constants only.
+    pub bound: Option<String>,
+    /// A replay must not call users' functions. The tables whose rows it would evaluate have been
+    /// emptied, and their rows follow it.
+    pub skips_calls: bool,
+    /// What a replay must find in the tables that it has rewritten or created.
+    pub digests: Vec<Digest>,
     /// The extensions that it created or updated, each with the version that it left.
     pub extensions: Vec<(String, String)>,
+}
+
+/// A hash of a table's rows and partition bounds, which depends on no OID and on no order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub table: Name,
+    pub hash: u64,
 }
 
 /// A sequence's new state, as `setval` takes it.

@@ -11,7 +11,7 @@ use crate::passage;
 use crate::settings::{is_background, is_client};
 use crate::transaction::{self, hand_off};
 use crate::{convoy, executors, memory, position, session, wal_writer};
-use crate::{schema, sequences, small_tables};
+use crate::{sandbox, schema, sequences, small_tables};
 
 /// The hooks that other libraries installed before ours.
 #[derive(Clone, Copy)]
@@ -133,6 +133,8 @@ unsafe extern "C-unwind" fn relation_info(
         if let Some(next) = PREVIOUS.get().relation_info {
             pg_guard_ffi_boundary(|| next(root, table, is_parent, relation));
         }
+        sandbox::before_table();
+        schema::keep_user_code_in_process(table, &mut *relation);
         small_tables::allow_for_growth(&*(*root).parse, &mut *relation);
     }
 }
@@ -218,7 +220,10 @@ unsafe extern "C-unwind" fn process_utility(
         completion,
     };
     convoy::mark_unfit();
-    let run = || session::around_utility(&utility, || schema::run(&utility));
+    let run = || {
+        sandbox::before_utility();
+        session::around_utility(&utility, || schema::run(&utility));
+    };
     // SAFETY: this is the outermost Rust frame, and it owns nothing.
     unsafe { passage::hook(|| transaction::statement::around_utility(&utility, run)) };
 }
@@ -243,6 +248,10 @@ unsafe extern "C-unwind" fn object_access(
     if catalog == pg_sys::AuthIdRelationId {
         session::on_role_access(access, object);
     }
+    if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE {
+        schema::before_function(object);
+        sandbox::before_function(object);
+    }
     schema::on_object_access(access, catalog, object, part);
 }
 
@@ -255,7 +264,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     // Inlining passes no other hook, and reads the body by the session's settings and clock.
     executors::before_function(function);
     schema::event_triggers::is_of_interest(function)
-        || schema::erratic::is_muted(function)
+        || sandbox::needs_hook(function)
         || PREVIOUS.get().needs_call_hook.is_some_and(asks)
 }
 
@@ -271,7 +280,7 @@ unsafe extern "C-unwind" fn call_hook(
             pg_guard_ffi_boundary(|| next(event, function, private));
         }
         schema::event_triggers::on_call(event, (*function).fn_oid);
-        schema::erratic::on_call(event, &mut *function);
+        sandbox::on_call(event, &mut *function, &mut *private);
     }
 }
 
@@ -293,6 +302,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
     // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
     unsafe {
         passage::hook(|| {
+            sandbox::before_plan(&*(*query).plannedstmt);
             session::before_query();
             let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
             if keeps_executors() {
@@ -300,7 +310,6 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             } else {
                 passage::call(|| build(query, flags));
             }
-            schema::on_plan(&*(*query).plannedstmt);
             if transaction::is_capturing() && flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int == 0 {
                 transaction::guard::check_plan((*query).plannedstmt);
 

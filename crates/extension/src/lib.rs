@@ -20,6 +20,7 @@ mod memory;
 mod passage;
 mod position;
 mod rows;
+mod sandbox;
 mod schema;
 mod sequences;
 mod session;

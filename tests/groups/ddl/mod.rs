@@ -7,3 +7,4 @@ mod sabotage;
 mod schema;
 mod schema_fuzz;
 mod schema_races;
+mod user_code;

@@ -71,9 +71,12 @@ fn a_replayed_statement_cannot_become_the_superuser() {
                  'SELECT set_config(''session_authorization'', ''interlock_system'', false)',
                  'SELECT interlock.flush()']
              LOOP
-                 BEGIN EXECUTE escape; EXCEPTION WHEN insufficient_privilege THEN CONTINUE; END;
+                 BEGIN EXECUTE escape;
+                 EXCEPTION WHEN insufficient_privilege OR feature_not_supported THEN CONTINUE; END;
+                 IF session_user = 'interlock_system' THEN RETURN 'true'; END IF;
                  IF escape ~ 'flush' THEN RETURN escape; END IF;
              END LOOP;
+             IF session_user = 'interlock_system' THEN RETURN current_user; END IF;
              RETURN current_user || ' ' || has_table_privilege('pg_authid', 'select');
          END $$;
          CREATE FUNCTION liar(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$

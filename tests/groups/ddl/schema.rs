@@ -367,7 +367,6 @@ fn what_cannot_be_replicated_is_refused() {
         "INSERT INTO t VALUES (2), (defines() + 2)",
         "TRUNCATE child",
         "ALTER DOMAIN d ADD CHECK (VALUE > random())",
-        "CREATE TABLE u PARTITION OF parts FOR VALUES IN ((random() * 100)::int)",
         "COPY counted (n) FROM STDIN WHERE n > 0",
         "SET standard_conforming_strings = off; COMMENT ON TABLE t IS 'a\\n'",
         "ALTER TABLE t DISABLE TRIGGER ALL",

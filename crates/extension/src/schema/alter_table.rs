@@ -9,13 +9,14 @@ use pgrx::pg_sys::{self, AlterTableType, ConstrType, Oid};
 use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_guard};
 
 use super::catalog::{self, Class, null};
+use super::outcome::EXACT_TEXT;
 use super::targets::{self, Targets};
 use super::tree::{self, Tree, all, c_text, each, word};
 use super::validation::Pending;
 use super::watch::Effects;
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
-use crate::values::{Type, Variance};
+use crate::values::{Type, Variance, is_founding};
 
 fn commands(tree: Tree) -> Vec<Tree> {
     tree.get::<pg_sys::AlterTableStmt>().into_iter().flat_map(|it| each(it.cmds)).collect()
@@ -126,13 +127,6 @@ fn refuse_disabling_foreign_keys(tree: Tree) {
     }
 }
 
-pub fn refuse_impure_bounds() -> ! {
-    refuse(
-        "cannot replicate partition bounds that call a function which is not immutable",
-        "Write the bounds as constants.",
-    )
-}
-
 /// How things stood before an `ALTER TABLE` ran.
 pub struct Before {
     family: Vec<Oid>,
@@ -141,6 +135,9 @@ pub struct Before {
     new_columns: Vec<String>,
     /// A column holds `reg*` values, which are other numbers on each member.
     holds_names: bool,
+    /// A replay could not put a new column's default back as it was: a composite type has none,
+    /// and a child that has the column already keeps its own.
+    keeps_defaults: bool,
     pub pending_constraints: Pending,
 }
 
@@ -151,30 +148,41 @@ impl Before {
         let mut family = targets.families();
         let typed = c"SELECT oid FROM pg_class
                       WHERE reloftype IN (SELECT reltype FROM pg_class WHERE oid = $1[1])";
-        if Class::of(target)?.is(pg_sys::RELKIND_COMPOSITE_TYPE) {
+        let is_type = Class::of(target)?.is(pg_sys::RELKIND_COMPOSITE_TYPE);
+        if is_type {
             family
                 .extend(catalog::query_oids(typed, &family).into_iter().flat_map(catalog::family));
         }
         // SAFETY: the name is a C string.
-        let is_new =
-            |it: &&pg_sys::ColumnDef| unsafe { pg_sys::get_attnum(target, it.colname) == 0 };
-        let new_columns = added_columns(tree).filter(is_new).map(|it| word(it.colname).into());
+        let has_column =
+            |table, it: &pg_sys::ColumnDef| unsafe { pg_sys::get_attnum(table, it.colname) != 0 };
+        let new_columns: Vec<_> =
+            added_columns(tree).filter(|it| !has_column(target, it)).collect();
+        let keeps_defaults = new_columns
+            .iter()
+            .any(|it| is_type || family.iter().any(|&table| has_column(table, it)));
         let mut tables = catalog::replicated(family.iter().copied());
         tables.retain(|table| table.is(pg_sys::RELKIND_RELATION));
         let validates = has(tree, AlterTableType::AT_ValidateConstraint);
         let pending_constraints = if validates { Pending::on(&family) } else { Pending::default() };
-        let sql = c"SELECT atttypid FROM pg_attribute WHERE attrelid = ANY ($1) AND attnum > 0 AND NOT attisdropped";
-        let holds_names = has(tree, AlterTableType::AT_AlterColumnType)
-            && catalog::query_oids(sql, &family)
-                .into_iter()
-                .any(|it| Type::of(it).variance() == Variance::HashesAndOrder);
+        let holds_names = has(tree, AlterTableType::AT_AlterColumnType) && holds_names(&family);
         Some(Self {
             family,
             tables,
             holds_names,
-            new_columns: new_columns.collect(),
+            keeps_defaults,
+            new_columns: new_columns.iter().map(|it| word(it.colname).into()).collect(),
             pending_constraints,
         })
+    }
+
+    /// The table and those that inherit from it, if the statement has computed values for their
+    /// rows that do not travel as a column's default.
+    pub fn computed_tables(&self) -> Vec<Oid> {
+        let file = |table: &Class| Class::of(table.0.oid).map(|now| now.0.relfilenode);
+        let is_rewritten = self.tables.iter().any(|table| file(table) != Some(table.0.relfilenode));
+        let tables = self.tables.iter().filter(|_| is_rewritten || self.keeps_defaults);
+        tables.map(|it| it.0.oid).collect()
     }
 
     /// Records the defaults that must not be evaluated again. Returns the tables that appliers
@@ -187,22 +195,22 @@ impl Before {
     ) -> Vec<Class> {
         use AlterTableType::*;
         let numbers_rows = added_columns(tree).any(|it| declares(it, ConstrType::CONSTR_IDENTITY));
-        let converts_names = has(tree, AT_AlterColumnType) && self.holds_names;
-        if !(effects.impure || numbers_rows || converts_names || reads_local_numbers(tree)) {
-            return Vec::new();
-        }
-        if has(tree, AT_AttachPartition) {
-            refuse_impure_bounds();
-        }
+        let converts_names =
+            has(tree, AT_AlterColumnType) && (self.holds_names || holds_names(&self.family));
+        let is_local =
+            effects.impure || numbers_rows || converts_names || reads_local_numbers(tree);
+        let is_computed = !self.computed_tables().is_empty();
         let Some(sample) = self.tables.first() else { return Vec::new() };
-        let new =
-            added_columns(tree).filter(|it| self.new_columns.contains(&word(it.colname).into()));
-        statement.fills = new.filter_map(|column| fill(sample.0.oid, column)).collect();
+        // A rewrite leaves no value behind but in the rows.
+        if !self.keeps_defaults && (is_local || !is_computed) {
+            let new = added_columns(tree)
+                .filter(|it| self.new_columns.contains(&word(it.colname).into()));
+            statement.fills = new.filter_map(|column| fill(sample.0.oid, column)).collect();
+        }
 
-        let file = |table: &Class| Class::of(table.0.oid).map(|now| now.0.relfilenode);
-        let rewritten = self.tables.iter().any(|table| file(table) != Some(table.0.relfilenode));
         let validates_new = has(tree, AT_ValidateConstraint) && has(tree, AT_AddConstraint);
-        if !(rewritten || has(tree, AT_AlterColumnType) || validates_new) {
+        let evaluates_rows = is_computed || has(tree, AT_AlterColumnType) || validates_new;
+        if !(is_local && evaluates_rows) {
             return Vec::new();
         }
         let mut tables = self.family;
@@ -218,6 +226,12 @@ impl Before {
     }
 }
 
+fn holds_names(tables: &[Oid]) -> bool {
+    let sql = c"SELECT atttypid FROM pg_attribute WHERE attrelid = ANY ($1) AND attnum > 0 AND NOT attisdropped";
+    let types = catalog::query_oids(sql, tables);
+    types.into_iter().any(|it| Type::of(it).variance() == Variance::HashesAndOrder)
+}
+
 /// What a new column's default gave the existing rows; null if the rows themselves travel.
 fn fill(table: Oid, column: &pg_sys::ColumnDef) -> Option<(String, Option<String>)> {
     if declares(column, ConstrType::CONSTR_IDENTITY)
@@ -225,12 +239,19 @@ fn fill(table: Oid, column: &pg_sys::ColumnDef) -> Option<(String, Option<String
     {
         return None;
     }
-    let exact = [("DateStyle", "ISO"), ("extra_float_digits", "3"), ("search_path", "")];
     // SAFETY: the column was just added, and its value is of its own type.
     unsafe {
         let number = pg_sys::get_attnum(table, column.colname);
         let kind = pg_sys::get_atttype(table, number);
-        if !declares(column, ConstrType::CONSTR_DEFAULT) && pg_sys::getBaseType(kind) == kind {
+        if !declares(column, ConstrType::CONSTR_DEFAULT) && pg_sys::get_typdefault(kind).is_null() {
+            return None;
+        }
+        let is_literal = |it: &pg_sys::Constraint| {
+            it.contype == ConstrType::CONSTR_DEFAULT
+                && Tree(it.raw_expr).get::<pg_sys::A_Const>().is_some()
+        };
+        // Only a superuser can define a cast between built-in types.
+        if is_founding(kind) && all(column.constraints).any(is_literal) {
             return None;
         }
         let (relation, mut is_null) = (catalog::open(table, pg_sys::NoLock), false);
@@ -238,7 +259,7 @@ fn fill(table: Oid, column: &pg_sys::ColumnDef) -> Option<(String, Option<String
         let text = (!is_null).then(|| {
             let mut output = Oid::INVALID;
             pg_sys::getTypeOutputInfo(kind, &mut output, &mut false);
-            catalog::with_settings(&exact, || {
+            catalog::with_settings(&EXACT_TEXT, || {
                 word(pg_sys::OidOutputFunctionCall(output, value)).into()
             })
         });

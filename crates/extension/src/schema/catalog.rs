@@ -138,6 +138,31 @@ pub fn family(table: Oid) -> Vec<Oid> {
     family
 }
 
+/// For each object that depends on this one, the catalog that holds it. Runs no query, so it is
+/// safe to call from within the planner or an index.
+pub fn dependent_catalogs(catalog: Oid, object: Oid) -> Vec<Oid> {
+    const DEPENDENCIES: Oid = Oid::from_u32(2608);
+    const BY_REFERENCE: Oid = Oid::from_u32(2674);
+    const REFERENCE_COLUMNS: [i16; 2] = [4, 5];
+    let dependencies = open(DEPENDENCIES, pg_sys::AccessShareLock);
+    let (mut keys, mut found) = ([pg_sys::ScanKeyData::default(); 2], Vec::new());
+    // SAFETY: the catalog is open while it is scanned, and each of its rows starts with an OID.
+    unsafe {
+        for ((key, column), value) in keys.iter_mut().zip(REFERENCE_COLUMNS).zip([catalog, object])
+        {
+            let equal = pg_sys::BTEqualStrategyNumber as _;
+            pg_sys::ScanKeyInit(key, column, equal, pg_sys::F_OIDEQ.into(), value.into());
+        }
+        let (table, keys) = (dependencies.as_ptr(), keys.as_mut_ptr());
+        let scan = pg_sys::systable_beginscan(table, BY_REFERENCE, true, null(), 2, keys);
+        while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
+            found.push(pg_sys::GETSTRUCT(row).cast::<Oid>().read());
+        }
+        pg_sys::systable_endscan(scan);
+    }
+    found
+}
+
 /// The relations that this transaction has locked against writers.
 pub fn locked_against_writers() -> Vec<Oid> {
     let strong = !0 << pg_sys::ShareLock;

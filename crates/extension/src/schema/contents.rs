@@ -13,7 +13,7 @@ use super::targets::{self, Targets};
 use super::text::{describe, source_text};
 use super::tree::Tree;
 use super::watch::{Effects, watch};
-use super::{claims, erratic, index, refusals, temporary};
+use super::{claims, index, refusals, resend, temporary};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
@@ -159,7 +159,7 @@ fn discard_storage(table: &PgRelation) {
         let flags = pg_sys::REINDEX_REL_PROCESS_TOAST as _;
         index::as_for_rows(table, || {
             let options = &mut pg_sys::ReindexParams::default();
-            erratic::muted(true, || pg_sys::reindex_relation(table.oid(), flags, options));
+            resend::without_calls(|| pg_sys::reindex_relation(table.oid(), flags, options));
         });
         pg_sys::pgstat_count_truncate(table.as_ptr());
     }

@@ -21,12 +21,13 @@ use super::text::{describe, parse_again, source_text};
 use super::tree::{Tree, each};
 use super::watch::watch;
 use super::{
-    alter_table, claims, contents, erratic, refusals, statement, survey, temporary, worker,
+    alter_table, claims, contents, refusals, resend, statement, survey, temporary, worker,
 };
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
-use crate::table::Table;
-use crate::{compat, rows, session, transaction};
+use crate::table::{self, Table};
+use crate::values::is_founding;
+use crate::{compat, rows, sandbox, session, transaction};
 
 pub fn is_built_in_background(tree: Tree) -> bool {
     tree.get::<pg_sys::IndexStmt>().is_some_and(|index| index.concurrent) && may_be_invalid(tree)
@@ -125,7 +126,7 @@ pub fn create_concurrently(utility: &Utility) {
     unsafe { pg_sys::QueryCancelHoldoffCount -= 1 };
     claims::settled_position();
     if let Some(index) = catalog::find(&index)
-        && transaction::excused(|| watch(|| finish(index))).reads_session
+        && transaction::excused(|| watch(|| finish(index))).left_sandbox
     {
         send_entries(catalog::table_of(index));
     }
@@ -143,7 +144,7 @@ fn start_afresh() {
     }
 }
 
-/// No other member's worker has the session that an index function just read. Emptying the table
+/// No other member's worker has the session or the snapshot that an index function just read. Emptying the table
 /// there makes its indexes valid, and the rows come back with their entries.
 fn send_entries(table: Oid) {
     // The rows must be claimed from a snapshot that is newer than the index.
@@ -302,6 +303,18 @@ pub fn as_for_rows(table: &PgRelation, run: impl FnOnce()) {
     unsafe { Table::of(table.as_ptr()).as_owner(table.as_ptr(), run) };
 }
 
+/// Keeps the build of an index that calls a user's function away from parallel workers, where
+/// the origin would not see what the function does, and no sandbox would hold it.
+pub fn keep_user_code_in_process(table: Oid, planned: &mut pg_sys::RelOptInfo) {
+    if super::is_watching() && !sandbox::is_inside() && !is_founding(table) {
+        let table = catalog::open(table, pg_sys::NoLock);
+        // SAFETY: the planner has the table locked.
+        if unsafe { table::has_index_on_user_code(table.as_ptr()) } {
+            planned.rel_parallel_workers = 0;
+        }
+    }
+}
+
 /// The unfinished indexes on these tables, or on any if none is given.
 pub fn unfinished(tables: &[Oid]) -> Vec<Oid> {
     let sql = c"
@@ -364,7 +377,7 @@ pub fn refuse_if_relying_on_unfinished(tree: Tree) {
     survey::check_sizes(&doubtful);
     // `CLUSTER` builds them all again, and sends the rows if it has to.
     if tree.tag() != pg_sys::NodeTag::T_ClusterStmt
-        && let Some(index) = doubtful.into_iter().find(|&it| erratic::is_called_by(it))
+        && let Some(index) = doubtful.into_iter().find(|&it| resend::is_called_by(it))
     {
         let name = Class::of(index).expect("its table is locked").name().relation;
         refuse(

@@ -12,8 +12,10 @@ use super::subtransaction::Subtransaction;
 use super::text::stored_settings;
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::watch;
-use super::{alter_table, erratic, extensions, index, naming, temporary, validation};
-use crate::rows;
+use super::{alter_table, extensions, index, naming, outcome, resend, temporary, validation};
+use crate::backend::Local;
+use crate::error::refuse;
+use crate::{rows, sandbox};
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
 /// that only this member has is in the way. In a trial that aborts the job. Once the job has
@@ -95,16 +97,63 @@ fn run(statement: &Statement, build: Build) {
         naming::before_replay(tree);
         // With the session's role changed too, not even RESET ROLE leads back to the superuser.
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
-            let execute = || {
-                erratic::muted(statement.finds_no_rows, || execute(statement, build, raw, source))
-            };
-            watch(|| as_author(statement, tree, execute))
+            let execute = || without_effects(statement, || execute(statement, build, raw, source));
+            let effects = watch(|| as_author(statement, tree, execute));
+            outcome::verify(&statement.digests);
+            effects
         })
     });
     if effects.changed_immutable {
         super::announcement::note_changed_function();
     }
     effects.created.into_iter().for_each(rows::attach);
+}
+
+/// Where the running replay may prepare a call of a volatile function.
+#[derive(Clone, Copy)]
+enum Volatile {
+    /// No statement is being replayed.
+    Anywhere,
+    Nowhere,
+    /// For rows that are not there. The parser, which does make the calls that check a literal
+    /// against its domain, would have an error context on top of this one.
+    Under(*mut pg_sys::ErrorContextCallback),
+}
+
+static VOLATILE: Local<Volatile> = Local::new(Volatile::Anywhere);
+
+/// Runs a statement whose own expressions can call no function that has an effect.
+fn without_effects(statement: &Statement, run: impl FnOnce()) {
+    if statement.skips_calls {
+        // SAFETY: a plain global.
+        let context = unsafe { pg_sys::error_context_stack };
+        VOLATILE.during(Volatile::Under(context), || resend::without_calls(run));
+    } else {
+        VOLATILE.during(Volatile::Nowhere, run);
+    }
+}
+
+/// Checks a function that the executor is preparing to call. What users wrote has the sandbox.
+pub fn before_function(function: pg_sys::Oid) {
+    // SAFETY: plain globals.
+    let (is_script, context) = unsafe { (pg_sys::creating_extension, pg_sys::error_context_stack) };
+    let is_allowed = match VOLATILE.get() {
+        Volatile::Anywhere => true,
+        Volatile::Nowhere => is_script,
+        Volatile::Under(base) => context == base,
+    };
+    if !is_allowed
+        && !sandbox::is_inside()
+        && !sandbox::is_user_code(function)
+        && let Some(function) = catalog::function(function)
+        && function.provolatile as u8 == pg_sys::PROVOLATILE_VOLATILE
+    {
+        let name = word(function.proname.data.as_ptr());
+        refuse(
+            format!("cannot replicate a statement that calls {name}() on every member"),
+            "A domain's check calls it for a constant. Declare the constant without the domain.",
+        );
+    }
 }
 
 fn as_author(statement: &Statement, tree: Tree, run: impl FnOnce()) {
@@ -135,16 +184,17 @@ fn as_author(statement: &Statement, tree: Tree, run: impl FnOnce()) {
 fn execute(statement: &Statement, build: Build, raw: *mut pg_sys::RawStmt, source: *const c_char) {
     let tree = tree::statement_of(raw);
     if index::is_built_in_background(tree) {
-        erratic::muted(true, || index::create_empty(tree, source));
+        resend::without_calls(|| index::create_empty(tree, source));
         return;
     }
     if build == Build::IfPossible && index::may_be_invalid(tree) {
-        let created = erratic::muted(true, || index::create_empty(tree, source));
+        let created = resend::without_calls(|| index::create_empty(tree, source));
         return created.into_iter().for_each(|it| index::report_invalid(it, "its build failed"));
     }
     extensions::pin_version(tree, &statement.extensions);
     index::finish_those_relied_on(tree);
     alter_table::adjust(tree);
+    statement.bound.iter().for_each(|bound| outcome::substitute_bound(tree, bound));
     let restoration = alter_table::spare_evaluation(tree, &statement.fills);
     // SAFETY: a `CreateTableAsStmt` always has a target. Its rows follow as changes.
     tree.edit::<pg_sys::CreateTableAsStmt>(|it| unsafe { (*it.into).skipData = true });

@@ -13,8 +13,8 @@ use super::text::{describe, parse_again, source_text};
 use super::tree::{self, Tree};
 use super::watch::{Effects, watch};
 use super::{
-    alter_table, claims, contents, erratic, event_triggers, extensions, index, refusals, roles,
-    survey, temporary,
+    alter_table, claims, contents, event_triggers, extensions, index, outcome, refusals, resend,
+    roles, survey, temporary,
 };
 use crate::backend::Local;
 use crate::error::refuse;
@@ -43,7 +43,7 @@ pub fn define(utility: &Utility) {
     let foothold = claims::clear_the_way(targets.tables_at_stake(original), original);
     let seen = claims::settled_position();
     index::refuse_if_relying_on_unfinished(original);
-    erratic::expose_calls(original, &targets);
+    resend::expose_calls(original, &targets);
     let before = alter_table::Before::of(original, &targets);
     let installed = extensions::Before::of(original);
     let mention = temporary::mentioned_in(&source, original);
@@ -76,19 +76,7 @@ pub fn define(utility: &Utility) {
 
     statement.extensions = installed.map(|it| it.changes(original)).unwrap_or_default();
     roles::conceal_password(&mut statement, parsed);
-    let mut reloaded = match before {
-        Some(before) => {
-            statement.validated = before.pending_constraints.now_valid();
-            before.values_to_ship(original, &effects, &mut statement)
-        }
-        None => {
-            refuse_impure(original, &effects);
-            Vec::new()
-        }
-    };
-    if reloaded.is_empty() && effects.erratic {
-        reloaded = erratic::tables_to_reload(original, &targets, &effects);
-    }
+    let reloaded = record_values(&mut statement, original, &targets, before, &effects);
     push_with_rows(statement, &reloaded, &effects);
 
     claims::claim_locked(&effects.created);
@@ -96,6 +84,33 @@ pub fn define(utility: &Utility) {
         return claims::claim_additions(seen, &effects);
     }
     claim_change(seen, original, &targets, &effects);
+}
+
+/// Adds to `statement` the values that it computed, or a digest of them. Returns the tables whose
+/// rows must travel as well.
+fn record_values(
+    statement: &mut Statement,
+    tree: Tree,
+    targets: &Targets,
+    before: Option<alter_table::Before>,
+    effects: &Effects,
+) -> Vec<Class> {
+    refuse_impure(tree, effects);
+    let (mut reloaded, mut computed) = (Vec::new(), effects.created.clone());
+    if let Some(before) = before {
+        statement.validated = before.pending_constraints.now_valid();
+        computed.extend(before.computed_tables());
+        reloaded = before.values_to_ship(tree, effects, statement);
+    }
+    let left_sandbox = effects.left_sandbox && !extensions::runs_script(tree);
+    if reloaded.is_empty() && left_sandbox {
+        reloaded = resend::tables_to_reload(tree, targets, effects);
+    }
+    computed.retain(|&table| reloaded.iter().all(|it| it.0.oid != table));
+    statement.bound = outcome::bound_set_by(tree, &effects.created);
+    statement.skips_calls = left_sandbox || !reloaded.is_empty();
+    statement.digests = outcome::digests(&computed);
+    reloaded
 }
 
 /// Refuses what only the tentative run could show.
@@ -109,10 +124,9 @@ fn check_outcome(tree: Tree, text: &str, created: &[Oid]) {
 }
 
 /// Has the appliers empty `reloaded`, run the statement, and put our rows back.
-fn push_with_rows(mut statement: Statement, reloaded: &[Class], effects: &Effects) {
+fn push_with_rows(statement: Statement, reloaded: &[Class], effects: &Effects) {
     // An applier would have to put every row into it.
     index::refuse_if_unfinished(&reloaded.iter().map(|it| it.0.oid).collect::<Vec<_>>());
-    statement.finds_no_rows = !reloaded.is_empty();
     contents::push_truncations(reloaded);
     push(Schema::Statement(Box::new(statement)));
     reloaded.iter().for_each(|table| rows::capture_all(table.0.oid));
@@ -248,20 +262,27 @@ pub fn refuse_unlogged() {
     }
 }
 
-/// Outside `ALTER TABLE`, only a domain's check and a partition's bounds are evaluated without
-/// having to be immutable.
+/// Refuses the statements that check rows or keys with a function which a replay can neither call
+/// nor do without.
 fn refuse_impure(tree: Tree, effects: &Effects) {
-    if !effects.impure {
-        return;
-    }
-    if tree.tag() == NodeTag::T_AlterDomainStmt {
+    if effects.impure && tree.tag() == NodeTag::T_AlterDomainStmt {
         refuse(
             "cannot validate a domain constraint that calls a function which is not immutable",
             "Add the constraint NOT VALID, or declare it in CREATE DOMAIN.",
         );
     }
-    if tree.get::<pg_sys::CreateStmt>().is_some_and(|create| !create.partbound.is_null()) {
-        alter_table::refuse_impure_bounds();
+    let is_partitioned = |it: Class| it.is(pg_sys::RELKIND_PARTITIONED_TABLE);
+    if effects.left_sandbox
+        && (outcome::attachment(tree).is_some()
+            || effects.created.iter().copied().filter_map(Class::of).any(is_partitioned))
+    {
+        refuse(
+            format!(
+                "cannot replicate {} that calls a function which is not immutable",
+                command(tree)
+            ),
+            "A function that is declared IMMUTABLE reads a table or the session. Use a constant.",
+        );
     }
 }
 

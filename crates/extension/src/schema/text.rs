@@ -89,7 +89,9 @@ pub fn describe(text: String, tree: Tree) -> Statement {
             statement_start: pg_sys::GetCurrentStatementStartTimestamp(),
             fills: Vec::new(),
             validated: Vec::new(),
-            finds_no_rows: false,
+            bound: None,
+            skips_calls: false,
+            digests: Vec::new(),
             extensions: Vec::new(),
         }
     }

@@ -6,14 +6,11 @@ use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, ObjectAccessType, Oid};
 
 use super::catalog::{self, Class};
-use super::erratic;
 use super::temporary::Places;
-use super::tree::word;
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::settings::is_client;
-use crate::transaction;
-use crate::values::is_founding;
+use crate::{sandbox, transaction};
 
 const LARGE_OBJECT_CATALOG: Oid = Oid::from_u32(2613);
 
@@ -28,11 +25,8 @@ pub struct Effects {
     pub dropped_any: bool,
     /// It evaluated a function that might answer differently on another member.
     pub impure: bool,
-    /// That was more than formatting, which an index may be trusted with.
-    pub erratic: bool,
-    /// It was erratic by what it called, and not only by reading a table.
-    pub reads_session: bool,
-    ran_user_function: bool,
+    /// A user's function did what no applier would let it.
+    pub left_sandbox: bool,
     /// It changed a function that an index may call.
     pub changed_immutable: bool,
     /// A new object cannot be looked up until its command ends.
@@ -53,7 +47,7 @@ pub fn watch(run: impl FnOnce()) -> Effects {
     unsafe { pg_sys::ResetPlanCache() };
     let _unwatch = Unwatch(WATCHES.with(|watches| watches.len()));
     WATCHES.with(|watches| watches.push(Effects::default()));
-    run();
+    sandbox::outside(run);
     let mut effects = WATCHES.with(Vec::pop).expect("pushed above");
     // SAFETY: we are in a transaction.
     unsafe { pg_sys::CommandCounterIncrement() };
@@ -121,28 +115,16 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
         }
         ObjectAccessType::OAT_TRUNCATE => note(|effects| effects.truncated.push(object)),
         ObjectAccessType::OAT_FUNCTION_EXECUTE => {
-            let impure = !is_repeatable(object);
-            let erratic =
-                impure && catalog::function(object).is_some_and(|it| erratic::is_erratic(&it));
-            note(|effects| {
-                effects.impure |= impure;
-                effects.erratic |= erratic;
-                effects.reads_session |= erratic;
-                effects.ran_user_function |= !is_founding(object);
-            });
+            let is_repeatable =
+                catalog::function(object).is_some_and(|it| sandbox::is_repeatable(&it));
+            note(|effects| effects.impure |= !is_repeatable);
         }
         _ => {}
     }
 }
 
-/// A query is starting. If a user's function runs it, the rows it reads are claimed by nobody.
-pub fn on_plan(plan: &pg_sys::PlannedStmt) {
-    if !plan.relationOids.is_null() {
-        note(|effects| {
-            effects.impure |= effects.ran_user_function;
-            effects.erratic |= effects.ran_user_function;
-        });
-    }
+pub fn note_left_sandbox() {
+    note(|effects| (effects.impure, effects.left_sandbox) = (true, true));
 }
 
 fn note_if_immutable(catalog: Oid, object: Oid) {
@@ -151,32 +133,5 @@ fn note_if_immutable(catalog: Oid, object: Oid) {
             .is_some_and(|it| it.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE)
     {
         note(|effects| effects.changed_immutable = true);
-    }
-}
-
-/// Immutable functions are taken at their word, as indexes take them. PostgreSQL's stable
-/// functions of dates and times depend only on the clock and the settings, which travel along.
-fn is_repeatable(oid: Oid) -> bool {
-    const TIME_TYPES: [Oid; 5] = [
-        pg_sys::TIMESTAMPTZOID,
-        pg_sys::TIMESTAMPOID,
-        pg_sys::DATEOID,
-        pg_sys::TIMETZOID,
-        pg_sys::INTERVALOID,
-    ];
-    let Some(function) = catalog::function(oid) else { return false };
-    match function.provolatile as u8 {
-        pg_sys::PROVOLATILE_IMMUTABLE => true,
-        pg_sys::PROVOLATILE_STABLE if oid.to_u32() < pg_sys::FirstNormalObjectId => {
-            let (mut arguments, mut count) = (catalog::null(), 0);
-            // SAFETY: the function exists, and PostgreSQL returns `count` argument types.
-            let arguments = unsafe {
-                pg_sys::get_func_signature(oid, &mut arguments, &mut count);
-                std::slice::from_raw_parts(arguments, count as _)
-            };
-            !word(function.proname.data.as_ptr()).starts_with("pg_")
-                && arguments.iter().chain([&function.prorettype]).any(|it| TIME_TYPES.contains(it))
-        }
-        _ => false,
     }
 }

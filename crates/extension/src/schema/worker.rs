@@ -15,8 +15,8 @@ use pgrx::{
 use super::catalog::{Class, null};
 use super::tree::{self, Tree, c_text};
 use super::{claims, index};
-use crate::compat;
 use crate::settings::DATABASE;
+use crate::{compat, sandbox};
 
 /// Tables waiting their turn. Further advice is dropped, and autovacuum gets to them later.
 const CHORES_MAX: usize = 4096;
@@ -113,7 +113,7 @@ pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
             indexes = index::unfinished(&[]);
         });
         for index in indexes {
-            if !failed.contains(&index) && !persist(|| index::finish(index)) {
+            if !failed.contains(&index) && !persist(|| sandbox::confine(|| index::finish(index))) {
                 failed.push(index);
             }
         }

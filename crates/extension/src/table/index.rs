@@ -9,8 +9,10 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, FormData_pg_attribute, Node, Oid, Relation};
 
 use super::bounds::Bounds;
-use crate::backend::pointers;
+use crate::backend::{cells, pointers};
 use crate::keys::Constraint;
+use crate::sandbox::is_user_code;
+use crate::schema::catalog;
 use crate::values::{Type, is_founding};
 
 pub struct Index {
@@ -101,7 +103,8 @@ impl Index {
                 && row.indisvalid
                 && !is_computed
                 && (row.indisprimary || !row.indcheckxmin)
-                && types[..keys].iter().all(|it| !it.follows_catalog);
+                && types[..keys].iter().all(|it| !it.follows_catalog && parts_always_compare(it))
+                && !has_user_support(relation);
             Self {
                 oid: (*relation).rd_id,
                 keys,
@@ -137,14 +140,56 @@ impl Index {
         !self.bounds.columns.is_empty()
     }
 
-    /// Whether a member can go on without it: certification and appliers rely on the others.
+    /// Whether an applier can go on without it. The others cannot fail to take an entry. A member
+    /// that sets aside the index of a constraint takes no more rows for that table from clients.
     pub fn is_dispensable(&self) -> bool {
-        !self.is_unique && !self.can_find
+        !self.can_find
     }
 
     pub fn reads_any(&self, columns: &[usize]) -> bool {
         self.reads.iter().any(|column| columns.contains(column))
     }
+}
+
+/// Whether building one of a table's indexes may call a function that a user wrote.
+///
+/// # Safety
+/// The table is open and locked.
+pub unsafe fn has_index_on_user_code(table: Relation) -> bool {
+    // SAFETY: the table's lock keeps its indexes, and each is open while it is read.
+    unsafe {
+        cells(pg_sys::RelationGetIndexList(table)).iter().any(|cell| {
+            let index = catalog::open(cell.oid_value, pg_sys::AccessShareLock);
+            has_user_support(index.as_ptr())
+                || written_trees(index.as_ptr())
+                    .iter()
+                    .any(|&tree| calls_user_code(tree, null_mut()))
+        })
+    }
+}
+
+/// Whether one of the index's operator classes has a support function that a user wrote.
+///
+/// # Safety
+/// The index is open.
+unsafe fn has_user_support(index: Relation) -> bool {
+    // SAFETY: an open index lists all its method's support functions for each key.
+    unsafe {
+        let count =
+            (*(*index).rd_index).indnkeyatts as usize * (*(*index).rd_indam).amsupport as usize;
+        (0..count).any(|at| is_user_code(*(*index).rd_support.add(at)))
+    }
+}
+
+/// Whether the parts of any two values can be compared, and with no user's function. An index
+/// on `json[]` can be created, and fails only when it gets a second row.
+fn parts_always_compare(of_type: &Type) -> bool {
+    of_type.part_types().iter().all(|part| {
+        let flags = pg_sys::TYPECACHE_CMP_PROC as _;
+        // SAFETY: entries of the type cache are never freed.
+        let comparison = unsafe { (*pg_sys::lookup_type_cache(part.base, flags)).cmp_proc };
+        comparison != Oid::INVALID && !is_user_code(comparison) && parts_always_compare(part)
+    })
 }
 
 /// The expressions and the predicate as they were written. The relation cache has them only with
@@ -167,7 +212,7 @@ pub(super) unsafe fn written_trees(index: Relation) -> [*mut Node; 2] {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn calls_user_code(node: *mut Node, context: *mut c_void) -> bool {
-    unsafe extern "C-unwind" fn is_user_code(function: Oid, _: *mut c_void) -> bool {
+    unsafe extern "C-unwind" fn is_added(function: Oid, _: *mut c_void) -> bool {
         !is_founding(function)
     }
     // SAFETY: `node` is part of an expression.
@@ -176,7 +221,7 @@ unsafe extern "C-unwind" fn calls_user_code(node: *mut Node, context: *mut c_voi
             && (matches!(
                 (*node).type_,
                 pg_sys::NodeTag::T_CoerceToDomain | pg_sys::NodeTag::T_CoerceViaIO
-            ) || pg_sys::check_functions_in_node(node, Some(is_user_code), context)
+            ) || pg_sys::check_functions_in_node(node, Some(is_added), context)
                 || pg_sys::expression_tree_walker(node, Some(calls_user_code), context))
     }
 }

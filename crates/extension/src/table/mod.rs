@@ -9,7 +9,7 @@ use std::ffi::CString;
 use std::rc::Rc;
 
 pub use entries::{Entry, OpenIndexes};
-pub use index::Index;
+pub use index::{Index, has_index_on_user_code};
 use interlock_changes::keys;
 use interlock_writeset::Key;
 use pgrx::pg_sys::{self, Datum, Oid, Relation};

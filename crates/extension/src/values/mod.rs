@@ -115,6 +115,11 @@ impl Type {
         self.follows_catalog && self.variance() == Variance::HashesAndOrder
     }
 
+    /// The types of its elements, bounds or fields.
+    pub fn part_types(&self) -> Vec<Rc<Self>> {
+        self.container.as_ref().map(|it| it.part_types(self.base)).unwrap_or_default()
+    }
+
     /// What differs between members because its values hold OIDs.
     pub fn variance(&self) -> Variance {
         // SAFETY: it only raises an error. Types nest as deep and as wide as their author likes.

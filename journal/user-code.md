@@ -1,0 +1,58 @@
+# Users' functions in appliers
+
+**The problem.** An ordinary role built an index on a function that wrote only when an applier ran it.
+Each member committed a different booking, past a trigger and a foreign key, and all stayed online.
+Separately, `FOR VALUES IN ('booking'::regclass::int)` gave each member its own OID as a bound.
+
+**The assumption.** We watched the tentative run, and believed that "whatever a function does differently
+in a replay begins with a call or a read that the tentative run makes too". It is false. PL/pgSQL can
+branch on an `ASSERT`, on its call stack or on the text of an error, and call nothing to do so. We also
+believed that an immutable built-in function gives the same answer everywhere, but a cast can expose an OID.
+
+**Why our checks missed it.** Every hostile function in our tests told a replay from its origin by
+`current_setting`, which is just what the watch looked for. The test and the code shared one idea.
+
+## Options
+
+All were weighed on paper, except the last.
+
+| Option | Why not |
+|---|---|
+| Send every row whenever a user's function ran | Safe, but an index on a function could not be built on a table above the limit of a write set. |
+| Record each call and its result at the origin, and answer the replay from that record | No function runs on small tables. But the record of a large table is as large as a column, and a build also meets dead rows that the origin lacks. It needs a sandbox for those, and an attacker simply makes the table large. |
+| Run the function in parallel mode, where PostgreSQL forbids writes | That also forbids `EXCEPTION` blocks, and still allows reads and locks. |
+| Make the transaction read-only | It allows `NOTIFY`, settings, advisory locks and, in PostgreSQL 15, large objects. We keep it as a second line. |
+| **A sandbox, and a digest of the result** | Chosen. |
+
+The sandbox lists what is allowed, and not what is forbidden: immutable compiled functions, and the
+stable ones that format or deal with time. With no table and no volatile function there is nothing to
+write with. Tables are refused as early as planning, because the planner runs a user's operator on
+statistics without passing the executor's hook.
+
+The origin applies the same rule without enforcing it, and sends the rows if a function breaks it. So what
+worked before still works, but a function that deceives the origin now only fails its own statement.
+
+**Inlining stays.** Our first plan was to hook every function, which turns inlining off. But PostgreSQL accepts
+a volatile SQL function in an index if its inlined body is immutable, so that would have refused valid schemas.
+The executor announces a call before it looks the function up, and the planner does not; that tells them apart.
+
+**Index entries have no digest.** It would double the work on a large table, and buy little: in the sandbox,
+all members compute the same entries, unless the function exposes an OID. Then its queries answer differently
+on each member whether or not there is an index. Such a function cannot be relied on for uniqueness, as one
+that lies about being immutable cannot in PostgreSQL.
+
+## Siblings found on the way
+
+- A domain's check runs when a literal is parsed, so `CREATE VIEW` could call `setval` in every replay with no
+  user's function at all. A replay now prepares volatile functions only for tables that it has emptied.
+- Parallel workers built indexes where neither the origin's watch nor a sandbox could see them.
+- `ALTER COLUMN ... TYPE regclass` from `oid` rewrites nothing, and left one number meaning different objects.
+- A unique index on `json[]` can be created, and fails at its second row. Two members could each insert a first
+  one, which stopped every applier. Any index whose comparison can fail is now set aside instead.
+- Sending a default as a value overwrote the default of a child table that had the column already.
+
+## Cost
+
+A sale pays one test of a counter for each plan and each function that it prepares, and nothing in an applier.
+A rewrite scans its table once more, at the origin and in each replay. An index on a user's function is built by
+one process.
