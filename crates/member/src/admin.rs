@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
+pub use interlock_gateway::Freeze;
 use interlock_writeset::MemberId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ const CALL_WAIT_MAX: Duration = Duration::from_secs(30);
 pub(crate) enum Call {
     Slow { apply_rate: u64 },
     Block { members: Vec<MemberId> },
+    Freeze { how: Freeze },
     HandOver { to: Option<MemberId> },
     AddMember { id: MemberId, address: String },
     RemoveMember { id: MemberId },
@@ -96,6 +98,11 @@ impl Client {
     /// Drops all traffic with exactly these members, until the next call or a restart.
     pub fn block(&self, members: &[MemberId]) -> Result<()> {
         self.call(&Call::Block { members: members.to_vec() })
+    }
+
+    /// Freezes one of the gateway's event loops, which makes the member restart itself.
+    pub fn freeze(&self, how: Freeze) -> Result<()> {
+        self.call(&Call::Freeze { how })
     }
 
     pub fn hand_over(&self, to: Option<MemberId>) -> Result<()> {

@@ -19,6 +19,7 @@ mod member;
 mod owner;
 mod postgres;
 mod process;
+mod restart;
 pub mod secret;
 pub mod setup;
 mod status;

@@ -21,6 +21,8 @@ use crate::{Config, Expiries, Listing, State, Status, Transfer};
 /// Within the time that a client gives its own member.
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(1);
 
+const GATEWAY_FROZEN: &str = "a thread of the gateway has frozen";
+
 pub struct Member {
     pub config: Config,
     pub dir: Arc<DataDir>,
@@ -39,6 +41,7 @@ struct Parts {
     postgres_pid: Option<u32>,
     /// While this is set, the supervisor speaks for the member; otherwise the replicator does.
     phase: Option<(State, String)>,
+    is_gateway_frozen: bool,
     transfer: Option<Transfer>,
     /// Where the last replicator got to.
     applied: Position,
@@ -138,6 +141,14 @@ impl Member {
         self.parts.lock().phase = None;
     }
 
+    /// While this is set, the member is `stopped` whatever its other parts say.
+    pub fn set_gateway_frozen(&self, is_frozen: bool) {
+        let was_frozen = std::mem::replace(&mut self.parts.lock().is_gateway_frozen, is_frozen);
+        if is_frozen && !was_frozen {
+            tracing::error!("{}: {GATEWAY_FROZEN}", State::Stopped);
+        }
+    }
+
     pub fn show_transfer(&self, transfer: Transfer) {
         self.parts.lock().transfer = Some(transfer);
     }
@@ -211,6 +222,7 @@ impl Member {
 impl Parts {
     fn state(&self) -> State {
         match (&self.phase, self.replicator.as_ref().map(Replicator::standing)) {
+            _ if self.is_gateway_frozen => State::Stopped,
             (Some((state, _)), _) => *state,
             (None, Some(Standing::Recovering)) => State::Recovering,
             (None, Some(Standing::Online)) => State::Online,
@@ -222,6 +234,7 @@ impl Parts {
 
     fn reason(&self, group: &PeerStatus) -> Option<String> {
         let own = match (&self.phase, self.state()) {
+            _ if self.is_gateway_frozen => GATEWAY_FROZEN,
             (Some((_, reason)), _) => reason,
             (None, State::Recovering) if group.has_quorum => "replaying the log",
             (None, State::Recovering | State::Minority) => "not in touch with a majority",

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use interlock_gateway::Gateway;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -11,6 +12,7 @@ use crate::data_dir::DataDir;
 use crate::error::{Context, Result, failed};
 use crate::member::Member;
 use crate::postgres::Postgres;
+use crate::restart::Restart;
 use crate::supervisor::Supervisor;
 use crate::{Config, Expiries, certificates, http, secret, wiring};
 
@@ -32,9 +34,19 @@ pub fn run(config: Config) -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(THREADS).thread_name("member").enable_all();
     let runtime = runtime.build().doing("start threads")?;
-    let ended = runtime.block_on(run_until_signalled(config));
+    let restart = Restart::prepare()?;
+    let ended = runtime.block_on(run_until_signalled(config, &restart));
     runtime.shutdown_background();
-    ended
+    match ended? {
+        Ended::Signalled => Ok(()),
+        Ended::Frozen => Err(restart.execute()),
+    }
+}
+
+/// Why the member has shut down.
+enum Ended {
+    Signalled,
+    Frozen,
 }
 
 /// Once glibc has seen a large block freed, it carves the next ones out of its heaps, which it
@@ -50,7 +62,7 @@ fn give_back_large_blocks() {
     }
 }
 
-async fn run_until_signalled(config: Config) -> Result<()> {
+async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended> {
     let mut terminate = signal(SignalKind::terminate()).doing("catch SIGTERM")?;
     let mut interrupt = signal(SignalKind::interrupt()).doing("catch SIGINT")?;
     let hang_up = signal(SignalKind::hangup()).doing("catch SIGHUP")?;
@@ -63,7 +75,7 @@ async fn run_until_signalled(config: Config) -> Result<()> {
     let listener = listener.doing(format!("listen for HTTP on {}", config.http.listen))?;
     let expiries = Expiries::read(&config)?;
     let gateway = Gateway::start(wiring::gateway(&config, &postgres)?);
-    let gateway = gateway.map_err(failed("start the gateway"))?;
+    let (gateway, watchdog) = gateway.map_err(failed("start the gateway"))?;
 
     tracing::info!(
         "member {} of group {} is starting: version {}, clients on {}, peers on {}, HTTP on {}",
@@ -79,14 +91,22 @@ async fn run_until_signalled(config: Config) -> Result<()> {
     tokio::spawn(certificates::keep_warning(member.clone()));
     tokio::spawn(reload_on(hang_up, member.clone()));
 
+    let frozen = restart.watch(member.clone(), watchdog)?;
     let mut supervisor = Supervisor::new(member);
     let ended = tokio::select! {
         error = supervisor.keep_running() => Err(error),
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(Ended::Signalled),
+        _ = interrupt.recv() => Ok(Ended::Signalled),
+        _ = frozen => {
+            tracing::error!("restarting, because a thread of the gateway has frozen");
+            Ok(Ended::Frozen)
+        }
     };
     supervisor.shut_down().await;
-    ended
+    // An operator who stops the member meanwhile does not want it back.
+    let is_signalled =
+        terminate.recv().now_or_never().or(interrupt.recv().now_or_never()).is_some();
+    ended.map(|ended| if is_signalled { Ended::Signalled } else { ended })
 }
 
 async fn reload_on(mut hang_up: Signal, member: Arc<Member>) {

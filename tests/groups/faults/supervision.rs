@@ -5,6 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use interlock_member::admin::Freeze;
 use interlock_tests::{Group, Load, Machine, State, eventually, processes_in, run, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -52,6 +53,35 @@ fn a_hung_postgres_is_reported_and_then_replaced() {
     wait_until("it has a new PostgreSQL", || postmaster(&group, id) != hung);
     load.wait_for_commits_on(&[id], 20);
     assert!(!Path::new(&format!("/proc/{hung}")).exists());
+    load.finish(&group);
+}
+
+#[test]
+fn a_member_whose_gateway_freezes_is_not_ready_and_restarts_itself() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    let (spinning, blocked) = (group.leader(), group.follower());
+    let paused = group.others(&[spinning, blocked])[0];
+    for (id, how) in [(spinning, Freeze::Spin), (blocked, Freeze::Deadlock)] {
+        let (before, pid) = (postmaster(&group, id), group.status(id).pid);
+        group.admin(id).freeze(how).unwrap();
+        wait_until("it says so", || {
+            group.status(id).reason.is_some_and(|it| it.contains("frozen"))
+        });
+        assert!(group.admin(id).get("/ready").is_err());
+        if how == Freeze::Spin {
+            // This pause lasts longer than the freeze that restarts the other member.
+            group.pause(paused);
+            wait_until("it restarts", || group.log(id).contains("restarting"));
+            wait_until("it is down", || !Path::new(&format!("/proc/{before}")).exists());
+            group.resume(paused);
+        }
+        wait_until("it has a new PostgreSQL", || postmaster(&group, id) != before);
+        group.wait_online(&group.members());
+        load.wait_for_commits_on(&[id], 20);
+        assert_eq!(group.status(id).pid, pid);
+    }
+    assert!(!group.log(paused).contains("frozen"));
     load.finish(&group);
 }
 

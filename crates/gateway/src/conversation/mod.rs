@@ -20,6 +20,7 @@ mod local;
 mod postponing;
 mod preparing;
 mod preview;
+mod quantum;
 mod replies;
 mod requests;
 mod statements;
@@ -45,6 +46,7 @@ pub use trip::{Arrival, Trip};
 use self::buffers::{Outbox, Place, Tape};
 use self::ending::Ending;
 use self::hand_off::HandedOff;
+use self::quantum::Quantum;
 use self::replies::{Expected, Reply};
 use self::statements::Statements;
 use self::step_limit::StepLimit;
@@ -122,6 +124,7 @@ enum Skip {
 }
 
 pub struct Conversation {
+    pub quantum: Quantum,
     input: Tape,
     /// The next message to serve.
     cursor: Place,
@@ -174,6 +177,7 @@ impl Conversation {
         unique: u64,
     ) -> Self {
         let mut conversation = Self {
+            quantum: Quantum::unlimited(),
             input: Tape::default(),
             cursor: Place::default(),
             skip: Skip::Nothing,

@@ -27,6 +27,8 @@ pub struct Message<'a> {
     pub following: &'a [u8],
     /// How its statement starts, if it has or names one.
     pub head: Head,
+    /// The size of the prepared statement that it names.
+    statement_bytes: usize,
 }
 
 impl Message<'_> {
@@ -93,7 +95,7 @@ impl Conversation {
             self.close(Some(&errors::terminated()));
             return Step::Again;
         }
-        if self.is_output_full() || self.is_held_up() {
+        if self.quantum.is_exhausted() || self.is_output_full() || self.is_held_up() {
             return Step::Wait(Need::Nothing);
         }
         let mut message = match self.message(input) {
@@ -104,6 +106,9 @@ impl Conversation {
             Ok(None) => return Step::Wait(Need::Nothing),
             Err(violation) => return self.close_in_turn(Some(errors::violation(violation))),
         };
+        if !self.quantum.pay(message.at, self.cost_of(message)) {
+            return Step::Wait(Need::Nothing);
+        }
         if let Some(step) = self.pass_over(message).or_else(|| self.postpone(message)) {
             return step;
         }
@@ -134,6 +139,7 @@ impl Conversation {
             return Ok(None);
         };
         let mut head = Head { kind: Kind::Other, rest_at: None };
+        let mut statement_bytes = 0;
         match &mut request {
             Request::Query { text } => {
                 *text = text.get(self.cursor.skip..).unwrap_or_default();
@@ -141,11 +147,28 @@ impl Conversation {
             }
             Request::Parse { text, .. } => head.kind = Head::of(text).alone(),
             Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name)) => {
-                head.kind = self.statements.get(name).map_or(Kind::Other, |it| it.kind);
+                if let Some(statement) = self.statements.get(name) {
+                    head.kind = statement.kind;
+                    statement_bytes = statement.bytes();
+                }
             }
             _ => {}
         }
-        Ok(Some(Message { request, at, length, following: &unread[length..], head }))
+        Ok(Some(Message {
+            request,
+            at,
+            length,
+            following: &unread[length..],
+            head,
+            statement_bytes,
+        }))
+    }
+
+    /// The most bytes that serving a message may have to read or copy.
+    fn cost_of(&self, message: Message) -> usize {
+        let begin = self.begin.as_ref().map_or(0, |begin| begin.text.len());
+        let lookahead = if self.postponed.is_some() { message.following.len() } else { 0 };
+        message.length + message.statement_bytes + begin + lookahead + 8 * self.expected.len()
     }
 
     /// Whether the backend must catch up before it is sent anything more.

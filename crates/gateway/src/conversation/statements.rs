@@ -65,7 +65,7 @@ impl Statement {
         Form { types: types.into(), shape, digest, has_literal, returns_rows: !columns.is_empty() }
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.text.len() + self.declared.len() + STATEMENT_OVERHEAD_BYTES
     }
 }

@@ -150,6 +150,24 @@ fn begin_costs_no_backend_and_the_verdict_is_awaited_without_one() {
 }
 
 #[test]
+fn short_messages_that_name_a_long_statement_are_served_one_quantum_at_a_time() {
+    let mut it = Script::local();
+    let text = format!("BEGIN READ ONLY /* {} */", " ".repeat(900_000));
+    it.client_sends(&[Request::Parse { name: b"", text: text.as_bytes(), types: NO_TYPES }]);
+    assert_eq!(it.client_gets(), "1");
+
+    it.conversation.quantum.renew();
+    it.client_sends(&[STATEMENT[1], STATEMENT[2], Request::Sync]);
+    it.conversation.quantum.renew();
+    assert_eq!(it.client_gets(), "");
+    for replies in ["2 C", "ZT"] {
+        assert!(it.conversation.quantum.is_exhausted());
+        it.conversation.quantum.grant();
+        assert_eq!(it.client_gets(), replies);
+    }
+}
+
+#[test]
 fn replies_are_held_until_the_last_try() {
     let mut it = Script::local();
     it.client_sends(&[&STATEMENT[..], &[Request::Flush, Request::Sync]].concat());

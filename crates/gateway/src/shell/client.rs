@@ -15,6 +15,7 @@ use tokio::net::TcpStream;
 use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
+use super::backlog::Backlogged;
 use super::budget::Share;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole, Refusal};
@@ -33,7 +34,7 @@ const FAREWELL_TIME_MAX: Duration = Duration::from_secs(2);
 /// A client that hangs up this soon after 53000 is taken to be reconnecting because of it.
 const WALK_OUT_TIME_MAX: Duration = Duration::from_secs(1);
 
-/// Rounds of moving bytes after which a task lets the others on its loop run.
+/// Rounds of moving bytes after which a task joins the backlog.
 const ROUNDS_MAX: u32 = 32;
 
 pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
@@ -209,7 +210,7 @@ impl<'a> Client<'a> {
         let mut progressed = self.read_backend(cx);
         self.read_client(cx);
         self.read_mailbox(conditions.now);
-        let mut rounds = 0;
+        let (mut rounds, rounds_max) = (0, self.begin_quantum());
         let need = loop {
             rounds += 1;
             let need = self.conversation.advance(&conditions);
@@ -225,8 +226,7 @@ impl<'a> Client<'a> {
             if need != current && need != Need::Nothing {
                 return Poll::Ready(need);
             }
-            if rounds >= ROUNDS_MAX {
-                cx.waker().wake_by_ref();
+            if rounds > rounds_max {
                 break need;
             }
             let with_backend = self.write_backend(cx) | self.read_backend(cx);
@@ -235,12 +235,31 @@ impl<'a> Client<'a> {
                 break need;
             }
         };
+        if rounds > rounds_max || self.conversation.quantum.is_exhausted() {
+            self.seat.home.backlog.join(&self.seat.mailbox);
+        }
         if let Some(lease) = &mut self.lease {
             lease.report(self.conversation.activity(), progressed, conditions.now);
         }
         self.count_losses();
         self.contender.poll_expiry(cx);
         if need == current { Poll::Pending } else { Poll::Ready(need) }
+    }
+
+    /// Allows the conversation more work if it is due any. Returns how many rounds of moving bytes
+    /// the task may make. A convoy's work is bounded already, and others are waiting for it.
+    fn begin_quantum(&mut self) -> u32 {
+        let backlogged = &self.seat.mailbox.backlogged;
+        match backlogged.get() {
+            _ if self.stream.is_none() => {}
+            Backlogged::Waiting => return 1,
+            Backlogged::No => self.conversation.quantum.renew(),
+            Backlogged::Granted => {
+                backlogged.set(Backlogged::No);
+                self.conversation.quantum.grant();
+            }
+        }
+        ROUNDS_MAX
     }
 
     pub fn count_losses(&mut self) {

@@ -17,12 +17,14 @@ use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::affinity::Affinity;
+use super::backlog::{Backlog, Backlogged};
 use super::lease::Pooled;
 use super::lock_waits::{self, LockWaits, Table};
 use super::login::Openings;
 use super::pending_logins::PendingLogins;
 use super::process::Process;
 use super::sessions::{Presence, Terminated};
+use super::watchdog::{Freeze, Heartbeat};
 use super::{LoopHandle, Shared, client, now};
 use crate::pool::{Grant, Order, Pool, PoolLimits, Retired, RoleId};
 use crate::{Stage, Stats};
@@ -41,6 +43,7 @@ const READ_BYTES: usize = 16 << 10;
 
 pub enum Command {
     Serve(std::net::TcpStream),
+    Freeze(Freeze),
     Preempt {
         pid: i32,
         seen_at: Duration,
@@ -60,6 +63,7 @@ pub struct Mailbox {
     pub backend: RefCell<Option<Rc<Process>>>,
     /// Its turn in the queue, or `None` inside if it was shed.
     pub turn: Cell<Option<Option<Grant<Pooled>>>>,
+    pub backlogged: Cell<Backlogged>,
     pub cancel: Cell<bool>,
     pub evict: Cell<bool>,
     /// Like `evict`, for a transaction that waits for a lock on this table.
@@ -91,6 +95,7 @@ pub struct EventLoop {
     pub openings: RefCell<Openings>,
     pub pending_logins: PendingLogins,
     pub lock_waits: LockWaits,
+    pub backlog: Backlog,
     /// Every socket is read into this, so that an idle client needs no buffer.
     pub scratch: RefCell<Vec<u8>>,
     pub vigil: Vigil,
@@ -99,15 +104,21 @@ pub struct EventLoop {
     stirred: Notify,
 }
 
-pub fn start(shared: Arc<Shared>, index: usize, inbox: mpsc::Receiver<Command>) -> io::Result<()> {
+pub fn start(
+    shared: Arc<Shared>,
+    index: usize,
+    inbox: mpsc::Receiver<Command>,
+) -> io::Result<Heartbeat> {
     let (report, started) = std::sync::mpsc::sync_channel(1);
     std::thread::Builder::new().name(format!("gateway-{index}")).spawn(move || {
         match Builder::new_current_thread().enable_all().build_local(LocalOptions::default()) {
             Ok(runtime) => {
-                let _ = report.send(Ok(()));
+                let _ = report.send(Heartbeat::start(runtime.handle()));
                 let event_loop = Rc::new(EventLoop::new(shared, index));
                 runtime.spawn_local(event_loop.clone().keep_house());
                 runtime.spawn_local(lock_waits::watch(event_loop.clone()));
+                let home = event_loop.clone();
+                runtime.spawn_local(async move { home.backlog.serve().await });
                 runtime.spawn_local(event_loop.vigil.keep());
                 runtime.block_on(event_loop.obey(inbox));
             }
@@ -136,6 +147,7 @@ impl EventLoop {
             openings: RefCell::default(),
             pending_logins: PendingLogins::default(),
             lock_waits: LockWaits::default(),
+            backlog: Backlog::default(),
             scratch: RefCell::new(vec![0; READ_BYTES]),
             vigil: Vigil::default(),
             mailboxes: RefCell::default(),
@@ -203,6 +215,7 @@ impl EventLoop {
                     this.handle().connections.fetch_sub(1, Relaxed);
                 });
             }
+            Command::Freeze(freeze) => freeze.inflict(),
             Command::Preempt { pid, seen_at, table } => {
                 if let Some(client) =
                     self.pool.borrow().clients().find(|it| it.backend_pid() == Some(pid))
@@ -283,7 +296,8 @@ impl Seat {
     /// Must be called by the task that is to be woken.
     pub async fn take(home: Rc<EventLoop>) -> Self {
         let waker = std::future::poll_fn(|cx| std::task::Poll::Ready(cx.waker().clone())).await;
-        let (backend, turn, cancel, evict, displace, linger, preempt) = Default::default();
+        let (backend, turn, backlogged, cancel, evict, displace, linger, preempt) =
+            Default::default();
         let secret = rand::random();
         let mailbox = Rc::new(Mailbox {
             waker,
@@ -291,6 +305,7 @@ impl Seat {
             presence: Presence::default(),
             backend,
             turn,
+            backlogged,
             cancel,
             evict,
             displace,

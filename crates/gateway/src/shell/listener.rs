@@ -12,6 +12,7 @@ use tokio::runtime::{Builder, Handle};
 
 use super::Shared;
 use super::event_loop::Command;
+use super::watchdog::Heartbeat;
 
 /// As many as the kernel allows, so that a stampede of reconnections waits instead of timing out.
 const BACKLOG: i32 = 65_535;
@@ -35,7 +36,7 @@ pub fn bind(address: SocketAddr) -> io::Result<Socket> {
 }
 
 /// Starts the thread, and returns its runtime for other light work.
-pub fn start(shared: Arc<Shared>, socket: Socket) -> io::Result<Handle> {
+pub fn start(shared: Arc<Shared>, socket: Socket) -> io::Result<(Handle, Heartbeat)> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
     let socket = {
@@ -44,8 +45,12 @@ pub fn start(shared: Arc<Shared>, socket: Socket) -> io::Result<Handle> {
     };
     let thread = std::thread::Builder::new().name("gateway-accept".to_owned());
     runtime.spawn(async move { accept(&shared, socket).await });
-    thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-    Ok(handle)
+    let (report, started) = std::sync::mpsc::sync_channel(1);
+    thread.spawn(move || {
+        let _ = report.send(Heartbeat::start(runtime.handle()));
+        runtime.block_on(std::future::pending::<()>());
+    })?;
+    Ok((handle, started.recv().map_err(io::Error::other)??))
 }
 
 async fn accept(shared: &Shared, socket: TcpListener) {

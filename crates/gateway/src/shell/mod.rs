@@ -5,6 +5,7 @@
 
 mod affinity;
 mod backend_socket;
+mod backlog;
 mod budget;
 mod client;
 mod convoy;
@@ -20,6 +21,7 @@ mod process;
 mod roles;
 mod sessions;
 mod turns;
+mod watchdog;
 
 use std::io;
 use std::sync::Arc;
@@ -36,6 +38,7 @@ use tokio::sync::{Notify, mpsc};
 use self::event_loop::Command;
 use self::identity::Identity;
 use self::roles::Roles;
+pub use self::watchdog::{Freeze, SAMPLE_PERIOD, Watchdog};
 use crate::conversation::Drain;
 use crate::{GatewayConfig, Stats};
 
@@ -111,7 +114,7 @@ struct Attachment {
 
 impl Gateway {
     /// Starts to listen. Clients are turned away until [`attach`](Self::attach).
-    pub fn start(config: GatewayConfig) -> Result<Self, StartError> {
+    pub fn start(config: GatewayConfig) -> Result<(Self, Watchdog), StartError> {
         if !(1..=event_loop::LOOPS_MAX).contains(&config.loops) {
             return Err(StartError::Loops);
         }
@@ -137,11 +140,20 @@ impl Gateway {
             clients: AtomicUsize::new(0),
             clients_by_role: Mutex::default(),
         });
+        let mut heartbeats = Vec::new();
         for (index, inbox) in inboxes.into_iter().enumerate() {
-            event_loop::start(shared.clone(), index, inbox).map_err(StartError::Threads)?;
+            let started = event_loop::start(shared.clone(), index, inbox);
+            heartbeats.push(started.map_err(StartError::Threads)?);
         }
-        let control = listener::start(shared.clone(), socket).map_err(StartError::Threads)?;
-        Ok(Self { shared, control })
+        let (control, heartbeat) =
+            listener::start(shared.clone(), socket).map_err(StartError::Threads)?;
+        heartbeats.push(heartbeat);
+        Ok((Self { shared, control }, Watchdog::new(heartbeats)))
+    }
+
+    /// Freezes the first event loop for good. This is a rehearsal of a fault.
+    pub async fn freeze(&self, freeze: Freeze) {
+        let _ = self.shared.loops[0].commands.send(Command::Freeze(freeze)).await;
     }
 
     /// Reads the certificate and its key again, for the clients that connect from now on.

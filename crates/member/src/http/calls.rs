@@ -20,6 +20,7 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
     match call {
         Call::Slow { apply_rate } => member.slow(apply_rate),
         Call::Block { members } => member.block(members),
+        Call::Freeze { how } => member.gateway.freeze(how).await,
         Call::HandOver { to } => member.peer()?.hand_over(to).await.map_err(failed("hand over"))?,
         Call::AddMember { id, address } => {
             if id.0 == 0 || !is_address(&address) {
