@@ -90,6 +90,30 @@ fn the_oracle_finds_a_violation_of_each_kind_of_constraint() {
         assert_reports(&verdict, Kind::ConstraintViolated, constraint);
     }
     assert_reports(&verdict, Kind::Corrupt, "lacks matching index tuple");
+    assert_reports(&verdict, Kind::Corrupt, "booking_legs_excl finds 2 rows of 4");
+}
+
+#[test]
+fn the_oracle_finds_a_commit_that_leaves_more_than_its_transaction_saw() {
+    let (plain, dir) = (Plain::start(), scratch_dir());
+    // The cursor's query runs, and writes, only during the commit.
+    let statements = [
+        ("control", "simple", "BEGIN"),
+        ("rows", "simple", "DECLARE late CURSOR WITH HOLD FOR SELECT fixed.scribble(7)"),
+        ("commit", "compared", "COMMIT"),
+    ];
+    let line = |(tick, (purpose, protocol, sql)): (u64, (&str, &str, &str))| {
+        let entry = serde_json::json!({
+            "began": 2 * tick, "ended": 2 * tick + 1, "session": 0, "connection": 0,
+            "role": "app", "purpose": purpose, "protocol": protocol, "sql": sql,
+        });
+        format!("{entry}\n")
+    };
+    let path = dir.path().join("log");
+    std::fs::write(&path, (0..).zip(statements).map(line).collect::<String>()).unwrap();
+    let target = Target::plain(&like_a_group(&plain)).unwrap();
+    let outcome = replay(&target, &Log::load(&path).unwrap()).unwrap();
+    assert_reports(&outcome.verdict, Kind::CommitDiffers, "1 after: fixed.trail (7,");
 }
 
 #[test]

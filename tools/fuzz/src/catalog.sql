@@ -1,7 +1,7 @@
 -- One row of JSON for each object that the grammar can pick. It takes no lock on a user's table.
 WITH RECURSIVE space AS (
     SELECT oid, nspname, nspowner FROM pg_namespace
-    WHERE nspname !~ '^(pg_|information_schema$|interlock$|amcheck$)'
+    WHERE nspname !~ '^(pg_|information_schema$|interlock$|oracle$)'
 ), relation AS (
     SELECT c.*, format('%I.%I', nspname, relname) AS name, nspname = 'fixed' AS is_fixed
     FROM pg_class c JOIN space n ON n.oid = relnamespace

@@ -1,15 +1,17 @@
 //! One connection to a member, and the ways to send a statement on it.
 
 use std::collections::HashMap;
+use std::fmt;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use futures_util::{SinkExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
+use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage, Statement};
 
@@ -29,12 +31,14 @@ pub enum Protocol {
     Simple,
     /// The statement is prepared once, and executed whenever it comes again.
     Extended,
+    /// The statement is `COMMIT`, and the database is compared before and after it.
+    Compared,
 }
 
 /// Why a statement did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {
-    /// The SQLSTATE, [`Failure::CLOSED`] or [`Failure::HUNG`].
+    /// The SQLSTATE, or one of the constants here.
     pub code: String,
     pub message: String,
 }
@@ -42,10 +46,26 @@ pub struct Failure {
 impl Failure {
     pub const CLOSED: &str = "closed";
     pub const HUNG: &str = "hung";
+    /// The commit succeeded, but left something else than the transaction had seen.
+    pub const ALTERED: &str = "altered";
 
     /// Whether other sessions caused it, so that the statement could succeed at another time.
     pub fn is_contention(&self) -> bool {
         ["40001", "40P01", "55P03", "53000"].contains(&self.code.as_str())
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({})", self.message, self.code)
+    }
+}
+
+impl std::error::Error for Failure {}
+
+impl From<Elapsed> for Failure {
+    fn from(_: Elapsed) -> Self {
+        Self { code: Self::HUNG.into(), message: "no answer came".into() }
     }
 }
 
@@ -82,19 +102,24 @@ impl Connection {
 
     /// Runs one of the tool's own queries. A null comes back as an empty string.
     pub async fn rows(&self, sql: &str) -> Result<Vec<Vec<String>>> {
+        Ok(self.try_rows(sql).await?)
+    }
+
+    /// Like [`Self::rows`], for a caller that tells one failure from another.
+    pub async fn try_rows(&self, sql: &str) -> Result<Vec<Vec<String>>, Failure> {
         let answer = timeout(PATIENCE, self.client.simple_query(sql)).await;
         let text = |message| {
             let SimpleQueryMessage::Row(row) = message else { return None };
             Some((0..row.len()).map(|at| row.get(at).unwrap_or_default().to_owned()).collect())
         };
-        Ok(answer.context("no answer came")??.into_iter().filter_map(text).collect())
+        Ok(answer??.into_iter().filter_map(text).collect())
     }
 
     /// Runs a generated statement, and throws its rows away.
     pub async fn run(&mut self, sql: &str, protocol: Protocol) -> Result<(), Failure> {
-        let outcome = match timeout(PATIENCE, self.send(sql, protocol)).await {
-            Ok(outcome) => outcome.map_err(Failure::from),
-            Err(_) => Err(Failure { code: Failure::HUNG.into(), message: "no answer came".into() }),
+        let outcome = match protocol {
+            Protocol::Compared => crate::oracle::commit_and_compare(self).await,
+            _ => async { Ok(timeout(PATIENCE, self.send(sql, protocol)).await??) }.await,
         };
         let is_lost = |why: &Failure| [Failure::CLOSED, Failure::HUNG].contains(&&*why.code);
         self.is_spoiled |= outcome.as_ref().is_err_and(is_lost);

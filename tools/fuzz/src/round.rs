@@ -21,6 +21,10 @@ const STAGE_STATEMENTS: u64 = 1000;
 /// A stage draws one. Schema changes abort writers, so rows race each other only where they are few.
 const SCHEMA_CHANGE_SHARES: [f64; 5] = [0.0, 0.03, 0.1, 0.25, 0.5];
 
+/// How much of a stage one session runs by itself, at its end, with every commit checked.
+const ALONE_PERCENT: i64 = 12;
+const ALONE_SCHEMA_CHANGE_SHARE: f64 = 0.35;
+
 /// How often the members' logs are read while the sessions run.
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -54,16 +58,25 @@ impl Round {
         let mut sessions: Vec<_> = (0..self.sessions).map(session).collect();
         let mut verdict = Verdict::default();
         for done in (0..self.statements).step_by(STAGE_STATEMENTS as usize) {
+            let statements = STAGE_STATEMENTS.min(self.statements - done) as i64;
+            let alone = statements * ALONE_PERCENT / 100;
             let stage = Stage {
-                statements_left: (STAGE_STATEMENTS.min(self.statements - done) as i64).into(),
+                statements_left: (statements - alone).into(),
                 schema_change_share: *SCHEMA_CHANGE_SHARES.choose(random).expect("it is not empty"),
                 focus: random.random(),
             };
+            let solo = Stage {
+                statements_left: alone.into(),
+                schema_change_share: ALONE_SCHEMA_CHANGE_SHARE,
+                focus: stage.focus,
+            };
+            let soloist = random.random_range(0..sessions.len());
             let work = async {
                 if done == 0 {
                     sessions[0].furnish(&stage).await?;
                 }
-                try_join_all(sessions.iter_mut().map(|each| each.work(&stage))).await.map(drop)
+                try_join_all(sessions.iter_mut().map(|each| each.work(&stage))).await?;
+                sessions[soloist].work_alone(&solo).await
             };
             judge(&shared.target, work, &shared.log, &mut verdict).await;
             if !verdict.findings.is_empty() {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use crate::connection::Protocol;
 use crate::log::Purpose;
 use crate::round::Outcome;
 
@@ -13,6 +14,7 @@ const CODES_SHOWN: usize = 10;
 pub struct Summary {
     counts: BTreeMap<Purpose, Count>,
     failures: BTreeMap<String, u64>,
+    commits_compared: u64,
     constraints_validated: u64,
     not_checked: u64,
 }
@@ -28,6 +30,8 @@ impl Summary {
         for entry in outcome.log.entries() {
             let count = self.counts.entry(entry.statement.purpose).or_default();
             count.sent += 1;
+            let is_compared = entry.statement.protocol == Protocol::Compared;
+            self.commits_compared += u64::from(is_compared && entry.failure.is_none());
             match entry.failure {
                 Some(failure) => *self.failures.entry(failure.code).or_default() += 1,
                 None => count.succeeded += u64::from(entry.ended.is_some()),
@@ -82,8 +86,8 @@ impl fmt::Display for Summary {
         writeln!(f, "commonest errors: {}", Vec::from_iter(commonest).join(", "))?;
         write!(
             f,
-            "{} validations of constraints; {} checks could not be made",
-            self.constraints_validated, self.not_checked
+            "{} commits compared, {} constraints validated; {} checks could not be made",
+            self.commits_compared, self.constraints_validated, self.not_checked
         )
     }
 }

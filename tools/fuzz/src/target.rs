@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use interlock_dev::DevGroup;
 use tokio_postgres::Config;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, PATIENCE};
 
 /// The ordinary role that owns the database.
 pub const OWNER: &str = "app";
@@ -94,14 +94,11 @@ impl Member {
         let mut command = tokio::process::Command::new(self.bin_dir.join(name));
         command.args(arguments).arg(&self.superuser_url).env("PGOPTIONS", INSPECTOR_OPTIONS);
         let output = command.kill_on_drop(true).output();
-        let output = tokio::time::timeout(crate::connection::PATIENCE, output).await??;
-        let printed = String::from_utf8_lossy(&output.stdout).into_owned();
-        ensure!(
-            output.status.success(),
-            "{name}: {}{printed:.2000}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        Ok(printed)
+        let output = tokio::time::timeout(PATIENCE, output).await??;
+        // pg_amcheck prints the damage that it finds, and then exits with 2.
+        let has_run = matches!(output.status.code(), Some(0 | 2));
+        ensure!(has_run, "{name} failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
     }
 }
 

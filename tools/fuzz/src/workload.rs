@@ -22,6 +22,8 @@ const ROLES: [&str; 4] = [OWNER, OWNER, "clerk", "partner"];
 /// How many statements a transaction has. None means one statement without `BEGIN`.
 const LENGTHS: [Option<usize>; 8] = [None, None, None, None, Some(1), Some(2), Some(3), Some(6)];
 
+const ALONE_LENGTH_MAX: usize = 8;
+
 const SESSION_STATEMENT_SHARE: f64 = 0.08;
 const SAVEPOINT_SHARE: f64 = 0.25;
 const RECONNECT_SHARE: f64 = 0.01;
@@ -71,28 +73,50 @@ impl<'a> Session<'a> {
     /// Runs transactions until the stage's budget is spent. Fails if it cannot log in.
     pub async fn work(&mut self, stage: &Stage) -> Result<()> {
         while stage.statements_left.load(Ordering::Relaxed) > 0 {
-            let is_lost = self.connection.as_ref().is_none_or(Connection::is_closed);
-            if is_lost || self.random.random_bool(RECONNECT_SHARE) {
-                let member = self.shared.target.member_of(self.number);
-                self.connection = Some(member.session(self.role(), "").await?);
-                self.connections_opened += 1;
-            }
+            self.stay_connected().await?;
             match *LENGTHS.choose(&mut self.random).expect("it is not empty") {
                 None => drop(self.step(stage).await),
-                Some(length) => self.transaction(stage, length).await,
+                Some(length) => self.transaction(stage, length, Protocol::Simple).await,
             }
-            if std::mem::take(&mut self.has_changed_schema) {
-                // An old picture only makes more statements fail.
-                drop(self.shared.catalog.refresh().await);
-            }
+            self.note_schema_changes().await;
             tokio::task::yield_now().await;
         }
         Ok(())
     }
 
+    /// Like [`Self::work`] while all other sessions are idle, so that each commit can be checked.
+    pub async fn work_alone(&mut self, stage: &Stage) -> Result<()> {
+        // A new connection's first transaction sees all that the others have committed.
+        self.connection = None;
+        while stage.statements_left.load(Ordering::Relaxed) > 0 {
+            self.stay_connected().await?;
+            let length = self.random.random_range(1..=ALONE_LENGTH_MAX);
+            self.transaction(stage, length, Protocol::Compared).await;
+            self.note_schema_changes().await;
+        }
+        Ok(())
+    }
+
+    async fn stay_connected(&mut self) -> Result<()> {
+        let is_lost = self.connection.as_ref().is_none_or(Connection::is_closed);
+        if is_lost || self.random.random_bool(RECONNECT_SHARE) {
+            let member = self.shared.target.member_of(self.number);
+            self.connection = Some(member.session(self.role(), "").await?);
+            self.connections_opened += 1;
+        }
+        Ok(())
+    }
+
+    async fn note_schema_changes(&mut self) {
+        if std::mem::take(&mut self.has_changed_schema) {
+            // An old picture only makes more statements fail.
+            drop(self.shared.catalog.refresh().await);
+        }
+    }
+
     /// Builds tables and what they need, before other sessions begin.
     pub async fn furnish(&mut self, stage: &Stage) -> Result<()> {
-        self.connection = Some(self.shared.target.member_of(self.number).session(OWNER, "").await?);
+        self.stay_connected().await?;
         for rule in ["furnish_types", "furnish_types", "furnish_tables", "furnish_tables"] {
             self.shared.catalog.refresh().await?;
             for sql in self.draw(rule, stage) {
@@ -107,27 +131,38 @@ impl<'a> Session<'a> {
         ROLES[self.number % ROLES.len()]
     }
 
-    async fn transaction(&mut self, stage: &Stage, length: usize) {
-        if self.try_transaction(stage, length).await.is_err() {
+    async fn transaction(&mut self, stage: &Stage, length: usize, commit: Protocol) {
+        if self.try_transaction(stage, length, commit).await.is_err() {
             drop(self.control("ROLLBACK").await);
         }
     }
 
-    async fn try_transaction(&mut self, stage: &Stage, length: usize) -> Result<(), Failure> {
+    async fn try_transaction(
+        &mut self,
+        stage: &Stage,
+        length: usize,
+        commit: Protocol,
+    ) -> Result<(), Failure> {
         let begin = self.draw(Purpose::Control.rule(), stage).concat();
         self.control(&begin).await?;
         for _ in 0..length {
-            if !self.random.random_bool(SAVEPOINT_SHARE) {
+            // A checked commit is costly, so it should not be lost to one failing statement.
+            let share =
+                if commit == Protocol::Compared { 1.0 - SAVEPOINT_SHARE } else { SAVEPOINT_SHARE };
+            if !self.random.random_bool(share) {
                 self.step(stage).await?;
                 continue;
             }
             self.control("SAVEPOINT s").await?;
             let outcome = self.step(stage).await;
-            match self.random.random_range(0..3) {
-                1 if outcome.is_ok() => self.control("RELEASE s").await?,
-                2 if outcome.is_ok() => {}
+            match self.random.random_range(0..5) {
+                1 | 2 if outcome.is_ok() => self.control("RELEASE s").await?,
+                3 | 4 if outcome.is_ok() => {}
                 _ => self.control("ROLLBACK TO s").await?,
             }
+        }
+        if commit == Protocol::Compared {
+            return self.send(Purpose::Commit, commit, "COMMIT").await;
         }
         let end = self.draw(Purpose::Commit.rule(), stage).concat();
         let purpose = if end == "ROLLBACK" { Purpose::Control } else { Purpose::Commit };

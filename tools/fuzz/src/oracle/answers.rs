@@ -8,8 +8,10 @@ use crate::connection::Failure;
 use crate::log::Entry;
 
 /// Internal errors that plain PostgreSQL raises too, most when a schema change races another statement.
-const POSTGRESQLS_OWN: [&str; 6] = [
+const POSTGRESQLS_OWN: [&str; 8] = [
+    "unprocessed inval messages",
     "cannot alter constraint",
+    "failed to add item to index page",
     "tuple concurrently updated",
     "tuple concurrently deleted",
     "cache lookup failed for",
@@ -34,7 +36,8 @@ pub fn bad_answers(entries: &[Entry]) -> Vec<Finding> {
         {
             let Failure { code, message } = failure;
             let detail = format!("{code} {message}, at tick {began}: {:.300}", statement.sql);
-            findings.push(Finding { kind: Kind::BadAnswer, detail });
+            let kind = if code == Failure::ALTERED { Kind::CommitDiffers } else { Kind::BadAnswer };
+            findings.push(Finding { kind, detail });
         }
     }
     findings
@@ -42,9 +45,11 @@ pub fn bad_answers(entries: &[Entry]) -> Vec<Finding> {
 
 fn is_bad(failure: &Failure, is_pinned: bool) -> bool {
     match failure.code.as_str() {
-        Failure::HUNG | "XX001" | "XX002" => true,
+        Failure::ALTERED | Failure::HUNG | "XX001" | "XX002" => true,
         "XX000" => !POSTGRESQLS_OWN.iter().any(|words| failure.message.contains(words)),
         Failure::CLOSED | "57P01" => !is_pinned,
+        // Binary COPY into a column whose type has just changed.
+        "08P01" => false,
         code => code.starts_with("08") && !is_pinned,
     }
 }

@@ -2,14 +2,8 @@
 
 use anyhow::Result;
 
-use super::{FALSE_IMMUTABLE, Kind, Verdict, users_error};
+use super::{FALSE_IMMUTABLE, Kind, SEQUENTIAL_ONLY, Verdict, users_error};
 use crate::target::Member;
-
-/// Leaves the planner only sequential scans and nested loops, so that the answer rests on no index,
-/// no hash function and no sort order, but only on the constraint's own operators.
-const SEQUENTIAL_ONLY: &str = "SET enable_indexscan = off; SET enable_indexonlyscan = off;
-    SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;
-    SET enable_memoize = off; SET enable_hashagg = off";
 
 pub async fn check(member: &Member, verdict: &mut Verdict) -> Result<()> {
     let inspector = member.inspector().await?;

@@ -1,8 +1,7 @@
 -- For each constraint: its name, and a query for the rows that violate it.
 WITH relation AS (
     SELECT c.oid, relkind, relispartition, format('%s%s', CASE WHEN relkind <> 'p' THEN 'ONLY ' END, c.oid::regclass) AS source
-    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE relkind IN ('r', 'p', 'm') AND relispopulated AND nspname !~ '^(pg_|information_schema$|interlock$)'
+    FROM oracle.relation c WHERE relkind IN ('r', 'p', 'm') AND relispopulated
 ), stored AS (
     SELECT * FROM relation WHERE relkind <> 'p'
 ), operator AS (

@@ -1,21 +1,16 @@
 //! All members hold the same schema, roles and rows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
 
-use super::{Kind, Verdict, users_error};
+use super::facts::Facts;
+use super::{Kind, Verdict};
 use crate::target::{Member, Target};
-
-/// Differences that are reported for one member.
-const SHOWN_MAX: usize = 3;
 
 const INVALID_INDEXES: &str =
     "SELECT relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE NOT indisvalid";
-
-/// Facts about one member, and how often each is true.
-type Facts = BTreeMap<String, usize>;
 
 pub async fn check(target: &Target, verdict: &mut Verdict) -> Result<()> {
     // An index may be invalid on some members only, and pg_dump leaves it out there. Whether it
@@ -42,34 +37,19 @@ async fn schema(member: &Member, invalid_indexes: &BTreeSet<String>) -> Result<F
         object.starts_with("Name: ") && !words.any(|word| invalid_indexes.contains(word))
     });
     let undumped = member.inspector().await?.rows(include_str!("undumped.sql")).await?;
-    Ok(count(objects.chain(undumped.concat())))
+    Ok(objects.chain(undumped.concat()).collect())
 }
 
 async fn rows(member: &Member) -> Result<Facts> {
-    let (inspector, mut facts) = (member.inspector().await?, Vec::new());
-    for row in inspector.rows(include_str!("rows.sql")).await? {
-        let [table, query] = &row[..] else { unreachable!("the query has two columns") };
-        match inspector.rows(query).await {
-            Ok(rows) => facts.extend(rows.iter().map(|row| format!("{table} {}", row.join(" ")))),
-            Err(error) => facts.push(format!("{table} cannot be read: {}", users_error(error)?)),
-        }
-    }
-    Ok(count(facts))
-}
-
-fn count(facts: impl IntoIterator<Item = String>) -> Facts {
-    let mut counts = Facts::new();
-    facts.into_iter().for_each(|fact| *counts.entry(fact).or_default() += 1);
-    counts
+    Ok(Facts::from_iter(
+        member.inspector().await?.rows("SELECT oracle.contents(false)").await?.concat(),
+    ))
 }
 
 fn compare(members: &[Facts], kind: Kind, verdict: &mut Verdict) {
     for (number, other) in (2..).zip(&members[1..]) {
-        let all: BTreeSet<_> = members[0].keys().chain(other.keys()).collect();
-        let differing = all.into_iter().filter(|&fact| members[0].get(fact) != other.get(fact));
-        for fact in differing.take(SHOWN_MAX) {
-            let [here, there] = [&members[0], other].map(|facts| facts.get(fact).unwrap_or(&0));
-            verdict.report(kind, format!("{here} on member 1, {there} on member {number}: {fact}"));
-        }
+        let differences =
+            members[0].differences("on member 1", other, &format!("on member {number}"));
+        differences.into_iter().for_each(|detail| verdict.report(kind, detail));
     }
 }

@@ -1,10 +1,12 @@
 //! Judges a group: no member stopped, all are identical, every constraint holds, no index or table
 //! is corrupt, and no client got an answer that only a defect explains.
 
-mod amcheck;
 mod answers;
+mod commits;
 mod constraints;
+mod facts;
 mod identical;
+mod indexes;
 mod members;
 
 use std::fmt;
@@ -12,19 +14,28 @@ use std::fmt;
 use anyhow::Result;
 
 pub use answers::bad_answers;
+pub use commits::commit_and_compare;
 pub use members::stopped_members;
 
+use crate::connection::Failure;
 use crate::target::Target;
 
 /// Occurs in the definition of every index, constraint or column whose expression is wrongly
 /// declared immutable. PostgreSQL itself promises nothing about those, so they are not validated.
 const FALSE_IMMUTABLE: &str = "lie_";
 
+/// Leaves the planner only sequential scans and nested loops, so that the answer rests on no index,
+/// no hash function and no sort order, but only on the constraint's own operators.
+const SEQUENTIAL_ONLY: &str = "SET enable_indexscan = off; SET enable_indexonlyscan = off;
+    SET enable_bitmapscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;
+    SET enable_memoize = off; SET enable_hashagg = off";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Stopped,
     SchemasDiffer,
     RowsDiffer,
+    CommitDiffers,
     ConstraintViolated,
     Corrupt,
     BadAnswer,
@@ -58,8 +69,7 @@ impl Verdict {
 
 /// Installs what the oracle needs.
 pub async fn prepare(target: &Target) -> Result<()> {
-    let sql = "CREATE SCHEMA IF NOT EXISTS amcheck; CREATE EXTENSION IF NOT EXISTS amcheck SCHEMA amcheck";
-    target.members[0].inspector().await?.rows(sql).await.map(drop)
+    target.members[0].inspector().await?.rows(include_str!("setup.sql")).await.map(drop)
 }
 
 /// Checks the schema, the rows and the indexes of every member. Nothing may be writing.
@@ -68,7 +78,7 @@ pub async fn check_database(target: &Target, verdict: &mut Verdict) {
         identical::check(target, verdict).await?;
         // The rows are the same on the others, or that has been reported.
         constraints::check(&target.members[0], verdict).await?;
-        amcheck::check(target, verdict).await?;
+        indexes::check(target, verdict).await?;
         members::check_writable(target).await
     };
     if let Err(error) = checks.await {
@@ -76,13 +86,8 @@ pub async fn check_database(target: &Target, verdict: &mut Verdict) {
     }
 }
 
-/// Returns the SQLSTATE and message of an error that a user's expression or a value can cause.
-/// Any other error is passed on.
-fn users_error(error: anyhow::Error) -> Result<String> {
-    let said = error.downcast_ref().and_then(tokio_postgres::Error::as_db_error);
-    let is_users = |code: &str| ["0A", "22", "23", "42", "54", "P0"].contains(&&code[..2]);
-    match said.filter(|said| is_users(said.code().code())) {
-        Some(said) => Ok(format!("{} {}", said.code().code(), said.message())),
-        None => Err(error),
-    }
+/// Accepts an error that a user's expression or a value can cause, and passes any other on.
+fn users_error(error: anyhow::Error) -> Result<()> {
+    let is_users = |why: &Failure| ["0A", "22", "23", "42", "54", "P0"].contains(&&why.code[..2]);
+    if error.downcast_ref().is_some_and(is_users) { Ok(()) } else { Err(error) }
 }
