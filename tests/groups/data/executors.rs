@@ -1,7 +1,9 @@
 //! A statement whose executor is kept from run to run answers as one with a new executor does.
 
+use std::process::Command;
+
 use interlock_tests::requests::{EXECUTE, Request, bind, parse};
-use interlock_tests::{Group, Plain, Raw, Session, wait_until};
+use interlock_tests::{Group, Plain, Raw, Session, run, wait_until};
 use interlock_wire::frontend::NO_VALUES;
 
 const SCHEMA: &str = "
@@ -147,6 +149,13 @@ fn compare_with_plain_postgres(group: &Group) {
     group.assert_identical();
 }
 
+fn kept_executors(session: &Session) -> i64 {
+    session.number(
+        "SELECT count(*) FROM pg_backend_memory_contexts
+         WHERE name = 'ExecutorState' AND parent = 'CachedPlan'",
+    )
+}
+
 #[test]
 fn executors_are_kept_within_a_bound_and_check_the_rights_of_whoever_runs_them() {
     let group = Group::start(1);
@@ -155,12 +164,7 @@ fn executors_are_kept_within_a_bound_and_check_the_rights_of_whoever_runs_them()
         "CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE clerk; GRANT SELECT ON t TO clerk;
          REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC; SET plan_cache_mode = force_generic_plan",
     );
-    let kept = || {
-        session.number(
-            "SELECT count(*) FROM pg_backend_memory_contexts
-             WHERE name = 'ExecutorState' AND parent = 'CachedPlan'",
-        )
-    };
+    let kept = || kept_executors(&session);
     session.run("PREPARE digest (text) AS SELECT md5($1)");
     session.run("EXECUTE digest ('a'); EXECUTE digest ('b')");
     assert_eq!(kept(), 1);
@@ -186,6 +190,44 @@ fn executors_are_kept_within_a_bound_and_check_the_rights_of_whoever_runs_them()
     assert!((2..100).contains(&kept()));
     session.run("DEALLOCATE ALL");
     assert_eq!(kept(), 0);
+}
+
+/// A change to a right makes every executor stale. But a library may check access as well, by
+/// rules of its own, and must be asked about every run.
+#[test]
+fn a_library_that_checks_access_to_tables_is_asked_before_each_run() {
+    let group = Group::start(1);
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/groups/data/access_check.c");
+    let headers = run(Command::new("pg_config").arg("--includedir-server")).succeeds();
+    let library = group.dir().join("access_check.so");
+    let options = ["-shared", "-fPIC", "-I", headers.trim(), source, "-o"];
+    run(Command::new("cc").args(options).arg(&library)).succeeds();
+
+    let session = group.superuser(1);
+    session.run("CREATE TABLE t (id int)");
+    // This keeps the backend, and so the library.
+    session.run("PREPARE look AS TABLE t");
+    session.run(&format!("LOAD '{}'", library.display()));
+    session.run("EXECUTE look; EXECUTE look");
+    assert_eq!(kept_executors(&session), 1);
+    session.run("SET access_check.denies = on");
+    session.fails("EXECUTE look", "42501");
+}
+
+/// A plan depends on its tables, but not on their indexes. So it outlives this change, while the
+/// description of the index that its executor had open is freed.
+#[test]
+fn a_change_to_an_index_alone_makes_an_executor_stale() {
+    let group = Group::start(1);
+    let session = group.superuser(1);
+    session.run("CREATE TABLE t (id int); CREATE UNIQUE INDEX old_name ON t (id)");
+    session.run("PREPARE put (int) AS INSERT INTO t VALUES ($1)");
+    session.run("SET plan_cache_mode = force_generic_plan");
+    session.run("EXECUTE put (1); EXECUTE put (2)");
+    assert_eq!(kept_executors(&session), 1);
+    group.superuser(1).run("ALTER INDEX old_name RENAME TO new_name");
+    let error = session.fails("EXECUTE put (1)", "23505");
+    assert!(error.message.contains("new_name"), "{error:?}");
 }
 
 /// PostgreSQL reads the body of such a function each time that it compiles the constraint.
