@@ -83,7 +83,8 @@ rule, three of each kind, and passed with it.
 | A repeated proposal is not dropped | 2 applied twice | 2 applied twice |
 | Nothing | Passed | Passed |
 
-One run each. Both faults are in the default deck.
+One run each. Both faults are in the default deck. Repeated later, each bug was found in
+[ten runs of ten](checks-that-can-fail.md#the-two-planted-bugs).
 
 ## The runs so far
 

@@ -20,9 +20,9 @@ It found these. The first four came within 400 conversations a client.
 | A wrong code for executing a finished BEGIN's named portal, once in about 60,000 conversations | The gateway keeps no portals | Such a BEGIN goes to a backend |
 | Much later, six clients on two backends never finished | A `Parse` of a duplicate name waited for the adoption of its own session. That ends idle, so the backend went to another client, each time | It does not wait for an adoption |
 
-Two differences remain, and the test steps around them. Describing the unnamed statement in a failed block
-gets `25P02` if the backend has to prepare it first. A changed result type may be refused before the
-ParameterDescription instead of after it.
+The test at first stepped around two differences: describing the unnamed statement in a failed block got
+`25P02`, and a changed result type was refused before the ParameterDescription. Both have been fixed since,
+and it steps around nothing ([checks-that-can-fail.md](checks-that-can-fail.md)).
 
 **Conflicts** have no plain counterpart. There, clients on three members pipeline transactions in
 nine styles at two rows, through three backends a member, half of them under repeated cancels. A

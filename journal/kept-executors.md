@@ -31,4 +31,7 @@ All tests passed, and a sale's check too. [A reviewer](review.md) then found thr
 of nulls was cleared, a `FOR UPDATE` that stopped early kept its pin, and `'now'` inlined into a check went stale. The first two
 were errors on the second run, and the third refused a good row. Our test had both joins and locks, but never an unmatched row or an early stop.
 
+Two guards had no test for a long time: the check of rights on resuming, and the news of relations.
+[checks-that-can-fail.md](checks-that-can-fail.md) says what each is needed for.
+
 Each of PostgreSQL's major versions will need its nodes read again.

@@ -142,7 +142,8 @@ between runs, all through a sequence. That was done once, by a script that was n
 **Do the tests bite?** Eight guards were taken out in turn, and five went unnoticed. Three of those
 now have a test: a revoked function, `set_config` on a shared backend, and a temporary table. Two still
 have none. Checking table rights on resuming repeats what staleness already ensures. And no test was
-found that fails without news of relations, since most such news discards the plan as well.
+found that fails without news of relations, since most such news discards the plan as well. (Both have
+[a test now](checks-that-can-fail.md).)
 
 Read without a finding: `memory`, `small_tables`, setting indexes aside, turns that end with their
 write set, and vigils. One wrong guess: that a removal which never commits could shut a member out.
@@ -157,6 +158,4 @@ Only a committed membership is ever in force.
   aside and cannot finish it, while the origin has it valid. It copies another's database. Not reproduced.
 - An index can be valid on some members only. That changes plans and not answers, and `interlock check`
   reports it.
-- The unnamed statement cannot be described in a failed block. The gateway would have to ask for a
-  description with every Parse.
 - A backend can use memory without bound, as in any PostgreSQL.

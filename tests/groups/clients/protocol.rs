@@ -67,6 +67,24 @@ fn a_loser_is_run_again_only_if_its_client_has_seen_nothing() {
     assert!(replies.ends_with("E:40001, Z:I"), "{replies}");
 }
 
+/// The backend that parsed it is gone by then, and a failed block can parse nothing.
+#[test]
+fn the_unnamed_statement_is_described_in_a_failed_block_if_it_returns_no_rows() {
+    let group = group_with_a_row(1);
+    let mut client = Raw::connect(&group.url(1));
+    client.exchange(&[parse("begin", "BEGIN"), parse("end", "ROLLBACK"), Sync]);
+    for (sql, description) in [
+        ("UPDATE t SET n = $1", "t:23, n, Z:E"),
+        ("BEGIN", "t:, n, Z:E"),
+        ("TABLE t", "E:25P02, Z:E"),
+    ] {
+        client.exchange(&[parse("", sql), Sync]);
+        client.exchange(&[bind("begin"), EXECUTE, parse("bad", "not sql"), Sync]);
+        assert_eq!(client.exchange(&[describe(""), Sync]), description, "{sql}");
+        client.exchange(&[bind("end"), EXECUTE, Sync]);
+    }
+}
+
 #[test]
 fn a_preempted_transaction_fails_at_its_next_statement_for_good() {
     let group = group_with_a_row(3);

@@ -73,11 +73,7 @@ fn script(random: &mut StdRng, changes_schema: bool) -> Vec<u8> {
             18 | 19 => send(&[bind(name), EXECUTE]),
             20 | 21 => send(&[bind(name), Request::Describe(Target::Portal(b"")), EXECUTE, Sync]),
             22 if random.random() => {
-                // In a failed block, the unnamed one cannot be prepared again just to describe it.
-                if !name.is_empty() {
-                    send(&[describe(name)]);
-                }
-                send(&[Sync, query("ROLLBACK; BEGIN"), describe(name)]);
+                send(&[describe(name), Sync, query("ROLLBACK; BEGIN"), describe(name)]);
                 send(&[Sync, query("ROLLBACK"), parse("w", "UPDATE t SET n = n + 1"), bind("w")]);
                 send(&[EXECUTE, Request::Close(Target::Statement(b"w")), describe(name)]);
                 send(&[Sync, query("ROLLBACK"), describe(name)]);

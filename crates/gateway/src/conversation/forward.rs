@@ -11,7 +11,6 @@ use super::backend::{ADOPT_OID, OPEN_SESSION_OID, Slot};
 use super::preparing::Resolved;
 use super::replies::{Expected, Reply};
 use super::requests::{Message, Step};
-use super::statements::Statement;
 use super::{Conversation, Need, Running, Transaction};
 use crate::errors;
 use crate::sql::{self, Kind};
@@ -37,11 +36,7 @@ impl Conversation {
         }
         match request {
             Request::Query { text } => self.query(text, message, now),
-            Request::Parse { name: b"", text, types } => {
-                self.statements.set(at, b"", Some(Rc::new(Statement::new(text, types))));
-                self.running().has_unnamed = true;
-                self.send(request, Reply::Parse);
-            }
+            Request::Parse { name: b"", text, types } => self.parse_unnamed(at, text, types),
             // A DEALLOCATE may be on its way. An adoption is none, and must not be waited for: alone
             // it ends idle, which gives the backend away before this message has been sent.
             Request::Parse { name, .. }

@@ -86,7 +86,9 @@ impl Conversation {
         match message.request {
             Request::Parse { name, text, types: NO_TYPES } => {
                 let statement = Statement::new(text, NO_TYPES);
-                if !name.is_empty() {
+                if name.is_empty() {
+                    statement.rowless_types.get_or_init(|| NO_TYPES.into());
+                } else {
                     if self.statements.get(name).is_some() || self.statements.is_full() {
                         return None;
                     }

@@ -22,6 +22,17 @@ pub enum Resolved {
 }
 
 impl Conversation {
+    /// Parses the unnamed statement, and asks for its description. The client may ask for that in
+    /// a failed block on another backend, where it is too late to parse the statement again.
+    pub(super) fn parse_unnamed(&mut self, at: u64, text: &[u8], types: &[u8]) {
+        let statement = Rc::new(Statement::new(text, types));
+        self.statements.set(at, b"", Some(statement.clone()));
+        self.running().has_unnamed = true;
+        Request::Parse { name: b"", text, types }.put(&mut self.backend().outgoing.bytes);
+        let reply = Reply::Parse { statement, types: Box::default() };
+        self.send(Request::Describe(Target::Statement(b"")), reply);
+    }
+
     pub(super) fn parse_named(&mut self, at: u64, name: &[u8], text: &[u8], types: &[u8]) {
         if self.statements.get(name).is_some() {
             // PostgreSQL complains about the text before it complains about the name.

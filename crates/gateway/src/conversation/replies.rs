@@ -25,8 +25,12 @@ pub struct Expected {
 }
 
 pub enum Reply {
-    // To the client's own messages. Parse is of the unnamed statement.
-    Parse,
+    // To the client's own messages.
+    /// Of the unnamed statement, together with the gateway's Describe, which brings `types`.
+    Parse {
+        statement: Rc<Statement>,
+        types: Box<[u8]>,
+    },
     Bind {
         ending: Option<Control>,
     },
@@ -66,9 +70,11 @@ impl Reply {
 
     fn is_ended_by(&self, tag: u8) -> bool {
         match self {
-            Self::Parse | Self::Reload => tag == PARSE_COMPLETE,
+            Self::Reload => tag == PARSE_COMPLETE,
             Self::Bind { .. } => tag == BIND_COMPLETE,
-            Self::Describe | Self::Prepare(_) => matches!(tag, ROW_DESCRIPTION | NO_DATA),
+            Self::Parse { .. } | Self::Describe | Self::Prepare(_) => {
+                matches!(tag, ROW_DESCRIPTION | NO_DATA)
+            }
             Self::Execute | Self::Begin { .. } => {
                 matches!(tag, COMMAND_COMPLETE | EMPTY_QUERY_RESPONSE | PORTAL_SUSPENDED)
             }
@@ -81,7 +87,7 @@ impl Reply {
         use Reply::*;
         matches!(
             self,
-            Parse | Bind { .. } | Describe | Execute | Close | Sync | Query { .. } | Call
+            Parse { .. } | Bind { .. } | Describe | Execute | Close | Sync | Query { .. } | Call
         )
     }
 }
@@ -183,6 +189,10 @@ impl Conversation {
         let ended = reply.is_ended_by(tag);
         if let (Reply::Prepare(preparation), PARAMETER_DESCRIPTION) = (&mut *reply, tag) {
             preparation.types = frame.body().to_vec();
+        } else if let Reply::Parse { types, .. } = reply {
+            if tag == PARAMETER_DESCRIPTION {
+                *types = frame.body().into();
+            }
         } else if reply.is_for_client() {
             if serving {
                 self.output.bytes.extend_from_slice(frame.bytes());
@@ -204,6 +214,14 @@ impl Conversation {
             match self.pop_expected() {
                 Reply::Bind { ending } if serving => self.on_bound(at, ending),
                 Reply::Prepare(preparation) => self.on_prepared(*preparation, frame.body()),
+                Reply::Parse { statement, types } => {
+                    if tag == NO_DATA {
+                        statement.rowless_types.get_or_init(|| types);
+                    }
+                    if serving {
+                        put_message(&mut self.output.bytes, PARSE_COMPLETE, &[]);
+                    }
+                }
                 Reply::Begin { plain } => self.backend().has_begin |= plain,
                 _ => {}
             }
@@ -313,7 +331,7 @@ impl Conversation {
         }
         let Some(&Expected { at, ref reply }) = front else { return };
         let (was_begin, was_parse) =
-            (matches!(reply, Reply::Begin { .. }), matches!(reply, Reply::Parse));
+            (matches!(reply, Reply::Begin { .. }), matches!(reply, Reply::Parse { .. }));
         let was_preparing = matches!(reply, Reply::Prepare(_) | Reply::Refusal(_));
         let refusal = match reply {
             Reply::Refusal(error) => Some(Diagnostic::clone(error)),

@@ -32,6 +32,8 @@ pub struct Statement {
     pub kind: Kind,
     /// Set for a named statement once PostgreSQL has described it.
     pub form: OnceCell<Form>,
+    /// The parameter types of the unnamed statement, once it is known to return no rows.
+    pub rowless_types: OnceCell<Box<[u8]>>,
 }
 
 /// What PostgreSQL made of a statement when the client prepared it. The client relies on this for
@@ -52,7 +54,13 @@ pub struct Form {
 impl Statement {
     pub fn new(text: &[u8], declared: &[u8]) -> Self {
         let kind = Head::of(text).alone();
-        Self { text: text.into(), declared: declared.into(), kind, form: OnceCell::new() }
+        Self {
+            text: text.into(),
+            declared: declared.into(),
+            kind,
+            form: OnceCell::new(),
+            rowless_types: OnceCell::new(),
+        }
     }
 
     /// `columns` is the body of a RowDescription, or empty. `unique` keeps a statement that has
@@ -105,8 +113,11 @@ impl Statements {
     /// The parameter types of a statement that is known to return no rows, which is all that there
     /// is to say about it.
     pub fn types_if_rowless(&self, name: &[u8]) -> Option<Box<[u8]>> {
-        let form = self.get(name)?.form.get()?;
-        (!form.returns_rows).then(|| form.types.clone())
+        let statement = self.get(name)?;
+        match statement.form.get() {
+            Some(form) => (!form.returns_rows).then(|| form.types.clone()),
+            None => statement.rowless_types.get().cloned(),
+        }
     }
 
     pub fn bytes(&self) -> usize {

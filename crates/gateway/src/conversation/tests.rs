@@ -172,8 +172,8 @@ fn replies_are_held_until_the_last_try() {
     let mut it = Script::local();
     it.client_sends(&[&STATEMENT[..], &[Request::Flush, Request::Sync]].concat());
     for _ in 0..2 {
-        assert_eq!(it.backend_gets(), "P B E S");
-        assert_eq!(it.backend_says("1 2 D CUPDATE i EIL000 ZI"), Need::Verdict);
+        assert_eq!(it.backend_gets(), "P D B E S");
+        assert_eq!(it.backend_says("1 t T 2 D CUPDATE i EIL000 ZI"), Need::Verdict);
         assert_eq!(it.client_gets(), "");
         it.decide(Ok(Verdict::SnapshotTooOld));
     }
@@ -343,7 +343,7 @@ fn a_preempted_ending_ends_its_transaction_whichever_message_is_hit() {
                 }
                 let mut it = Script::in_block();
                 it.client_sends(&batch[..arrived]);
-                ["1", "2", "n"][..answered].iter().for_each(|reply| _ = it.backend_says(reply));
+                ["1 t n", "2", "n"][..answered].iter().for_each(|reply| _ = it.backend_says(reply));
                 it.preempt();
                 it.backend_gets();
                 if answered < arrived {
@@ -371,7 +371,7 @@ fn a_commit_that_is_skipped_after_a_preemption_leaves_the_block_failed() {
     it.client_sends(&[&STATEMENT[..], &extended("COMMIT"), &[Request::Sync]].concat());
     it.preempt();
     it.backend_gets();
-    it.backend_says("1 2 E57014");
+    it.backend_says("1 t n 2 E57014");
     it.fail_block();
     assert_eq!(it.client_gets(), "1 2 E40001 ZE");
 }

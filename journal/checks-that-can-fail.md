@@ -1,0 +1,89 @@
+# Checks that can fail
+
+**The problem.** At `0773710`, plain SQL sold a seat twice within two seconds, and `interlock verify` had
+passed that code through more than a thousand faults. Its checker was sound. Its workload was narrow: the only
+constraints were on rows that nobody updated, nobody locked a row without writing it, every unique value was
+an integer, and no backup was ever restored. We had varied the faults and held the SQL still.
+
+All figures here were taken on a busy machine, with a debug build.
+
+## Finding the double sale
+
+The bug needs an applier to write a new version of a booking, and commit, between two steps of a buyer's
+constraint check: reading the index page, and fetching the row. Those steps are microseconds apart.
+
+| Tried, on 3 members for 10 s | Double sales |
+|---|--:|
+| One client a member inserts, updates, moves and deletes bookings on two seats. About 2,400 inserts were refused | 0 |
+| The same, while each process of PostgreSQL is stopped at random for up to 8 ms (the fault `stutter`) | 0 |
+| **A third of the buyers try 100 times in a loop on the server**, without faults | 4 |
+| The same, with `stutter` | 4 |
+
+We expected `stutter` to be what finds it, and it added nothing that one run could show. What matters is the
+share of its time that a backend spends inside a check, and round trips keep that near zero. A busy scheduler
+then supplies the interruptions. The fault stays, for machines that have idle cores.
+
+Copying the script that found the bug was rejected. It has four fixed rows and one kind of update, so it
+would find that bug and no relative of it. The workload draws from nine kinds of statement and knows nothing
+of the race. It checks the constraint in the snapshots that clients list, and in the final table.
+
+## What the new workloads find at `0773710`
+
+Each cell gives the runs that found the defect, and the time into the run at which the first reported example
+happened (median, and range). The check itself comes at the end of a run.
+
+| Defect | 3 members, 15 s, no faults | The default: 5 members, 60 s, all faults |
+|---|---|---|
+| A seat sold twice | 7 of 10; 7.4 s (1.7 to 14.7) | 3 of 3; 4.9 s (2.1 to 7.3); 34 to 57 a run |
+| An implicit row lock ignored | 10 of 10; 1.3 s (0.4 to 5.6) | 3 of 3; 1.0 s (0.6 to 3.0); 43 to 76 a run |
+| Equal values of `name` or `bpchar` under a unique key | 9 of 10; 4.5 s (0.6 to 10.5) | 3 of 3; 2.5 s (1.0 to 4.4); 14 or 15 a run |
+| `aborted` of a restored commit | 10 of 10; at the restore | 3 of 3; at the restore |
+
+They found no broken foreign key there.
+
+**Locks needed no new machinery.** A lock is one more edge in the checker's graph: whoever locked a version
+commits before the writer of the next. A lock that was ignored closes a cycle.
+
+**A schema change is judged by the final catalog.** A table of receipts for changes was rejected, because it
+would make every change a mixed transaction, and a change by itself takes another path. Instead each object
+has a name of its own, and a client never touches one whose fate it does not know.
+
+## The two planted bugs
+
+[Verify once missed](bugs-found-by-verify.md) these two. The faults `oust` and `lost-answers` were added for
+them, but had been tried only once each. So both were planted again, on 3 members at 300 transactions a second.
+
+| Planted | Fault | Runs of 6 s that found it | Findings for each fault |
+|---|---|---|---|
+| The leader confirms reads without asking a quorum | `oust` | 10 of 10 | 49 stale reads in 49 faults |
+| A repeated proposal is not dropped | `lost-answers` | 10 of 10 | 28 applied twice in 29 faults |
+
+The default deck deals each of these once in every 21 faults.
+
+## Guards, and the tests that fail without them
+
+Each guard was switched off in a scratch build, and its test was run.
+
+| Guard | Test | Without the guard |
+|---|---|---|
+| A kept executor checks rights on tables when it resumes | `a_library_that_checks_access_to_tables_is_asked_before_each_run` (new) | The forbidden query runs |
+| News of a relation makes kept executors stale | `a_change_to_an_index_alone_makes_an_executor_stale` (new) | The insert uses freed memory, and does not get its `23505`, in 3 runs of 3 |
+| A row in flight loses to a replaced function | `a_row_in_flight_on_which_a_replaced_function_fails_does_not_commit` | `COMMIT` does not get `40001` |
+| A ParameterDescription precedes a refused result type | The protocol fuzzer | Differs from PostgreSQL in round 210 |
+| The gateway remembers the unnamed statement's description | The protocol fuzzer, and `the_unnamed_statement_is_described_in_a_failed_block_if_it_returns_no_rows` (new) | `25P02`; the fuzzer differs in round 81 |
+
+**The check of rights** looked redundant, because any change to a right also makes the executor stale. It is
+needed for something else: it calls the hook through which libraries such as sepgsql and pgaudit see each access.
+
+**The news of relations** looked redundant because it usually discards the plan too. But a plan depends on
+tables and not on their indexes. The old test did alter an index, and passed without the guard, presumably because the
+freed description was still intact. The new test renames one, so even intact memory gives the wrong answer.
+
+**The unnamed statement** was the last thing that the fuzzer stepped around, and the gateway had to change. In a
+failed block PostgreSQL still describes a statement that returns no rows. The gateway may by then have moved
+the client to another backend, which can no longer parse it. Parsing it again at the start of each block was
+rejected: that can fail, and would abort a transaction that never uses the statement. So the gateway now sends
+a Describe with each unnamed Parse, as it does with a named one. A sale that uses named statements pays nothing.
+One that uses the unnamed statement pays for one Describe, without a round trip, beside parsing and planning; we did
+not measure it. A statement that was parsed inside a convoy is still not described, which
+[differences.md](../docs/differences.md) lists.
