@@ -15,6 +15,8 @@ mod closing;
 mod convoy;
 mod ending;
 mod forward;
+#[cfg(test)]
+mod fuzz;
 mod hand_off;
 mod local;
 mod postponing;
