@@ -110,6 +110,22 @@ fn transactions_that_wait_for_a_table_make_way_for_others_and_then_succeed() {
 }
 
 #[test]
+fn a_role_at_its_connection_limit_does_not_cost_others_their_backends() {
+    let group = group_with_partner(&[]);
+    let seller = group.session(1);
+    let before = seller.number("SELECT pg_backend_pid()");
+    group.superuser(1).run("ALTER ROLE partner CONNECTION LIMIT 1");
+    // Each change of its settings needs a new backend, while the old one still counts.
+    for megabytes in 5..8 {
+        wait_until("it has gone", || group.status(1).gateway.clients == 1);
+        let sql = format!("ALTER ROLE partner SET work_mem = '{megabytes}MB'");
+        assert_eq!(partners(&group, 1)[0].query(&sql), "C:ALTER ROLE, Z:I");
+    }
+    let is_left = format!("SELECT count(*) FROM pg_stat_activity WHERE pid = {before}");
+    assert_eq!(seller.number(&is_left), 1);
+}
+
+#[test]
 fn idle_sockets_on_the_http_port_are_closed_to_make_room() {
     let group = Group::start(1);
     let address = group.dev().status_of(interlock_tests::MemberId(1)).unwrap().http;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::{Activity, Lease, Pool, RoleId, SLOW_AFTER};
+use super::{Activity, Lease, Pool, RESERVED_BACKENDS, RoleId, SLOW_AFTER, User};
 
 /// Evictions begin once a role has been short of backends for this long.
 const STARVED_AFTER: Duration = Duration::from_millis(100);
@@ -18,14 +18,21 @@ const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// it is doing. It has the least to lose.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 
-/// A client whose transaction is to make way because it waits for a lock on `table`.
+/// A client whose transaction is to make way because it waits for `lock`.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Displaced<C, T> {
     pub client: C,
-    pub table: T,
+    pub lock: T,
 }
 
 impl<C> Lease<C> {
+    pub(super) fn evict_for(&mut self, role: RoleId, now: Duration) {
+        self.leaving_since = Some(now);
+        self.evicted_for = Some(role);
+        // A cancel is lost if it comes between two statements. Lingering anew repeats it.
+        self.lingering = false;
+    }
+
     fn is_evictable(&self) -> bool {
         matches!(self.activity, Activity::Executing | Activity::AwaitingClient)
             && !self.pinned
@@ -61,7 +68,11 @@ impl<B, C: Clone> Pool<B, C> {
     /// The role with the most slow transactions, among those that should give way to `needy`.
     fn greediest(&self, needy: RoleId, now: Duration) -> Option<RoleId> {
         let mut slow = FxHashMap::<RoleId, usize>::default();
-        for (_, lease) in self.leases.iter().filter(|(_, lease)| lease.is_slow(now)) {
+        let is_operator =
+            |user: User| user.is_superuser && self.roles[&user.role].backends <= RESERVED_BACKENDS;
+        for (_, lease) in
+            self.leases.iter().filter(|(_, it)| it.is_slow(now) && !is_operator(it.user))
+        {
             *slow.entry(lease.user.role).or_default() += 1;
         }
         let own_slow = slow.remove(&needy).unwrap_or(0);
@@ -104,7 +115,7 @@ impl<B, C: Clone> Pool<B, C> {
     }
 
     /// Evicts all but the oldest of the transactions that wait for table locks, from roles that are
-    /// short of backends. `awaited` says which table a client's backend waited for at `seen_at`.
+    /// short of backends. `awaited` says which lock a client's backend waited for at `seen_at`.
     pub fn displace_lock_waiters<T>(
         &mut self,
         awaited: impl Fn(&C) -> Option<T>,
@@ -119,10 +130,9 @@ impl<B, C: Clone> Pool<B, C> {
             .filter_map(|lease| Some((awaited(&lease.client)?, lease)))
             .collect();
         waiters.sort_by_key(|(_, lease)| lease.since);
-        let displace = |(table, lease): (T, &mut Lease<C>)| {
-            lease.leaving_since = Some(now);
-            lease.evicted_for = Some(lease.user.role);
-            Displaced { client: lease.client.clone(), table }
+        let displace = |(lock, lease): (T, &mut Lease<C>)| {
+            lease.evict_for(lease.user.role, now);
+            Displaced { client: lease.client.clone(), lock }
         };
         waiters.into_iter().skip(kept).map(displace).collect()
     }

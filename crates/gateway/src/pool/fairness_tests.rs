@@ -164,6 +164,11 @@ fn a_superuser_gets_two_backends_beyond_a_full_pool() {
     assert_eq!(fill(&mut pool, |client| user(client.into())).len(), 48);
     let admitted = [100, 101, 102].map(|it| start(&mut pool, OPERATOR, it, Activity::Executing));
     assert_eq!(admitted.map(|lease| lease.is_some()), [true, true, false]);
+
+    // It keeps them, although it has more than anyone else.
+    assert!(start(&mut pool, user(99), SALE, Activity::Executing).is_none());
+    let evicted = pool.tick(ms(300)).into_iter().filter(|&(_, order)| order == Order::Evict);
+    assert!(evicted.map(|(client, _)| client).all(|client| client < 48));
 }
 
 #[test]

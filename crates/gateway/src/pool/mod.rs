@@ -377,6 +377,11 @@ impl<B, C: Clone> Pool<B, C> {
         self.retire_oldest(self.idle.len());
     }
 
+    pub fn close_idle_of(&mut self, role: RoleId) {
+        let unwanted: Vec<_> = self.idle.extract_if(.., |idle| idle.user.role == role).collect();
+        unwanted.into_iter().for_each(|idle| self.retire(role, idle.backend));
+    }
+
     /// Whether a client that logged in or was last shed at `since` was there before its role's crowd.
     pub fn is_regular(&mut self, role: RoleId, since: Duration, now: Duration) -> bool {
         self.role(role).queue.shedding.is_regular(since, now)
@@ -418,8 +423,7 @@ impl<B, C: Clone> Pool<B, C> {
             self.note_shortage(id, now);
             self.drop_if_served(id);
             if let Some(victim) = self.victim(id, now) {
-                self.leases[victim].leaving_since = Some(now);
-                self.leases[victim].evicted_for = Some(id);
+                self.leases[victim].evict_for(id, now);
                 self.role(id).last_progress = now;
                 orders.push((self.leases[victim].client.clone(), Order::Evict));
             }

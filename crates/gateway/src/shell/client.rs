@@ -19,7 +19,7 @@ use super::backlog::Backlogged;
 use super::budget::Share;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole, Refusal};
-use super::lock_waits::Table;
+use super::lock_waits::TableLock;
 use super::login::{self, Admitted, Stream};
 use super::turns::Contender;
 use super::{Attachment, now};
@@ -74,8 +74,8 @@ pub(super) struct Client<'a> {
     pub conversation: Conversation,
     pub contender: Contender,
     lease: Option<Lease>,
-    /// The table whose lock its transaction was waiting for when it was last displaced.
-    awaited_table: Option<Table>,
+    /// The lock that its transaction was waiting for when it was last displaced.
+    awaited_lock: Option<TableLock>,
     memory: Share<'a>,
     /// Which halves of the client's socket still work.
     reading: bool,
@@ -100,7 +100,7 @@ impl<'a> Client<'a> {
         Self {
             seat,
             role,
-            awaited_table: None,
+            awaited_lock: None,
             memory: seat.home.shared.budget.share(role),
             attachment,
             stream,
@@ -175,12 +175,12 @@ impl<'a> Client<'a> {
         }
     }
 
-    /// Holds a displaced transaction back until its table is free. Returns false if it no longer
+    /// Holds a displaced transaction back until its lock is free. Returns false if it no longer
     /// needs a backend.
     async fn outwait_lock(&mut self) -> bool {
-        let table = self.awaited_table.take().filter(|_| self.conversation.is_retrying());
-        let Some(table) = table else { return true };
-        let free = Box::pin(self.seat.home.lock_waits.wait_until_free(table));
+        let lock = self.awaited_lock.take().filter(|_| self.conversation.is_retrying());
+        let Some(lock) = lock else { return true };
+        let free = Box::pin(self.seat.home.lock_waits.wait_until_free(lock));
         self.during(Need::Backend, free).await.is_some()
     }
 
@@ -306,9 +306,9 @@ impl<'a> Client<'a> {
         if mailbox.evict.take() {
             conversation.evict();
         }
-        if let Some(table) = mailbox.displace.take() {
+        if let Some(lock) = mailbox.displace.take() {
             conversation.displace();
-            self.awaited_table = Some(table);
+            self.awaited_lock = Some(lock);
         }
         if mailbox.cancel.take() {
             conversation.cancel();

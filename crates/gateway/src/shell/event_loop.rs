@@ -19,7 +19,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use super::affinity::Affinity;
 use super::backlog::{Backlog, Backlogged};
 use super::lease::Pooled;
-use super::lock_waits::{self, LockWaits, Table};
+use super::lock_waits::{self, LockWaits, TableLock};
 use super::login::Openings;
 use super::pending_logins::PendingLogins;
 use super::process::Process;
@@ -44,6 +44,8 @@ const READ_BYTES: usize = 16 << 10;
 pub enum Command {
     Serve(std::net::TcpStream),
     Freeze(Freeze),
+    /// Close this role's idle backends.
+    Trim(RoleId),
     Preempt {
         pid: i32,
         seen_at: Duration,
@@ -66,8 +68,8 @@ pub struct Mailbox {
     pub backlogged: Cell<Backlogged>,
     pub cancel: Cell<bool>,
     pub evict: Cell<bool>,
-    /// Like `evict`, for a transaction that waits for a lock on this table.
-    pub displace: Cell<Option<Table>>,
+    /// Like `evict`, for a transaction that waits for this lock.
+    pub displace: Cell<Option<TableLock>>,
     pub linger: Cell<bool>,
     pub preempt: Cell<Option<(Duration, Option<String>)>>,
 }
@@ -214,6 +216,10 @@ impl EventLoop {
                     client::serve(&this, socket).await;
                     this.handle().connections.fetch_sub(1, Relaxed);
                 });
+            }
+            Command::Trim(role) => {
+                self.pool.borrow_mut().close_idle_of(role);
+                self.admit(now());
             }
             Command::Freeze(freeze) => freeze.inflict(),
             Command::Preempt { pid, seen_at, table } => {

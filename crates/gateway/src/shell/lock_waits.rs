@@ -2,7 +2,7 @@
 //!
 //! While a role is short of backends, the loop asks PostgreSQL which of them wait for a table. The
 //! oldest few go on waiting there. The others are rolled back, and wait here without a backend until
-//! nobody waits for that table any more. Then they are run again, unseen by their clients.
+//! nobody waits for that lock any more. Then they are run again, unseen by their clients.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
-use tokio_postgres::{Client, Error, Statement};
+use tokio_postgres::{Client, Error, Row, Statement};
 
 use super::event_loop::EventLoop;
 use super::{now, roles};
@@ -24,20 +24,25 @@ const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Reading `pg_locks` holds up the lock manager, so it is done only if somebody waits for a table.
 const WAITERS: &str = "
-    SELECT pid, relation FROM pg_locks
+    SELECT pid, relation, hashtext(mode) FROM pg_locks
      WHERE locktype = 'relation' AND NOT granted AND pid IS NOT NULL
        AND EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event = 'relation')";
 
-/// A table's OID.
-pub type Table = u32;
+/// A lock that a backend has asked for. While one backend waits for it, so would any other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TableLock {
+    table: u32,
+    /// A hash of the mode's name.
+    mode: i32,
+}
 
 /// The connection on which all loops ask. It is opened when it is first needed.
 #[derive(Default)]
 pub struct LockProbe(Mutex<Option<(Client, Statement)>>);
 
 impl LockProbe {
-    /// The table that each waiting backend waits for, by process id.
-    async fn waiters(&self, config: &GatewayConfig) -> Result<FxHashMap<i32, Table>, Error> {
+    /// The lock that each waiting backend waits for, by process id.
+    async fn waiters(&self, config: &GatewayConfig) -> Result<FxHashMap<i32, TableLock>, Error> {
         let mut kept = self.0.lock().await;
         let open = match kept.take().filter(|(client, _)| !client.is_closed()) {
             Some(open) => open,
@@ -49,16 +54,19 @@ impl LockProbe {
         };
         let (client, statement) = kept.insert(open);
         let rows = client.query(&*statement, &[]).await?;
-        rows.iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect()
+        let waiter = |row: &Row| {
+            Ok((row.try_get(0)?, TableLock { table: row.try_get(1)?, mode: row.try_get(2)? }))
+        };
+        rows.iter().map(waiter).collect()
     }
 }
 
 /// One loop's knowledge of lock waits.
 #[derive(Default)]
 pub struct LockWaits {
-    /// The tables that had waiters at the last probe.
-    tables: RefCell<FxHashSet<Table>>,
-    /// Tells the clients that a table has left that set.
+    /// The locks that had waiters at the last probe.
+    locks: RefCell<FxHashSet<TableLock>>,
+    /// Tells the clients that a lock has left that set.
     freed: Notify,
     suspected: Notify,
     is_probing: Cell<bool>,
@@ -72,23 +80,23 @@ impl LockWaits {
         }
     }
 
-    /// Returns once no backend is known to wait for this table.
-    pub async fn wait_until_free(&self, table: Table) {
+    /// Returns once no backend is known to wait for this lock.
+    pub async fn wait_until_free(&self, lock: TableLock) {
         loop {
             let freed = self.freed.notified();
-            if !self.tables.borrow().contains(&table) {
+            if !self.locks.borrow().contains(&lock) {
                 return;
             }
             freed.await;
         }
     }
 
-    /// Forgets the tables that no backend waits for any more.
-    fn keep_only(&self, waiters: &FxHashMap<i32, Table>) {
-        let mut tables = self.tables.borrow_mut();
-        let before = tables.len();
-        tables.retain(|table| waiters.values().any(|awaited| awaited == table));
-        if tables.len() < before {
+    /// Forgets the locks that no backend waits for any more.
+    fn keep_only(&self, waiters: &FxHashMap<i32, TableLock>) {
+        let mut locks = self.locks.borrow_mut();
+        let before = locks.len();
+        locks.retain(|lock| waiters.values().any(|awaited| awaited == lock));
+        if locks.len() < before {
             self.freed.notify_waiters();
         }
     }
@@ -102,7 +110,7 @@ pub async fn watch(home: Rc<EventLoop>) {
         loop {
             probe(&home).await;
             sleep(PROBE_PERIOD).await;
-            if waits.tables.borrow().is_empty() {
+            if waits.locks.borrow().is_empty() {
                 break;
             }
         }
@@ -123,9 +131,9 @@ async fn probe(home: &EventLoop) {
         asked_at,
         now(),
     );
-    for Displaced { client, table } in displaced {
-        home.lock_waits.tables.borrow_mut().insert(table);
-        client.displace.set(Some(table));
+    for Displaced { client, lock } in displaced {
+        home.lock_waits.locks.borrow_mut().insert(lock);
+        client.displace.set(Some(lock));
         client.wake();
     }
 }
