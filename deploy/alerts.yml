@@ -34,6 +34,13 @@ groups:
           summary: "{{ $labels.instance }} has stopped serving"
           description: Something local failed, and it has not healed by itself. Its log says what.
 
+      - alert: InterlockVoidedACommit
+        expr: max by (job) (increase(interlock_voided_commits_total[10m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.job }} has rolled back a commit that no member could apply"
+          description: It is saved, with its error, in the table interlock.voided.
+
       - alert: InterlockShedsLoad
         expr: sum by (job) (rate(interlock_aborts_total{cause="shed"}[1m])) > 1
         for: 2m

@@ -131,6 +131,12 @@ impl Group {
         eventually(|| Session::connect(&self.superuser_url(id)))
     }
 
+    /// A superuser's connection that may read from a member that is behind or cut off.
+    #[track_caller]
+    pub fn operator(&self, id: u64) -> Session {
+        eventually(|| Session::connect(&with_consistency(&self.superuser_url(id), "local")))
+    }
+
     /// Runs `sql` on a new connection to the first member that is online. Sessions opened
     /// afterwards see its effect, because their first transaction is synchronized.
     #[track_caller]

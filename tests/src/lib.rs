@@ -26,6 +26,7 @@ mod plain;
 mod programs;
 mod raw;
 mod session;
+mod stopped;
 
 use std::fmt::Debug;
 use std::sync::LazyLock;
@@ -41,6 +42,7 @@ pub use plain::Plain;
 pub use programs::{Output, executable, interlock, run, scratch_dir};
 pub use raw::{Raw, requests};
 pub use session::{Pending, Session, SqlError};
+pub use stopped::Stopped;
 use tokio::runtime::Runtime;
 
 /// How long anything may take before it counts as hung. It says nothing about speed: it must hold

@@ -11,6 +11,8 @@ mod locks;
 mod reservations;
 mod window;
 
+use std::ops::Range;
+
 pub use fences::Fence;
 use interlock_writeset::{
     Claim, FenceId, HoldId, JobId, Key, MemberId, Outcome, Position, TransactionId, Verdict,
@@ -48,6 +50,8 @@ pub struct Certifier {
     fences: Fences,
     locks: Locks,
     reservations: Reservations,
+    /// A write set that saw one of these positions may have seen a commit that is voided.
+    doubtful: Range<Position>,
 }
 
 impl Default for Certifier {
@@ -67,6 +71,7 @@ impl Certifier {
             fences: Fences::default(),
             locks: Locks::default(),
             reservations: Reservations::default(),
+            doubtful: Range::default(),
         }
     }
 
@@ -151,6 +156,20 @@ impl Certifier {
         self.known_outcome(name).unwrap_or(Outcome::Unknown)
     }
 
+    /// Takes back the outcome of a commit that is voided. Its claims stay, so that the verdicts since
+    /// stand. It takes no position of its own.
+    pub fn void(&mut self, name: TransactionId) {
+        self.outcomes.record(self.position, name, Outcome::Aborted);
+    }
+
+    /// Turns away the write sets to come whose snapshots lie between `voided` and now, since a member
+    /// may have applied that commit. It takes no position of its own.
+    pub fn distrust_snapshots_from(&mut self, voided: Position) {
+        let is_forgotten = self.doubtful.end <= self.horizon();
+        let start = if is_forgotten { voided } else { voided.min(self.doubtful.start) };
+        self.doubtful = start..self.position;
+    }
+
     /// Turns away other write sets that claim `keys`, until the fence is lifted.
     pub fn raise_fence(&mut self, id: FenceId, holder: MemberId, keys: &[Key]) {
         self.advance();
@@ -220,6 +239,9 @@ impl Certifier {
             // It may have been declared aborted in the part that is forgotten.
             Some(Outcome::Unknown) => return Err(Verdict::SnapshotTooOld),
             Some(Outcome::Aborted | Outcome::Committed) => return Err(Verdict::Disowned),
+        }
+        if self.doubtful.contains(&set.saw()) {
+            return Err(Verdict::SnapshotTooOld);
         }
         let mut depends_on = Position::default();
         for (index, (since, claim)) in (0..).zip(set.all_claims()) {

@@ -12,10 +12,13 @@ pub mod net;
 mod row;
 pub mod schema;
 pub mod stream;
+mod summary;
 
-use interlock_writeset::codec::Malformed;
+use interlock_writeset::codec::{Malformed, as_bytes};
+use interlock_writeset::{Position, TransactionId};
 pub use row::{Field, Row, Rows};
 use serde::{Deserialize, Serialize};
+pub use summary::summarize;
 
 /// One step of a transaction. Steps are applied in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +31,14 @@ pub enum Change<'a> {
     Sequence(schema::Sequence),
     #[serde(borrow)]
     Terminate(Termination<'a>),
+    /// Stands in for a commit that was voided. Only the member makes these, and no transaction.
+    #[serde(borrow)]
+    Void(Voided<'a>),
+    /// Fails unless this many commits were voided here by the decision at this position.
+    ConfirmVoid {
+        at: Position,
+        commits: u64,
+    },
 }
 
 /// An order to end a role's sessions on every member.
@@ -36,6 +47,19 @@ pub struct Termination<'a> {
     pub role: &'a str,
     /// The token of the session that gave the order, if that belongs to the same role.
     pub spared: Option<u64>,
+}
+
+/// A row of `interlock.voided`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voided<'a> {
+    pub position: Position,
+    pub voided_at: Position,
+    pub name: Option<TransactionId>,
+    pub is_forced: bool,
+    pub summary: &'a str,
+    pub error: &'a str,
+    #[serde(serialize_with = "as_bytes")]
+    pub write_set: &'a [u8],
 }
 
 /// One `NOTIFY`, for the listeners on every member.

@@ -42,6 +42,7 @@ pub extern "C-unwind" fn _PG_init() {
         pgrx::error!("interlock must be loaded through shared_preload_libraries");
     }
     settings::define();
+    apply::rehearsal::define();
     session::define();
     settings::protect_builtins();
     isolation::enforce();

@@ -4,6 +4,7 @@ mod certificate;
 mod logging;
 mod operator;
 mod status;
+mod void;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -45,6 +46,8 @@ enum Command {
     Vouch(ConfigFile),
     /// Go on from the survivors, when a majority is gone for good
     Recover(operator::Recover),
+    /// Give up a commit that no member can apply
+    Void(void::Void),
     /// Run groups on this machine, and inflict faults on them
     Dev(interlock_dev::cli::DevArgs),
     /// Put a group through random faults under load, and check that it keeps its promises
@@ -102,6 +105,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Backup(backup) => backup.run(),
         Command::Vouch(file) => operator::vouch(&file),
         Command::Recover(recover) => recover.run(),
+        Command::Void(void) => void.run(),
         Command::Dev(args) => interlock_dev::cli::run(args),
         Command::Verify(verify) => verify.run(),
         Command::Fuzz(fuzz) => fuzz.run(),

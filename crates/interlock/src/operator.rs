@@ -226,7 +226,11 @@ impl Backup {
             std::fs::create_dir_all(&self.target).with_context(context)?;
             owner.give(&self.target)?;
         }
-        setup::back_up(&self.file.load_as_owner()?, &self.target)?;
+        if let Some(stuck) = setup::back_up(&self.file.load_as_owner()?, &self.target)? {
+            println!(
+                "note: this member is stuck, so the copy may lack commits from position {stuck} on"
+            );
+        }
         println!(
             "Restore it into a new group with: interlock init --from {}",
             self.target.display()

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
 pub use interlock_gateway::Freeze;
-use interlock_writeset::MemberId;
+use interlock_writeset::{MemberId, Position};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use ureq::http::Response;
@@ -30,6 +30,7 @@ pub(crate) enum Call {
     AddMember { id: MemberId, address: String },
     RemoveMember { id: MemberId },
     Vouch,
+    Void { position: Position },
     Check,
     Synchronize,
     ReloadCertificates,
@@ -120,6 +121,12 @@ impl Client {
     /// Declares that neither this member's disk nor that of any in touch with it is an old copy.
     pub fn vouch(&self) -> Result<()> {
         self.call(&Call::Vouch)
+    }
+
+    /// Voids the commit that this member is stuck at, and returns how many commits went with it,
+    /// itself included.
+    pub fn void(&self, position: Position) -> Result<usize> {
+        self.call(&Call::Void { position })
     }
 
     /// Compares all members' schema and rows at one position.

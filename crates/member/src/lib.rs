@@ -32,6 +32,7 @@ pub use certificates::Expiries;
 pub use check::{CheckReport, Difference};
 pub use config::Config;
 pub use error::{Error, Result};
+pub use interlock_replicator::StuckCommit;
 pub use owner::Owner;
 pub use process::run;
 pub use status::{Listing, State, Status, Transfer};

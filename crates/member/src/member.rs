@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::join_all;
 use interlock_gateway::Gateway;
 use interlock_peer::{Peer, PeerStatus};
-use interlock_replicator::{Replicator, Standing};
+use interlock_replicator::{Crashes, Replicator, Standing};
 use interlock_writeset::{MemberId, Position};
 use parking_lot::Mutex;
 
@@ -30,6 +30,7 @@ pub struct Member {
     pub gateway: Gateway,
     pub donations: Donations,
     pub marks: Marks,
+    pub crashes: Arc<Mutex<Crashes>>,
     pub expiries: Mutex<Expiries>,
     parts: Mutex<Parts>,
 }
@@ -64,9 +65,9 @@ impl Member {
             blocked: config.peers.blocked.clone(),
             ..Parts::default()
         };
-        let (donations, marks) = Default::default();
+        let (donations, marks, crashes) = Default::default();
         let (expiries, parts) = (Mutex::new(expiries), Mutex::new(parts));
-        Self { config, dir, postgres, gateway, donations, marks, expiries, parts }
+        Self { config, dir, postgres, gateway, donations, marks, crashes, expiries, parts }
     }
 
     pub fn peer(&self) -> Result<Peer> {
@@ -228,6 +229,7 @@ impl Parts {
             (None, Some(Standing::Online)) => State::Online,
             (None, Some(Standing::Lagging)) => State::Lagging,
             (None, Some(Standing::Minority)) => State::Minority,
+            (None, Some(Standing::Stuck)) => State::Stuck,
             (None, Some(Standing::Stopped) | None) => State::Stopped,
         }
     }
@@ -238,6 +240,7 @@ impl Parts {
             (Some((_, reason)), _) => reason,
             (None, State::Recovering) if group.has_quorum => "replaying the log",
             (None, State::Recovering | State::Minority) => "not in touch with a majority",
+            (None, State::Stuck) => "a commit could not be applied",
             (None, State::Lagging) => {
                 "slower than the majority, in applying or by its disk or link"
             }

@@ -66,6 +66,8 @@ pub enum State {
     Online,
     Lagging,
     Minority,
+    /// It cannot apply a commit, and knows of no member that has. Local reads work.
+    Stuck,
     /// Shutting down once the transactions under way have ended.
     Draining,
     /// Something local failed. The member says what, and keeps trying to heal.

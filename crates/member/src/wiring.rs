@@ -75,6 +75,7 @@ pub fn hooks(member: &Arc<Member>) -> Hooks {
         sessions: Box::new(move |ask| sessions.answer(ask)),
         status: Box::new(move || asked.status_json()),
         mark: Box::new(move |token, position| Box::pin(marked.marks.reached(token, position))),
+        crashes: member.crashes.clone(),
         extensions: Box::new(move || {
             let member = asker.clone();
             Box::pin(async move { extensions::ask_others(&member).await })

@@ -9,6 +9,7 @@ use interlock_writeset::{
 use serde::{Deserialize, Serialize};
 
 use crate::jobs::{JobCommand, JobError};
+use crate::voiding::VoidCommand;
 
 /// Tells a member's commands apart, so that each answer finds whoever waits for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,6 +40,7 @@ pub enum Command<'a> {
     LeaveQueue(Key, Ticket),
     EvictHolder(Key, Caller),
     Job(JobId, #[serde(borrow)] JobCommand<'a>),
+    Void(VoidCommand),
 }
 
 impl<'a> Command<'a> {
@@ -57,9 +59,9 @@ impl<'a> Command<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     Verdict(Verdict),
-    /// A job that was prepared did not commit.
+    /// A job that was prepared did not commit, or a commit was voided.
     Aborted(Arc<JobError>),
-    Outcome(Outcome),
+    Outcome(TransactionId, Outcome),
     Granted(bool),
     Done,
     /// A turn has come that others had before.

@@ -2,10 +2,14 @@
 
 use std::path::PathBuf;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_link::{Answer, SessionAsk};
 use interlock_writeset::{MemberId, Position};
+use parking_lot::Mutex;
+
+use crate::Crashes;
 
 #[derive(Clone, Debug)]
 pub struct ReplicatorConfig {
@@ -54,4 +58,6 @@ pub struct Hooks {
     pub extensions: AskHook,
     /// Answers [`Ask::Sessions`](interlock_link::Ask::Sessions).
     pub sessions: Box<dyn Fn(SessionAsk) -> Answer + Send + Sync>,
+    /// The same for each replicator of a member.
+    pub crashes: Arc<Mutex<Crashes>>,
 }

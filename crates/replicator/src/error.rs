@@ -28,6 +28,21 @@ pub enum Failure {
     Stopped,
 }
 
+impl Failure {
+    /// Whether a batch that failed this way might fail on every member.
+    pub(crate) fn may_be_the_commits_fault(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::Apply(_) | Self::Missing(_))
+    }
+
+    /// The error behind it, without what follows from it for this member.
+    pub(crate) fn cause(&self) -> String {
+        match self {
+            Self::Damaged(cause) | Self::Apply(cause) | Self::Missing(cause) => cause.clone(),
+            other => other.to_string(),
+        }
+    }
+}
+
 /// The member cannot vouch for how fresh its data is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this member is {0}")]
@@ -42,7 +57,7 @@ pub enum CommitError {
     TooLarge,
     #[error("write set is malformed")]
     Malformed,
-    /// It was a job, and failed on some member or was canceled.
+    /// It was a job, and failed on some member or was canceled. Or it was voided.
     #[error(transparent)]
     Aborted(Arc<JobError>),
     #[error("lost contact with the group while the commit was in flight")]

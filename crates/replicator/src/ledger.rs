@@ -6,11 +6,12 @@ use interlock_peer::{Committed, Index, Repeats};
 use interlock_writeset::{MemberId, Position, Verdict, WriteSet, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::apply::{Task, Work};
+use crate::apply::{Task, Work, confirmation_of};
 use crate::command::{Caller, Command, Reply};
 use crate::jobs::{Board, Ending, JobCommand, Proposer};
 use crate::lineage::Lineage;
 use crate::turns::Turns;
+use crate::voiding::{Event, Reports};
 
 /// The state a checkpoint holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -24,6 +25,7 @@ pub struct Ledger {
     pub turns: Turns,
     pub lineage: Lineage,
     pub jobs: Board,
+    pub reports: Reports,
     repeats: Repeats,
 }
 
@@ -43,6 +45,7 @@ pub struct Effect {
     pub released: Vec<Caller>,
     /// The job that this command ended, or refused.
     pub ending: Option<Box<Ending>>,
+    pub voiding: Option<Box<Event>>,
 }
 
 impl Ledger {
@@ -97,9 +100,11 @@ impl Ledger {
                 // A commit that only locked rows is applied too. Until snapshots have moved past
                 // it, every writer of those rows would lose to it.
                 effect.task = (certified.verdict == Verdict::Commit).then(|| {
+                    self.reports.committed(self.certifier.position(), || set.saw());
                     let changes = bytes.slice_ref(set.changes);
                     Task::Apply(Work {
                         changes,
+                        write_set: bytes.slice_ref(encoded),
                         depends_on: certified.depends_on,
                         alone: set.alone,
                         job: None,
@@ -121,9 +126,21 @@ impl Ledger {
                     true => self.certifier.settle(name),
                     false => self.certifier.recall(name),
                 };
-                effect.reply = Some(Reply::Outcome(outcome));
+                effect.reply = Some(Reply::Outcome(name, outcome));
                 // Names are born at the stored position, which must keep ahead of what is forgotten.
                 effect.task = Some(Task::Apply(Work::default()));
+            }
+            Command::Void(command) => {
+                let event = self.reports.decide(self.certifier.advance(), member, command);
+                if let Some(Event::Voided(void)) = &event {
+                    let names = void.victims.iter().filter_map(|victim| victim.name);
+                    names.for_each(|name| self.certifier.void(name));
+                    if void.is_forced {
+                        self.certifier.distrust_snapshots_from(void.first());
+                    }
+                    effect.task = Some(confirmation_of(void));
+                }
+                effect.voiding = event.map(Box::new);
             }
             Command::RaiseFence(id, keys) => {
                 self.certifier.raise_fence(id, member, &keys);

@@ -1,7 +1,7 @@
 //! Follows the log: certifies it, applies it to PostgreSQL, and answers those who wait on it.
 //!
-//! Nobody is answered before their position is visible in this member's PostgreSQL, and no entry
-//! is ever skipped: a replicator that cannot go on stops and says why. It reads the log only as
+//! Nobody is answered before their position is visible in this member's PostgreSQL, and no member
+//! skips a commit unless the log voids it: a replicator that cannot go on says why. It reads the log only as
 //! fast as PostgreSQL takes it, so a backlog stays on disk.
 //!
 //! One [`Replicator`] serves one life of PostgreSQL. A restarted PostgreSQL may have forgotten its
@@ -29,6 +29,7 @@ mod postgres;
 mod shared;
 mod stats;
 mod turns;
+mod voiding;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -42,10 +43,13 @@ pub use flow::Standing;
 pub use guards::{Fence, Turn};
 pub use interlock_peer::Vigil;
 use interlock_peer::{Index, Peer};
-use interlock_writeset::{FenceId, Key, Outcome, TransactionId, Verdict, WriteSet, codec};
+use interlock_writeset::{
+    FenceId, Key, Outcome, Position, TransactionId, Verdict, WriteSet, codec,
+};
 pub use jobs::{JobError, JobStatus, Vote};
 pub use stats::{MemberProgress, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
+pub use voiding::{Crashes, StuckCommit, VoidError};
 
 use crate::command::{Command, Reply};
 use crate::shared::{Shared, next_ticket};
@@ -126,8 +130,10 @@ impl Replicator {
             self.shared.enroll(next_ticket(), Command::Write(&write_set)).await?;
         drop(write_set);
         Turn::end_behind(&self.shared, command, turns);
-        let Reply::Verdict(verdict) = reply.await.map_err(|_| CommitError::Unknown)? else {
-            unreachable!("a write set is answered with a verdict");
+        let verdict = match reply.await.map_err(|_| CommitError::Unknown)? {
+            Reply::Verdict(verdict) => verdict,
+            Reply::Aborted(error) => return Err(CommitError::Aborted(error)),
+            _ => unreachable!("a write set is answered with a verdict, unless it is voided"),
         };
         if matches!(verdict, Verdict::Fenced { .. } | Verdict::Reserved { .. }) {
             self.hold_back(verdict).await;
@@ -184,10 +190,16 @@ impl Replicator {
 
     /// Settles what became of a transaction. One that has not committed now never will.
     pub async fn outcome(&self, name: TransactionId) -> Result<Outcome, CommitError> {
-        let Reply::Outcome(outcome) = self.shared.submit(Command::Settle(name)).await? else {
+        let Reply::Outcome(_, outcome) = self.shared.submit(Command::Settle(name)).await? else {
             unreachable!("a question is answered with an outcome");
         };
         Ok(outcome)
+    }
+
+    /// Voids the commit that this member is stuck at, though a client may have been told that it
+    /// committed. Returns how many commits were voided: those that saw it go too.
+    pub async fn void(&self, position: Position) -> Result<usize, VoidError> {
+        voiding::force(&self.shared, position).await
     }
 
     /// Logs a mark, at which every member calls [`Hooks::mark`].

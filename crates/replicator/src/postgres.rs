@@ -91,6 +91,10 @@ impl SqlError {
             || matches!(self.routine.as_str(), "internal_load_library" | "load_external_function")
     }
 
+    pub fn is_disk_full(&self) -> bool {
+        self.code == "53100"
+    }
+
     pub fn is_corruption(&self) -> bool {
         matches!(self.code.as_str(), "XX001" | "XX002")
     }

@@ -18,6 +18,7 @@ use crate::command::{Command, Reply, Ticket};
 use crate::contenders::Contenders;
 use crate::flow::{GOSSIP_CHANNEL, Monitor};
 use crate::jobs::{Coordinator, GroupView, Job};
+use crate::voiding::Voiding;
 use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
 
 /// This member's commands that are proposed and not yet answered. Further ones wait their turn,
@@ -67,6 +68,7 @@ pub struct Shared {
     pub jobs: watch::Sender<Vec<Job>>,
     pub coordinator: Mutex<Coordinator>,
     pub advisory: Advisory,
+    pub voiding: Voiding,
     /// The timeline of the last entry that was read.
     pub timeline: Mutex<Timeline>,
     pub contenders: Mutex<Contenders>,
@@ -105,6 +107,7 @@ impl Shared {
             jobs: watch::Sender::default(),
             coordinator: Mutex::default(),
             advisory: Advisory::default(),
+            voiding: Voiding::default(),
             timeline: Mutex::default(),
             contenders: Mutex::default(),
             vigil: Vigil::default(),

@@ -5,10 +5,10 @@ use std::time::Duration;
 use interlock_writeset::{MemberId, Position, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::Standing;
 use crate::command::Reply;
 use crate::jobs::{self, JobStatus};
 use crate::shared::Shared;
+use crate::{Standing, StuckCommit};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stats {
@@ -24,6 +24,8 @@ pub struct Stats {
     pub in_flight: usize,
     pub fences: usize,
     pub jobs: Vec<JobStatus>,
+    /// The commit that this member cannot apply, while the group has not decided about it.
+    pub stuck: Option<StuckCommit>,
     pub tally: Tally,
     pub others: Vec<MemberProgress>,
 }
@@ -36,6 +38,8 @@ pub struct Tally {
     pub fenced: u64,
     pub too_old: u64,
     pub disowned: u64,
+    /// Commits that were voided afterwards.
+    pub voided: u64,
     pub batches: u64,
     pub log_bytes: u64,
     /// Claims and outcomes that the certifier remembers now.
@@ -83,6 +87,7 @@ impl Stats {
             in_flight: shared.in_flight(),
             fences: shared.fences.borrow().len(),
             jobs: jobs::describe(shared),
+            stuck: shared.voiding.stuck_commit(),
             tally: *shared.tally.lock(),
             others,
         }

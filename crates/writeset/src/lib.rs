@@ -51,6 +51,11 @@ pub struct JobSpec {
 }
 
 impl WriteSet<'_> {
+    /// The last position whose commit this transaction relies on.
+    pub fn saw(&self) -> Position {
+        self.late_claims.iter().map(|&(since, _)| since).fold(self.snapshot, Position::max)
+    }
+
     /// Every claim with the position it is checked from: `claims` first, then `late_claims`.
     pub fn all_claims(&self) -> impl Iterator<Item = (Position, Claim)> {
         let ordinary = self.claims.iter().map(|&claim| (self.snapshot, claim));

@@ -7,3 +7,4 @@ mod old_disks;
 mod restarts;
 mod state_transfer;
 mod supervision;
+mod voiding;

@@ -37,6 +37,20 @@ tests:
         exp_samples:
           - { labels: '{alertname="InterlockMemberTakesNoWrites"}', value: 1 }
 
+  - name: A commit is voided
+    interval: 1m
+    input_series:
+      - { series: 'interlock_voided_commits_total{job="interlock",instance="a"}', values: '0x4 1x20' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="InterlockVoidedACommit"}', value: 1 }
+      - expr: *firing
+        eval_time: 16m
+
   - name: A transfer comes to a halt
     interval: 1m
     input_series:

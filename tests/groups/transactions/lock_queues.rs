@@ -2,29 +2,10 @@
 
 use std::process::Command;
 
-use interlock_tests::{Group, Pending, Session, run, wait_until};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use interlock_tests::{Group, Pending, Session, Stopped, run, wait_until};
 
 const SEATS: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
                      INSERT INTO seat VALUES (1)";
-
-/// A backend that is stopped, and so keeps its locks, until this is dropped.
-struct Stopped(Pid);
-
-impl Stopped {
-    fn new(pid: i64) -> Self {
-        let pid = Pid::from_raw(pid as i32);
-        kill(pid, Signal::SIGSTOP).unwrap();
-        Self(pid)
-    }
-}
-
-impl Drop for Stopped {
-    fn drop(&mut self) {
-        let _ = kill(self.0, Signal::SIGCONT);
-    }
-}
 
 /// Creates the functions of `lock_queues.c`.
 fn install_lockers(group: &Group) {
@@ -59,7 +40,7 @@ fn an_applier_reports_those_who_wait_for_a_row_along_with_its_holder() {
     let pid = holder.number("BEGIN; UPDATE seat SET buyer = 'bob'; SELECT pg_backend_pid()");
     let waiting = [&first, &second].map(|it| enqueue(&watcher, it, "UPDATE seat SET buyer = 'cy'"));
 
-    let stopped = Stopped::new(pid);
+    let stopped = Stopped::new([pid]);
     group.session(1).run("UPDATE seat SET buyer = 'ann'");
     for pending in waiting {
         let error = pending.wait().unwrap_err();

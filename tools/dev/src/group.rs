@@ -255,7 +255,8 @@ impl DevGroup {
 
     /// Copies a member's database into the new directory `target`, as `interlock backup` does.
     pub fn back_up(&self, id: MemberId, target: &Path) -> Result<()> {
-        Ok(setup::back_up(&self.config(id)?, target)?)
+        setup::back_up(&self.config(id)?, target)?;
+        Ok(())
     }
 
     /// Founds and starts a temporary group of one member in `dir`, on a backup of this group.

@@ -4,7 +4,9 @@ mod blockers;
 mod finder;
 mod lock_queue;
 mod prefetch;
+pub mod rehearsal;
 mod target;
+mod voided;
 
 pub use blockers::open_relation;
 use interlock_changes::{Change, Row, Rows, stream};
@@ -114,6 +116,8 @@ impl<'a> Applier<'a> {
                 Change::Terminate(termination) => session::terminate::apply(&termination),
                 Change::Sequence(change) => sequences::apply(&change, self.is_job),
                 Change::Notify(notification) => session::notify::apply(&notification),
+                Change::Void(commit) => voided::record(&commit),
+                Change::ConfirmVoid { at, commits } => voided::confirm(at, commits),
             }
         }
     }

@@ -37,6 +37,7 @@ impl Target {
     /// # Safety
     /// The current memory context lasts until [`Self::close`].
     pub unsafe fn open(schema: &str, name: &str, is_wary: bool) -> Self {
+        super::rehearsal::before_writing(name);
         let c_string = |name| CString::new(name).unwrap_or_else(|error| mismatch(error));
         // SAFETY: the lock keeps the table as it is until the transaction ends.
         unsafe {

@@ -41,6 +41,10 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
             member.peer()?.remove_member(id).await.map_err(failed("remove the member"))?;
         }
         Call::Vouch => member.peer()?.vouch().await.map_err(failed("vouch for this disk"))?,
+        Call::Void { position } => {
+            let voided = member.replicator()?.void(position).await;
+            return Ok(voided.map_err(failed("void the commit"))?.into());
+        }
         Call::Synchronize => {
             member.replicator()?.synchronize().await.map_err(failed("catch up with the group"))?;
         }

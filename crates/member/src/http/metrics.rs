@@ -59,6 +59,11 @@ fn replication(page: &mut Page, stats: &ReplicationStats) {
         ("disowned", tally.disowned),
     ];
     page.each("verdicts_total", "Verdicts on the whole group's write sets.", "verdict", verdicts);
+    page.one(
+        "voided_commits_total",
+        "Commits voided because no member could apply them.",
+        tally.voided,
+    );
     page.one("batches_total", "Batches applied.", tally.batches);
     page.one("log_read_bytes_total", "Log that was certified.", tally.log_bytes);
     page.one("history_entries", "Claims and outcomes that the certifier holds.", tally.history);

@@ -10,12 +10,13 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::State;
 pub use disposable::found_disposable;
 pub use existing::{Finding, found_on};
 pub use found::{Founding, Login, found};
 use interlock_link::SYSTEM_ROLE;
 pub use interlock_peer::Recovery;
-use interlock_writeset::MemberId;
+use interlock_writeset::{MemberId, Position};
 pub use invitation::Invitation;
 pub use keys::{CERTIFICATE_DAYS, Renewal, Signer};
 use nix::sys::signal::Signal;
@@ -136,9 +137,15 @@ fn split_address(address: &str) -> Result<(&str, u16)> {
 }
 
 /// Copies the database of the member that runs on this machine into the new directory `target`.
-/// The copy holds every commit that was acknowledged anywhere before this call.
-pub fn back_up(config: &Config, target: &Path) -> Result<()> {
-    admin::Client::for_member(config)?.synchronize()?;
+/// The copy holds every commit that was acknowledged anywhere before this call, unless the member
+/// is stuck. It then ends before the commit that the member is stuck at, which is returned.
+pub fn back_up(config: &Config, target: &Path) -> Result<Option<Position>> {
+    let member = admin::Client::for_member(config)?;
+    let status = member.status()?;
+    let stuck = status.replication.and_then(|it| it.stuck).filter(|_| status.state == State::Stuck);
+    if stuck.is_none() {
+        member.synchronize()?;
+    }
     let target = std::path::absolute(target).on("resolve", target)?;
     let postgres = Postgres::find(config, Arc::new(DataDir::visit(config)?))?;
     let mut command = postgres.program_as_caller("pg_basebackup", Signal::SIGKILL);
@@ -146,7 +153,8 @@ pub fn back_up(config: &Config, target: &Path) -> Result<()> {
     command.arg(format!("--max-rate={}k", config.replication.transfer_rate.0 >> 10));
     command.args(["--username", SYSTEM_ROLE, "--wal-method=stream", "--checkpoint=fast"]);
     run_to_end(command.arg("--pgdata").arg(&target), "")?;
-    files::make_dir(&target, 0o700)
+    files::make_dir(&target, 0o700)?;
+    Ok(stuck.map(|commit| commit.position))
 }
 
 /// Makes `survivors` the whole group in the log of this member, which must be stopped.

@@ -52,7 +52,7 @@ impl Drop for Standing<'_> {
 pub async fn donate(member: &Member, recipient: MemberId, mut stream: Stream) -> Result<()> {
     let (peer, replicator) = match (member.state(), member.peer(), member.replicator()) {
         (State::Online, Ok(peer), Ok(replicator)) => (peer, replicator),
-        (State::Transferring | State::Stopped, ..) => {
+        (State::Transferring | State::Stuck | State::Stopped, ..) => {
             return send(&mut stream, &Willingness::Unable).await;
         }
         _ => return send(&mut stream, &Willingness::Later).await,

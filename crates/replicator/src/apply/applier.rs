@@ -6,6 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use interlock_link::{Changes, Report};
 use interlock_writeset::codec;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 use super::blockers::{Blockers, Precedence, Standoff};
 use super::schedule::Batch;
@@ -40,6 +42,9 @@ impl Retries {
         if error.is_corruption() {
             return Err(Failure::Damaged(what));
         }
+        if error.is_disk_full() {
+            return Err(Failure::Disk(format!("could not apply a commit: {what}")));
+        }
         if error.is_missing_file() {
             return Err(Failure::Missing(what));
         }
@@ -67,6 +72,9 @@ impl Applier {
         let mut retries = Retries::default();
         loop {
             let Some(error) = self.attempt(&batch).await? else { return Ok(()) };
+            if self.blockers.is_in_vain(&batch) {
+                return Err(Failure::Apply("the batch before it failed".into()));
+            }
             retries.after(&batch, &error).await?;
             // If it was in the way of an earlier batch, it must now wait for its turn.
             batch.late.splice(..0, batch.early.drain(..));
@@ -93,6 +101,9 @@ impl Applier {
             let Ok(event) = tokio::time::timeout(pause, self.connection.next()).await else {
                 let pid = self.connection.pid();
                 self.blockers.clear_way(pid, Precedence::Commit, &mut standoff).await?;
+                if self.blockers.is_in_vain(batch) {
+                    let _ = kill(Pid::from_raw(self.connection.pid()), Signal::SIGINT);
+                }
                 pause = BLOCKER_POLL.min(2 * pause);
                 continue;
             };

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use super::schedule::Batch;
 use crate::Failure;
 use crate::postgres::Connection;
 use crate::shared::Shared;
@@ -94,6 +95,11 @@ impl Blockers {
         table: Option<&str>,
     ) -> bool {
         self.overrule_worker(pid, by) || (self.shared.hooks.preempt)(pid, seen_at_nanos, table)
+    }
+
+    /// Whether a batch waits for one before it that has failed, and so should be given up.
+    pub fn is_in_vain(&self, batch: &Batch) -> bool {
+        self.shared.voiding.follows_failed_batch(batch.after)
     }
 
     /// Tells a worker to give way, if it must. Returns whether `pid` is a worker's.

@@ -4,6 +4,8 @@ mod applier;
 mod blockers;
 mod job_session;
 mod schedule;
+mod stuck;
+mod voids;
 mod worker;
 
 use std::collections::VecDeque;
@@ -17,10 +19,12 @@ pub use schedule::{Task, Work};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
+pub use voids::confirmation_of;
 
 use self::applier::Applier;
 use self::blockers::Blockers;
 use self::schedule::{Batch, Next, Schedule};
+use self::voids::Voids;
 use self::worker::Workers;
 use crate::command::{Caller, Command, Reply, Ticket};
 use crate::ledger::{Ledger, Step};
@@ -68,13 +72,24 @@ pub async fn start(shared: Arc<Shared>, ledger: Ledger) -> Result<LedgerRequests
     }
 }
 
+/// A batch that is no longer under way.
+struct Ended {
+    applier: Applier,
+    after: Position,
+    upto: Position,
+    result: Result<(), Failure>,
+}
+
 struct Follower {
     shared: Arc<Shared>,
     ledger: Ledger,
     schedule: Schedule,
     /// Free appliers. The last to come back goes first, because its caches are warm.
     free: Vec<Applier>,
-    busy: JoinSet<Result<(Applier, Position), Failure>>,
+    busy: JoinSet<Ended>,
+    voids: Voids,
+    /// The last voided commit whose record was handed out.
+    last_record: Position,
     workers: Workers,
     /// Entries that are not all applied yet, each with its last position.
     entries: VecDeque<(Position, Index)>,
@@ -105,10 +120,16 @@ impl Follower {
         for connection in connections {
             free.push(Applier::new(connection, blockers.clone()).await?);
         }
+        let mut schedule = Schedule::new(ledger.certifier.position(), stored);
+        if let Some(suspects) = shared.hooks.crashes.lock().suspects() {
+            schedule.isolate(suspects);
+        }
         Ok(Self {
+            voids: Voids::start(&shared),
+            last_record: Position::default(),
             workers: Workers::new(shared.clone(), blockers),
             shared,
-            schedule: Schedule::new(ledger.certifier.position(), stored),
+            schedule,
             entries: VecDeque::from([(ledger.certifier.position(), ledger.index)]),
             ledger,
             free,
@@ -123,6 +144,7 @@ impl Follower {
         mut self,
         mut requested: mpsc::Receiver<oneshot::Sender<Ledger>>,
     ) -> Result<(), Failure> {
+        self.honor_reports().await?;
         let mut reader = self.shared.peer.reader(self.ledger.index);
         let mut pace = self.shared.pace.subscribe();
         let mut standings = self.shared.standings.subscribe();
@@ -138,11 +160,13 @@ impl Follower {
             let capped = self.cap() > 0 && self.schedule.has_waiting();
             tokio::select! {
                 biased;
-                Some(ended) = self.busy.join_next() => {
-                    let (applier, upto) = ended.expect("an applier panicked")?;
-                    self.schedule.committed(upto);
-                    self.free.push(applier);
-                }
+                Some(ended) = self.busy.join_next() => match ended.expect("an applier panicked") {
+                    Ended { applier, upto, result: Ok(()), .. } => {
+                        self.schedule.committed(upto);
+                        self.free.push(applier);
+                    }
+                    failed => self.recover(failed).await?,
+                },
                 Some(request) = requested.recv() => drop(request.send(self.ledger.clone())),
                 entries = reader.next(READ_BYTES), if self.schedule.has_room() => {
                     self.certify(&entries.map_err(|error| Failure::Log(error.to_string()))?)?;
@@ -158,11 +182,16 @@ impl Follower {
     fn certify(&mut self, entries: &[Committed]) -> Result<(), Failure> {
         let me = self.shared.peer.incarnation();
         let (mut tasks, mut passes_turn) = (0, false);
+        let mut has_news = false;
         for entry in entries {
             let read = self.ledger.read(entry, |Step { position, caller, effect }| {
                 tasks += usize::from(effect.task.is_some());
                 passes_turn |= !effect.released.is_empty();
                 self.schedule.push(position, effect.task);
+                if let Some(event) = effect.voiding {
+                    has_news = true;
+                    self.voids.learn(position, *event, &mut self.schedule);
+                }
                 let released = effect.released.into_iter().map(|other| (other, Reply::Waited));
                 let ended = effect.ending.map(|ending| {
                     if ending.source.is_none() {
@@ -183,6 +212,9 @@ impl Follower {
             self.entries.push_back((self.ledger.certifier.position(), entry.index));
             let commands = entry.proposal.iter().flat_map(|proposal| &proposal.commands);
             self.tally.log_bytes += commands.map(|bytes| bytes.len() as u64).sum::<u64>();
+        }
+        if has_news {
+            self.shared.voiding.members.lock().clone_from(self.ledger.reports.members());
         }
         if passes_turn {
             self.shared.turn_passed(tasks);
@@ -243,17 +275,35 @@ impl Follower {
             self.spent_until += Duration::from_secs_f64(batch.commits as f64 / cap as f64);
         }
         let mut applier = self.free.pop().expect("batches are cut for free appliers");
-        let upto = batch.upto;
-        match batch.job {
+        let Batch { after, upto, .. } = batch;
+        let ended = move |applier, result| Ended { applier, after, upto, result };
+        if let Some(void) = self.voids.of(upto).cloned() {
+            let work = self.schedule.last_handed_out().expect("it is under way").clone();
+            work.job.inspect(|source| self.workers.roll_back(source.job));
+            self.tally.voided += 1;
+            self.last_record = upto;
+            let shared = self.shared.clone();
+            self.busy.spawn(async move {
+                let result = async {
+                    let early = vec![voids::record_of(&shared, &void, upto, &work).await?];
+                    applier.apply(Batch { after, upto, early, ..Batch::default() }).await
+                };
+                let result = result.await;
+                ended(applier, result)
+            });
+        } else if self.shared.hooks.crashes.lock().is_culprit(upto) {
+            let failure = Failure::Apply("PostgreSQL crashes whenever it is applied".into());
+            self.busy.spawn(async move { ended(applier, Err(failure)) });
+        } else if let Some(job) = batch.job {
             // A job goes alone, so the applier would be idle anyway.
-            Some(job) => {
-                let committed = self.workers.commit(job, batch);
-                self.busy.spawn(async move { committed.await.map(|()| (applier, upto)) })
-            }
-            None => {
-                self.busy.spawn(async move { applier.apply(batch).await.map(|()| (applier, upto)) })
-            }
-        };
+            let committed = self.workers.commit(job, batch);
+            self.busy.spawn(async move { ended(applier, committed.await) });
+        } else {
+            self.busy.spawn(async move {
+                let result = applier.apply(batch).await;
+                ended(applier, result)
+            });
+        }
     }
 
     fn cap(&self) -> u64 {
@@ -284,6 +334,8 @@ impl Follower {
         *self.shared.timeline.lock() = self.ledger.lineage.timeline;
 
         let due = self.replies.partition_point(|&(at, ..)| at <= position.min(limit));
-        self.shared.answer(self.replies.drain(..due).map(|(_, ticket, reply)| (ticket, reply)));
+        let corrected = |(at, ticket, reply)| (ticket, self.voids.correct(at, reply));
+        self.shared.answer(self.replies.drain(..due).map(corrected));
+        self.voids.passed(position, limit, &self.shared);
     }
 }

@@ -1,6 +1,7 @@
 //! Cuts the certified commits into batches that appliers can work on side by side.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use interlock_writeset::Position;
@@ -37,6 +38,8 @@ impl Task {
 #[derive(Clone, Debug, Default)]
 pub struct Work {
     pub changes: Bytes,
+    /// The whole encoded write set, if the changes are a transaction's.
+    pub write_set: Bytes,
     pub depends_on: Position,
     pub alone: bool,
     /// Set for a job's commit. Its worker has the changes.
@@ -66,6 +69,9 @@ struct UnderWay {
     first: Position,
     upto: Position,
     alone: bool,
+    after: Position,
+    /// Kept in case the batch fails.
+    commits: Vec<(Position, Work)>,
 }
 
 pub struct Schedule {
@@ -76,13 +82,15 @@ pub struct Schedule {
     waiting: VecDeque<(Position, Task)>,
     waiting_bytes: usize,
     under_way: VecDeque<UnderWay>,
+    /// Each commit in this range goes alone.
+    isolated: Option<RangeInclusive<Position>>,
 }
 
 impl Schedule {
     /// Resumes after position `certified`, for a PostgreSQL that holds all up to `stored`.
     pub fn new(certified: Position, stored: Position) -> Self {
         let (waiting, under_way) = (VecDeque::new(), VecDeque::new());
-        Self { certified, dispatched: stored, waiting, waiting_bytes: 0, under_way }
+        Self { certified, dispatched: stored, waiting, waiting_bytes: 0, under_way, isolated: None }
     }
 
     /// Every commit up to here is visible.
@@ -123,6 +131,9 @@ impl Schedule {
     /// What a free applier should do now, with at most `commits_max` commits.
     pub fn next(&mut self, commits_max: usize) -> Option<Next> {
         let idle = self.under_way.is_empty();
+        if let Some((position, Task::Apply(work))) = self.waiting.front_mut() {
+            work.alone |= self.isolated.as_ref().is_some_and(|range| range.contains(position));
+        }
         match *self.waiting.front()? {
             (position, Task::Mark(token)) if idle => {
                 self.waiting.pop_front();
@@ -131,8 +142,10 @@ impl Schedule {
             (first, Task::Apply(Work { alone, .. }))
                 if commits_max > 0 && (idle || !alone && self.may_overlap()) =>
             {
-                let batch = self.cut(if alone { 1 } else { commits_max.min(BATCH_COMMITS_MAX) });
-                self.under_way.push_back(UnderWay { first, upto: batch.upto, alone });
+                let (batch, commits) =
+                    self.cut(if alone { 1 } else { commits_max.min(BATCH_COMMITS_MAX) });
+                let Batch { after, upto, .. } = batch;
+                self.under_way.push_back(UnderWay { first, upto, alone, after, commits });
                 self.dispatched = batch.upto;
                 Some(Next::Batch(batch))
             }
@@ -145,19 +158,59 @@ impl Schedule {
         self.under_way.retain(|batch| batch.upto > upto);
     }
 
+    /// From now on, applies each commit in `range` in a batch of its own.
+    pub fn isolate(&mut self, range: RangeInclusive<Position>) {
+        let old = self.isolated.take().filter(|old| *old.end() > self.applied());
+        let old = old.unwrap_or(range.clone());
+        self.isolated = Some(*old.start().min(range.start())..=*old.end().max(range.end()));
+    }
+
+    /// Takes back all batches that are under way, none of which will commit, and isolates the
+    /// commits of the first. Returns its commit if that was alone already.
+    pub fn take_back(&mut self) -> Option<(Position, Work)> {
+        let failed = self.under_way.front()?;
+        let culprit = failed.alone.then(|| failed.commits[0].clone());
+        self.dispatched = failed.after;
+        self.isolate(failed.first..=failed.upto);
+        for (position, work) in self.under_way.drain(..).flat_map(|batch| batch.commits).rev() {
+            self.waiting_bytes += work.changes.len();
+            self.waiting.push_front((position, Task::Apply(work)));
+        }
+        culprit
+    }
+
+    /// From the first commit that is under way to the last.
+    pub fn under_way(&self) -> Option<RangeInclusive<Position>> {
+        Some(self.under_way.front()?.first..=self.under_way.back()?.upto)
+    }
+
+    /// The last commit that was handed out, if it is still under way.
+    pub fn last_handed_out(&self) -> Option<&Work> {
+        self.under_way.back()?.commits.last().map(|(_, work)| work)
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = (Position, &Work)> {
+        self.waiting.iter().filter_map(|(position, task)| match task {
+            Task::Apply(work) => Some((*position, work)),
+            Task::Mark(_) => None,
+        })
+    }
+
     fn may_overlap(&self) -> bool {
         self.under_way.iter().all(|batch| !batch.alone)
             && (self.waiting.len() >= OVERLAP_COMMITS_MIN || self.waiting_bytes >= BATCH_BYTES_MAX)
     }
 
-    fn cut(&mut self, commits_max: usize) -> Batch {
+    fn cut(&mut self, commits_max: usize) -> (Batch, Vec<(Position, Work)>) {
         // With nothing under way, log order within the batch meets every dependency.
         let visible = (!self.under_way.is_empty()).then(|| self.applied());
         let mut batch = Batch { after: self.dispatched, ..Batch::default() };
         let mut bytes = 0;
+        let mut commits = Vec::with_capacity(commits_max.min(self.waiting.len()));
+        let is_isolated = |at: &Position| self.isolated.as_ref().is_some_and(|it| it.contains(at));
         while batch.commits < commits_max && bytes < BATCH_BYTES_MAX {
-            let joins = |(_, task): &mut (Position, Task)| match task {
-                Task::Apply(work) => batch.commits == 0 || !work.alone,
+            let joins = |(position, task): &mut (Position, Task)| match task {
+                Task::Apply(work) => batch.commits == 0 || !work.alone && !is_isolated(position),
                 Task::Mark(_) => false,
             };
             let Some((position, Task::Apply(work))) = self.waiting.pop_front_if(joins) else {
@@ -167,14 +220,14 @@ impl Schedule {
             batch.job = work.job;
             batch.commits += 1;
             bytes += work.changes.len();
-            if work.changes.is_empty() {
-                continue;
+            if !work.changes.is_empty() {
+                let late = visible.is_some_and(|visible| work.depends_on > visible);
+                if late { &mut batch.late } else { &mut batch.early }.push(work.changes.clone());
             }
-            let late = visible.is_some_and(|visible| work.depends_on > visible);
-            if late { &mut batch.late } else { &mut batch.early }.push(work.changes);
+            commits.push((position, work));
         }
         self.waiting_bytes -= bytes;
-        batch
+        (batch, commits)
     }
 }
 
@@ -187,7 +240,12 @@ mod tests {
     /// A commit whose changes spell its position.
     fn commit(at: u64, depends_on: u64, alone: bool) -> Option<Task> {
         let changes = Bytes::copy_from_slice(&at.to_le_bytes());
-        Some(Task::Apply(Work { changes, depends_on: Position(depends_on), alone, job: None }))
+        Some(Task::Apply(Work {
+            changes,
+            depends_on: Position(depends_on),
+            alone,
+            ..Work::default()
+        }))
     }
 
     fn positions(changes: &[Bytes]) -> Vec<u64> {
@@ -231,6 +289,22 @@ mod tests {
         assert!(schedule.next(usize::MAX).is_none());
         schedule.committed(Position(1));
         assert!(matches!(schedule.next(usize::MAX), Some(Next::Mark(7, Position(2)))));
+    }
+
+    #[test]
+    fn the_commits_of_a_failed_batch_go_one_by_one_until_one_fails_alone() {
+        let mut schedule = Schedule::new(Position(0), Position(0));
+        (1..=40).for_each(|at| schedule.push(Position(at), commit(at, 0, false)));
+        assert!(schedule.next(3).is_some() && schedule.next(5).is_some());
+        assert!(schedule.take_back().is_none());
+        for at in 1..=3 {
+            assert_eq!(positions(&batch(&mut schedule).early), [at]);
+            assert!(schedule.next(usize::MAX).is_none());
+            assert_eq!(schedule.take_back().map(|(failed, _)| failed), Some(Position(at)));
+            assert_eq!(batch(&mut schedule).after, Position(at - 1));
+            schedule.committed(Position(at));
+        }
+        assert_eq!(positions(&batch(&mut schedule).early), (4..=40).collect::<Vec<_>>());
     }
 
     proptest! {

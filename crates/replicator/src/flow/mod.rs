@@ -23,13 +23,13 @@ use self::pace::Pace;
 use self::reach::{PING_PERIOD, Probe, Reach};
 use crate::command::Command;
 use crate::shared::{Shared, has_leader};
-use crate::{Failure, advisory, jobs};
+use crate::{Failure, advisory, jobs, voiding};
 
 /// The peer channels that gossip and probes travel on.
 pub const GOSSIP_CHANNEL: u8 = 1;
 const PROBE_CHANNEL: u8 = 2;
 
-/// A lagging member gives its waiting writers this long before it says their outcome is unknown.
+/// A member that lags or is stuck gives its waiting writers this long before it says their outcome is unknown.
 const LAGGING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How often a lagging leader tries to hand over.
@@ -39,7 +39,12 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
     let mut status = shared.peer.status();
     let mut applied = shared.applied.subscribe();
     let mut control = Control::new(shared.clone());
-    let mut barrier = pin!(shared.barrier());
+    // Nobody is served before the log knows that this member has started. See `voiding`.
+    let pass_barrier = || async {
+        let _ = shared.voiding.has_started.subscribe().wait_for(|&it| it).await;
+        shared.barrier().await;
+    };
+    let mut barrier = pin!(pass_barrier());
     let mut barrier_began = Some(shared.now());
     loop {
         shared.hear_gossip();
@@ -51,8 +56,13 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
             voters: peer.voters.len(),
             has_quorum: peer.has_quorum,
             suspect: peer.suspect,
+            stuck: shared.voiding.is_stuck(shared.now()),
         };
-        control.tick(seen, peer.leader == Some(shared.config.member));
+        let leads = peer.leader == Some(shared.config.member);
+        control.tick(seen, leads);
+        if leads {
+            voiding::log_departures(&shared, &peer);
+        }
         jobs::coordinate(&shared);
 
         let (pause, busy, wants_barrier) = {
@@ -61,7 +71,7 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
         };
         if wants_barrier && barrier_began.is_none() {
             barrier_began = Some(shared.now());
-            barrier.set(shared.barrier());
+            barrier.set(pass_barrier());
         }
         let burst = applied.wait_for(|now| now.position.since(position) > pace::WINDOW_MIN / 4);
         tokio::select! {
@@ -168,8 +178,9 @@ impl Control {
         shared.set_standing(standing);
 
         let lagging = standing == Standing::Lagging;
+        let is_behind = lagging || standing == Standing::Stuck;
         if standing == Standing::Minority
-            || lagging && now - monitor.standing_since() > LAGGING_PATIENCE
+            || is_behind && now - monitor.standing_since() > LAGGING_PATIENCE
         {
             shared.abandon();
         }

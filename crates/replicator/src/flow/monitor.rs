@@ -69,13 +69,15 @@ pub enum Standing {
     Lagging,
     /// It cannot reach a majority.
     Minority,
+    /// It cannot apply a commit, and knows of no member that has.
+    Stuck,
     Stopped,
 }
 
 impl Standing {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 5] =
-        [Self::Recovering, Self::Online, Self::Lagging, Self::Minority, Self::Stopped];
+    pub const ALL: [Self; 6] =
+        [Self::Recovering, Self::Online, Self::Lagging, Self::Minority, Self::Stuck, Self::Stopped];
 }
 
 impl fmt::Display for Standing {
@@ -85,6 +87,7 @@ impl fmt::Display for Standing {
             Self::Online => "online",
             Self::Lagging => "lagging",
             Self::Minority => "cut off from the majority",
+            Self::Stuck => "stuck at a commit that it cannot apply",
             Self::Stopped => "stopped",
         })
     }
@@ -107,6 +110,8 @@ pub struct Observation {
     pub has_quorum: bool,
     /// Consensus does not trust this member's disk yet.
     pub suspect: bool,
+    /// It waits for the group to decide about a commit that it cannot apply.
+    pub stuck: bool,
 }
 
 #[derive(Debug)]
@@ -176,7 +181,7 @@ impl Monitor {
         let late = (now - then).saturating_sub(self.tick_period());
         let froze = late > self.staleness_max / 2;
         self.seen = seen;
-        if froze || !seen.has_quorum {
+        if froze || !seen.has_quorum || seen.stuck {
             (self.out_of_touch_at, self.confirmed) = (now, false);
         }
         self.others.retain(|_, (heard_at, _)| now - *heard_at < FORGIVENESS);
@@ -235,7 +240,12 @@ impl Monitor {
         let in_touch = self.confirmed && self.seen.has_quorum && !self.seen.suspect;
         let caught_up = in_touch && lag <= self.staleness_max / 5;
         match self.standing {
-            Standing::Recovering => caught_up.then_some((Standing::Online, "caught up")),
+            _ if self.seen.stuck => {
+                Some((Standing::Stuck, "no member is known to have applied it"))
+            }
+            Standing::Recovering | Standing::Stuck => {
+                caught_up.then_some((Standing::Online, "caught up"))
+            }
             _ if !self.seen.has_quorum => {
                 Some((Standing::Minority, "no leader with a majority is in reach"))
             }

@@ -110,7 +110,12 @@ impl Group {
             member.monitor.confirm(now);
         }
         let applied = Position(member.applied);
-        let seen = Observation { applied, voters: 5, has_quorum: member.reachable, suspect: false };
+        let seen = Observation {
+            applied,
+            voters: 5,
+            has_quorum: member.reachable,
+            ..Observation::default()
+        };
         if member.monitor.tick(now, seen).is_some() {
             member.changes.push(member.monitor.standing());
         }

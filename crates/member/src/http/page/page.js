@@ -9,7 +9,7 @@ const TABLES_SHOWN = 6;
 const CONFLICT_CAUSES = ["conflict", "local_conflict", "preempted", "fenced", "snapshot_too_old"];
 
 /** States not listed here will pass by themselves. */
-const ASPECTS = { online: "clear", minority: "danger", stopped: "danger", silent: "danger" };
+const ASPECTS = { online: "clear", minority: "danger", stuck: "danger", stopped: "danger", silent: "danger" };
 
 let samples = [];
 let previous = { at: 0, members: [] };

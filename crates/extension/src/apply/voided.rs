@@ -1,0 +1,41 @@
+//! Keeps `interlock.voided`. A voided commit is applied as a row there, so the table both saves the
+//! write set and proves that this copy of the data does not hold its changes.
+
+use std::ffi::CString;
+
+use interlock_changes::Voided;
+use interlock_changes::schema::Name;
+use interlock_writeset::Position;
+use pgrx::{IntoDatum, PgSqlErrorCode, pg_sys};
+
+use crate::error::fail;
+use crate::schema::catalog;
+
+pub fn record(voided: &Voided) {
+    let name = Name { schema: "interlock".into(), relation: "voided".into() };
+    let table = catalog::open_named(&name, pg_sys::RowExclusiveLock);
+    let values = [
+        voided.position.0.cast_signed().into_datum(),
+        voided.voided_at.0.cast_signed().into_datum(),
+        voided.name.map(|name| name.to_string()).into_datum(),
+        voided.is_forced.into_datum(),
+        voided.summary.into_datum(),
+        voided.error.into_datum(),
+        voided.write_set.into_datum(),
+    ];
+    let mut nulls = values.map(|value| value.is_none());
+    let mut values = values.map(|value| value.unwrap_or(pg_sys::Datum::null()));
+    // SAFETY: the values are those of the table's columns, in order, and it has no index.
+    unsafe {
+        let row = pg_sys::heap_form_tuple(table.rd_att, values.as_mut_ptr(), nulls.as_mut_ptr());
+        pg_sys::simple_heap_insert(table.as_ptr(), row);
+    }
+}
+
+/// Fails unless this member left out all the commits that were voided at position `at`.
+pub fn confirm(at: Position, commits: u64) {
+    let sql = format!("SELECT count(*) >= {commits} FROM interlock.voided WHERE voided_at = {at}");
+    if catalog::query(&CString::new(sql).expect("numbers hold no NUL"), &[]) != ["t"] {
+        fail(PgSqlErrorCode::ERRCODE_DATA_CORRUPTED, "this member has applied a voided commit");
+    }
+}

@@ -1,0 +1,284 @@
+//! A commit that no member can apply is voided, and one that a client may have seen only by order.
+
+use interlock_dev::MemberId;
+use interlock_tests::{
+    Group, Load, Output, Pending, Session, State, Stopped, eventually, interlock, wait_until,
+};
+
+const FAILS: &str = "postgres.settings.interlock.rehearse_error_on=poison";
+const IS_CURED: &str = "postgres.settings.interlock.rehearse_error_on=nothing";
+const TABLES: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
+                      CREATE TABLE poison (n int); INSERT INTO seat VALUES (1, 'ann')";
+const POISONED: &str = "DELETE FROM seat WHERE id = 1; INSERT INTO poison VALUES (1)";
+const VOIDED: &str = "SELECT summary, by_operator FROM interlock.voided ORDER BY position";
+const SUMMARY: &str = "1 insert in public.poison, 1 delete in public.seat";
+const TRANSFER: &str = "receiving the database";
+
+fn start(members: u64, settings: &[&str]) -> Group {
+    let group = Group::start_with(members, settings);
+    group.run(TABLES);
+    group.members().into_iter().for_each(|id| drop(group.session(id).run("SELECT FROM seat")));
+    group
+}
+
+/// Takes effect when the member next starts.
+fn set(group: &Group, id: u64, setting: &str) {
+    group.dev().set(MemberId(id), &setting.parse().unwrap()).unwrap();
+}
+
+fn restart_with(group: &Group, id: u64, setting: &str) {
+    group.stop(id);
+    set(group, id, setting);
+    group.restart(id);
+    group.wait_online(&group.members());
+    wait_until("it votes again", || !group.status(id).suspect);
+}
+
+/// Returns the transaction's id, and its commit, which is in the log of member `id`.
+fn commit_poison(group: &Group, id: u64, client: &Session) -> (String, Pending) {
+    let name = client.value(&format!("BEGIN; {POISONED}; SELECT interlock.transaction_id()"));
+    let certified = || group.status(id).replication.unwrap().tally.commits;
+    let (before, commit) = (certified(), client.send("COMMIT"));
+    wait_until("it is certified", || certified() > before || commit.is_answered());
+    (name, commit)
+}
+
+fn outcome(session: &Session, name: &str) -> String {
+    eventually(|| session.try_run(&format!("SELECT interlock.outcome('{name}')"))).concat()
+}
+
+fn command(group: &Group, id: u64, arguments: &[&str]) -> Output {
+    let config = group.dev().config_path(MemberId(id)).display().to_string();
+    interlock(&[arguments, &["--config", &config]].concat())
+}
+
+/// Waits until all of `members` have reported, and returns the position that they are stuck at.
+fn wait_stuck(group: &Group, members: &[u64]) -> String {
+    members.iter().for_each(|&id| group.wait_for_state(id, State::Stuck));
+    let stuck = || group.status(members[0]).replication?.stuck;
+    let is_full = |it: &interlock_member::StuckCommit| it.reported.len() == members.len();
+    eventually(|| stuck().filter(is_full).ok_or("not all have reported")).position.to_string()
+}
+
+/// Waits until the others no longer take a member that was killed for one that is running.
+fn wait_for_silence(group: &Group, hearers: &[u64], of: u64) {
+    for &id in hearers {
+        wait_until("it is missed", || {
+            let others = group.status(id).replication.map(|it| it.others).unwrap_or_default();
+            others.iter().all(|it| it.member.0 != of || it.silent_for.as_secs() >= 2)
+        });
+    }
+}
+
+fn assert_voided(group: &Group, expected: &[&str]) {
+    group.wait_online(&group.members());
+    for id in group.members() {
+        assert_eq!(eventually(|| group.superuser(id).try_run(VOIDED)), expected, "member {id}");
+        assert_eq!(group.session(id).run("SELECT * FROM seat WHERE id = 1"), ["1|ann"]);
+        assert_eq!(group.session(id).number("SELECT count(*) FROM poison"), 0);
+    }
+}
+
+#[test]
+fn under_load_commits_that_all_fail_to_apply_are_voided_and_no_other_is_lost() {
+    let group = start(3, &[FAILS, "replication.appliers=4"]);
+    let load = Load::start(&group);
+    let mut names = Vec::new();
+    for id in [1, 2, 3, 1, 2, 3] {
+        load.wait_for_commits_on(&[1, 2, 3], 20);
+        let client = group.session(id);
+        let name = client.value(&format!("BEGIN; {POISONED}; SELECT interlock.transaction_id()"));
+        let error = client.fails("COMMIT", "58000");
+        assert!(error.detail.contains("rehearsing a failure"), "{error:?}");
+        assert_eq!(outcome(&client, &name), "aborted");
+        names.push(name);
+    }
+    assert!(group.members().into_iter().all(|id| group.status(id).failures == 0));
+    let saved = "SELECT transaction_id FROM interlock.voided
+                 WHERE write_set LIKE '%poison%' ORDER BY position";
+    assert_eq!(group.superuser(2).run(saved), names);
+    group.session(2).fails(saved, "42501");
+
+    // One reads the voids again, and one gets them with the database.
+    group.kill_postgres(1);
+    load.wait_for_commits_on(&[1], 20);
+    group.wipe(3);
+    group.restart(3);
+    load.wait_for_commits_on(&[1, 2, 3], 20);
+    load.finish(&group);
+    assert_voided(&group, &[format!("{SUMMARY}|f").as_str(); 6]);
+    assert_eq!(outcome(&group.session(3), &names[0]), "aborted");
+    assert!(!group.log(1).contains(TRANSFER));
+}
+
+#[test]
+fn a_question_that_was_logged_before_the_void_gets_the_answer_after_it() {
+    let group = start(3, &[FAILS]);
+    let (client, asker) = (group.session(1), group.local(1));
+    let stopped = Stopped::appliers(&group, &[3]);
+    let (name, commit) = commit_poison(&group, 1, &client);
+    let in_flight = || group.status(1).replication.unwrap().in_flight;
+    let question = asker.send(&format!("SELECT interlock.outcome('{name}')"));
+    wait_until("it is asked", || in_flight() == 2 || question.is_answered());
+    drop(stopped);
+    // On a very busy machine the member may have stopped serving first.
+    match question.wait() {
+        Ok(answer) => assert_eq!(answer, ["aborted"]),
+        Err(error) => assert!(["25006", "08007"].contains(&&*error.code), "{error:?}"),
+    }
+    assert!(["58000", "08007"].contains(&&*commit.wait().unwrap_err().code));
+    assert_voided(&group, &[&format!("{SUMMARY}|f")]);
+}
+
+#[test]
+fn a_member_that_was_only_cut_off_completes_the_proof_when_it_is_back() {
+    let group = start(3, &[FAILS]);
+    group.partition(&[3]);
+    wait_until("the others have a leader", || {
+        group.status(1).leader_id.is_some_and(|it| it.0 != 3)
+    });
+    let client = group.session(1);
+    let (_, commit) = commit_poison(&group, 1, &client);
+    wait_stuck(&group, &[1, 2]);
+    group.heal();
+    assert!(commit.wait().is_err());
+    assert_voided(&group, &[&format!("{SUMMARY}|f")]);
+}
+
+#[test]
+fn while_a_member_is_missing_the_others_can_be_read_and_wait_for_an_order() {
+    let group = start(5, &[FAILS]);
+    group.stop(4);
+    group.stop(5);
+    group.wipe(5);
+    let client = group.session(1);
+    let (name, commit) = commit_poison(&group, 1, &client);
+    let position = wait_stuck(&group, &[1, 2, 3]);
+    assert_eq!(commit.wait().unwrap_err().code, "08007");
+
+    // Neither a member that restarts, nor one that needs a donor, gets past it.
+    group.restart(5);
+    group.kill_postgres(2);
+    wait_until("it has restarted", || group.status(2).failures == 1);
+    wait_stuck(&group, &[1, 2, 3]);
+    for id in [1, 2] {
+        let reader = group.local(id);
+        assert_eq!(reader.value("SELECT buyer FROM seat"), "ann");
+        assert_eq!(reader.value("SELECT state FROM interlock.this_member"), "stuck");
+        reader.fails("INSERT INTO seat VALUES (2)", "25006");
+    }
+    let backup = group.dir().join("backup").display().to_string();
+    assert!(command(&group, 2, &["backup", &backup]).succeeds().contains(&position));
+    assert_eq!(group.status(1).failures, 0);
+
+    let warning = command(&group, 1, &["void"]);
+    assert!(warning.stdout.contains(SUMMARY) && warning.stdout.contains("acknowledged"));
+    warning.fails_with("--accept-loss");
+    command(&group, 1, &["void", "1", "--accept-loss"]).fails_with("not there");
+    command(&group, 1, &["void", &position, "--accept-loss"]).succeeds();
+    assert_eq!(outcome(&group.session(2), &name), "aborted");
+    group.run("INSERT INTO seat VALUES (2, 'bob')");
+
+    group.restart(4);
+    assert_voided(&group, &[&format!("{SUMMARY}|t")]);
+    group.assert_identical();
+    assert!(!group.log(4).contains(TRANSFER));
+}
+
+/// Member 3 frees a seat and sells it again, and dies. Voiding only the first would sell it twice.
+#[test]
+fn an_order_also_voids_what_saw_the_commit_and_the_member_that_applied_it_is_replaced() {
+    let group = start(3, &[FAILS]);
+    restart_with(&group, 3, IS_CURED);
+    let (client, stopped) = (group.session(3), Stopped::appliers(&group, &[1, 2]));
+    client.run(POISONED);
+    let name =
+        client.value("INSERT INTO seat VALUES (1, 'bob') RETURNING interlock.transaction_id()");
+    group.stop(3);
+    wait_for_silence(&group, &[1, 2], 3);
+    drop(stopped);
+
+    let position = wait_stuck(&group, &[1, 2]);
+    let said = command(&group, 1, &["void", &position, "--accept-loss"]).succeeds();
+    assert!(said.contains("Some member did apply it") && said.contains("voided: 2"), "{said}");
+    group.wait_online(&[1, 2]);
+    group.restart(3);
+    assert_voided(&group, &[&format!("{SUMMARY}|t"), "1 insert in public.seat|t"]);
+    assert_eq!(outcome(&group.session(3), &name), "aborted");
+    assert!(group.log(3).contains(TRANSFER));
+    group.assert_identical();
+}
+
+/// The void lies further ahead than a replicator reads of its own accord.
+#[test]
+fn a_void_is_honored_after_a_power_cut_even_if_the_commit_would_now_succeed() {
+    let group = start(3, &[FAILS]);
+    group
+        .run("CREATE TABLE bulk (filler text); ALTER TABLE bulk ALTER filler SET STORAGE EXTERNAL");
+    group.stop(3);
+    let (client, loader) = (group.session(1), group.local(1));
+    loader.run("BEGIN; INSERT INTO bulk VALUES (repeat('x', 9000000))");
+    let stopped = Stopped::appliers(&group, &[1, 2]);
+    let _poison = commit_poison(&group, 1, &client);
+    let _bulk = loader.send("COMMIT");
+    wait_until("it is logged", || group.status(1).replication.unwrap().tally.log_bytes > 9_000_000);
+    drop(stopped);
+    let position = wait_stuck(&group, &[1, 2]);
+    wait_for_silence(&group, &[1], 3);
+
+    let _stopped = Stopped::appliers(&group, &[1, 2]);
+    command(&group, 1, &["void", &position, "--accept-loss"]).succeeds();
+    for id in [1, 2] {
+        group.kill(id);
+        set(&group, id, IS_CURED);
+    }
+    (1..=3).for_each(|id| group.restart(id));
+    assert_voided(&group, &[&format!("{SUMMARY}|t")]);
+    assert_eq!(group.session(2).number("SELECT count(*) FROM bulk"), 1);
+    assert!((1..=3).all(|id| !group.log(id).contains(TRANSFER)));
+}
+
+#[test]
+fn a_commit_that_crashes_postgres_is_found_and_can_be_voided_by_order() {
+    let group = start(3, &["postgres.settings.interlock.rehearse_crash_on=poison"]);
+    assert!(group.session(1).try_run(POISONED).is_err());
+    let position = wait_stuck(&group, &[1, 2, 3]);
+    assert_eq!(group.local(2).value("SELECT buyer FROM seat"), "ann");
+    let said = command(&group, 1, &["void", &position, "--accept-loss"]).succeeds();
+    assert!(said.contains("PostgreSQL crashes"), "{said}");
+    assert_voided(&group, &[&format!("{SUMMARY}|t")]);
+}
+
+#[test]
+fn a_member_that_alone_cannot_apply_a_commit_fetches_the_database() {
+    let group = start(3, &[]);
+    restart_with(&group, 3, FAILS);
+    group.session(1).run(POISONED);
+    wait_until("it has given up on its data", || group.log(3).contains(TRANSFER));
+    group.assert_identical();
+    assert_eq!(group.session(3).number("SELECT count(*) FROM poison"), 1);
+    assert_eq!(group.superuser(3).run(VOIDED), [""; 0]);
+}
+
+#[test]
+fn nothing_is_voided_if_the_missing_member_turns_out_to_apply_the_commit() {
+    let group = start(3, &[FAILS]);
+    group.stop(3);
+    let client = group.session(1);
+    let (name, _commit) = commit_poison(&group, 1, &client);
+    wait_stuck(&group, &[1, 2]);
+    set(&group, 3, IS_CURED);
+    group.restart(3);
+    wait_until("they have all got past it", || (1..=2).all(|id| group.log(id).contains(TRANSFER)));
+    group.assert_identical();
+    assert_eq!(outcome(&group.session(1), &name), "committed");
+}
+
+#[test]
+fn a_member_that_was_removed_is_not_waited_for() {
+    let group = start(3, &[FAILS]);
+    let before = group.status(1).applied;
+    group.dev().remove_member(MemberId(3)).unwrap();
+    wait_until("its departure is logged", || group.status(1).applied > before);
+    group.session(1).fails(POISONED, "58000");
+}

@@ -1,0 +1,34 @@
+//! Holds backends still, to force an order of events.
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::Group;
+
+/// Processes that are stopped, and so keep their locks, until this is dropped.
+pub struct Stopped(Vec<Pid>);
+
+impl Stopped {
+    pub fn new(pids: impl IntoIterator<Item = i64>) -> Self {
+        let pids: Vec<_> = pids.into_iter().map(|pid| Pid::from_raw(pid as i32)).collect();
+        pids.iter().for_each(|&pid| kill(pid, Signal::SIGSTOP).expect("it is running"));
+        Self(pids)
+    }
+
+    /// The appliers of these members, which go on storing the log. They should be idle.
+    pub fn appliers(group: &Group, members: &[u64]) -> Self {
+        let sql =
+            "SELECT pid FROM pg_stat_activity WHERE application_name = 'interlock replicator'";
+        let pids: Vec<_> = members.iter().flat_map(|&id| group.operator(id).run(sql)).collect();
+        Self::new(pids.iter().map(|pid| pid.parse().expect("a process id")))
+    }
+}
+
+impl Drop for Stopped {
+    fn drop(&mut self) {
+        // They may have been killed meanwhile.
+        for &pid in &self.0 {
+            let _ = kill(pid, Signal::SIGCONT);
+        }
+    }
+}
