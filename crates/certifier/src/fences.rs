@@ -40,6 +40,12 @@ impl Fences {
         }
     }
 
+    pub fn narrow(&mut self, id: FenceId, keys: &[Key]) {
+        if let Some(fence) = self.0.iter_mut().find(|fence| fence.id == id) {
+            keys.iter().for_each(|key| _ = fence.keys.remove(key));
+        }
+    }
+
     pub fn lift(&mut self, id: FenceId) {
         self.0.retain(|fence| fence.id != id);
     }

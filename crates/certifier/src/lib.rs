@@ -176,6 +176,12 @@ impl Certifier {
         self.fences.raise(id, holder, keys);
     }
 
+    /// Takes `keys` out from behind a fence, which goes on standing around the rest.
+    pub fn narrow_fence(&mut self, id: FenceId, keys: &[Key]) {
+        self.advance();
+        self.fences.narrow(id, keys);
+    }
+
     pub fn lift_fence(&mut self, id: FenceId) {
         self.advance();
         self.fences.lift(id);

@@ -4,8 +4,8 @@
 use interlock_writeset::Key;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Shared by every write set; exclusive for a schema change that invalidates rows in flight
-/// without locking their table, such as renaming a label of an enum.
+/// Shared by every write set; exclusive for a schema change that may invalidate rows in flight in
+/// any table, such as the update of an extension.
 pub const SCHEMA_EPOCH: Key = Key::from_hash(0x9e37_79b9_7f4a_7c14);
 
 /// Shared by a write set that depends on the catalogs at large, as when its values name database
@@ -28,7 +28,16 @@ pub fn table(schema: &str, name: &str) -> Key {
     within(Key::from_hash(xxh3_64_with_seed(schema.as_bytes(), 0)), name.as_bytes())
 }
 
-/// Exclusive for a statement that creates, alters, renames or drops the role with this name.
+/// Shared by a statement that sets a role's password or settings; exclusive for one that may change
+/// which roles there are, or who may alter them. The second kind never loses to the first.
+pub const ROLES: Key = Key::from_hash(0x27d4_eb2f_1656_67c4);
+
+/// Exclusive for a statement that sets the password or settings of the role with this name.
+pub fn login(role: &str) -> Key {
+    within(ROLES, role.as_bytes())
+}
+
+/// Shared by an order to end the sessions of the role with this name; exclusive for its renaming.
 pub fn role(name: &str) -> Key {
     within(DDL, name.as_bytes())
 }

@@ -365,7 +365,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             session::before_commit();
             if hand_off::is_needed() {
                 hand_off::send(session::before_hand_off());
-                schema::claims::on_hand_off();
+                schema::fences::on_hand_off();
                 return true;
             }
             session::before_local_commit();
@@ -407,7 +407,7 @@ unsafe extern "C-unwind" fn subtransaction_event(
         SubXactEvent::SUBXACT_EVENT_COMMIT_SUB => transaction::release_savepoint(),
         SubXactEvent::SUBXACT_EVENT_ABORT_SUB => {
             transaction::roll_back_to_savepoint();
-            schema::on_savepoint_rollback();
+            schema::on_savepoint_rollback(id);
             session::after_savepoint_rollback(id);
             convoy::after_savepoint_rollback();
         }

@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use interlock_link::{ASK_SOCKET_NAME, Answer, Ask, REPORT_MESSAGE_TYPE, Report};
-use interlock_writeset::codec;
+use interlock_writeset::{Key, codec};
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::{PgSqlErrorCode, pg_sys};
 
@@ -110,6 +110,16 @@ fn ask_on(socket: Option<UnixStream>, ask: &Ask) -> (Answer, UnixStream) {
             format!("could not reach this server's member: {error}"),
         ),
     }
+}
+
+/// Takes `keys` out from behind this backend's fence, or failing that lifts all of it. It raises no
+/// error and serves no interrupt, so a rollback may call it.
+pub fn narrow_fence(keys: Vec<Key>) {
+    let still_works = |socket: &UnixStream| {
+        let asked = ask_briefly(socket, &Ask::NarrowFence(keys), Duration::from_secs(1));
+        asked.is_ok() && socket.set_nonblocking(true).is_ok()
+    };
+    ASK_SOCKET.with(|socket| *socket = socket.take().filter(still_works));
 }
 
 /// Closes the socket, which lifts any fence raised through it.

@@ -35,6 +35,8 @@ pub enum Ask<'a> {
         fence: FenceId,
         keys: Vec<Key>,
     },
+    /// Take these keys out from behind this socket's fence. Answered at once.
+    NarrowFence(Vec<Key>),
     /// Settle what became of a transaction.
     Outcome(TransactionId),
     /// The timeline that the log is on, as far as this member has read it.

@@ -20,7 +20,8 @@ mod report;
 pub use ask::{ASK_SOCKET_NAME, Answer, Ask, OFFERED_EXTENSIONS_SQL, RoleEvent, SessionAsk};
 pub use batch::{Attempt, Batch, Changes, Fragment};
 pub use report::{
-    Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Report, Resume, Session,
+    Abandoned, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Report, Resume,
+    Session,
 };
 
 /// The superuser that the member itself connects as. No client may log in as it.

@@ -28,8 +28,17 @@ pub enum Report<'a> {
     /// An applier is about to wait for the transaction that backend `pid` was running at
     /// `seen_at_nanos` on `CLOCK_MONOTONIC`.
     Blocked { pid: i32, seen_at_nanos: u64, table: Option<&'a str> },
-    /// A batch was rolled back before its commit. These are the keys of the tables it wrote.
-    Abandoned(Vec<Key>),
+    /// A batch was rolled back before its commit.
+    Abandoned(Abandoned),
+}
+
+/// What a batch was writing when it was rolled back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abandoned {
+    /// The OID of the session's current role, whose rights decide what may be fenced.
+    pub role: u32,
+    /// Each table by its OID and its key.
+    pub tables: Vec<(u32, Key)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -92,6 +92,12 @@ impl Backend {
                 self.fence.get_or_insert_with(|| Fence::new(shared, fence)).enclose(keys).await?;
                 Answer::Done
             }
+            Ask::NarrowFence(keys) => {
+                if let Some(fence) = &self.fence {
+                    fence.release(keys);
+                }
+                Answer::Done
+            }
             Ask::Outcome(name) => Answer::Outcome(self.replicator.outcome(name).await?),
             Ask::Timeline => Answer::Timeline(*self.replicator.shared.timeline.lock()),
             Ask::Sessions(ask) => (self.replicator.shared.hooks.sessions)(ask),

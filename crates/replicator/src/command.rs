@@ -41,6 +41,7 @@ pub enum Command<'a> {
     EvictHolder(Key, Caller),
     Job(JobId, #[serde(borrow)] JobCommand<'a>),
     Void(VoidCommand),
+    NarrowFence(FenceId, Vec<Key>),
 }
 
 impl<'a> Command<'a> {

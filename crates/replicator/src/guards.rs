@@ -106,6 +106,11 @@ impl Fence {
     pub async fn enclose(&self, keys: Vec<Key>) -> Result<(), CommitError> {
         self.shared.submit(Command::RaiseFence(self.id, keys)).await.map(drop)
     }
+
+    /// Takes `keys` out from behind the fence.
+    pub fn release(&self, keys: Vec<Key>) {
+        self.shared.announce(Command::NarrowFence(self.id, keys));
+    }
 }
 
 impl Drop for Fence {

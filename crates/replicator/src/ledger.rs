@@ -146,6 +146,7 @@ impl Ledger {
                 self.certifier.raise_fence(id, member, &keys);
                 effect.reply = Some(Reply::Done);
             }
+            Command::NarrowFence(id, keys) => self.certifier.narrow_fence(id, &keys),
             Command::LiftFence(id) => self.certifier.lift_fence(id),
             Command::Lock(id, claim) => {
                 effect.reply =

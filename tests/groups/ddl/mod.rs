@@ -1,6 +1,7 @@
 //! Schema changes, roles and extensions: replicated correctly, or refused.
 
 mod extensions;
+mod fences;
 mod jobs;
 mod roles;
 mod sabotage;

@@ -219,7 +219,7 @@ impl Before {
             let locked = catalog::locked_against_writers();
             tables.extend(targets::referencing(&tables).iter().filter(|it| locked.contains(it)));
         }
-        super::claims::fence(tables.iter().copied());
+        super::fences::ahead_of_lock(tables.iter().copied());
         let tables = catalog::replicated(tables);
         tables.iter().for_each(|table| drop(catalog::open(table.0.oid, pg_sys::ShareLock)));
         tables

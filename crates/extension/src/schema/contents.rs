@@ -13,7 +13,7 @@ use super::targets::{self, Targets};
 use super::text::{describe, source_text};
 use super::tree::Tree;
 use super::watch::{Effects, watch};
-use super::{claims, index, refusals, resend, temporary};
+use super::{claims, fences, index, refusals, resend, temporary};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
@@ -32,10 +32,12 @@ pub fn lock(utility: &Utility) {
     if tree.get::<pg_sys::LockStmt>().is_none_or(|lock| lock.mode < pg_sys::ShareLock as _) {
         return utility.run();
     }
-    claims::fence(Targets::of(tree).families());
+    fences::ahead_of_lock(Targets::of(tree).families());
     utility.run();
+    let locked = catalog::locked_against_writers();
+    fences::lower_unless_locked(&locked);
     // From the snapshot, since that is what the holder goes on to read.
-    for table in catalog::replicated(catalog::locked_against_writers()) {
+    for table in catalog::replicated(locked) {
         let name = table.name();
         transaction::claim(Claim::exclusive(name.key()), &name.relation);
     }
@@ -48,9 +50,9 @@ fn run_watched(utility: &Utility) -> Effects {
 
 pub fn truncate(utility: &Utility) {
     let tree = Tree(utility.node());
-    let foothold = claims::clear_the_way(Targets::of(tree).tables_at_stake(tree), tree);
+    let foothold = fences::clear_the_way(tree, &Targets::of(tree));
     let tables = catalog::replicated(run_watched(utility).truncated);
-    drop(foothold);
+    foothold.release();
     if tables.is_empty() {
         return;
     }

@@ -21,7 +21,7 @@ use super::text::{describe, parse_again, source_text};
 use super::tree::{Tree, each};
 use super::watch::watch;
 use super::{
-    alter_table, claims, contents, refusals, resend, statement, survey, temporary, worker,
+    alter_table, claims, contents, fences, refusals, resend, statement, survey, temporary, worker,
 };
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
@@ -89,7 +89,7 @@ pub fn create_concurrently(utility: &Utility) {
     let tables = Targets::of(tree).relations;
     // This may wait for a job, and so comes before the fence.
     Naming::begin().withdraw();
-    claims::fence(tables.iter().copied());
+    fences::ahead_of_lock(tables.iter().copied());
     let seen = claims::settled_position();
 
     // A rehearsal finds the errors and the name. Its locks must be gone before the appliers start.
@@ -110,7 +110,7 @@ pub fn create_concurrently(utility: &Utility) {
     let job = Some(transaction::job_spec("CREATE INDEX"));
     let set = WriteSet { snapshot, late_claims, fence, job, ..WriteSet::default() };
     // An earlier replay may wait for all snapshots here, and this wait cannot be cut short.
-    claims::across_commits(start_afresh);
+    fences::across_commits(start_afresh);
     // A pre-emption must not get in between the commit and the report, or the gateway would run
     // the statement again.
     // SAFETY: a plain global, which an error resets.
@@ -151,7 +151,7 @@ fn send_entries(table: Oid) {
     start_afresh();
     // SAFETY: a transaction is running.
     unsafe {
-        claims::fence([table]);
+        fences::ahead_of_lock([table]);
         pg_sys::LockRelationOid(table, pg_sys::ShareLock as _);
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
     }

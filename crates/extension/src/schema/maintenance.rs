@@ -12,7 +12,7 @@ use super::catalog::{self, Class, resolve};
 use super::targets::Targets;
 use super::tree::{Tree, all, c_text, option_is_on};
 use super::worker::Chore;
-use super::{announcement, claims, statement};
+use super::{announcement, claims, fences, statement};
 use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::settings::MEMBER_ID;
@@ -35,11 +35,11 @@ pub fn vacuum(utility: &Utility) {
     };
     let tables = names_of_own(&relations);
     if option_is_on(request.options, "full") {
-        claims::fence(relations.into_iter().flat_map(catalog::family));
+        fences::ahead_of_lock(relations.into_iter().flat_map(catalog::family));
     }
     let utility = &utility.with_own_tree();
     Tree(utility.node()).edit(keep_file_size);
-    claims::across_commits(|| transaction::excused(|| utility.run()));
+    fences::across_commits(|| transaction::excused(|| utility.run()));
     if tables.is_empty() {
         return;
     }
@@ -114,8 +114,8 @@ pub fn reindex(utility: &Utility) {
             "Use CREATE INDEX CONCURRENTLY under another name, then drop the old index.",
         );
     }
-    claims::fence(Targets::of(tree).families());
-    claims::across_commits(|| transaction::excused(|| utility.run()));
+    fences::ahead_of_lock(Targets::of(tree).families());
+    fences::across_commits(|| transaction::excused(|| utility.run()));
     if !Targets::of(tree).places().temporary {
         advise(Schema::Reindexed);
     }

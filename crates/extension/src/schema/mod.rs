@@ -8,6 +8,8 @@ pub mod claims;
 mod contents;
 pub mod event_triggers;
 mod extensions;
+pub mod fences;
+mod in_flight;
 mod index;
 mod kinds;
 mod maintenance;
@@ -84,7 +86,8 @@ pub fn run(utility: &Utility) {
     }
 }
 
-pub fn on_savepoint_rollback() {
+pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
+    fences::on_savepoint_rollback(savepoint);
     claims::on_savepoint_rollback();
     sequences::private::on_savepoint_rollback();
 }
@@ -92,6 +95,7 @@ pub fn on_savepoint_rollback() {
 pub fn on_transaction_end() {
     announcement::on_transaction_end();
     claims::on_transaction_end();
+    fences::on_transaction_end();
     snapshots::on_transaction_end();
     sequences::private::on_transaction_end();
 }

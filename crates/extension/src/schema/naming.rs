@@ -10,9 +10,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgAtomic, PgSharedMemoryInitialization, PgSqlErrorCode};
 
-use super::alter_table;
 use super::catalog::{Class, resolve};
 use super::tree::Tree;
+use super::{alter_table, roles};
 use crate::error::fail;
 
 /// Tentative statements begun on this member.
@@ -62,7 +62,7 @@ pub fn only_adds_named(tree: Tree) -> bool {
 }
 
 pub fn before_replay(tree: Tree) {
-    if !only_adds_named(tree) {
+    if !only_adds_named(tree) && !roles::only_sets_login(tree) {
         lock(pg_sys::ExclusiveLock, true);
     }
 }

@@ -3,8 +3,8 @@
 use interlock_changes::schema::Statement;
 use pgrx::pg_sys::{self, SysCacheIdentifier};
 
-use super::catalog;
 use super::tree::{Tree, all, word};
+use super::{catalog, claims};
 use crate::error::refuse;
 
 /// PostgreSQL 15 lets anyone with `CREATEROLE` join these. Each leads to the member's files, and
@@ -16,6 +16,54 @@ fn options<'a>(tree: Tree) -> Vec<&'a pg_sys::DefElem> {
     let list = (tree.get::<pg_sys::CreateRoleStmt>().map(|it| it.options))
         .or(tree.get::<pg_sys::AlterRoleStmt>().map(|it| it.options));
     list.into_iter().flat_map(all).collect()
+}
+
+/// The options of `ALTER ROLE` that matter only when somebody logs in.
+const LOGIN_OPTIONS: [&str; 4] = ["canlogin", "connectionlimit", "password", "validUntil"];
+
+/// Whether the statement only sets what counts when a role logs in: its password, say, or its
+/// settings. No other schema change can tell whether it has run.
+pub fn only_sets_login(tree: Tree) -> bool {
+    match tree.tag() {
+        pg_sys::NodeTag::T_AlterRoleSetStmt => true,
+        pg_sys::NodeTag::T_AlterRoleStmt => {
+            options(tree).iter().all(|option| LOGIN_OPTIONS.contains(&word(option.defname)))
+        }
+        _ => false,
+    }
+}
+
+/// The role's name, if the statement [only sets its login](only_sets_login). `ALTER ROLE ALL` and
+/// `ALTER DATABASE` write the same row, so they count as ordinary schema changes.
+pub fn whose_login_it_sets(tree: Tree) -> Option<String> {
+    let role = (tree.get::<pg_sys::AlterRoleStmt>().map(|it| it.role))
+        .or(tree.get::<pg_sys::AlterRoleSetStmt>().map(|it| it.role));
+    let role = role.filter(|role| !role.is_null() && only_sets_login(tree))?;
+    // SAFETY: it is the statement's own `RoleSpec`. A missing role is left for PostgreSQL to report.
+    let name = unsafe { pg_sys::GetUserNameFromId(pg_sys::get_rolespec_oid(role, true), true) };
+    (!name.is_null()).then(|| word(name).to_owned())
+}
+
+/// Adds the claims by which an ordinary schema change beats statements that depend on a role.
+pub fn claim(tree: Tree) {
+    use pg_sys::NodeTag::*;
+    use pg_sys::ObjectType::{OBJECT_PARAMETER_ACL, OBJECT_ROLE};
+    let rename = tree.get::<pg_sys::RenameStmt>().filter(|it| it.renameType == OBJECT_ROLE);
+    if let Some(rename) = rename {
+        claims::claim_role_name(word(rename.subname));
+    }
+    let concerns_roles = match tree.tag() {
+        T_AlterRoleStmt | T_DropRoleStmt | T_GrantRoleStmt | T_DropOwnedStmt => true,
+        // Their scripts may do anything.
+        T_CreateExtensionStmt | T_AlterExtensionStmt => true,
+        T_GrantStmt => {
+            tree.get::<pg_sys::GrantStmt>().is_some_and(|it| it.objtype == OBJECT_PARAMETER_ACL)
+        }
+        _ => rename.is_some(),
+    };
+    if concerns_roles {
+        claims::claim_roles();
+    }
 }
 
 pub fn refuse_escalation(tree: Tree) {

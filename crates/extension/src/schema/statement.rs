@@ -3,7 +3,7 @@
 use interlock_changes::Change;
 use interlock_changes::schema::{Schema, Statement};
 use interlock_writeset::Position;
-use pgrx::pg_sys::{self, NodeTag, ObjectType, Oid};
+use pgrx::pg_sys::{self, NodeTag, Oid};
 
 use super::catalog::{self, Class};
 use super::kinds::command;
@@ -13,8 +13,8 @@ use super::text::{describe, parse_again, source_text};
 use super::tree::{self, Tree};
 use super::watch::{Effects, watch};
 use super::{
-    alter_table, claims, contents, event_triggers, extensions, index, outcome, refusals, resend,
-    roles, survey, temporary,
+    alter_table, claims, contents, event_triggers, extensions, fences, in_flight, index, outcome,
+    refusals, resend, roles, survey, temporary,
 };
 use crate::backend::Local;
 use crate::error::refuse;
@@ -38,9 +38,10 @@ pub fn define(utility: &Utility) {
     let mut places = targets.places();
     let is_temporary =
         places.temporary && !places.permanent || targets::creates_temporary(original);
+    let login_of = roles::whose_login_it_sets(original);
     // This may wait for a job, and so comes before the fence.
-    let naming = (!is_temporary).then(Naming::begin);
-    let foothold = claims::clear_the_way(targets.tables_at_stake(original), original);
+    let naming = (!is_temporary && login_of.is_none()).then(Naming::begin);
+    let foothold = fences::clear_the_way(original, &targets);
     let seen = claims::settled_position();
     index::refuse_if_relying_on_unfinished(original);
     resend::expose_calls(original, &targets);
@@ -57,7 +58,7 @@ pub fn define(utility: &Utility) {
     let opened_temporary = temporary::is_opened_by(|| effects = run_tentatively(&utility));
     // Checking a function's body opens the tables it reads, but appliers do not check it.
     places.temporary |= opened_temporary && original.tag() != NodeTag::T_CreateFunctionStmt;
-    drop(foothold);
+    foothold.release();
     naming.iter().for_each(|it| it.end(if only_adds { &[] } else { &effects.created }));
     places.add(effects.places);
 
@@ -79,6 +80,9 @@ pub fn define(utility: &Utility) {
     let reloaded = record_values(&mut statement, original, &targets, before, &effects);
     push_with_rows(statement, &reloaded, &effects);
 
+    if let Some(role) = login_of {
+        return claims::claim_login(seen, &role);
+    }
     claims::claim_locked(&effects.created);
     if only_adds {
         return claims::claim_additions(seen, &effects);
@@ -148,9 +152,8 @@ fn claim_change(seen: Position, tree: Tree, targets: &Targets, effects: &Effects
         claims::claim_schema_from_snapshot();
     }
     claims::claim_former_names(effects);
-    if invalidates_rows_in_flight(tree, targets, effects) {
-        claims::move_epoch();
-    }
+    roles::claim(tree);
+    in_flight::abort_invalidated(tree, targets, effects);
 }
 
 /// Whether every name that a write set may hold still means the same afterwards. These are what
@@ -284,29 +287,4 @@ fn refuse_impure(tree: Tree, effects: &Effects) {
             "A function that is declared IMMUTABLE reads a table or the session. Use a constant.",
         );
     }
-}
-
-/// Whether rows captured before the statement could be unreadable or invalid after it, in tables
-/// that it did not lock.
-fn invalidates_rows_in_flight(tree: Tree, targets: &Targets, effects: &Effects) -> bool {
-    use NodeTag::*;
-    let renamed = tree.get::<pg_sys::RenameStmt>().map(|it| it.renameType);
-    if renamed == Some(ObjectType::OBJECT_SCHEMA) {
-        claims::note_renamed_schema();
-        return true;
-    }
-    let reshapes = match tree.tag() {
-        T_AlterDomainStmt
-        | T_AlterExtensionStmt
-        | T_AlterTypeStmt
-        | T_AlterOpFamilyStmt
-        | T_AlterTSDictionaryStmt
-        | T_AlterTSConfigurationStmt => true,
-        T_AlterEnumStmt => {
-            tree.get::<pg_sys::AlterEnumStmt>().is_some_and(|it| !it.oldVal.is_null())
-        }
-        T_AlterTableStmt => targets::row_type_is_used(&targets.families()),
-        _ => false,
-    };
-    reshapes || effects.changed_immutable
 }

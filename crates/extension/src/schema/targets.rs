@@ -161,23 +161,42 @@ impl Targets {
         if drop.is_some_and(|drop| of_a_table.contains(&drop.removeType)) {
             return Vec::new();
         }
-        let relations = self.relations.iter().flat_map(|&it| [pg_sys::RelationRelationId, it]);
-        let others = self.others.iter().flat_map(|it| [it.classId, it.objectId]);
-        let sql = c"
-            WITH RECURSIVE reached(classid, objid) AS (
-                SELECT $1[i], $1[i + 1] FROM generate_series(1, cardinality($1), 2) i
-                UNION
-                SELECT d.classid, d.objid FROM reached r
-                JOIN pg_depend d ON (d.refclassid, d.refobjid) = (r.classid, r.objid))
-            SELECT DISTINCT relation FROM reached, LATERAL (
-                SELECT objid WHERE classid = 'pg_class'::regclass
-                UNION ALL SELECT indrelid FROM pg_index WHERE indexrelid = objid
-                UNION ALL SELECT tgrelid FROM pg_trigger WHERE (tableoid, oid) = (classid, objid)
-                UNION ALL SELECT conrelid FROM pg_constraint WHERE (tableoid, oid) = (classid, objid)
-                UNION ALL SELECT adrelid FROM pg_attrdef WHERE (tableoid, oid) = (classid, objid)
-            ) owners(relation) WHERE relation <> 0";
-        catalog::query_oids(sql, &relations.chain(others).collect::<Vec<_>>())
+        tables_depending_on(self.objects())
     }
+
+    /// The targets, each by its catalog and its OID.
+    pub fn objects(&self) -> Vec<(Oid, Oid)> {
+        let relations = self.relations.iter().map(|&it| (pg_sys::RelationRelationId, it));
+        relations.chain(self.others.iter().map(|it| (it.classId, it.objectId))).collect()
+    }
+}
+
+/// The relations that depend on any of `objects`, however indirectly, or have a part that does.
+/// Each object is given by its catalog and its OID.
+pub fn tables_depending_on(objects: impl IntoIterator<Item = (Oid, Oid)>) -> Vec<Oid> {
+    // `pg_depend` has a composite type's fields depend on the type, and an operator family's members
+    // on the family. A change passes the other way too.
+    let sql = c"
+        WITH RECURSIVE reached(classid, objid) AS (
+            SELECT $1[i], $1[i + 1] FROM generate_series(1, cardinality($1), 2) i
+            UNION
+            SELECT next.* FROM reached r, LATERAL (
+                SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (r.classid, r.objid)
+                UNION ALL SELECT 'pg_type'::regclass::oid, reltype FROM pg_class
+                    WHERE (tableoid, oid) = (r.classid, r.objid) AND relkind = 'c'
+                UNION ALL SELECT 'pg_opfamily'::regclass::oid, amopfamily FROM pg_amop
+                    WHERE (tableoid, oid) = (r.classid, r.objid)
+                UNION ALL SELECT 'pg_opfamily'::regclass::oid, amprocfamily FROM pg_amproc
+                    WHERE (tableoid, oid) = (r.classid, r.objid)) next)
+        SELECT DISTINCT relation FROM reached, LATERAL (
+            SELECT objid WHERE classid = 'pg_class'::regclass
+            UNION ALL SELECT indrelid FROM pg_index WHERE indexrelid = objid
+            UNION ALL SELECT tgrelid FROM pg_trigger WHERE (tableoid, oid) = (classid, objid)
+            UNION ALL SELECT conrelid FROM pg_constraint WHERE (tableoid, oid) = (classid, objid)
+            UNION ALL SELECT adrelid FROM pg_attrdef WHERE (tableoid, oid) = (classid, objid)
+        ) owners(relation) WHERE relation <> 0";
+    let pairs: Vec<Oid> = objects.into_iter().flat_map(<[Oid; 2]>::from).collect();
+    catalog::query_oids(sql, &pairs)
 }
 
 fn last_name<'a>(names: Tree) -> &'a str {

@@ -21,6 +21,8 @@ pub struct Effects {
     pub created: Vec<Oid>,
     /// Replicated relations that it dropped or altered, by the names they had.
     pub former: Vec<(Oid, Name)>,
+    /// What it altered or replaced, each by its catalog and its OID.
+    pub changed: Vec<(Oid, Oid)>,
     pub truncated: Vec<Oid>,
     pub dropped_any: bool,
     /// It evaluated a function that might answer differently on another member.
@@ -109,6 +111,7 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
             let former = catalog::replicated(relation).pop().map(|class| (object, class.name()));
             note(|effects| {
                 effects.places.add(places);
+                effects.changed.push((catalog, object));
                 effects.former.extend(former);
                 effects.dropped_any |= access == ObjectAccessType::OAT_DROP;
             });
@@ -132,6 +135,9 @@ fn note_if_immutable(catalog: Oid, object: Oid) {
         && catalog::function(object)
             .is_some_and(|it| it.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE)
     {
-        note(|effects| effects.changed_immutable = true);
+        note(|effects| {
+            effects.changed_immutable = true;
+            effects.changed.push((catalog, object));
+        });
     }
 }

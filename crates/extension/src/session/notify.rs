@@ -4,12 +4,13 @@ use std::ffi::CString;
 
 use interlock_changes::{Change, Notification};
 use pgrx::PgSqlErrorCode::{ERRCODE_INVALID_PARAMETER_VALUE, ERRCODE_PROGRAM_LIMIT_EXCEEDED};
-use pgrx::pg_sys;
+use pgrx::pg_sys::{self, panic::ErrorReport};
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting};
 use rustc_hash::FxHashSet;
 
 use super::unbound;
 use crate::backend::Local;
-use crate::error::fail;
+use crate::error::{fail, raise};
 use crate::settings::{WRITE_SET_BYTES_MAX, is_client};
 use crate::transaction;
 
@@ -21,6 +22,29 @@ const PAYLOAD_BYTES_MAX: usize = (pg_sys::BLCKSZ - pg_sys::NAMEDATALEN - 128) as
 /// member drops notifications, since a full queue would stop its applier.
 const QUEUE_SHARE_MAX: f64 = 0.75;
 
+/// What a notification counts for beyond its text, which bounds their number too.
+const OVERHEAD_BYTES: usize = 256;
+
+/// What a transaction may send for each row that it has written, on top of `BYTES_MAX`. So a trigger
+/// can announce every row of a bulk change, which pauses other writes for about as long anyway.
+const BYTES_PER_ROW: usize = 1024;
+
+/// Other writes wait while a transaction's notifications are applied, and notifying needs no right.
+static BYTES_MAX: GucSetting<i32> = GucSetting::<i32>::new(4 << 20);
+
+pub fn define() {
+    GucRegistry::define_int_guc(
+        c"interlock.notify_bytes_max",
+        c"The most that one transaction may notify, beyond an allowance for each row that it writes.",
+        c"Every member pauses other writes while it applies them.",
+        &BYTES_MAX,
+        0,
+        i32::MAX,
+        GucContext::Suset,
+        GucFlags::UNIT_BYTE,
+    );
+}
+
 struct Pending {
     savepoint: pg_sys::SubTransactionId,
     channel: String,
@@ -30,6 +54,9 @@ struct Pending {
 }
 
 static PENDING: Local<Vec<Pending>> = Local::new(Vec::new());
+
+/// Whether the queue had room when this applier's transaction first looked.
+static HAS_ROOM: Local<Option<bool>> = Local::new(None);
 
 pub(super) fn record(channel: &str, payload: &str) {
     // Where a schema change is replayed, what it notified arrives as a change of its own.
@@ -63,6 +90,7 @@ pub(super) fn roll_back_to(savepoint: pg_sys::SubTransactionId) {
 
 pub(super) fn clear() {
     PENDING.set(Vec::new());
+    HAS_ROOM.set(None);
 }
 
 pub(super) fn add_to_write_set() {
@@ -70,9 +98,18 @@ pub(super) fn add_to_write_set() {
     if pending.is_empty() {
         return;
     }
-    let mut seen = FxHashSet::default();
+    let allowance = BYTES_MAX.get() as usize + BYTES_PER_ROW * transaction::rows_written();
+    let (mut seen, mut bytes) = (FxHashSet::default(), 0);
     for Pending { channel, payload, .. } in &pending {
         if seen.insert((channel, payload)) {
+            bytes += channel.len() + payload.len() + OVERHEAD_BYTES;
+            if bytes > allowance {
+                let message = "too many notifications in one transaction";
+                let report = ErrorReport::new(ERRCODE_PROGRAM_LIMIT_EXCEEDED, message, "interlock");
+                raise(
+                    report.set_hint("Send them in several, or raise interlock.notify_bytes_max."),
+                );
+            }
             transaction::push(&Change::Notify(Notification { channel, payload }));
         }
     }
@@ -85,13 +122,24 @@ pub(super) fn add_to_write_set() {
 pub fn apply(notification: &Notification) {
     let string = |text| CString::new(text).expect("text from PostgreSQL holds no NUL");
     let (channel, payload) = (string(notification.channel), string(notification.payload));
-    // SAFETY: the first takes no arguments, and the second copies its strings.
-    unsafe {
-        let usage = pgrx::direct_function_call::<f64>(pg_sys::pg_notification_queue_usage, &[]);
-        if usage.is_some_and(|usage| usage > QUEUE_SHARE_MAX) {
-            pgrx::warning!("dropped a notification, because a listener has let the queue fill up");
-        } else {
-            unbound::Async_Notify(channel.as_ptr(), payload.as_ptr());
-        }
+    if has_room() {
+        // SAFETY: it copies its strings.
+        unsafe { unbound::Async_Notify(channel.as_ptr(), payload.as_ptr()) };
     }
+}
+
+/// Looks once in a transaction, since nothing enters the queue before the commit.
+fn has_room() -> bool {
+    let has_room = HAS_ROOM.get().unwrap_or_else(|| {
+        // SAFETY: the function takes no arguments.
+        let usage =
+            unsafe { pgrx::direct_function_call::<f64>(pg_sys::pg_notification_queue_usage, &[]) };
+        let is_full = usage.is_some_and(|usage| usage > QUEUE_SHARE_MAX);
+        if is_full {
+            pgrx::warning!("dropped a notification, because a listener has let the queue fill up");
+        }
+        !is_full
+    });
+    HAS_ROOM.set(Some(has_room));
+    has_room
 }

@@ -1,7 +1,7 @@
 //! Tells the gateway which tables a batch was writing when it was rolled back. A batch among busy
 //! rows seldom gets as far as a write set, and the gateway has nothing else to fence off for it.
 
-use interlock_link::{BATCH_ROWS_MIN, Report};
+use interlock_link::{Abandoned, BATCH_ROWS_MIN, Report};
 use pgrx::pg_sys;
 
 use crate::backend::{Local, pointers};
@@ -44,10 +44,12 @@ pub fn at_abort() {
     let mut tables = Vec::new();
     compat::written_tables(|table, counts| {
         if counts.updated + counts.added.abs() >= BATCH_ROWS_MIN as i64 {
-            tables.extend(Table::known_key(table));
+            tables.extend(Table::known_key(table).map(|key| (table.to_u32(), key)));
         }
     });
     if !tables.is_empty() {
-        session::tell_gateway(&Report::Abandoned(tables));
+        // SAFETY: a plain global. It is not the owner of a `SECURITY DEFINER` function.
+        let role = unsafe { pg_sys::GetOuterUserId() }.to_u32();
+        session::tell_gateway(&Report::Abandoned(Abandoned { role, tables }));
     }
 }

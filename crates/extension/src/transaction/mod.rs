@@ -30,6 +30,7 @@ struct Transaction {
     events: Vec<Event>,
     cut_at: usize,
     ledger: Ledger,
+    rows_written: usize,
     ran_ddl: bool,
     changes: Vec<u8>,
     claims: Vec<Claim>,
@@ -52,6 +53,7 @@ struct Savepoint {
     events: usize,
     cut_at: usize,
     ledger: Ledger,
+    rows_written: usize,
     changes: usize,
     claims: usize,
     tables: usize,
@@ -90,6 +92,7 @@ pub fn note(event: Event) {
     let bytes = with(|it| {
         if let Action::Wrote(write) = event.action {
             it.ledger.entry(event.table).or_default().add(write);
+            it.rows_written += 1;
             ROWS_CAPTURED.with(|count| *count += 1);
         }
         // Many children in a row check the same parent.
@@ -106,6 +109,11 @@ pub fn note(event: Event) {
 /// How many writes this backend has ever captured.
 pub fn rows_captured() -> u64 {
     ROWS_CAPTURED.get()
+}
+
+/// How many writes to replicated tables the transaction has made and not rolled back.
+pub fn rows_written() -> usize {
+    with(|it| it.rows_written)
 }
 
 /// Whether it has written or locked rows of this table since the last cut.
@@ -299,6 +307,7 @@ pub fn savepoint() {
             events: it.events.len(),
             cut_at: it.cut_at,
             ledger: it.ledger.clone(),
+            rows_written: it.rows_written,
             changes: it.changes.len(),
             claims: it.claims.len(),
             tables: it.tables.len(),
@@ -320,6 +329,7 @@ pub fn roll_back_to_savepoint() {
         it.events.truncate(savepoint.events);
         it.cut_at = savepoint.cut_at;
         it.ledger = savepoint.ledger;
+        it.rows_written = savepoint.rows_written;
         it.changes.truncate(savepoint.changes);
         it.claims.truncate(savepoint.claims);
         it.tables.truncate(savepoint.tables);

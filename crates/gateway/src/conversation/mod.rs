@@ -38,11 +38,10 @@ use std::time::Duration;
 
 pub use backend::{ADOPT_OID, Backend, OPEN_SESSION_OID, Parameters};
 pub use convoy::{Breakdown, deal};
-use interlock_link::Session;
+use interlock_link::{Abandoned, Session};
 use interlock_replicator::Standing;
 use interlock_wire::Diagnostic;
 use interlock_wire::backend::{Status, put_ready_for_query};
-use interlock_writeset::Key;
 pub use trip::{Arrival, Trip};
 
 use self::buffers::{Outbox, Place, Tape};
@@ -166,7 +165,7 @@ pub struct Conversation {
     /// What the last [`Self::advance`] returned.
     need: Need,
     losses: Vec<Loss>,
-    abandoned: Option<Vec<Key>>,
+    abandoned: Option<Abandoned>,
 }
 
 impl Conversation {
@@ -334,7 +333,7 @@ impl Conversation {
     }
 
     /// The tables of a batch that was rolled back before its commit.
-    pub fn take_abandoned(&mut self) -> Option<Vec<Key>> {
+    pub fn take_abandoned(&mut self) -> Option<Abandoned> {
         self.abandoned.take()
     }
 

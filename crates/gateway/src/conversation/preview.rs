@@ -21,13 +21,14 @@ impl Conversation {
         std::iter::from_fn(next).take(MESSAGES_MAX)
     }
 
+    /// The cues of the waiting transaction, whose session logged in as `role`.
     /// Empty if the client only prepares statements, outside any transaction block.
-    pub fn cues(&self) -> Cues {
+    pub fn cues(&self, role: u32) -> Cues {
         let (mut cues, mut parsed) = (Cues::default(), Vec::new());
         for (request, _) in self.ahead() {
             match request {
                 Request::Query { text } => {
-                    cues.add(text.get(self.cursor.skip..).unwrap_or_default(), b"");
+                    cues.add(role, text.get(self.cursor.skip..).unwrap_or_default(), b"");
                     break;
                 }
                 Request::Parse { name, text, .. } => parsed.push((name, text)),
@@ -36,7 +37,7 @@ impl Conversation {
                     let known = known.filter(|it| !matches!(it.kind, Kind::Control(_)));
                     let text = parsed.iter().rfind(|it| it.0 == name).map(|it| it.1);
                     if let Some(text) = text.or(known.map(|it| &*it.text)) {
-                        cues.add(text, values);
+                        cues.add(role, text, values);
                     }
                 }
                 Request::Sync => break,
@@ -48,7 +49,7 @@ impl Conversation {
             && matches!(self.transaction, Transaction::Deferred)
             && self.postponed.is_none()
         {
-            parsed.iter().for_each(|(_, text)| cues.add(text, b""));
+            parsed.iter().for_each(|(_, text)| cues.add(role, text, b""));
         }
         cues
     }

@@ -13,7 +13,12 @@ const PREFIX_BYTES_MAX: usize = 1024;
 
 /// A hash of a statement's shape, or of that with one of its values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Cue(u64);
+pub struct Cue {
+    /// The OID of the login role. A role gets turns only at rows that it has been seen to write,
+    /// and cannot spoil what is known about another's statements by sending the same ones.
+    role: u32,
+    hash: u64,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cues(Vec<Cue>);
@@ -21,16 +26,17 @@ pub struct Cues(Vec<Cue>);
 impl Cues {
     /// `values` are those of a Bind, if there is one. Literals count as values too, since many
     /// drivers write parameters into the text.
-    pub fn add(&mut self, text: &[u8], values: &[u8]) {
+    pub fn add(&mut self, role: u32, text: &[u8], values: &[u8]) {
         let (shape, mut found) = split(prefix(text));
         // PostgreSQL will complain about a malformed Bind.
         let _ = parameters(values, &mut found);
         let of_value = |(place, value): (usize, &[u8])| {
             let mut hasher = FxHasher::default();
             (shape, place, prefix(value)).hash(&mut hasher);
-            Cue(hasher.finish())
+            hasher.finish()
         };
-        for cue in std::iter::once(Cue(shape)).chain(found.into_iter().enumerate().map(of_value)) {
+        for hash in std::iter::once(shape).chain(found.into_iter().enumerate().map(of_value)) {
+            let cue = Cue { role, hash };
             if !self.is_full() && !self.0.contains(&cue) {
                 self.0.push(cue);
             }
@@ -94,7 +100,7 @@ mod tests {
     fn shared(one: (&str, &[u8]), other: (&str, &[u8])) -> usize {
         let [one, other] = [one, other].map(|(text, values)| {
             let mut cues = Cues::default();
-            cues.add(text.as_bytes(), values);
+            cues.add(1, text.as_bytes(), values);
             cues
         });
         one.iter().filter(|cue| other.0.contains(cue)).count()

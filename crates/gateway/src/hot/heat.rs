@@ -206,7 +206,7 @@ mod tests {
 
     fn cues(sql: &str) -> Cues {
         let mut cues = Cues::default();
-        cues.add(sql.as_bytes(), b"");
+        cues.add(1, sql.as_bytes(), b"");
         cues
     }
 
@@ -221,6 +221,17 @@ mod tests {
     fn run(heat: &mut Heat, times: u32, sql: &str, writes: &[Key]) {
         let claims: Vec<_> = writes.iter().map(|&key| Claim::exclusive(key)).collect();
         (0..times).for_each(|_| heat.learn(&[&cues(sql)], &claims, START));
+    }
+
+    #[test]
+    fn a_role_that_only_sends_the_same_text_gets_no_turn_and_spoils_nothing() {
+        let mut heat = with_hot(&[MAP]);
+        run(&mut heat, HITS_MIN, "SELECT sell(1)", &[MAP]);
+        let mut copied = Cues::default();
+        copied.add(2, b"SELECT sell(1)", b"");
+        assert_eq!(heat.advise(&copied, Retry::AfterLoss, START), []);
+        (0..100).for_each(|_| heat.learn(&[&copied], &[], START));
+        assert_eq!(heat.advise(&cues("SELECT sell(1)"), Retry::No, START), [MAP]);
     }
 
     #[test]

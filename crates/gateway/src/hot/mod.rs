@@ -9,4 +9,4 @@ mod siege;
 pub use cues::{Cue, Cues};
 pub use heat::{COOLS_AFTER, Heat, Retry};
 pub use lines::{Conductor, Lines};
-pub use siege::Siege;
+pub use siege::{Enclosure, Siege};

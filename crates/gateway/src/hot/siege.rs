@@ -1,7 +1,7 @@
 //! When to fence off what a batch writes. It touches so many rows that some small transaction
 //! always gets to one of them first, though none of them is hot.
 
-use interlock_link::BATCH_ROWS_MIN;
+use interlock_link::{Abandoned, BATCH_ROWS_MIN};
 use interlock_writeset::{Claim, Key, Mode};
 
 /// A fence around a table stops all its writers, so one loss, which may be chance, is not enough.
@@ -15,7 +15,16 @@ const ROWS_MAX: usize = 1 << 16;
 pub struct Siege {
     losses: u32,
     rows: Vec<Key>,
-    tables: Vec<Key>,
+    tables: Option<Abandoned>,
+}
+
+/// What to fence off for a batch.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Enclosure {
+    /// It has written these, and so could have kept them locked.
+    Rows(Vec<Key>),
+    /// Those of these tables that its role has the right to lock.
+    Tables(Abandoned),
 }
 
 impl Siege {
@@ -33,16 +42,17 @@ impl Siege {
     }
 
     /// A batch was rolled back while it wrote these tables. Its rows are lost with it.
-    pub fn abandoned(&mut self, tables: Vec<Key>) {
-        self.tables = tables;
+    pub fn abandoned(&mut self, tables: Abandoned) {
+        self.tables = Some(tables);
     }
 
     /// What to fence off for the next try. Rows do for one try: if the batch loses behind that
     /// fence, it writes other rows each time.
-    pub fn take_keys(&mut self) -> Vec<Key> {
+    pub fn take_enclosure(&mut self) -> Option<Enclosure> {
         match std::mem::take(&mut self.rows) {
-            rows if rows.is_empty() && self.losses >= TABLE_LOSSES_MIN => self.tables.clone(),
-            rows => rows,
+            rows if !rows.is_empty() => Some(Enclosure::Rows(rows)),
+            _ if self.losses >= TABLE_LOSSES_MIN => self.tables.clone().map(Enclosure::Tables),
+            _ => None,
         }
     }
 }
@@ -63,19 +73,20 @@ mod tests {
         let mut siege = Siege::default();
         for _ in 0..100 {
             siege.lost(&writes(BATCH_ROWS_MIN - 1));
-            assert_eq!(siege.take_keys(), []);
+            assert_eq!(siege.take_enclosure(), None);
         }
     }
 
     #[test]
     fn a_batch_gets_its_rows_if_they_are_known_and_its_tables_if_it_keeps_losing() {
         let mut siege = Siege::default();
-        siege.abandoned(vec![TABLE]);
+        let tables = Abandoned { role: 1, tables: vec![(2, TABLE)] };
+        siege.abandoned(tables.clone());
         siege.lost(&[]);
-        assert_eq!(siege.take_keys(), []);
+        assert_eq!(siege.take_enclosure(), None);
         siege.lost(&writes(1000));
-        assert_eq!(siege.take_keys().len(), 1000);
+        assert!(matches!(siege.take_enclosure(), Some(Enclosure::Rows(it)) if it.len() == 1000));
         siege.lost(&[]);
-        assert_eq!(siege.take_keys(), [TABLE]);
+        assert_eq!(siege.take_enclosure(), Some(Enclosure::Tables(tables)));
     }
 }

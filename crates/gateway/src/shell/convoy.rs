@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use super::client::Client;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole};
-use super::turns::{decode, queue_for};
+use super::turns::{commit_past_fences, decode, queue_for};
 use super::{Attachment, now};
 use crate::conversation::{Arrival, Breakdown, Conversation, Need, Trip, deal};
 use crate::hot::{Conductor, Cue, Cues};
@@ -186,7 +186,7 @@ impl Convoy {
         hot.with(|heat| heat.learn(&cues, &claims, now()));
         if let Some(write_set) = write_set {
             let _committing = Committing::begin(&self.home, self.role.id);
-            let cause = match replicator.commit_in_turn(write_set, turns).await {
+            let cause = match commit_past_fences(replicator, write_set, turns).await {
                 Ok(Verdict::Commit) => None,
                 Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
                 Ok(_) => Some(Cause::Conflict),

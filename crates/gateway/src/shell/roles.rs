@@ -1,4 +1,4 @@
-//! Looks up roles in `pg_authid` for logins.
+//! Looks up roles in `pg_authid` for logins, and their rights for fences.
 //!
 //! Nothing is cached, so a changed password or a dropped role counts at once, on every member.
 //! Instead, all logins that wait share one barrier and one query, which makes a stampede cheap.
@@ -6,9 +6,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use interlock_link::SYSTEM_ROLE;
+use interlock_link::{Abandoned, SYSTEM_ROLE};
 use interlock_replicator::Replicator;
 use interlock_wire::scram::Verifier;
+use interlock_writeset::Key;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio_postgres::{Client, Error, NoTls, Statement};
@@ -57,9 +58,18 @@ pub struct Account {
 
 const NAMES: &str = "SELECT oid, rolname::text FROM pg_authid WHERE oid = ANY ($1)";
 
+/// Those of the tables `$2` that the role `$1` could lock against writers, directly or through a
+/// partitioned parent.
+const LOCKABLE: &str = "
+    SELECT relation FROM unnest($2::oid[]) relation
+     WHERE has_table_privilege($1::oid, relation, 'UPDATE, DELETE, TRUNCATE')
+        OR EXISTS (SELECT FROM pg_partition_ancestors(relation)
+                    WHERE has_table_privilege($1::oid, relid, 'UPDATE, DELETE, TRUNCATE'))";
+
 enum Request {
     Account(String, oneshot::Sender<Arc<Account>>),
     Name(u32, oneshot::Sender<String>),
+    Lockable(Abandoned, oneshot::Sender<Vec<Key>>),
 }
 
 pub struct Roles(mpsc::Sender<Request>);
@@ -84,6 +94,13 @@ impl Roles {
         let (reply, name) = oneshot::channel();
         self.0.send(Request::Name(role, reply)).await.ok()?;
         name.await.ok()
+    }
+
+    /// The keys of those tables of a batch that its role has the right to lock.
+    pub async fn lockable(&self, batch: Abandoned) -> Vec<Key> {
+        let (reply, keys) = oneshot::channel();
+        let _ = self.0.send(Request::Lockable(batch, reply)).await;
+        keys.await.unwrap_or_default()
     }
 }
 
@@ -140,6 +157,7 @@ impl Catalog {
             match request {
                 Request::Account(name, _) => names.push(name.as_str()),
                 Request::Name(oid, _) => oids.push(*oid),
+                Request::Lockable(..) => {}
             }
         }
         names.sort_unstable();
@@ -155,9 +173,17 @@ impl Catalog {
             match request {
                 Request::Account(name, reply) => _ = reply.send(accounts[&name].clone()),
                 Request::Name(oid, reply) => _ = names.get(&oid).map(|it| reply.send(it.clone())),
+                Request::Lockable(batch, reply) => _ = reply.send(self.lockable(batch).await?),
             }
         }
         Ok(())
+    }
+
+    async fn lockable(&self, batch: Abandoned) -> Result<Vec<Key>, Error> {
+        let tables: HashMap<u32, Key> = batch.tables.into_iter().collect();
+        let oids: Vec<u32> = tables.keys().copied().collect();
+        let rows = self.client.query(LOCKABLE, &[&batch.role, &oids]).await?;
+        rows.iter().map(|row| Ok(tables[&row.try_get(0)?])).collect()
     }
 
     /// Has an entry for every name.

@@ -8,7 +8,7 @@ use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_replicator::{CommitError, Fence, Turn};
+use interlock_replicator::{CommitError, Fence, Replicator, Turn};
 use interlock_writeset::{FenceId, Key, Verdict, WriteSet, codec};
 use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep, timeout};
@@ -19,14 +19,14 @@ use super::event_loop::EventLoop;
 use super::lease::PoolRole;
 use super::{Attachment, now};
 use crate::conversation::Need;
-use crate::hot::{COOLS_AFTER, Cues, Heat, Lines, Retry, Siege};
+use crate::hot::{COOLS_AFTER, Cues, Enclosure, Heat, Lines, Retry, Siege};
 use crate::{Cause, Stage};
 
 /// A transaction that has not reached its commit by then goes on without its turns. Other members
 /// take a turn away only later, and that empties this member's whole queue.
 const TURN_TIME_MAX: Duration = Duration::from_millis(40);
 
-/// Likewise for a batch and its fence, which turns others away for as long as it stands.
+/// Likewise for a batch and its fence, which keeps others waiting for as long as it stands.
 const FENCE_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// A transaction that has queued this long for a row gets 53000. That is thousands ahead of it.
@@ -132,6 +132,30 @@ pub async fn queue_for(
     Ok(turns)
 }
 
+/// Commits a write set, and submits it again while a fence turns it away, for about as long as a
+/// batch's fence stands. That is safe, since a write set that loses leaves no trace. It then loses
+/// only if it really conflicts with whatever the fence was for.
+pub async fn commit_past_fences(
+    replicator: &Replicator,
+    write_set: Bytes,
+    mut turns: Vec<Turn>,
+) -> Result<Verdict, CommitError> {
+    let mut first_refused_at = None;
+    loop {
+        // The replicator holds this verdict back until the fence has fallen, or for a second.
+        let outcome =
+            replicator.commit_in_turn(write_set.clone(), std::mem::take(&mut turns)).await;
+        // A schema change, or a batch whose own fence has now fallen, must start again.
+        let must_restart = |set: WriteSet| set.fence.is_some() || set.job.is_some();
+        if !matches!(outcome, Ok(Verdict::Fenced { .. }))
+            || must_restart(decode(&write_set))
+            || *first_refused_at.get_or_insert_with(now) + FENCE_TIME_MAX <= now()
+        {
+            return outcome;
+        }
+    }
+}
+
 pub fn decode(write_set: &[u8]) -> WriteSet<'_> {
     // The replicator refuses one that is malformed.
     codec::decode(write_set).unwrap_or_default()
@@ -146,15 +170,14 @@ impl Client<'_> {
         if !hot.any.load(Relaxed) && !self.contender.siege.has_begun() {
             return true;
         }
-        let cues = self.conversation.cues();
+        let cues = self.conversation.cues(role.oid);
         if cues.is_empty() {
             return true;
         }
         let (retry, now) = (std::mem::take(&mut self.contender.retry), now());
-        let fenced = self.contender.siege.take_keys();
-        if !fenced.is_empty() {
+        if let Some(enclosure) = self.contender.siege.take_enclosure() {
             self.contender.cues = cues;
-            return Box::pin(self.raise_fence(fenced)).await;
+            return Box::pin(self.raise_fence(enclosure)).await;
         }
         let (keys, may_ride) =
             hot.with(|it| (it.advise(&cues, retry, now), it.may_ride(&cues, now)));
@@ -173,7 +196,18 @@ impl Client<'_> {
     // If either of these two fails, the member is out of service, which the transaction will be
     // told in the usual way.
 
-    async fn raise_fence(&mut self, keys: Vec<Key>) -> bool {
+    async fn raise_fence(&mut self, enclosure: Enclosure) -> bool {
+        let keys = match enclosure {
+            Enclosure::Rows(keys) => keys,
+            Enclosure::Tables(tables) => {
+                let lockable = pin!(self.attachment.roles.lockable(tables));
+                let Some(keys) = self.during(Need::Backend, lockable).await else { return false };
+                keys
+            }
+        };
+        if keys.is_empty() {
+            return true;
+        }
         let fence = self.attachment.replicator.fence(FenceId(rand::random()));
         let raised = self.during(Need::Backend, pin!(fence.enclose(keys))).await;
         if raised == Some(Ok(())) {
@@ -221,7 +255,7 @@ impl Client<'_> {
                 None => write_set = codec::encode(&WriteSet { fence: Some(id), ..set }).into(),
             }
         }
-        let commit = replicator.commit_in_turn(write_set.clone(), turns);
+        let commit = commit_past_fences(replicator, write_set.clone(), turns);
         let outcome = self.during(Need::Verdict, pin!(commit)).await?;
         match outcome {
             Ok(Verdict::Conflict { claim, key, .. }) => {

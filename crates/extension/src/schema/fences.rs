@@ -1,0 +1,234 @@
+//! The fence that lets a transaction with a strong table lock win against other members' writers.
+//!
+//! A fence stands in for that lock on the other members. So it needs the rights that the lock
+//! needs, and falls when the lock does: with the transaction, with a savepoint, or as soon as it
+//! turns out that the statement did not take it.
+
+use std::time::{Duration, Instant};
+
+use interlock_link::Ask;
+use interlock_writeset::{FenceId, Key};
+use pgrx::pg_sys::{self, AclMode, Oid, SubTransactionId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::catalog::{self, Class};
+use super::targets::Targets;
+use super::tree::Tree;
+use crate::backend::{Local, random};
+use crate::{link, transaction};
+
+/// How long a schema change waits for local writers to drain before it queues behind them.
+const CLEARING_TIME_MAX: Duration = Duration::from_millis(250);
+
+/// Any of these lets a role run `LOCK TABLE` in a mode that stops writers.
+const LOCK_RIGHTS: AclMode = pg_sys::ACL_UPDATE | pg_sys::ACL_DELETE | pg_sys::ACL_TRUNCATE;
+
+/// A table behind this transaction's fence.
+struct Fenced {
+    table: Oid,
+    /// The subtransaction that put it there.
+    savepoint: SubTransactionId,
+}
+
+static FENCED: Local<Option<FxHashMap<Key, Fenced>>> = Local::new(None);
+static OUTLASTS_COMMITS: Local<bool> = Local::new(false);
+
+fn fenced<R>(use_it: impl FnOnce(&mut FxHashMap<Key, Fenced>) -> R) -> R {
+    FENCED.with(|fenced| use_it(fenced.get_or_insert_default()))
+}
+
+/// Whether this transaction's fence stands around `key`.
+pub fn encloses(key: Key) -> bool {
+    fenced(|fenced| fenced.contains_key(&key))
+}
+
+/// Fences tables that the statement is about to lock, if the user may lock them.
+pub fn ahead_of_lock(tables: impl IntoIterator<Item = Oid>) {
+    raise(lockable(tables, LOCK_RIGHTS));
+}
+
+/// Fences tables that the transaction has locked against writers.
+pub fn behind_lock(tables: impl IntoIterator<Item = Oid>) {
+    raise(catalog::replicated(tables));
+}
+
+/// Turns away other writers of these tables, and waits for those already certified. Without that,
+/// an applier would need the lock and take it from us.
+fn raise(tables: Vec<Class>) {
+    // SAFETY: a plain global.
+    if unsafe { pg_sys::XactReadOnly } {
+        return;
+    }
+    // SAFETY: a transaction is running.
+    let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    // An id is not used again once its fence has fallen, since the lifting may still be on its way.
+    let standing = transaction::fence().filter(|_| fenced(|fenced| !fenced.is_empty()));
+    let mut keys = Vec::new();
+    // A materialized view has no writers.
+    for table in tables.iter().filter(|table| !table.is(pg_sys::RELKIND_MATVIEW)) {
+        let key = table.name().key();
+        if !encloses(key) {
+            fenced(|fenced| fenced.insert(key, Fenced { table: table.0.oid, savepoint }));
+            keys.push(key);
+        }
+    }
+    if keys.is_empty() {
+        return;
+    }
+    let fence = standing.unwrap_or_else(|| FenceId(random()));
+    transaction::set_fence(fence);
+    link::ask(&Ask::Fence { fence, keys });
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::AcceptInvalidationMessages() };
+}
+
+/// Lowers the fence around every table but these, which the transaction has locked.
+pub fn lower_unless_locked(locked: &[Oid]) {
+    let locked: FxHashSet<Oid> = locked.iter().copied().collect();
+    lower(|fenced| !locked.contains(&fenced.table));
+}
+
+/// Takes some tables out from behind the fence. It raises no error.
+fn lower(is_released: impl Fn(&Fenced) -> bool) {
+    let keys: Vec<Key> =
+        fenced(|fenced| fenced.extract_if(|_, it| is_released(it)).map(|(key, _)| key).collect());
+    if keys.is_empty() {
+        return;
+    }
+    match fenced(|fenced| fenced.is_empty()) {
+        true => link::hang_up(),
+        false => link::narrow_fence(keys),
+    }
+}
+
+/// Those of `tables` that are replicated, and that the user owns or has one of `rights` on. Locking
+/// a table also locks its children, so rights on one of `tables` count for its children too.
+fn lockable(tables: impl IntoIterator<Item = Oid>, rights: AclMode) -> Vec<Class> {
+    // SAFETY: a table that was dropped meanwhile only raises an error.
+    let may_lock = |table: &Class| unsafe {
+        let (user, any) = (pg_sys::GetUserId(), pg_sys::AclMaskHow::ACLMASK_ANY);
+        pg_sys::has_privs_of_role(user, table.0.relowner)
+            || pg_sys::pg_class_aclmask(table.0.oid, user, rights, any) != 0
+    };
+    let (mut allowed, refused): (Vec<_>, Vec<_>) =
+        tables.into_iter().filter_map(Class::of).partition(may_lock);
+    if !refused.is_empty() {
+        let parents = allowed.iter().filter(|table| table.0.relhassubclass);
+        let children: Vec<Oid> = parents.flat_map(|table| catalog::family(table.0.oid)).collect();
+        allowed.extend(refused.into_iter().filter(|table| children.contains(&table.0.oid)));
+    }
+    catalog::replicated(allowed.iter().map(|table| table.0.oid))
+}
+
+/// The rights by which this statement can come to lock a table that its user does not own.
+fn rights_for(tree: Tree, targets: &Targets) -> AclMode {
+    if tree.tag() == pg_sys::NodeTag::T_CreateTrigStmt {
+        return LOCK_RIGHTS | pg_sys::ACL_TRIGGER;
+    }
+    // SAFETY: a `CreateStmt` always has a name. Any error is one that the statement would raise.
+    let may_define = unsafe {
+        let user = pg_sys::GetUserId();
+        let is_own = |it: Class| pg_sys::has_privs_of_role(user, it.0.relowner);
+        match tree.get::<pg_sys::CreateStmt>() {
+            Some(create) => {
+                let schema = pg_sys::RangeVarGetCreationNamespace(create.relation);
+                !pg_sys::isTempNamespace(schema)
+                    && pg_sys::pg_namespace_aclcheck(schema, user, pg_sys::ACL_CREATE)
+                        == pg_sys::AclResult::ACLCHECK_OK
+            }
+            None if targets.relations.is_empty() => false,
+            None => targets.relations.iter().all(|&it| Class::of(it).is_some_and(is_own)),
+        }
+    };
+    // A foreign key locks the table that it refers to.
+    if may_define { LOCK_RIGHTS | pg_sys::ACL_REFERENCES } else { LOCK_RIGHTS }
+}
+
+/// Keeps this member's writers out of some fenced tables while a statement takes its own locks.
+/// After an error, the abort releases it.
+#[must_use]
+pub struct Foothold {
+    tables: Vec<Oid>,
+    lock: pg_sys::LOCKMODE,
+}
+
+impl Foothold {
+    /// Lets go once the statement has run, and lowers the fence where it has locked nothing.
+    pub fn release(self) {
+        self.unlock();
+        if fenced(|fenced| !fenced.is_empty()) {
+            lower_unless_locked(&catalog::locked_against_writers());
+        }
+    }
+
+    fn unlock(self) {
+        // SAFETY: we hold these locks.
+        self.tables.iter().for_each(|&it| unsafe { pg_sys::UnlockRelationOid(it, self.lock) });
+    }
+}
+
+/// Fences the tables that a statement will probably lock, and waits for a moment when no writer
+/// here holds any of them. A statement that queued for one while holding another could deadlock
+/// with writers that are doomed anyway.
+pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
+    let mut tables = Vec::new();
+    if let at_stake @ [_, ..] = &*targets.tables_at_stake(tree) {
+        tables = lockable(at_stake.iter().copied(), rights_for(tree, targets));
+        tables.retain(|table| !table.is(pg_sys::RELKIND_MATVIEW));
+        raise(tables.clone());
+    }
+    let tables: Vec<Oid> = tables.iter().map(|table| table.0.oid).collect();
+    let (lock, start) = (foothold_lock(tree), Instant::now());
+    while tables.len() > 1 && start.elapsed() < CLEARING_TIME_MAX {
+        // SAFETY: any OID may be locked.
+        let is_free = |&it: &Oid| unsafe { pg_sys::ConditionalLockRelationOid(it, lock) };
+        let foothold =
+            Foothold { tables: tables.iter().copied().take_while(is_free).collect(), lock };
+        if foothold.tables.len() == tables.len() {
+            return foothold;
+        }
+        foothold.unlock();
+        // SAFETY: it only sleeps.
+        unsafe { pg_sys::pg_usleep(1000) };
+        pgrx::check_for_interrupts!();
+    }
+    Foothold { tables: Vec::new(), lock }
+}
+
+/// Keeps out writers and other schema changes, and is no weaker than what the statement will take.
+/// Going from a weaker lock to a stronger one would deadlock with a reader that goes on to write.
+fn foothold_lock(tree: Tree) -> pg_sys::LOCKMODE {
+    use pg_sys::NodeTag::{T_AlterDomainStmt, T_CreateTrigStmt, T_IndexStmt};
+    let weakest = pg_sys::ShareRowExclusiveLock as pg_sys::LOCKMODE;
+    if let Some(alter) = tree.get::<pg_sys::AlterTableStmt>() {
+        // SAFETY: these are the statement's own commands.
+        return unsafe { pg_sys::AlterTableGetLockLevel(alter.cmds) }.max(weakest);
+    }
+    let spares_readers = matches!(tree.tag(), T_AlterDomainStmt | T_CreateTrigStmt | T_IndexStmt)
+        || tree.get::<pg_sys::CreateStmt>().is_some_and(|create| create.partbound.is_null());
+    if spares_readers { weakest } else { pg_sys::AccessExclusiveLock as _ }
+}
+
+/// Lowers the fence where the locks have just gone with a savepoint. Ids grow, so those from
+/// `savepoint` on belong to it or to savepoints within it.
+pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
+    if FENCED.with(|fenced| fenced.is_some()) {
+        lower(|fenced| fenced.savepoint >= savepoint);
+    }
+}
+
+/// The verdict will lift the fence. Closing the socket could overtake the write set.
+pub fn on_hand_off() {
+    FENCED.set(None);
+}
+
+/// Keeps the fence up through a statement that commits on its way.
+pub fn across_commits(run: impl FnOnce()) {
+    OUTLASTS_COMMITS.during(true, run);
+}
+
+pub fn on_transaction_end() {
+    if !OUTLASTS_COMMITS.get() && FENCED.with(Option::take).is_some_and(|it| !it.is_empty()) {
+        link::hang_up();
+    }
+}

@@ -1,0 +1,51 @@
+//! Aborts the write sets in flight that a schema change could make unreadable or invalid, although
+//! it has not locked their tables.
+//!
+//! Where the catalogs say which tables depend on what was changed, only their writers are aborted.
+//! So the owner of a domain cannot stop those who do not use it. What the catalogs do not record is
+//! the body of a function, and tables whose indexes call one claim `keys::CATALOG` for that.
+
+use interlock_changes::schema::Name;
+use pgrx::pg_sys::NodeTag::*;
+use pgrx::pg_sys::{self, ObjectType};
+
+use super::targets::{self, Targets};
+use super::tree::{Tree, word};
+use super::watch::Effects;
+use super::{catalog, claims};
+
+/// Adds the claims for a statement that has just run.
+pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
+    // These can change how values of any table are read or ordered.
+    if matches!(tree.tag(), T_AlterExtensionStmt | T_AlterTypeStmt | T_AlterOpFamilyStmt) {
+        return claims::move_epoch();
+    }
+    let rename = tree.get::<pg_sys::RenameStmt>();
+    let schema_rename = rename.filter(|it| it.renameType == ObjectType::OBJECT_SCHEMA);
+    if schema_rename.is_some() {
+        claims::note_renamed_schema();
+    } else if !effects.changed_immutable && !reshapes_values(tree, targets) {
+        return;
+    }
+    let changed = targets.objects().into_iter().chain(effects.changed.iter().copied());
+    for table in catalog::replicated(targets::tables_depending_on(changed)) {
+        let name = table.name();
+        // A write set has the name that its member knew when it was handed off, which may be either.
+        if let Some(rename) = schema_rename.filter(|it| word(it.newname) == name.schema) {
+            claims::abort_writers_of(&Name { schema: word(rename.subname).into(), ..name.clone() });
+        }
+        claims::abort_writers_of(&name);
+    }
+}
+
+/// Whether the statement changes which values a type has, or how text is indexed.
+fn reshapes_values(tree: Tree, targets: &Targets) -> bool {
+    match tree.tag() {
+        T_AlterDomainStmt | T_AlterTSDictionaryStmt | T_AlterTSConfigurationStmt => true,
+        T_AlterEnumStmt => {
+            tree.get::<pg_sys::AlterEnumStmt>().is_some_and(|it| !it.oldVal.is_null())
+        }
+        T_AlterTableStmt => targets::row_type_is_used(&targets.families()),
+        _ => false,
+    }
+}
