@@ -9,6 +9,7 @@
 pub mod keys;
 pub mod lease;
 pub mod net;
+pub mod overlap;
 mod row;
 pub mod schema;
 pub mod stream;

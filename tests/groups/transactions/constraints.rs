@@ -277,6 +277,13 @@ fn exclusion_constraints() {
                 "INSERT INTO leg VALUES (1, '[1,4)', true)",
             ),
             overlap("INSERT INTO closure VALUES ('[1,4)')", "INSERT INTO closure VALUES ('[3,6)')"),
+            pass("INSERT INTO leg VALUES (1, '[1,4)')", "INSERT INTO leg VALUES (1, '[4,6)')"),
+            pass("INSERT INTO closure VALUES ('[1,4)')", "INSERT INTO closure VALUES ('[4,6)')"),
+            // A bulk load claims only the seat.
+            overlap(
+                "INSERT INTO leg SELECT generate_series(1, 300), '[1,4)'",
+                "INSERT INTO leg VALUES (7, '[3,6)')",
+            ),
         ],
     );
     track.group.assert_identical();
@@ -353,6 +360,38 @@ fn rows_that_are_locked_and_left_unchanged() {
             clash("DELETE FROM train WHERE id = 1", book),
             pass(upsert, book),
             pass("UPDATE train SET open = open WHERE id = 2", close),
+        ],
+    );
+    track.group.assert_identical();
+}
+
+#[test]
+fn foreign_keys_with_actions_collations_and_rows_that_change_partition() {
+    let track = Track::new();
+    let orphan = |child, parent| violate("23503", child, parent);
+    let cleared = |child, parent| Pair::Clash([(child, Some("23503")), (parent, None)]);
+    track.race(
+        "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+         CREATE TABLE line (name text COLLATE caseless PRIMARY KEY, length numeric UNIQUE);
+         CREATE TABLE nulled (line varchar COLLATE \"C\" REFERENCES line ON DELETE SET NULL);
+         CREATE TABLE reset (line text DEFAULT 'spare' REFERENCES line ON UPDATE SET DEFAULT);
+         CREATE TABLE strict (length int REFERENCES line (length) ON DELETE RESTRICT);
+         CREATE TABLE day (id int PRIMARY KEY) PARTITION BY RANGE (id);
+         CREATE TABLE early PARTITION OF day FOR VALUES FROM (0) TO (10);
+         CREATE TABLE late PARTITION OF day DEFAULT;
+         CREATE TABLE trip (day int REFERENCES day, sold bool) PARTITION BY LIST (sold);
+         CREATE TABLE sold PARTITION OF trip FOR VALUES IN (true);
+         CREATE TABLE unsold PARTITION OF trip DEFAULT",
+        "DELETE FROM nulled; DELETE FROM reset; DELETE FROM strict; DELETE FROM line;
+         DELETE FROM trip; DELETE FROM day; INSERT INTO line VALUES ('North', 5.0), ('spare', 1);
+         INSERT INTO day VALUES (1), (2); INSERT INTO trip VALUES (2, false)",
+        &[
+            cleared("INSERT INTO nulled VALUES ('NORTH')", "DELETE FROM line WHERE length = 5"),
+            cleared("INSERT INTO reset VALUES ('north')", "UPDATE line SET name = 'South' WHERE length = 5"),
+            orphan("INSERT INTO strict VALUES (5)", "DELETE FROM line WHERE length = 5"),
+            orphan("INSERT INTO trip VALUES (1)", "UPDATE day SET id = 11 WHERE id = 1"),
+            orphan("UPDATE trip SET day = 1, sold = true", "DELETE FROM day WHERE id = 1"),
+            pass("UPDATE trip SET sold = true", "DELETE FROM day WHERE id = 1"),
         ],
     );
     track.group.assert_identical();

@@ -1,4 +1,4 @@
-//! Values that an index holds equal make the same claim, on whichever member they are written.
+//! Values that an index holds equal, or overlapping, make conflicting claims on any two members.
 //!
 //! Each case draws values from so few that many are equal without being identical. The index itself
 //! says which are equal. Two members then write each such pair at once, and one must lose.
@@ -8,10 +8,11 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-/// How many values a case draws, and how many pairs of equal and of unequal ones it races.
+/// How many values a case draws, and how many pairs of each kind it races.
 const VALUES: usize = 24;
 const EQUAL_PAIRS_MAX: usize = 12;
-const UNEQUAL_PAIRS_MAX: usize = 4;
+const OVERLAPPING_PAIRS_MAX: usize = 60;
+const OTHER_PAIRS_MAX: usize = 4;
 
 const SCHEMA: &str = r#"
     CREATE EXTENSION citext; CREATE EXTENSION btree_gist; CREATE EXTENSION hstore;
@@ -23,6 +24,8 @@ const SCHEMA: &str = r#"
     CREATE TYPE person AS (nick nick, code bpchar COLLATE caseless, class class);
     CREATE TYPE reading AS (value float8, price numeric);
     CREATE TYPE names AS RANGE (subtype = name, collation = caseless);
+    CREATE TYPE floats AS RANGE (subtype = float8);
+    CREATE TYPE hours AS RANGE (subtype = time);
     CREATE TYPE padded AS RANGE (subtype = text, subtype_opclass = bpchar_ops);
 
     -- It sorts by absolute value, and yet names the ordinary = and says that equal means identical.
@@ -40,12 +43,12 @@ const SCHEMA: &str = r#"
         OPERATOR 1 <, OPERATOR 2 <=, OPERATOR 3 |=|, OPERATOR 4 >=, OPERATOR 5 >,
         FUNCTION 1 by_size(int, int);
 
-    -- The pairs of literals, by their numbers from 0, that a table does not take together.
-    CREATE FUNCTION clashes(target text, literals text[]) RETURNS SETOF int[] LANGUAGE plpgsql AS $$
+    -- The pairs of literals, by their numbers from 0, that the table t does not take together.
+    CREATE FUNCTION clashes(literals text[]) RETURNS SETOF int[] LANGUAGE plpgsql AS $$
     BEGIN
         FOR one IN 1..cardinality(literals) LOOP FOR other IN 1..one - 1 LOOP
             BEGIN
-                EXECUTE format('INSERT INTO %I VALUES (%s), (%s)', target, literals[one], literals[other]);
+                EXECUTE format('INSERT INTO t VALUES (%s), (%s)', literals[one], literals[other]);
                 RAISE 'undo';
             EXCEPTION
                 WHEN unique_violation OR exclusion_violation THEN RETURN NEXT ARRAY[one - 1, other - 1];
@@ -69,6 +72,8 @@ fn choices(letter: char) -> &'static [&'static str] {
         'e' => &["first", "second"],
         'b' => &["", "0", "00", "1"],
         'a' => &["10.0.0.1", "10.0.0.1/32", "10.0.0.1/8", "::1"],
+        '[' => &["[", "("],
+        ']' => &["]", ")"],
         _ => unreachable!("no such letter"),
     }
 }
@@ -150,6 +155,47 @@ const CASES: &[(&str, &str, &str, Claims)] = {
     ]
 };
 
+/// Columns of ranges that are compared by `&&`, each with its bounds in order.
+const RANGES: &[(&str, &[&str], Claims)] = {
+    use Claims::{Coarse, Fine};
+    const INTEGERS: &[&str] = &["-70000", "-1", "0", "3", "4", "255", "256", "2000000000"];
+    const FRACTIONS: &[&str] =
+        &["-Infinity", "-0.5", "1", "1.5", "2", "2.00000000000000000001", "1e20", "1e300", "NaN"];
+    const TIMES: &[&str] = &[
+        "-infinity",
+        "1999-12-31 23:59:59.5",
+        "2030-01-01 10:00",
+        "2030-01-01 10:00:00.000001",
+        "2030-01-01 10:30",
+        "2030-01-04 11:00",
+        "infinity",
+    ];
+    &[
+        ("int4range", INTEGERS, Fine),
+        ("int8range", INTEGERS, Fine),
+        ("int4multirange", INTEGERS, Fine),
+        ("numrange", FRACTIONS, Fine),
+        ("nummultirange", FRACTIONS, Fine),
+        ("floats", FRACTIONS, Fine),
+        ("daterange", TIMES, Fine),
+        ("tsrange", TIMES, Fine),
+        ("tstzrange", TIMES, Fine),
+        ("tstzmultirange", TIMES, Fine),
+        ("hours", &["00:00", "09:59:59.999999", "10:00", "10:30", "24:00"], Fine),
+        ("names", &["a", "A", "b", "c"], Coarse),
+        ("sizes", &["0", "1", "-2", "3", "-4"], Coarse),
+    ]
+};
+
+/// A short range, so that most overlaps are only just so. Now and then a bound is missing.
+fn draw_range(bounds: &[&str], random: &mut impl Rng) -> String {
+    let lower = random.random_range(0..bounds.len());
+    let upper = (lower + random.random_range(0..3)).min(bounds.len() - 1);
+    let [lower, upper] =
+        [lower, upper].map(|at| if random.random_ratio(1, 12) { "" } else { bounds[at] });
+    draw(&format!("$[{lower},{upper}$]"), random)
+}
+
 fn draw(pattern: &str, random: &mut impl Rng) -> String {
     let mut pieces = pattern.split('$');
     let mut literal = pieces.next().unwrap_or_default().to_owned();
@@ -161,58 +207,111 @@ fn draw(pattern: &str, random: &mut impl Rng) -> String {
     literal
 }
 
-/// Whether two members that write these values at once make conflicting claims. Neither leaves its
-/// row in the table, so the second member's own index can have no say.
-fn claims_conflict(sessions: &[Session; 2], table: &str, literals: [&String; 2]) -> bool {
-    let [one, other] =
-        literals.map(|it| format!("INSERT INTO {table} VALUES ({it}); DELETE FROM {table}"));
-    sessions[1].run(&format!("BEGIN; {other}"));
-    sessions[0].run(&one);
-    let error = sessions[1].try_run("COMMIT").err();
-    error.inspect(|error| assert_eq!(error.code, "40001")).is_some()
+/// One session on each of two members, and what they have found wrong.
+struct Trial {
+    _group: Group,
+    sessions: [Session; 2],
+    random: StdRng,
+    wrong: Vec<String>,
+}
+
+impl Trial {
+    fn new() -> Self {
+        let group = Group::start(3);
+        // Temporary objects use up OIDs on one member only.
+        group.session(2).run("CREATE TEMP TABLE skew (a text)");
+        group.superuser(1).run(SCHEMA);
+        let sessions = [1, 2].map(|id| group.synchronized(id));
+        Self { _group: group, sessions, random: StdRng::seed_from_u64(1), wrong: Vec::new() }
+    }
+
+    /// Asks the index which literals clash, and races up to `races` of those pairs.
+    fn check(
+        &mut self,
+        of_type: &str,
+        key: &str,
+        literals: &[String],
+        races: usize,
+        claims: Claims,
+    ) {
+        let constraint = if key.contains(" WITH ") {
+            format!("ALTER TABLE t ADD EXCLUDE USING {key}")
+        } else {
+            format!("CREATE UNIQUE INDEX ON t ({key})")
+        };
+        self.sessions[0]
+            .run(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t (v {of_type}); {constraint}"));
+        let list = literals.join("$v$, $v$");
+        let clashes = self.sessions[0].run(&format!("SELECT clashes(ARRAY[$v${list}$v$])"));
+
+        let pairs = (0..literals.len()).flat_map(|one| (0..one).map(move |other| [one, other]));
+        let mut pairs: Vec<_> = pairs.collect();
+        pairs.shuffle(&mut self.random);
+        // Different spellings come first.
+        pairs.sort_by_key(|&[one, other]| literals[one] == literals[other]);
+        let (clashing, others): (Vec<_>, Vec<_>) = pairs
+            .into_iter()
+            .partition(|[one, other]| clashes.contains(&format!("{{{one},{other}}}")));
+        assert!(!clashing.is_empty() && !others.is_empty(), "{of_type}, {key}: {literals:?}");
+
+        let spell = |pair: &[usize; 2]| pair.map(|at| literals[at].as_str());
+        if let Some(pair) = clashing.iter().take(races).map(spell).find(|&it| self.both_commit(it))
+        {
+            self.wrong.push(format!("{of_type}, {key}: {pair:?} clash, and both committed"));
+        }
+        let is_fine = others.iter().take(OTHER_PAIRS_MAX).map(spell).any(|it| self.both_commit(it));
+        if is_fine != (claims == Claims::Fine) {
+            self.wrong.push(format!("{of_type}, {key}: claims tell values apart: {is_fine}"));
+        }
+    }
+
+    /// Has two members write these values at once. Neither leaves its row in the table, so only the
+    /// claims decide, and not the second member's own index.
+    fn both_commit(&self, literals: [&str; 2]) -> bool {
+        let [one, other] = literals.map(|it| format!("INSERT INTO t VALUES ({it}); DELETE FROM t"));
+        self.sessions[1].run(&format!("BEGIN; {other}"));
+        self.sessions[0].run(&one);
+        let error = self.sessions[1].try_run("COMMIT").err();
+        error.inspect(|error| assert_eq!(error.code, "40001")).is_none()
+    }
 }
 
 #[test]
 fn values_that_an_index_holds_equal_make_the_same_claim() {
-    let group = Group::start(3);
-    // Temporary objects use up OIDs on one member only.
-    group.session(2).run("CREATE TEMP TABLE skew (a text)");
-    group.superuser(1).run(SCHEMA);
-    let sessions = [1, 2].map(|id| group.synchronized(id));
-    let mut random = StdRng::seed_from_u64(1);
-    let mut wrong = Vec::new();
-    for (number, &(of_type, key, pattern, claims)) in CASES.iter().enumerate() {
-        let table = format!("t{number}");
-        let constraint = match key.contains(" WITH ") {
-            true => format!("ALTER TABLE {table} ADD EXCLUDE USING {key}"),
-            false => format!("CREATE UNIQUE INDEX ON {table} ({key})"),
-        };
-        sessions[0].run(&format!("CREATE TABLE {table} (v {of_type}); {constraint}"));
-
-        let literals: Vec<_> = (0..VALUES).map(|_| draw(pattern, &mut random)).collect();
-        let list = literals.join("$v$, $v$");
-        let clashes = sessions[0].run(&format!("SELECT clashes('{table}', ARRAY[$v${list}$v$])"));
-        let mut pairs: Vec<_> =
-            (0..VALUES).flat_map(|one| (0..one).map(move |other| [one, other])).collect();
-        pairs.shuffle(&mut random);
-        // Different spellings come first.
-        pairs.sort_by_key(|&[one, other]| literals[one] == literals[other]);
-        let (equal, unequal): (Vec<_>, Vec<_>) = pairs
-            .into_iter()
-            .partition(|[one, other]| clashes.contains(&format!("{{{one},{other}}}")));
-        assert!(!equal.is_empty() && !unequal.is_empty(), "{of_type}, {key}: {literals:?}");
-
-        let spell = |pair: &[usize; 2]| pair.map(|at| &literals[at]);
-        let pass = |pair: &[&String; 2]| !claims_conflict(&sessions, &table, *pair);
-        if let Some(pair) = equal.iter().take(EQUAL_PAIRS_MAX).map(spell).find(pass) {
-            wrong.push(format!("{of_type}, {key}: {pair:?} are equal, and both committed"));
-        }
-        let is_fine = unequal.iter().take(UNEQUAL_PAIRS_MAX).map(spell).any(|pair| pass(&pair));
-        if is_fine != (claims == Claims::Fine) {
-            wrong.push(format!("{of_type}, {key}: claims tell values apart: {is_fine}"));
-        }
+    let mut trial = Trial::new();
+    for &(of_type, key, pattern, claims) in CASES {
+        let literals: Vec<_> = (0..VALUES).map(|_| draw(pattern, &mut trial.random)).collect();
+        trial.check(of_type, key, &literals, EQUAL_PAIRS_MAX, claims);
     }
-    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+    assert!(trial.wrong.is_empty(), "{}", trial.wrong.join("\n"));
+}
+
+#[test]
+fn ranges_that_overlap_make_conflicting_claims() {
+    let mut trial = Trial::new();
+    for &(of_type, bounds, claims) in RANGES {
+        let random = &mut trial.random;
+        let literal = |_| {
+            if !of_type.contains("multi") {
+                return format!("'{}'", draw_range(bounds, random));
+            }
+            let ranges: Vec<_> =
+                (0..random.random_range(0..3)).map(|_| draw_range(bounds, random)).collect();
+            format!("'{{{}}}'", ranges.join(","))
+        };
+        let literals: Vec<_> = (0..VALUES).map(literal).collect();
+        trial.check(of_type, "gist (v WITH &&)", &literals, OVERLAPPING_PAIRS_MAX, claims);
+    }
+    let comb = "'{[0,1),[2,3),[4,5),[6,7),[8,9),[10,11)}'";
+    let literals = [comb, "'{[0,1)}'", "'{[10,11)}'", "'{[11,12)}'"].map(String::from);
+    trial.check(
+        "int4multirange",
+        "gist (v WITH &&)",
+        &literals,
+        OVERLAPPING_PAIRS_MAX,
+        Claims::Fine,
+    );
+    assert!(trial.wrong.is_empty(), "{}", trial.wrong.join("\n"));
 }
 
 /// The `=` of `citext` ignores the collation, and its index does not. A scan for `=` therefore stops

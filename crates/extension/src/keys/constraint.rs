@@ -1,13 +1,14 @@
-//! The key under which a unique or exclusion constraint files an entry of its index.
+//! What an entry in the index of a unique or exclusion constraint claims.
 
 use std::ptr::null_mut;
 use std::rc::Rc;
 
 use interlock_changes::keys::within;
-use interlock_writeset::Key;
+use interlock_writeset::{Claim, Key};
 use pgrx::pg_sys::{self, Oid, Relation};
 
 use super::equality::Equality;
+use super::ranges::RangeColumn;
 use crate::table::Entry;
 use crate::values::Type;
 
@@ -19,6 +20,25 @@ pub struct Constraint {
     scope: Key,
     columns: Vec<Equality>,
     nulls_conflict: bool,
+    /// The first column that is compared by overlap, with its place among the columns.
+    ranges: Option<(usize, RangeColumn)>,
+}
+
+/// Where the value of a new version comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    /// It may be new to the table.
+    New,
+    /// An update left it as it was.
+    Kept,
+}
+
+/// How closely ranges are claimed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Precision {
+    ByOverlap,
+    /// With one claim for each row, as if every range were unbounded.
+    ByEquality,
 }
 
 impl Constraint {
@@ -50,7 +70,33 @@ impl Constraint {
             scope: within(table, &numbers),
             columns: (0..types.len()).map(column).collect(),
             nulls_conflict: row.indnullsnotdistinct,
+            ranges: (0..types.len())
+                .find_map(|key| Some((key, RangeColumn::new(functions[key], types[key].clone())?))),
         })
+    }
+
+    /// Appends claims that conflict with those of any new entry that this one could clash with.
+    ///
+    /// A kept value needs them too, because a constraint check can miss both versions of a row
+    /// that an applier is replacing. Whoever ran that check then loses to the update.
+    pub fn claim(
+        &self,
+        entry: &Entry,
+        origin: Origin,
+        precision: Precision,
+        scratch: &mut Vec<u8>,
+        claims: &mut Vec<Claim>,
+    ) {
+        let Some(key) = self.key(entry, scratch) else { return };
+        match &self.ranges {
+            // SAFETY: the entry is of this constraint's index, and has a key only without nulls.
+            Some((at, column)) if precision == Precision::ByOverlap => unsafe {
+                column.claim(key, entry.datums[*at], claims);
+            },
+            // Where there are ranges, new entries share the key, so sharing it would stop nobody.
+            None if origin == Origin::Kept => claims.push(Claim::shared(key)),
+            _ => claims.push(Claim::exclusive(key)),
+        }
     }
 
     /// The key of an entry, or `None` if it conflicts with nothing.

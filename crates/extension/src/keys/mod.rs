@@ -1,10 +1,12 @@
-//! Which keys a row claims. The table of claims and the argument for it are in the README.
+//! Which keys a row claims. The README beside this file argues why they are enough.
 
 mod comparison;
 mod constraint;
 mod equality;
+mod ranges;
 
-pub use constraint::{BTREE_COMPARISON, Constraint};
+use constraint::Origin;
+pub use constraint::{BTREE_COMPARISON, Constraint, Precision};
 use interlock_changes::keys::{reference, within};
 use interlock_writeset::{Claim, Key};
 
@@ -23,6 +25,7 @@ pub enum Strength {
 /// Collects the claims for the rows of one table.
 pub struct Claimant<'a> {
     pub table: &'a Table,
+    pub precision: Precision,
     pub indexes: &'a mut OpenIndexes,
     pub claims: &'a mut Vec<Claim>,
     pub scratch: &'a mut Vec<u8>,
@@ -49,9 +52,8 @@ impl Claimant<'_> {
     /// replaced or deleted it. Its statement was told that they were free.
     pub fn superseded(&mut self, version: &Tuple, changed: Option<&[usize]>) {
         for (at, index) in self.table.indexes.iter().enumerate() {
-            if index.constraint.is_some() && changed.is_none_or(|it| index.reads_any(it)) {
-                let key = self.index_key(at, version);
-                self.claims.extend(key.map(Claim::exclusive));
+            if changed.is_none_or(|changed| index.reads_any(changed)) {
+                self.claim_value(at, version, Origin::New);
             }
         }
     }
@@ -72,11 +74,7 @@ impl Claimant<'_> {
         }
     }
 
-    /// Claims every constrained value of a new version: exclusively if it may be new to the table,
-    /// and shared if the row had it before.
-    ///
-    /// The shared claim is needed because a constraint check can miss both versions of a row that
-    /// an applier is replacing. Whoever ran that check then loses to the update.
+    /// Claims every constrained value of a new version.
     fn appear(&mut self, new: &Tuple, changed: Option<&[usize]>) {
         if self.primary().is_none() {
             // Identical rows may be inserted at will, but an applier must not look for one early.
@@ -84,12 +82,21 @@ impl Claimant<'_> {
             self.claims.push(Claim::shared(row));
         }
         for (at, index) in self.table.indexes.iter().enumerate() {
-            let is_new = changed.is_none_or(|changed| index.reads_any(changed));
-            // An unchanged primary key is the row key, which the update has claimed already.
-            if index.constraint.is_some() && (is_new || !index.is_primary) {
-                let key = self.index_key(at, new);
-                self.claims.extend(key.map(if is_new { Claim::exclusive } else { Claim::shared }));
+            if changed.is_none_or(|changed| index.reads_any(changed)) {
+                self.claim_value(at, new, Origin::New);
+            } else if !index.is_primary {
+                // A kept primary key is the row key, which the update has claimed already.
+                self.claim_value(at, new, Origin::Kept);
             }
+        }
+    }
+
+    /// Claims what a version has in one index, if that enforces a constraint.
+    fn claim_value(&mut self, at: usize, version: &Tuple, origin: Origin) {
+        if let Some(constraint) = &self.table.indexes[at].constraint
+            && let Some(entry) = self.indexes.entry(self.table, at, version)
+        {
+            constraint.claim(&entry, origin, self.precision, self.scratch, self.claims);
         }
     }
 

@@ -8,13 +8,17 @@ use pgrx::pg_sys::{self, Oid, Relation};
 use super::{Action, Event};
 use crate::backend::Scratch;
 use crate::error::{fail, refuse};
-use crate::keys::{Claimant, Strength};
+use crate::keys::{Claimant, Precision, Strength};
 use crate::table::{OpenIndexes, Table, Tuple, Version};
 use crate::values::Purpose;
 use crate::{position, transaction};
 
 /// `MaxHeapTupleSize` for pages of 8 kB.
 const ROW_BYTES_MAX: usize = 8160;
+
+/// A range can take dozens of claims. Past this many versions of one table's rows, each takes one,
+/// so that a bulk load neither outgrows its write set nor flushes the certifier's history.
+const VERSIONS_BY_OVERLAP_MAX: usize = 256;
 
 /// Buffers that are kept from one transaction to the next, so that a small one allocates nothing.
 #[derive(Default)]
@@ -85,10 +89,13 @@ impl Encoder {
         let Self { writes, superseded, locks, claims, scratch, rows } = self;
         let room = transaction::room();
         let memory = Scratch::new();
+        let is_bulk = writes.len() + superseded.len() > VERSIONS_BY_OVERLAP_MAX;
+        let precision = if is_bulk { Precision::ByEquality } else { Precision::ByOverlap };
         // SAFETY: the relation is open, and this transaction wrote or locked each version.
         unsafe {
             let mut indexes = OpenIndexes::new(relation, pg_sys::AccessShareLock);
-            let mut claimant = Claimant { table, indexes: &mut indexes, claims, scratch };
+            let mut claimant =
+                Claimant { table, precision, indexes: &mut indexes, claims, scratch };
             for &(place, strength) in &*locks {
                 let version = Version::read(relation, place, &mut rows.old);
                 memory.run(|| claimant.lock(&rows.old, strength));
