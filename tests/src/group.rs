@@ -146,7 +146,7 @@ impl Group {
         self.session(id).run(sql)
     }
 
-    faults!(kill, kill_postgres, stop, pause, resume, wipe);
+    faults!(kill, cut_power, kill_postgres, stop, pause, resume, wipe);
 
     /// Starts a member that was killed, stopped or wiped, and does not wait for it.
     #[track_caller]

@@ -7,9 +7,13 @@ use serde::{Deserialize, Serialize};
 pub enum Trust {
     /// Its disk is empty.
     Blank,
+    /// It is known to have lost data, and has not caught up since. It counts as any suspect does,
+    /// but nobody is advised to vouch for it.
+    Incomplete,
     /// It has restarted, and its disk may be an old copy.
     Suspect,
-    /// It has caught up with an entry that was written after it started.
+    /// It has caught up with an entry that was written after it started, or has shown that its
+    /// disk is exactly as it left it when it was last trusted.
     Trusted,
 }
 

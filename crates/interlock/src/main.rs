@@ -42,6 +42,8 @@ enum Command {
     Check(operator::Check),
     /// Copy the database of the member on this machine, while writes go on
     Backup(operator::Backup),
+    /// Fail, and say why, if the group would stop without the member on this machine
+    CanStop(ConfigFile),
     /// Declare that no running member's disk is an old copy, so that they may vote again
     Vouch(ConfigFile),
     /// Go on from the survivors, when a majority is gone for good
@@ -103,6 +105,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Certificate(command) => command.run(),
         Command::Check(check) => check.run(),
         Command::Backup(backup) => backup.run(),
+        Command::CanStop(file) => status::can_stop(&file),
         Command::Vouch(file) => operator::vouch(&file),
         Command::Recover(recover) => recover.run(),
         Command::Void(void) => void.run(),

@@ -3,11 +3,11 @@
 use std::io::{IsTerminal, Write};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Args;
 use interlock_member::admin::Client;
 use interlock_member::config::Size;
-use interlock_member::{Listing, Status};
+use interlock_member::{Listing, Status, stop_hazard};
 
 use crate::ConfigFile;
 
@@ -63,6 +63,25 @@ impl StatusArgs {
     }
 }
 
+/// `interlock can-stop`.
+pub fn can_stop(file: &ConfigFile) -> Result<()> {
+    if let Some(hazard) = file.client()?.stop_hazard()? {
+        bail!(hazard);
+    }
+    println!("The group can go on without this member.");
+    Ok(())
+}
+
+/// A last line for the table, if the group works but cannot do without some of its members.
+fn margin(group: &[Listing]) -> Option<String> {
+    let statuses = || group.iter().filter_map(|listing| listing.status.as_ref());
+    statuses().find(|status| status.leader && status.voters.len() > 2)?;
+    let needed = statuses().filter(|status| stop_hazard(status.id, group).is_some());
+    let needed: Vec<String> = needed.map(|status| status.id.to_string()).collect();
+    let list = needed.join(", ");
+    (!needed.is_empty()).then(|| format!("warning: stopping any of {list} would stop the group"))
+}
+
 fn table(group: &[Listing]) -> String {
     let line = |[id, state, role, applied, lag, note]: [&str; 6]| {
         format!("{id:>6}  {state:<12}  {role:<8}  {applied:>12}  {lag:>8}  {note}")
@@ -75,7 +94,7 @@ fn table(group: &[Listing]) -> String {
         None => line([&id.to_string(), "unreachable", "", "", "", ""]),
     };
     let head = line(["MEMBER", "STATE", "ROLE", "APPLIED", "LAG", ""]);
-    let lines = [head].into_iter().chain(group.iter().map(row));
+    let lines = [head].into_iter().chain(group.iter().map(row)).chain(margin(group));
     lines.map(|line| line.trim_end().to_owned()).collect::<Vec<_>>().join("\n")
 }
 

@@ -4,7 +4,8 @@
 //! returns an entry other than the one last written at that index. Damage is reported, not served.
 //!
 //! A segment opens with an [`Outline`] of the whole log before it, so starting up reads only the
-//! last segment, however much is retained. One frame follows for each flush. Bytes that were once
+//! last segment, however much is retained. (To pass for current, a log must also show that the
+//! entries which its member still needs are readable.) One frame follows for each flush. Bytes that were once
 //! flushed are never written over while their segment is part of the log.
 
 #![forbid(unsafe_code)]
@@ -15,14 +16,16 @@ mod log;
 mod outline;
 mod segment;
 mod shelf;
+mod witness;
 
 use std::io;
 
 use bytes::Bytes;
 pub use disk::{Directory, Disk, File};
-pub use log::{Log, Repair, Write};
+pub use log::{Log, Opened, Repair, Write};
 pub use outline::{Ballot, Outline};
 pub use shelf::{Limits, Shelf};
+pub use witness::{Continuity, Evidence};
 
 /// Counts log entries from 1. An entry packs many commands, so this is not a position.
 pub type Index = u64;

@@ -9,7 +9,10 @@ use parking_lot::Mutex;
 use crate::frame::Frame;
 use crate::segment::{Name, SegmentReader, preamble};
 use crate::shelf::{Catalog, SPARE, Segment, Spare};
-use crate::{Ballot, Disk, Entry, File, Index, Limits, LogError, Outline, Shelf};
+use crate::witness::{Mark, Witness, remove_marker};
+use crate::{
+    Ballot, Continuity, Disk, Entry, Evidence, File, Index, Limits, LogError, Outline, Shelf,
+};
 
 /// Writes stop being merged into a frame at this size, because a frame is read whole.
 const MERGED_FRAME_BYTES_MAX: usize = 4 << 20;
@@ -20,6 +23,8 @@ pub enum Write {
     Append { ballot: Ballot, commit: Index, entries: Vec<Entry> },
     /// Drops every entry and starts afresh from this empty outline.
     Restart(Outline),
+    /// Records that the member is no longer a suspect, for its next start to find.
+    Trusted,
 }
 
 /// What had to be cut off the end of the log to open it.
@@ -41,15 +46,34 @@ pub struct Log {
     capacity_bytes: u64,
 }
 
+/// A log that has just been opened, and what was found out on the way.
+pub struct Opened {
+    pub log: Log,
+    pub repair: Option<Repair>,
+    pub continuity: Continuity,
+}
+
 impl Log {
-    /// Opens the log, or starts an empty one. If flushed data is corrupt, `may_lose` is shown what
-    /// is left and decides whether to go on with that; if not, nothing on disk is changed.
+    /// Like [`Log::open_with`], for a log that no running member owns.
     pub fn open(
         disk: Arc<dyn Disk>,
         group: u128,
         limits: Limits,
         may_lose: impl FnOnce(&Outline) -> bool,
     ) -> Result<(Self, Option<Repair>), LogError> {
+        let opened = Self::open_with(disk, group, limits, Evidence::none(), may_lose)?;
+        Ok((opened.log, opened.repair))
+    }
+
+    /// Opens the log, or starts an empty one. If flushed data is corrupt, `may_lose` is shown what
+    /// is left and decides whether to go on with that; if not, nothing on disk is changed.
+    pub fn open_with(
+        disk: Arc<dyn Disk>,
+        group: u128,
+        limits: Limits,
+        evidence: Evidence,
+        may_lose: impl FnOnce(&Outline) -> bool,
+    ) -> Result<Opened, LogError> {
         let mut found = list(&*disk)?;
         let serial = found.last().map_or(1, |last| last.name.serial + 1);
         let mut unreadable = Vec::new();
@@ -68,7 +92,6 @@ impl Log {
         {
             return Err(LogError::Corrupt { segment: segment.clone() });
         }
-        unreadable.iter().try_for_each(|segment| segment.name.set_aside(&*disk))?;
 
         // A crash may have come between starting a segment and removing those that it replaces.
         let mut segments = VecDeque::new();
@@ -77,15 +100,22 @@ impl Log {
             replaced.extend(take_replaced(&mut segments, segment.name.after, outline.base()));
             segments.push_back(segment);
         }
-        replaced.iter().try_for_each(|segment| disk.remove(&segment.name.to_string()))?;
         if let Some(first) = segments.front() {
             outline.trim(first.name.after);
         }
 
+        let is_corrupt = matches!(repair, Some(Repair::Corruption { .. }));
+        let is_readable = |index| is_readable_after(&*disk, &segments, &outline, index);
+        let (witness, continuity) =
+            Witness::open(&*disk, group, &outline, is_corrupt, evidence, is_readable)?;
+        unreadable.iter().try_for_each(|segment| segment.name.set_aside(&*disk))?;
+        replaced.iter().try_for_each(|segment| disk.remove(&segment.name.to_string()))?;
+
         let catalog = Mutex::new(Catalog { segments, ..Catalog::default() });
-        let shelf = Arc::new(Shelf { disk, limits, catalog, spare: Mutex::new(None) });
+        let (spare, witness) = (Mutex::new(None), Mutex::new(witness));
+        let shelf = Arc::new(Shelf { disk, limits, catalog, spare, witness });
         // Never write on in the old segment: what lies beyond a tear could come back to life.
-        Ok((Self::start_segment(shelf, group, serial, outline)?, repair))
+        Ok(Opened { log: Self::start_segment(shelf, group, serial, outline)?, repair, continuity })
     }
 
     /// Reads the outline of a log that nobody is writing, whatever its group, and changes nothing.
@@ -102,6 +132,13 @@ impl Log {
 
     /// Makes the writes durable, in order, with as few flushes as their size allows.
     pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), LogError> {
+        self.write_in_frames(writes).inspect_err(|_| {
+            // After a failed write or flush, what the disk shows may not be what it holds.
+            let _ = self.shelf.witness.lock().set_trusted(false);
+        })
+    }
+
+    fn write_in_frames(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), LogError> {
         let mut merged: Option<Frame> = None;
         let mut merged_bytes = 0;
         for write in writes {
@@ -124,6 +161,13 @@ impl Log {
                     self.flush(merged.take())?;
                     self.roll(outline)?;
                 }
+                Write::Trusted => {
+                    self.flush(merged.take())?;
+                    if self.shelf.witness.lock().take_marker() {
+                        remove_marker(&*self.shelf.disk)?;
+                    }
+                    self.shelf.witness.lock().set_trusted(true)?;
+                }
             }
         }
         self.flush(merged)
@@ -141,11 +185,15 @@ impl Log {
             outline.truncate(first - 1);
             self.roll(outline)?;
         }
+        let next = self.shelf.witness.lock().flushed().after(&frame);
+        self.shelf.witness.lock().begin(next)?;
         let end = frame.write(&*self.file, self.offset, self.name.salt())?;
         self.file.sync()?;
+        self.shelf.witness.lock().finish()?;
 
         let mut catalog = self.shelf.catalog.lock();
         absorb(&mut catalog.outline, &frame);
+        debug_assert_eq!(Mark::of(&catalog.outline), next);
         if let Some(first) = first {
             catalog.frames.push(first, self.offset);
         }
@@ -157,8 +205,10 @@ impl Log {
     }
 
     fn roll(&mut self, outline: Outline) -> Result<(), LogError> {
+        self.shelf.witness.lock().trim(outline.base())?;
+        self.shelf.witness.lock().begin(Mark::of(&outline))?;
         *self = Self::start_segment(self.shelf.clone(), self.group, self.name.serial + 1, outline)?;
-        Ok(())
+        Ok(self.shelf.witness.lock().finish()?)
     }
 
     fn start_segment(
@@ -214,6 +264,24 @@ fn list(disk: &dyn Disk) -> Result<Vec<Segment>, LogError> {
 fn take_replaced(segments: &mut VecDeque<Segment>, after: Index, base: Index) -> Vec<Segment> {
     let is_kept = |segment: &Segment| after > base && segment.name.after < after;
     segments.drain(segments.partition_point(is_kept)..).collect()
+}
+
+/// Whether the finished segments that hold entries after `index` are intact.
+fn is_readable_after(
+    disk: &dyn Disk,
+    segments: &VecDeque<Segment>,
+    outline: &Outline,
+    index: Index,
+) -> Result<bool, LogError> {
+    let ends = segments.iter().skip(1).map(|next| next.name.after);
+    for (segment, end) in segments.iter().zip(ends).filter(|&(_, end)| end > index) {
+        match replay(disk, segment.name, None) {
+            Ok((found, _)) if found.term(end) == outline.term(end) => {}
+            Ok(_) | Err(LogError::Corrupt { .. }) => return Ok(false),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(true)
 }
 
 fn absorb(outline: &mut Outline, frame: &Frame) {

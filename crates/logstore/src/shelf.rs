@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::segment::{FrameMap, Name, SegmentReader};
+use crate::witness::{Witness, write_marker};
 use crate::{Disk, Entry, File, Index, LogError, Outline};
 
 pub(crate) const SPARE: &str = "spare";
@@ -91,6 +92,7 @@ pub struct Shelf {
     pub(crate) limits: Limits,
     pub(crate) catalog: Mutex<Catalog>,
     pub(crate) spare: Mutex<Option<Spare>>,
+    pub(crate) witness: Mutex<Witness>,
 }
 
 impl Shelf {
@@ -177,6 +179,8 @@ impl Shelf {
     /// [`crate::Log::open`] then finds a log that ends at the damage, like an old copy of itself.
     /// Nothing may be written any more.
     pub fn abandon_from(&self, index: Index) -> Result<(), LogError> {
+        self.witness.lock().set_trusted(false)?;
+        write_marker(&*self.disk)?;
         let segments = self.catalog.lock().segments.clone();
         let mut later = segments.iter().rev().take_while(|segment| segment.name.after >= index);
         later.try_for_each(|segment| segment.name.set_aside(&*self.disk))
@@ -195,6 +199,7 @@ impl Shelf {
             catalog.outline.trim(end);
             catalog.segments.pop_front().expect("there is a second segment")
         };
+        self.witness.lock().trim(self.base())?;
         let worth_keeping = oldest.size_bytes <= 2 * self.limits.segment_bytes_max
             && spare.as_ref().is_none_or(|spare| spare.size_bytes < oldest.size_bytes);
         if worth_keeping {

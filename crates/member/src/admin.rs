@@ -31,6 +31,7 @@ pub(crate) enum Call {
     RemoveMember { id: MemberId },
     Vouch,
     Void { position: Position },
+    StopHazard,
     Check,
     Synchronize,
     ReloadCertificates,
@@ -40,6 +41,7 @@ impl Call {
     pub(crate) fn wait_max(&self) -> Duration {
         match self {
             Self::Slow { .. } | Self::Block { .. } => Duration::from_secs(1),
+            Self::StopHazard => STATUS_WAIT_MAX,
             // It reads every row, and notices by itself when a member falls silent.
             Self::Check => Duration::from_secs(7 * 24 * 3600),
             _ => CALL_WAIT_MAX,
@@ -127,6 +129,11 @@ impl Client {
     /// itself included.
     pub fn void(&self, position: Position) -> Result<usize> {
         self.call(&Call::Void { position })
+    }
+
+    /// Asks the members now whether the group could go on without this one, and if not says why.
+    pub fn stop_hazard(&self) -> Result<Option<String>> {
+        self.call(&Call::StopHazard)
     }
 
     /// Compares all members' schema and rows at one position.

@@ -65,24 +65,33 @@ pub struct DataDir {
 }
 
 impl DataDir {
-    /// Takes the directory for this process alone, making it if it is missing.
+    /// Takes the directory for this process alone, and makes whatever it lacks.
     pub fn claim(config: &Config) -> Result<Self> {
+        let dir = Self::reserve(config)?;
+        dir.prepare().map(|()| dir)
+    }
+
+    /// Takes the directory for this process alone, making it if it is missing. Writes nothing in it.
+    pub fn reserve(config: &Config) -> Result<Self> {
         let path = &config.data_dir;
         fs::create_dir_all(path).on("create the data directory", path)?;
         let lock = lock(path)?;
-        let dir = Self { _lock: Some(lock), ..Self::visit(config)? };
-        if dir.label()?.is_none() {
-            dir.require_empty()?;
-            dir.write_label(None)?;
+        Ok(Self { _lock: Some(lock), ..Self::visit(config)? })
+    }
+
+    /// Checks that the directory is this member's or empty, and makes whatever it lacks.
+    pub fn prepare(&self) -> Result<()> {
+        if self.label()?.is_none() {
+            self.require_empty()?;
+            self.write_label(None)?;
             // Best effort: the directory above may be closed to this user.
-            let _ = dir.root.parent().map(files::sync);
+            let _ = self.root.parent().map(files::sync);
         }
-        files::make_dir(&dir.root, if dir.account == Account::Same { 0o700 } else { 0o711 })?;
+        files::make_dir(&self.root, if self.account == Account::Same { 0o700 } else { 0o711 })?;
         for (name, mode) in [(LOG, 0o700), (CERTIFIER, 0o700), (LIB, 0o755), (ETC, 0o755)] {
-            files::make_dir(&dir.path(name), mode)?;
+            files::make_dir(&self.path(name), mode)?;
         }
-        dir.make_private(RUN)?;
-        Ok(dir)
+        self.make_private(RUN)
     }
 
     /// Looks at the directory of a member that may be running.

@@ -20,6 +20,12 @@ pub enum Error {
     Failed(String),
 }
 
+/// Whether `reason`, from the system or from PostgreSQL, reports a lack of room on a disk. Asking the
+/// disk afterwards is no substitute: whatever failed may have freed some room as it gave up.
+pub(crate) fn is_out_of_space(reason: &str) -> bool {
+    ["No space left on device", "Disk quota exceeded"].iter().any(|text| reason.contains(text))
+}
+
 /// Says what was being done when a call failed.
 pub(crate) trait Context<T>: Sized {
     /// `action` completes "could not ...".

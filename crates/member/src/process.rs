@@ -67,9 +67,8 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
     let mut interrupt = signal(SignalKind::interrupt()).doing("catch SIGINT")?;
     let hang_up = signal(SignalKind::hangup()).doing("catch SIGHUP")?;
     // Whatever is wrong with the surroundings should show before PostgreSQL starts.
-    let dir = Arc::new(DataDir::claim(&config)?);
+    let dir = Arc::new(DataDir::reserve(&config)?);
     let postgres = Postgres::find(&config, dir.clone())?;
-    postgres.configure(&config)?;
     let token = config.http.admin_token_file.as_deref().map(secret::read_token).transpose()?;
     let listener = TcpListener::bind(config.http.listen).await;
     let listener = listener.doing(format!("listen for HTTP on {}", config.http.listen))?;

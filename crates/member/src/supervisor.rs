@@ -14,12 +14,12 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::data_dir::PG;
-use crate::error::{Error, Result, failed};
+use crate::error::{Error, Result, failed, is_out_of_space};
 use crate::files::in_background;
 use crate::member::Member;
 use crate::postgres::{Cause, Server, watch_for_hang};
 use crate::transfer::{self, Fetched};
-use crate::{State, visit, wiring};
+use crate::{State, stop_hazard, visit, wiring};
 
 /// The pause after a failure doubles from the first of these to the second.
 const PAUSE_MIN: Duration = Duration::from_millis(50);
@@ -56,7 +56,9 @@ pub struct Supervisor {
     /// Why the database must be replaced, if the last attempt showed that it must.
     need: Option<String>,
     apply_failures: u32,
-    /// Until a part has started once, its failure is taken for a mistake in the settings.
+    /// Until a part has started once, its failure is taken for a mistake in the settings, unless
+    /// the disk is full.
+    files_are_prepared: bool,
     log_has_opened: bool,
     postgres_has_started: bool,
 }
@@ -69,6 +71,7 @@ impl Supervisor {
             errands: JoinSet::new(),
             need: None,
             apply_failures: 0,
+            files_are_prepared: false,
             log_has_opened: false,
             postgres_has_started: false,
         }
@@ -115,6 +118,7 @@ impl Supervisor {
     }
 
     async fn attempt(&mut self) -> Result<Infallible, Trouble> {
+        self.prepare_files()?;
         let peer = self.open_log().await?;
         let mut group = peer.status();
         tokio::select! {
@@ -137,6 +141,25 @@ impl Supervisor {
         }
     }
 
+    /// Lays out the data directory, and writes PostgreSQL's settings and the extension into it.
+    fn prepare_files(&mut self) -> Result<(), Trouble> {
+        if !self.files_are_prepared {
+            let Member { config, dir, postgres, .. } = &*self.member;
+            let prepared = dir.prepare().and_then(|()| postgres.configure(config));
+            prepared.map_err(|error| match is_out_of_space(&error.to_string()) {
+                true => Trouble::Passing(error.to_string()),
+                false => Trouble::Fatal(error),
+            })?;
+            self.files_are_prepared = true;
+        }
+        Ok(())
+    }
+
+    /// Whether a full disk may be to blame for a failure.
+    fn lacks_room(&self, reason: &str) -> bool {
+        is_out_of_space(reason) || self.member.dir.is_full()
+    }
+
     async fn open_log(&mut self) -> Result<Peer, Trouble> {
         if let Ok(peer) = self.member.peer() {
             return Ok(peer);
@@ -145,7 +168,7 @@ impl Supervisor {
         let start = move || Peer::start(wiring::peer(&member)?).map_err(failed("join the group"));
         let peer = match in_background(start).await {
             Ok(peer) => peer,
-            Err(error) if self.log_has_opened || self.member.dir.is_full() => {
+            Err(error) if self.log_has_opened || self.lacks_room(&error.to_string()) => {
                 return Err(Trouble::Log(error.to_string()));
             }
             Err(error) => return Err(Trouble::Fatal(error)),
@@ -230,23 +253,27 @@ impl Supervisor {
     async fn start_postgres(&mut self) -> Result<(), Trouble> {
         let member = &self.member;
         member.enter(State::Starting, "waiting for PostgreSQL");
-        let first = !self.postgres_has_started && !member.dir.is_full();
-        let undiagnosed = |reason: String| match first {
-            true => Trouble::Fatal(Error::Refused(reason)),
-            false => Trouble::Passing(reason),
-        };
         let server = Server::spawn(&member.postgres).await;
-        let server = self.server.insert(server.map_err(|error| undiagnosed(error.to_string()))?);
+        let server = server.map_err(|error| self.undiagnosed(error.to_string()))?;
+        let server = self.server.insert(server);
         member.set_postgres_pid(Some(server.pid()));
         if let Err(cause) = server.ready().await {
-            let blameless = cause.killed;
+            let blameless = cause.killed || cause.out_of_space;
             return Err(match postgres_trouble("could not start PostgreSQL", cause) {
-                Trouble::Passing(reason) if !blameless => undiagnosed(reason),
+                Trouble::Passing(reason) if !blameless => self.undiagnosed(reason),
                 trouble => trouble,
             });
         }
         self.postgres_has_started = true;
         Ok(())
+    }
+
+    /// What to make of it when PostgreSQL does not start, and its files are not to blame.
+    fn undiagnosed(&self, reason: String) -> Trouble {
+        match self.postgres_has_started || self.lacks_room(&reason) {
+            true => Trouble::Passing(reason),
+            false => Trouble::Fatal(Error::Refused(reason)),
+        }
     }
 
     fn replicator_trouble(&mut self, failure: &Failure) -> Trouble {
@@ -274,7 +301,7 @@ impl Supervisor {
         let member = self.member.clone();
         if member.replicator().is_ok() {
             member.enter(State::Draining, "asked to shut down");
-            tokio::join!(hand_over(&member), member.gateway.drain());
+            tokio::join!(hand_over(&member), member.gateway.drain(), warn_if_needed(&member));
         }
         member.gateway.detach();
         if let Some(replicator) = member.replace_replicator(None) {
@@ -288,6 +315,15 @@ impl Supervisor {
         self.close_log().await;
         member.gateway.close().await;
         tracing::info!("shut down");
+    }
+}
+
+/// Says in the log if the group cannot go on without this member. A signal cannot be refused.
+async fn warn_if_needed(member: &Member) {
+    if !member.others().is_empty()
+        && let Some(hazard) = stop_hazard(member.config.id, &member.group().await)
+    {
+        tracing::warn!("{hazard}");
     }
 }
 

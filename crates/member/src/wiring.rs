@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_gateway::{GatewayConfig, Limits};
-use interlock_peer::{GroupId, PeerConfig, Timing, Tls};
-use interlock_replicator::{Hooks, ReplicatorConfig};
+use interlock_peer::{DiskTrust, GroupId, PeerConfig, Timing, Tls};
+use interlock_replicator::{Hooks, ReplicatorConfig, checkpoint_index};
 use nix::sys::resource::{Resource, getrlimit};
 
 use crate::config::{Config, Sizing};
@@ -34,11 +34,17 @@ pub fn peer(member: &Member) -> Result<PeerConfig> {
     let peers = &config.peers;
     peers.key.as_deref().map(secret::read).transpose()?;
     let files = peers.authority.clone().zip(peers.certificate.clone()).zip(peers.key.clone());
+    let is_copy = dir.database_is_a_copy()?;
     Ok(PeerConfig {
         id: config.id,
         group: group_id(config),
         log_dir: dir.path(LOG),
         holds_state: dir.has_database(),
+        disk_trust: DiskTrust {
+            witness_file: Some(config.witness_file()),
+            never_rolled_back: config.replication.disk_never_rolled_back,
+            state: checkpoint_index(&dir.path(CERTIFIER)).filter(|_| !is_copy),
+        },
         listen: peers.listen,
         seeds: peers.seeds.clone(),
         tls: files.map(|((authority, certificate), key)| Tls { authority, certificate, key }),

@@ -43,6 +43,7 @@ fn found(dir: &std::path::Path) -> Outcome<Vec<PeerConfig>> {
             group,
             log_dir,
             holds_state: true,
+            disk_trust: Default::default(),
             listen: address.parse()?,
             seeds: Vec::new(),
             tls: (setting("tls", 0) == 1).then_some(tls),

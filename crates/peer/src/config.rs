@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use interlock_writeset::MemberId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Timing, Tls};
+use crate::{Index, Timing, Tls};
 
 /// Drawn at random when a group is founded, so that members of two groups never mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +19,24 @@ impl fmt::Display for GroupId {
     }
 }
 
+/// What may spare a member that restarts from being a suspect. By default nothing does.
+#[derive(Clone, Debug)]
+pub struct DiskTrust {
+    /// A file on a tmpfs, the same at every start, that records where the log stands.
+    pub witness_file: Option<PathBuf>,
+    /// The operator promises that the disk never goes back in time, so it needs no witness.
+    pub never_rolled_back: bool,
+    /// The member's state needs the entries after this one. `None` if that state is missing, damaged
+    /// or a copy, which overrules both of the above.
+    pub state: Option<Index>,
+}
+
+impl Default for DiskTrust {
+    fn default() -> Self {
+        Self { witness_file: None, never_rolled_back: false, state: Some(Index::MAX) }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct PeerConfig {
     pub id: MemberId,
@@ -27,6 +45,7 @@ pub struct PeerConfig {
     pub log_dir: PathBuf,
     /// As for [`crate::Peer::set_holds_state`], from the first moment.
     pub holds_state: bool,
+    pub disk_trust: DiskTrust,
     pub listen: SocketAddr,
     /// Other members' `host:port`. While it has no quorum, a member asks them who is in the group.
     pub seeds: Vec<String>,

@@ -51,7 +51,7 @@ impl Drop for Running {
 }
 
 impl Peer {
-    /// Opens the log, which may take a moment, and joins in as a suspect.
+    /// Opens the log, which may take a moment, and joins in: as a suspect, unless its disk is current.
     pub fn start(config: PeerConfig) -> Result<Self, PeerError> {
         if config.id.0 == 0 {
             return Err(PeerError::Invalid("member ids count from 1".into()));
@@ -61,7 +61,9 @@ impl Peer {
         let (storage, log) = Storage::open(&config)?;
         let survivors = offline::read_survivors(&*storage.directory).map_err(LogError::Io)?;
         let incarnation = rand::random();
-        let mut node = Node::new(config.id, incarnation, storage.shelf.outline(), config.timing);
+        let outline = storage.shelf.outline();
+        let mut node =
+            Node::new(config.id, incarnation, outline, storage.continuity, config.timing);
         node.set_holds_state(config.holds_state);
         survivors.iter().for_each(|survivors| node.recover(survivors.clone()));
 

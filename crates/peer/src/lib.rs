@@ -19,8 +19,9 @@ mod shared;
 mod status;
 mod storage;
 mod vigil;
+mod witness;
 
-pub use config::{GroupId, PeerConfig};
+pub use config::{DiskTrust, GroupId, PeerConfig};
 pub use credentials::{Authority, Credentials, Facts};
 pub use error::PeerError;
 pub use handle::Peer;

@@ -78,18 +78,27 @@ impl PeerStatus {
 }
 
 fn describe(waiting: &Waiting, recovering: bool) -> String {
-    let (Waiting::Majority { absent } | Waiting::Everyone { absent } | Waiting::Leader { absent }) =
-        waiting
+    let (Waiting::Majority { absent }
+    | Waiting::Everyone { absent }
+    | Waiting::Data { absent, .. }
+    | Waiting::Leader { absent }) = waiting
     else {
         return "the leader to commit, and to hear this member".into();
     };
-    let list = absent.iter().map(MemberId::to_string).collect::<Vec<_>>().join(", ");
+    let join =
+        |ids: &[MemberId]| ids.iter().map(MemberId::to_string).collect::<Vec<_>>().join(", ");
+    let list = join(absent);
     match waiting {
         _ if recovering && !absent.is_empty() => format!("every survivor (no word from {list})"),
         Waiting::Majority { .. } => format!("a majority of the members (no word from {list})"),
         Waiting::Everyone { .. } => format!(
             "all members (no word from {list}), because too many have restarted and a disk cannot \
              tell whether it is an old copy; if none is, run `interlock vouch`"
+        ),
+        Waiting::Data { incomplete, .. } => format!(
+            "all members (no word from {list}), because too many have restarted, and data is \
+             missing on {}",
+            join(incomplete)
         ),
         _ if absent.is_empty() => "an election".into(),
         _ => format!("a leader within reach (no word from {list})"),

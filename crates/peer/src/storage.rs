@@ -4,16 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
+use std::{fs, io};
 
 use interlock_consensus::Membership;
-use interlock_logstore::{Directory, Entry, Limits, Log, LogError, Repair, Shelf, Write};
+use interlock_logstore::{
+    Continuity, Directory, Entry, Evidence, Limits, Log, LogError, Opened, Repair, Shelf, Write,
+};
 use interlock_writeset::MemberId;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::mpsc;
 
 use crate::driver::Event;
 use crate::shared::Shared;
-use crate::{Index, PeerConfig, offline};
+use crate::{Index, PeerConfig, offline, witness};
 
 /// The upkeep thread is woken each time this much has been written.
 const UPKEEP_EVERY_BYTES: usize = 256 << 10;
@@ -50,6 +53,9 @@ impl<T> Mailbox<T> {
 pub struct Storage {
     pub directory: Arc<Directory>,
     pub shelf: Arc<Shelf>,
+    pub continuity: Continuity,
+    /// Only for its lock.
+    witness: Option<fs::File>,
     /// The core bounds these.
     writes: Mailbox<Write>,
     upkeep: Mailbox<()>,
@@ -66,7 +72,22 @@ impl Storage {
         let limits = Limits::retaining(config.retention_bytes);
         // What a sole voter loses, nobody can give back.
         let has_others = |left: &_| Membership::committed_in(left).voters.len() != 1;
-        let (log, repair) = Log::open(directory.clone(), config.group.0, limits, has_others)?;
+        let witness = open_witness(config)?;
+        let evidence = Evidence {
+            member: Some(config.id),
+            witness: witness
+                .as_ref()
+                .map(fs::File::try_clone)
+                .transpose()?
+                .map(|it| Box::new(it) as _),
+            state: config.disk_trust.state.filter(|_| config.holds_state),
+            never_rolled_back: config.disk_trust.never_rolled_back,
+        };
+        let Opened { log, repair, continuity } =
+            Log::open_with(directory.clone(), config.group.0, limits, evidence, has_others)?;
+        if continuity == Continuity::Current {
+            tracing::info!("the disk is current, so this member counts in elections and commits");
+        }
         let last = log.shelf().outline().last();
         match repair {
             Some(Repair::TornTail) => tracing::info!("dropped a torn write after log entry {last}"),
@@ -79,6 +100,8 @@ impl Storage {
         let storage = Self {
             directory,
             shelf: log.shelf().clone(),
+            continuity,
+            witness,
             writes: Mailbox::new(),
             upkeep: Mailbox::new(),
             released: AtomicU64::new(0),
@@ -125,8 +148,15 @@ impl Storage {
         {
             tracing::error!("could not set the damaged part of the log aside: {error}");
         }
+        let _ = self.witness.as_ref().map(fs::File::unlock);
         self.directory.unlock();
     }
+}
+
+fn open_witness(config: &PeerConfig) -> io::Result<Option<fs::File>> {
+    let Some(path) = &config.disk_trust.witness_file else { return Ok(None) };
+    let explain = |error| io::Error::other(format!("its witness \"{}\": {error}", path.display()));
+    witness::open(path).map_err(explain)
 }
 
 /// The flushing thread. A failed flush is never tried again: the kernel may have dropped the data

@@ -91,6 +91,14 @@ pub fn install_checkpoint(dir: &Path, bytes: &[u8]) -> io::Result<()> {
     File::open(dir)?.sync_all()
 }
 
+/// The index after which the checkpoint in `dir` needs the log, or `None` if it cannot be read.
+pub fn checkpoint_index(dir: &Path) -> Option<Index> {
+    match fs::read(dir.join(FILE_NAME)) {
+        Ok(bytes) => Some(decode(&bytes).ok()?.log_needed_after()),
+        Err(error) => (error.kind() == io::ErrorKind::NotFound).then_some(0),
+    }
+}
+
 /// The last checkpoint, or the ledger of an empty log if none was ever taken.
 pub async fn load(dir: &Path, group: u128) -> Result<Ledger, Failure> {
     let path = dir.join(FILE_NAME);

@@ -36,7 +36,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use checkpoint::install_checkpoint;
+pub use checkpoint::{checkpoint_index, install_checkpoint};
 pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig};
 pub use error::{CommitError, Failure, Unavailable};
 pub use flow::Standing;

@@ -136,7 +136,7 @@ fn no_value_repeats_across_members_crashes_and_lost_disks() {
         sell_on_all();
         eventually(|| group.try_session(3)?.try_run("ALTER SEQUENCE ticket_a_seq INCREMENT BY 2"));
         sell_on_all();
-        group.members().into_iter().for_each(|id| group.kill(id));
+        group.members().into_iter().for_each(|id| group.cut_power(id));
         group.members().into_iter().for_each(|id| group.restart(id));
         sell_on_all();
     });

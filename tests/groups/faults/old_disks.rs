@@ -45,20 +45,31 @@ fn two_old_disks_come_back_at_once() {
     ordeal.finish();
 }
 
+/// Which of the two members that replaced the leader forgets it.
+enum Forgetful {
+    Voter,
+    /// What it sent while it led may still wait in the old leader's sockets. A member that has heard
+    /// of commits beyond its log does not stand, so the two may be stuck even without suspects.
+    Successor,
+}
+
 /// The old leader is frozen while it is replaced, so it wakes believing that it still leads, and
 /// finds a follower that has forgotten its vote for the successor.
-fn a_deposed_leader_is_met_first(forget: fn(u64) -> Fault) {
+fn a_deposed_leader_is_met_first(who: Forgetful, forget: fn(u64) -> Fault) {
     let group = Group::start(3);
     let mut ordeal = Ordeal::start(&group);
     ordeal.endure(Fault::CopyDisk(group.members()));
     let deposed = group.leader();
-    let forgetful = group.others(&[deposed])[0];
-    let keeper = group.others(&[deposed, forgetful])[0];
 
     // Cut off as well, or it would find the news of its successor waiting in its sockets.
     group.partition(&[deposed]);
     group.pause(deposed);
-    ordeal.await_writes(&[keeper, forgetful]);
+    ordeal.await_writes(&group.others(&[deposed]));
+    let forgetful = match who {
+        Forgetful::Voter => group.others(&[deposed, group.leader()])[0],
+        Forgetful::Successor => group.leader(),
+    };
+    let keeper = group.others(&[deposed, forgetful])[0];
     ordeal.strike(forget(forgetful));
     group.heal();
     group.partition(&[keeper]);
@@ -66,6 +77,12 @@ fn a_deposed_leader_is_met_first(forget: fn(u64) -> Fault) {
     group.status(forgetful);
     group.resume(deposed);
     ordeal.expect_standstill("only a member that is cut off has the latest commits");
+    // A standstill alone does not show what caused it.
+    wait_until("the old leader waits for the keeper, because of the restart", || {
+        assert_ne!(group.state(forgetful), Some(State::Online), "the old disk serves");
+        let awaited = format!("all members (no word from {keeper}), because too many");
+        group.status(deposed).reason.is_some_and(|reason| reason.contains(&awaited))
+    });
 
     group.heal();
     ordeal.finish();
@@ -73,17 +90,26 @@ fn a_deposed_leader_is_met_first(forget: fn(u64) -> Fault) {
 
 #[test]
 fn an_old_disk_meets_a_deposed_leader_first() {
-    a_deposed_leader_is_met_first(|id| Fault::OldDisk(vec![id]));
+    a_deposed_leader_is_met_first(Forgetful::Voter, |id| Fault::OldDisk(vec![id]));
+}
+
+#[test]
+fn a_successor_with_an_old_disk_meets_the_leader_that_it_deposed() {
+    a_deposed_leader_is_met_first(Forgetful::Successor, |id| Fault::OldDisk(vec![id]));
+}
+
+#[test]
+fn a_successor_with_an_empty_disk_meets_the_leader_that_it_deposed() {
+    a_deposed_leader_is_met_first(Forgetful::Successor, Fault::Wipe);
 }
 
 #[test]
 fn an_empty_disk_meets_a_deposed_leader_first() {
-    a_deposed_leader_is_met_first(Fault::Wipe);
+    a_deposed_leader_is_met_first(Forgetful::Voter, Fault::Wipe);
 }
 
-/// In the story above, other things than the rule for suspects can keep the two from committing:
-/// news that the forgetful one sent while it led, or a meeting that comes too late. Here it never
-/// led, it has a database to serve, and the standstill lasts until both name the rule as its cause.
+/// Unlike in the story above, the forgetful member has a database to serve without fetching one, and
+/// both must name the rule as the cause of the standstill.
 #[test]
 fn only_suspicion_keeps_a_deposed_leader_from_committing_with_an_old_disk() {
     let group = Group::start(3);
@@ -123,4 +149,34 @@ fn a_disk_that_was_rolled_back_in_place_catches_up_from_the_log() {
     ordeal.endure(Fault::Amnesia { keepers: vec![1], forgetful: 2 });
     ordeal.finish();
     assert!(!group.log(2).contains("receiving the database"), "{}", group.log(2));
+}
+
+/// The machine stays up and no term passes, so only where the log ends tells the copy from the disk.
+#[test]
+fn a_copy_from_the_same_run_is_a_suspect_after_an_orderly_stop_and_after_the_next_start() {
+    let group = Group::start(3);
+    let mut ordeal = Ordeal::start(&group);
+    let (keeper, forgetful) = (group.leader(), group.follower());
+    let absent = group.others(&[keeper, forgetful])[0];
+    ordeal.endure(Fault::CopyDisk(vec![forgetful]));
+    group.partition(&[absent]);
+    ordeal.await_writes(&[keeper, forgetful]);
+
+    group.stop(forgetful);
+    ordeal.strike(Fault::Kill(vec![keeper]).and(Fault::RollBack(vec![forgetful])));
+    group.heal();
+    for _ in 0..2 {
+        group.kill(forgetful);
+        group.restart(forgetful);
+        wait_until("it knows that it has lost data", || {
+            assert_ne!(group.state(forgetful), Some(State::Online), "the old disk serves");
+            let reason = group.status(forgetful).reason.unwrap_or_default();
+            assert!(!reason.contains("vouch"), "{reason}");
+            reason.contains(&format!("data is missing on {forgetful}"))
+        });
+    }
+    ordeal.expect_standstill("only a dead member has the latest commits");
+
+    group.restart(keeper);
+    ordeal.finish();
 }

@@ -1,6 +1,8 @@
 //! Promises 1, 3 and 5: any minority may die or be cut off, and the rest go on.
 
-use interlock_tests::{Group, Load, State};
+use interlock_dev::{Link, Rig};
+use interlock_tests::{Group, Load, MemberId, Ordeal, State, interlock, wait_until};
+use interlock_verify::Fault;
 
 #[test]
 fn sales_go_on_without_the_leader_and_one_more_and_both_catch_up() {
@@ -9,7 +11,7 @@ fn sales_go_on_without_the_leader_and_one_more_and_both_catch_up() {
     load.wait_for_commits_on(&group.members(), 20);
 
     let dead = [group.leader(), group.follower()];
-    dead.iter().for_each(|&id| group.kill(id));
+    dead.iter().for_each(|&id| group.cut_power(id));
     load.wait_for_commits_on(&group.others(&dead), 100);
 
     dead.iter().for_each(|&id| group.restart(id));
@@ -37,7 +39,7 @@ fn every_acknowledged_commit_survives_the_death_of_all_members() {
     let group = Group::start(3);
     let load = Load::start(&group);
     load.wait_for_commits_on(&group.members(), 50);
-    group.members().into_iter().for_each(|id| group.kill(id));
+    group.members().into_iter().for_each(|id| group.cut_power(id));
     group.members().into_iter().for_each(|id| group.restart(id));
     load.wait_for_commits_on(&group.members(), 20);
     load.finish(&group);
@@ -80,4 +82,66 @@ fn a_partition_outlasts_a_restart() {
 
     group.heal();
     assert_eq!(group.session(exile).run("SELECT * FROM note"), ["unheard"]);
+}
+
+#[test]
+fn an_election_that_needs_a_member_behind_a_slow_link_completes() {
+    let group = Group::start_rigged(3, &[Rig::Links]);
+    group.run("CREATE TABLE note (said text)");
+    let (leader, slow) = (group.leader(), group.follower());
+    let fast = group.others(&[leader, slow])[0];
+    group.dev().set_link(MemberId(slow), Link { delay_ms: 300, ..Link::default() }).unwrap();
+    group.cut_power(leader);
+    group.restart(leader);
+    wait_until("it is cleared", || group.state(leader) == Some(State::Online));
+    group.session(fast).run("INSERT INTO note VALUES ('elected')");
+}
+
+#[test]
+fn a_bare_majority_goes_on_after_stops_and_crashes_without_a_reboot() {
+    let group = Group::start(3);
+    let mut ordeal = Ordeal::start(&group);
+    ordeal.await_writes(&group.members());
+    ordeal.strike(Fault::Kill(vec![3]));
+    for fault in [Fault::Stop(vec![1]), Fault::Crash(vec![2]), Fault::Crash(vec![1, 2])] {
+        ordeal.await_writes(&[1, 2]);
+        ordeal.strike(fault);
+        [1, 2].into_iter().for_each(|id| group.restart(id));
+        group.wait_online(&[1, 2]);
+    }
+    ordeal.await_writes(&[1, 2]);
+    group.restart(3);
+    ordeal.finish();
+}
+
+#[test]
+fn a_majority_whose_disks_are_never_rolled_back_goes_on_after_a_power_cut() {
+    let group = Group::start(3);
+    let setting = "replication.disk_never_rolled_back=true".parse().unwrap();
+    let mut ordeal = Ordeal::start(&group);
+    ordeal.await_writes(&group.members());
+    ordeal.strike(Fault::Kill(group.members()));
+    for id in [1, 2] {
+        group.dev().set(MemberId(id), &setting).unwrap();
+        group.restart(id);
+    }
+    group.wait_online(&[1, 2]);
+    ordeal.await_writes(&[1, 2]);
+    group.restart(3);
+    ordeal.finish();
+}
+
+#[test]
+fn a_stop_that_would_stop_the_group_is_warned_of() {
+    let group = Group::start(3);
+    let config = group.dev().config_path(MemberId(1));
+    let ask = |verb| interlock(&[verb, "--config", config.to_str().unwrap()]);
+    wait_until("it can be spared", || ask("can-stop").code == Some(0));
+
+    group.kill(3);
+    group.run("CREATE TABLE note (said text)");
+    ask("can-stop").fails_with("out of reach or suspect: 3");
+    wait_until("the status warns", || ask("status").stdout.contains("stopping any of 1, 2"));
+    group.stop(1);
+    assert!(group.log(1).contains("without member 1, only 1 of 3 members vote"));
 }

@@ -134,7 +134,7 @@ fn a_group_whose_disks_were_all_moved_after_a_crash_goes_on_with_them() {
     let group = Group::start(3);
     let load = Load::start(&group);
     load.wait_for_commits(100);
-    group.members().into_iter().for_each(|id| group.kill(id));
+    group.members().into_iter().for_each(|id| group.cut_power(id));
     for id in group.members() {
         let (data, old) = (group.data_dir(id), group.dir().join("old"));
         fs::rename(&data, &old).unwrap();

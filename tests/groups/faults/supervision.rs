@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use interlock_member::admin::Freeze;
-use interlock_tests::{Group, Load, Machine, State, eventually, processes_in, run, wait_until};
+use interlock_tests::{
+    Group, Load, Machine, MemberId, State, eventually, processes_in, run, wait_until,
+};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -175,4 +178,53 @@ fn a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room() {
     fs::remove_file(filler).unwrap();
     load.wait_for_commits_on(&[id], 20);
     load.finish(&group);
+}
+
+#[test]
+fn a_member_that_starts_on_a_full_disk_says_so_and_goes_on_once_there_is_room() {
+    let group = Group::start(3);
+    let id = group.follower();
+    group.wipe(id);
+    let Some(_disk) = SmallDisk::mount(&group.data_dir(id)) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    // The only name that an empty data directory may hold.
+    let filler = group.data_dir(id).join("lost+found");
+    let mut file = fs::File::create(&filler).unwrap();
+    while file.write_all(&[1; 1 << 16]).is_ok() {}
+    drop(file);
+
+    group.restart(id);
+    group.wait_for_state(id, State::Stopped);
+    assert!(group.status(id).reason.unwrap().contains("No space left on device"));
+    fs::remove_file(filler).unwrap();
+    group.wait_for_state(id, State::Online);
+}
+
+/// What failed may free some room as it gives up, so the disk need not look full afterwards. A
+/// PostgreSQL that only says so forces that.
+#[test]
+fn a_first_start_of_postgres_that_runs_out_of_room_is_tried_again() {
+    let group = Group::start(1);
+    let real = fs::read_link(format!("/proc/{}/exe", postmaster(&group, 1))).unwrap();
+    group.stop(1);
+    let bin_dir = group.data_dir(1).with_file_name("bin");
+    let (program, full) = (bin_dir.join("postgres"), bin_dir.join("full"));
+    let complaint = "startup|53100|FATAL:  could not extend file: No space left on device";
+    let script = format!(
+        "#!/bin/sh\n[ -e {full:?} ] && echo '{complaint}' >&2 && exit 1\nexec {real:?} \"$@\"\n"
+    );
+    fs::create_dir(&bin_dir).unwrap();
+    fs::write(&full, "").unwrap();
+    fs::write(&program, script).unwrap();
+    for path in [&bin_dir, &program] {
+        fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    let setting = format!("postgres.bin_dir={}", bin_dir.display());
+    group.dev().set(MemberId(1), &setting.parse().unwrap()).unwrap();
+
+    group.restart(1);
+    wait_until("it has tried twice", || group.status(1).failures >= 2);
+    fs::remove_file(full).unwrap();
+    group.wait_for_state(1, State::Online);
 }

@@ -92,7 +92,7 @@ fn restarted_members_wait_for_the_missing_one_until_they_are_vouched_for() {
     let group = Group::start(3);
     group.run("CREATE TABLE seat (id int)");
     group.assert_identical();
-    group.members().into_iter().for_each(|id| group.kill(id));
+    group.members().into_iter().for_each(|id| group.cut_power(id));
     [1, 2].into_iter().for_each(|id| group.restart(id));
     wait_until("it names the command", || {
         group.status(1).reason.is_some_and(|reason| reason.contains("interlock vouch"))

@@ -43,7 +43,13 @@ enum Verb {
         json: bool,
     },
     /// Kill a member and its PostgreSQL without warning
-    Kill(Member),
+    Kill {
+        #[command(flatten)]
+        member: Member,
+        /// As if its machine had rebooted, so that it comes back as a suspect
+        #[arg(long)]
+        reboot: bool,
+    },
     /// Stop a member as an operator would, with SIGTERM
     Stop(Member),
     /// Start a member again, and return once its process runs
@@ -144,8 +150,9 @@ pub fn run(DevArgs { dir, group: number, verb }: DevArgs) -> Result<()> {
             let members = statuses.into_iter().collect::<Result<Vec<_>>>()?.concat();
             print(&if json { serde_json::to_string_pretty(&members)? } else { table(&members) })
         }
-        Verb::Kill(Member { id }) => group()?.kill(id),
-        Verb::Stop(Member { id }) => group()?.stop(id),
+        Verb::Kill { member, reboot: false } => group()?.kill(member.id),
+        Verb::Kill { member, reboot: true } => group()?.cut_power(member.id),
+        Verb::Stop(Member { id }) => stop(&group()?, id),
         Verb::Start(Member { id }) => group()?.start(id),
         Verb::Pause(Member { id }) => group()?.pause(id),
         Verb::Resume(Member { id }) => group()?.resume(id),
@@ -161,6 +168,13 @@ pub fn run(DevArgs { dir, group: number, verb }: DevArgs) -> Result<()> {
         Verb::Down if Site::exists(&dir) => Site::open(&dir)?.down(),
         Verb::Down => Ok(()),
     }
+}
+
+fn stop(group: &DevGroup, id: MemberId) -> Result<()> {
+    if let Ok(Some(hazard)) = group.admin(id)?.stop_hazard() {
+        eprintln!("warning: {hazard}");
+    }
+    group.stop(id)
 }
 
 fn up(dir: PathBuf, Up { members, groups, port, small, settings, rigs }: Up) -> Result<()> {

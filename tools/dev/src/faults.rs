@@ -1,6 +1,7 @@
 //! What can be done to a group. Each call returns once the fault is in force.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -15,10 +16,20 @@ use crate::{DevGroup, MemberId};
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(30);
 
 impl DevGroup {
-    /// SIGKILL for the member and its PostgreSQL, all at once.
+    /// SIGKILL for the member and its PostgreSQL, all at once. Its machine stays up.
     pub fn kill(&self, id: MemberId) -> Result<()> {
         self.config(id)?;
         self.family(id).kill()
+    }
+
+    /// Like [`Self::kill`], and loses what a reboot would, so that the member comes back a suspect.
+    /// Writes that were not flushed are still kept.
+    pub fn cut_power(&self, id: MemberId) -> Result<()> {
+        self.kill(id)?;
+        match fs::remove_file(self.config(id)?.witness_file()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.context("could not remove the member's witness"),
+        }
     }
 
     /// SIGKILL for PostgreSQL alone, under a member that lives on.

@@ -249,6 +249,7 @@ impl DevGroup {
     pub fn remove_member(&self, id: MemberId) -> Result<()> {
         self.config(id)?;
         self.admin(self.online_member(Some(id))?)?.remove_member(id)?;
+        self.cut_power(id)?;
         self.wipe(id)?;
         Ok(fs::remove_file(self.config_path(id))?)
     }
@@ -300,6 +301,9 @@ impl DevGroup {
 
     pub(crate) fn remove(&self) -> Result<()> {
         self.members_ever().into_iter().try_for_each(|id| self.family(id).kill())?;
+        for config in self.members().into_iter().flat_map(|id| self.config(id)) {
+            let _ = fs::remove_file(config.witness_file());
+        }
         self.stop_relay()?;
         if self.dir.exists() {
             let removed = fs::remove_dir_all(&self.dir);

@@ -193,6 +193,7 @@ fn configure(
     for id in (1..=plan.members).map(MemberId) {
         let index = ((group.number() - 1) * plan.members + id.0 - 1) as usize;
         let mut config = Config::new(id, &identity, DATABASE, group.data_dir(id));
+        config.runtime_dir = "/dev/shm".into();
         let port = |kind: usize| first_port + (kind * total + index) as u16;
         let listeners =
             [&mut config.clients.listen, &mut config.peers.listen, &mut config.http.listen];

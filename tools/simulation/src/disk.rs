@@ -56,6 +56,10 @@ impl MemoryDisk {
         self.0.lock().operations_left.is_some()
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.0.lock().operations_left == Some(0)
+    }
+
     /// Whether it may hold damage that no crash explains.
     pub fn was_tampered_with(&self) -> bool {
         let state = self.0.lock();

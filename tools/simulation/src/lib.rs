@@ -9,6 +9,7 @@ mod dice;
 mod disk;
 pub mod fuzz;
 mod ledger;
+mod memory;
 pub mod model;
 mod nemesis;
 mod oracle;

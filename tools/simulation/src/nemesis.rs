@@ -24,6 +24,8 @@ enum Fault {
     PowerCut,
     PowerCutEverywhere,
     Restart,
+    /// Processes die and start again on machines that stay up.
+    Crashes,
     Pause,
     Partition,
     OneWay,
@@ -31,6 +33,9 @@ enum Fault {
     Rollback,
     /// A rollback that is put where it hurts: the member comes back on the side that was behind.
     RollbackAcross,
+    /// The leader commits with a bare majority, and is left alone by one of them, who comes back with
+    /// a copy of its disk from moments ago.
+    Amnesia,
     /// The leader sleeps through its own replacement, and wakes among old disks.
     Deposed,
     Wipe,
@@ -84,6 +89,7 @@ impl Nemesis {
         let permanent = if dice.percent(70) { founders } else { dice.within(1..=founders) };
         let mut world = World::new(seed, founders, weather, bug);
         world.forgetful_max = (permanent as usize - 1) / 2;
+        world.never_rolled_back = world.dice.percent(10);
         Self {
             world,
             transient: machines[permanent as usize..].to_vec(),
@@ -171,6 +177,11 @@ impl Nemesis {
                 world.cut_power(victim);
                 world.start(victim);
             }
+            Fault::Crashes => {
+                let crashing = if world.dice.percent(30) { &self.machines } else { &side };
+                crashing.iter().for_each(|&member| world.kill(member));
+                crashing.iter().for_each(|&member| world.start(member));
+            }
             Fault::Pause => {
                 let duration = world.dice.up_to(Duration::from_secs(3));
                 world.pause(victim, duration);
@@ -185,8 +196,10 @@ impl Nemesis {
             Fault::Links => world.partition(&[victim], &side),
             Fault::Rollback | Fault::Wipe => self.roll_back(victim, fault == Fault::Wipe),
             Fault::RollbackAcross => self.roll_back_across(),
+            Fault::Amnesia => self.forget_latest_commits(),
             Fault::Deposed => self.depose(),
-            Fault::Corrupt if world.may_forget(victim) => {
+            // Damage to the last frame looks like a torn write, and so is a rollback too.
+            Fault::Corrupt if world.may_forget(victim) && !world.never_rolled_back => {
                 world.corrupt(victim);
                 world.start(victim);
             }
@@ -201,10 +214,18 @@ impl Nemesis {
 
     fn roll_back(&mut self, victim: u64, wipe: bool) {
         if self.world.may_forget(victim) {
-            let empty = Backup::default();
-            self.world
-                .restore(victim, self.backups.get(&victim).filter(|_| !wipe).unwrap_or(&empty));
-            self.world.start(victim);
+            let (world, empty) = (&mut self.world, Backup::default());
+            let old = self.backups.get(&victim).filter(|_| !wipe && !world.never_rolled_back);
+            if world.dice.percent(50) {
+                world.cut_power(victim);
+            }
+            world.restore(victim, old.unwrap_or(&empty));
+            world.start(victim);
+            // A second start must not make it any less of a suspect.
+            if world.dice.percent(30) {
+                world.kill(victim);
+                world.start(victim);
+            }
         }
     }
 
@@ -218,6 +239,23 @@ impl Nemesis {
         }
         self.world.heal();
         self.world.partition(&side, &rest);
+    }
+
+    fn forget_latest_commits(&mut self) {
+        let Some(leader) = self.world.leader() else { return };
+        let mut uninformed: Vec<u64> =
+            members(&self.world).into_iter().filter(|&member| member != leader).collect();
+        self.world.dice.shuffle(&mut uninformed);
+        let mut informed = uninformed.split_off(uninformed.len() / 2);
+        informed.insert(0, leader);
+        for &member in &informed {
+            self.backups.insert(member, self.world.back_up(member));
+        }
+        self.world.heal();
+        self.world.partition(&informed, &uninformed);
+        self.work_for(Duration::from_millis(400));
+        self.sides = (uninformed, informed);
+        self.roll_back_across();
     }
 
     fn depose(&mut self) {

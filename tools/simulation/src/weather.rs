@@ -64,4 +64,10 @@ pub enum Bug {
     UnconfirmedReads,
     /// A restart forgets the certifier's history.
     HistoryNotSaved,
+    /// The witness is kept with the disk, so that an old copy brings its own.
+    WitnessOnDisk,
+    /// The witness records the term and the vote, but not where the log ends.
+    WitnessIgnoresLog,
+    /// A suspect that restarts with its disk unchanged is trusted.
+    SuspectResumes,
 }

@@ -34,7 +34,10 @@ const SLOW_APPLY_RATE: u64 = 20;
 
 #[derive(Clone, Debug)]
 pub enum Fault {
+    /// SIGKILL and a reboot, as in a power cut. The members come back as suspects.
     Kill(Vec<Member>),
+    /// SIGKILL on machines that stay up. The members can show that their disks are current.
+    Crash(Vec<Member>),
     /// SIGTERM.
     Stop(Vec<Member>),
     Pause(Vec<Member>),
@@ -92,7 +95,8 @@ impl Fault {
 
     pub fn strike(&self, group: &DevGroup) -> Result<()> {
         match self {
-            Self::Kill(members) => each(members, |id| group.kill(id)),
+            Self::Kill(members) => each(members, |id| group.cut_power(id)),
+            Self::Crash(members) => each(members, |id| group.kill(id)),
             Self::Stop(members) => each(members, |id| group.stop(id)),
             Self::Pause(members) => each(members, |id| group.pause(id)),
             Self::Partition(_)
@@ -158,6 +162,7 @@ impl Fault {
     pub fn lift(&self, group: &DevGroup) -> Result<()> {
         match self {
             Self::Kill(members)
+            | Self::Crash(members)
             | Self::Stop(members)
             | Self::OldDisk(members)
             | Self::RollBack(members) => each(members, |id| group.start(id)),
@@ -231,6 +236,7 @@ impl Fault {
     fn down(&self) -> Vec<Member> {
         match self {
             Self::Kill(members)
+            | Self::Crash(members)
             | Self::Stop(members)
             | Self::Pause(members)
             | Self::CopyDisk(members)
@@ -282,6 +288,7 @@ impl fmt::Display for Fault {
         let list = |ids: &[Member]| ids.iter().map(Member::to_string).collect::<Vec<_>>().join(",");
         match self {
             Self::Kill(members) => write!(f, "kill {}", list(members)),
+            Self::Crash(members) => write!(f, "crash {}", list(members)),
             Self::Stop(members) => write!(f, "stop {}", list(members)),
             Self::Pause(members) => write!(f, "pause {}", list(members)),
             Self::Partition(members) => write!(f, "partition {}", list(members)),

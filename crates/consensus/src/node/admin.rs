@@ -41,14 +41,19 @@ impl Node {
 
     /// An operator says that neither this disk nor that of any member in touch is an old copy.
     pub fn vouch(&mut self) {
-        self.trust_own_disk();
+        if matches!(self.trust(), Trust::Incomplete | Trust::Suspect) {
+            self.become_trusted();
+        }
         for (member, contact) in self.contacts.clone() {
             self.send(member, Body::Vouch { incarnation: contact.incarnation });
         }
     }
 
-    pub(super) fn trust_own_disk(&mut self) {
-        self.trusted |= self.trust() == Trust::Suspect;
+    /// Takes the word of an operator on another member, unless this one knows better.
+    pub(super) fn accept_vouch(&mut self) {
+        if self.trust() == Trust::Suspect {
+            self.become_trusted();
+        }
     }
 
     /// An operator says that all members but `survivors` are gone for good. The survivors are told,

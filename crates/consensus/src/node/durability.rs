@@ -108,8 +108,17 @@ impl Node {
         if !self.trusted && self.proposer.has_committed() && self.is_of_this_term(self.commit()) {
             let commit = self.commit();
             let needed = *self.following.clears_at.get_or_insert(commit);
-            self.trusted = needed <= self.readable() && self.holds_state;
+            if needed <= self.readable() && self.holds_state {
+                self.become_trusted();
+            }
         }
+    }
+
+    pub(super) fn become_trusted(&mut self) {
+        self.trusted = true;
+        // The write that follows carries no ballot, so any change of it is written first.
+        self.write(Vec::new());
+        self.start_write(Write::Trusted, 0);
     }
 
     pub(super) fn take_new_entries(&mut self) -> Vec<Entry> {

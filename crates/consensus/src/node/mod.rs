@@ -21,7 +21,7 @@ use std::time::Duration;
 
 pub use admin::InstallError;
 use bytes::Bytes;
-use interlock_logstore::{Entry, Outline, Write};
+use interlock_logstore::{Continuity, Entry, Outline, Write};
 use interlock_writeset::MemberId;
 use raft::{Raft, StateRole, eraftpb};
 pub use status::{Status, Waiting};
@@ -65,6 +65,8 @@ pub struct Node {
     timing: Timing,
     raft: Raft<Store>,
     trusted: bool,
+    /// Whether the disk was known to have lost data when this member started.
+    is_incomplete: bool,
     holds_state: bool,
     /// The membership in force, and the index of the entry it came from.
     membership: Membership,
@@ -91,8 +93,15 @@ pub struct Node {
 }
 
 impl Node {
-    /// Starts as a suspect, at time zero. `incarnation` must be fresh and random.
-    pub fn new(id: MemberId, incarnation: u64, outline: Outline, timing: Timing) -> Self {
+    /// Starts at time zero, as a suspect unless the log is current. `incarnation` must be fresh and
+    /// random.
+    pub fn new(
+        id: MemberId,
+        incarnation: u64,
+        outline: Outline,
+        continuity: Continuity,
+        timing: Timing,
+    ) -> Self {
         let config = raft::Config {
             max_size_per_msg: APPEND_BYTES_MAX as u64,
             max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
@@ -112,7 +121,8 @@ impl Node {
             incarnation,
             timing,
             raft,
-            trusted: false,
+            trusted: continuity == Continuity::Current,
+            is_incomplete: continuity == Continuity::Incomplete,
             holds_state: true,
             membership: Membership::default(),
             membership_index: 0,
@@ -180,7 +190,7 @@ impl Node {
             }
             Body::Change(change) => self.log_change(&change),
             Body::HandOver { term, to } if term == self.raft.term => self.start_hand_over(to),
-            Body::Vouch { incarnation } if incarnation == self.incarnation => self.trust_own_disk(),
+            Body::Vouch { incarnation } if incarnation == self.incarnation => self.accept_vouch(),
             Body::Recover { survivors } => self.recover(survivors),
             Body::Resign { .. }
             | Body::ReadAt { .. }
@@ -263,6 +273,7 @@ impl Node {
         match (self.trusted, self.last_index()) {
             (true, _) => Trust::Trusted,
             (false, 0) => Trust::Blank,
+            (false, _) if self.is_incomplete => Trust::Incomplete,
             (false, _) => Trust::Suspect,
         }
     }

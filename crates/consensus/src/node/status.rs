@@ -1,5 +1,7 @@
 //! What a member can say about its place in the group.
 
+use std::time::Duration;
+
 use interlock_writeset::MemberId;
 
 use super::Node;
@@ -27,6 +29,9 @@ pub enum Waiting {
     /// A majority is in touch, but too many of them have restarted.
     /// It takes every voter, or an operator who vouches.
     Everyone { absent: Vec<MemberId> },
+    /// Like `Everyone`, but it would be wrong to vouch: the members `incomplete` have lost data that
+    /// only the absent ones may still hold.
+    Data { absent: Vec<MemberId>, incomplete: Vec<MemberId> },
     /// A majority is in touch, and has elected nobody that this member can reach.
     Leader { absent: Vec<MemberId> },
     /// This member hears a leader that cannot commit yet, or that does not hear this member.
@@ -57,21 +62,27 @@ impl Node {
         if self.leader().is_some_and(|leader| leader != self.id) {
             return Waiting::Commit;
         }
-        let is_heard = |voter: &MemberId| {
-            let contact = self.contacts.get(voter);
-            contact
-                .is_some_and(|contact| self.now < contact.heard_at + 2 * self.timing.quorum_grace)
-        };
+        // The last words of a leader do not show that it is still in touch.
+        let lost_at = self.working_at.map_or(Duration::ZERO, |at| at + self.timing.silence);
+        let is_recent = |at| lost_at <= at && self.now < at + 2 * self.timing.quorum_grace;
+        let is_heard =
+            |voter: &MemberId| self.contacts.get(voter).is_some_and(|it| is_recent(it.heard_at));
         let voters = &self.membership.voters;
         let absent: Vec<MemberId> =
             voters.iter().copied().filter(|voter| *voter != self.id && !is_heard(voter)).collect();
         let present = voters.iter().filter(|voter| !absent.contains(voter));
         let trust = |voter: &MemberId| self.contacts.get(voter).map_or(self.trust(), |c| c.trust);
-        let trusted = present.filter(|voter| trust(voter) == Trust::Trusted).count();
+        let trusted = present.clone().filter(|voter| trust(voter) == Trust::Trusted).count();
+        let incomplete: Vec<MemberId> =
+            present.copied().filter(|voter| trust(voter) < Trust::Suspect).collect();
         if 2 * absent.len() >= voters.len() {
             Waiting::Majority { absent }
         } else if 2 * trusted <= voters.len() && !absent.is_empty() {
-            Waiting::Everyone { absent }
+            let whole = voters.len() - absent.len() - incomplete.len();
+            match 2 * whole > voters.len() && !incomplete.contains(&self.id) {
+                true => Waiting::Everyone { absent },
+                false => Waiting::Data { absent, incomplete },
+            }
         } else {
             Waiting::Leader { absent }
         }

@@ -25,6 +25,9 @@ pub struct Config {
     /// The one database that the group replicates.
     pub database: String,
     pub data_dir: PathBuf,
+    /// A directory on a tmpfs, for [`Config::witness_file`].
+    #[serde(default = "default_runtime_dir")]
+    pub runtime_dir: PathBuf,
     #[serde(default)]
     pub machine: Machine,
     #[serde(default)]
@@ -37,6 +40,10 @@ pub struct Config {
     pub replication: Replication,
     #[serde(default)]
     pub postgres: Postgres,
+}
+
+fn default_runtime_dir() -> PathBuf {
+    "/run/interlock".into()
 }
 
 /// The share of the machine that is this member's. Sizes left unset are derived from it.
@@ -153,6 +160,8 @@ pub struct Replication {
     pub staleness_max_ms: u64,
     /// How long a schema change may keep writers off its tables.
     pub fence_max_ms: u64,
+    /// The operator promises that this member's disk is never replaced by an older copy of itself.
+    pub disk_never_rolled_back: bool,
 }
 
 impl Default for Replication {
@@ -164,6 +173,7 @@ impl Default for Replication {
             transfer_rate: Size::megabytes(200),
             staleness_max_ms: 1000,
             fence_max_ms: 60_000,
+            disk_never_rolled_back: false,
         }
     }
 }
@@ -190,6 +200,7 @@ impl Config {
             group: group.to_owned(),
             database: database.to_owned(),
             data_dir,
+            runtime_dir: default_runtime_dir(),
             machine: Machine::default(),
             clients: Clients::default(),
             peers: Peers::default(),
@@ -197,6 +208,11 @@ impl Config {
             replication: Replication::default(),
             postgres: Postgres::default(),
         }
+    }
+
+    /// The file that records where this member's log stands, for as long as its machine stays up.
+    pub fn witness_file(&self) -> PathBuf {
+        self.runtime_dir.join(format!("interlock-{}-{}.witness", self.group, self.id))
     }
 
     /// An identity for a new group.
@@ -232,7 +248,9 @@ impl Config {
             &mut self.postgres.bin_dir,
             &mut self.postgres.extension,
         ];
-        for path in optional.into_iter().flatten().chain([&mut self.data_dir]) {
+        for path in
+            optional.into_iter().flatten().chain([&mut self.data_dir, &mut self.runtime_dir])
+        {
             *path = base.join(&path);
         }
     }

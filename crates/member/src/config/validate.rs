@@ -26,6 +26,10 @@ impl Config {
             (self.id.0 >= 1, "id counts from 1"),
             (self.group_id().is_some(), "group must be the 32 hex digits that `init` drew"),
             (is_name(&self.database), "database must be a name of 1 to 63 bytes"),
+            (
+                !self.runtime_dir.starts_with(&self.data_dir),
+                "runtime_dir cannot be inside data_dir, or a copy of the disk would hold it too",
+            ),
             (!self.database.starts_with("template"), "database cannot be a template"),
             (
                 clients.certificate.is_some() == clients.key.is_some(),

@@ -6,7 +6,7 @@ use crate::admin::Call;
 use crate::config::is_address;
 use crate::error::{Error, Result, failed};
 use crate::member::Member;
-use crate::{State, certificates, check};
+use crate::{State, certificates, check, stop_hazard};
 
 pub async fn carry_out(member: &Member, call: Call) -> Result<Value> {
     tracing::info!("administrative call: {}", serde_json::json!(call));
@@ -45,6 +45,7 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
             let voided = member.replicator()?.void(position).await;
             return Ok(voided.map_err(failed("void the commit"))?.into());
         }
+        Call::StopHazard => return Ok(stop_hazard(member.config.id, &member.group().await).into()),
         Call::Synchronize => {
             member.replicator()?.synchronize().await.map_err(failed("catch up with the group"))?;
         }

@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 
+use crate::error::is_out_of_space;
+
 /// The kind of process, and the SQLSTATE.
 pub const LINE_PREFIX: &str = "%b|%e|";
 
@@ -28,6 +30,8 @@ pub struct Cause {
     pub damage: bool,
     /// A signal ended one of its processes, which says nothing about its files or settings.
     pub killed: bool,
+    /// The disk was full, which says nothing about them either.
+    pub out_of_space: bool,
 }
 
 #[derive(Default)]
@@ -89,10 +93,12 @@ impl<'a> Line<'a> {
         };
         // Class 53 is a lack of disk or memory, which another copy would not cure.
         let recovery_failed = self.process == "startup" && !self.sqlstate.starts_with("53");
-        let damage = recovery_failed
+        let blames_files = recovery_failed
             || message == "postgres: could not find the database system"
             || DAMAGE_PHRASES.iter().any(|phrase| message.contains(phrase));
-        ends_server.then(|| Cause { message: message.to_owned(), damage, killed })
+        let out_of_space = self.sqlstate == "53100" || is_out_of_space(message);
+        let damage = blames_files && !out_of_space;
+        ends_server.then(|| Cause { message: message.to_owned(), damage, killed, out_of_space })
     }
 
     fn is_routine(&self) -> bool {
@@ -119,6 +125,10 @@ mod tests {
             ("FATAL:  incorrect checksum in control file", Some(true)),
             ("postgres: could not find the database system", Some(true)),
             ("startup|53100|FATAL:  could not extend file: No space left on device", Some(false)),
+            (
+                "PANIC:  could not write file \"global/pg_control\": No space left on device",
+                Some(false),
+            ),
             ("postmaster|XX000|FATAL:  could not map anonymous shared memory", Some(false)),
             (
                 "postmaster|00000|LOG:  server process (PID 7) was terminated by signal 9",

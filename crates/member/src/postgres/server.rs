@@ -114,6 +114,7 @@ impl Server {
             killed: status.as_ref().is_ok_and(|status| status.code().is_none()),
             message: status.map_or_else(|error| error.to_string(), |status| status.to_string()),
             damage: false,
+            out_of_space: false,
         })
     }
 

@@ -94,6 +94,7 @@ impl Group {
             group: self.id,
             log_dir: self.log_dir(id),
             holds_state: true,
+            disk_trust: Default::default(),
             listen: self.address(id),
             seeds: Vec::new(),
             tls,

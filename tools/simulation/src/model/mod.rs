@@ -21,10 +21,25 @@ pub enum Rule {
     None,
 }
 
+/// What a member that restarts without a reboot must show, to be no suspect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Witness {
+    /// Ours: it was no suspect, and its term, its vote and its log are as it left them.
+    Exact,
+    /// The same, but its log may have changed.
+    IgnoresLog,
+    /// The same, but its term and its vote may have changed.
+    IgnoresVote,
+    /// The same, but it may have been a suspect.
+    IgnoresSuspicion,
+}
+
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Restarts {
     #[arg(long, value_enum, default_value = "fresh-entry")]
     pub rule: Rule,
+    #[arg(long, value_enum, default_value = "exact")]
+    pub witness: Witness,
     #[arg(long, default_value_t = 3)]
     pub members: usize,
     /// Only the first few members stand for election. The rest are interchangeable.
@@ -64,6 +79,8 @@ pub enum Action {
         member: usize,
         term: u8,
         entries: usize,
+        /// A reboot loses the witness.
+        reboots: bool,
     },
 }
 
@@ -107,8 +124,11 @@ impl Model for Restarts {
                 actions.push(Action::Stand(index));
             }
             for term in (0..=stored.term).filter(|_| state.restarts < self.restarts) {
-                let restart = |entries| Action::Restart { member: index, term, entries };
-                actions.extend((0..=stored.log.len()).map(restart));
+                for reboots in [false, true] {
+                    let restart =
+                        |entries| Action::Restart { member: index, term, entries, reboots };
+                    actions.extend((0..=stored.log.len()).map(restart));
+                }
             }
         }
     }
@@ -125,8 +145,9 @@ impl Model for Restarts {
             Action::Answer { leader, member } => next.answer(leader, member)?,
             Action::Replicate { leader, follower } => next.replicate(leader, follower)?,
             Action::Clear { leader, suspect } => next.clear(leader, suspect, self.rule)?,
-            Action::Restart { member, term, entries } => {
-                next.restart(member, term, entries, self.rule)?
+            Action::Restart { member, term, entries, reboots } => {
+                let witness = (!reboots).then_some(self.witness);
+                next.restart(member, term, entries, self.rule, witness)?
             }
         }
         Some(next)

@@ -2,7 +2,7 @@
 
 use interlock_consensus::{Trust, is_quorum};
 
-use super::Rule;
+use super::{Rule, Witness};
 
 /// A term, and how many restarts there had been when it was written.
 type Entry = (u8, u8);
@@ -203,7 +203,14 @@ impl State {
         })
     }
 
-    pub fn restart(&mut self, index: usize, term: u8, entries: usize, rule: Rule) -> Option<()> {
+    pub fn restart(
+        &mut self,
+        index: usize,
+        term: u8,
+        entries: usize,
+        rule: Rule,
+        witness: Option<Witness>,
+    ) -> Option<()> {
         self.restarts += 1;
         let member = &mut self.members[index];
         let before = member.stored.clone();
@@ -213,7 +220,13 @@ impl State {
         }
         member.forgetful |= member.stored != before;
         member.role = Role::Follower;
-        member.suspect_since = (rule != Rule::None).then_some(self.restarts);
+        let is_current = witness.is_some_and(|witness| {
+            let vote = |stored: &Stored| (stored.term, stored.voted);
+            (member.stored.log == before.log || witness == Witness::IgnoresLog)
+                && (vote(&member.stored) == vote(&before) || witness == Witness::IgnoresVote)
+                && (member.suspect_since.is_none() || witness == Witness::IgnoresSuspicion)
+        });
+        member.suspect_since = (rule != Rule::None && !is_current).then_some(self.restarts);
         let is_possible = member.stored.log.last().is_none_or(|entry| entry.0 <= term);
         let forgetful = self.members.iter().filter(|member| member.forgetful).count();
         (is_possible && 2 * forgetful < self.members.len()).then_some(())

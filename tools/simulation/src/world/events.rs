@@ -16,6 +16,9 @@ use crate::{Bug, fuzz};
 const CHORES_EVERY: Duration = Duration::from_millis(600);
 const STRAGGLER_DELAY: Duration = Duration::from_secs(4);
 
+/// Far more than a sound group ever has under way. Members that have diverged can get there.
+const EVENTS_MAX: usize = 200_000;
+
 pub enum Event {
     /// For whichever process runs there by then.
     Message {
@@ -42,6 +45,7 @@ pub enum Local {
 
 impl World {
     pub(super) fn schedule(&mut self, delay: Duration, id: u64, event: Event) {
+        assert!(self.events.len() < EVENTS_MAX, "messages multiply without end");
         self.scheduled += 1;
         self.events.insert((self.now + delay, self.scheduled), (id, event));
     }

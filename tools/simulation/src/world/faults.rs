@@ -6,18 +6,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_consensus::{Node, Timing};
-use interlock_logstore::{Log, LogError, Repair};
+use interlock_logstore::{Continuity, Evidence, Log, LogError, Opened, Repair};
 use interlock_writeset::MemberId;
 
 use super::events::{Event, Local};
-use super::{GROUP, Machine, World};
+use super::{GROUP, LastLife, Machine, World};
 use crate::ledger::Ledger;
+use crate::memory::Memory;
 use crate::process::Process;
 use crate::{Bug, MemoryDisk};
 
 /// A copy of all that a member stores. The default is an empty disk.
 #[derive(Default)]
-pub struct Backup(MemoryDisk, Ledger);
+pub struct Backup {
+    disk: MemoryDisk,
+    checkpoint: Ledger,
+    /// Only for [`Bug::WitnessOnDisk`].
+    memory: Memory,
+}
 
 impl World {
     /// Starts `id` unless it runs. A member that was never seen has an empty disk.
@@ -27,7 +33,14 @@ impl World {
             return;
         }
         let disk = Arc::new(machine.disk.clone());
-        let (log, repair) = match Log::open(disk, GROUP, self.weather.limits, |_| true) {
+        let evidence = Evidence {
+            member: Some(MemberId(id)),
+            witness: Some(Box::new(machine.memory.clone())),
+            state: Some(machine.checkpoint.index),
+            never_rolled_back: self.never_rolled_back,
+        };
+        let opened = Log::open_with(disk, GROUP, self.weather.limits, evidence, |_| true);
+        let Opened { log, repair, mut continuity } = match opened {
             Err(LogError::Io(_)) => return machine.disk.fail_after(None),
             opened => opened.expect("a log opens after any crash"),
         };
@@ -35,8 +48,16 @@ impl World {
             assert!(machine.disk.was_tampered_with(), "a crash of {id} was taken for corruption");
         }
         let incarnation = self.dice.roll();
-        let mut node =
-            Node::new(MemberId(id), incarnation, log.shelf().outline(), Timing::default());
+        let outline = log.shelf().outline();
+        let is_fooled = machine.last_life.is_some_and(|last| match self.bug {
+            Some(Bug::WitnessIgnoresLog) => !last.was_suspect && last.ballot == outline.ballot,
+            Some(Bug::SuspectResumes) => !last.is_disk_swapped && outline.last() > 0,
+            _ => false,
+        });
+        if is_fooled {
+            continuity = Continuity::Current;
+        }
+        let mut node = Node::new(MemberId(id), incarnation, outline, continuity, Timing::default());
         let mut ledger = machine.checkpoint.clone();
         match self.bug {
             Some(Bug::NoSuspects) => node.vouch(),
@@ -58,6 +79,7 @@ impl World {
             reads: VecDeque::new(),
         });
         self.note("starts", id);
+        self.tally.add("starts with a current disk", u64::from(continuity == Continuity::Current));
         self.tally.add("torn tails repaired", u64::from(repair == Some(Repair::TornTail)));
         self.schedule_local(Duration::ZERO, id, Local::Timer);
         self.schedule_local(Duration::ZERO, id, Local::Chores);
@@ -79,16 +101,24 @@ impl World {
     pub fn cut_power(&mut self, id: u64) {
         self.halt(id);
         self.note("power cuts", id);
-        self.machines.entry(id).or_default().disk.cut_power(&mut self.dice);
+        let machine = self.machines.entry(id).or_default();
+        machine.disk.cut_power(&mut self.dice);
+        machine.memory = Memory::default();
+        machine.last_life = None;
     }
 
     fn halt(&mut self, id: u64) -> bool {
-        let Machine { disk, process, .. } = self.machines.entry(id).or_default();
+        let Machine { disk, memory, last_life, process, .. } = self.machines.entry(id).or_default();
         let Some(mut process) = process.take() else { return false };
         if !disk.is_failing() {
             disk.fail_after(Some(self.dice.within(0..=6)));
+            memory.die_with(Some(disk.clone()));
             let _ = process.log.write(mem::take(&mut process.flushing));
+            memory.die_with(None);
         }
+        let (ballot, was_suspect) =
+            (process.log.shelf().outline().ballot, process.node.status().suspect);
+        *last_life = Some(LastLife { ballot, was_suspect, is_disk_swapped: false });
         disk.fail_after(None);
         true
     }
@@ -101,17 +131,27 @@ impl World {
 
     pub fn back_up(&mut self, id: u64) -> Backup {
         let machine = self.machines.entry(id).or_default();
-        Backup(machine.disk.copy(), machine.checkpoint.clone())
+        Backup {
+            disk: machine.disk.copy(),
+            checkpoint: machine.checkpoint.clone(),
+            memory: machine.memory.copy(),
+        }
     }
 
-    /// Kills `id` and puts an old or empty disk in place of its own.
+    /// Kills `id` and puts an old or empty disk in place of its own. Its machine stays up.
     pub fn restore(&mut self, id: u64, backup: &Backup) {
         self.kill(id);
-        self.note(if backup.0.segments().is_empty() { "wipes" } else { "disk rollbacks" }, id);
-        let (disk, checkpoint) = (backup.0.copy(), backup.1.clone());
-        disk.fail_after(None);
-        self.machines
-            .insert(id, Machine { disk, checkpoint, forgetful: true, ..Machine::default() });
+        self.note(if backup.disk.segments().is_empty() { "wipes" } else { "disk rollbacks" }, id);
+        let machine = self.machines.entry(id).or_default();
+        machine.disk = backup.disk.copy();
+        machine.disk.fail_after(None);
+        machine.checkpoint = backup.checkpoint.clone();
+        machine.flush = None;
+        machine.forgetful = true;
+        machine.last_life.iter_mut().for_each(|last| last.is_disk_swapped = true);
+        if self.bug == Some(Bug::WitnessOnDisk) {
+            machine.memory = backup.memory.copy();
+        }
     }
 
     /// Kills `id` and flips a bit in one of its segments.

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 pub use faults::Backup;
 use interlock_consensus::{Index, Membership, Node, Status};
-use interlock_logstore::Log;
+use interlock_logstore::{Ballot, Log};
 use interlock_writeset::MemberId;
 
 use self::events::{Event, Local};
 use crate::ledger::{Ledger, ROWS};
+use crate::memory::Memory;
 use crate::oracle::Oracle;
 use crate::process::Process;
 use crate::{Bug, Dice, MemoryDisk, Tally, Weather};
@@ -25,6 +26,9 @@ const GROUP: u128 = 1;
 struct Machine {
     disk: MemoryDisk,
     checkpoint: Ledger,
+    /// Lost in a power cut, like `last_life`, but not when the disk is swapped.
+    memory: Memory,
+    last_life: Option<LastLife>,
     process: Option<Process>,
     /// It has lost flushed data, and has not been cleared of suspicion since.
     forgetful: bool,
@@ -32,6 +36,14 @@ struct Machine {
     flush: Option<Duration>,
     /// Added to every message that it sends or receives.
     delay: Duration,
+}
+
+/// How the last process ended. Only planted bugs look at it.
+#[derive(Clone, Copy)]
+struct LastLife {
+    ballot: Ballot,
+    was_suspect: bool,
+    is_disk_swapped: bool,
 }
 
 pub struct World {
@@ -44,6 +56,8 @@ pub struct World {
     pub transfers: bool,
     /// How many members may have lost flushed data at once: a minority of any membership.
     pub forgetful_max: usize,
+    /// Whether members are told at their start that their disks are never rolled back.
+    pub never_rolled_back: bool,
     bug: Option<Bug>,
     now: Duration,
     /// By time, and then in the order in which they were scheduled.
@@ -65,6 +79,7 @@ impl World {
             trace: false,
             transfers: true,
             forgetful_max: (founders as usize - 1) / 2,
+            never_rolled_back: false,
             bug,
             now: Duration::ZERO,
             events: BTreeMap::new(),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::thread::available_parallelism;
 
 use clap::ValueEnum;
-use interlock_simulation::model::{Restarts, Rule};
+use interlock_simulation::model::{Restarts, Rule, Witness};
 use interlock_simulation::{Bug, Tally, fuzz, run_seeds, simulate};
 
 fn threads() -> usize {
@@ -25,6 +25,7 @@ fn the_promises_hold_under_random_faults() {
         "transactions committed",
         "disk rollbacks",
         "wipes",
+        "starts with a current disk",
         "restarts among slow members",
         "state transfers",
         "membership changes",
@@ -64,6 +65,7 @@ fn a_damaged_log_never_yields_a_wrong_entry() {
 /// The largest sizes that are checked in seconds. README.md has commands for larger ones.
 const THREE: Restarts = Restarts {
     rule: Rule::FreshEntry,
+    witness: Witness::Exact,
     members: 3,
     candidates: 2,
     terms: 2,
@@ -87,4 +89,12 @@ fn the_model_refutes_both_weaker_rules() {
     assert!(
         Restarts { rule: Rule::ConfirmedIndex, ..FIVE }.check(threads()).counterexample.is_some()
     );
+}
+
+#[test]
+fn the_model_refutes_every_weaker_witness() {
+    for witness in [Witness::IgnoresLog, Witness::IgnoresVote, Witness::IgnoresSuspicion] {
+        let model = Restarts { witness, entries: 1, restarts: 2, ..THREE };
+        assert!(model.check(threads()).counterexample.is_some(), "{witness:?}");
+    }
 }

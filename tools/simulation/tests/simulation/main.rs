@@ -5,6 +5,7 @@ mod budget;
 mod failover;
 mod membership;
 mod old_disks;
+mod restarts;
 
 use std::time::Duration;
 

@@ -86,7 +86,7 @@ fn a_founder_whose_disk_dates_from_when_it_was_alone_heeds_the_others() {
         }
         commit(&mut world, &[1, 2, 3]);
         world.restore(1, &backup);
-        (2..=3).filter(|_| all_restart).for_each(|member| world.kill(member));
+        (2..=3).filter(|_| all_restart).for_each(|member| world.cut_power(member));
         (1..=3).for_each(|member| world.start(member));
         commit(&mut world, &[1, 2, 3]);
     }

@@ -4,15 +4,24 @@
 use std::panic::catch_unwind;
 
 use interlock_consensus::{Node, Waiting};
-use interlock_simulation::{Backup, Bug};
+use interlock_simulation::{Backup, Bug, World};
 use interlock_writeset::MemberId;
 
 use crate::{SECOND, TELLINGS, assert_stalled, commit, group, settle};
 
 /// The story must end well, and must not with `bug` planted.
 fn tell(story: fn(u64, Option<Bug>), bug: Bug) {
-    (0..TELLINGS).for_each(|seed| story(seed, None));
+    (0..2 * TELLINGS).for_each(|seed| story(seed, None));
     assert!(catch_unwind(|| story(0, Some(bug))).is_err(), "the story does not show {bug:?}");
+}
+
+/// Swaps the disk of `member` while it is down. In the second half of the tellings it also reboots.
+fn swap_disk(world: &mut World, seed: u64, member: u64, backup: &Backup) {
+    if seed >= TELLINGS {
+        world.cut_power(member);
+    }
+    world.restore(member, backup);
+    world.start(member);
 }
 
 /// Members 0 to 2 commit without 3 and 4. Then `forgetful` of the three come back with the disks
@@ -28,8 +37,7 @@ fn old_disks_meet_the_uninformed(seed: u64, bug: Option<Bug>, forgetful: usize, 
     world.heal();
     world.partition(informed, stale);
     for (&member, backup) in stale.iter().zip(&backups) {
-        world.restore(member, backup);
-        world.start(member);
+        swap_disk(&mut world, seed, member, backup);
     }
     let elections = world.elections();
     assert_stalled(&mut world, stale);
@@ -50,6 +58,35 @@ fn an_empty_disk_that_alone_links_two_majorities_does_not_vote() {
 }
 
 #[test]
+fn a_copy_from_the_same_run_and_term_does_not_pass_the_witness() {
+    for bug in [Bug::WitnessOnDisk, Bug::WitnessIgnoresLog] {
+        tell(|seed, bug| old_disks_meet_the_uninformed(seed, bug, 1, false), bug);
+    }
+}
+
+#[test]
+fn an_old_disk_is_still_a_suspect_after_a_second_start() {
+    let story = |seed, bug| {
+        let (mut world, all) = group(seed, 3, bug);
+        let backup = world.back_up(all[1]);
+        world.partition(&all[..2], &all[2..]);
+        commit(&mut world, &all[..2]);
+
+        world.heal();
+        world.partition(&all[..1], &all[1..]);
+        swap_disk(&mut world, seed, all[1], &backup);
+        world.run_for(SECOND);
+        world.kill(all[1]);
+        world.start(all[1]);
+        assert_stalled(&mut world, &all[1..]);
+
+        world.heal();
+        commit(&mut world, &all);
+    };
+    tell(story, Bug::SuspectResumes);
+}
+
+#[test]
 fn two_old_disks_at_once_do_not_vouch_for_each_other() {
     tell(|seed, bug| old_disks_meet_the_uninformed(seed, bug, 2, false), Bug::NoSuspects);
 }
@@ -66,8 +103,7 @@ fn an_old_disk_that_first_meets_a_deposed_leader_does_not_revive_it() {
 
         world.heal();
         world.partition(&all[..3], &all[3..]);
-        world.restore(all[2], &backup);
-        world.start(all[2]);
+        swap_disk(&mut world, seed, all[2], &backup);
         assert_stalled(&mut world, &all[..3]);
         assert!(world.status(all[2]).suspect);
 
