@@ -27,6 +27,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [apply](apply.md): writing straight to the heap, and what that costs.
 - [schema](schema.md): replicating schema changes without stopping a member.
 - [user-code](user-code.md): a sandbox and a digest instead of guessing what a user's function will do.
+- [failing-appliers](failing-appliers.md): statements that PostgreSQL accepts and that stopped every applier.
 - [sequences](sequences.md): drawing values on every member without repeating one.
 - [sessions](sessions.md): settings, temporary tables, `NOTIFY` and advisory locks on pooled backends.
 

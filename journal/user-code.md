@@ -47,7 +47,7 @@ that lies about being immutable cannot in PostgreSQL.
   user's function at all. A replay now prepares volatile functions only for tables that it has emptied.
 - Parallel workers built indexes where neither the origin's watch nor a sandbox could see them.
 - `ALTER COLUMN ... TYPE regclass` from `oid` rewrites nothing, and left one number meaning different objects.
-- A unique index on `json[]` can be created, and fails at its second row. Two members could each insert a first
+- An index on `json[]` can be created, and fails at its second row. Two members could each insert a first
   one, which stopped every applier. Any index whose comparison can fail is now set aside instead.
 - Sending a default as a value overwrote the default of a child table that had the column already.
 

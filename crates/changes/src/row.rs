@@ -34,8 +34,8 @@ pub enum Row<'a> {
         #[serde(serialize_with = "as_bytes")]
         identity: &'a [u8],
     },
-    /// What the next insert or update has in an index that calls a user's function, which might
-    /// not work where the user's session is missing. No `values` means no entry.
+    /// What the next insert or update has in an index with an expression or a predicate, which
+    /// might not evaluate where the user's session is missing. No `values` means no entry.
     Entry {
         index: &'a str,
         #[serde(serialize_with = "as_bytes")]

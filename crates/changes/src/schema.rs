@@ -47,7 +47,7 @@ pub struct Statement {
     pub text: String,
     pub session_role: String,
     pub role: String,
-    pub settings: Vec<(String, String)>,
+    pub settings: Settings,
     /// For `now()` and literals such as `'today'`, in PostgreSQL's microseconds.
     pub transaction_start: i64,
     pub statement_start: i64,
@@ -64,6 +64,27 @@ pub struct Statement {
     pub digests: Vec<Digest>,
     /// The extensions that it created or updated, each with the version that it left.
     pub extensions: Vec<(String, String)>,
+}
+
+/// The settings of the session that ran a statement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Those that are in force during a replay.
+    pub current: Vec<Setting>,
+    /// The value for each `FROM CURRENT` in the statement, in order.
+    pub copied: Vec<String>,
+    /// The libraries that the session had loaded, if the statement stores a setting.
+    pub libraries: Vec<String>,
+    /// What `RESET search_path` would have given.
+    pub default_path: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Setting {
+    pub name: String,
+    pub value: String,
+    /// The origin knew it as one that needs a right, and so has checked that right.
+    pub needs_superuser: bool,
 }
 
 /// A hash of a table's rows and partition bounds, which depends on no OID and on no order.

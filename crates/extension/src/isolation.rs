@@ -68,6 +68,8 @@ unsafe extern "C-unwind" fn check_current(
         pg_guard_ffi_boundary(|| check_default(level, extra, source))
             && CHECK_TIMING
                 .get()
+                // A value that is only being stored has nothing to do with the running transaction.
+                .filter(|_| source != GucSource::PGC_S_TEST)
                 .is_none_or(|check| pg_guard_ffi_boundary(|| check(level, extra, source)))
     }
 }

@@ -1,5 +1,6 @@
 //! Every member ends up with the same rows and values, as one PostgreSQL would have them.
 
+mod appliers;
 mod compatibility;
 mod executors;
 mod rows;

@@ -153,3 +153,20 @@ fn a_member_that_lacks_a_file_names_it_and_resumes_once_it_is_there() {
     group.assert_identical();
     assert!(!group.log(3).contains("receiving the database"));
 }
+
+#[test]
+fn a_script_finds_the_default_search_path_of_its_author_and_must_write_the_same_rows() {
+    let group = Group::start(1);
+    let installation = Installation::give_to(&group, 1);
+    let provide = |name: &str, script: &str| {
+        let control = installation.own(&control_file(name));
+        fs::write(&control, "default_version = '1'").unwrap();
+        fs::write(control.with_file_name(format!("{name}--1.sql")), script).unwrap();
+    };
+    provide("steady", "RESET search_path; CREATE TABLE t AS SELECT current_schema::text");
+    provide("fickle", "CREATE TABLE u AS SELECT random()");
+    let root = group.superuser(1);
+    root.run("CREATE EXTENSION steady");
+    assert_eq!(root.value("TABLE t"), "public");
+    root.fails("CREATE EXTENSION fickle", "0A000");
+}

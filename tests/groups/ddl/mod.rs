@@ -8,4 +8,5 @@ mod sabotage;
 mod schema;
 mod schema_fuzz;
 mod schema_races;
+mod settings;
 mod user_code;

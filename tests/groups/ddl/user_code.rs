@@ -66,13 +66,13 @@ fn a_function_in_sql_is_confined_as_well() {
     all[0].run(
         "CREATE TABLE booking (n int); CREATE TABLE t AS SELECT 'interlock.applier' v;
          CREATE FUNCTION book() RETURNS int LANGUAGE sql AS 'INSERT INTO booking VALUES (1) RETURNING 1';
-         CREATE FUNCTION booked() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT book()';
+         CREATE FUNCTION booked(text) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT book()';
          CREATE FUNCTION inlined(text) RETURNS text LANGUAGE sql AS 'SELECT lower($1)'",
     );
     // It is volatile, which PostgreSQL overlooks once it has inlined it.
     all[0].run("CREATE UNIQUE INDEX ON t (inlined(v))");
-    let index = "CREATE INDEX i ON t ((CASE WHEN setting(v)::bool THEN booked() END))";
-    drop(all[0].try_run(index));
+    let index = "CREATE INDEX i ON t ((CASE WHEN setting(v)::bool THEN booked(v) END))";
+    assert!(all[0].fails(index, "0A000").message.contains("uses a table"));
     assert!(all.iter().all(|it| it.value("SELECT count(*) FROM booking") == "0"));
     group.assert_identical();
 }
@@ -120,12 +120,88 @@ fn an_index_whose_comparison_fails_in_an_applier_is_set_aside() {
     let group = Group::start(3);
     let all = sessions(&group);
     // PostgreSQL finds out that it cannot compare these only when it has two.
-    all[0].run("CREATE TABLE t (v json[] UNIQUE)");
+    all[0].run("CREATE TABLE t (v json[]); CREATE INDEX i ON t (v)");
     all[0].run("BEGIN; INSERT INTO t VALUES ('{1}')");
     all[1].run("BEGIN; INSERT INTO t VALUES ('{1, 2}')");
-    all[..2].iter().for_each(|it| drop(it.try_run("COMMIT")));
+    all[..2].iter().for_each(|it| drop(it.run("COMMIT")));
+    assert_eq!(all[2].value("SELECT count(*) FROM t"), "2");
     all[2].run("DELETE FROM t");
     // Whether it is valid now is each member's own affair.
-    all[2].run("ALTER TABLE t DROP CONSTRAINT t_v_key");
+    all[2].run("DROP INDEX i");
+    group.assert_identical();
+}
+
+#[test]
+fn a_rewrite_that_comes_out_otherwise_in_a_replay_is_aborted() {
+    let group = Group::start(3);
+    let all = sessions(&group);
+    all[0].run(IS_REPLAY);
+    all[0].run(
+        "CREATE TYPE class AS ENUM ('first'); CREATE TABLE t AS SELECT 'first'::class c;
+         CREATE FUNCTION number() RETURNS int IMMUTABLE LANGUAGE sql AS $$ SELECT 't'::regclass::int $$",
+    );
+    for value in ["is_replay()::int", "hashenum(c)", "number()"] {
+        let change = format!("ALTER TABLE t ADD n int GENERATED ALWAYS AS ({value}) STORED");
+        let error = all[0].fails(&format!("DO $$ BEGIN {change}; END $$"), "0A000");
+        assert!(error.message.contains("different on each member"), "{error:?}");
+    }
+    all[0].run("ALTER TABLE t ADD n bool GENERATED ALWAYS AS (is_replay() IS NULL) STORED");
+    group.assert_identical();
+}
+
+#[test]
+fn the_check_of_a_domain_has_no_effect_when_a_replay_parses_a_constant() {
+    let group = Group::start(3);
+    let all = sessions(&group);
+    all[0].run(
+        "CREATE DOMAIN greedy AS int CHECK (pg_try_advisory_lock_shared(VALUE));
+         CREATE TABLE t AS SELECT 1 n",
+    );
+    for change in [
+        "CREATE VIEW v AS SELECT '{1}'::greedy[]",
+        "ALTER TABLE t ALTER n TYPE int USING random() + ('{1}'::greedy[])[1]",
+    ] {
+        let error = all[0].fails(change, "0A000");
+        assert!(error.message.contains("on every member"), "{error:?}");
+    }
+    assert_eq!(all[1].value("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"), "0");
+}
+
+#[test]
+fn a_parallel_worker_never_calls_a_users_function_for_an_index() {
+    let group = Group::start(3);
+    let all = sessions(&group);
+    all[0].run(
+        "CREATE TABLE t WITH (parallel_workers = 2) AS SELECT generate_series(1, 1000) n;
+         CREATE FUNCTION f(n int) RETURNS int IMMUTABLE PARALLEL SAFE LANGUAGE plpgsql
+             AS 'BEGIN RETURN n; END';
+         SET maintenance_work_mem = '256MB'; SET client_min_messages = debug1",
+    );
+    all[0].run("CREATE INDEX ON t (f(n))");
+    assert!(all[0].notices().iter().any(|it| it.contains("serially")));
+}
+
+#[test]
+fn no_key_may_expose_an_oid() {
+    let group = Group::start(3);
+    let all = sessions(&group);
+    all[0]
+        .run("CREATE TYPE class AS ENUM ('first'); CREATE TABLE t (c class, what regclass, n oid)");
+    for change in [
+        "CREATE TABLE u (c class) PARTITION BY RANGE (hashenum(c))",
+        "CREATE TABLE u (n int) PARTITION BY LIST ((n + 't'::regclass::int))",
+        "CREATE UNIQUE INDEX ON t ((what::int8))",
+    ] {
+        all[0].fails(change, "0A000");
+    }
+    all[0].run(
+        "CREATE UNIQUE INDEX ON t (c) WHERE what = 't'::regclass AND c = 'first';
+         CREATE INDEX ON t (hashenum(c)); INSERT INTO t VALUES ('first', 't', 't'::regclass);
+         ALTER TABLE t ALTER n TYPE regclass",
+    );
+    all[0].run("INSERT INTO t VALUES ('first')");
+    let found = "SET enable_seqscan = off;
+                 SELECT count(*), max(n::text) FROM t WHERE hashenum(c) = hashenum('first'::class)";
+    assert_eq!(all[1].value(found), "2|t");
     group.assert_identical();
 }

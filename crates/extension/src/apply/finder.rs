@@ -1,5 +1,6 @@
 //! Finds the rows that certified changes identify.
 
+use std::collections::BTreeSet;
 use std::ptr::null_mut;
 
 use interlock_changes::net::Place;
@@ -15,9 +16,10 @@ use crate::values::fields;
 /// A page with room for fewer rows than this is pruned, so that an update can stay on it.
 const ROOM_ROWS_MIN: usize = 4;
 
-/// A scan of a table's best index, reused for every row of a batch; or of the table, if it has none.
+/// Scans of a table's indexes, reused for every row of a batch; or of the table, if it has none.
 pub struct Finder {
-    scan: Scan,
+    /// At least one. Each of them comes upon every row that has the identity sought.
+    scans: Vec<Scan>,
     slot: *mut pg_sys::TupleTableSlot,
     /// A scan allocates as it goes, and what it allocates must last as long as it does.
     memory: pg_sys::MemoryContext,
@@ -41,26 +43,21 @@ impl Finder {
     ) -> Self {
         // SAFETY: as the caller promises.
         unsafe {
-            let scan = match table.finder() {
-                Some(at) => {
-                    let (index, _) = indexes.open(table, at);
-                    let columns: Vec<_> = table.indexes[at].key_columns().collect();
-                    let keys = scan_keys(index, columns.len());
-                    let scan =
-                        pg_sys::index_beginscan(relation, index, snapshot, keys.len() as _, 0);
-                    Scan::Index { scan, columns, keys }
-                }
-                None => Scan::Table(pg_sys::table_beginscan_strat(
-                    relation,
-                    snapshot,
-                    0,
-                    null_mut(),
-                    true,
-                    false,
-                )),
+            let by_index = |at| {
+                let (index, _) = indexes.open(table, at);
+                let columns: Vec<_> = table.indexes[at].key_columns().collect();
+                let keys = scan_keys(index, columns.len());
+                let scan = pg_sys::index_beginscan(relation, index, snapshot, keys.len() as _, 0);
+                Scan::Index { scan, columns, keys }
             };
+            let mut scans: Vec<_> = table.finders().map(by_index).collect();
+            if scans.is_empty() {
+                let scan =
+                    pg_sys::table_beginscan_strat(relation, snapshot, 0, null_mut(), true, false);
+                scans.push(Scan::Table(scan));
+            }
             Self {
-                scan,
+                scans,
                 slot: pg_sys::table_slot_create(relation, null_mut()),
                 memory: pg_sys::CurrentMemoryContext,
                 row_bytes: pg_sys::BLCKSZ as usize,
@@ -71,11 +68,12 @@ impl Finder {
     /// The row with this primary key.
     pub fn find(&mut self, table: &Table, identity: &[u8]) -> Option<Place> {
         self.restart(table, identity);
-        self.next()
+        self.next(0)
     }
 
     /// For a table whose rows are identified by all their columns: finds as many rows for each
-    /// identity as it is listed. No row is read twice, however many there are to find.
+    /// identity as it is listed. The scans take turns until one of them ends, so a search costs
+    /// about what the most selective index would, and no statistics are needed to know which that is.
     pub fn find_all<'a>(
         &mut self,
         table: &Table,
@@ -83,7 +81,7 @@ impl Finder {
     ) -> FxHashMap<&'a [u8], Vec<Place>> {
         let mut wanted: FxHashMap<&[u8], (usize, Vec<Place>)> = FxHashMap::default();
         identities.iter().for_each(|identity| wanted.entry(identity).or_default().0 += 1);
-        let mut missing = identities.len();
+        let (mut missing, mut taken) = (identities.len(), BTreeSet::new());
         let (for_keys, for_row) = (Scratch::new(), Scratch::new());
         let (mut tuple, mut encoded) = (Tuple::default(), Vec::new());
         for identity in identities {
@@ -93,8 +91,9 @@ impl Finder {
             }
             for_keys.run(|| {
                 self.restart(table, identity);
+                let mut turns = (0..self.scans.len()).cycle();
                 while missing > 0
-                    && let Some(place) = self.next()
+                    && let Some(place) = turns.next().and_then(|turn| self.next(turn))
                 {
                     encoded.clear();
                     // SAFETY: the slot holds a row of the table until the scan moves on.
@@ -107,13 +106,14 @@ impl Finder {
                     });
                     if let Some((count, found)) = wanted.get_mut(encoded.as_slice())
                         && found.len() < *count
+                        && taken.insert(place)
                     {
                         found.push(place);
                         missing -= 1;
                     }
                 }
             });
-            // A second pass over the same rows could hand one out twice.
+            // The row is missing, and looking for the others would not help.
             let (count, found) = &wanted[identity];
             if found.len() < *count {
                 break;
@@ -127,7 +127,7 @@ impl Finder {
     /// Asks for the page of the first row that the index has under this identity.
     pub fn prefetch(&mut self, table: &Table, identity: &[u8]) {
         self.restart(table, identity);
-        let Scan::Index { scan, .. } = self.scan else { return };
+        let Scan::Index { scan, .. } = self.scans[0] else { return };
         // SAFETY: the scan is open.
         unsafe {
             let before = pg_sys::MemoryContextSwitchTo(self.memory);
@@ -145,7 +145,7 @@ impl Finder {
 
     /// Starts over with the rows that may have this identity. Allocates in the current context.
     fn restart(&mut self, table: &Table, identity: &[u8]) {
-        match &mut self.scan {
+        self.scans.iter_mut().for_each(|scan| match scan {
             Scan::Index { scan, columns, keys } => {
                 fill_keys(table, columns, identity, keys);
                 // SAFETY: the scan was begun with this many keys.
@@ -161,15 +161,15 @@ impl Finder {
                 pg_sys::heap_rescan(*scan, null_mut(), false, false, false, false);
                 pg_sys::MemoryContextSwitchTo(before);
             },
-        }
+        });
     }
 
-    fn next(&mut self) -> Option<Place> {
+    fn next(&mut self, turn: usize) -> Option<Place> {
         let forward = ScanDirection::ForwardScanDirection;
         // SAFETY: the scan is open, and the slot is of its table.
         unsafe {
             let before = pg_sys::MemoryContextSwitchTo(self.memory);
-            let found = match self.scan {
+            let found = match self.scans[turn] {
                 Scan::Index { scan, .. } => self.next_by_index(scan),
                 Scan::Table(scan) => pg_sys::heap_getnextslot(scan, forward, self.slot),
             };
@@ -213,10 +213,10 @@ impl Finder {
         // SAFETY: both were made by `open`.
         unsafe {
             pg_sys::ExecDropSingleTupleTableSlot(self.slot);
-            match self.scan {
+            self.scans.into_iter().for_each(|scan| match scan {
                 Scan::Index { scan, .. } => pg_sys::index_endscan(scan),
                 Scan::Table(scan) => pg_sys::heap_endscan(scan),
-            }
+            });
         }
     }
 }

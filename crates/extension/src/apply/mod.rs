@@ -8,6 +8,8 @@ pub mod rehearsal;
 mod target;
 mod voided;
 
+use std::collections::VecDeque;
+
 pub use blockers::open_relation;
 use interlock_changes::{Change, Row, Rows, stream};
 use interlock_link::{Attempt, Batch, Changes, Fragment};
@@ -24,6 +26,10 @@ use crate::{position, schema, sequences, session, sql_function, wal_writer};
 
 sql_function!("interlock_apply", apply);
 sql_function!("interlock_replay", replay);
+
+/// How many tables keep their indexes open, and locked, from one write set to the next. A batch that
+/// writes more pays for opening them again.
+const RECENT_TABLES_MAX: usize = 16;
 
 /// Stays set after a batch that failed, which the member then sends again.
 static IS_UNDER_WAY: Local<bool> = Local::new(false);
@@ -86,6 +92,8 @@ unsafe fn argument<'a>(call: pg_sys::FunctionCallInfo) -> &'a [u8] {
 
 struct Applier<'a> {
     targets: FxHashMap<(&'a str, &'a str), Target>,
+    /// The tables whose indexes may be open.
+    recent: VecDeque<(&'a str, &'a str)>,
     snapshot: Option<pg_sys::Snapshot>,
     /// For one row.
     memory: Scratch,
@@ -97,7 +105,7 @@ struct Applier<'a> {
 impl<'a> Applier<'a> {
     fn new(attempt: Attempt) -> Self {
         let (targets, memory) = (FxHashMap::default(), Scratch::new());
-        Self { targets, snapshot: None, memory, attempt, is_job: false }
+        Self { targets, recent: VecDeque::new(), snapshot: None, memory, attempt, is_job: false }
     }
 
     fn close(mut self) {
@@ -148,6 +156,7 @@ impl<'a> Applier<'a> {
         &mut self,
         Rows { schema, table, .. }: Rows<'a>,
     ) -> (&mut Target, pg_sys::Snapshot, &Scratch) {
+        self.bound_index_locks((schema, table));
         // SAFETY: a transaction is running, and the caller's memory outlasts the batch.
         unsafe {
             let snapshot = *self
@@ -159,6 +168,19 @@ impl<'a> Applier<'a> {
                 .or_insert_with(|| Target::open(schema, table, self.attempt == Attempt::Retry));
             (target, snapshot, &self.memory)
         }
+    }
+
+    /// The origin gave up each index's lock with its statement, so it never needed room for all.
+    fn bound_index_locks(&mut self, next: (&'a str, &'a str)) {
+        if self.recent.contains(&next) {
+            return;
+        }
+        if self.recent.len() == RECENT_TABLES_MAX
+            && let Some(oldest) = self.recent.pop_front().and_then(|it| self.targets.get_mut(&it))
+        {
+            oldest.close_indexes();
+        }
+        self.recent.push_back(next);
     }
 
     /// Clears the way for DDL, which refuses to touch an open table and must see the rows so far.

@@ -212,8 +212,7 @@ impl Target {
         sent: &[(&str, &[u8])],
     ) {
         let index = &self.table.indexes[at];
-        let is_its =
-            |name: &str| index.runs_user_code && name == self.indexes.name(&self.table, at);
+        let is_its = |name: &str| index.sends_entries && name == self.indexes.name(&self.table, at);
         let entry = match sent.iter().map(|(name, _)| *name).position(is_its) {
             Some(found) => Entry::read(index, sent[found].1),
             None => self.indexes.entry(&self.table, at, &self.tuple),
@@ -243,7 +242,7 @@ impl Target {
     /// As for [`Self::apply`].
     pub unsafe fn prefetch(&mut self, row: Row, walk: Walk, snapshot: Snapshot, memory: &Scratch) {
         let table = &*self.table;
-        let (known, only) = match (row, table.finder()) {
+        let (known, only) = match (row, table.finders().next()) {
             (Row::Insert(values), _) => (values, None),
             (Row::Update { identity, .. } | Row::Delete { identity }, Some(at)) => {
                 (identity, Some(at))
@@ -282,9 +281,14 @@ impl Target {
         }
     }
 
-    pub fn close(mut self) {
+    /// Gives up the indexes and their locks until they are needed again.
+    pub fn close_indexes(&mut self) {
         self.close_finder();
         self.indexes.close();
+    }
+
+    pub fn close(mut self) {
+        self.close_indexes();
         // SAFETY: `open` opened it.
         unsafe { pg_sys::relation_close(self.relation, pg_sys::NoLock as _) };
         self.incomplete.iter().for_each(|(index, error)| set_aside(*index, error));

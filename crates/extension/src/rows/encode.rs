@@ -144,6 +144,7 @@ impl Encoder {
 
 impl RowWriter {
     fn insert(&mut self, table: &Table, indexes: &mut OpenIndexes) {
+        self.changed.clear();
         self.entries(table, indexes);
         self.fields.clear();
         table.write(&self.new, self.new.filled(), Purpose::Store, &mut self.fields);
@@ -180,6 +181,7 @@ impl RowWriter {
 
     /// Makes sure that an applier can index the new version, even if that was not needed here.
     fn entries(&mut self, table: &Table, indexes: &mut OpenIndexes) {
+        let is_update = !self.changed.is_empty();
         for (at, index) in table.indexes.iter().enumerate() {
             if !index.is_valid && index.constraint.is_some() {
                 let name = indexes.name(table, at);
@@ -188,14 +190,17 @@ impl RowWriter {
                     "Delete the rows that it cannot hold, and REINDEX it.",
                 );
             }
-            if !index.runs_user_code && !index.may_overflow() {
+            // An invalid index may be unable to hold the row, and PostgreSQL has not asked it to.
+            let is_spared = !index.is_valid && is_update && !index.reads_any(&self.changed);
+            let is_sent = index.sends_entries && (index.runs_user_code || !is_spared);
+            if !is_sent && !index.may_overflow() {
                 continue;
             }
             let mut entry = indexes.entry(table, at, &self.new);
             if let Some(entry) = &mut entry {
                 indexes.check_size(table, at, entry);
             }
-            if index.runs_user_code {
+            if is_sent {
                 self.fields.clear();
                 entry.iter().for_each(|entry| entry.write(index, &mut self.fields));
                 let row = Row::Entry { index: indexes.name(table, at), values: &self.fields };
@@ -205,19 +210,22 @@ impl RowWriter {
     }
 
     /// A value that was copied in compressed stays so even with `STORAGE PLAIN`. An applier gets
-    /// it expanded, and may then have no way to make the row fit a page.
+    /// it expanded, and may then have no way to make the row fit a page. One that was stored before
+    /// its column became plain may lie in the row on a member that has run `VACUUM FULL`.
     unsafe fn check_size(
         &mut self,
         relation: Relation,
         table: &Table,
         is_sent: impl Fn(usize) -> bool,
     ) {
-        let values =
-            table.plain.iter().filter(|&&it| is_sent(it)).filter_map(|&it| self.new.get(it));
+        let values = table.plain.iter().filter_map(|&it| Some((it, self.new.get(it)?)));
         // SAFETY: the new version is a row of the open relation, and these values vary in length.
         let bytes = unsafe {
-            let growth = values.map(|value| {
-                pg_sys::toast_raw_datum_size(value)
+            let growth = values.map(|(column, value)| {
+                let forms = [pg_sys::toast_raw_datum_size(value), pg_sys::toast_datum_size(value)];
+                let largest = forms.into_iter().find(|&it| is_sent(column) || it <= ROW_BYTES_MAX);
+                largest
+                    .unwrap_or(0)
                     .saturating_sub(pgrx::varlena::varsize_any(value.cast_mut_ptr()))
             });
             // Each may need padding too.

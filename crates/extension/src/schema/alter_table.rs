@@ -11,7 +11,7 @@ use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_guard};
 use super::catalog::{self, Class, null};
 use super::outcome::EXACT_TEXT;
 use super::targets::{self, Targets};
-use super::tree::{self, Tree, all, c_text, each, word};
+use super::tree::{self, Tree, all, each, word};
 use super::validation::Pending;
 use super::watch::Effects;
 use crate::error::{fail, refuse};
@@ -325,13 +325,7 @@ pub fn spare_evaluation(tree: Tree, fills: &[(String, Option<String>)]) -> Optio
 
 /// Makes `value` the column's default, and returns the one it had.
 fn swap_default(column: &mut pg_sys::ColumnDef, value: Option<&str>) -> Tree {
-    let literal = tree::make::<pg_sys::A_Const>(|it| {
-        (it.isnull, it.location) = (value.is_none(), -1);
-        it.val.sval = pg_sys::String {
-            type_: pg_sys::NodeTag::T_String,
-            sval: c_text(value.unwrap_or_default()),
-        };
-    });
+    let literal = tree::literal(value);
     if !declares(column, ConstrType::CONSTR_DEFAULT) {
         let default =
             tree::make::<pg_sys::Constraint>(|it| it.contype = ConstrType::CONSTR_DEFAULT);

@@ -75,6 +75,15 @@ pub fn claim_former_names(effects: &Effects) {
     }
 }
 
+/// Aborts the writers of those tables whose indexes are among `renamed`. Their write sets name an
+/// index for each entry, and renaming one does not lock its table.
+pub fn claim_index_names(renamed: &[Oid]) {
+    let tables = renamed.iter().map(|&it| catalog::table_of(it)).filter(|it| !renamed.contains(it));
+    for name in catalog::replicated(tables).iter().map(Class::name) {
+        transaction::claim_from(Position::FUTURE, Claim::exclusive(name.key()), &name.relation);
+    }
+}
+
 /// For a statement that ran against the schema as of `seen`, and changed it.
 pub fn claim_schema(seen: Position) {
     transaction::claim_from(seen, Claim::exclusive(keys::DDL), SCHEMA);

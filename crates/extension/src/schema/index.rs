@@ -20,9 +20,7 @@ use super::targets::Targets;
 use super::text::{describe, parse_again, source_text};
 use super::tree::{Tree, each};
 use super::watch::watch;
-use super::{
-    alter_table, claims, contents, fences, refusals, resend, statement, survey, temporary, worker,
-};
+use super::{alter_table, claims, contents, fences, refusals, sizes, statement, temporary, worker};
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
 use crate::table::{self, Table};
@@ -285,7 +283,7 @@ pub fn finish(index: Oid) {
         if state().is_none_or(|it| it.indisvalid) {
             return;
         }
-        survey::check_sizes(&[index]);
+        sizes::check(&[index]);
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot());
         as_for_rows(&catalog::open(table, pg_sys::NoLock), || {
@@ -359,34 +357,8 @@ pub fn refuse_if_unfinished(tables: &[Oid]) {
     }
 }
 
-/// Valid here is not enough: this session may have finished an index, or run `REINDEX` on it, where
-/// no applier could. One that enforces a constraint or has a parent was built everywhere.
 pub fn refuse_if_relying_on_unfinished(tree: Tree) {
-    let tables = relied_on(tree);
-    if tables.is_empty() {
-        return;
-    }
-    refuse_if_unfinished(&tables);
-    let sql = c"
-        SELECT indexrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-        JOIN pg_am m ON m.oid = relam
-        WHERE indrelid = ANY ($1) AND relkind = 'i'
-          AND NOT (indisunique OR indisexclusion OR relispartition)
-          AND (indexprs IS NOT NULL OR indpred IS NOT NULL OR amname <> 'btree')";
-    let doubtful = catalog::query_oids(sql, &tables);
-    survey::check_sizes(&doubtful);
-    // `CLUSTER` builds them all again, and sends the rows if it has to.
-    if tree.tag() != pg_sys::NodeTag::T_ClusterStmt
-        && let Some(index) = doubtful.into_iter().find(|&it| resend::is_called_by(it))
-    {
-        let name = Class::of(index).expect("its table is locked").name().relation;
-        refuse(
-            format!(
-                "cannot replicate this while index \"{name}\" calls a function which is not immutable"
-            ),
-            "A function that is declared IMMUTABLE reads a table or the session. Drop the index first.",
-        );
-    }
+    refuse_if_unfinished(&relied_on(tree));
 }
 
 pub fn finish_those_relied_on(tree: Tree) {

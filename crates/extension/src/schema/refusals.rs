@@ -3,10 +3,10 @@
 use pgrx::pg_sys::{self, NodeTag, ObjectType, Oid};
 
 use super::catalog::{self, Class};
-use super::text::stored_settings;
-use super::tree::{Tree, each, tokens, word};
+use super::settings;
+use super::tree::{Tree, c_text, each, tokens, word};
 use crate::error::refuse;
-use crate::values::{Type, Variance, is_founding};
+use crate::values::{Type, Variance, exposes_oids, is_founding};
 
 /// The names of internal triggers go on with an OID, so which are taken differs between members.
 const INTERNAL_TRIGGERS: [&str; 2] = ["interlock_capture_", "RI_ConstraintTrigger_"];
@@ -30,7 +30,9 @@ pub fn check_statement(tree: Tree) {
         it.kind != pg_sys::VariableSetKind::VAR_RESET
             && word(it.name).to_lowercase().ends_with("_preload_libraries")
     };
-    if tree.tag() == NodeTag::T_AlterDatabaseSetStmt && stored_settings(tree).iter().any(preloads) {
+    if tree.tag() == NodeTag::T_AlterDatabaseSetStmt
+        && settings::stored_by(tree).iter().any(preloads)
+    {
         refuse(
             "cannot have the database preload a library",
             "If a member lacked it, nobody could connect to undo that. Use postgres.settings.",
@@ -55,6 +57,25 @@ pub fn check_partition_keys(created: &[Oid]) {
                 "They are OIDs underneath, which differ between members. Use a list of labels, or text.",
             );
         }
+    }
+}
+
+/// Members would put a row in different partitions, or disagree on which rows clash.
+pub fn check_exposed_oids(created: &[Oid]) {
+    let sql = c"
+        SELECT tree FROM (
+            SELECT partrelid, partexprs::text FROM pg_partitioned_table
+            UNION ALL SELECT indexrelid, unnest(ARRAY[indexprs::text, indpred::text])
+            FROM pg_index WHERE indisunique OR indisexclusion) _(relation, tree)
+        WHERE relation = ANY ($1) AND tree IS NOT NULL";
+    // SAFETY: these columns hold serialized expressions.
+    let exposes =
+        |tree: &String| unsafe { exposes_oids(pg_sys::stringToNode(c_text(tree)).cast()) };
+    if !created.is_empty() && catalog::query(sql, created).iter().any(exposes) {
+        refuse(
+            "cannot partition or constrain a table by an expression that exposes an OID",
+            "OIDs differ between members. Use the reg* value or the enum as it is.",
+        );
     }
 }
 

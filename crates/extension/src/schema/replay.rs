@@ -1,6 +1,6 @@
 //! Running a certified statement again, as its author and never as the applier's superuser.
 
-use std::ffi::{CStr, c_char};
+use std::ffi::c_char;
 
 use interlock_changes::schema::Statement;
 use interlock_link::Attempt;
@@ -9,10 +9,11 @@ use pgrx::pg_sys;
 use super::catalog::{self, null};
 use super::statement::{as_role, lock_on_role};
 use super::subtransaction::Subtransaction;
-use super::text::stored_settings;
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::watch;
-use super::{alter_table, extensions, index, naming, outcome, resend, temporary, validation};
+use super::{
+    alter_table, extensions, index, naming, outcome, resend, settings, temporary, validation,
+};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::{rows, sandbox};
@@ -23,7 +24,7 @@ use crate::{rows, sandbox};
 pub fn statement(statement: &Statement, tries: Attempt) {
     // Before the remedies, which would end sessions and bring no files.
     if !statement.extensions.is_empty() {
-        catalog::with_settings(&settings_of(statement), || {
+        with_settings(statement, || {
             let raw = tree::parse(c_text(&statement.text)).expect("the origin parsed this text");
             extensions::require(tree::statement_of(raw), &statement.extensions);
         });
@@ -75,25 +76,22 @@ fn attempt(statement: &Statement) -> bool {
         .is_ok()
 }
 
-fn settings_of(statement: &Statement) -> Vec<(&str, &str)> {
-    let mut settings = vec![
-        // Bodies were checked once, and may refer to their author's temporary tables.
-        ("check_function_bodies", "off"),
-        ("client_min_messages", "error"),
-        // No ordinary event trigger fires.
-        ("session_replication_role", "replica"),
-    ];
-    settings.extend(statement.settings.iter().map(|(name, value)| (&**name, &**value)));
-    settings
+fn with_settings<R>(statement: &Statement, run: impl FnOnce() -> R) -> R {
+    settings::during(&statement.settings, author_of(statement), run)
+}
+
+fn author_of(statement: &Statement) -> pg_sys::Oid {
+    // SAFETY: the name is a C string.
+    unsafe { pg_sys::get_role_oid(c_text(&statement.role), false) }
 }
 
 fn run(statement: &Statement, build: Build) {
     validation::mark_valid(&statement.validated);
-    let effects = catalog::with_settings(&settings_of(statement), || {
+    let effects = with_settings(statement, || {
         let source = c_text(&statement.text);
         let raw = tree::parse(source).expect("the originating member parsed this text");
         let tree = tree::statement_of(raw);
-        load_libraries_for(tree);
+        settings::prepare_stored(tree, &statement.settings, author_of(statement));
         naming::before_replay(tree);
         // With the session's role changed too, not even RESET ROLE leads back to the superuser.
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
@@ -177,7 +175,7 @@ fn as_author(statement: &Statement, tree: Tree, run: impl FnOnce()) {
             // Nor may it leave anything behind in this session for the superuser to trip over.
             lock => lock | pg_sys::SECURITY_RESTRICTED_OPERATION,
         };
-        as_role(pg_sys::get_role_oid(c_text(&statement.role), false), restrictions, run);
+        as_role(author_of(statement), restrictions, run);
     }
 }
 
@@ -212,21 +210,6 @@ fn execute(statement: &Statement, build: Build, raw: *mut pg_sys::RawStmt, sourc
         unsafe {
             let (planned, output) = (planned.0.cast(), pg_sys::None_Receiver);
             pg_sys::ProcessUtility(planned, source, false, context, null(), null(), output, null());
-        }
-    }
-}
-
-/// Only a superuser may store a setting that is unknown, as a library's are until it is loaded.
-/// The author's backend may have had it loaded.
-fn load_libraries_for(tree: Tree) {
-    for setting in stored_settings(tree) {
-        let Some((library, _)) = word(setting.name).split_once('.') else { continue };
-        // SAFETY: PostgreSQL set the path at start.
-        let directory = unsafe { CStr::from_ptr((&raw const pg_sys::pkglib_path).cast()) };
-        let path = format!("{}/{library}.so", directory.to_string_lossy());
-        if !library.contains('/') && std::fs::exists(&path).unwrap_or(false) {
-            // SAFETY: it is one of the server's own libraries.
-            unsafe { pg_sys::load_file(c_text(&path), false) };
         }
     }
 }

@@ -6,10 +6,9 @@
 use pgrx::pg_sys::{self, NodeTag, Oid};
 
 use super::catalog::{self, Class};
-use super::survey;
 use super::targets::Targets;
 use super::tree::Tree;
-use super::watch::{Effects, watch};
+use super::watch::Effects;
 use crate::sandbox;
 
 /// The tables whose rows must travel, because the statement indexed them with such a function.
@@ -22,12 +21,6 @@ pub fn tables_to_reload(tree: Tree, targets: &Targets, effects: &Effects) -> Vec
     }
     let locked = catalog::locked_against_writers();
     catalog::replicated(targets.families().into_iter().filter(|it| locked.contains(it)))
-}
-
-/// Whether building this index would call such a function.
-pub fn is_called_by(index: Oid) -> bool {
-    forget_folded(vec![index]);
-    watch(|| survey::compute_entries(index, |it| it.runs_user_code)).left_sandbox
 }
 
 /// Runs `run`, which indexes no rows, without calling users' functions.

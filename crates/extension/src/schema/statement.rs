@@ -14,7 +14,7 @@ use super::tree::{self, Tree};
 use super::watch::{Effects, watch};
 use super::{
     alter_table, claims, contents, event_triggers, extensions, fences, in_flight, index, outcome,
-    refusals, resend, roles, survey, temporary,
+    refusals, resend, roles, sizes, temporary,
 };
 use crate::backend::Local;
 use crate::error::refuse;
@@ -121,10 +121,11 @@ fn record_values(
 fn check_outcome(tree: Tree, text: &str, created: &[Oid]) {
     refuse_unlogged();
     refusals::check_partition_keys(created);
+    refusals::check_exposed_oids(created);
     refusals::check_operator_classes(created);
     refusals::check_range(tree);
     refusals::check_numbered_objects(text);
-    survey::check_sizes(created);
+    sizes::check(created);
 }
 
 /// Has the appliers empty `reloaded`, run the statement, and put our rows back.
@@ -152,6 +153,9 @@ fn claim_change(seen: Position, tree: Tree, targets: &Targets, effects: &Effects
         claims::claim_schema_from_snapshot();
     }
     claims::claim_former_names(effects);
+    if tree.tag() == NodeTag::T_RenameStmt {
+        claims::claim_index_names(&targets.relations);
+    }
     roles::claim(tree);
     in_flight::abort_invalidated(tree, targets, effects);
 }

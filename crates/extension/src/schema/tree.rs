@@ -141,6 +141,15 @@ pub fn make<T: Tagged>(fill: impl FnOnce(&mut T)) -> Tree {
     tree
 }
 
+/// A quoted constant, or `NULL`.
+pub fn literal(value: Option<&str>) -> Tree {
+    make::<pg_sys::A_Const>(|it| {
+        (it.isnull, it.location) = (value.is_none(), -1);
+        it.val.sval =
+            pg_sys::String { type_: NodeTag::T_String, sval: c_text(value.unwrap_or_default()) };
+    })
+}
+
 /// A string within a node or a catalog row; empty if there is none.
 pub fn word<'a>(word: *const c_char) -> &'a str {
     // SAFETY: see the module's comment.

@@ -7,6 +7,7 @@ use super::index::written_trees;
 use super::{Index, Table, Tuple};
 use crate::backend::text;
 use crate::error::fail;
+use crate::settings::is_applier;
 use crate::values::{Purpose, fields, mismatch};
 
 const COLUMNS_MAX: usize = pg_sys::INDEX_MAX_KEYS as usize;
@@ -94,9 +95,10 @@ impl OpenIndexes {
         // SAFETY: the table's lock keeps its indexes, and `memory` outlasts what is made in it.
         unsafe {
             let before = pg_sys::MemoryContextSwitchTo(self.memory);
-            let relation = crate::apply::open_relation(table.indexes[at].oid, self.lock);
-            let info = if table.indexes[at].runs_user_code {
-                // The usual way would already run some of that code, to fold constants.
+            let index = &table.indexes[at];
+            let relation = crate::apply::open_relation(index.oid, self.lock);
+            let info = if index.runs_user_code || index.is_computed && is_applier() {
+                // The usual way would already evaluate some of the expressions, to fold constants.
                 let info = pg_sys::BuildDummyIndexInfo(relation);
                 let [expressions, predicate] = written_trees(relation);
                 (*info).ii_Expressions = expressions.cast();
@@ -105,7 +107,7 @@ impl OpenIndexes {
             } else {
                 pg_sys::BuildIndexInfo(relation)
             };
-            if table.indexes[at].is_computed && self.executor.is_none() {
+            if index.is_computed && self.executor.is_none() {
                 let slot = pg_sys::MakeSingleTupleTableSlot(
                     (*self.heap).rd_att,
                     &raw const pg_sys::TTSOpsVirtual,
@@ -196,15 +198,16 @@ impl OpenIndexes {
         }
     }
 
-    pub fn close(self) {
-        // SAFETY: each of these was opened once, and locks stay until the transaction ends.
+    /// Closes and unlocks the indexes, as a statement does. Each opens again if it is needed.
+    pub fn close(&mut self) {
+        // SAFETY: each of these was opened once, and the table's lock keeps the indexes.
         unsafe {
-            if let Some((state, slot)) = self.executor {
+            if let Some((state, slot)) = self.executor.take() {
                 pg_sys::FreeExecutorState(state);
                 pg_sys::ExecDropSingleTupleTableSlot(slot);
             }
-            for (relation, _) in self.open.into_iter().flatten() {
-                pg_sys::relation_close(relation, pg_sys::NoLock as _);
+            for (relation, _) in self.open.drain(..).flatten() {
+                pg_sys::relation_close(relation, self.lock as _);
             }
         }
     }

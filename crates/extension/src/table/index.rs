@@ -13,7 +13,7 @@ use crate::backend::{cells, pointers};
 use crate::keys::Constraint;
 use crate::sandbox::is_user_code;
 use crate::schema::catalog;
-use crate::values::{Type, is_founding};
+use crate::values::{Type, exposes_oids, is_founding};
 
 pub struct Index {
     pub oid: Oid,
@@ -37,6 +37,10 @@ pub struct Index {
     /// One of those calls something that is not built in, or goes through text, whose form can
     /// depend on settings.
     pub runs_user_code: bool,
+    /// Its entries are computed at the origin, and travel with their rows. That is so for every
+    /// computed index, unless it calls only built-in functions and they expose
+    /// each member's own OIDs.
+    pub sends_entries: bool,
     pub constraint: Option<Constraint>,
     /// An applier can find rows with it.
     pub can_find: bool,
@@ -97,6 +101,7 @@ impl Index {
                 })
                 .collect();
 
+            let runs_user_code = trees.iter().any(|&tree| calls_user_code(tree, null_mut()));
             let is_btree = (*(*relation).rd_rel).relam == pg_sys::BTREE_AM_OID;
             // An index that was built around broken update chains may lack rows.
             let can_find = is_btree
@@ -114,7 +119,9 @@ impl Index {
                 is_immediate: row.indimmediate,
                 is_valid: row.indisvalid,
                 is_computed,
-                runs_user_code: trees.iter().any(|&tree| calls_user_code(tree, null_mut())),
+                runs_user_code,
+                sends_entries: runs_user_code
+                    || is_computed && !trees.iter().any(|&tree| exposes_oids(tree)),
                 constraint: Constraint::of(relation, table, &numbers[..keys], &types[..keys]),
                 can_find,
                 bounds: Bounds::of(relation, &types, keys),

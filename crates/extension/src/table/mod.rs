@@ -147,17 +147,23 @@ impl Table {
         }
     }
 
-    /// The index to find a row by.
-    pub fn finder(&self) -> Option<usize> {
-        let usable = self.indexes.iter().enumerate().filter(|(_, index)| index.can_find);
-        let best =
-            usable.max_by_key(|(_, it)| (it.is_primary, it.is_unique, it.key_columns().count()));
-        best.map(|(at, _)| at)
+    /// The indexes to find a row by. Without a primary key there is no telling which is selective.
+    pub fn finders(&self) -> impl Iterator<Item = usize> {
+        let is_wanted =
+            |index: &Index| index.can_find && (index.is_primary || self.identity.is_none());
+        self.indexes.iter().enumerate().filter(move |(_, it)| is_wanted(it)).map(|(at, _)| at)
     }
 
-    /// Whether its changes name anything but the table itself: an object in a value, or an index.
+    /// The types of the values that its changes hold.
+    fn sent_types(&self) -> impl Iterator<Item = &Rc<Type>> {
+        let entries = self.indexes.iter().filter(|it| it.sends_entries).flat_map(|it| &it.types);
+        self.columns.iter().flatten().chain(entries)
+    }
+
+    /// Whether its changes depend on anything but the table itself: an object in a value, or a
+    /// function in an index.
     pub fn follows_catalog(&self) -> bool {
-        self.columns.iter().flatten().any(|column| column.follows_catalog)
+        self.sent_types().any(|it| it.follows_catalog)
             || self.indexes.iter().any(|index| index.runs_user_code)
     }
 
@@ -166,7 +172,7 @@ impl Table {
     pub fn catalog_key(&self) -> Option<Key> {
         self.follows_catalog().then(|| {
             let names_objects = self.indexes.iter().any(|index| index.runs_user_code)
-                || self.columns.iter().flatten().any(|column| column.names_objects());
+                || self.sent_types().any(|it| it.names_objects());
             if names_objects { keys::CATALOG } else { keys::FIELDS }
         })
     }

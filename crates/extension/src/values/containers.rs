@@ -223,10 +223,12 @@ impl Container {
                         inclusive: outline.get(at) == Some(&1),
                         lower: at == 0,
                     });
+                    let entry = &mut without_comparison(entry);
                     compat::range_serialize(entry, &mut lower, &mut upper, parts.len() != 2).into()
                 }
                 Self::Multirange { entry, .. } => {
                     let (count, ranges) = (datums.len() as _, datums.as_mut_ptr().cast());
+                    let entry = &mut without_comparison(entry);
                     pg_guard_ffi_boundary(|| compat::make_multirange(base, entry, count, ranges))
                         .into()
                 }
@@ -234,6 +236,23 @@ impl Container {
             }
         }
     }
+}
+
+/// A copy of a range type's description in which any bound is less than the next. The origin has
+/// put them in order, and comparing them again could fail: dropping a field of a composite can
+/// reverse a range of it, and the comparison may be a user's function.
+///
+/// # Safety
+/// `entry` describes a range type.
+unsafe fn without_comparison(entry: *const TypeCacheEntry) -> TypeCacheEntry {
+    extern "C-unwind" fn less(_call: pg_sys::FunctionCallInfo) -> Datum {
+        Datum::from(-1)
+    }
+    // SAFETY: as the caller promises.
+    let mut copy = unsafe { entry.read() };
+    copy.rng_cmp_proc_finfo.fn_addr = Some(less);
+    copy.rng_canonical_finfo.fn_oid = Oid::INVALID;
+    copy
 }
 
 /// Nulls are left out, so that adding a field changes neither encodings nor hashes.

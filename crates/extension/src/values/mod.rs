@@ -6,6 +6,7 @@
 
 mod containers;
 mod names;
+mod oids;
 mod portable;
 
 use std::rc::Rc;
@@ -13,6 +14,7 @@ use std::rc::Rc;
 pub use containers::Container;
 use interlock_changes::{Field, stream};
 use interlock_writeset::codec::Malformed;
+pub use oids::exposes_oids;
 use pgrx::pg_sys::{self, Datum, Oid};
 use pgrx::{PgSqlErrorCode, varlena};
 use rustc_hash::{FxBuildHasher, FxHashMap};
