@@ -28,6 +28,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [schema](schema.md): replicating schema changes without stopping a member.
 - [user-code](user-code.md): a sandbox and a digest instead of guessing what a user's function will do.
 - [failing-appliers](failing-appliers.md): statements that PostgreSQL accepts and that stopped every applier.
+- [rights-of-fences](rights-of-fences.md): what a role without rights could stop with fences, claims, turns and notifications.
 - [sequences](sequences.md): drawing values on every member without repeating one.
 - [sessions](sessions.md): settings, temporary tables, `NOTIFY` and advisory locks on pooled backends.
 

@@ -28,6 +28,12 @@ pub fn table(schema: &str, name: &str) -> Key {
     within(Key::from_hash(xxh3_64_with_seed(schema.as_bytes(), 0)), name.as_bytes())
 }
 
+/// Shared by a schema change of a role that owns nothing. Other schema changes may fence it off.
+pub const YIELDING: Key = Key::from_hash(0x9e37_79b1_85eb_ca86);
+
+/// Shared by the same changes, and never fenced. Claiming it waits for those that are being voted on.
+pub const YIELDING_UNDER_WAY: Key = Key::from_hash(0xc2b2_ae35_61c8_8646);
+
 /// Shared by a statement that sets a role's password or settings; exclusive for one that may change
 /// which roles there are, or who may alter them. The second kind never loses to the first.
 pub const ROLES: Key = Key::from_hash(0x27d4_eb2f_1656_67c4);

@@ -64,6 +64,8 @@ pub struct Statement {
     pub digests: Vec<Digest>,
     /// The extensions that it created or updated, each with the version that it left.
     pub extensions: Vec<(String, String)>,
+    /// Its author owns nothing, so it yields to other schema changes.
+    pub yields: bool,
 }
 
 /// The settings of the session that ran a statement.

@@ -132,6 +132,33 @@ fn setting_a_password_or_a_setting_makes_no_migration_fail() {
 }
 
 #[test]
+fn a_role_that_owns_nothing_cannot_keep_beating_schema_changes() {
+    let group = start();
+    let (ann, migration) = (ann(&group, 2), group.synchronized(1));
+    ann.run("CREATE TEMP TABLE scratch (id int); CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1");
+    let idle_changes = [
+        "GRANT SELECT ON pg_class TO ann",
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC",
+        "ALTER TABLE IF EXISTS absent ADD note text",
+        "CREATE EXTENSION IF NOT EXISTS plpgsql",
+    ];
+    for (number, change) in idle_changes.into_iter().enumerate() {
+        ann.run(change);
+        migration.run(&format!("BEGIN; CREATE TABLE t{number} (id int)"));
+        ann.fails(change, "40001");
+        migration.run("COMMIT");
+    }
+
+    let (ann, admin) = (self::ann(&group, 2), group.session(1));
+    for change in ["DROP OWNED BY ann", "CREATE EXTENSION IF NOT EXISTS plpgsql"] {
+        admin.run("BEGIN; ALTER ROLE ann VALID UNTIL 'infinity'");
+        ann.run(change);
+        admin.run("COMMIT");
+    }
+    group.assert_identical();
+}
+
+#[test]
 fn a_change_to_a_type_aborts_only_the_writers_of_tables_that_depend_on_it() {
     let group = start();
     group.run(

@@ -23,9 +23,9 @@ const CLEARING_TIME_MAX: Duration = Duration::from_millis(250);
 /// Any of these lets a role run `LOCK TABLE` in a mode that stops writers.
 const LOCK_RIGHTS: AclMode = pg_sys::ACL_UPDATE | pg_sys::ACL_DELETE | pg_sys::ACL_TRUNCATE;
 
-/// A table behind this transaction's fence.
+/// A key behind this transaction's fence.
 struct Fenced {
-    table: Oid,
+    table: Option<Oid>,
     /// The subtransaction that put it there.
     savepoint: SubTransactionId,
 }
@@ -52,40 +52,52 @@ pub fn behind_lock(tables: impl IntoIterator<Item = Oid>) {
     raise(catalog::replicated(tables));
 }
 
+/// Fences a key that stands for no table, until the transaction or the savepoint ends. Returns
+/// false if it was fenced already, or the transaction is read-only.
+pub fn around_key(key: Key) -> bool {
+    enclose([(key, None)])
+}
+
 /// Turns away other writers of these tables, and waits for those already certified. Without that,
 /// an applier would need the lock and take it from us.
 fn raise(tables: Vec<Class>) {
+    // A materialized view has no writers.
+    let tables = tables.iter().filter(|table| !table.is(pg_sys::RELKIND_MATVIEW));
+    enclose(tables.map(|table| (table.name().key(), Some(table.0.oid))));
+}
+
+/// Puts keys behind the fence, each with the table that it stands for. Returns whether any was new.
+fn enclose(wanted: impl IntoIterator<Item = (Key, Option<Oid>)>) -> bool {
     // SAFETY: a plain global.
     if unsafe { pg_sys::XactReadOnly } {
-        return;
+        return false;
     }
     // SAFETY: a transaction is running.
     let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
     // An id is not used again once its fence has fallen, since the lifting may still be on its way.
     let standing = transaction::fence().filter(|_| fenced(|fenced| !fenced.is_empty()));
     let mut keys = Vec::new();
-    // A materialized view has no writers.
-    for table in tables.iter().filter(|table| !table.is(pg_sys::RELKIND_MATVIEW)) {
-        let key = table.name().key();
+    for (key, table) in wanted {
         if !encloses(key) {
-            fenced(|fenced| fenced.insert(key, Fenced { table: table.0.oid, savepoint }));
+            fenced(|fenced| fenced.insert(key, Fenced { table, savepoint }));
             keys.push(key);
         }
     }
     if keys.is_empty() {
-        return;
+        return false;
     }
     let fence = standing.unwrap_or_else(|| FenceId(random()));
     transaction::set_fence(fence);
     link::ask(&Ask::Fence { fence, keys });
     // SAFETY: a transaction is running.
     unsafe { pg_sys::AcceptInvalidationMessages() };
+    true
 }
 
 /// Lowers the fence around every table but these, which the transaction has locked.
 pub fn lower_unless_locked(locked: &[Oid]) {
     let locked: FxHashSet<Oid> = locked.iter().copied().collect();
-    lower(|fenced| !locked.contains(&fenced.table));
+    lower(|fenced| fenced.table.is_some_and(|table| !locked.contains(&table)));
 }
 
 /// Takes some tables out from behind the fence. It raises no error.

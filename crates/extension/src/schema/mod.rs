@@ -15,6 +15,7 @@ mod kinds;
 mod maintenance;
 mod naming;
 mod outcome;
+mod precedence;
 mod refusals;
 mod replay;
 mod resend;
@@ -50,11 +51,13 @@ use crate::settings::{is_background, is_client, refuse_in_background};
 
 pub fn request_memory() {
     naming::request_memory();
+    precedence::request_memory();
     worker::request_memory();
 }
 
 pub fn attach_memory() {
     naming::attach_memory();
+    precedence::attach_memory();
     worker::attach_memory();
 }
 

@@ -12,7 +12,7 @@ use pgrx::{PgAtomic, PgSharedMemoryInitialization, PgSqlErrorCode};
 
 use super::catalog::{Class, resolve};
 use super::tree::Tree;
-use super::{alter_table, roles};
+use super::{alter_table, precedence, roles};
 use crate::error::fail;
 
 /// Tentative statements begun on this member.
@@ -76,6 +76,7 @@ pub struct Naming {
 impl Naming {
     /// Holds the shared lock until the transaction ends.
     pub fn begin() -> Self {
+        precedence::take();
         lock(pg_sys::ShareLock, true);
         let number = BEGUN.get().fetch_add(1, SeqCst) + 1;
         let is_alone = lock(pg_sys::ExclusiveLock, false);

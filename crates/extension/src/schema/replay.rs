@@ -22,6 +22,9 @@ use crate::{rows, sandbox};
 /// that only this member has is in the way. In a trial that aborts the job. Once the job has
 /// committed, the obstacle must be cleared, starting with the least disruptive step.
 pub fn statement(statement: &Statement, tries: Attempt) {
+    if statement.yields {
+        super::precedence::note_yielding();
+    }
     // Before the remedies, which would end sessions and bring no files.
     if !statement.extensions.is_empty() {
         with_settings(statement, || {

@@ -4,6 +4,7 @@ use interlock_changes::schema::Statement;
 use pgrx::pg_sys::{self, SysCacheIdentifier};
 
 use super::tree::{Tree, all, word};
+use super::watch::Effects;
 use super::{catalog, claims};
 use crate::error::refuse;
 
@@ -45,7 +46,7 @@ pub fn whose_login_it_sets(tree: Tree) -> Option<String> {
 }
 
 /// Adds the claims by which an ordinary schema change beats statements that depend on a role.
-pub fn claim(tree: Tree) {
+pub fn claim(tree: Tree, effects: &Effects) {
     use pg_sys::NodeTag::*;
     use pg_sys::ObjectType::{OBJECT_PARAMETER_ACL, OBJECT_ROLE};
     let rename = tree.get::<pg_sys::RenameStmt>().filter(|it| it.renameType == OBJECT_ROLE);
@@ -53,17 +54,31 @@ pub fn claim(tree: Tree) {
         claims::claim_role_name(word(rename.subname));
     }
     let concerns_roles = match tree.tag() {
-        T_AlterRoleStmt | T_DropRoleStmt | T_GrantRoleStmt | T_DropOwnedStmt => true,
-        // Their scripts may do anything.
-        T_CreateExtensionStmt | T_AlterExtensionStmt => true,
+        T_AlterRoleStmt | T_DropRoleStmt | T_GrantRoleStmt => true,
+        // A script may do anything. Anybody can run those below to no effect, and must not be able
+        // to hold off a change of password with that.
+        T_AlterExtensionStmt => true,
+        T_CreateExtensionStmt => effects.places.permanent,
+        T_DropOwnedStmt => may_revoke_settings(),
         T_GrantStmt => {
             tree.get::<pg_sys::GrantStmt>().is_some_and(|it| it.objtype == OBJECT_PARAMETER_ACL)
+                && may_revoke_settings()
         }
         _ => rename.is_some(),
     };
     if concerns_roles {
         claims::claim_roles();
     }
+}
+
+/// Whether the user could take away a right to set a parameter, which `ALTER ROLE ... SET` may need.
+fn may_revoke_settings() -> bool {
+    let sql = c"
+        SELECT grantee FROM pg_parameter_acl, aclexplode(paracl)
+        WHERE is_grantable AND pg_has_role(grantee, 'USAGE') LIMIT 1";
+    // SAFETY: a transaction is running.
+    let is_superuser = unsafe { pg_sys::superuser() };
+    is_superuser || !catalog::query(sql, &[]).is_empty()
 }
 
 pub fn refuse_escalation(tree: Tree) {

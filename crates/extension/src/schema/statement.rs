@@ -14,7 +14,7 @@ use super::tree::{self, Tree};
 use super::watch::{Effects, watch};
 use super::{
     alter_table, claims, contents, event_triggers, extensions, fences, in_flight, index, outcome,
-    refusals, resend, roles, sizes, temporary,
+    precedence, refusals, resend, roles, sizes, temporary,
 };
 use crate::backend::Local;
 use crate::error::refuse;
@@ -78,6 +78,10 @@ pub fn define(utility: &Utility) {
     statement.extensions = installed.map(|it| it.changes(original)).unwrap_or_default();
     roles::conceal_password(&mut statement, parsed);
     let reloaded = record_values(&mut statement, original, &targets, before, &effects);
+    statement.yields = login_of.is_none() && precedence::user_owns_nothing();
+    if statement.yields {
+        precedence::claim_as_yielding(seen);
+    }
     push_with_rows(statement, &reloaded, &effects);
 
     if let Some(role) = login_of {
@@ -156,7 +160,7 @@ fn claim_change(seen: Position, tree: Tree, targets: &Targets, effects: &Effects
     if tree.tag() == NodeTag::T_RenameStmt {
         claims::claim_index_names(&targets.relations);
     }
-    roles::claim(tree);
+    roles::claim(tree, effects);
     in_flight::abort_invalidated(tree, targets, effects);
 }
 
