@@ -48,6 +48,24 @@ commits before the writer of the next. A lock that was ignored closes a cycle.
 would make every change a mixed transaction, and a change by itself takes another path. Instead each object
 has a name of its own, and a client never touches one whose fate it does not know.
 
+## A new bug: a deadlock that the author had ruled out
+
+The schema workload's second run gave a sale `40P01`, although all clients take their locks in one order. It came
+again in a run of 90 s, once in 285 committed schema changes.
+
+A migration began with `LOCK TABLE`, built an index, and then dropped another. **The assumption** was that
+`LOCK TABLE` matters only where it runs, since it changes nothing. So the other members replayed the two statements
+without it, and went from `SHARE` to `ACCESS EXCLUSIVE`. A client that had read the table, and then wrote to it,
+was in a deadlock with the replay. Our checks missed it because they changed the schema one statement at a time.
+
+| Option | |
+|---|---|
+| Report such a deadlock as `40001` | Rejected. The gateway could tell only by parsing the error's text, and the deadlock would remain. |
+| Replay every statement under `ACCESS EXCLUSIVE` | Rejected. An index build would stop readers. |
+| **Send the author's `LOCK TABLE` with the next schema change** | Built. The replay takes its locks in the author's order. |
+
+It costs a sale nothing, and a transaction that locks a table without changing the schema sends nothing.
+
 ## The two planted bugs
 
 [Verify once missed](bugs-found-by-verify.md) these two. The faults `oust` and `lost-answers` were added for

@@ -39,6 +39,8 @@ pub enum Schema {
     Maintain { tables: Vec<Name>, vacuum: bool, analyze: bool, done_by: Option<MemberId> },
     /// Advice to try again at the indexes that are invalid on this member.
     Reindexed,
+    /// Lock this table against readers too, as its author did before the changes that follow.
+    Lock(Name),
 }
 
 /// A statement, with all that its meaning depends on besides the schema.

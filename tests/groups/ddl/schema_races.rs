@@ -441,6 +441,26 @@ fn a_concurrent_index_of_any_method_is_complete_or_stays_invalid() {
     session.run("DROP INDEX i");
 }
 
+/// The index needs a weaker lock than the column. Its author took the stronger one first.
+#[test]
+fn a_migration_that_begins_with_lock_table_deadlocks_with_no_reader_on_another_member() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE seat (id int)");
+    let (reader, watcher) = (group.session(2), group.session(2));
+    reader.run("BEGIN; TABLE seat");
+    let author = group.session(1);
+    let migration = author.send(
+        "BEGIN; LOCK TABLE seat; CREATE INDEX ON seat (id); ALTER TABLE seat ADD note text;
+         ALTER TABLE seat RENAME TO place; COMMIT",
+    );
+    let waiting = "SELECT count(*) FROM pg_locks WHERE relation = 'seat'::regclass AND NOT granted";
+    wait_until("the migration waits for the reader", || watcher.number(waiting) > 0);
+    reader.fails("INSERT INTO seat VALUES (1); COMMIT", "40001");
+    reader.run("ROLLBACK");
+    migration.wait().unwrap();
+    group.assert_identical();
+}
+
 #[test]
 fn a_reader_may_go_on_to_write_while_a_schema_change_waits_for_it() {
     let group = Group::start(1);

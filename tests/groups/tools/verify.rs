@@ -6,7 +6,7 @@ use std::process::Command;
 use interlock_tests::{Group, Ordeal, eventually, interlock, run, scratch_dir, wait_until};
 use interlock_verify::check::Anomaly::{self, *};
 use interlock_verify::check::check;
-use interlock_verify::history::History;
+use interlock_verify::history::{History, Statement, Transaction};
 use interlock_verify::{Endpoint, Fault, Trial, prepare};
 
 const RATE: u32 = 300;
@@ -32,6 +32,23 @@ fn a_short_run_passes_and_its_history_can_be_checked_again() {
     history.audits[0].tables.receipts.clear();
     history.save(&path).unwrap();
     recheck().fails_with("the run with seed 1 failed");
+}
+
+/// Each of these faults begins with a burst of schema changes, so some are caught in their vote.
+#[test]
+fn constraints_locks_schema_changes_and_a_restore_hold_under_faults() {
+    let dir = scratch_dir();
+    let faults = "--faults=kill,kill-all,pause,partition,postgres-crash,stutter";
+    let arguments = ["verify", "--members=3", "--seconds=15", "--rate=500", "--seed=1", faults];
+    interlock(&[&arguments[..], &["--out", dir.path().to_str().unwrap()]].concat()).succeeds();
+
+    let history = History::load(&dir.path().join("history.jsonl")).unwrap();
+    let committed = history.transactions.iter().filter(|it| it.is_acknowledged_change());
+    let statements: Vec<_> = committed.flat_map(Transaction::statements).collect();
+    assert!(statements.iter().any(|it| matches!(it, Statement::Booking(_))));
+    assert!(statements.iter().any(|it| matches!(it, Statement::Lock { .. })));
+    assert!(statements.iter().any(|it| matches!(it, Statement::Schema(_))));
+    assert!(history.restore.is_some_and(|restore| !restore.answers.is_empty()));
 }
 
 #[track_caller]

@@ -1,6 +1,7 @@
 //! Statements that replace what a table holds. Their triggers and queries run once, here; the
 //! other members get the outcome.
 
+use interlock_changes::Change;
 use interlock_changes::schema::{Name, Schema};
 use interlock_writeset::Claim;
 use pgrx::PgRelation;
@@ -22,6 +23,9 @@ use crate::{compat, rows, sequences, transaction};
 /// A statement is filling a relation, and will be logged only when it has.
 static FILLING: Local<bool> = Local::new(false);
 
+/// The tables that `LOCK TABLE` has closed to readers since the transaction's last schema change.
+static LOCKED: Local<Vec<Name>> = Local::new(Vec::new());
+
 pub fn is_filling() -> bool {
     FILLING.get()
 }
@@ -29,18 +33,46 @@ pub fn is_filling() -> bool {
 /// A lock that keeps out this member's writers must keep out the other members' too.
 pub fn lock(utility: &Utility) {
     let tree = Tree(utility.node());
-    if tree.get::<pg_sys::LockStmt>().is_none_or(|lock| lock.mode < pg_sys::ShareLock as _) {
+    let mode = tree.get::<pg_sys::LockStmt>().map_or(0, |lock| lock.mode as u32);
+    if mode < pg_sys::ShareLock {
         return utility.run();
     }
     fences::ahead_of_lock(Targets::of(tree).families());
     utility.run();
     let locked = catalog::locked_against_writers();
     fences::lower_unless_locked(&locked);
+    if mode == pg_sys::AccessExclusiveLock {
+        let tables = Targets::of(tree).families().into_iter().filter(|it| locked.contains(it));
+        let names: Vec<Name> = catalog::replicated(tables).iter().map(Class::name).collect();
+        LOCKED.with(|pending| {
+            pending.retain(|name| !names.contains(name));
+            pending.extend(names);
+        });
+    }
     // From the snapshot, since that is what the holder goes on to read.
     for table in catalog::replicated(locked) {
         let name = table.name();
         transaction::claim(Claim::exclusive(name.key()), &name.relation);
     }
+}
+
+/// Has the replay take the locks of `LOCK TABLE` before the schema change that is pushed next.
+/// Otherwise it could go from a weaker lock to a stronger one where its author did not, and
+/// deadlock with a reader that goes on to write. A transaction without a schema change sends none.
+pub fn push_locks() {
+    for table in LOCKED.with(std::mem::take) {
+        transaction::push(&Change::Schema(Schema::Lock(table)));
+    }
+}
+
+/// Called when locks may have been released, and their tables' names may no longer hold.
+pub fn forget_locks() {
+    LOCKED.with(Vec::clear);
+}
+
+pub fn apply_lock(name: &Name) {
+    // The lock outlasts the open table.
+    drop(catalog::open_named(name, pg_sys::AccessExclusiveLock));
 }
 
 fn run_watched(utility: &Utility) -> Effects {

@@ -93,6 +93,7 @@ pub fn run(utility: &Utility) {
 pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
     fences::on_savepoint_rollback(savepoint);
     claims::on_savepoint_rollback();
+    contents::forget_locks();
     sequences::private::on_savepoint_rollback();
 }
 
@@ -100,6 +101,7 @@ pub fn on_transaction_end() {
     announcement::on_transaction_end();
     claims::on_transaction_end();
     fences::on_transaction_end();
+    contents::forget_locks();
     snapshots::on_transaction_end();
     sequences::private::on_transaction_end();
 }
@@ -115,6 +117,7 @@ pub fn apply(change: &Schema, attempt: Attempt) {
     match change {
         Schema::Statement(statement) => replay::statement(statement, attempt),
         Schema::Reindexed => worker::retry_indexes(),
+        Schema::Lock(table) => contents::apply_lock(table),
         Schema::Truncate(table) => contents::apply_truncate(table),
         Schema::Refresh { view, populated } => contents::apply_refresh(view, *populated),
         Schema::Maintain { tables, vacuum, analyze, done_by } => {

@@ -191,8 +191,12 @@ pub fn push(change: Schema) {
         }
         Schema::Truncate(_) => transaction::make_job("TRUNCATE TABLE"),
         Schema::Refresh { .. } => transaction::make_job("REFRESH MATERIALIZED VIEW"),
+        Schema::Lock(_) => transaction::make_job("LOCK TABLE"),
         // Advice cannot fail.
         Schema::Maintain { .. } | Schema::Reindexed => transaction::set_alone(),
+    }
+    if !matches!(change, Schema::Maintain { .. } | Schema::Reindexed) {
+        contents::push_locks();
     }
     transaction::push(&Change::Schema(change));
 }
