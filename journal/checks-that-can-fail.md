@@ -66,6 +66,23 @@ was in a deadlock with the replay. Our checks missed it because they changed the
 
 It costs a sale nothing, and a transaction that locks a table without changing the schema sends nothing.
 
+## Another: a fence that outlived its transaction
+
+In a run of 120 s, all sales stopped for 50 s, with every member online. A transaction had added a column and sent
+`COMMIT`. From then on every writer of that table was turned away.
+
+**The assumption** was that a verdict follows every hand-off, and lifts the fence. So the backend stopped looking after
+its fence at the hand-off. But the gateway drops a write set whose transaction it has pre-empted, and the replicator
+refuses some. The fence then stood until its backend was closed, or for a minute. We infer that from the history and
+the code; a test that forces such a drop shows the same symptom.
+
+Our checks missed it because they never let two schema changes race under load. **Verify passed that run**, since it
+allows a pause of 60 s. We saw the pause in its summary.
+
+Lifting the fence a second after the hand-off was rejected: a large write set may take longer to reach the log, and
+would starve. Instead the hand-off names the fence, and the client's task holds it in a guard that lifts it on every
+way out. That costs a sale one byte in the hand-off, and a schema change one more command in the log.
+
 ## The two planted bugs
 
 [Verify once missed](bugs-found-by-verify.md) these two. The faults `oust` and `lost-answers` were added for

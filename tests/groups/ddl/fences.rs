@@ -202,3 +202,34 @@ fn notifications_are_bounded_unless_they_come_with_as_many_rows() {
     group.run(&format!("INSERT INTO refund SELECT generate_series(1, 20000); {flood}"));
     group.superuser(1).run(&format!("SET interlock.notify_bytes_max = '1GB'; {flood}"));
 }
+
+/// The author is pre-empted, but its trigger ignores the cancel. So it hands off a write set, which
+/// the gateway drops.
+#[test]
+fn a_fence_falls_although_its_write_set_never_reaches_the_log() {
+    let group = Group::start_with(3, &["replication.fence_max_ms=600000"]);
+    group.run(
+        "CREATE TABLE seat (id int); CREATE TABLE other (id int PRIMARY KEY, n int);
+         INSERT INTO other VALUES (1, 0);
+         CREATE FUNCTION deaf() RETURNS trigger LANGUAGE plpgsql AS $$
+         BEGIN
+             PERFORM pg_sleep(100);
+             RETURN NULL;
+         EXCEPTION WHEN query_canceled THEN RETURN NULL;
+         END $$;
+         CREATE CONSTRAINT TRIGGER deaf AFTER UPDATE ON other INITIALLY DEFERRED
+             FOR EACH ROW WHEN (NEW.n = 1) EXECUTE FUNCTION deaf()",
+    );
+    let (author, watcher) = (group.session(1), group.superuser(1));
+    // This keeps its backend, whose end would lift the fence too.
+    author.run("PREPARE kept AS SELECT 1");
+    author.run("BEGIN; LOCK TABLE seat; UPDATE other SET n = 1");
+    let commit = author.send("COMMIT");
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    wait_until("the trigger runs", || watcher.number(sleepers) > 0);
+    group.session(2).run("UPDATE other SET n = 2");
+    assert_eq!(commit.wait().unwrap_err().code, "40001");
+    let fences = || group.status(1).replication.expect("it is online").fences;
+    wait_until("the fence has fallen", || fences() == 0);
+    watcher.run("INSERT INTO seat VALUES (1)");
+}

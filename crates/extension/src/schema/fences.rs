@@ -229,7 +229,7 @@ pub fn on_savepoint_rollback(savepoint: SubTransactionId) {
     }
 }
 
-/// The verdict will lift the fence. Closing the socket could overtake the write set.
+/// The verdict will lift the fence, or else the gateway. Closing the socket could overtake the write set.
 pub fn on_hand_off() {
     FENCED.set(None);
 }

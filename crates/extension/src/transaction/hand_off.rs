@@ -81,6 +81,7 @@ pub fn send(session: Option<Session>) {
     link::report(&Report::HandOff(HandOff {
         write_set: &write_set,
         is_job: with(|it| it.job.is_some()),
+        fence: with(|it| it.fence),
         tables: tables.iter().map(|(length, table)| (*length, &**table)).collect(),
         resume: Resume { tag: &tag, rest_at: last.rest_at, chain: last.chain },
         session,

@@ -9,7 +9,7 @@ use interlock_link::{HandOff, Report, Resume};
 use interlock_replicator::CommitError;
 use interlock_wire::backend::{EMPTY_QUERY_RESPONSE, put_command_complete};
 use interlock_wire::{Violation, put_message};
-use interlock_writeset::{Verdict, codec};
+use interlock_writeset::{FenceId, Verdict, codec};
 
 use super::buffers::Place;
 use super::ending::Ending;
@@ -55,6 +55,7 @@ impl Conversation {
             Reply::Sync | Reply::Call => (expected.at, CutShort::Nothing),
             _ => return Err(Violation::Format),
         };
+        self.fence = hand_off.fence;
         self.skip_to_sync();
         self.abort_if_doomed(Some(at), false);
         // A write set that is dropped here has simply not committed.
@@ -84,6 +85,20 @@ impl Conversation {
             self.interrupt = false;
         }
         Ok(())
+    }
+
+    /// The fence of a transaction that has handed off. The caller must lift it, because the write
+    /// set may be dropped or refused before it reaches the log, where its verdict would.
+    pub fn take_fence(&mut self) -> Option<FenceId> {
+        self.fence.take()
+    }
+
+    /// Whether a write set has been handed off, and is neither decided nor given up.
+    pub fn holds_write_set(&self) -> bool {
+        match &self.phase {
+            Phase::Unwinding(ending) => matches!(**ending, Ending::Submit(_)),
+            phase => matches!(phase, Phase::Certifying(_)),
+        }
     }
 
     pub fn write_set(&self) -> Bytes {

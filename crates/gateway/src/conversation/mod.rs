@@ -42,6 +42,7 @@ use interlock_link::{Abandoned, Session};
 use interlock_replicator::Standing;
 use interlock_wire::Diagnostic;
 use interlock_wire::backend::{Status, put_ready_for_query};
+use interlock_writeset::FenceId;
 pub use trip::{Arrival, Trip};
 
 use self::buffers::{Outbox, Place, Tape};
@@ -166,6 +167,8 @@ pub struct Conversation {
     need: Need,
     losses: Vec<Loss>,
     abandoned: Option<Abandoned>,
+    /// The fence that came with the last hand-off, until the shell takes it.
+    fence: Option<FenceId>,
 }
 
 impl Conversation {
@@ -206,6 +209,7 @@ impl Conversation {
             need: Need::Nothing,
             losses: Vec::new(),
             abandoned: None,
+            fence: None,
         };
         conversation.output.bytes = greeting;
         conversation.ready();

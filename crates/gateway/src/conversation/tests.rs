@@ -92,6 +92,7 @@ impl Script {
                     let hand_off = HandOff {
                         write_set: b"set",
                         is_job: false,
+                        fence: None,
                         tables: Vec::new(),
                         resume,
                         session: None,

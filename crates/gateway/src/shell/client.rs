@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use interlock_replicator::Unavailable;
+use interlock_replicator::{Fence, Unavailable};
 use interlock_writeset::Verdict;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
@@ -74,6 +74,8 @@ pub(super) struct Client<'a> {
     pub conversation: Conversation,
     pub contender: Contender,
     lease: Option<Lease>,
+    /// The fence of the write set that it has handed off. Dropping this lifts it.
+    fence: Option<Fence>,
     /// The lock that its transaction was waiting for when it was last displaced.
     awaited_lock: Option<TableLock>,
     memory: Share<'a>,
@@ -107,6 +109,7 @@ impl<'a> Client<'a> {
             conversation,
             contender,
             lease,
+            fence: None,
             reading: true,
             writing: true,
             unflushed: false,
@@ -214,6 +217,7 @@ impl<'a> Client<'a> {
         let need = loop {
             rounds += 1;
             let need = self.conversation.advance(&conditions);
+            self.guard_fence();
             if self.stream.is_some() && !self.memory.resize(self.conversation.held_bytes()) {
                 self.reading = false;
                 self.conversation.close(Some(&errors::out_of_memory()));
@@ -260,6 +264,14 @@ impl<'a> Client<'a> {
             }
         }
         ROUNDS_MAX
+    }
+
+    /// Keeps a fence standing from the hand-off until the write set is decided or given up.
+    fn guard_fence(&mut self) {
+        if let Some(id) = self.conversation.take_fence() {
+            self.fence = Some(self.attachment.replicator.fence(id));
+        }
+        self.fence.take_if(|_| !self.conversation.holds_write_set());
     }
 
     pub fn count_losses(&mut self) {

@@ -256,6 +256,7 @@ impl ModelBackend {
             resume,
             session: None,
             is_job: false,
+            fence: None,
         };
         self.put(REPORT_MESSAGE_TYPE, &codec::encode(&Report::HandOff(hand_off)));
         self.fail(HAND_OFF_SQLSTATE);
