@@ -16,6 +16,23 @@ groups:
             A majority is down or cut off, or the group is waiting for members after a power cut.
             `interlock status` says which, and what to run.
 
+      # A member that takes no writes does not count while another does.
+      - alert: InterlockStalled
+        expr: >-
+          interlock_stall_seconds > 0 unless on (job, instance)
+          (interlock_ready == 0 and on (job) interlock_ready == 1)
+        labels: { severity: page }
+        annotations:
+          summary: "Writes wait on {{ $labels.instance }}, and nothing commits: {{ $labels.cause }}"
+          description: "`interlock status` names the member, process or commit behind it."
+
+      - alert: InterlockHasStalled
+        expr: increase(interlock_stalls_total[5m]) > 0 and interlock_ready == 1
+        labels: { severity: ticket }
+        annotations:
+          summary: Writes on {{ $labels.instance }} have stalled for over a second
+          description: It may have ended between two scrapes. The member's log has its cause and length.
+
       - alert: InterlockHasNoMemberToSpare
         expr: >-
           sum by (job) (interlock_has_leader * (1 - interlock_suspect))

@@ -34,7 +34,7 @@ use std::time::Duration;
 
 pub use group::Group;
 pub use interlock_dev::MemberId;
-pub use interlock_member::{State, Status};
+pub use interlock_member::{StallCause, State, Status};
 pub use load::{Load, LoadReport};
 pub use machine::{Machine, processes_in};
 pub use ordeal::Ordeal;

@@ -32,6 +32,8 @@ enum Command {
     Run(ConfigFile),
     /// Show the members and their states
     Status(status::StatusArgs),
+    /// Open a read-only psql on the member on this machine, whatever state the group is in
+    Inspect(operator::Inspect),
     /// Add, remove or replace members while the group runs
     #[command(subcommand)]
     Member(operator::MemberCommand),
@@ -101,6 +103,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Join(join) => join.run(),
         Command::Run(file) => Ok(interlock_member::run(file.load_as_owner()?)?),
         Command::Status(status) => status.run(),
+        Command::Inspect(inspect) => inspect.run(),
         Command::Member(command) => command.run(),
         Command::Certificate(command) => command.run(),
         Command::Check(check) => check.run(),

@@ -240,6 +240,21 @@ impl Backup {
 }
 
 #[derive(Args)]
+pub struct Inspect {
+    #[command(flatten)]
+    file: ConfigFile,
+    /// Passed on to psql
+    #[arg(last = true)]
+    arguments: Vec<String>,
+}
+
+impl Inspect {
+    pub fn run(self) -> Result<()> {
+        match setup::inspect(&self.file.load_as_owner()?, &self.arguments)? {}
+    }
+}
+
+#[derive(Args)]
 pub struct Recover {
     /// The members that are left, this one included
     #[arg(long, value_name = "ID,ID", value_delimiter = ',', required = true)]

@@ -88,7 +88,7 @@ fn table(group: &[Listing]) -> String {
     };
     let row = |Listing { id, status }: &Listing| match status {
         Some(it) => {
-            let (state, applied) = (it.state.to_string(), it.applied.to_string());
+            let (state, applied) = (it.condition(), it.applied.to_string());
             line([&id.to_string(), &state, role(it), &applied, &it.lag.to_string(), &note(it)])
         }
         None => line([&id.to_string(), "unreachable", "", "", "", ""]),

@@ -16,7 +16,7 @@ use crate::error::{Error, Result, failed};
 use crate::postgres::Postgres;
 use crate::transfer::Donations;
 use crate::visit::{self, Request};
-use crate::{Config, Expiries, Listing, State, Status, Transfer};
+use crate::{Config, Expiries, Listing, Stall, State, Status, Transfer};
 
 /// Within the time that a client gives its own member.
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -47,6 +47,8 @@ struct Parts {
     /// Where the last replicator got to.
     applied: Position,
     failures: u64,
+    stall: Option<Stall>,
+    stalls: u64,
     /// Rehearsed faults, which outlast the part that they were given to.
     apply_rate: u64,
     blocked: Vec<MemberId>,
@@ -150,6 +152,12 @@ impl Member {
         }
     }
 
+    pub fn show_stall(&self, stall: Option<Stall>) {
+        let mut parts = self.parts.lock();
+        parts.stalls += u64::from(parts.stall.is_none() && stall.is_some());
+        parts.stall = stall;
+    }
+
     pub fn show_transfer(&self, transfer: Transfer) {
         self.parts.lock().transfer = Some(transfer);
     }
@@ -179,6 +187,8 @@ impl Member {
             postgres_pid: parts.postgres_pid,
             state: parts.state(),
             reason: parts.reason(&group),
+            stall: parts.stall.clone(),
+            stalls: parts.stalls,
             warning: expiries.warning(SystemTime::now()),
             leader: group.leader == Some(self.config.id),
             leader_id: group.leader,
@@ -240,6 +250,9 @@ impl Parts {
             (Some((_, reason)), _) => reason,
             (None, State::Recovering) if group.has_quorum => "replaying the log",
             (None, State::Recovering | State::Minority) => "not in touch with a majority",
+            (None, State::Online | State::Stuck) if let Some(stall) = &self.stall => {
+                return Some(stall.to_string());
+            }
             (None, State::Stuck) => "a commit could not be applied",
             (None, State::Lagging) => {
                 "slower than the majority, in applying or by its disk or link"

@@ -15,8 +15,11 @@ pub struct Status {
     pub pid: u32,
     pub postgres_pid: Option<u32>,
     pub state: State,
-    /// Why the member is not online, and what it is waiting for.
+    /// Why the member is not online or is stalled, and what it is waiting for.
     pub reason: Option<String>,
+    pub stall: Option<crate::Stall>,
+    /// How many stalls there have been since its process started.
+    pub stalls: u64,
     /// What will go wrong unless the operator acts.
     pub warning: Option<String>,
     /// Whether this member leads.
@@ -43,6 +46,16 @@ pub struct Status {
     /// Absent while PostgreSQL is down.
     pub replication: Option<interlock_replicator::Stats>,
     pub gateway: interlock_gateway::Stats,
+}
+
+impl Status {
+    /// The state in a word. A member that is online but stalled is not called online.
+    pub fn condition(&self) -> String {
+        match (self.state, &self.stall) {
+            (State::Online, Some(_)) => "stalled".into(),
+            (state, _) => state.to_string(),
+        }
+    }
 }
 
 /// One member in the body of `GET /group`.

@@ -23,6 +23,8 @@ pub struct PeerStatus {
     pub outsider: bool,
     /// Why there is no quorum, to follow the words "waiting for".
     pub waiting_for: Option<String>,
+    /// That is because too many members are suspects, and not all are in touch.
+    pub awaits_suspects: bool,
     /// Why this peer has stopped for good.
     pub failure: Option<String>,
     /// While the log is empty, the members are as the others have told.
@@ -69,6 +71,7 @@ impl PeerStatus {
             needs_state: core.needs_state,
             outsider,
             waiting_for,
+            awaits_suspects: matches!(core.waiting, Some(Waiting::Everyone { .. })),
             failure: None,
             voters: members.voters.iter().copied().collect(),
             learners: members.learners().collect(),

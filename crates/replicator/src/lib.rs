@@ -47,7 +47,7 @@ use interlock_writeset::{
     FenceId, Key, Outcome, Position, TransactionId, Verdict, WriteSet, codec,
 };
 pub use jobs::{JobError, JobStatus, Vote};
-pub use stats::{MemberProgress, Stats, Tally};
+pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
 pub use voiding::{Crashes, StuckCommit, VoidError};
 

@@ -18,6 +18,7 @@ use crate::command::{Command, Reply, Ticket};
 use crate::contenders::Contenders;
 use crate::flow::{GOSSIP_CHANNEL, Monitor};
 use crate::jobs::{Coordinator, GroupView, Job};
+use crate::stats::SlowAppliers;
 use crate::voiding::Voiding;
 use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
 
@@ -80,6 +81,7 @@ pub struct Shared {
     pub monitor: Mutex<Monitor>,
     gossip: Mutex<mpsc::Receiver<(MemberId, Bytes)>>,
     pub tally: Mutex<Tally>,
+    pub slow_appliers: Mutex<SlowAppliers>,
     pub apply_rate: AtomicU64,
     /// Copies of what the hot path asks, which take no lock to read.
     standing: AtomicU8,
@@ -114,6 +116,7 @@ impl Shared {
             is_log_quiet: AtomicBool::new(false),
             standings: watch::Sender::new(Standing::Recovering),
             tally: Mutex::default(),
+            slow_appliers: Mutex::default(),
             apply_rate: AtomicU64::new(0),
             standing: AtomicU8::new(Standing::Recovering as u8),
             has_leader: AtomicBool::new(false),

@@ -10,7 +10,7 @@ use crate::jobs::{self, JobStatus};
 use crate::shared::Shared;
 use crate::{Standing, StuckCommit};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stats {
     pub standing: Standing,
     pub applied: Position,
@@ -23,6 +23,9 @@ pub struct Stats {
     /// This member's commits that wait for their verdict.
     pub in_flight: usize,
     pub fences: usize,
+    /// The member behind each of those.
+    pub fence_holders: Vec<MemberId>,
+    pub slow_appliers: Vec<SlowApplier>,
     pub jobs: Vec<JobStatus>,
     /// The commit that this member cannot apply, while the group has not decided about it.
     pub stuck: Option<StuckCommit>,
@@ -46,6 +49,36 @@ pub struct Tally {
     pub history: u64,
     /// Snapshots before this are too old.
     pub horizon: Position,
+    /// The last position that has been read.
+    pub certified: Position,
+    /// The end of the last batch that was applied.
+    pub last_commit: Position,
+}
+
+/// A backend whose batch has been under way for long enough to be looked at.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowApplier {
+    pub pid: i32,
+    /// The backends whose locks it waits for.
+    pub blocked_by: Vec<i32>,
+}
+
+/// The appliers that were looked at a moment ago.
+#[derive(Default)]
+pub(crate) struct SlowAppliers(Vec<(Duration, SlowApplier)>);
+
+impl SlowAppliers {
+    /// Several times the pause between two looks.
+    const MEMORY: Duration = Duration::from_millis(500);
+
+    pub fn note(&mut self, now: Duration, applier: SlowApplier) {
+        self.0.retain(|(at, old)| old.pid != applier.pid && now < *at + Self::MEMORY);
+        self.0.push((now, applier));
+    }
+
+    fn current(&self, now: Duration) -> Vec<SlowApplier> {
+        self.0.iter().filter(|(at, _)| now < *at + Self::MEMORY).map(|(_, it)| it.clone()).collect()
+    }
 }
 
 /// What another member last said of itself.
@@ -78,6 +111,7 @@ impl Stats {
             let monitor = shared.monitor.lock();
             (monitor.others(now), monitor.staleness(now))
         };
+        let fence_holders: Vec<_> = shared.fences.borrow().iter().map(|it| it.1).collect();
         Self {
             standing: shared.standing(),
             applied,
@@ -85,7 +119,9 @@ impl Stats {
             staleness,
             paced: *shared.pace.borrow() < applied,
             in_flight: shared.in_flight(),
-            fences: shared.fences.borrow().len(),
+            fences: fence_holders.len(),
+            fence_holders,
+            slow_appliers: shared.slow_appliers.lock().current(now),
             jobs: jobs::describe(shared),
             stuck: shared.voiding.stuck_commit(),
             tally: *shared.tally.lock(),

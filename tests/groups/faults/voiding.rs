@@ -229,7 +229,7 @@ fn a_void_is_honored_after_a_power_cut_even_if_the_commit_would_now_succeed() {
     let _stopped = Stopped::appliers(&group, &[1, 2]);
     command(&group, 1, &["void", &position, "--accept-loss"]).succeeds();
     for id in [1, 2] {
-        group.kill(id);
+        group.cut_power(id);
         set(&group, id, IS_CURED);
     }
     (1..=3).for_each(|id| group.restart(id));

@@ -37,6 +37,42 @@ tests:
         exp_samples:
           - { labels: '{alertname="InterlockMemberTakesNoWrites"}', value: 1 }
 
+  - name: A member that is cut off stalls, then one that takes writes, and then none takes any
+    interval: 15s
+    input_series:
+      - { series: 'interlock_ready{job="interlock",instance="a"}', values: '1x7 0x3' }
+      - { series: 'interlock_stall_seconds{job="interlock",instance="a",cause="fence"}', values: '0x3 5 stale' }
+      - { series: 'interlock_ready{job="interlock",instance="b"}', values: '0x11' }
+      - { series: 'interlock_stall_seconds{job="interlock",instance="b",cause="no_quorum"}', values: '1+15x11' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 45s
+      - expr: &stalled group by (instance, cause) (ALERTS{alertname="InterlockStalled"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{instance="a",cause="fence"}', value: 1 }
+      - expr: *firing
+        eval_time: 1m30s
+      - expr: *stalled
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{instance="b",cause="no_quorum"}', value: 1 }
+
+  - name: A stall begins and ends between two scrapes
+    interval: 1m
+    input_series:
+      - { series: 'interlock_ready{job="interlock",instance="a"}', values: '1x20' }
+      - { series: 'interlock_stalls_total{job="interlock",instance="a"}', values: '0x4 1x15' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="InterlockHasStalled"}', value: 1 }
+      - expr: *firing
+        eval_time: 11m
+
   - name: A commit is voided
     interval: 1m
     input_series:

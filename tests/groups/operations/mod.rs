@@ -4,4 +4,5 @@ mod alerts;
 mod certificates;
 mod haproxy;
 mod operator;
+mod stalls;
 mod status_page;

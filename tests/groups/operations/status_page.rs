@@ -3,7 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
-use interlock_tests::{Group, Load, MemberId, State, eventually, run, scratch_dir};
+use interlock_tests::{Group, Load, MemberId, State, Stopped, eventually, run, scratch_dir};
 
 /// The page's document after it has asked the group a few times.
 fn render(group: &Group, id: u64) -> String {
@@ -50,6 +50,15 @@ fn the_page_shows_members_charts_and_conflicts_but_no_row() {
 
     group.kill(1);
     wait_for_page(&group, 3, &["2 of 3 members take writes", ">silent<"]);
+}
+
+#[test]
+fn the_page_is_not_green_during_a_stall() {
+    let group = Group::start(1);
+    let (client, _stopped) = (group.session(1), Stopped::appliers(&group, &[1]));
+    let _write = client.send("NOTIFY channel");
+    let page = wait_for_page(&group, 1, &["Writes are stalled on member 1", ">stalled<"]);
+    assert!(!page.contains("data-aspect=\"clear\""), "{page}");
 }
 
 #[test]

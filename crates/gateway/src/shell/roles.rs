@@ -72,43 +72,63 @@ enum Request {
     Lockable(Abandoned, oneshot::Sender<Vec<Key>>),
 }
 
-pub struct Roles(mpsc::Sender<Request>);
+pub struct Roles {
+    current: mpsc::Sender<Request>,
+    /// Answered without a barrier, and so even while this member applies nothing.
+    stale: mpsc::Sender<Request>,
+}
 
 impl Roles {
-    /// The task ends when this is dropped.
+    /// The tasks end when this is dropped.
     pub fn start(runtime: &Handle, config: GatewayConfig, replicator: Replicator) -> Self {
-        let (requests, inbox) = mpsc::channel(BATCH_MAX);
-        runtime.spawn(serve(config, replicator, inbox));
-        Self(requests)
+        let start = |barriers| {
+            let (requests, inbox) = mpsc::channel(BATCH_MAX);
+            runtime.spawn(serve(config.clone(), barriers, inbox));
+            requests
+        };
+        Self { current: start(Some(replicator)), stale: start(None) }
     }
 
     /// `None` if PostgreSQL could not be asked.
     pub async fn look_up(&self, name: &str) -> Option<Arc<Account>> {
         let (reply, account) = oneshot::channel();
-        self.0.send(Request::Account(name.to_owned(), reply)).await.ok()?;
+        self.current.send(Request::Account(name.to_owned(), reply)).await.ok()?;
+        account.await.ok()
+    }
+
+    /// Like [`Self::look_up`], but it may miss what this member has not applied yet.
+    pub async fn look_up_stale(&self, name: &str) -> Option<Arc<Account>> {
+        let (reply, account) = oneshot::channel();
+        self.stale.send(Request::Account(name.to_owned(), reply)).await.ok()?;
         account.await.ok()
     }
 
     /// What the role with this OID is called now. `None` if it is gone, or PostgreSQL is.
     pub async fn name_of(&self, role: u32) -> Option<String> {
         let (reply, name) = oneshot::channel();
-        self.0.send(Request::Name(role, reply)).await.ok()?;
+        self.current.send(Request::Name(role, reply)).await.ok()?;
         name.await.ok()
     }
 
     /// The keys of those tables of a batch that its role has the right to lock.
     pub async fn lockable(&self, batch: Abandoned) -> Vec<Key> {
         let (reply, keys) = oneshot::channel();
-        let _ = self.0.send(Request::Lockable(batch, reply)).await;
+        let _ = self.current.send(Request::Lockable(batch, reply)).await;
         keys.await.unwrap_or_default()
     }
 }
 
-async fn serve(config: GatewayConfig, replicator: Replicator, mut inbox: mpsc::Receiver<Request>) {
+async fn serve(
+    config: GatewayConfig,
+    barriers: Option<Replicator>,
+    mut inbox: mpsc::Receiver<Request>,
+) {
     let (mut catalog, mut batch) = (None::<Catalog>, Vec::new());
     while inbox.recv_many(&mut batch, BATCH_MAX).await > 0 {
         // A member that is not online lets in only clients that accept stale data.
-        let _ = replicator.synchronize().await;
+        if let Some(replicator) = &barriers {
+            let _ = replicator.synchronize().await;
+        }
         let answered = async {
             let open = match catalog.take().filter(|it| !it.client.is_closed()) {
                 Some(open) => open,

@@ -25,6 +25,16 @@ fn member(page: &mut Page, status: &Status) {
     let flag = u8::from;
     page.each("state", "The member's state.", "state", [(status.state, 1)]);
     page.one("ready", "Whether it takes writes.", flag(status.state == crate::State::Online));
+    let stall = status.stall.as_ref();
+    let (cause, seconds) = stall.map_or(("none".into(), 0.0), |it| (it.cause.name(), it.seconds));
+    let help =
+        "For how long writes have waited and nothing has committed, once that is over a second.";
+    page.each("stall_seconds", help, "cause", [(cause, seconds)]);
+    page.one(
+        "stalls_total",
+        "Times that writes waited for a second and nothing committed.",
+        status.stalls,
+    );
     page.one("leader", "Whether it leads.", flag(status.leader));
     page.one("has_leader", "Whether it knows a leader.", flag(status.leader_id.is_some()));
     page.one("suspect", "Whether it may not vote yet after a restart.", flag(status.suspect));

@@ -72,6 +72,15 @@ impl Postgres {
         command
     }
 
+    /// One of PostgreSQL's client programs, with the caller's terminal and environment.
+    pub fn client_program(&self, name: &str) -> Command {
+        let mut command = Command::new(self.bin_dir.join(name));
+        if let Some(doorway) = self.dir.doorway() {
+            bequeath(&mut command, doorway);
+        }
+        command
+    }
+
     pub fn program_as_caller(&self, name: &str, farewell: Signal) -> Command {
         let mut command = Command::new(self.bin_dir.join(name));
         // PG* variables and the locale would make members differ.

@@ -6,7 +6,9 @@ mod found;
 mod invitation;
 mod keys;
 
+use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -155,6 +157,23 @@ pub fn back_up(config: &Config, target: &Path) -> Result<Option<Position>> {
     run_to_end(command.arg("--pgdata").arg(&target), "")?;
     files::make_dir(&target, 0o700)?;
     Ok(stuck.map(|commit| commit.position))
+}
+
+/// Becomes a `psql` on the private socket of the member that runs on this machine, so it returns only
+/// with an error. That needs neither the group nor the gateway. It needs no password either, since
+/// only those who can read the data directory reach the socket. Nothing that it writes can commit,
+/// because no gateway takes its write sets.
+pub fn inspect(config: &Config, arguments: &[String]) -> Result<Infallible> {
+    let postgres = Postgres::find(config, Arc::new(DataDir::visit(config)?))?;
+    let mut psql = postgres.client_program("psql");
+    psql.env(
+        "PGOPTIONS",
+        "-c default_transaction_read_only=on -c search_path=pg_catalog -c role=none",
+    );
+    psql.env("PGAPPNAME", "interlock inspect");
+    psql.arg("--host").arg(postgres.socket_dir()).arg(format!("--port={PORT}"));
+    psql.args(["--username", SYSTEM_ROLE, "--dbname", &config.database]).args(arguments);
+    Err(psql.exec()).map_err(failed("run psql"))
 }
 
 /// Makes `survivors` the whole group in the log of this member, which must be stopped.

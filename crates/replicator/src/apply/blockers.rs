@@ -17,9 +17,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use super::schedule::Batch;
-use crate::Failure;
 use crate::postgres::Connection;
 use crate::shared::Shared;
+use crate::{Failure, SlowApplier};
 
 /// A backend that is still in the way after this long is terminated.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -124,6 +124,10 @@ impl Blockers {
         let seen_at_nanos = Duration::from(clock).as_nanos() as u64;
         let query = format!("SELECT pg_catalog.unnest(interlock.rivals({waiter}))");
         let mut pids: Vec<i32> = self.control.lock().await.column(&query).await?;
+        if precedence == Precedence::Commit {
+            let applier = SlowApplier { pid: waiter, blocked_by: pids.clone() };
+            self.shared.slow_appliers.lock().note(self.shared.now(), applier);
+        }
         pids.retain(|&pid| pid > 0 && pid != waiter && !self.overrule_worker(pid, precedence));
         let mut has_readers = false;
         if precedence != Precedence::Commit && !pids.is_empty() {

@@ -163,6 +163,7 @@ impl Follower {
                 Some(ended) = self.busy.join_next() => match ended.expect("an applier panicked") {
                     Ended { applier, upto, result: Ok(()), .. } => {
                         self.schedule.committed(upto);
+                        self.tally.last_commit = upto;
                         self.free.push(applier);
                     }
                     failed => self.recover(failed).await?,
@@ -221,6 +222,7 @@ impl Follower {
         }
         self.shared.advisory.publish(self.ledger.certifier.locks());
         self.tally.history = self.ledger.certifier.history_len() as u64;
+        self.tally.certified = self.ledger.certifier.position();
         self.tally.horizon = self.ledger.certifier.horizon();
         Ok(())
     }

@@ -59,10 +59,11 @@ const PROBATION_MAX: Duration = Duration::from_secs(32);
 /// After this long online, relapses are forgiven.
 const FORGIVENESS: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
     /// It has not yet caught up since PostgreSQL started.
+    #[default]
     Recovering,
     Online,
     /// It is too far behind the majority. It still stores the log and votes.

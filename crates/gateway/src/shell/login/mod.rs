@@ -7,6 +7,7 @@ mod session;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use interlock_link::Consistency;
 use interlock_replicator::Standing;
@@ -36,6 +37,10 @@ const NAME_BYTES_MAX: usize = 63;
 
 /// Superusers that may log in beyond the limit on clients.
 const RESERVED_CLIENTS: usize = 8;
+
+/// A client that accepts stale data waits this long for the roles to be current, and is then let in
+/// by those that this member has. So an operator can look at a member that is stalled.
+const LOCAL_LOGIN_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A client that is in, and has been told so up to its cancel key.
 pub struct Admitted<'a> {
@@ -144,7 +149,17 @@ async fn admit<'a>(
     pass_door(&seat.home, &user).await?;
 
     let terminations = attachment.terminations.count();
-    let account = attachment.roles.look_up(&user).await.ok_or_else(|| not_now("starting up"))?;
+    let current = attachment.roles.look_up(&user);
+    let current = match may_be_local {
+        true => tokio::time::timeout(LOCAL_LOGIN_PATIENCE, current).await.ok(),
+        false => Some(current.await),
+    };
+    let is_stale = current.is_none();
+    let account = match current {
+        Some(account) => account,
+        None => attachment.roles.look_up_stale(&user).await,
+    };
+    let account = account.ok_or_else(|| not_now("starting up"))?;
     let role = authenticate(stream, channel, &user, &account, out).await?;
     check_rights(shared, &user, &database, role)?;
     let reserved = if role.is_superuser { RESERVED_CLIENTS } else { 0 };
@@ -163,6 +178,9 @@ async fn admit<'a>(
     let role = PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser);
     let mut opened = open_session(seat, &role, startup, !changes_role).await?;
     let local = opened.session.consistency == Some(Consistency::Local);
+    if is_stale && !local {
+        return Err(not_now("stalled"));
+    }
     if check_standing(shared, &attachment, local)? != Standing::Online {
         // This is how libpq tells where to go with `target_session_attrs=read-write`.
         opened.parameters.set(b"default_transaction_read_only", b"on");

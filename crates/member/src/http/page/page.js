@@ -9,7 +9,7 @@ const TABLES_SHOWN = 6;
 const CONFLICT_CAUSES = ["conflict", "local_conflict", "preempted", "fenced", "snapshot_too_old"];
 
 /** States not listed here will pass by themselves. */
-const ASPECTS = { online: "clear", minority: "danger", stuck: "danger", stopped: "danger", silent: "danger" };
+const ASPECTS = { online: "clear", minority: "danger", stalled: "danger", stuck: "danger", stopped: "danger", silent: "danger" };
 
 let samples = [];
 let previous = { at: 0, members: [] };
@@ -73,7 +73,7 @@ function show(members, sample) {
   const answers = members.flatMap(({ status }) => status ?? []);
   // A leader that was cut off may not know yet that it was deposed.
   const leader = answers.filter((status) => status.leader).sort((a, b) => b.term - a.term)[0];
-  showVerdict(members.length, answers.filter((status) => status.state === "online").length);
+  showVerdict(members.length, answers.filter((status) => status.state === "online").length, worstStall(answers));
   document.getElementById("members").replaceChildren(...members.map((m) => memberCard(m, leader, sample)));
   showConflicts(answers);
 
@@ -87,13 +87,20 @@ function show(members, sample) {
   document.getElementById("identity").textContent = `Interlock ${version} · group ${group.slice(0, 8)} · term ${term}`;
 }
 
-function showVerdict(count, online) {
+/** The longest stall on a member that takes writes. The others are not green anyway. */
+function worstStall(answers) {
+  const stalled = answers.filter(({ state, stall }) => state === "online" && stall);
+  return stalled.map(({ id, stall }) => ({ id, ...stall })).sort((a, b) => b.seconds - a.seconds)[0];
+}
+
+function showVerdict(count, online, stall) {
   const [aspect, text] =
-    online === 0 ? ["danger", "No member in reach takes writes"]
+    stall ? ["danger", `Writes are stalled on member ${stall.id}: ${stall.detail}`]
+    : online === 0 ? ["danger", "No member in reach takes writes"]
     : online < count ? ["caution", `${online} of ${count} members take writes`]
     : ["clear", count === 1 ? "The only member takes writes" : `All ${count} members take writes`];
   setSignal(document.getElementById("verdict"), aspect, text);
-  document.title = `${online}/${count} · Interlock`;
+  document.title = `${stall ? "Stalled" : `${online}/${count}`} · Interlock`;
 }
 
 function setSignal(element, aspect, text) {
@@ -106,7 +113,7 @@ function setSignal(element, aspect, text) {
 function memberCard({ id, status }, leader, sample) {
   const card = fromTemplate("member");
   const set = (selector, text) => (card.querySelector(selector).textContent = text);
-  const state = status?.state ?? "silent";
+  const state = status?.state === "online" && status.stall ? "stalled" : (status?.state ?? "silent");
   setSignal(card.querySelector(".state"), ASPECTS[state] ?? "caution", state);
   set(".name", `Member ${id}`);
   set(".role", id === leader?.id ? "leader" : leader?.learners.includes(id) ? "learner" : "");
