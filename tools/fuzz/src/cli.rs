@@ -29,9 +29,9 @@ pub struct Fuzz {
     /// A setting for every member, as for `dev up`
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<Setting>,
-    /// Run the members from this other build of interlock
-    #[arg(long, value_name = "FILE")]
-    executable: Option<PathBuf>,
+    /// Use this new `interlock dev` group, which another build of interlock may have started
+    #[arg(long, conflicts_with_all = ["rounds", "members", "settings", "plain"])]
+    dir: Option<PathBuf>,
     /// Use this new plain PostgreSQL as a control. It trusts all logins, and "app" owns the database
     #[arg(long, value_name = "SUPERUSER_URL", conflicts_with_all = ["rounds", "members", "settings"])]
     plain: Option<String>,
@@ -54,9 +54,12 @@ impl Fuzz {
         let first = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let (mut summary, mut failed) = (Summary::default(), 0);
         for seed in first..first + self.rounds {
-            let outcome = match &self.plain {
-                Some(url) => self.run_round(seed, &Target::plain(url)?)?,
-                None => self.run_on_new_group(seed)?,
+            let outcome = match (&self.plain, &self.dir) {
+                (Some(url), _) => self.run_round(seed, &Target::plain(url)?)?,
+                (_, Some(dir)) => {
+                    self.run_round(seed, &Target::group(&DevGroup::open(dir, 1)?)?)?
+                }
+                _ => self.run_on_new_group(seed)?,
             };
             summary.add(&outcome);
             failed += u64::from(!outcome.verdict.findings.is_empty());
@@ -70,7 +73,6 @@ impl Fuzz {
         let dir = std::env::temp_dir().join(format!("interlock-fuzz-{}", std::process::id()));
         let group = DevGroup::up(&Plan {
             settings: self.settings.clone(),
-            executable: self.executable.clone(),
             ..Plan::small(dir, self.members)
         })?;
         let outcome = Target::group(&group).and_then(|target| self.run_round(seed, &target));

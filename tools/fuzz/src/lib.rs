@@ -3,6 +3,7 @@
 //! `template`, `grammar` and `generator` are pure: they turn a seed and a picture of the catalog
 //! into statements. `workload` and `replay` send statements, and `oracle` judges the group.
 
+mod absence;
 mod catalog;
 pub mod cli;
 mod connection;

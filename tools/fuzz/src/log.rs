@@ -45,23 +45,14 @@ pub enum Purpose {
     Commit,
     /// `BEGIN`, savepoints and `ROLLBACK`.
     Control,
+    /// No SQL: the session's member is killed or started.
+    Absence,
 }
 
 impl Purpose {
     /// Whether such a statement comes from the grammar, and counts toward the budget.
     pub fn is_generated(self) -> bool {
-        !matches!(self, Self::Commit | Self::Control)
-    }
-
-    /// Returns the rule of the grammar that gives such statements.
-    pub fn rule(self) -> &'static str {
-        match self {
-            Self::SchemaChange => "schema_change",
-            Self::Rows => "rows",
-            Self::Session => "session",
-            Self::Commit => "commit",
-            Self::Control => "begin",
-        }
+        !matches!(self, Self::Commit | Self::Control | Self::Absence)
     }
 }
 

@@ -39,9 +39,16 @@ async fn run_session(
     log: &Log,
 ) -> Result<()> {
     let (mut current, mut progress) = (None, unfinished.subscribe());
+    let finish =
+        |entry: &Entry| unfinished.send_modify(|ends| ends.retain(|&end| Some(end) != entry.ended));
     for entry in entries {
         progress.wait_for(|ends| ends.first().is_none_or(|&end| end > entry.began)).await?;
         let statement = &entry.statement;
+        if statement.purpose == Purpose::Absence {
+            crate::absence::inflict(target, statement.session, &statement.sql, log).await?;
+            finish(entry);
+            continue;
+        }
         let (_, connection) = match current.take() {
             Some((number, open)) if number == statement.connection => {
                 current.insert((number, open))
@@ -56,7 +63,7 @@ async fn run_session(
         if connection.is_closed() {
             current = None;
         }
-        unfinished.send_modify(|ends| ends.retain(|&end| Some(end) != entry.ended));
+        finish(entry);
     }
     Ok(())
 }

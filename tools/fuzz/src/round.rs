@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::absence;
 use crate::catalog::Catalog;
 use crate::grammar::Grammar;
 use crate::log::Log;
@@ -24,6 +25,9 @@ const SCHEMA_CHANGE_SHARES: [f64; 5] = [0.0, 0.03, 0.1, 0.25, 0.5];
 /// How much of a stage one session runs by itself, at its end, with every commit checked.
 const ALONE_PERCENT: i64 = 12;
 const ALONE_SCHEMA_CHANGE_SHARE: f64 = 0.35;
+
+/// How many stages run with one member away.
+const ABSENCE_SHARE: f64 = 0.15;
 
 /// How often the members' logs are read while the sessions run.
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -58,32 +62,68 @@ impl Round {
         let mut sessions: Vec<_> = (0..self.sessions).map(session).collect();
         let mut verdict = Verdict::default();
         for done in (0..self.statements).step_by(STAGE_STATEMENTS as usize) {
-            let statements = STAGE_STATEMENTS.min(self.statements - done) as i64;
-            let alone = statements * ALONE_PERCENT / 100;
-            let stage = Stage {
-                statements_left: (statements - alone).into(),
-                schema_change_share: *SCHEMA_CHANGE_SHARES.choose(random).expect("it is not empty"),
-                focus: random.random(),
-            };
-            let solo = Stage {
-                statements_left: alone.into(),
-                schema_change_share: ALONE_SCHEMA_CHANGE_SHARE,
-                focus: stage.focus,
-            };
-            let soloist = random.random_range(0..sessions.len());
-            let work = async {
-                if done == 0 {
-                    sessions[0].furnish(&stage).await?;
-                }
-                try_join_all(sessions.iter_mut().map(|each| each.work(&stage))).await?;
-                sessions[soloist].work_alone(&solo).await
-            };
+            let plan =
+                StagePlan::draw(STAGE_STATEMENTS.min(self.statements - done), done == 0, random);
+            let work = plan.run(shared, &mut sessions);
             judge(&shared.target, work, &shared.log, &mut verdict).await;
             if !verdict.findings.is_empty() {
                 break;
             }
         }
         Ok(verdict)
+    }
+}
+
+/// What the sessions do between two runs of the oracle.
+struct StagePlan {
+    together: Stage,
+    alone: Stage,
+    /// Picks the session that runs alone.
+    soloist: usize,
+    is_first: bool,
+    has_absence: bool,
+}
+
+impl StagePlan {
+    fn draw(statements: u64, is_first: bool, random: &mut StdRng) -> Self {
+        let (alone, focus) = (statements * ALONE_PERCENT / 100, random.random());
+        let stage = |statements: u64, schema_change_share| Stage {
+            statements_left: (statements as i64).into(),
+            schema_change_share,
+            focus,
+        };
+        Self {
+            together: stage(
+                statements - alone,
+                *SCHEMA_CHANGE_SHARES.choose(random).expect("it is not empty"),
+            ),
+            alone: stage(alone, ALONE_SCHEMA_CHANGE_SHARE),
+            soloist: random.random::<u16>().into(),
+            is_first,
+            has_absence: random.random_bool(ABSENCE_SHARE),
+        }
+    }
+
+    async fn run(&self, shared: &Shared, sessions: &mut [Session<'_>]) -> Result<()> {
+        if self.is_first {
+            sessions[0].furnish(&self.together).await?;
+        }
+        // The last member, because the catalog is read through the first.
+        let absent = shared.target.members.len() - 1;
+        let has_absence = self.has_absence && shared.target.can_spare_a_member();
+        let (idle, mut busy): (Vec<_>, Vec<_>) =
+            sessions.iter_mut().partition(|each| has_absence && each.shares_member_with(absent));
+        idle.into_iter().for_each(Session::disconnect);
+        if has_absence {
+            absence::inflict(&shared.target, absent, absence::KILL, &shared.log).await?;
+        }
+        try_join_all(busy.iter_mut().map(|each| each.work(&self.together))).await?;
+        let soloist = self.soloist % busy.len();
+        busy[soloist].work_alone(&self.alone).await?;
+        if has_absence {
+            absence::inflict(&shared.target, absent, absence::START, &shared.log).await?;
+        }
+        Ok(())
     }
 }
 

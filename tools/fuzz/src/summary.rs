@@ -77,6 +77,7 @@ impl fmt::Display for Summary {
                 Purpose::Session => "  on the session",
                 Purpose::Commit => "COMMIT",
                 Purpose::Control => "BEGIN, ROLLBACK, ...",
+                Purpose::Absence => "kills and starts",
             };
             writeln!(f, "{label:20} {count}")?;
         }

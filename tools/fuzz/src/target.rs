@@ -68,6 +68,11 @@ impl Target {
         Ok(Self { members: vec![member], group: None })
     }
 
+    /// Whether a majority is left when one member is away.
+    pub(crate) fn can_spare_a_member(&self) -> bool {
+        self.members.len() >= 3
+    }
+
     /// Returns the member that a session uses. Sessions are dealt out in turn.
     pub(crate) fn member_of(&self, session: usize) -> &Member {
         &self.members[session % self.members.len()]

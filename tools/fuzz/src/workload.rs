@@ -87,7 +87,7 @@ impl<'a> Session<'a> {
     /// Like [`Self::work`] while all other sessions are idle, so that each commit can be checked.
     pub async fn work_alone(&mut self, stage: &Stage) -> Result<()> {
         // A new connection's first transaction sees all that the others have committed.
-        self.connection = None;
+        self.disconnect();
         while stage.statements_left.load(Ordering::Relaxed) > 0 {
             self.stay_connected().await?;
             let length = self.random.random_range(1..=ALONE_LENGTH_MAX);
@@ -95,6 +95,16 @@ impl<'a> Session<'a> {
             self.note_schema_changes().await;
         }
         Ok(())
+    }
+
+    /// Whether it uses the same member as session `other`.
+    pub fn shares_member_with(&self, other: usize) -> bool {
+        let target = &self.shared.target;
+        target.member_of(self.number).number == target.member_of(other).number
+    }
+
+    pub fn disconnect(&mut self) {
+        self.connection = None;
     }
 
     async fn stay_connected(&mut self) -> Result<()> {
@@ -143,7 +153,7 @@ impl<'a> Session<'a> {
         length: usize,
         commit: Protocol,
     ) -> Result<(), Failure> {
-        let begin = self.draw(Purpose::Control.rule(), stage).concat();
+        let begin = self.draw("begin", stage).concat();
         self.control(&begin).await?;
         for _ in 0..length {
             // A checked commit is costly, so it should not be lost to one failing statement.
@@ -164,25 +174,25 @@ impl<'a> Session<'a> {
         if commit == Protocol::Compared {
             return self.send(Purpose::Commit, commit, "COMMIT").await;
         }
-        let end = self.draw(Purpose::Commit.rule(), stage).concat();
+        let end = self.draw("commit", stage).concat();
         let purpose = if end == "ROLLBACK" { Purpose::Control } else { Purpose::Commit };
         self.send(purpose, Protocol::Simple, &end).await
     }
 
     /// Draws one alternative of the grammar, and sends its statements until one fails.
     async fn step(&mut self, stage: &Stage) -> Result<(), Failure> {
-        let purpose = if self.random.random_bool(SESSION_STATEMENT_SHARE) {
-            Purpose::Session
+        let (purpose, rule) = if self.random.random_bool(SESSION_STATEMENT_SHARE) {
+            (Purpose::Session, "session")
         } else if self.random.random_bool(stage.schema_change_share) {
-            Purpose::SchemaChange
+            (Purpose::SchemaChange, "schema_change")
         } else {
-            Purpose::Rows
+            (Purpose::Rows, "rows")
         };
         let is_repeat = purpose == Purpose::Rows && self.random.random_bool(REPEAT_SHARE);
         let repeated = self.recent.make_contiguous().choose(&mut self.random).filter(|_| is_repeat);
         let statements = match repeated {
             Some(sql) => vec![sql.clone()],
-            None => self.draw(purpose.rule(), stage),
+            None => self.draw(rule, stage),
         };
         for sql in &statements {
             stage.statements_left.fetch_sub(1, Ordering::Relaxed);

@@ -35,12 +35,8 @@ fn why_stopped(group: &DevGroup, id: MemberId) -> Option<String> {
     if let Some(line) = log.lines().find(|line| SIGNS.iter().any(|sign| line.contains(sign))) {
         return Some(line.into());
     }
-    let status = group.status_of(id).ok()?;
-    match (status.pid, status.answer) {
-        (None, _) => Some("its process is gone".into()),
-        (_, Some(answer)) if answer.failures > 0 => Some("its status counts a failure".into()),
-        _ => None,
-    }
+    let has_failed = group.status_of(id).ok()?.answer?.failures > 0;
+    has_failed.then(|| "its status counts a failure".into())
 }
 
 /// Fails unless every member still takes a write. A notification is one, and needs no table.

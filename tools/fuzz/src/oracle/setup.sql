@@ -25,7 +25,7 @@ WITH RECURSIVE holds_oid (type) AS (
 SELECT r.oid::regclass, format(
     'SELECT ROW(%s)::text FROM ONLY %s',
     (SELECT string_agg(format(CASE WHEN atttypid IN (TABLE holds_oid)
-                              THEN 'regexp_replace(%I::text, ''\d{5,}'', ''dropped'', ''g'')' ELSE '%I' END,
+                              THEN 'regexp_replace(%I::text COLLATE "C", ''\d{5,}'', ''dropped'', ''g'')' ELSE '%I' END,
                               attname), ', ' ORDER BY attnum)
      FROM pg_attribute WHERE attrelid = r.oid AND attnum > 0 AND NOT attisdropped),
     r.oid::regclass)
