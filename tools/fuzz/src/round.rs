@@ -23,7 +23,7 @@ const STAGE_STATEMENTS: u64 = 1000;
 const SCHEMA_CHANGE_SHARES: [f64; 5] = [0.0, 0.03, 0.1, 0.25, 0.5];
 
 /// How much of a stage one session runs by itself, at its end, with every commit checked.
-const ALONE_PERCENT: i64 = 12;
+const ALONE_PERCENT: u64 = 12;
 const ALONE_SCHEMA_CHANGE_SHARE: f64 = 0.35;
 
 /// How many stages run with one member away.

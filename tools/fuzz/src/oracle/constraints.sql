@@ -52,7 +52,10 @@ SELECT format('not-null columns of %s', attrelid::regclass),
        format('SELECT ROW(t.*) FROM %s t WHERE num_nulls(%s) > 0', source, string_agg(quote_ident(attname), ', '))
 FROM stored_column WHERE attnotnull GROUP BY attrelid, source
 UNION ALL
-SELECT format('bounds of %s', oid::regclass), format('SELECT ROW(t.*) FROM %s t WHERE NOT (%s)', source, bounds)
+-- The bounds show functions inlined, so a comment adds the keys as they were written.
+SELECT format('bounds of %s', oid::regclass),
+       format('SELECT ROW(t.*) FROM %s t WHERE NOT (%s) /* %s */', source, bounds,
+              (SELECT string_agg(pg_get_partkeydef(relid), ', ') FROM pg_partition_ancestors(oid)))
 FROM stored, pg_get_partition_constraintdef(oid) bounds WHERE relispartition AND bounds IS NOT NULL
 UNION ALL
 -- PostgreSQL lets a null of a domain's type past its constraints, as from an empty subquery.
