@@ -2,6 +2,7 @@
 
 mod extensions;
 mod fences;
+mod fuzzed;
 mod jobs;
 mod roles;
 mod sabotage;

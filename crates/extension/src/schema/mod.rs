@@ -11,6 +11,7 @@ mod extensions;
 pub mod fences;
 mod in_flight;
 mod index;
+mod index_storage;
 mod kinds;
 mod maintenance;
 mod naming;
@@ -63,6 +64,15 @@ pub fn attach_memory() {
 
 /// Runs a utility statement, and adds to the write set whatever the other members need of it.
 pub fn run(utility: &Utility) {
+    // Asked first, because a `CALL` that ends its transaction may free its own tree.
+    let alters_table = utility.tag() == pg_sys::NodeTag::T_AlterTableStmt;
+    dispatch(utility);
+    if alters_table {
+        index_storage::restore_plain_keys(Tree(utility.node()));
+    }
+}
+
+fn dispatch(utility: &Utility) {
     let is_part = utility.context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND;
     // SAFETY: a plain global.
     let is_scripted = unsafe { pg_sys::creating_extension } && !event_triggers::is_running();

@@ -1,0 +1,27 @@
+//! What `interlock fuzz` has found, each cut down to its cause.
+
+use interlock_tests::Group;
+
+#[test]
+fn setting_a_columns_storage_does_not_make_its_trigram_index_crash_appliers() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE EXTENSION pg_trgm;
+         CREATE TABLE station (name text, n int) PARTITION BY LIST (n);
+         CREATE TABLE rest PARTITION OF station DEFAULT WITH (autovacuum_enabled = off);
+         CREATE INDEX ON station USING gist (name gist_trgm_ops)",
+    );
+    // PostgreSQL misreads a key only on its way through an inner page, which member 1 then lacks.
+    for id in [2, 3] {
+        let fill = "INSERT INTO station SELECT md5(i::text) FROM generate_series(1, 2000) i";
+        group.session(id).run(&format!("BEGIN; {fill}; ROLLBACK"));
+    }
+    let session = group.session(1);
+    session.fails("ALTER TABLE station ALTER name SET STORAGE MAIN, ADD id serial", "0A000");
+    session.run("ALTER TABLE station ALTER name SET STORAGE MAIN");
+    session.run("INSERT INTO station VALUES ('York')");
+    for id in group.members() {
+        assert_eq!(group.synchronized(id).value("SELECT name FROM station"), "York");
+        assert_eq!(group.status(id).failures, 0);
+    }
+}
