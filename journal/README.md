@@ -16,6 +16,8 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 ## Ordering and verdicts
 
 - [consensus](consensus.md): what we take from raft-rs, how a suspect is cleared, and how rounds are paced.
+- [slow-elections](slow-elections.md): timeouts that stretch on evidence, so that elections complete at any delay.
+- [witness](witness.md): how a member that restarts shows that its disk is current, and a full disk at the start.
 - [log-store](log-store.md): cheap flushes, and telling a torn write from corruption.
 - [certifier-history](certifier-history.md): a bounded history, in generations of hash tables.
 - [flow-control](flow-control.md): pacing by window or by rate, and who counts as lagging.

@@ -69,6 +69,14 @@ A standstill alone does not show what caused it. In
 led, and both members must name the rule as what they wait for. It failed in 6 runs of 6 without the
 rule, three of each kind, and passed with it.
 
+**Later we did make it pass again,** in 2 runs of 4 with every member trusted, and the logs of a further run
+confirmed the guess. The forgetful member had been the successor. Its heartbeats waited in the frozen leader's
+sockets, and were read after the cut between the two had been lifted. That leader had then heard of commits beyond its log and did not
+stand, while the other's log was too short to win. The test chose the forgetful member before the election, so
+chance decided which story it told. Now each is a test of its own, and in both the deposed leader must name the rule
+as what it waits for. Without the rule, `an_old_disk_meets_a_deposed_leader_first` failed in 12 runs of 12, and the story of the
+successor in its one run.
+
 ### The other two misses
 
 - **Reads without a quorum.** A leader that is cut off resigns about when its successor is elected, and

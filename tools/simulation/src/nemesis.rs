@@ -307,6 +307,8 @@ impl Nemesis {
     /// Slows some links and disks for good, and restarts the leader and some others. The group must
     /// elect, clear its suspects and answer every member's clients while they stay slow.
     fn restart_among_slow_members(&mut self) {
+        // A group can settle so soon after a partition that nothing has had to lift it.
+        self.mend();
         let world = &mut self.world;
         let (members, leader) = (members(world), world.leader());
         let slowest = Duration::from_millis(world.dice.pick(&[300, 300, 1000, 3000, 8000]));
