@@ -5,7 +5,6 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use interlock_gateway::Gateway;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::data_dir::DataDir;
@@ -70,7 +69,7 @@ async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended>
     let dir = Arc::new(DataDir::reserve(&config)?);
     let postgres = Postgres::find(&config, dir.clone())?;
     let token = config.http.admin_token_file.as_deref().map(secret::read_token).transpose()?;
-    let listener = TcpListener::bind(config.http.listen).await;
+    let listener = http::listen(config.http.listen);
     let listener = listener.doing(format!("listen for HTTP on {}", config.http.listen))?;
     let expiries = Expiries::read(&config)?;
     let gateway = Gateway::start(wiring::gateway(&config, &postgres)?);

@@ -34,7 +34,7 @@ impl<B, C> Pool<B, C> {
     ) -> Admission {
         if user.is_superuser && self.has_reserved_room(role) {
             Admission::Granted
-        } else if !self.has_room(role, user) {
+        } else if !self.has_room(role, user, now) {
             Admission::NoRoom
         } else if self.must_yield(role, user, purpose, now) {
             Admission::Yields
@@ -85,15 +85,16 @@ impl<B, C> Pool<B, C> {
             && backends.total < backends.limit + RESERVED_BACKENDS
     }
 
-    fn has_room(&self, role: &Role<C>, user: User) -> bool {
+    fn has_room(&self, role: &Role<C>, user: User, now: Duration) -> bool {
         let running_max = self.limits.running_max;
         let commits = Usage {
             own: role.committing,
             total: self.committing,
             limit: self.limits.committing_max,
         };
-        let may_run =
-            self.load.running() < running_max || role.load.running() < running_max.div_ceil(2);
+        let may_run = self.load.running() < running_max
+            || role.load.running() < running_max.div_ceil(2)
+            || now < role.blocked_until;
         let may_connect = self.connecting < CONNECTING_MAX || role.connecting == 0;
         may_run
             && (commits.may_grow() || commits.is_small())
@@ -122,6 +123,7 @@ impl<B, C> Pool<B, C> {
         };
         let max = self.limits.brisk_max;
         role.backends >= max
+            && now >= role.blocked_until
             && self.load.is_well_used(now)
             && !self.trial.is_lifted(now)
             && self.leases.iter().filter(is_brisk).count() >= max

@@ -18,6 +18,10 @@ const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// it is doing. It has the least to lose.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 
+/// After lock waiters were displaced, their role is admitted without regard to running statements for
+/// this long. More waiters are probably queued, and those behind them wait until each has been found.
+const BLOCKED_FOR: Duration = Duration::from_millis(100);
+
 /// A client whose transaction is to make way because it waits for `lock`.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Displaced<C, T> {
@@ -132,6 +136,8 @@ impl<B, C: Clone> Pool<B, C> {
         waiters.sort_by_key(|(_, lease)| lease.since);
         let displace = |(lock, lease): (T, &mut Lease<C>)| {
             lease.evict_for(lease.user.role, now);
+            let role = self.roles.get_mut(&lease.user.role).expect("a role with a lease is known");
+            role.blocked_until = now + BLOCKED_FOR;
             Displaced { client: lease.client.clone(), lock }
         };
         waiters.into_iter().skip(kept).map(displace).collect()

@@ -184,4 +184,9 @@ fn all_but_the_oldest_lock_waiters_make_way_once_their_role_is_short() {
     let awaited = |&client: &u32| (client % 2 == 0).then_some("table");
     let displaced = pool.displace_lock_waiters(awaited, ms(39), ms(99));
     assert!(displaced.iter().map(|it| it.client).eq((24..40).step_by(2)), "{displaced:?}");
+
+    // Those that come next are let in all at once, since they will probably wait too.
+    (44..60).for_each(|client| assert!(pool.request(SELLER, Transaction, client, ms(99)).is_err()));
+    displaced.iter().for_each(|it| pool.release(leases[it.client as usize], Some(()), ms(100)));
+    assert_eq!(std::iter::from_fn(|| pool.next_grant(ms(100))).count(), 8);
 }

@@ -181,6 +181,8 @@ struct Role<C> {
     history: History,
     /// Since when its queue has been waiting for a backend to be freed.
     short_since: Option<Duration>,
+    /// Until then, its statements are taken to be waiting for a lock instead of using the core.
+    blocked_until: Duration,
     /// When it was last granted a backend, or had one evicted for it.
     last_progress: Duration,
 }
@@ -196,6 +198,7 @@ impl<C> Role<C> {
             load: Load::default(),
             history: History::None,
             short_since: None,
+            blocked_until: Duration::ZERO,
             last_progress: Duration::ZERO,
         }
     }

@@ -18,7 +18,7 @@ use super::{now, roles};
 use crate::GatewayConfig;
 use crate::pool::Displaced;
 
-/// How often PostgreSQL is asked, and how long it may take to answer.
+/// How often PostgreSQL is asked while no new waiters are found, and how long it may take to answer.
 const PROBE_PERIOD: Duration = Duration::from_millis(20);
 const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -108,8 +108,8 @@ pub async fn watch(home: Rc<EventLoop>) {
     loop {
         waits.suspected.notified().await;
         loop {
-            probe(&home).await;
-            sleep(PROBE_PERIOD).await;
+            let has_displaced = probe(&home).await;
+            sleep(if has_displaced { PROBE_PERIOD / 8 } else { PROBE_PERIOD }).await;
             if waits.locks.borrow().is_empty() {
                 break;
             }
@@ -118,8 +118,9 @@ pub async fn watch(home: Rc<EventLoop>) {
     }
 }
 
-/// If PostgreSQL does not answer, all are let go, and wait in the pool as they would without this.
-async fn probe(home: &EventLoop) {
+/// Returns whether it displaced anyone. If PostgreSQL does not answer, all are let go, and wait in
+/// the pool as they would without this.
+async fn probe(home: &EventLoop) -> bool {
     let attachment = home.shared.attachment.read().clone();
     let asked_at = now();
     let ask = async { attachment?.lock_probe.waiters(&home.shared.config).await.ok() };
@@ -131,9 +132,11 @@ async fn probe(home: &EventLoop) {
         asked_at,
         now(),
     );
+    let has_displaced = !displaced.is_empty();
     for Displaced { client, lock } in displaced {
         home.lock_waits.locks.borrow_mut().insert(lock);
         client.displace.set(Some(lock));
         client.wake();
     }
+    has_displaced
 }

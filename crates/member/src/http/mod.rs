@@ -20,12 +20,15 @@ use hyper::service::service_fn;
 use hyper::{Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use subtle::ConstantTimeEq;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Mutex;
 
 use self::connections::{Connection, Connections};
 use crate::State;
 use crate::member::Member;
+
+/// As many as the kernel allows. A connection that finds the backlog full is delayed by a second.
+const BACKLOG: u32 = 65_535;
 
 /// A connection serves one request, which must arrive within this time and size.
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -43,6 +46,13 @@ struct Site {
     member: Arc<Member>,
     token: Option<String>,
     group: Mutex<Option<(Instant, Bytes)>>,
+}
+
+pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
 }
 
 pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<String>) {
