@@ -148,6 +148,12 @@ fn a_pooled_backend_keeps_no_right_that_its_role_has_lost() {
         "42501",
     );
 
+    admin.run("CREATE ROLE boss; GRANT boss TO ann; ALTER ROLE ann SET role = boss");
+    let user_at_login = || ann(&group, 1, "one").query("SELECT current_user");
+    (0..4).for_each(|_| assert!(user_at_login().contains("D:boss")));
+    admin.run("REVOKE boss FROM ann");
+    assert!(user_at_login().contains("D:ann"));
+
     let client = session.client();
     let statement = interlock_tests::block_on(client.prepare("TABLE fare")).unwrap();
     let read = || interlock_tests::block_on(client.query(&statement, &[])).map(|rows| rows.len());
