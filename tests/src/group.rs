@@ -6,6 +6,7 @@ use std::thread;
 
 use interlock_dev::{DevGroup, MemberId, Plan, Rig};
 use interlock_member::{State, Status, admin};
+use interlock_replicator::Standing;
 use parking_lot::{Condvar, Mutex};
 use tempfile::TempDir;
 
@@ -61,7 +62,22 @@ impl Group {
         };
         let turn = Turn::wait();
         let dev = DevGroup::up(&plan).unwrap_or_else(|error| panic!("{error:#}"));
-        Self { dev, dir, _turn: turn }
+        let group = Self { dev, dir, _turn: turn };
+        group.wait_until_acquainted();
+        group
+    }
+
+    /// Waits until each member has heard that all others are online, and so waits for their votes.
+    #[track_caller]
+    pub fn wait_until_acquainted(&self) {
+        let members = self.members();
+        wait_until("the members know one another to be online", || {
+            members.iter().all(|&id| {
+                let others = self.status(id).replication.map(|it| it.others).unwrap_or_default();
+                others.iter().filter(|it| it.standing == Standing::Online).count() + 1
+                    >= members.len()
+            })
+        });
     }
 
     /// For all that has no shorter form here.

@@ -6,25 +6,29 @@
 
 #![forbid(unsafe_code)]
 
+mod claim_set;
 mod fences;
+mod history;
 mod locks;
 mod reservations;
 mod window;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 pub use fences::Fence;
+pub use history::{Escalation, Forgotten, Segment};
 use interlock_writeset::{
     Claim, FenceId, HoldId, JobId, Key, MemberId, Outcome, Position, TransactionId, Verdict,
     WriteSet,
 };
 pub use locks::{Hold, Locks};
-pub use reservations::JOBS_MAX;
+pub use reservations::{BULK_CLAIMS_MAX, Bulk, JOBS_MAX};
 use serde::{Deserialize, Serialize};
 pub use window::WindowSize;
 
 use crate::fences::Fences;
-use crate::reservations::Reservations;
+use crate::history::History;
+use crate::reservations::{Reservation, Reservations};
 use crate::window::Window;
 
 /// A verdict, and what the applier may conclude from it.
@@ -43,8 +47,7 @@ pub struct Certified {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Certifier {
     position: Position,
-    /// Where each claim was last committed.
-    claims: Window<Claim, Position>,
+    claims: History,
     /// The named transactions that committed, and those that were declared aborted.
     outcomes: Window<TransactionId, Outcome>,
     fences: Fences,
@@ -66,7 +69,7 @@ impl Certifier {
     pub fn new(size: WindowSize) -> Self {
         Self {
             position: Position::default(),
-            claims: Window::new(size),
+            claims: History::new(size),
             outcomes: Window::new(size),
             fences: Fences::default(),
             locks: Locks::default(),
@@ -90,6 +93,21 @@ impl Certifier {
         self.claims.len() + self.outcomes.len()
     }
 
+    /// Every claim that is remembered. With [`escalations_after`](Self::escalations_after) and all
+    /// that [`take_forgotten`](Self::take_forgotten) has given, that is every claim ever committed.
+    pub fn segments(&self) -> Vec<Segment> {
+        self.claims.segments(self.position)
+    }
+
+    pub fn escalations_after(&self, since: Position) -> impl Iterator<Item = &Escalation> {
+        self.claims.escalations_after(since)
+    }
+
+    /// What has left the history since the last call. It takes no position, and bears on no verdict.
+    pub fn take_forgotten(&mut self) -> Forgotten {
+        self.claims.take_forgotten()
+    }
+
     /// The fences that stand, oldest first.
     pub fn fences(&self) -> &[Fence] {
         self.fences.standing()
@@ -108,21 +126,29 @@ impl Certifier {
 
     /// Certifies a job's write set, and reserves its claims until [`commit`](Self::commit) or
     /// [`abort`](Self::abort). Its fence falls either way.
-    pub fn prepare(&mut self, job: JobId, set: &WriteSet) -> Result<(), Verdict> {
+    pub fn prepare(&mut self, job: JobId, set: &WriteSet, bulk: Bulk) -> Result<(), Verdict> {
         self.advance();
         self.admit(set, true)?;
-        if let Some(oldest) = self.reservations.crowded_by() {
-            return Err(Verdict::Reserved { claim: u32::MAX, job: oldest });
-        }
-        self.reservations.add(job, set);
-        Ok(())
+        self.reservations.add(Reservation::new(job, set, bulk)).map_err(reserved_by)
     }
 
-    /// Commits a prepared job at the next position.
-    pub fn commit(&mut self, job: JobId) {
-        let at = self.advance();
+    /// Adds some of its [`Bulk`] claims to a job's reservation, in the order of their keys. If that
+    /// fails, the job must be aborted.
+    pub fn reserve(&mut self, job: JobId, claims: &[Claim]) -> Result<(), Verdict> {
+        self.advance();
+        self.reservations.extend(job, claims).map_err(reserved_by)
+    }
+
+    /// Commits a prepared job at the next position. `listed_in` is kept for its [`Escalation`].
+    pub fn commit(&mut self, job: JobId, listed_in: RangeInclusive<u64>) {
+        let position = self.advance();
         let reservation = self.reservations.remove(job).expect("only a prepared job commits");
-        self.record(at, reservation.claims().into_iter(), reservation.name);
+        self.record(position, reservation.claims().into_iter(), reservation.name);
+        self.claims.record_job(position, reservation.bulk_claims, BULK_CLAIMS_MAX);
+        let tables = reservation.bulk.tables;
+        if !tables.is_empty() {
+            self.claims.record_escalation(Escalation { job, position, tables, listed_in });
+        }
     }
 
     /// Ends a job's reservation without a trace. It takes no position of its own.
@@ -168,6 +194,8 @@ impl Certifier {
         let is_forgotten = self.doubtful.end <= self.horizon();
         let start = if is_forgotten { voided } else { voided.min(self.doubtful.start) };
         self.doubtful = start..self.position;
+        // Nor may such a snapshot be checked by its own member, and replaced with a later one.
+        self.claims.withhold_up_to(self.position);
     }
 
     /// Turns away other write sets that claim `keys`, until the fence is lifted.
@@ -207,7 +235,7 @@ impl Certifier {
     pub fn evict(&mut self, id: HoldId) {
         let at = self.advance();
         if let Some(hold) = self.locks.release(id) {
-            self.claims.record(at, Claim::exclusive(hold.claim.key()), at);
+            self.claims.record(at, Claim::exclusive(hold.claim.key()));
         }
     }
 
@@ -223,7 +251,7 @@ impl Certifier {
         claims: impl Iterator<Item = Claim>,
         name: Option<TransactionId>,
     ) {
-        claims.for_each(|claim| self.claims.record(at, claim, at));
+        claims.for_each(|claim| self.claims.record(at, claim));
         if let Some(name) = name {
             self.outcomes.record(at, name, Outcome::Committed);
         }
@@ -254,13 +282,7 @@ impl Certifier {
             if let Some(fence) = self.fences.in_the_way(claim.key(), set.fence) {
                 return Err(Verdict::Fenced { claim: index, fence });
             }
-            if since < self.claims.horizon() {
-                return Err(Verdict::SnapshotTooOld);
-            }
-            let last = self.last_rival(claim, since);
-            if last > since {
-                return Err(Verdict::Conflict { claim: index, key: claim.key(), winner: last });
-            }
+            let last = self.check(index, claim, since)?;
             if let Some(job) = self.reservations.in_the_way(claim, is_job) {
                 return Err(Verdict::Reserved { claim: index, job });
             }
@@ -268,28 +290,27 @@ impl Certifier {
         }
         let claims = set.claims.len() + set.late_claims.len();
         for (index, &check) in (claims as u32..).zip(&set.checks) {
-            if set.snapshot < self.claims.horizon() {
-                return Err(Verdict::SnapshotTooOld);
-            }
-            let last = self.last_rival(check, set.snapshot);
-            if last > set.snapshot {
-                return Err(Verdict::Conflict { claim: index, key: check.key(), winner: last });
-            }
+            self.check(index, check, set.snapshot)?;
         }
         Ok(depends_on)
     }
 
-    /// Where a rival of `claim` last committed: exactly if that was after `since`, and otherwise
-    /// a bound between there and `since`.
-    fn last_rival(&self, claim: Claim, since: Position) -> Position {
-        let found = self.claims.search(since, |generation| {
-            claim.rivals().filter_map(|rival| generation.get(&rival)).max().copied()
-        });
-        found.unwrap_or_else(|searched_back_to| searched_back_to)
+    /// A position after which no rival of the claim has committed, or why it loses.
+    fn check(&self, index: u32, claim: Claim, since: Position) -> Result<Position, Verdict> {
+        let last = self.claims.last_rival(claim, since).ok_or(Verdict::SnapshotTooOld)?;
+        if last > since {
+            return Err(Verdict::Conflict { claim: index, key: claim.key(), winner: last });
+        }
+        Ok(last)
     }
 
     fn known_outcome(&self, name: TransactionId) -> Option<Outcome> {
         let found = self.outcomes.search(name.born, |generation| generation.get(&name).copied());
         found.ok().or((name.born < self.outcomes.horizon()).then_some(Outcome::Unknown))
     }
+}
+
+/// The verdict on a job that must wait for another, with none of its write set's claims to blame.
+fn reserved_by(job: JobId) -> Verdict {
+    Verdict::Reserved { claim: u32::MAX, job }
 }

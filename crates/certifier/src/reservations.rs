@@ -7,26 +7,54 @@
 
 use std::sync::Arc;
 
-use interlock_writeset::{Claim, JobId, Position, TransactionId, WriteSet};
+use interlock_writeset::{Claim, JobId, Key, Position, TransactionId, WriteSet};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+
+use crate::claim_set::ClaimSet;
 
 /// Jobs that are prepared at once. Each takes a backend on every member. A further one is turned
 /// away until the oldest ends.
 pub const JOBS_MAX: usize = 16;
 
-#[derive(Debug, Serialize, Deserialize)]
+/// Bulk claims that all open jobs may hold, in 128 MB. As many again are kept after their commits.
+pub const BULK_CLAIMS_MAX: usize = 16 << 20;
+
+/// What a job will claim beyond its write set, which could not hold it all.
+///
+/// These claims are reserved, but not checked against history. The job's origin does that once
+/// they are all reserved, and sends no change before.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bulk {
+    /// How many claims will follow.
+    pub claims: usize,
+    /// Tables in which it has too many even for that. It reserves each as a whole.
+    pub tables: Vec<Key>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reservation {
     pub job: JobId,
     pub name: Option<TransactionId>,
-    held: FxHashSet<Claim>,
+    held: Arc<FxHashSet<Claim>>,
     /// Claims from [`Position::FUTURE`]. Ordinary write sets may pass them, since those commit
     /// before the job does. Another job may not, since it might commit afterwards.
     deferred: FxHashSet<Claim>,
+    pub bulk: Bulk,
+    pub bulk_claims: ClaimSet,
 }
 
 impl Reservation {
-    /// Its claims, in an order that is the same on every member.
+    pub fn new(job: JobId, set: &WriteSet, bulk: Bulk) -> Self {
+        let (mut held, mut deferred) = (FxHashSet::default(), FxHashSet::default());
+        for (since, claim) in set.all_claims() {
+            if since == Position::FUTURE { &mut deferred } else { &mut held }.insert(claim);
+        }
+        let (held, bulk_claims) = (Arc::new(held), ClaimSet::default());
+        Self { job, name: set.name, held, deferred, bulk, bulk_claims }
+    }
+
+    /// The claims of its write set, in an order that is the same on every member.
     pub fn claims(&self) -> Vec<Claim> {
         let mut claims: Vec<_> = self.held.union(&self.deferred).copied().collect();
         claims.sort_unstable();
@@ -35,17 +63,42 @@ impl Reservation {
 
     fn turns_away(&self, claim: Claim, is_job: bool) -> bool {
         claim.rivals().any(|it| self.held.contains(&it) || is_job && self.deferred.contains(&it))
+            || self.bulk.tables.contains(&claim.key())
+            || self.bulk_claims.has_rival(claim)
     }
 }
 
 /// Oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Reservations(Vec<Arc<Reservation>>);
+pub struct Reservations(Vec<Reservation>);
 
 impl Reservations {
-    /// The oldest job, if there is no room for another.
-    pub fn crowded_by(&self) -> Option<JobId> {
-        self.0.first().filter(|_| self.0.len() >= JOBS_MAX).map(|oldest| oldest.job)
+    /// Adds a reservation, unless another job must end first: for lack of room, or because it
+    /// writes a table that this one needs as a whole.
+    pub fn add(&mut self, new: Reservation) -> Result<(), JobId> {
+        let bulk_claims: usize = self.0.iter().chain([&new]).map(|it| it.bulk.claims).sum();
+        let crowding = self.0.first().filter(|_| self.0.len() >= JOBS_MAX).or_else(|| {
+            self.0.iter().find(|it| it.bulk.claims > 0).filter(|_| bulk_claims > BULK_CLAIMS_MAX)
+        });
+        let mut tables = new.bulk.tables.iter().map(|&table| Claim::exclusive(table));
+        let in_the_way = tables.find_map(|claim| self.in_the_way(claim, true));
+        if let Some(other) = in_the_way.or(crowding.map(|it| it.job)) {
+            return Err(other);
+        }
+        self.0.push(new);
+        Ok(())
+    }
+
+    /// Adds bulk claims to a job's reservation, unless another job's is in their way. A job that
+    /// sends more than it announced, or sends them out of order, is in its own way.
+    pub fn extend(&mut self, job: JobId, claims: &[Claim]) -> Result<(), JobId> {
+        let mut others = self.0.iter().filter(|other| other.job != job);
+        if let Some(other) = others.find(|it| claims.iter().any(|&new| it.turns_away(new, true))) {
+            return Err(other.job);
+        }
+        let own = self.0.iter_mut().find(|it| it.job == job).ok_or(job)?;
+        let fits = own.bulk_claims.len() + claims.len() <= own.bulk.claims;
+        (fits && own.bulk_claims.extend(claims)).then_some(()).ok_or(job)
     }
 
     /// The job whose reservation turns away `claim`.
@@ -57,15 +110,7 @@ impl Reservations {
         self.0.iter().find(|it| it.name == Some(name)).map(|it| it.job)
     }
 
-    pub fn add(&mut self, job: JobId, set: &WriteSet) {
-        let (mut held, mut deferred) = (FxHashSet::default(), FxHashSet::default());
-        for (since, claim) in set.all_claims() {
-            if since == Position::FUTURE { &mut deferred } else { &mut held }.insert(claim);
-        }
-        self.0.push(Arc::new(Reservation { job, name: set.name, held, deferred }));
-    }
-
-    pub fn remove(&mut self, job: JobId) -> Option<Arc<Reservation>> {
+    pub fn remove(&mut self, job: JobId) -> Option<Reservation> {
         Some(self.0.remove(self.0.iter().position(|it| it.job == job)?))
     }
 }

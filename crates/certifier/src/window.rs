@@ -21,16 +21,16 @@ pub struct WindowSize {
 
 impl WindowSize {
     /// 3.7 million records in 70 MB: 40 seconds of history at 30,000 transactions of three rows
-    /// a second. A writer whose snapshot is older gets 40001. A generation is as much as a hash
+    /// a second. A writer whose snapshot is older is checked by its own member. A generation is as much as a hash
     /// table of 2^17 slots holds.
     pub const STANDARD: Self = Self { generation_records: 7 << 14, generations: 32 };
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Generation<K: Eq + Hash, V> {
+pub struct Generation<K: Eq + Hash, V> {
     /// No record in an older generation was made after this position.
     after: Position,
-    records: FxHashMap<K, V>,
+    pub records: FxHashMap<K, V>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,16 +56,28 @@ impl<K: Eq + Hash, V> Window<K, V> {
         self.generations().map(|generation| generation.records.len()).sum()
     }
 
-    pub fn record(&mut self, at: Position, key: K, value: V) {
+    /// Adds a record, and returns the oldest generation if that had to go.
+    pub fn record(&mut self, at: Position, key: K, value: V) -> Option<Arc<Generation<K, V>>> {
         self.newest.records.insert(key, value);
         if self.newest.records.len() < self.size.generation_records {
-            return;
+            return None;
         }
         let mut records = FxHashMap::default();
         records.reserve(self.size.generation_records);
         let filled = std::mem::replace(&mut self.newest, Generation { after: at, records });
         self.full.push_front(Arc::new(filled));
-        self.full.truncate(self.size.generations);
+        (self.full.len() > self.size.generations).then(|| self.full.pop_back()).flatten()
+    }
+
+    /// Every generation as of position `now`, each with a position that no record of it lies after.
+    pub fn share(&self, now: Position) -> Vec<(Position, Arc<Generation<K, V>>)>
+    where
+        K: Clone,
+        V: Clone,
+    {
+        let lasts = std::iter::once(now).chain(self.generations().map(|it| it.after));
+        let newest = Arc::new(self.newest.clone());
+        lasts.zip(std::iter::once(newest).chain(self.full.iter().cloned())).collect()
     }
 
     /// Looks through the generations from the newest, until `look` finds something or all that

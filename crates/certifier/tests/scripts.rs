@@ -5,7 +5,7 @@
 use std::error::Error;
 
 use goldenscript::{Command, Context, Runner};
-use interlock_certifier::{Certified, Certifier, WindowSize};
+use interlock_certifier::{Bulk, Certified, Certifier, WindowSize};
 use interlock_writeset::{
     Claim, FenceId, JobId, Key, MemberId, Position, Timeline, TransactionId, Verdict, WriteSet,
 };
@@ -60,9 +60,11 @@ impl Runner for Script {
                     fence,
                     ..<_>::default()
                 };
+                let tables = keys(args.take_key("tables")).collect();
+                let bulk = Bulk { claims: args.take_key("bulk").unwrap_or("0").parse()?, tables };
                 match job {
                     Some(job) => {
-                        self.0.prepare(job, &set).map_or_else(loss, |()| "prepared".into())
+                        self.0.prepare(job, &set, bulk).map_or_else(loss, |()| "prepared".into())
                     }
                     None => match self.0.certify(&set) {
                         Certified { verdict: Verdict::Commit, depends_on } => {
@@ -72,8 +74,14 @@ impl Runner for Script {
                     },
                 }
             }
+            "reserve" => {
+                let claims: Vec<_> = keys(args.take_key("x")).map(Claim::exclusive).collect();
+                self.0
+                    .reserve(job.ok_or("no job")?, &claims)
+                    .map_or_else(loss, |()| "reserved".into())
+            }
             "commit" => {
-                self.0.commit(job.ok_or("no job")?);
+                self.0.commit(job.ok_or("no job")?, 0..=0);
                 "committed".into()
             }
             "abort" => {

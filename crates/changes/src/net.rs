@@ -56,6 +56,69 @@ pub fn net_effects(writes: &mut Vec<Write>) {
     writes.sort_unstable_by_key(|write| (write.new, write.old));
 }
 
+impl Place {
+    /// The place this many slots further on the same page.
+    #[must_use]
+    pub fn plus(self, slots: u32) -> Self {
+        Self(self.0.saturating_add(slots.into()))
+    }
+}
+
+/// Writes whose places follow one another, as those of a bulk statement do within a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub first: Write,
+    pub count: u32,
+}
+
+impl Run {
+    /// The write at this distance from the first.
+    pub fn nth(self, distance: u32) -> Write {
+        let step = |place: Option<Place>| place.map(|it| it.plus(distance));
+        Write { old: step(self.first.old), new: step(self.first.new) }
+    }
+
+    pub fn writes(self) -> impl Iterator<Item = Write> {
+        (0..self.count).map(move |distance| self.nth(distance))
+    }
+}
+
+/// Takes apart the runs in which some row was written more than once, and adds their writes to
+/// `writes`. Each write in the runs that remain is its row's net effect already.
+pub fn untangle(runs: &mut Vec<Run>, writes: &mut Vec<Write>) {
+    // Each version is made once and replaced once, so the spans of one list do not overlap.
+    let spans = |side: fn(&Run) -> Option<Place>| {
+        let mut spans: Vec<_> =
+            runs.iter().filter_map(|run| side(run).map(|it| (it, it.plus(run.count)))).collect();
+        spans.sort_unstable();
+        spans
+    };
+    let (made, replaced) = (spans(|run| run.first.new), spans(|run| run.first.old));
+    let meets = |spans: &[(Place, Place)], start: Option<Place>, count| {
+        start.is_some_and(|start| {
+            let next = spans.get(spans.partition_point(|&(_, end)| end <= start));
+            next.is_some_and(|&(other, _)| other < start.plus(count))
+        })
+    };
+    let is_tangled = |&mut Run { first, count }: &mut Run| {
+        meets(&made, first.old, count) || meets(&replaced, first.new, count)
+    };
+    writes.extend(runs.extract_if(.., is_tangled).flat_map(Run::writes));
+    runs.sort_unstable_by_key(|run| (run.first.new, run.first.old));
+}
+
+/// Joins the results of [`untangle`] and [`net_effects`], in the order that both have.
+pub fn merge<'a>(runs: &'a [Run], writes: &'a [Write]) -> impl Iterator<Item = Write> + 'a {
+    let mut of_runs = runs.iter().copied().flat_map(Run::writes).peekable();
+    let mut single = writes.iter().copied().peekable();
+    std::iter::from_fn(move || {
+        let next = of_runs.peek().map(|it| (it.new, it.old));
+        single
+            .next_if(|it| next.is_none_or(|next| (it.new, it.old) < next))
+            .or_else(|| of_runs.next())
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -88,6 +151,37 @@ mod tests {
     }
 
     proptest! {
+        /// Each statement inserts, updates or deletes a stretch of the live rows.
+        #[test]
+        fn runs_have_the_net_effects_of_their_writes(
+            statements in prop::collection::vec((0..3u8, 0..40usize, 1..9usize), 0..10),
+        ) {
+            let (mut live, mut free, mut runs) = ((1..=20).collect::<Vec<u64>>(), 21.., Vec::<Run>::new());
+            for (kind, at, count) in statements {
+                let stretch = at.min(live.len())..(at + count).min(live.len());
+                let olds: Vec<_> = if kind == 0 { vec![0; count] } else { live.drain(stretch).collect() };
+                for old in olds {
+                    let new = if kind == 2 { 0 } else { free.next().unwrap() };
+                    live.extend((new > 0).then_some(new));
+                    let write = Write { old: place(old), new: place(new) };
+                    match runs.last_mut().filter(|run| run.nth(run.count) == write) {
+                        Some(run) => run.count += 1,
+                        None => runs.push(Run { first: write, count: 1 }),
+                    }
+                }
+            }
+            let mut expected: Vec<_> = runs.iter().copied().flat_map(Run::writes).collect();
+            let passing: Vec<_> = superseded(&mut expected).collect();
+            net_effects(&mut expected);
+            expected.sort_by_key(|write| (write.new, write.old));
+
+            let mut writes = Vec::new();
+            untangle(&mut runs, &mut writes);
+            prop_assert_eq!(superseded(&mut writes).collect::<Vec<_>>(), passing);
+            net_effects(&mut writes);
+            prop_assert_eq!(merge(&runs, &writes).collect::<Vec<_>>(), expected);
+        }
+
         #[test]
         fn the_order_of_reports_does_not_matter(
             (mut writes, mut expected) in prop::collection::vec((any::<bool>(), 0..4u8, any::<bool>()), 0..12)

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub struct Rows<'a> {
     pub schema: &'a str,
     pub table: &'a str,
+    /// Set if these go on from the `Rows` before, which were cut off only for their size.
+    pub continues: bool,
     /// A [`stream`](crate::stream) of [`Row`]s.
     #[serde(serialize_with = "as_bytes")]
     pub rows: &'a [u8],
@@ -86,7 +88,7 @@ mod tests {
             fields.clone().for_each(|field| stream::write(&field, &mut changed));
             let row = Row::Update { identity: &[], changed: &changed };
             stream::write(&row, &mut rows);
-            let change = Change::Rows(Rows { schema: "public", table: &table, rows: &rows });
+            let change = Change::Rows(Rows { schema: "public", table: &table, continues: false, rows: &rows });
             change.write(&mut changes);
 
             prop_assert!(Change::read_all(&changes).map(Result::unwrap).eq([change]));

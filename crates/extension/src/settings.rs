@@ -10,7 +10,7 @@ use crate::error::{fail, refuse};
 
 pub static DATABASE: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 pub static MEMBER_ID: GucSetting<i32> = GucSetting::<i32>::new(0);
-pub static WRITE_SET_BYTES_MAX: GucSetting<i32> = GucSetting::<i32>::new(256 << 20);
+pub static WRITE_SET_KB_MAX: GucSetting<i32> = GucSetting::<i32>::new(64 << 20);
 pub static PORTABLE_TYPES: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 static APPLIER: GucSetting<bool> = GucSetting::<bool>::new(false);
 
@@ -34,15 +34,14 @@ pub fn define() {
         GucFlags::default(),
     );
     GucRegistry::define_int_guc(
-        c"interlock.write_set_bytes_max",
+        c"interlock.write_set_max",
         c"The most that one transaction may change.",
-        c"Every member holds a write set in memory, and pauses other writes while it applies one.",
-        &WRITE_SET_BYTES_MAX,
-        1 << 10,
-        // A batch is one `bytea`, and those end at a gigabyte.
-        960 << 20,
+        c"A large one takes that much disk in a temporary file, and again in every member's log.",
+        &WRITE_SET_KB_MAX,
+        1,
+        i32::MAX,
         GucContext::Sighup,
-        GucFlags::UNIT_BYTE,
+        GucFlags::UNIT_KB,
     );
     GucRegistry::define_string_guc(
         c"interlock.portable_types",

@@ -6,10 +6,11 @@ use std::time::Duration;
 use interlock_gateway::{GatewayConfig, Limits};
 use interlock_peer::{DiskTrust, GroupId, PeerConfig, Timing, Tls};
 use interlock_replicator::{Hooks, ReplicatorConfig, checkpoint_index};
+use interlock_writeset::Spool;
 use nix::sys::resource::{Resource, getrlimit};
 
 use crate::config::{Config, Sizing};
-use crate::data_dir::{CERTIFIER, LOG};
+use crate::data_dir::{CERTIFIER, LOG, PG};
 use crate::error::Result;
 use crate::member::Member;
 use crate::postgres::{PORT, Postgres};
@@ -65,9 +66,13 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
         database: member.config.database.clone(),
         appliers: Sizing::of(&member.config).appliers,
         checkpoint_bytes: (replication.log_retention.0 / 4).clamp(1, CHECKPOINT_BYTES_MAX),
-        write_set_bytes_max: replication.write_set_max.0 as usize,
+        spool_dir: member.dir.path(PG).join(Spool::DIRECTORY),
+        archive_bytes_max: replication.log_retention.0,
         staleness_max: Duration::from_millis(replication.staleness_max_ms),
-        fence_age_max: Duration::from_millis(replication.fence_max_ms),
+        fence_age_max: match replication.fence_max_ms {
+            0 => Duration::MAX,
+            limit_ms => Duration::from_millis(limit_ms),
+        },
     }
 }
 

@@ -14,7 +14,6 @@ use interlock_writeset::codec;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Failure;
-use crate::apply::LedgerRequests;
 use crate::ledger::Ledger;
 use crate::postgres::Connection;
 use crate::shared::Shared;
@@ -35,7 +34,6 @@ pub type Request = oneshot::Sender<(Index, Vec<u8>)>;
 /// Takes checkpoints as the log grows, and when asked.
 pub async fn keep(
     shared: Arc<Shared>,
-    ledgers: LedgerRequests,
     mut requests: mpsc::Receiver<Request>,
 ) -> Result<(), Failure> {
     // Every member reads the same log, and should not stop to save it at the same moment.
@@ -48,7 +46,7 @@ pub async fn keep(
             continue;
         }
         read_at_last = read;
-        let taken = take(&shared, &ledgers).await?;
+        let taken = take(&shared).await?;
         shared.peer.release(taken.0);
         if let Some(request) = request {
             let _ = request.send(taken);
@@ -56,10 +54,8 @@ pub async fn keep(
     }
 }
 
-async fn take(shared: &Arc<Shared>, ledgers: &LedgerRequests) -> Result<(Index, Vec<u8>), Failure> {
-    let (request, answer) = oneshot::channel();
-    let _ = ledgers.send(request).await;
-    let Ok(ledger) = answer.await else { return Err(shared.failed().await) };
+async fn take(shared: &Arc<Shared>) -> Result<(Index, Vec<u8>), Failure> {
+    let Some(ledger) = shared.ledger().await else { return Err(shared.failed().await) };
     shared.applied_through(ledger.index).await;
     let mut connection = Connection::open(&shared.config).await?;
     let durable = connection.position("SELECT interlock.flush()").await?;

@@ -27,8 +27,10 @@ pub struct ReplicatorConfig {
     /// Log read between checkpoints. The log cannot be trimmed past the last checkpoint, so this
     /// should be well under its retention.
     pub checkpoint_bytes: u64,
-    /// A larger write set is refused.
-    pub write_set_bytes_max: usize,
+    /// Where backends leave the files of large transactions.
+    pub spool_dir: PathBuf,
+    /// Disk for the history that the certifier has forgotten, and long transactions still need.
+    pub archive_bytes_max: u64,
     /// How stale a read may be, unless its client asked for local reads. A member that is
     /// further behind than this refuses writes.
     pub staleness_max: Duration,

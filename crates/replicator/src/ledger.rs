@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::apply::{Task, Work, confirmation_of};
 use crate::command::{Caller, Command, Reply};
-use crate::jobs::{Board, Ending, JobCommand, Proposer};
+use crate::jobs::{Board, Ending, Proposer};
 use crate::lineage::Lineage;
 use crate::turns::Turns;
 use crate::voiding::{Event, Reports};
@@ -112,7 +112,7 @@ impl Ledger {
                 });
             }
             Command::Job(job, command) => {
-                effect.reply = matches!(command, JobCommand::Prepare(_)).then_some(Reply::Done);
+                effect.reply = command.is_answered().then_some(Reply::Done);
                 let from = Proposer { member, incarnation: caller.incarnation, index: self.index };
                 let ending = self.jobs.decide(&mut self.certifier, from, job, command)?;
                 effect.task = ending.as_ref().and_then(|it| it.source).map(Task::commit_of);

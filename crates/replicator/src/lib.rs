@@ -22,6 +22,7 @@ mod contenders;
 mod error;
 mod flow;
 mod guards;
+mod history;
 mod jobs;
 mod ledger;
 mod lineage;
@@ -52,11 +53,15 @@ use tokio::sync::{mpsc, oneshot};
 pub use voiding::{Crashes, StuckCommit, VoidError};
 
 use crate::command::{Command, Reply};
+use crate::history::Listings;
 use crate::shared::{Shared, next_ticket};
 
 /// How long the news of losing to a fence is held back while that fence stands. A client that
 /// retries at once would otherwise fill the log with losers.
 const FENCE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What one command may hold. A large transaction's rows and their claims travel apart from it.
+const WRITE_SET_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Clone)]
 pub struct Replicator {
@@ -74,11 +79,13 @@ impl Replicator {
     ) -> Result<Self, Failure> {
         let ledger = checkpoint::load(&config.dir, config.group).await?;
         let asks = asks::listen(&config.socket_dir)?;
-        let shared = Arc::new(Shared::new(config, peer, hooks));
+        let (ledgers, ledger_requests) = mpsc::channel(1);
+        let shared = Arc::new(Shared::new(config, peer, hooks, ledgers));
         let (checkpoints, requests) = mpsc::channel(1);
         let replicator = Self { shared: shared.clone(), checkpoints };
-        let ledgers = apply::start(shared.clone(), ledger).await?;
-        shared.spawn(checkpoint::keep(shared.clone(), ledgers, requests));
+        apply::start(shared.clone(), ledger, ledger_requests).await?;
+        shared.spawn(checkpoint::keep(shared.clone(), requests));
+        shared.spawn(history::keep(shared.clone()));
         shared.spawn(flow::control(shared.clone()));
         shared.spawn(flow::watch_reach(shared.clone()));
         shared.spawn(asks::serve(replicator.clone(), asks));
@@ -122,44 +129,55 @@ impl Replicator {
         write_set: Bytes,
         turns: Vec<Turn>,
     ) -> Result<Verdict, CommitError> {
-        if self.inspect(&write_set)?.job.is_some() {
+        let set = decode(&write_set)?;
+        if set.job.is_some() {
             drop(turns);
-            return Box::pin(self.commit_job(write_set, std::future::pending())).await;
+            return Box::pin(self.commit_job(&write_set, std::future::pending())).await;
         }
-        let (command, reply) =
-            self.shared.enroll(next_ticket(), Command::Write(&write_set)).await?;
-        drop(write_set);
-        Turn::end_behind(&self.shared, command, turns);
-        let verdict = match reply.await.map_err(|_| CommitError::Unknown)? {
-            Reply::Verdict(verdict) => verdict,
-            Reply::Aborted(error) => return Err(CommitError::Aborted(error)),
-            _ => unreachable!("a write set is answered with a verdict, unless it is voided"),
-        };
+        let is_too_old = history::is_too_old(&self.shared, &set);
+        drop(set);
+        let mut verdict = Verdict::SnapshotTooOld;
+        if !is_too_old {
+            verdict = self.propose(&write_set, turns).await?;
+        }
+        if verdict == Verdict::SnapshotTooOld {
+            verdict = Box::pin(self.commit_old(&write_set)).await?;
+        }
         if matches!(verdict, Verdict::Fenced { .. } | Verdict::Reserved { .. }) {
             self.hold_back(verdict).await;
         }
         Ok(verdict)
     }
 
+    async fn propose(&self, write_set: &[u8], turns: Vec<Turn>) -> Result<Verdict, CommitError> {
+        let (command, reply) = self.shared.enroll(next_ticket(), Command::Write(write_set)).await?;
+        Turn::end_behind(&self.shared, command, turns);
+        match reply.await.map_err(|_| CommitError::Unknown)? {
+            Reply::Verdict(verdict) => Ok(verdict),
+            Reply::Aborted(error) => Err(CommitError::Aborted(error)),
+            _ => unreachable!("a write set is answered with a verdict, unless it is voided"),
+        }
+    }
+
+    /// For a write set whose snapshot is older than the certifier's history.
+    async fn commit_old(&self, write_set: &[u8]) -> Result<Verdict, CommitError> {
+        let mut set = decode(write_set)?;
+        match history::revalidate(&self.shared, &mut set, Listings::GiveUp).await? {
+            Some(loss) => Ok(loss),
+            None => self.propose(&codec::encode(&set), Vec::new()).await,
+        }
+    }
+
     /// Like [`commit`](Self::commit), for a write set that is marked as a job. That can take hours,
     /// so `cancel` may ask for an abort meanwhile. Dropping the future does the same.
     pub async fn commit_job(
         &self,
-        write_set: Bytes,
+        write_set: &[u8],
         cancel: impl Future<Output = ()>,
     ) -> Result<Verdict, CommitError> {
-        self.inspect(&write_set)?;
-        let verdict = jobs::run(&self.shared, write_set, cancel).await?;
+        let verdict = jobs::run(&self.shared, decode(write_set)?, cancel).await?;
         self.hold_back(verdict).await;
         Ok(verdict)
-    }
-
-    fn inspect<'a>(&self, write_set: &'a [u8]) -> Result<WriteSet<'a>, CommitError> {
-        if write_set.len() > self.shared.config.write_set_bytes_max {
-            return Err(CommitError::TooLarge);
-        }
-        // An entry that no member can read would stop them all.
-        codec::decode(write_set).map_err(|_| CommitError::Malformed)
     }
 
     /// Waits a while for the end of the fence or the job that a write set was turned away by.
@@ -234,4 +252,12 @@ impl Replicator {
         self.shared.fail(Failure::Stopped);
         self.shared.finished().await;
     }
+}
+
+/// Makes sure that every member can read a write set. One that none can would stop them all.
+fn decode(write_set: &[u8]) -> Result<WriteSet<'_>, CommitError> {
+    if write_set.len() > WRITE_SET_BYTES_MAX {
+        return Err(CommitError::TooLarge);
+    }
+    codec::decode(write_set).map_err(|_| CommitError::Malformed)
 }

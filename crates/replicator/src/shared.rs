@@ -17,7 +17,9 @@ use crate::advisory::Advisory;
 use crate::command::{Command, Reply, Ticket};
 use crate::contenders::Contenders;
 use crate::flow::{GOSSIP_CHANNEL, Monitor};
+use crate::history::Archive;
 use crate::jobs::{Coordinator, GroupView, Job};
+use crate::ledger::Ledger;
 use crate::stats::SlowAppliers;
 use crate::voiding::Voiding;
 use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
@@ -68,6 +70,8 @@ pub struct Shared {
     /// The open jobs, as far as the log has been read.
     pub jobs: watch::Sender<Vec<Job>>,
     pub coordinator: Mutex<Coordinator>,
+    ledgers: mpsc::Sender<oneshot::Sender<Ledger>>,
+    pub archive: Archive,
     pub advisory: Advisory,
     pub voiding: Voiding,
     /// The timeline of the last entry that was read.
@@ -96,7 +100,12 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(config: ReplicatorConfig, peer: Peer, hooks: Hooks) -> Self {
+    pub fn new(
+        config: ReplicatorConfig,
+        peer: Peer,
+        hooks: Hooks,
+        ledgers: mpsc::Sender<oneshot::Sender<Ledger>>,
+    ) -> Self {
         Self {
             monitor: Mutex::new(Monitor::new(config.staleness_max)),
             gossip: Mutex::new(peer.listen(GOSSIP_CHANNEL)),
@@ -108,6 +117,8 @@ impl Shared {
             fences: watch::Sender::default(),
             jobs: watch::Sender::default(),
             coordinator: Mutex::default(),
+            ledgers,
+            archive: Archive::default(),
             advisory: Advisory::default(),
             voiding: Voiding::default(),
             timeline: Mutex::default(),
@@ -170,6 +181,13 @@ impl Shared {
         let began = self.now();
         self.applied_through(self.peer.read_index().await).await;
         self.keep_fresh_until(began + self.config.staleness_max);
+    }
+
+    /// A copy of the ledger as far as the log has been read, unless the replicator has stopped.
+    pub async fn ledger(&self) -> Option<Ledger> {
+        let (request, answer) = oneshot::channel();
+        self.ledgers.send(request).await.ok()?;
+        answer.await.ok()
     }
 
     pub async fn applied_through(&self, index: Index) {

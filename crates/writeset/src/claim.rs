@@ -55,11 +55,31 @@ impl Claim {
         if self.0 & 1 == 1 { Mode::Exclusive } else { Mode::Shared }
     }
 
+    pub const fn to_bytes(self) -> [u8; 8] {
+        self.0.to_le_bytes()
+    }
+
+    pub const fn from_bytes(bytes: [u8; 8]) -> Self {
+        Self(u64::from_le_bytes(bytes))
+    }
+
     /// The claims that conflict with this one.
     pub fn rivals(self) -> impl Iterator<Item = Claim> {
         let shared = (self.mode() == Mode::Exclusive).then_some(Self::shared(self.key()));
         std::iter::once(Self::exclusive(self.key())).chain(shared)
     }
+}
+
+/// Sorts claims, and keeps one for each key. An exclusive claim covers a shared one.
+pub fn consolidate(claims: &mut Vec<Claim>) {
+    claims.sort_unstable();
+    claims.dedup_by(|later, kept| {
+        let repeats = later.key() == kept.key();
+        if repeats {
+            *kept = *later;
+        }
+        repeats
+    });
 }
 
 impl fmt::Debug for Claim {

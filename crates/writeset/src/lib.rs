@@ -8,10 +8,12 @@
 mod claim;
 pub mod codec;
 mod ids;
+mod job;
 mod verdict;
 
-pub use claim::{Claim, Key, Mode};
+pub use claim::{Claim, Key, Mode, consolidate};
 pub use ids::{FenceId, HoldId, JobId, MemberId, Position, Timeline, TransactionId};
+pub use job::{ClaimRun, Extent, JobSpec, Spool};
 use serde::{Deserialize, Serialize};
 pub use verdict::{Outcome, Verdict};
 
@@ -38,16 +40,6 @@ pub struct WriteSet<'a> {
     /// What to apply, in the extension's own format.
     #[serde(borrow, serialize_with = "codec::as_bytes")]
     pub changes: &'a [u8],
-}
-
-/// What the members need to know of a transaction that commits in two phases.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct JobSpec {
-    /// What it does, for status: a command tag such as `CREATE INDEX`. It holds no row data.
-    pub label: String,
-    /// Limits each member's wait for readers: the shorter of the session's `lock_timeout` and
-    /// `statement_timeout`. 0 is no limit.
-    pub lock_timeout_ms: u32,
 }
 
 impl WriteSet<'_> {

@@ -3,6 +3,7 @@
 mod appliers;
 mod compatibility;
 mod executors;
+mod large;
 mod rows;
 mod sequences;
 mod unfit_entries;

@@ -39,6 +39,7 @@ fn wait_until_held_up_by(group: &Group, member: u64) {
 
 /// Has member 1 begin [`CHANGE`], which a reader on the last member holds up.
 fn open_job(group: &Group) -> (Session, Pending, Session) {
+    group.wait_until_acquainted();
     group.run(TIMETABLE);
     let last = group.members().len() as u64;
     let (reader, changer) = (reading(group, last), group.synchronized(1));

@@ -8,13 +8,17 @@ use pgrx::itemptr::item_pointer_get_block_number_no_check as place_block;
 use pgrx::pg_sys::{self, Relation, ScanDirection, ScanKeyData, Snapshot};
 use rustc_hash::FxHashMap;
 
-use crate::backend::Scratch;
+use crate::backend::{Local, Scratch};
 use crate::keys::BTREE_COMPARISON;
-use crate::table::{OpenIndexes, Table, Tuple, place_of};
+use crate::table::{OpenIndexes, Table, Tuple, place_of, tid_of};
 use crate::values::fields;
 
 /// A page with room for fewer rows than this is pruned, so that an update can stay on it.
 const ROOM_ROWS_MIN: usize = 4;
+
+/// Where the last row without a key was found. The next piece of a large change is likely to go on
+/// from there, so a scan of a table starts there and wraps around.
+static LAST_PAGE: Local<pg_sys::BlockNumber> = Local::new(0);
 
 /// Scans of a table's indexes, reused for every row of a batch; or of the table, if it has none.
 pub struct Finder {
@@ -109,6 +113,7 @@ impl Finder {
                         && taken.insert(place)
                     {
                         found.push(place);
+                        LAST_PAGE.set(pgrx::itemptr::item_pointer_get_both(tid_of(place)).0);
                         missing -= 1;
                     }
                 }
@@ -159,6 +164,9 @@ impl Finder {
             Scan::Table(scan) => unsafe {
                 let before = pg_sys::MemoryContextSwitchTo(self.memory);
                 pg_sys::heap_rescan(*scan, null_mut(), false, false, false, false);
+                if LAST_PAGE.get() < (*scan.cast::<pg_sys::HeapScanDescData>()).rs_nblocks {
+                    pg_sys::heap_setscanlimits(*scan, LAST_PAGE.get(), pg_sys::InvalidBlockNumber);
+                }
                 pg_sys::MemoryContextSwitchTo(before);
             },
         });

@@ -133,7 +133,7 @@ impl<'a> Applier<'a> {
     fn apply_rows(&mut self, rows: Rows<'a>) {
         let (target, snapshot, memory) = self.target(rows);
         // SAFETY: the snapshot is a copy, and is kept until the finders are closed.
-        unsafe { target.apply(rows.rows, snapshot, memory) };
+        unsafe { target.apply(rows, snapshot, memory) };
     }
 
     /// Stops at the first change that is not to rows, as tables may be different after it.

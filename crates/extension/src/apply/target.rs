@@ -6,17 +6,20 @@ use std::ptr::null_mut;
 use std::rc::Rc;
 
 use interlock_changes::net::Place;
-use interlock_changes::{Row, stream};
+use interlock_changes::{Row, Rows, stream};
 use pgrx::pg_sys::{self, Oid, Relation, Snapshot};
 
 use super::blockers::{open_relation, report_holders};
 use super::finder::Finder;
 use super::prefetch::{self, Walk};
-use crate::backend::Scratch;
+use crate::backend::{Local, Scratch};
 use crate::compat;
 use crate::schema::{Subtransaction, set_aside};
 use crate::table::{Entry, OpenIndexes, Table, Tuple, Version, tid_of};
 use crate::values::{fields, mismatch, well_formed};
+
+/// The command that began the rows which are being applied. Their pieces all look for rows as of then.
+static FIRST_COMMAND: Local<pg_sys::CommandId> = Local::new(0);
 
 pub struct Target {
     relation: Relation,
@@ -66,7 +69,7 @@ impl Target {
     ///
     /// # Safety
     /// `snapshot` is the applier's own copy, and lasts until [`Self::close_finder`].
-    pub unsafe fn apply(&mut self, rows: &[u8], snapshot: Snapshot, memory: &Scratch) {
+    pub unsafe fn apply(&mut self, rows: Rows, snapshot: Snapshot, memory: &Scratch) {
         let table = self.table.clone();
         // SAFETY: as the caller promises.
         unsafe {
@@ -74,8 +77,13 @@ impl Target {
                 pg_sys::CommandCounterIncrement();
             }
             let command = pg_sys::GetCurrentCommandId(true);
-            (self.written_by, (*snapshot).curcid) = (Some(command), command);
-            table.as_owner(self.relation, || self.apply_rows(&table, rows, snapshot, memory));
+            self.written_by = Some(command);
+            // Rows without a key are interchangeable, and must not be found a second time.
+            if !rows.continues || table.identity.is_none() {
+                FIRST_COMMAND.set(command);
+            }
+            (*snapshot).curcid = FIRST_COMMAND.get();
+            table.as_owner(self.relation, || self.apply_rows(&table, rows.rows, snapshot, memory));
         }
     }
 

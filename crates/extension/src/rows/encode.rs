@@ -1,8 +1,8 @@
 //! Turns what was noted about a table into changes and claims.
 
-use interlock_changes::net::{Place, Write, net_effects, superseded};
-use interlock_changes::{Row, keys, stream};
-use interlock_writeset::Claim;
+use interlock_changes::net::{self, Place, Run, Write};
+use interlock_changes::{Row, Rows, keys, stream};
+use interlock_writeset::{Claim, consolidate};
 use pgrx::pg_sys::{self, Oid, Relation};
 
 use super::{Action, Event};
@@ -17,15 +17,17 @@ use crate::{position, transaction};
 const ROW_BYTES_MAX: usize = 8160;
 
 /// A range can take dozens of claims. Past this many versions of one table's rows, each takes one,
-/// so that a bulk load neither outgrows its write set nor flushes the certifier's history.
+/// so that a bulk load need not reserve its whole table.
 const VERSIONS_BY_OVERLAP_MAX: usize = 256;
 
 /// Buffers that are kept from one transaction to the next, so that a small one allocates nothing.
 #[derive(Default)]
 pub struct Encoder {
+    runs: Vec<Run>,
     writes: Vec<Write>,
     superseded: Vec<Write>,
-    locks: Vec<(Place, Strength)>,
+    /// Each with how many rows from that place on.
+    locks: Vec<(Place, u32, Strength)>,
     claims: Vec<Claim>,
     scratch: Vec<u8>,
     rows: RowWriter,
@@ -39,24 +41,34 @@ struct RowWriter {
     identity: Vec<u8>,
     fields: Vec<u8>,
     stream: Vec<u8>,
+    /// The rows in `stream`.
+    count: usize,
+    /// Whether rows of this table have gone before `stream`.
+    continues: bool,
 }
 
 impl Encoder {
     /// Adds to the transaction's write set. `events` are all that one table had since the last cut.
     pub fn encode(&mut self, events: &[Event]) {
+        self.runs.clear();
         self.writes.clear();
         self.locks.clear();
         self.claims.clear();
-        self.rows.stream.clear();
-        for event in events {
-            match event.action {
+        self.rows.restart();
+        let has_runs = events.iter().any(|event| event.count > 1);
+        for &Event { action, count, .. } in events {
+            match action {
+                Action::Wrote(first) if has_runs => self.runs.push(Run { first, count }),
                 Action::Wrote(write) => self.writes.push(write),
-                Action::Locked(place, strength) => self.locks.push((place, strength)),
+                Action::Locked(strength, place) => self.locks.push((place, count, strength)),
             }
         }
+        if has_runs {
+            net::untangle(&mut self.runs, &mut self.writes);
+        }
         self.superseded.clear();
-        self.superseded.extend(superseded(&mut self.writes));
-        net_effects(&mut self.writes);
+        self.superseded.extend(net::superseded(&mut self.writes));
+        net::net_effects(&mut self.writes);
         self.locks.sort_unstable();
         self.locks.dedup();
 
@@ -71,35 +83,28 @@ impl Encoder {
             pg_sys::relation_close(relation, pg_sys::NoLock as _);
             table
         };
-        self.claims.push(Claim::shared(table.key));
-        self.claims.extend(table.catalog_key().map(Claim::shared));
-        self.claims.sort_unstable();
-        // Of two claims on one key, the exclusive one sorts last and covers the other.
-        self.claims.dedup_by(|later, kept| {
-            let repeats = later.key() == kept.key();
-            if repeats {
-                *kept = *later;
-            }
-            repeats
-        });
-        transaction::add_rows(&table, &self.rows.stream, &self.claims);
+        self.rows.flush(&table, &mut self.claims);
+        let whole = [table.key].into_iter().chain(table.catalog_key());
+        whole.for_each(|key| transaction::claim_on(&table, Claim::shared(key)));
     }
 
     unsafe fn read_versions(&mut self, relation: Relation, table: &Table) {
-        let Self { writes, superseded, locks, claims, scratch, rows } = self;
-        let room = transaction::room();
+        let Self { runs, writes, superseded, locks, claims, scratch, rows } = self;
         let memory = Scratch::new();
-        let is_bulk = writes.len() + superseded.len() > VERSIONS_BY_OVERLAP_MAX;
+        let is_bulk = !runs.is_empty() || writes.len() + superseded.len() > VERSIONS_BY_OVERLAP_MAX;
         let precision = if is_bulk { Precision::ByEquality } else { Precision::ByOverlap };
         // SAFETY: the relation is open, and this transaction wrote or locked each version.
         unsafe {
             let mut indexes = OpenIndexes::new(relation, pg_sys::AccessShareLock);
             let mut claimant =
                 Claimant { table, precision, indexes: &mut indexes, claims, scratch };
-            for &(place, strength) in &*locks {
-                let version = Version::read(relation, place, &mut rows.old);
-                memory.run(|| claimant.lock(&rows.old, strength));
-                version.release();
+            for &(first, count, strength) in &*locks {
+                for place in (0..count).map(|distance| first.plus(distance)) {
+                    let version = Version::read(relation, place, &mut rows.old);
+                    memory.run(|| claimant.lock(&rows.old, strength));
+                    version.release();
+                    rows.flush_if_full(table, claimant.claims);
+                }
             }
             for write in &*superseded {
                 let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
@@ -110,9 +115,9 @@ impl Encoder {
                 let changed = old.is_some().then_some(rows.changed.as_slice());
                 memory.run(|| claimant.superseded(&rows.new, changed));
                 old.into_iter().chain(new).for_each(Version::release);
-                room.check(size_of_val(claimant.claims.as_slice()));
+                rows.flush_if_full(table, claimant.claims);
             }
-            for write in &*writes {
+            for write in net::merge(runs, writes) {
                 let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
                 let new = write.new.map(|place| Version::read(relation, place, &mut rows.new));
                 memory.run(|| match (&old, &new) {
@@ -134,7 +139,8 @@ impl Encoder {
                     }
                 });
                 old.into_iter().chain(new).for_each(Version::release);
-                room.check(rows.stream.len() + size_of_val(claimant.claims.as_slice()));
+                rows.count += 1;
+                rows.flush_if_full(table, claimant.claims);
             }
             indexes.close();
         }
@@ -143,6 +149,33 @@ impl Encoder {
 }
 
 impl RowWriter {
+    fn restart(&mut self) {
+        self.stream.clear();
+        (self.count, self.continues) = (0, false);
+    }
+
+    fn flush_if_full(&mut self, table: &Table, claims: &mut Vec<Claim>) {
+        if self.stream.len() >= transaction::PIECE_BYTES || claims.len() >= transaction::CLAIMS_MAX
+        {
+            self.flush(table, claims);
+            pgrx::check_for_interrupts!();
+        }
+    }
+
+    /// Moves the rows so far, and their claims, into the write set.
+    fn flush(&mut self, table: &Table, claims: &mut Vec<Claim>) {
+        if !self.stream.is_empty() {
+            let (schema, continues) = (&table.schema, self.continues);
+            let rows = Rows { schema, table: &table.name, continues, rows: &self.stream };
+            transaction::add_rows(rows, self.count);
+            self.restart();
+            self.continues = true;
+        }
+        consolidate(claims);
+        transaction::add_row_claims(table, claims);
+        claims.clear();
+    }
+
     fn insert(&mut self, table: &Table, indexes: &mut OpenIndexes) {
         self.changed.clear();
         self.entries(table, indexes);
@@ -251,7 +284,7 @@ impl RowWriter {
 /// transaction filled inside [`transaction::excused`]; push its creation first. No row is
 /// claimed, since the schema change claims the whole table.
 pub fn capture_all(table: Oid) {
-    let (room, memory, mut rows) = (transaction::room(), Scratch::new(), RowWriter::default());
+    let (memory, mut rows, no_claims) = (Scratch::new(), RowWriter::default(), &mut Vec::new());
     // SAFETY: the table is open and locked while it is scanned, and each row is used before the next.
     unsafe {
         let relation = pg_sys::relation_open(table, pg_sys::AccessShareLock as _);
@@ -268,16 +301,17 @@ pub fn capture_all(table: Oid) {
                 rows.new.deform(row, (*relation).rd_att);
                 rows.check_size(relation, &table, |_| true);
                 memory.run(|| rows.insert(&table, &mut indexes));
-                room.check(rows.stream.len());
+                rows.flush_if_full(&table, no_claims);
             }
             indexes.close();
         });
         pg_sys::heap_endscan(scan);
         pg_sys::UnregisterSnapshot(own);
         pg_sys::relation_close(relation, pg_sys::NoLock as _);
-        let has_names = !rows.stream.is_empty() && table.follows_catalog();
-        let names = has_names.then_some(Claim::shared(keys::DDL));
-        transaction::add_rows(&table, &rows.stream, names.as_slice());
+        rows.flush(&table, no_claims);
+        if rows.continues && table.follows_catalog() {
+            transaction::claim_on(&table, Claim::shared(keys::DDL));
+        }
     }
     memory.free();
 }

@@ -87,6 +87,6 @@ unsafe fn note_lock(relation: Relation, slot: *mut TupleTableSlot, mode: LockTup
         _ => Strength::Update,
     };
     if is_replicated {
-        transaction::note(Event { table, action: Action::Locked(place_of(tid), strength) });
+        transaction::note(Event::new(table, Action::Locked(strength, place_of(tid))));
     }
 }

@@ -9,7 +9,7 @@ pub mod locks;
 mod trigger;
 
 pub use encode::{Encoder, capture_all};
-use interlock_changes::net::{Place, Write};
+use interlock_changes::net::{Place, Run, Write};
 use pgrx::pg_sys::Oid;
 pub use trigger::attach;
 
@@ -19,10 +19,44 @@ use crate::keys::Strength;
 pub struct Event {
     pub table: Oid,
     pub action: Action,
+    /// The same was done to this many rows, whose places follow one another.
+    count: u32,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Action {
     Wrote(Write),
-    Locked(Place, Strength),
+    Locked(Strength, Place),
+}
+
+impl Event {
+    pub fn new(table: Oid, action: Action) -> Self {
+        Self { table, action, count: 1 }
+    }
+
+    /// Takes in an event that sorts after this one, if it continues or repeats it.
+    fn absorb(&mut self, next: &Self) -> bool {
+        let distance = match (self.action, next.action) {
+            _ if self.table != next.table => None,
+            (Action::Wrote(first), Action::Wrote(write)) => {
+                (Run { first, count: self.count }.nth(self.count) == write).then_some(self.count)
+            }
+            (Action::Locked(strength, first), Action::Locked(other, place))
+                if strength == other =>
+            {
+                (place <= first.plus(self.count)).then(|| (place.0.get() - first.0.get()) as u32)
+            }
+            _ => None,
+        };
+        distance.inspect(|distance| self.count = self.count.max(distance + next.count)).is_some()
+    }
+}
+
+/// Joins the events after the first `kept` into runs. A bulk statement is left with about one for
+/// each page that it touched.
+pub fn compact(events: &mut Vec<Event>, kept: usize) {
+    let mut tail = events.split_off(kept);
+    tail.sort_unstable_by_key(|event| (event.table.to_u32(), event.action));
+    tail.dedup_by(|next, run| run.absorb(next));
+    events.append(&mut tail);
 }

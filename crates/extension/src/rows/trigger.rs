@@ -29,10 +29,7 @@ unsafe fn capture(call: pg_sys::FunctionCallInfo) -> Datum {
             pg_sys::TRIGGER_EVENT_UPDATE => Write { old: first, new: place((*data).tg_newslot) },
             _ => Write { old: first, new: None },
         };
-        transaction::note(Event {
-            table: (*(*data).tg_relation).rd_id,
-            action: Action::Wrote(write),
-        });
+        transaction::note(Event::new((*(*data).tg_relation).rd_id, Action::Wrote(write)));
     }
     Datum::null()
 }

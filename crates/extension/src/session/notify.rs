@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 use super::unbound;
 use crate::backend::Local;
 use crate::error::{fail, raise};
-use crate::settings::{WRITE_SET_BYTES_MAX, is_client};
+use crate::settings::is_client;
 use crate::transaction;
 
 /// PostgreSQL's limits. They are checked here because an entry that certifies must apply.
@@ -45,6 +45,9 @@ pub fn define() {
     );
 }
 
+/// What one transaction's notifications may take in any case. Every member holds them in memory.
+const PENDING_BYTES_MAX: usize = 256 << 20;
+
 struct Pending {
     savepoint: pg_sys::SubTransactionId,
     channel: String,
@@ -73,8 +76,8 @@ pub(super) fn record(channel: &str, payload: &str) {
     }
     let before = PENDING.with(|pending| pending.last().map_or(0, |last| last.bytes));
     let bytes = before + channel.len() + payload.len();
-    if bytes > WRITE_SET_BYTES_MAX.get() as usize {
-        fail(ERRCODE_PROGRAM_LIMIT_EXCEEDED, "notifications exceed interlock.write_set_bytes_max");
+    if bytes > PENDING_BYTES_MAX {
+        fail(ERRCODE_PROGRAM_LIMIT_EXCEEDED, "too many notifications in one transaction");
     }
     // SAFETY: a statement always runs in a transaction.
     let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };

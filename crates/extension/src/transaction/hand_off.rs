@@ -7,7 +7,7 @@ use pgrx::pg_sys;
 
 use super::guard::{self, Occasion};
 use super::statement::{IN_UTILITY, LAST};
-use super::{EXCUSED, KEPT_BYTES_MAX, encode_events, has_changes, name, room, with};
+use super::{EXCUSED, KEPT_BYTES_MAX, Transaction, encode_events, has_changes, name, with};
 use crate::error::{self, refuse};
 use crate::{compat, convoy, isolation, link, position};
 
@@ -43,7 +43,8 @@ pub fn send(session: Option<Session>) {
     // SAFETY: a transaction is running.
     unsafe { pg_sys::AcceptInvalidationMessages() };
     encode_events();
-    room().check(0);
+    let job = with(Transaction::take_job_spec);
+    let is_job = job.is_some();
 
     let (write_set, tables) = with(|it| {
         it.claims.push(Claim::shared(keys::SCHEMA_EPOCH));
@@ -55,7 +56,7 @@ pub fn send(session: Option<Session>) {
             name: it.name,
             fence: it.fence,
             alone: it.alone,
-            job: it.job.map(super::job_spec),
+            job,
             changes: &it.changes,
         };
         let mut bytes =
@@ -80,7 +81,7 @@ pub fn send(session: Option<Session>) {
     let tag = last.tag();
     link::report(&Report::HandOff(HandOff {
         write_set: &write_set,
-        is_job: with(|it| it.job.is_some()),
+        is_job,
         fence: with(|it| it.fence),
         tables: tables.iter().map(|(length, table)| (*length, &**table)).collect(),
         resume: Resume { tag: &tag, rest_at: last.rest_at, chain: last.chain },

@@ -3,6 +3,7 @@
 pub mod abandoned;
 pub mod guard;
 pub mod hand_off;
+mod spool;
 pub mod statement;
 
 use std::rc::Rc;
@@ -13,15 +14,32 @@ use interlock_writeset::{Claim, FenceId, JobSpec, Position, TransactionId};
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{PgSqlErrorCode, pg_sys};
 
+use self::spool::SpoolFile;
 use crate::backend::Local;
-use crate::error::raise;
+use crate::error::{fail, raise};
 pub use crate::position::visible as visible_position;
-use crate::rows::{Action, Encoder, Event};
-use crate::settings::{WRITE_SET_BYTES_MAX, is_client};
+use crate::rows::{self, Action, Encoder, Event};
+use crate::settings::{WRITE_SET_KB_MAX, is_client};
 use crate::table::Table;
 
 /// Buffers are kept for the next transaction unless they held more than this.
 const KEPT_BYTES_MAX: usize = 256 << 10;
+
+/// Changes go to the spool in pieces of about this size.
+pub const PIECE_BYTES: usize = 1 << 20;
+
+/// A piece is as large as its largest row, and travels as one `bytea`.
+const PIECE_BYTES_MAX: usize = 960 << 20;
+
+/// Claims on rows that a write set holds. Further ones go to the spool.
+pub const CLAIMS_MAX: usize = 32 << 10;
+
+/// A transaction with this many rows is a job. Applying it in turn would hold up the commits behind
+/// it for more than about ten milliseconds.
+const JOB_ROWS_MIN: usize = 2048;
+
+/// Events are compacted when they have grown by this many, or have doubled.
+const COMPACTION_EVENTS_MIN: usize = 64 << 10;
 
 #[derive(Default)]
 struct Transaction {
@@ -32,7 +50,13 @@ struct Transaction {
     ledger: Ledger,
     rows_written: usize,
     ran_ddl: bool,
+    /// How many events the last compaction left.
+    compacted: usize,
+    /// Those that follow the spool's.
     changes: Vec<u8>,
+    spool: Option<SpoolFile>,
+    /// How many rows all its changes hold.
+    rows: usize,
     claims: Vec<Claim>,
     /// Runs of `claims`, each by its length and its table.
     tables: Vec<(u32, Rc<str>)>,
@@ -55,11 +79,53 @@ struct Savepoint {
     ledger: Ledger,
     rows_written: usize,
     changes: usize,
+    spool: spool::Mark,
+    rows: usize,
     claims: usize,
     tables: usize,
     late_claims: usize,
     alone: bool,
     job: Option<&'static str>,
+}
+
+impl Transaction {
+    fn compact_events(&mut self) {
+        let kept = self.savepoints.last().map_or(0, |it| it.events).max(self.cut_at);
+        rows::compact(&mut self.events, kept);
+        self.compacted = self.events.len();
+    }
+
+    fn add_change(&mut self, change: &Change) {
+        change.write(&mut self.changes);
+        self.peak_bytes = self.peak_bytes.max(self.changes.len());
+        if self.changes.len() > PIECE_BYTES_MAX {
+            fail(PgSqlErrorCode::ERRCODE_PROGRAM_LIMIT_EXCEEDED, "row is too large to replicate");
+        }
+        if self.changes.len() >= PIECE_BYTES {
+            self.spill_changes();
+        }
+    }
+
+    fn spill_changes(&mut self) {
+        self.spool.get_or_insert_with(SpoolFile::create).add_piece(&self.changes);
+        self.changes.clear();
+    }
+
+    fn bytes(&self) -> u64 {
+        let in_memory = self.changes.len() + size_of_val(self.claims.as_slice());
+        in_memory as u64 + self.spool.as_ref().map_or(0, SpoolFile::bytes)
+    }
+
+    /// Says how it commits in two phases, if it must. Its spool then belongs to the member.
+    fn take_job_spec(&mut self) -> Option<JobSpec> {
+        self.spool.take_if(|spool| spool.is_empty());
+        if self.spool.is_some() {
+            self.spill_changes();
+        }
+        let is_large = self.spool.is_some() || self.rows >= JOB_ROWS_MIN;
+        let label = self.job.or(is_large.then_some("large transaction"))?;
+        Some(JobSpec { spool: self.spool.take().map(SpoolFile::hand_off), ..job_spec(label) })
+    }
 }
 
 static CURRENT: Local<Option<Transaction>> = Local::new(None);
@@ -101,9 +167,12 @@ pub fn note(event: Event) {
         }
         let bytes = size_of_val(it.events.as_slice());
         it.peak_bytes = it.peak_bytes.max(bytes);
+        if it.events.len() >= it.compacted + it.compacted.max(COMPACTION_EVENTS_MIN) {
+            it.compact_events();
+        }
         bytes
     });
-    Room::ALL.check(bytes);
+    check_size(bytes as u64);
 }
 
 /// How many writes this backend has ever captured.
@@ -126,6 +195,7 @@ pub fn has_changes() -> bool {
     with(|it| {
         !(it.events.is_empty()
             && it.changes.is_empty()
+            && it.spool.as_ref().is_none_or(SpoolFile::is_empty)
             && it.claims.is_empty()
             && it.late_claims.is_empty())
     })
@@ -155,19 +225,41 @@ pub fn push(change: &Change) {
     if matches!(change, Change::Schema(_)) && !EXCUSED.get() {
         guard::check(Occasion::SchemaChange);
     }
-    with(|transaction| change.write(&mut transaction.changes));
+    with(|transaction| transaction.add_change(change));
+    check_size(with(|transaction| transaction.bytes()));
 }
 
-/// Adds a stream of rows, and the claims that go with them.
-pub fn add_rows(table: &Table, rows: &[u8], claims: &[Claim]) {
+/// Adds a stream of `count` rows.
+pub fn add_rows(rows: Rows, count: usize) {
+    with(|transaction| transaction.rows += count);
+    push(&Change::Rows(rows));
+}
+
+/// Adds claims on rows of a table. The table itself must be claimed too.
+pub fn add_row_claims(table: &Table, claims: &[Claim]) {
     with(|it| {
-        if !rows.is_empty() {
-            Change::Rows(Rows { schema: &table.schema, table: &table.name, rows })
-                .write(&mut it.changes);
+        if it.claims.len() + claims.len() > CLAIMS_MAX {
+            it.spool.get_or_insert_with(SpoolFile::create).add_claims(table, claims);
+        } else {
+            it.claims.extend_from_slice(claims);
+            it.tables.push((claims.len() as u32, table.name.clone()));
         }
-        it.claims.extend_from_slice(claims);
-        it.tables.push((claims.len() as u32, table.name.clone()));
-        it.peak_bytes = it.peak_bytes.max(it.changes.len());
+        it.peak_bytes = it.peak_bytes.max(size_of_val(claims));
+    });
+    check_size(with(|transaction| transaction.bytes()));
+}
+
+/// Like [`claim`], with a name that need not be copied.
+pub fn claim_on(table: &Table, claim: Claim) {
+    with(|it| {
+        it.claims.push(claim);
+        match it.tables.last_mut() {
+            // A savepoint may lie in between, and knows only how many runs there were.
+            Some((length, name)) if it.savepoints.is_empty() && Rc::ptr_eq(name, &table.name) => {
+                *length += 1;
+            }
+            _ => it.tables.push((1, table.name.clone())),
+        }
     });
 }
 
@@ -183,6 +275,9 @@ fn encode_events() {
     let pending = with(|it| {
         if it.cut_at == it.events.len() {
             return None;
+        }
+        if it.compacted > 0 {
+            it.compact_events();
         }
         let events = if it.savepoints.is_empty() {
             it.events.drain(..it.cut_at);
@@ -250,7 +345,7 @@ pub fn job_spec(label: &str) -> JobSpec {
     // SAFETY: plain globals.
     let timeouts = unsafe { [pg_sys::LockTimeout, pg_sys::StatementTimeout] };
     let shortest = timeouts.into_iter().filter(|&ms| ms > 0).min();
-    JobSpec { label: label.into(), lock_timeout_ms: shortest.unwrap_or(0) as u32 }
+    JobSpec { label: label.into(), lock_timeout_ms: shortest.unwrap_or(0) as u32, spool: None }
 }
 
 pub fn name() -> Option<TransactionId> {
@@ -270,34 +365,15 @@ pub fn set_fence(fence: FenceId) {
     with(|transaction| transaction.fence = Some(fence));
 }
 
-/// What is left of `interlock.write_set_bytes_max`.
-#[derive(Clone, Copy)]
-pub struct Room {
-    used_bytes: usize,
-}
-
-pub fn room() -> Room {
-    with(|it| Room { used_bytes: it.changes.len() + size_of_val(it.claims.as_slice()) })
-}
-
-impl Room {
-    const ALL: Self = Self { used_bytes: 0 };
-
-    pub fn check(self, more_bytes: usize) {
-        let limit = WRITE_SET_BYTES_MAX.get() as usize;
-        if self.used_bytes + more_bytes > limit {
-            let code = PgSqlErrorCode::ERRCODE_PROGRAM_LIMIT_EXCEEDED;
-            let report = ErrorReport::new(
-                code,
-                "transaction is too large to replicate",
-                "interlock",
-            )
+/// Fails if a transaction of this size is past `interlock.write_set_max`.
+fn check_size(bytes: u64) {
+    let limit = (WRITE_SET_KB_MAX.get() as u64) << 10;
+    if bytes > limit {
+        let code = PgSqlErrorCode::ERRCODE_PROGRAM_LIMIT_EXCEEDED;
+        let report = ErrorReport::new(code, "transaction is too large to replicate", "interlock")
             .set_detail(format!("It changes or locks more than {limit} bytes of rows."))
-            .set_hint(
-                "Split it into smaller transactions, or raise interlock.write_set_bytes_max.",
-            );
-            raise(report);
-        }
+            .set_hint("Split it, or raise replication.write_set_max in this member's settings.");
+        raise(report);
     }
 }
 
@@ -309,6 +385,8 @@ pub fn savepoint() {
             ledger: it.ledger.clone(),
             rows_written: it.rows_written,
             changes: it.changes.len(),
+            spool: it.spool.as_ref().map(SpoolFile::mark).unwrap_or_default(),
+            rows: it.rows,
             claims: it.claims.len(),
             tables: it.tables.len(),
             late_claims: it.late_claims.len(),
@@ -329,8 +407,10 @@ pub fn roll_back_to_savepoint() {
         it.events.truncate(savepoint.events);
         it.cut_at = savepoint.cut_at;
         it.ledger = savepoint.ledger;
+        let buffered = it.spool.as_mut().map(|it| it.roll_back(savepoint.spool, savepoint.changes));
+        it.changes.truncate(buffered.unwrap_or(savepoint.changes));
+        it.rows = savepoint.rows;
         it.rows_written = savepoint.rows_written;
-        it.changes.truncate(savepoint.changes);
         it.claims.truncate(savepoint.claims);
         it.tables.truncate(savepoint.tables);
         it.late_claims.truncate(savepoint.late_claims);

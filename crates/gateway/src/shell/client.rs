@@ -159,13 +159,10 @@ impl<'a> Client<'a> {
                     }
                 }
                 Need::Verdict => {
-                    let outcome = if self.conversation.is_job() {
-                        Box::pin(self.commit_job()).await
-                    } else {
-                        let _committing = Committing::begin(&seat.home, role.id);
-                        self.certify(self.conversation.write_set()).await
-                    };
-                    if let Some(outcome) = outcome {
+                    // A job may take hours, and must not count towards the commits in flight.
+                    let is_brief = !self.conversation.is_job();
+                    let _committing = is_brief.then(|| Committing::begin(&seat.home, role.id));
+                    if let Some(outcome) = self.certify(self.conversation.write_set()).await {
                         seat.home.stats().commits += u64::from(outcome == Ok(Verdict::Commit));
                         self.conversation.decided(outcome, now());
                     }

@@ -1,5 +1,4 @@
-//! Waits for the vote on a client's job. That can take hours, so the client may cancel, and the
-//! wait does not count towards the commits in flight, which would hold up other clients.
+//! Waits for the vote on a client's job. That can take hours, so the client may cancel.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -14,10 +13,11 @@ use crate::conversation::Need;
 
 impl Client<'_> {
     /// Returns nothing if the client no longer needs the verdict, which aborts the job.
-    pub(super) async fn commit_job(&mut self) -> Option<Result<Verdict, CommitError>> {
-        self.contender.step_aside();
+    pub(super) async fn commit_job(
+        &mut self,
+        write_set: &[u8],
+    ) -> Option<Result<Verdict, CommitError>> {
         let (replicator, cancel) = (&self.attachment.replicator, Notify::new());
-        let write_set = self.conversation.write_set();
         let mut commit = pin!(replicator.commit_job(write_set, cancel.notified()));
         poll_fn(|cx| {
             if let Poll::Ready(outcome) = commit.as_mut().poll(cx) {

@@ -83,11 +83,6 @@ impl Contender {
         self.advantage = Some(Box::new(Advantage { turns, fence, expiry }));
     }
 
-    /// Lets go of whoever the running transaction keeps waiting.
-    pub fn step_aside(&mut self) {
-        (self.advantage, self.cues, self.siege) = Default::default();
-    }
-
     pub fn lost(&mut self, cause: Cause) {
         if matches!(cause, Cause::LocalConflict | Cause::Preempted) {
             (self.cues, self.retry) = (Cues::default(), Retry::AfterLoss);
@@ -255,8 +250,13 @@ impl Client<'_> {
                 None => write_set = codec::encode(&WriteSet { fence: Some(id), ..set }).into(),
             }
         }
-        let commit = commit_past_fences(replicator, write_set.clone(), turns);
-        let outcome = self.during(Need::Verdict, pin!(commit)).await?;
+        let outcome = if self.conversation.is_job() {
+            drop(turns);
+            Box::pin(self.commit_job(&write_set)).await?
+        } else {
+            let commit = commit_past_fences(replicator, write_set.clone(), turns);
+            self.during(Need::Verdict, pin!(commit)).await?
+        };
         match outcome {
             Ok(Verdict::Conflict { claim, key, .. }) => {
                 let set = decode(&write_set);

@@ -169,10 +169,10 @@ impl Default for Replication {
         Self {
             log_retention: Size::gigabytes(4),
             appliers: None,
-            write_set_max: Size::megabytes(256),
+            write_set_max: Size::megabytes(64 << 10),
             transfer_rate: Size::megabytes(200),
             staleness_max_ms: 1000,
-            fence_max_ms: 60_000,
+            fence_max_ms: 0,
             disk_never_rolled_back: false,
         }
     }

@@ -70,8 +70,8 @@ impl Config {
                 "machine.memory must be at least 64MB",
             ),
             (
-                (Size(1 << 10)..=Size::megabytes(256)).contains(&replication.write_set_max),
-                "replication.write_set_max must be between 1kB and 256MB",
+                (Size(1 << 10)..=Size::megabytes(2000 << 10)).contains(&replication.write_set_max),
+                "replication.write_set_max must be between 1kB and 2000GB",
             ),
             (replication.staleness_max_ms >= 100, "replication.staleness_max_ms is below 100"),
             (

@@ -52,7 +52,7 @@ const RESERVED: &[&str] = &[
     "interlock.applier",
     "interlock.database",
     "interlock.member_id",
-    "interlock.write_set_bytes_max",
+    "interlock.write_set_max",
 ];
 
 const DEFAULTS: &[(&str, &str)] = &[
@@ -88,8 +88,8 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("max_locks_per_transaction", "256"),
 ];
 
-/// The member's own connections, beside the pools and the appliers.
-const SPARE_CONNECTIONS: usize = 32;
+/// The member's own connections beside the pools and the appliers, with a worker for each job.
+const SPARE_CONNECTIONS: usize = 64;
 
 /// Why an override cannot be accepted, if it cannot.
 pub fn objection(name: &str, value: &Value) -> Option<String> {
@@ -123,7 +123,7 @@ pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
         ("dynamic_library_path", format!("{}:$libdir", path(LIB))),
         ("interlock.database", config.database.clone()),
         ("interlock.member_id", config.id.to_string()),
-        ("interlock.write_set_bytes_max", config.replication.write_set_max.0.to_string()),
+        ("interlock.write_set_max", (config.replication.write_set_max.0 >> 10).to_string()),
         ("max_connections", (pooled + appliers + SPARE_CONNECTIONS).to_string()),
         ("shared_buffers", share(4, 16, 1 << 20)),
         ("effective_cache_size", share(2, 32, 1 << 22)),

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use interlock_certifier::Forgotten;
 use interlock_peer::{Committed, Index};
 use interlock_writeset::{Key, Position};
 pub use schedule::{Task, Work};
@@ -44,12 +45,15 @@ const MARK_PATIENCE: Duration = Duration::from_secs(5);
 /// Whoever holds a turn at two looks this far apart loses it.
 const TURN_LOOK: Duration = Duration::from_millis(50);
 
-/// Asks for a copy of the ledger as it stands between two entries.
-pub type LedgerRequests = mpsc::Sender<oneshot::Sender<Ledger>>;
+/// Requests for a copy of the ledger as it stands between two entries.
+pub type LedgerRequests = mpsc::Receiver<oneshot::Sender<Ledger>>;
 
 /// Starts the thread, and returns once it has found that PostgreSQL connects with `ledger`.
-pub async fn start(shared: Arc<Shared>, ledger: Ledger) -> Result<LedgerRequests, Failure> {
-    let (requests, requested) = mpsc::channel(1);
+pub async fn start(
+    shared: Arc<Shared>,
+    ledger: Ledger,
+    requested: LedgerRequests,
+) -> Result<(), Failure> {
     let (ready, started) = oneshot::channel();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let runtime = runtime.map_err(|error| Failure::Disk(format!("could not start: {error}")))?;
@@ -67,7 +71,7 @@ pub async fn start(shared: Arc<Shared>, ledger: Ledger) -> Result<LedgerRequests
         .spawn(move || runtime.block_on(follow))
         .map_err(|error| Failure::Disk(format!("could not start a thread: {error}")))?;
     match started.await {
-        Ok(()) => Ok(requests),
+        Ok(()) => Ok(()),
         Err(_) => Err(shared.failed().await),
     }
 }
@@ -110,6 +114,8 @@ impl Follower {
                 ledger.stored
             )));
         }
+        let horizon = ledger.certifier.horizon();
+        shared.archive.receive(horizon, Forgotten { lost_up_to: horizon, ..Forgotten::default() });
         let mut connections = Vec::new();
         for _ in 0..shared.config.appliers.max(1) {
             connections.push(Connection::open(&shared.config).await?);
@@ -140,10 +146,7 @@ impl Follower {
         })
     }
 
-    async fn run(
-        mut self,
-        mut requested: mpsc::Receiver<oneshot::Sender<Ledger>>,
-    ) -> Result<(), Failure> {
+    async fn run(mut self, mut requested: LedgerRequests) -> Result<(), Failure> {
         self.honor_reports().await?;
         let mut reader = self.shared.peer.reader(self.ledger.index);
         let mut pace = self.shared.pace.subscribe();
@@ -224,6 +227,7 @@ impl Follower {
         self.tally.history = self.ledger.certifier.history_len() as u64;
         self.tally.certified = self.ledger.certifier.position();
         self.tally.horizon = self.ledger.certifier.horizon();
+        self.shared.archive.receive(self.tally.horizon, self.ledger.certifier.take_forgotten());
         Ok(())
     }
 

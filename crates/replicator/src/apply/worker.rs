@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use interlock_link::{Attempt, Changes, Fragment};
-use interlock_writeset::{JobId, WriteSet, codec};
+use interlock_writeset::JobId;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -18,7 +18,7 @@ use super::job_session::{Interruption, JobSession, Spares};
 use super::schedule::Batch;
 use crate::Failure;
 use crate::command::Command;
-use crate::jobs::{Job, JobCommand, JobError, Source, Vote};
+use crate::jobs::{Job, JobCommand, JobError, Pieces, Source, Vote};
 use crate::postgres::SqlError;
 use crate::shared::Shared;
 
@@ -29,6 +29,8 @@ const BRIEF: Duration = Duration::from_millis(100);
 /// Tries at a trial that fails at once, or keeps having to give way, before the job is aborted.
 const TRIALS_MAX: u32 = 4;
 const RETRY_STEP: Duration = Duration::from_millis(20);
+
+const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 
 /// What all workers of a member share.
 pub struct Workshop {
@@ -184,21 +186,22 @@ impl Run {
         let lock_timeout_ms = if attempt == Attempt::Trial { self.lock_timeout_ms } else { 0 };
         let (workshop, turn) = (self.workshop.clone(), self.turn.clone());
         let mut session = JobSession::begin(workshop, self.source, turn, lock_timeout_ms).await?;
-        let mut reader = self.workshop.shared.peer.reader(self.source.first - 1);
-        let unreadable = |error: &dyn std::fmt::Display| Failure::Log(error.to_string());
+        let mut pieces = Pieces::of(&self.workshop.shared.peer, self.source);
+        let mut reported_at = Instant::now();
         loop {
-            let entries = reader.next(0).await.map_err(|error| unreadable(&error))?;
-            let proposals = entries.iter().filter_map(|entry| entry.proposal.as_ref());
-            for bytes in proposals.flat_map(|proposal| &proposal.commands) {
-                let (_, command) = Command::decode(bytes).map_err(|error| unreadable(&error))?;
-                if let Command::Job(job, JobCommand::Prepare(prepare)) = command
-                    && job == self.source.job
-                {
-                    let set: WriteSet =
-                        codec::decode(prepare.write_set).map_err(|error| unreadable(&error))?;
-                    session.replay(&Fragment { changes: Changes(set.changes), attempt }).await?;
-                    return Ok(session);
-                }
+            let piece = tokio::select! {
+                biased;
+                () = session.lost() => return Err(Interruption::GaveWay),
+                piece = pieces.next() => piece?,
+            };
+            let Some(changes) = piece else { return Ok(session) };
+            session.replay(&Fragment { changes: Changes(&changes), attempt }).await?;
+            if let Some(percent) = pieces.percent_read()
+                && attempt == Attempt::Trial
+                && reported_at.elapsed() >= PROGRESS_PERIOD
+            {
+                reported_at = Instant::now();
+                self.propose(JobCommand::Progress(percent));
             }
         }
     }

@@ -168,7 +168,13 @@ impl Control {
             // Before it first serves, any fence in this member's name is from an earlier life.
             let gone = |holder| match holder == shared.config.member {
                 true => before == Standing::Recovering,
-                false => monitor.is_gone(now, holder),
+                false => {
+                    let has_restarted = matches!(
+                        monitor.standing_of(now, holder),
+                        Some(Standing::Recovering | Standing::Stopped)
+                    );
+                    has_restarted || monitor.is_gone(now, holder)
+                }
             };
             let due = self.fences.due(now, &shared.fences.borrow(), gone);
             due.into_iter().for_each(|fence| shared.announce(Command::LiftFence(fence)));

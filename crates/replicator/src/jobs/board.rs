@@ -30,6 +30,9 @@ pub struct Job {
     pub quorum: usize,
     /// Every participant, and any other member that has voted.
     pub votes: BTreeMap<MemberId, Vote>,
+    pub progress: BTreeMap<MemberId, u8>,
+    /// The last entry that lists claims of it.
+    listed_until: Index,
 }
 
 impl Job {
@@ -98,20 +101,28 @@ impl Board {
                 certifier.advance();
                 return Ok(self.abort(certifier, job, Err(error)));
             }
-            (JobCommand::Prepare(_), Some(_)) | (_, None) => false,
+            (JobCommand::Reserve(claims), Some(_)) => {
+                let refusal = certifier.reserve(job, &claims).err();
+                return Ok(refusal.and_then(|verdict| self.abort(certifier, job, Ok(verdict))));
+            }
+            (JobCommand::List(_), Some(open)) => {
+                open.listed_until = from.index;
+                false
+            }
+            (JobCommand::Progress(percent), Some(open)) => {
+                open.progress.insert(from.member, percent);
+                false
+            }
+            (JobCommand::Prepare(_) | JobCommand::Changes { .. }, Some(_)) | (_, None) => false,
         };
         if !commits {
             certifier.advance();
             return Ok(None);
         }
-        certifier.commit(job);
-        let end = |it: Job| Ending {
-            job,
-            waiter: it.waiter,
-            outcome: Ok(Verdict::Commit),
-            source: Some(it.source),
-        };
-        Ok(self.remove(job).map(end))
+        Ok(self.remove(job).map(|Job { source, waiter, listed_until, .. }| {
+            certifier.commit(job, source.first..=listed_until);
+            Ending { job, waiter, outcome: Ok(Verdict::Commit), source: Some(source) }
+        }))
     }
 
     /// Ends a job without a commit. It takes no position.
@@ -134,7 +145,7 @@ impl Board {
     ) -> Result<Option<Ending>, codec::Malformed> {
         let set: WriteSet = codec::decode(prepare.write_set)?;
         let waiter = Caller { incarnation: from.incarnation, ticket: prepare.waiter };
-        if let Err(verdict) = certifier.prepare(job, &set) {
+        if let Err(verdict) = certifier.prepare(job, &set, prepare.bulk) {
             return Ok(Some(Ending { job, waiter, outcome: Ok(verdict), source: None }));
         }
         self.open.push(Job {
@@ -144,6 +155,8 @@ impl Board {
             waiter,
             quorum: prepare.quorum,
             votes: prepare.participants.into_iter().map(|it| (it, Vote::Working)).collect(),
+            progress: BTreeMap::new(),
+            listed_until: from.index,
         });
         Ok(None)
     }
@@ -172,7 +185,14 @@ pub(super) mod tests {
             let mut log = Self::default();
             let write_set = &codec::encode(&WriteSet::default());
             let participants = participants.iter().copied().map(MemberId).collect();
-            let prepare = Prepare { write_set, waiter: Ticket(0), participants, quorum };
+            let prepare = Prepare {
+                write_set,
+                waiter: Ticket(0),
+                participants,
+                quorum,
+                bulk: <_>::default(),
+                bytes_to_follow: None,
+            };
             assert_eq!(log.append(1, JobCommand::Prepare(prepare)), None);
             log
         }

@@ -85,6 +85,7 @@ impl Coordinator {
             origin: job.origin,
             age: now.saturating_sub(first_seen),
             votes: job.votes.clone(),
+            progress: job.progress.clone(),
         }
     }
 }

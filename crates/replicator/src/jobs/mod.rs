@@ -4,16 +4,24 @@
 mod board;
 mod coordinator;
 mod origin;
+mod pieces;
+mod spool;
+mod upload;
+
+use std::collections::BTreeMap;
 
 pub use board::{Board, Ending, Job, Proposer, Source};
 pub use coordinator::{Coordinator, GroupView};
-use interlock_writeset::{JobId, MemberId, codec};
+use interlock_certifier::Bulk;
+use interlock_writeset::{Claim, JobId, MemberId, codec};
 pub use origin::run;
+pub use pieces::Pieces;
 use serde::{Deserialize, Serialize};
+pub use spool::sweep_spools;
 
-use crate::Standing;
 use crate::command::{Command, Ticket};
 use crate::shared::Shared;
+use crate::{CommitError, Standing};
 
 /// Longer texts in an error are cut, since every member logs and keeps them.
 const ERROR_TEXT_BYTES_MAX: usize = 2048;
@@ -29,6 +37,35 @@ pub enum JobCommand<'a> {
     /// Commit without waiting for the remaining participants.
     Commit,
     Abort(JobError),
+    /// Some of its bulk claims, in the order of their keys.
+    Reserve(Vec<Claim>),
+    /// Some of its claims in the tables that it reserved as a whole. They bear on no verdict.
+    List(Vec<Claim>),
+    /// A fragment of its changes. A proposal can be in the log twice, so they are numbered from 0.
+    Changes {
+        number: u64,
+        #[serde(serialize_with = "codec::as_bytes")]
+        bytes: &'a [u8],
+        boundary: Boundary,
+    },
+    /// The percentage of its changes that the proposing member has applied.
+    Progress(u8),
+}
+
+impl JobCommand<'_> {
+    /// Whether its proposer waits for it, which bounds how much is under way.
+    pub fn is_answered(&self) -> bool {
+        matches!(self, Self::Prepare(_) | Self::Reserve(_) | Self::List(_) | Self::Changes { .. })
+    }
+}
+
+/// What ends with a fragment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Boundary {
+    None,
+    /// The fragments since the last piece are whole changes.
+    EndOfPiece,
+    EndOfJob,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +78,9 @@ pub struct Prepare<'a> {
     pub participants: Vec<MemberId>,
     /// It never commits with fewer ready members than this.
     pub quorum: usize,
+    pub bulk: Bulk,
+    /// The size of its changes, if they follow in fragments.
+    pub bytes_to_follow: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,9 +112,41 @@ impl JobError {
         Self::new("57014", "canceling statement due to user request", None)
     }
 
+    fn conflict(table: &str) -> Self {
+        let detail = format!(
+            "Another transaction committed a conflicting change to table \"{table}\" first."
+        );
+        Self::new("40001", "could not serialize access due to concurrent update", Some(&detail))
+    }
+
+    fn too_old() -> Self {
+        let detail = "This member no longer has all that committed since this transaction began.";
+        Self::new("40001", "could not serialize access due to an old snapshot", Some(detail))
+    }
+
+    fn unreadable(error: &std::io::Error) -> Self {
+        Self::new(
+            "58030",
+            &format!("could not read the transaction's temporary file: {error}"),
+            None,
+        )
+    }
+
     fn origin_lost(origin: MemberId) -> Self {
         let detail = format!("The others lost contact with member {origin}, which had taken it.");
         Self::new("40001", "transaction was rolled back by the group", Some(&detail))
+    }
+}
+
+impl From<CommitError> for JobError {
+    fn from(error: CommitError) -> Self {
+        Self::new(error.sqlstate(), &error.to_string(), None)
+    }
+}
+
+impl From<JobError> for CommitError {
+    fn from(error: JobError) -> Self {
+        Self::Aborted(error.into())
     }
 }
 
@@ -87,7 +159,9 @@ pub struct JobStatus {
     /// Since this member first saw it.
     pub age: std::time::Duration,
     /// A participant that has not voted is working.
-    pub votes: std::collections::BTreeMap<MemberId, Vote>,
+    pub votes: BTreeMap<MemberId, Vote>,
+    /// For a job with many rows, the percentage of them that each member has applied.
+    pub progress: BTreeMap<MemberId, u8>,
 }
 
 /// Proposes the decisions that are due. Flow control calls it at every tick.

@@ -1,65 +1,148 @@
 //! A job as its origin sees it: from the client's write set to the end of the vote.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 
-use bytes::Bytes;
-use interlock_writeset::{JobId, Verdict};
+use interlock_writeset::{JobId, Position, Verdict, WriteSet, codec};
+use tokio::sync::oneshot;
 
+use super::spool::SpoolReader;
+use super::upload::Upload;
 use super::{JobCommand, JobError, Prepare};
 use crate::CommitError;
 use crate::command::{Command, Reply};
+use crate::history::{self, Listings};
 use crate::shared::{Shared, next_ticket};
+
+/// How often in a row a job may be told that its snapshot is too old, and be checked here instead.
+const REVALIDATIONS_MAX: u32 = 3;
 
 /// Puts a write set to the vote, and returns its verdict once that is visible here. While another
 /// job is in its way, it waits and tries again. `cancel` asks for an abort, which may come too late.
 pub async fn run(
     shared: &Shared,
-    write_set: Bytes,
+    mut set: WriteSet<'_>,
     cancel: impl Future<Output = ()>,
 ) -> Result<Verdict, CommitError> {
-    let mut cancel = pin!(cancel);
+    let spool = set.job.as_mut().and_then(|spec| spec.spool.take());
+    let spool = spool.map(|contents| SpoolReader::open(&shared.config.spool_dir, contents));
+    let spool = spool.transpose().map_err(|error| JobError::unreadable(&error))?;
+    let (snapshot, _pin) = (set.snapshot, shared.archive.pin(history::oldest_position(&set)));
+    let (mut cancel, mut revalidations) = (pin!(cancel), 0);
     loop {
-        let job = Open::new(shared);
-        let mut ending = pin!(job.prepare(&write_set));
-        let verdict = tokio::select! {
-            biased;
-            ended = &mut ending => ended?,
-            () = &mut cancel => return job.cancel(ending).await,
+        let prepared = async {
+            if revalidations > 0 || history::is_too_old(shared, &set) {
+                let verdict = history::revalidate(shared, &mut set, Listings::Read).await?;
+                if let Some(verdict) = verdict {
+                    return Ok(Err(verdict));
+                }
+            }
+            Open::prepare(shared, &set, spool.as_ref(), snapshot).await.map(Ok)
         };
-        let Verdict::Reserved { job: other, .. } = verdict else { return Ok(verdict) };
-        tokio::select! {
-            () = shared.job_ended(other) => {}
-            standing = shared.out_of_service() => return Err(CommitError::Refused(standing)),
-            () = &mut cancel => return Err(CommitError::Aborted(JobError::canceled().into())),
+        let job = match unless_canceled(cancel.as_mut(), prepared).await? {
+            Ok(job) => job,
+            Err(verdict) => return Ok(verdict),
+        };
+        match job.end(cancel.as_mut()).await? {
+            Verdict::SnapshotTooOld if revalidations < REVALIDATIONS_MAX => revalidations += 1,
+            Verdict::Reserved { job: other, .. } => {
+                revalidations = 0;
+                unless_canceled(cancel.as_mut(), await_end_of(shared, other)).await?;
+            }
+            verdict => return Ok(verdict),
         }
     }
 }
 
-/// One try at a job. If nobody waits for it any more, it is aborted.
+async fn unless_canceled<T>(
+    cancel: Pin<&mut impl Future<Output = ()>>,
+    work: impl Future<Output = Result<T, CommitError>>,
+) -> Result<T, CommitError> {
+    tokio::select! {
+        biased;
+        () = cancel => Err(JobError::canceled().into()),
+        done = work => done,
+    }
+}
+
+async fn await_end_of(shared: &Shared, job: JobId) -> Result<(), CommitError> {
+    tokio::select! {
+        () = shared.job_ended(job) => Ok(()),
+        standing = shared.out_of_service() => Err(CommitError::Refused(standing)),
+    }
+}
+
+/// A job that has been proposed. If nobody waits for its end, it is aborted.
 struct Open<'a> {
     shared: &'a Shared,
     id: JobId,
-    is_under_way: std::sync::atomic::AtomicBool,
+    ending: oneshot::Receiver<Reply>,
+    upload: Option<Upload<'a>>,
+    needs_abort: bool,
 }
 
 impl<'a> Open<'a> {
-    fn new(shared: &'a Shared) -> Self {
+    /// Proposes the job. Nothing is proposed unless this returns it.
+    async fn prepare(
+        shared: &'a Shared,
+        set: &WriteSet<'_>,
+        spool: Option<&'a SpoolReader>,
+        snapshot: Position,
+    ) -> Result<Self, CommitError> {
         // Small enough for an operator to type, and for JSON to carry exactly.
         let id = JobId(rand::random::<u64>() >> 16);
-        Self { shared, id, is_under_way: false.into() }
+        let upload = match spool {
+            Some(spool) => Some(Upload::plan(shared, id, spool, snapshot).await?),
+            None => None,
+        };
+        let (waiter, quorum) = (next_ticket(), shared.peer.status().borrow().voters.len() / 2 + 1);
+        let prepare = Prepare {
+            write_set: &codec::encode(set),
+            waiter,
+            participants: shared.group_view().online,
+            quorum,
+            bulk: upload.as_ref().map(Upload::bulk).unwrap_or_default(),
+            bytes_to_follow: upload.as_ref().map(Upload::bytes),
+        };
+        let command = Command::Job(id, JobCommand::Prepare(prepare));
+        let (command, _) = shared.enroll(next_ticket(), command).await?;
+        let ending = shared.expect_answer(waiter);
+        shared.peer.propose(command);
+        Ok(Self { shared, id, ending, upload, needs_abort: true })
     }
 
-    async fn prepare(&self, write_set: &[u8]) -> Result<Verdict, CommitError> {
-        let (waiter, view) = (next_ticket(), self.shared.group_view());
-        let quorum = self.shared.peer.status().borrow().voters.len() / 2 + 1;
-        let prepare = Prepare { write_set, waiter, participants: view.online, quorum };
-        let command = Command::Job(self.id, JobCommand::Prepare(prepare));
-        let (command, _) = self.shared.enroll(next_ticket(), command).await?;
-        let ending = self.shared.expect_answer(waiter);
-        self.set_under_way(true);
-        self.shared.peer.propose(command);
-        let reply = ending.await.map_err(|_| CommitError::Unknown)?;
-        self.set_under_way(false);
+    /// Sends what follows the write set, and waits for the log's decision.
+    async fn end(
+        mut self,
+        cancel: Pin<&mut impl Future<Output = ()>>,
+    ) -> Result<Verdict, CommitError> {
+        let upload = self.upload.take();
+        let failure = async {
+            if let Some(upload) = upload {
+                upload.send().await?;
+            }
+            std::future::pending::<Result<(), JobError>>().await
+        };
+        let error = tokio::select! {
+            biased;
+            reply = &mut self.ending => return self.conclude(reply),
+            () = cancel => JobError::canceled(),
+            Err(error) = failure => error,
+        };
+        // Only the log can say whether the abort came in time.
+        self.abort(error.clone());
+        let reply = (&mut self.ending).await;
+        match self.conclude(reply)? {
+            Verdict::Commit => Ok(Verdict::Commit),
+            _ => Err(error.into()),
+        }
+    }
+
+    fn conclude(
+        &mut self,
+        reply: Result<Reply, oneshot::error::RecvError>,
+    ) -> Result<Verdict, CommitError> {
+        let reply = reply.map_err(|_| CommitError::Unknown)?;
+        self.needs_abort = false;
         match reply {
             Reply::Verdict(verdict) => Ok(verdict),
             Reply::Aborted(error) => Err(CommitError::Aborted(error)),
@@ -67,37 +150,15 @@ impl<'a> Open<'a> {
         }
     }
 
-    /// Asks for an abort, and waits to hear whether that came in time.
-    async fn cancel(
-        &self,
-        ending: impl Future<Output = Result<Verdict, CommitError>>,
-    ) -> Result<Verdict, CommitError> {
-        let canceled = CommitError::Aborted(JobError::canceled().into());
-        if !self.abort() {
-            return Err(canceled);
+    fn abort(&mut self, error: JobError) {
+        if std::mem::take(&mut self.needs_abort) {
+            self.shared.announce(Command::Job(self.id, JobCommand::Abort(error)));
         }
-        match ending.await? {
-            Verdict::Commit => Ok(Verdict::Commit),
-            _ => Err(canceled),
-        }
-    }
-
-    /// Proposes an abort, if the job may be open.
-    fn abort(&self) -> bool {
-        let was_under_way = self.set_under_way(false);
-        if was_under_way {
-            self.shared.announce(Command::Job(self.id, JobCommand::Abort(JobError::canceled())));
-        }
-        was_under_way
-    }
-
-    fn set_under_way(&self, is_under_way: bool) -> bool {
-        self.is_under_way.swap(is_under_way, std::sync::atomic::Ordering::Relaxed)
     }
 }
 
 impl Drop for Open<'_> {
     fn drop(&mut self) {
-        self.abort();
+        self.abort(JobError::canceled());
     }
 }

@@ -1,0 +1,242 @@
+//! Keeps what the certifier forgets, for as long as a transaction on this member is older.
+//!
+//! Nothing here is flushed or outlives PostgreSQL, since no transaction does. Losing any of it costs
+//! an old transaction its commit, and nothing more.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use interlock_certifier::{Forgotten, Segment};
+use interlock_writeset::{Claim, Position};
+use parking_lot::Mutex;
+
+use crate::Failure;
+use crate::postgres::Connection;
+use crate::shared::Shared;
+
+/// How often to ask PostgreSQL for its oldest transaction, while anything is being committed.
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
+
+/// Segments that wait to be written. More come that fast only while the member is catching up.
+const IN_MEMORY_MAX: usize = 16;
+
+const OLDEST_AGE_SQL: &str = "
+    SELECT coalesce(extract(epoch FROM clock_timestamp() - min(xact_start)), 0)
+    FROM pg_stat_get_activity(NULL)
+    WHERE backend_type = 'client backend' AND usesysid <> session_user::regrole";
+
+/// A segment of history, in memory or on disk.
+#[derive(Clone)]
+pub enum Stored {
+    Memory(Segment),
+    Disk(Arc<SegmentFile>),
+}
+
+/// A claim and a position for each record. Dropping it removes the file.
+pub struct SegmentFile {
+    last: Position,
+    path: PathBuf,
+    records: u64,
+}
+
+const RECORD_BYTES: u64 = 16;
+
+impl Stored {
+    pub fn last(&self) -> Position {
+        match self {
+            Self::Memory(segment) => segment.last,
+            Self::Disk(file) => file.last,
+        }
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        if let Self::Disk(file) = self { file.records * RECORD_BYTES } else { 0 }
+    }
+
+    /// Shows `look` each claim and where it was committed, until it finds something.
+    pub fn search<T>(
+        &self,
+        mut look: impl FnMut(Claim, Position) -> Option<T>,
+    ) -> io::Result<Option<T>> {
+        let file = match self {
+            Self::Memory(it) => return Ok(it.records().find_map(|(claim, at)| look(claim, at))),
+            Self::Disk(file) => file,
+        };
+        let mut reader = BufReader::with_capacity(1 << 16, File::open(&file.path)?);
+        let mut record = [[0; 8]; 2];
+        for _ in 0..file.records {
+            reader.read_exact(record.as_flattened_mut())?;
+            let found = look(Claim::from_bytes(record[0]), Position(u64::from_le_bytes(record[1])));
+            if found.is_some() {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl SegmentFile {
+    fn write(segment: &Segment, path: PathBuf) -> io::Result<Self> {
+        let mut out = BufWriter::new(File::create(&path)?);
+        let mut file = Self { last: segment.last, path, records: 0 };
+        for (claim, at) in segment.records() {
+            out.write_all([claim.to_bytes(), at.0.to_le_bytes()].as_flattened())?;
+            file.records += 1;
+        }
+        out.flush().map(|()| file)
+    }
+}
+
+impl Drop for SegmentFile {
+    fn drop(&mut self) {
+        // Failing that, it goes at the next start.
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+#[derive(Default)]
+pub struct Archive {
+    state: Mutex<State>,
+    /// The certifier's, which the hot path reads.
+    horizon: AtomicU64,
+}
+
+#[derive(Default)]
+struct State {
+    /// With the certifier's history, the segments hold all that was committed after this position.
+    floor: Position,
+    /// Each with a number of its own, in the order in which they were forgotten.
+    segments: VecDeque<(u64, Stored)>,
+    count: u64,
+    /// The snapshots of write sets that have left PostgreSQL, and are not yet checked.
+    pins: Vec<Position>,
+}
+
+impl State {
+    /// Removes the segments that `is_unwanted` picks. The caller drops them after the lock.
+    fn discard(&mut self, mut is_unwanted: impl FnMut(u64, &Stored) -> bool) -> Vec<Stored> {
+        let mut discarded = Vec::new();
+        self.segments.retain(|(number, stored)| {
+            let goes = is_unwanted(*number, stored);
+            discarded.extend(goes.then(|| stored.clone()));
+            !goes
+        });
+        self.floor = discarded.iter().map(Stored::last).fold(self.floor, Position::max);
+        discarded
+    }
+}
+
+/// Keeps the history after a position until it is dropped.
+pub struct Pin<'a>(&'a Archive, Position);
+
+impl Drop for Pin<'_> {
+    fn drop(&mut self) {
+        let pins = &mut self.0.state.lock().pins;
+        pins.iter().position(|&it| it == self.1).map(|at| pins.swap_remove(at));
+    }
+}
+
+impl Archive {
+    /// Snapshots before this position are too old for the certifier.
+    pub fn horizon(&self) -> Position {
+        Position(self.horizon.load(Relaxed))
+    }
+
+    /// Takes what the certifier has forgotten on its way to this horizon.
+    pub fn receive(&self, horizon: Position, forgotten: Forgotten) {
+        self.horizon.store(horizon.0, Relaxed);
+        if forgotten.segments.is_empty() && forgotten.lost_up_to == Position::default() {
+            return;
+        }
+        let mut state = self.state.lock();
+        state.floor = state.floor.max(forgotten.lost_up_to);
+        for segment in forgotten.segments {
+            state.count += 1;
+            let number = state.count;
+            state.segments.push_back((number, Stored::Memory(segment)));
+        }
+        let oldest_allowed = state.count.saturating_sub(IN_MEMORY_MAX as u64);
+        state.discard(|number, it| number <= oldest_allowed && matches!(it, Stored::Memory(_)));
+    }
+
+    pub fn pin(&self, position: Position) -> Pin<'_> {
+        self.state.lock().pins.push(position);
+        Pin(self, position)
+    }
+
+    /// The segments, and the position after which they are complete.
+    pub fn contents(&self) -> (Position, Vec<Stored>) {
+        let state = self.state.lock();
+        (state.floor, state.segments.iter().map(|(_, it)| it.clone()).collect())
+    }
+
+    /// Discards what no snapshot from `needed_after` on needs, and writes the rest to disk.
+    fn tend(&self, needed_after: Position, dir: &Path, bytes_max: u64) {
+        let mut state = self.state.lock();
+        let needed_after = state.pins.iter().copied().fold(needed_after, Position::min);
+        let mut bytes: u64 = state.segments.iter().map(|(_, it)| it.disk_bytes()).sum();
+        let needed_after = needed_after.max(state.floor);
+        let discarded = state.discard(|_, it| {
+            let goes = it.last() <= needed_after || bytes > bytes_max;
+            bytes -= if goes { it.disk_bytes() } else { 0 };
+            goes
+        });
+        let kept = state.segments.clone();
+        drop(state);
+        drop(discarded);
+        for (number, stored) in kept {
+            let Stored::Memory(segment) = stored else { continue };
+            match SegmentFile::write(&segment, dir.join(number.to_string())) {
+                Ok(file) => {
+                    let mut state = self.state.lock();
+                    if let Some((_, slot)) = state.segments.iter_mut().find(|it| it.0 == number) {
+                        *slot = Stored::Disk(file.into());
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!("could not keep history for a long transaction: {error}");
+                    self.state.lock().discard(|other, _| other == number);
+                }
+            }
+        }
+    }
+}
+
+/// Finds out how old this member's oldest transaction is, and keeps the history since then.
+pub async fn keep(shared: Arc<Shared>) -> Result<(), Failure> {
+    let dir = shared.config.dir.join("history");
+    let _ = fs::remove_dir_all(&dir);
+    let mut connection = Connection::open(&shared.config).await?;
+    let mut applied = shared.applied.subscribe();
+    // What was applied at each look, from the last one before the oldest transaction began.
+    let mut looks = VecDeque::from([(Duration::ZERO, Position::default())]);
+    loop {
+        let _ = applied.changed().await;
+        tokio::time::sleep(LOOK_PERIOD).await;
+        // A transaction that has just been handed off is in neither PostgreSQL nor the pins, so
+        // this goes by the look before.
+        let needed_after = looks[0].1;
+        let position = applied.borrow_and_update().position;
+        looks.push_back((shared.now(), position));
+        let now = shared.now();
+        let age: f64 = connection.column(OLDEST_AGE_SQL).await?.pop().unwrap_or_default();
+        let began = now.saturating_sub(Duration::try_from_secs_f64(age).unwrap_or_default());
+        looks.drain(..looks.partition_point(|&(at, _)| at <= began).saturating_sub(1));
+
+        let (shared, dir, running) = (shared.clone(), dir.clone(), shared.running());
+        let tend = tokio::task::spawn_blocking(move || {
+            // If this fails, so does each write, which says why.
+            let _ = fs::create_dir_all(&dir);
+            shared.archive.tend(needed_after, &dir, shared.config.archive_bytes_max);
+            crate::jobs::sweep_spools(&shared.config.spool_dir);
+            drop(running);
+        });
+        tend.await.map_err(|_| Failure::Stopped)?;
+    }
+}

@@ -1,0 +1,79 @@
+//! Lets a transaction commit although the certifier has forgotten what it must be checked against.
+//!
+//! The certifier's history is bounded, and lasts about 40 seconds at full load. While an older
+//! transaction is open on this member, what the certifier forgets is kept on disk here. At its
+//! commit this member makes the check that the certifier would have made, up to a recent position,
+//! and submits it with that position as its snapshot. The other members need none of this.
+
+mod archive;
+mod evidence;
+
+pub use archive::{Archive, keep};
+pub use evidence::{Evidence, Listings};
+use interlock_writeset::{Claim, Position, Verdict, WriteSet};
+use rustc_hash::FxHashMap;
+
+use crate::CommitError;
+use crate::shared::Shared;
+
+/// Checks of one write set. Each starts where the last ended, and so takes much less time.
+const PASSES_MAX: usize = 4;
+
+/// The oldest position that a write set is checked from.
+pub fn oldest_position(set: &WriteSet) -> Position {
+    set.late_claims.iter().map(|&(since, _)| since).fold(set.snapshot, Position::min)
+}
+
+pub fn is_too_old(shared: &Shared, set: &WriteSet) -> bool {
+    oldest_position(set) < shared.archive.horizon()
+}
+
+/// Checks a write set against the history up to now, and moves its snapshot there. Returns the
+/// verdict if it loses.
+pub async fn revalidate(
+    shared: &Shared,
+    set: &mut WriteSet<'_>,
+    listings: Listings,
+) -> Result<Option<Verdict>, CommitError> {
+    let _pin = shared.archive.pin(oldest_position(set));
+    for _ in 0..PASSES_MAX {
+        let (since, claims) = (oldest_position(set), Probes::of(set));
+        let evidence = Evidence::gather(shared, listings).await?;
+        let now = evidence.position();
+        if let Some(verdict) = evidence.examine(move |it| claims.find_rival(it, since)).await {
+            return Ok(Some(verdict));
+        }
+        set.snapshot = set.snapshot.max(now);
+        set.late_claims.iter_mut().for_each(|(since, _)| *since = now.max(*since));
+        if !is_too_old(shared, set) {
+            break;
+        }
+    }
+    Ok(None)
+}
+
+/// For each claim that a write set would lose to, from which position, and its own claim's number.
+struct Probes(FxHashMap<Claim, (Position, u32)>);
+
+impl Probes {
+    fn of(set: &WriteSet) -> Self {
+        let checks = set.checks.iter().map(|&check| (set.snapshot, check));
+        let mut probes = FxHashMap::default();
+        for (number, (since, claim)) in (0..).zip(set.all_claims().chain(checks)) {
+            for rival in claim.rivals() {
+                let probe = probes.entry(rival).or_insert((since, number));
+                *probe = (since, number).min(*probe);
+            }
+        }
+        Self(probes)
+    }
+
+    fn find_rival(&self, evidence: &Evidence, since: Position) -> Option<Verdict> {
+        let writes_table = |table| self.0.contains_key(&Claim::exclusive(table));
+        let found = evidence.search(since, writes_table, |rival, winner| {
+            let &(_, claim) = self.0.get(&rival).filter(|(since, _)| winner > *since)?;
+            Some(Verdict::Conflict { claim, key: rival.key(), winner })
+        });
+        found.unwrap_or(Some(Verdict::SnapshotTooOld))
+    }
+}

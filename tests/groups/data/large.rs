@@ -1,0 +1,147 @@
+//! Transactions that are too large for memory, or older than the certifier's history.
+
+use interlock_tests::{Group, Load, Session, wait_until};
+
+/// More rows than fit in one piece, with more claims than fit in a write set.
+const MANY: u64 = 100_000;
+
+fn spools(group: &Group, member: u64) -> usize {
+    let files = std::fs::read_dir(group.data_dir(member).join("pg/base/pgsql_tmp"));
+    let names = files.into_iter().flatten().flatten().map(|file| file.file_name());
+    names.filter(|name| name.to_string_lossy().contains("interlock")).count()
+}
+
+#[test]
+fn rows_that_span_pieces_swap_keys_repeat_and_follow_savepoints() {
+    let group = Group::start(3);
+    let session = group.session(1);
+    session.run(&format!(
+        "CREATE TABLE keyed (id int PRIMARY KEY, pad text); CREATE TABLE keyless (n int, pad text);
+         INSERT INTO keyed SELECT g, md5(g::text) FROM generate_series(1, {MANY}) g;
+         INSERT INTO keyless SELECT g % 3, repeat('x', 30) FROM generate_series(1, {MANY}) g"
+    ));
+    session.run(&format!(
+        "BEGIN;
+         UPDATE keyed SET id = -id; UPDATE keyed SET id = {MANY} + 1 + id, pad = pad || pad;
+         UPDATE keyless SET n = (n + 1) % 3;
+         SAVEPOINT outer_one; INSERT INTO keyless VALUES (7, 'undone');
+         SAVEPOINT inner_one; DELETE FROM keyed; COMMENT ON TABLE keyed IS 'makes a cut';
+         ROLLBACK TO inner_one; DELETE FROM keyless; COMMENT ON TABLE keyed IS 'and another';
+         ROLLBACK TO outer_one;
+         DELETE FROM keyless WHERE n = 0;
+         COMMIT"
+    ));
+    let other = group.synchronized(3);
+    let swapped =
+        format!("SELECT count(*) FROM keyed WHERE pad = repeat(md5(({MANY} + 1 - id)::text), 2)");
+    assert_eq!(other.number(&swapped), MANY as i64);
+    assert_eq!(
+        other.run("SELECT n, count(*) FROM keyless GROUP BY 1 ORDER BY 1"),
+        ["1|33333", "2|33334"]
+    );
+    group.assert_identical();
+
+    session.run("BEGIN; DELETE FROM keyed; COMMENT ON TABLE keyed IS 'spills'");
+    assert_eq!(spools(&group, 1), 1);
+    session.run("ROLLBACK");
+    assert_eq!(spools(&group, 1), 0);
+}
+
+#[test]
+fn a_load_conflicts_only_with_those_who_wrote_its_rows() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    group.run("CREATE TABLE t (id int PRIMARY KEY)");
+    let [loader, rival] = [1, 2].map(|id| group.synchronized(id));
+    let insert =
+        |from: u64| format!("INSERT INTO t SELECT generate_series({from}, {from} + {MANY} - 1)");
+
+    loader.run(&format!("BEGIN; {}", insert(1)));
+    rival.run(&format!("BEGIN; {}", insert(MANY + 1)));
+    let commits = [&loader, &rival].map(|session| session.send("COMMIT"));
+    commits.into_iter().for_each(|commit| drop(commit.wait().unwrap()));
+
+    // The load loses to one row that came first, and one row to a load that did.
+    loader.run(&format!("BEGIN; {}", insert(2 * MANY + 1)));
+    rival.run(&format!("INSERT INTO t VALUES ({})", 3 * MANY));
+    assert!(loader.fails("COMMIT", "40001").detail.contains("table \"t\""));
+    rival.run(&format!("BEGIN; INSERT INTO t VALUES ({})", 4 * MANY));
+    loader.run(&insert(3 * MANY + 1));
+    rival.fails("COMMIT", "40001");
+
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM t"), 3 * MANY as i64 + 1);
+    load.finish(&group);
+}
+
+/// Each row has eight claims, so that few rows are more than a job may reserve one by one.
+#[test]
+fn loads_that_reserve_a_whole_table_still_conflict_only_by_their_rows() {
+    let group = Group::start(1);
+    group.run(
+        "CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE, b int UNIQUE, c int UNIQUE, d int UNIQUE,
+                         e int UNIQUE, f int UNIQUE, g int UNIQUE)",
+    );
+    let insert = |from: i64, to: i64| {
+        format!(
+            "BEGIN; INSERT INTO t SELECT n, n, n, n, n, n, n, n FROM generate_series({from}, {to}) n"
+        )
+    };
+    let [huge, disjoint, overlapping] = [1; 3].map(|id| group.session(id));
+    disjoint.run(&insert(-10_000, -1));
+    // On one member its insert would wait for the other's, so it only takes its snapshot for now.
+    overlapping.run("BEGIN; SELECT 1");
+    huge.run(&format!("{}; COMMIT", insert(1, 540_000)));
+    disjoint.run("COMMIT");
+    // With that row gone again PostgreSQL has no objection, and only the listed claims show the clash.
+    huge.run("DELETE FROM t WHERE id = 540000");
+    overlapping.run(
+        "INSERT INTO t SELECT n, n - 1, n, n, n, n, n, n FROM generate_series(540001, 550000) n",
+    );
+    overlapping.fails("COMMIT", "40001");
+    assert_eq!(huge.number("SELECT count(*) FROM t"), 549_999);
+}
+
+/// Commits claims until the certifier has forgotten everything before now.
+fn outlast_the_history(group: &Group, session: &Session) {
+    let before = group.status(2).applied;
+    // Each part has just few enough claims to go into the window, and all have more than a generation.
+    for part in (0..4).cycle().take(1000) {
+        session.run(&format!(
+            "SELECT count(*) FROM (SELECT FROM filler WHERE id % 4 = {part} FOR UPDATE) it"
+        ));
+        if group.status(1).replication.is_some_and(|it| it.tally.horizon > before) {
+            return;
+        }
+    }
+    panic!("the history never moved on");
+}
+
+#[test]
+fn a_transaction_that_is_older_than_the_history_commits_unless_it_conflicts() {
+    let group = Group::start(2);
+    group.run(
+        "CREATE TABLE filler (id int PRIMARY KEY); INSERT INTO filler SELECT generate_series(1, 64000);
+         CREATE TABLE seat (id int PRIMARY KEY); CREATE TABLE altered (n int)",
+    );
+    let [free, beaten, changer, loader, beaten_loader] = [1; 5].map(|id| group.synchronized(id));
+    free.run("BEGIN; INSERT INTO seat VALUES (1)");
+    beaten.run("BEGIN; INSERT INTO seat VALUES (2)");
+    changer.run("BEGIN; ALTER TABLE altered ADD m int");
+    loader.run(&format!("BEGIN; INSERT INTO seat SELECT generate_series(10, {MANY})"));
+    beaten_loader.run(&format!("BEGIN; INSERT INTO seat SELECT generate_series(-{MANY}, -1)"));
+    let other = group.synchronized(2);
+    other.run("INSERT INTO seat VALUES (2), (3), (-7)");
+    outlast_the_history(&group, &other);
+
+    [free, changer, loader].iter().for_each(|session| drop(session.run("COMMIT")));
+    for loser in [beaten, beaten_loader] {
+        assert!(loser.fails("COMMIT", "40001").detail.contains("table \"seat\""));
+    }
+    assert_eq!(other.number("SELECT count(*) FROM seat"), MANY as i64 - 5);
+    group.assert_identical();
+    let archive = group.data_dir(1).join("certifier/history");
+    wait_until("the history is let go", || {
+        other.run("UPDATE filler SET id = id WHERE id = 1");
+        std::fs::read_dir(&archive).unwrap().count() == 0
+    });
+}
