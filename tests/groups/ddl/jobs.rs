@@ -189,3 +189,22 @@ fn a_job_whose_trial_crashes_is_aborted() {
     assert_eq!(change.wait().unwrap_err().code, "58000");
     assert_timetable(&group, UNCHANGED);
 }
+
+/// How a change is replicated depends on its table. Here the name means another once it has waited.
+#[test]
+fn a_change_that_waited_for_a_job_goes_by_the_schema_which_that_left() {
+    let group = Group::start(3);
+    group.run(&format!("{TIMETABLE}; CREATE TABLE t (n int)"));
+    let (reader, changer) = (reading(&group, 3), group.synchronized(1));
+    let (second, watcher) = (group.synchronized(2), group.superuser(2));
+    let first = changer.send(&format!("DROP TABLE t; CREATE TABLE t AS SELECT 1 n; {CHANGE}"));
+    wait_until_held_up_by(&group, 3);
+    let waiting = second.send("ALTER TABLE t ADD luck float8 DEFAULT random()");
+    wait_until("it waits", || {
+        watcher.number("SELECT count(*) FROM pg_locks WHERE NOT granted") == 1
+    });
+    reader.run("COMMIT");
+    first.wait().unwrap();
+    waiting.wait().unwrap();
+    group.assert_identical();
+}

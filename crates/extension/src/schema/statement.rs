@@ -29,20 +29,25 @@ pub fn define(utility: &Utility) {
     refuse_if_nested(original);
     index::check_concurrently(utility);
     roles::refuse_escalation(original);
-    refusals::check_statement(original);
-    event_triggers::refuse_firing_on_replicas(original);
     let source = source_text(utility);
     let parsed = parse_again(&source, original);
 
+    // These two may wait while other schema changes commit, so they go by a guess. The lock on
+    // names comes first, or the fence would stand for as long as another job takes.
+    let guess = Targets::of(original);
+    let is_temporary = guess.places().temporary && !guess.places().permanent;
+    let login_of = roles::whose_login_it_sets(original);
+    let takes_no_name = is_temporary || targets::creates_temporary(original) || login_of.is_some();
+    let naming = (!takes_no_name).then(Naming::begin);
+    let foothold = fences::clear_the_way(original, &guess);
+
+    // The change loses to any other after this position. So whatever decides how it is replicated
+    // must be read from the catalogs after here.
+    let seen = claims::settled_position();
     let targets = Targets::of(original);
     let mut places = targets.places();
-    let is_temporary =
-        places.temporary && !places.permanent || targets::creates_temporary(original);
-    let login_of = roles::whose_login_it_sets(original);
-    // This may wait for a job, and so comes before the fence.
-    let naming = (!is_temporary && login_of.is_none()).then(Naming::begin);
-    let foothold = fences::clear_the_way(original, &targets);
-    let seen = claims::settled_position();
+    refusals::check_statement(original);
+    event_triggers::refuse_firing_on_replicas(original);
     index::refuse_if_relying_on_unfinished(original);
     resend::expose_calls(original, &targets);
     let before = alter_table::Before::of(original, &targets);
