@@ -79,6 +79,8 @@ pub struct Settings {
     pub copied: Vec<String>,
     /// The libraries that the session had loaded, if the statement stores a setting.
     pub libraries: Vec<String>,
+    /// The settings that those libraries define, if the statement is a `RESET ALL` of stored ones.
+    pub known: Vec<String>,
     /// What `RESET search_path` would have given.
     pub default_path: String,
 }

@@ -25,3 +25,23 @@ fn setting_a_columns_storage_does_not_make_its_trigram_index_crash_appliers() {
         assert_eq!(group.status(id).failures, 0);
     }
 }
+
+#[test]
+fn reset_all_does_not_depend_on_the_libraries_that_a_member_has_loaded() {
+    let group = Group::start(3);
+    group.run("CREATE ROLE clerk");
+    group.run("DO 'BEGIN END'; ALTER ROLE clerk SET plpgsql.check_asserts = off");
+    // Neither the origin's backend nor member 3's worker has loaded PL/pgSQL, but the others' have.
+    group.stop(3);
+    group.restart(3);
+    group.wait_online(&[3]);
+    group.session(3).run("ALTER ROLE clerk RESET ALL");
+    let stored = "SELECT rolconfig FROM pg_roles WHERE rolname = 'clerk'";
+    for id in group.members() {
+        assert_eq!(group.synchronized(id).value(stored), "{plpgsql.check_asserts=off}");
+    }
+    group.session(3).run("DO 'BEGIN END'; ALTER ROLE clerk RESET ALL");
+    for id in group.members() {
+        assert_eq!(group.synchronized(id).value(stored), "NULL");
+    }
+}

@@ -95,6 +95,7 @@ fn run(statement: &Statement, build: Build) {
         let raw = tree::parse(source).expect("the originating member parsed this text");
         let tree = tree::statement_of(raw);
         settings::prepare_stored(tree, &statement.settings, author_of(statement));
+        let _hidden = settings::Hidden::unless_known(tree, &statement.settings);
         naming::before_replay(tree);
         // With the session's role changed too, not even RESET ROLE leads back to the superuser.
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {

@@ -64,6 +64,7 @@ pub fn of_session(tree: Tree) -> Settings {
         current,
         copied: copied.map(|it| shown(word(it.name))).collect(),
         libraries: if stored.is_empty() { Vec::new() } else { loaded_libraries() },
+        known: library_settings(tree).map(|it| name_of(it).into()).collect(),
         // SAFETY: every version has this setting.
         default_path: word(unsafe { pg_sys::GetConfigOptionResetString(SEARCH_PATH.as_ptr()) })
             .into(),
@@ -216,6 +217,50 @@ pub fn prepare_stored(tree: Tree, settings: &Settings, author: Oid) {
     };
     for (stored, value) in stored_nodes(tree).filter(is_copied).zip(&settings.copied) {
         stored.edit::<pg_sys::VariableSetStmt>(|stored| spell_out(stored, value, author));
+    }
+}
+
+/// The settings that this backend's libraries define, if `tree` is a `RESET ALL` of stored ones.
+fn library_settings(tree: Tree) -> impl Iterator<Item = *mut config_generic> {
+    // That of a function clears them all, whatever is known.
+    let is_of_function = tree.get::<pg_sys::AlterFunctionStmt>().is_some()
+        || tree.get::<pg_sys::CreateFunctionStmt>().is_some();
+    let resets_all = !is_of_function
+        && stored_by(tree).iter().any(|it| it.kind == VariableSetKind::VAR_RESET_ALL);
+    let variables = if resets_all { compat::guc_variables() } else { &[] };
+    // SAFETY: the records live as long as the process.
+    let is_defined = |&it: &*mut config_generic| unsafe { (*it).flags & PLACEHOLDER == 0 };
+    variables.iter().copied().filter(|&it| name_of(it).contains('.')).filter(is_defined)
+}
+
+fn name_of<'a>(variable: *mut config_generic) -> &'a str {
+    // SAFETY: it is one of PostgreSQL's records, which live as long as the process.
+    word(unsafe { (*variable).name })
+}
+
+const PLACEHOLDER: i32 = pg_sys::GUC_CUSTOM_PLACEHOLDER as i32;
+
+/// While it lives, the settings that the origin did not know are unknown here too.
+///
+/// An ordinary role's `RESET ALL` leaves a stored setting alone if its library is not loaded, and
+/// which libraries a worker has loaded differs between members.
+pub struct Hidden(Vec<*mut config_generic>);
+
+impl Hidden {
+    pub fn unless_known(tree: Tree, settings: &Settings) -> Self {
+        let is_unknown = |&it: &_| !settings.known.iter().any(|name| name == name_of(it));
+        let hidden = Self(library_settings(tree).filter(is_unknown).collect());
+        // SAFETY: the records live as long as the process. The statement loads no library, which
+        // is what would take a placeholder for one to replace.
+        hidden.0.iter().for_each(|&it| unsafe { (*it).flags |= PLACEHOLDER });
+        hidden
+    }
+}
+
+impl Drop for Hidden {
+    fn drop(&mut self) {
+        // SAFETY: as above.
+        self.0.iter().for_each(|&it| unsafe { (*it).flags &= !PLACEHOLDER });
     }
 }
 
