@@ -71,7 +71,10 @@ impl PeerStatus {
             needs_state: core.needs_state,
             outsider,
             waiting_for,
-            awaits_suspects: matches!(core.waiting, Some(Waiting::Everyone { .. })),
+            awaits_suspects: matches!(
+                core.waiting,
+                Some(Waiting::Everyone { .. } | Waiting::Data { .. })
+            ),
             failure: None,
             voters: members.voters.iter().copied().collect(),
             learners: members.learners().collect(),
