@@ -95,6 +95,22 @@ them, but had been tried only once each. So both were planted again, on 3 member
 
 The default deck deals each of these once in every 21 faults.
 
+Two more were planted in the vote on schema changes, to see whether faults land in the middle of one. Each had three
+runs of 20 s with kills, pauses or partitions.
+
+| Planted | Runs that found it |
+|---|---|
+| A member that missed its trial commits the change without making it | 3 of 3, as unequal members and lost commits |
+| An origin that lost contact during the vote reports `40001` | 2 of 3, as phantom commits |
+
+## A check that was changed after it failed
+
+The test that runs all workloads under faults failed once. We lost its output, and 21 repeats passed. A run that only
+crashed PostgreSQL then gave `58000` to 3 of 289 schema changes, which is the likely cause. A member that loses its
+PostgreSQL during a trial votes against the change, on purpose, since the change may be what crashed it. Neither the
+list of errors in the guide nor the checker knew that code. The checker now allows it, but only for a schema change that
+overlaps a fault, and that change must have left no trace.
+
 ## Guards, and the tests that fail without them
 
 Each guard was switched off in a scratch build, and its test was run.
@@ -104,8 +120,15 @@ Each guard was switched off in a scratch build, and its test was run.
 | A kept executor checks rights on tables when it resumes | `a_library_that_checks_access_to_tables_is_asked_before_each_run` (new) | The forbidden query runs |
 | News of a relation makes kept executors stale | `a_change_to_an_index_alone_makes_an_executor_stale` (new) | The insert uses freed memory, and does not get its `23505`, in 3 runs of 3 |
 | A row in flight loses to a replaced function | `a_row_in_flight_on_which_a_replaced_function_fails_does_not_commit` | `COMMIT` does not get `40001` |
+| An index worker runs a user's function in the sandbox | `a_replayed_statement_cannot_become_the_superuser` | No worker reports that it tried every way out in vain |
+| That test makes the workers call the function (the workers were switched off) | The same | The same |
+| A replay takes the locks of `LOCK TABLE` | `a_migration_that_begins_with_lock_table_deadlocks_with_no_reader_on_another_member` (new) | The test fails |
+| The gateway lifts a fence after a hand-off | `a_fence_falls_although_its_write_set_never_reaches_the_log` (new) | The fence stands |
 | A ParameterDescription precedes a refused result type | The protocol fuzzer | Differs from PostgreSQL in round 210 |
 | The gateway remembers the unnamed statement's description | The protocol fuzzer, and `the_unnamed_statement_is_described_in_a_failed_block_if_it_returns_no_rows` (new) | `25P02`; the fuzzer differs in round 81 |
+
+[independent-check.md](independent-check.md) lists `roles`, `schema_races` and the fuzzer's ParameterDescription as weakened, and
+then as made strict again. Nobody had shown that by taking the guards out. All three do fail.
 
 **The check of rights** looked redundant, because any change to a right also makes the executor stale. It is
 needed for something else: it calls the hook through which libraries such as sepgsql and pgaudit see each access.
