@@ -69,7 +69,8 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
             let monitor = shared.monitor.lock();
             (monitor.tick_period(), monitor.is_busy(), monitor.wants_barrier())
         };
-        if wants_barrier && barrier_began.is_none() {
+        // Without a quorum a barrier confirms nothing, yet it may pass at once, again and again.
+        if wants_barrier && barrier_began.is_none() && peer.has_quorum {
             barrier_began = Some(shared.now());
             barrier.set(pass_barrier());
         }
