@@ -148,7 +148,9 @@ impl Connection {
         let copying = async {
             let mut sink = pin!(self.client.copy_in(&destination).await?);
             sink.send(Bytes::from(data.concat())).await?;
-            sink.finish().await.map(drop)
+            sink.finish().await?;
+            // The driver returns before the implicit commit, which this waits for.
+            self.client.batch_execute("").await
         };
         let outcome = copying.await;
         // If COPY fails before it has read a row, the driver gets one ReadyForQuery too many.
