@@ -45,3 +45,26 @@ fn reset_all_does_not_depend_on_the_libraries_that_a_member_has_loaded() {
         assert_eq!(group.synchronized(id).value(stored), "NULL");
     }
 }
+
+#[test]
+fn a_compressed_field_of_a_composite_is_sized_as_appliers_will_get_it() {
+    let group = Group::start(3);
+    let session = group.session(1);
+    // lz4 shrinks a long run to half the size that pglz does, which is what an index would use.
+    session.run(
+        "CREATE TYPE note AS (body text);
+         CREATE TABLE source (body text COMPRESSION lz4);
+         INSERT INTO source VALUES (repeat('x', 60000));
+         CREATE TABLE plain (notes note[]);
+         ALTER TABLE plain ALTER notes SET STORAGE PLAIN;
+         CREATE TABLE indexed (note note);
+         CREATE INDEX ON indexed (note)",
+    );
+    session.fails("INSERT INTO plain SELECT ARRAY[ROW(body)::note] FROM source", "54000");
+    session.run("UPDATE source SET body = repeat('x', 400000)");
+    session.fails("INSERT INTO indexed SELECT ROW(body)::note FROM source", "54000");
+    session.run("UPDATE source SET body = repeat('x', 3000)");
+    session.run("INSERT INTO plain SELECT ARRAY[ROW(body)::note] FROM source");
+    session.run("INSERT INTO indexed SELECT ROW(body)::note FROM source");
+    group.assert_identical();
+}

@@ -255,7 +255,9 @@ impl RowWriter {
         // SAFETY: the new version is a row of the open relation, and these values vary in length.
         let bytes = unsafe {
             let growth = values.map(|(column, value)| {
-                let forms = [pg_sys::toast_raw_datum_size(value), pg_sys::toast_datum_size(value)];
+                let of_type = table.columns[column].as_ref().filter(|_| is_sent(column));
+                let sent = of_type.and_then(|it| it.with_parts_expanded(value)).unwrap_or(value);
+                let forms = [pg_sys::toast_raw_datum_size(sent), pg_sys::toast_datum_size(value)];
                 let largest = forms.into_iter().find(|&it| is_sent(column) || it <= ROW_BYTES_MAX);
                 largest
                     .unwrap_or(0)
@@ -299,8 +301,10 @@ pub fn capture_all(table: Oid) {
                 pg_sys::heap_getnext(scan, pg_sys::ScanDirection::ForwardScanDirection).as_mut()
             {
                 rows.new.deform(row, (*relation).rd_att);
-                rows.check_size(relation, &table, |_| true);
-                memory.run(|| rows.insert(&table, &mut indexes));
+                memory.run(|| {
+                    rows.check_size(relation, &table, |_| true);
+                    rows.insert(&table, &mut indexes);
+                });
                 rows.flush_if_full(&table, no_claims);
             }
             indexes.close();

@@ -207,7 +207,7 @@ impl Type {
         self.length == -1
     }
 
-    /// The value without compression or TOAST pointer, and its size.
+    /// The value as an applier gets it, without compression or TOAST pointer, and its size.
     ///
     /// # Safety
     /// `value` is of this type.
@@ -217,9 +217,35 @@ impl Type {
         }
         // SAFETY: as the caller promises.
         unsafe {
+            let value = self.with_parts_expanded(value).unwrap_or(value);
             let expanded = pg_sys::pg_detoast_datum_packed(value.cast_mut_ptr());
             (expanded.into(), varlena::varsize_any(expanded))
         }
+    }
+
+    /// The value as an applier rebuilds it, if that is larger because a part of it is compressed.
+    /// A composite keeps a field as it was in the table that it came from.
+    ///
+    /// # Safety
+    /// `value` is of this type.
+    pub unsafe fn with_parts_expanded(&self, value: Datum) -> Option<Datum> {
+        // SAFETY: as the caller promises.
+        unsafe {
+            self.has_compressed_part(value)
+                .then(|| self.read(&self.parts().write(value, Purpose::Store)))
+        }
+    }
+
+    unsafe fn has_compressed_part(&self, value: Datum) -> bool {
+        // SAFETY: as the caller promises, and each part comes with its own type.
+        let holds_one = |part: &containers::Part| unsafe {
+            part.value.filter(|_| part.of_type.varies_in_length()).is_some_and(|value| {
+                varlena::varatt_is_4b_c(value.cast_mut_ptr())
+                    || part.of_type.has_compressed_part(value)
+            })
+        };
+        // SAFETY: as above.
+        self.form == Form::Parts && unsafe { self.parts().split(value) }.1.iter().any(holds_one)
     }
 
     fn parts(&self) -> &Container {
