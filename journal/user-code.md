@@ -51,6 +51,18 @@ that lies about being immutable cannot in PostgreSQL.
   one, which stopped every applier. Any index whose comparison can fail is now set aside instead.
 - Sending a default as a value overwrote the default of a child table that had the column already.
 
+## A default that did not travel
+
+The random schema changes in `schema_fuzz.rs` left two members with different rows, about once in 35 runs. A statement
+resolved its table's name, then waited for another schema change, and only then noted which schema it depended on. If that
+change gave the name to another table, we described the wrong one, sent no value for `DEFAULT pg_backend_pid()`, and every
+member evaluated it. We had assumed that the wait was too short to matter, which votes made untrue. No test renamed a
+table during that wait. We found the cause by reading, and a test that forces the order shows the same symptom.
+
+Names are now resolved again after the wait. The first digests did not catch this, because they left out defaults, which
+"always travel". Now each column that PostgreSQL reports as added has a digest too. With only that half of the fix, the
+test's statement aborts instead of making the members differ.
+
 ## Cost
 
 A sale pays one test of a counter for each plan and each function that it prepares, and nothing in an applier.

@@ -97,6 +97,8 @@ pub struct Setting {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub table: Name,
+    /// If given, the hash is only of the value that this new column has in the existing rows.
+    pub column: Option<i16>,
     pub hash: u64,
 }
 

@@ -1,6 +1,6 @@
 //! Functions that behave otherwise in a replay, and values that come out otherwise on each member.
 
-use interlock_tests::{Group, Session};
+use interlock_tests::{Group, Session, wait_until};
 
 fn sessions(group: &Group) -> Vec<Session> {
     group.members().into_iter().map(|id| group.synchronized(id)).collect()
@@ -203,5 +203,22 @@ fn no_key_may_expose_an_oid() {
     let found = "SET enable_seqscan = off;
                  SELECT count(*), max(n::text) FROM t WHERE hashenum(c) = hashenum('first'::class)";
     assert_eq!(all[1].value(found), "2|t");
+    group.assert_identical();
+}
+
+#[test]
+fn a_default_travels_even_if_its_table_got_its_name_while_the_statement_waited() {
+    let group = Group::start(3);
+    let (all, watcher, reader) = (sessions(&group), group.superuser(1), group.synchronized(2));
+    all[0].run("CREATE TABLE t AS SELECT 1 n");
+    reader.run("BEGIN; TABLE t");
+    let rename = all[2].send("ALTER TABLE t RENAME TO u");
+    let locks = |which| watcher.number(&format!("SELECT count(*) FROM pg_locks WHERE {which}"));
+    wait_until("member 1 has tried the rename", || locks("mode = 'AccessExclusiveLock'") > 0);
+    let change = all[0].send("ALTER TABLE u ADD pid int DEFAULT pg_backend_pid()");
+    wait_until("the statement waits for it", || locks("NOT granted") > 0);
+    reader.run("COMMIT");
+    rename.wait().expect("the rename commits");
+    change.wait().expect("the statement finds the table");
     group.assert_identical();
 }

@@ -1,8 +1,8 @@
-//! The values that a statement computes and keeps: partition bounds, and the rows of a table.
+//! The values that a statement computes and keeps: partition bounds, defaults, and the rows of a table.
 //!
 //! No inspection can tell whether they come out alike on every member, since even a built-in cast
-//! can expose an OID. So the bounds travel as values, and a replay must arrive at the origin's
-//! digest of all the rest, or it fails.
+//! can expose an OID. So bounds and defaults travel as values, and a replay must arrive at the
+//! origin's digests, or it fails.
 
 use interlock_changes::keys;
 use interlock_changes::schema::Digest;
@@ -27,14 +27,39 @@ pub fn digests(relations: &[Oid]) -> Vec<Digest> {
     let is_table =
         |it: &Class| it.is(pg_sys::RELKIND_RELATION) || it.is(pg_sys::RELKIND_PARTITIONED_TABLE);
     let tables = classes.filter(|it| is_table(it) && !it.is_temporary());
-    let digests = tables.map(|it| Digest { table: it.name(), hash: hash_of(it) });
+    let digests = tables.map(|it| Digest { table: it.name(), column: None, hash: hash_of(it) });
     digests.filter(|it| it.hash != 0).collect()
+}
+
+/// Takes a digest of the value that a new column has in the existing rows of a replicated table.
+pub fn digest_of_column(table: Oid, column: i16) -> Option<Digest> {
+    let table = Class::of(table).filter(|it| it.is_replicated())?;
+    Some(Digest { table: table.name(), column: Some(column), hash: hash_of_column(table, column) })
+}
+
+fn hash_of_column(table: Class, column: i16) -> u64 {
+    let relation = catalog::open(table.0.oid, pg_sys::AccessShareLock);
+    let (mut is_null, mut encoded) = (false, Vec::new());
+    // SAFETY: the table is open, and is asked only for a column that it has. The value is of it.
+    unsafe {
+        let columns = &Table::of(relation.as_ptr()).columns;
+        // A value of an unknown type may rightly be another number on each member.
+        if let Some(Some(of_type)) = columns.get(column as usize - 1)
+            && of_type.is_portable()
+        {
+            let value = pg_sys::getmissingattr(relation.rd_att, column.into(), &mut is_null);
+            of_type.write(0, (!is_null).then_some(value), Purpose::Compare, &mut encoded);
+        }
+    }
+    hash(&encoded)
 }
 
 /// Fails a replay that has left a table otherwise than the origin did.
 pub fn verify(digests: &[Digest]) {
-    for Digest { table, hash } in digests {
-        if catalog::find(table).and_then(Class::of).map(hash_of) != Some(*hash) {
+    for Digest { table, column, hash } in digests {
+        let hash_here =
+            |it| column.map_or_else(|| hash_of(it), |column| hash_of_column(it, column));
+        if catalog::find(table).and_then(Class::of).map(hash_here) != Some(*hash) {
             refuse(
                 format!(
                     "cannot replicate a change that leaves table \"{table}\" different on each member"

@@ -119,10 +119,15 @@ fn record_values(
     if reloaded.is_empty() && left_sandbox {
         reloaded = resend::tables_to_reload(tree, targets, effects);
     }
-    computed.retain(|&table| reloaded.iter().all(|it| it.0.oid != table));
+    let stays = |table: Oid| reloaded.iter().all(|it| it.0.oid != table);
+    computed.retain(|&table| stays(table));
     statement.bound = outcome::bound_set_by(tree, &effects.created);
     statement.skips_calls = left_sandbox || !reloaded.is_empty();
     statement.digests = outcome::digests(&computed);
+    let columns = effects.new_columns.iter().filter(|(table, _)| stays(*table));
+    statement
+        .digests
+        .extend(columns.filter_map(|&(table, it)| outcome::digest_of_column(table, it)));
     reloaded
 }
 

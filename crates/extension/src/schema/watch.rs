@@ -23,6 +23,8 @@ pub struct Effects {
     pub former: Vec<(Oid, Name)>,
     /// What it altered or replaced, each by its catalog and its OID.
     pub changed: Vec<(Oid, Oid)>,
+    /// Columns that it added to existing relations, each by its number.
+    pub new_columns: Vec<(Oid, i16)>,
     pub truncated: Vec<Oid>,
     pub dropped_any: bool,
     /// It evaluated a function that might answer differently on another member.
@@ -101,6 +103,8 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
             note_if_immutable(catalog, object);
             if part == 0 {
                 note(|effects| effects.new_objects.push((catalog, object)));
+            } else if catalog == pg_sys::RelationRelationId {
+                note(|effects| effects.new_columns.push((object, part as i16)));
             }
         }
         ObjectAccessType::OAT_POST_ALTER | ObjectAccessType::OAT_DROP => {

@@ -117,6 +117,11 @@ impl Type {
         self.follows_catalog && self.variance() == Variance::HashesAndOrder
     }
 
+    /// Whether it and all its parts are known to mean the same on every member.
+    pub fn is_portable(&self) -> bool {
+        !self.is_unknown && self.part_types().iter().all(|it| it.is_portable())
+    }
+
     /// The types of its elements, bounds or fields.
     pub fn part_types(&self) -> Vec<Rc<Self>> {
         self.container.as_ref().map(|it| it.part_types(self.base)).unwrap_or_default()
