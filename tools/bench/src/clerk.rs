@@ -74,7 +74,7 @@ impl<'a> Clerk<'a> {
 
     /// Connects `lead` before the first arrival, and works until the last. The run began at `start`.
     pub async fn work(mut self, arrivals: &Arrivals, start: Instant, lead: Duration) {
-        sleep_until((arrivals.period.start - lead).into()).await;
+        sleep_until((arrivals.period().start - lead).into()).await;
         if self.workload == Workload::Idle {
             return self.idle(arrivals, start).await;
         }
@@ -100,7 +100,7 @@ impl<'a> Clerk<'a> {
         let Some(arrival) = arrivals.take(Instant::now()) else { return };
         sleep_until(arrival.into()).await;
         self.serve(arrival, start).await;
-        sleep_until(arrivals.period.end.into()).await;
+        sleep_until(arrivals.period().end.into()).await;
         if self.till.is_none_or(|till| till.is_closed()) {
             self.meter.0.lock().record_error("an idle connection was not kept".to_owned());
         }

@@ -10,12 +10,12 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use interlock_dev::{DevGroup, Plan, Setting, Site};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
-use crate::audit::{audit, audit_logs};
+use crate::audit::{Finding, audit, audit_logs};
 use crate::password::set_stretching;
 use crate::railway::{Railway, SEATS_PER_SERVICE};
 use crate::report::{Figures, Report, grouped};
 use crate::scenario::{Pace, Scenario, Shape};
-use crate::{chart, run};
+use crate::{chart, long_work, run};
 
 /// The closed loop that finds the peak. Its first second is left out, while pools and caches fill.
 const PEAK_SECONDS: u64 = 4;
@@ -59,6 +59,9 @@ pub struct BenchArgs {
     /// Train services of 500 seats each [default: 4000]
     #[arg(long, value_parser = value_parser!(i32).range(1..=100_000_000))]
     services: Option<i32>,
+    /// Rows of the largest load in a scenario of long work. Its other steps take a quarter or a twentieth
+    #[arg(long, default_value_t = 20_000_000, value_parser = value_parser!(u64).range(20..=2_000_000_000))]
+    rows: u64,
     /// Where to write the chart [default: SCENARIO.svg]
     #[arg(long)]
     chart: Option<PathBuf>,
@@ -136,6 +139,10 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
     let seats = grouped(services as u64 * SEATS_PER_SERVICE as u64 * railways.len() as u64);
     eprintln!("Loaded {seats} seats in {:.1} s", since.elapsed().as_secs_f64());
 
+    if scenario.has_long_work() {
+        runtime.block_on(long_work::prepare(&railways[0]))?;
+    }
+
     let mut peak = None;
     shape.rate = match (shape.rate, scenario.pace(members)) {
         (Some(rate), _) | (None, Pace::Fixed(rate)) => Some(rate),
@@ -157,12 +164,23 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
         railways.try_for_each(|railway| runtime.block_on(set_stretching(railway, is_stretched)))
     };
     stretch(false)?;
-    let recording =
-        run::run(&railways, groups, streams, |stage| scenario.act(stage, groups, shape))?;
+    let mut failed_steps = None;
+    let recording = run::run(&railways, groups, streams, |stage| {
+        if !scenario.has_long_work() {
+            return scenario.act(stage, groups, shape);
+        }
+        let ran = long_work::run(stage, &railways[0], args.rows, scenario == Scenario::LongWork);
+        stage.end_early();
+        ran.map(|failures| failed_steps = Some(failures))
+    })?;
     stretch(true)?;
     eprintln!("Auditing");
     let mut findings = runtime.block_on(audit(&railways))?;
     findings.extend(audit_logs(groups));
+    findings.extend(
+        failed_steps
+            .map(|violations| Finding { claim: "every step of the work succeeded", violations }),
+    );
     Ok(Report::new(scenario.name(), peak, recording, findings))
 }
 

@@ -11,6 +11,7 @@ mod chart;
 mod clerk;
 pub mod cli;
 mod faults;
+mod long_work;
 mod observer;
 mod password;
 mod railway;

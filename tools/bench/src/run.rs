@@ -56,11 +56,17 @@ pub fn run(
         let mut driven = Ok(());
         for second in 1..=seconds {
             stage.sleep_until(second);
-            if second == seconds {
+            let is_last = stage.is_last(second);
+            if is_last {
+                let end = stage.start + Duration::from_secs(second);
+                crowds.iter().flat_map(|it| &it.targets).for_each(|(_, it)| it.end_at(end));
                 driven = drivers.drain(..).try_for_each(join);
             }
             for (crowd, tallies) in crowds.iter().zip(&mut tallies) {
-                tallies.push(crowd.take_tally(second));
+                tallies.push(crowd.take_tally(second, is_last));
+            }
+            if is_last {
+                break;
             }
         }
         let acted = join(actor);
@@ -68,10 +74,9 @@ pub fn run(
         driven.and(acted).and(join(observer))
     })?;
 
-    let streams = crowds.into_iter().zip(tallies).map(|(crowd, tallies)| StreamRecording {
-        stream: crowd.stream,
-        tallies,
-        readings: crowd.meter.0.into_inner(),
+    let streams = crowds.into_iter().zip(tallies).map(|(mut crowd, tallies)| {
+        crowd.stream.seconds.end = crowd.stream.seconds.end.min(tallies.len() as u64);
+        StreamRecording { stream: crowd.stream, tallies, readings: crowd.meter.0.into_inner() }
     });
     Ok(Recording { streams: streams.collect(), events: stage.into_events(), observations })
 }
@@ -118,9 +123,9 @@ impl<'a> Crowd<'a> {
     }
 
     /// Closes the books on the second that ends now, and prints them.
-    fn take_tally(&self, second: u64) -> Tally {
+    fn take_tally(&self, second: u64, is_last: bool) -> Tally {
         let mut readings = self.meter.0.lock();
-        if second == self.stream.seconds.end && self.stream.is_busy_in(second - 1) {
+        if (is_last || second == self.stream.seconds.end) && self.stream.is_busy_in(second - 1) {
             for (_, arrivals) in &self.targets {
                 readings.record_end(arrivals);
             }

@@ -53,6 +53,10 @@ pub enum Scenario {
     HotBesideSales,
     /// A batch reprices the thousand busiest seats again and again during sales
     Reprice,
+    /// Loads, index builds and rewrites of big tables during sales, and then of the tables being sold from
+    LongWork,
+    /// One row is incremented as fast as it goes, during loads, index builds and rewrites of other tables
+    HotBesideLongWork,
     /// Three times the peak from a standing start, with 14,000 clients connecting at once
     Overload,
     /// Sales at full speed, joined by 20,000 connections that do nothing
@@ -93,6 +97,8 @@ impl Scenario {
         match self {
             Self::Demo => 15,
             Self::Rejoin => 180,
+            // These end with their work.
+            Self::LongWork | Self::HotBesideLongWork => 86_400,
             Self::Wipe | Self::SlowMember | Self::SlowLeader | Self::SlowMajority => 90,
             Self::SlowDisk | Self::SlowLink => 90,
             Self::Stutter | Self::IdleConnections | Self::ManyGroups => 60,
@@ -122,7 +128,9 @@ impl Scenario {
 
     pub fn clients(self, members: usize) -> usize {
         match self {
-            Self::Hot | Self::HotSale | Self::HotInteractive => HOT_CLIENTS_PER_MEMBER * members,
+            Self::Hot | Self::HotSale | Self::HotInteractive | Self::HotBesideLongWork => {
+                HOT_CLIENTS_PER_MEMBER * members
+            }
             Self::ManyGroups => 2 * members,
             _ => 200,
         }
@@ -133,6 +141,7 @@ impl Scenario {
             Self::Sale | Self::HotBesideSales | Self::IdleConnections | Self::Backlog => {
                 Pace::Closed
             }
+            Self::HotBesideLongWork => Pace::Closed,
             Self::Hot | Self::HotSale => Pace::Fixed(HOT_RATE_PER_MEMBER * members as f64),
             Self::HotInteractive => Pace::Fixed(HOT_INTERACTIVE_RATE),
             Self::ManyGroups => Pace::Fixed(200.0),
@@ -150,7 +159,9 @@ impl Scenario {
         let sales = whole("sales", Workload::Sale, clients, rate);
         let spare_connections = connections_max.saturating_sub(clients).max(1);
         match self {
-            Self::Hot => vec![whole("increments", Workload::Hot, clients, rate)],
+            Self::Hot | Self::HotBesideLongWork => {
+                vec![whole("increments", Workload::Hot, clients, rate)]
+            }
             Self::HotSale => vec![whole("hot sales", Workload::HotSale, clients, rate)],
             Self::HotInteractive => vec![
                 Stream::new("increments", Workload::HotInteractive, clients, rate, 0..half),
@@ -199,6 +210,10 @@ impl Scenario {
             ],
             _ => vec![sales],
         }
+    }
+
+    pub fn has_long_work(self) -> bool {
+        matches!(self, Self::LongWork | Self::HotBesideLongWork)
     }
 
     /// Whether it does things to members, which takes a group of `interlock dev`.

@@ -1,5 +1,6 @@
 //! The clock of a run, and the record of what happened when.
 
+use std::sync::OnceLock;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,14 +17,15 @@ pub struct Event {
 
 pub struct Stage {
     pub start: Instant,
-    /// How long the load lasts.
+    /// How long the load lasts, unless it is ended early.
     pub seconds: u64,
+    early_end: OnceLock<u64>,
     events: Mutex<Vec<Event>>,
 }
 
 impl Stage {
     pub fn new(start: Instant, seconds: u64) -> Self {
-        Self { start, seconds, events: Mutex::default() }
+        Self { start, seconds, early_end: OnceLock::new(), events: Mutex::default() }
     }
 
     pub fn now(&self) -> f64 {
@@ -36,6 +38,23 @@ impl Stage {
 
     pub fn begin_phase(&self, text: impl Into<String>) {
         self.record(text.into(), true);
+    }
+
+    /// Changes the name of the phase that began last.
+    pub fn rename_phase(&self, rename: impl FnOnce(&str) -> String) {
+        if let Some(phase) = self.events.lock().iter_mut().rfind(|event| event.begins_phase) {
+            phase.text = rename(&phase.text);
+            eprintln!("{:>7.1} s  << {}", self.now(), phase.text);
+        }
+    }
+
+    /// Ends the load with the next second.
+    pub fn end_early(&self) {
+        let _ = self.early_end.set(self.now() as u64 + 1);
+    }
+
+    pub fn is_last(&self, second: u64) -> bool {
+        second >= self.early_end.get().map_or(self.seconds, |&early| early.min(self.seconds))
     }
 
     pub fn note(&self, text: impl Into<String>) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -46,7 +47,8 @@ impl Stream {
 
 /// Hands out the arrivals of one stream at one group to whichever client is free.
 pub struct Arrivals {
-    pub period: Range<Instant>,
+    planned: Range<Instant>,
+    early_end: OnceLock<Instant>,
     rate: Option<f64>,
     taken: AtomicU64,
 }
@@ -54,26 +56,36 @@ pub struct Arrivals {
 impl Arrivals {
     pub fn new(stream: &Stream, start: Instant) -> Self {
         let at = |second| start + Duration::from_secs(second);
-        let period = at(stream.seconds.start)..at(stream.seconds.end);
-        Self { period, rate: stream.rate, taken: AtomicU64::new(0) }
+        let planned = at(stream.seconds.start)..at(stream.seconds.end);
+        Self { planned, early_end: OnceLock::new(), rate: stream.rate, taken: AtomicU64::new(0) }
+    }
+
+    pub fn period(&self) -> Range<Instant> {
+        let Range { start, end } = self.planned;
+        start..self.early_end.get().map_or(end, |&early| early.min(end))
+    }
+
+    /// Lets no buyer come after `end`.
+    pub fn end_at(&self, end: Instant) {
+        let _ = self.early_end.set(end);
     }
 
     /// When the next buyer comes, or came if all clients were busy. None once time is up.
     pub fn take(&self, now: Instant) -> Option<Instant> {
-        if now >= self.period.end { None } else { self.take_due(now) }
+        if now >= self.period().end { None } else { self.take_due(now) }
     }
 
     /// The buyers who came and were never served. Leaving them out would flatter the latency.
     fn unserved(&self) -> impl Iterator<Item = Instant> {
-        std::iter::from_fn(|| self.take_due(self.period.end))
+        std::iter::from_fn(|| self.take_due(self.period().end))
     }
 
     fn take_due(&self, now: Instant) -> Option<Instant> {
-        let due = self.rate.map_or(now.max(self.period.start), |rate| {
+        let due = self.rate.map_or(now.max(self.period().start), |rate| {
             let number = self.taken.fetch_add(1, Ordering::Relaxed);
-            self.period.start + Duration::from_secs_f64(number as f64 / rate)
+            self.period().start + Duration::from_secs_f64(number as f64 / rate)
         });
-        (due < self.period.end).then_some(due)
+        (due < self.period().end).then_some(due)
     }
 }
 
@@ -107,7 +119,7 @@ impl Readings {
 
     /// Counts the buyers left waiting at the end of a stream, and the silence before that end.
     pub fn record_end(&mut self, arrivals: &Arrivals) {
-        let period = &arrivals.period;
+        let period = arrivals.period();
         for arrival in arrivals.unserved() {
             self.tally.failed += 1;
             self.tally.record_latency(period.end - arrival);
@@ -135,7 +147,7 @@ mod tests {
         assert_eq!(arrivals.take(start), Some(start));
         let late = start + Duration::from_millis(1900);
         assert_eq!(arrivals.take(late), Some(start + Duration::from_millis(250)));
-        assert_eq!(arrivals.take(arrivals.period.end), None);
+        assert_eq!(arrivals.take(arrivals.period().end), None);
         assert_eq!(arrivals.unserved().count(), 6);
     }
 }
