@@ -37,6 +37,12 @@ that returns and happens to succeed would differ from the others in silence.
 That would honor every void without any file, but a member would have to download and certify its whole backlog before it applied any of it. So only a member
 that has ever reported does so. Losing its marker file costs a state transfer, never a wrong answer.
 
+## Under load
+
+Sixty clients on three members, three of them writing to a table on which all appliers fail (on a busy machine, with a throwaway script). In a minute, 572 commits were voided
+by the group itself and 94,346 acknowledged. No other client got an error, no member left service, and the slowest commit took 0.96 s. With members
+killed or wiped in turn for 80 s, it took 22 orders; none of 95,590 acknowledged commits was missing on any member, and none that was refused was there.
+
 ## Not done
 
 A stuck member does not try again by itself, since its report is a promise not to. The write set is saved in its binary form, with a summary; nothing yet turns it back into SQL.

@@ -191,8 +191,7 @@ impl Certifier {
     /// Turns away the write sets to come whose snapshots lie between `voided` and now, since a member
     /// may have applied that commit. It takes no position of its own.
     pub fn distrust_snapshots_from(&mut self, voided: Position) {
-        let is_forgotten = self.doubtful.end <= self.horizon();
-        let start = if is_forgotten { voided } else { voided.min(self.doubtful.start) };
+        let start = if self.doubtful.is_empty() { voided } else { voided.min(self.doubtful.start) };
         self.doubtful = start..self.position;
         // Nor may such a snapshot be checked by its own member, and replaced with a later one.
         self.claims.withhold_up_to(self.position);

@@ -89,6 +89,14 @@ impl Runner for Script {
                 "aborted".into()
             }
             "settle" => format!("{:?}", self.0.settle(name.ok_or("no name")?)),
+            "void" => {
+                self.0.advance();
+                self.0.void(name.ok_or("no name")?);
+                self.0.distrust_snapshots_from(Position(
+                    args.take_key("at").ok_or("no at")?.parse()?,
+                ));
+                "voided".into()
+            }
             "raise" => {
                 let keys: Vec<_> = keys(args.take_key("keys")).collect();
                 self.0.raise_fence(fence.ok_or("no fence")?, MemberId(1), &keys);

@@ -19,7 +19,7 @@ use interlock_writeset::codec::{Malformed, as_bytes};
 use interlock_writeset::{Position, TransactionId};
 pub use row::{Field, Row, Rows};
 use serde::{Deserialize, Serialize};
-pub use summary::summarize;
+pub use summary::Summary;
 
 /// One step of a transaction. Steps are applied in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +59,8 @@ pub struct Voided<'a> {
     pub is_forced: bool,
     pub summary: &'a str,
     pub error: &'a str,
+    /// Part 0 is the encoded write set. If its changes came in pieces, each is a further part.
+    pub part: u32,
     #[serde(serialize_with = "as_bytes")]
     pub write_set: &'a [u8],
 }

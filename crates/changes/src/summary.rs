@@ -1,45 +1,61 @@
 //! Says in a line what a write set changes, without quoting any of its data.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use crate::{Change, Row, stream};
 
 /// Further kinds of change are only counted.
 const ITEMS_MAX: usize = 8;
 
+/// Counts changes, and reads like `1 notification, 2 inserts in public.seat`.
+#[derive(Default)]
+pub struct Summary(BTreeMap<Item, u64>);
+
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Item<'a> {
-    /// With its schema.
-    table: Option<(&'a str, &'a str)>,
+struct Item {
+    /// Empty, or the words that name the table.
+    place: String,
     what: &'static str,
 }
 
-/// Describes the `changes` of a write set, as in `2 inserts in public.seat, 1 notification`.
-pub fn summarize(changes: &[u8]) -> String {
-    let mut counts = BTreeMap::<Item, u64>::new();
-    let mut count = |table, what| *counts.entry(Item { table, what }).or_default() += 1;
-    for change in Change::read_all(changes) {
-        match change {
-            Ok(Change::Rows(rows)) => {
-                let table = Some((rows.schema, rows.table));
-                stream::read(rows.rows).flatten().filter_map(kind).for_each(|it| count(table, it));
-            }
-            Ok(Change::Schema(_)) => count(None, "schema change"),
-            Ok(Change::Sequence(_)) => count(None, "sequence change"),
-            Ok(Change::Notify(_)) => count(None, "notification"),
-            Ok(Change::Terminate(_)) => count(None, "termination"),
-            _ => count(None, "unknown change"),
+impl Summary {
+    /// Counts some whole changes of a write set.
+    pub fn add(&mut self, changes: &[u8]) {
+        for change in Change::read_all(changes) {
+            let what = match change {
+                Ok(Change::Rows(rows)) => {
+                    let place = format!(" in {}.{}", rows.schema, rows.table);
+                    let kinds = stream::read(rows.rows).flatten().filter_map(kind);
+                    kinds.for_each(|what| self.count(&place, what));
+                    continue;
+                }
+                Ok(Change::Schema(_)) => "schema change",
+                Ok(Change::Sequence(_)) => "sequence change",
+                Ok(Change::Notify(_)) => "notification",
+                Ok(Change::Terminate(_)) => "termination",
+                _ => "other change",
+            };
+            self.count("", what);
         }
     }
-    let describe = |(&Item { table, what }, &count): (&Item, &u64)| {
-        let place = table.map(|(schema, table)| format!(" in {schema}.{table}"));
-        format!("{count} {what}{}{}", if count == 1 { "" } else { "s" }, place.unwrap_or_default())
-    };
-    let mut items: Vec<_> = counts.iter().take(ITEMS_MAX).map(describe).collect();
-    if counts.len() > ITEMS_MAX {
-        items.push(format!("and {} more kinds of change", counts.len() - ITEMS_MAX));
+
+    fn count(&mut self, place: &str, what: &'static str) {
+        *self.0.entry(Item { place: place.to_owned(), what }).or_default() += 1;
     }
-    if items.is_empty() { "no change".into() } else { items.join(", ") }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let describe = |(Item { place, what }, &count): (&Item, &u64)| {
+            format!("{count} {what}{}{place}", if count == 1 { "" } else { "s" })
+        };
+        let mut items: Vec<_> = self.0.iter().take(ITEMS_MAX).map(describe).collect();
+        if self.0.len() > ITEMS_MAX {
+            items.push(format!("and {} more kinds of change", self.0.len() - ITEMS_MAX));
+        }
+        f.write_str(&if items.is_empty() { "no change".into() } else { items.join(", ") })
+    }
 }
 
 fn kind(row: Row) -> Option<&'static str> {

@@ -6,6 +6,8 @@ CREATE TABLE interlock.voided (
     by_operator bool NOT NULL,
     summary text NOT NULL,
     error text NOT NULL,
+    -- A large transaction takes several rows, numbered from 0.
+    part int4 NOT NULL,
     write_set bytea NOT NULL
 ) WITH (vacuum_truncate = false);
 

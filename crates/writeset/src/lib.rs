@@ -45,7 +45,8 @@ pub struct WriteSet<'a> {
 impl WriteSet<'_> {
     /// The last position whose commit this transaction relies on.
     pub fn saw(&self) -> Position {
-        self.late_claims.iter().map(|&(since, _)| since).fold(self.snapshot, Position::max)
+        let late = self.late_claims.iter().map(|&(since, _)| since);
+        late.filter(|&since| since != Position::FUTURE).fold(self.snapshot, Position::max)
     }
 
     /// Every claim with the position it is checked from: `claims` first, then `late_claims`.

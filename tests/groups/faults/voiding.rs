@@ -10,7 +10,8 @@ const IS_CURED: &str = "postgres.settings.interlock.rehearse_error_on=nothing";
 const TABLES: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
                       CREATE TABLE poison (n int); INSERT INTO seat VALUES (1, 'ann')";
 const POISONED: &str = "DELETE FROM seat WHERE id = 1; INSERT INTO poison VALUES (1)";
-const VOIDED: &str = "SELECT summary, by_operator FROM interlock.voided ORDER BY position";
+const VOIDED: &str =
+    "SELECT summary, by_operator FROM interlock.voided WHERE part = 0 ORDER BY position";
 const SUMMARY: &str = "1 insert in public.poison, 1 delete in public.seat";
 const TRANSFER: &str = "receiving the database";
 
@@ -216,11 +217,12 @@ fn a_void_is_honored_after_a_power_cut_even_if_the_commit_would_now_succeed() {
     group
         .run("CREATE TABLE bulk (filler text); ALTER TABLE bulk ALTER filler SET STORAGE EXTERNAL");
     group.stop(3);
-    let (client, loader) = (group.session(1), group.local(1));
-    loader.run("BEGIN; INSERT INTO bulk VALUES (repeat('x', 9000000))");
+    // Each is too small to be a job.
+    let (client, loaders) = (group.session(1), [(); 10].map(|()| group.local(1)));
     let stopped = Stopped::appliers(&group, &[1, 2]);
     let _poison = commit_poison(&group, 1, &client);
-    let _bulk = loader.send("COMMIT");
+    let _bulk =
+        loaders.each_ref().map(|it| it.send("INSERT INTO bulk VALUES (repeat('x', 900000))"));
     wait_until("it is logged", || group.status(1).replication.unwrap().tally.log_bytes > 9_000_000);
     drop(stopped);
     let position = wait_stuck(&group, &[1, 2]);
@@ -234,7 +236,7 @@ fn a_void_is_honored_after_a_power_cut_even_if_the_commit_would_now_succeed() {
     }
     (1..=3).for_each(|id| group.restart(id));
     assert_voided(&group, &[&format!("{SUMMARY}|t")]);
-    assert_eq!(group.session(2).number("SELECT count(*) FROM bulk"), 1);
+    assert_eq!(group.session(2).number("SELECT count(*) FROM bulk"), 10);
     assert!((1..=3).all(|id| !group.log(id).contains(TRANSFER)));
 }
 
@@ -247,6 +249,52 @@ fn a_commit_that_crashes_postgres_is_found_and_can_be_voided_by_order() {
     let said = command(&group, 1, &["void", &position, "--accept-loss"]).succeeds();
     assert!(said.contains("PostgreSQL crashes"), "{said}");
     assert_voided(&group, &[&format!("{SUMMARY}|t")]);
+}
+
+/// The member loses its trial between the job's commit in the log and its turn to apply it.
+#[test]
+fn a_large_schema_change_that_fails_only_at_its_commit_is_voided_and_saved_whole() {
+    let group = start(1, &[]);
+    group.run("CREATE TABLE other (n int); ALTER TABLE poison ADD pad text");
+    let (migrator, reader) = (group.session(1), group.session(1));
+    let fillers: Vec<_> = (0..130).map(|_| group.local(1)).collect();
+    let name = migrator.value(
+        "BEGIN; SELECT interlock.transaction_id();
+         INSERT INTO poison SELECT n, repeat('x', 1000) FROM generate_series(1, 20000) n;
+         ALTER TABLE poison ADD price int",
+    );
+    let stats = || group.status(1).replication.unwrap();
+    // It gets its lock once the migrator has rolled back, and then keeps the trial waiting.
+    let reading = reader.send("BEGIN; SELECT FROM poison");
+    let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    wait_until("the reader waits", || fillers[0].number(waiting) == 1);
+    let _migration = migrator.send("COMMIT");
+    reading.wait().unwrap();
+    let is_waiting = |vote: &_| serde_json::json!(vote) == "waiting_for_lock";
+    wait_until("it has all but ended", || {
+        stats().jobs.iter().any(|it| it.votes.values().any(is_waiting))
+    });
+    group.slow(1, 1);
+    let before = stats().tally.commits;
+    let _filling: Vec<_> =
+        fillers.iter().map(|it| it.send("INSERT INTO other VALUES (1)")).collect();
+    wait_until("they are ahead of it", || stats().tally.commits >= before + 130);
+    drop(reader);
+    wait_until("it has committed", || stats().jobs.is_empty());
+    group.kill(1);
+    set(&group, 1, FAILS);
+    group.restart(1);
+
+    let position = wait_stuck(&group, &[1]);
+    command(&group, 1, &["void", &position, "--accept-loss"]).succeeds();
+    assert_voided(&group, &["1 schema change, 20000 inserts in public.poison|t"]);
+    assert!(
+        group.superuser(1).number("SELECT sum(length(write_set)) FROM interlock.voided")
+            > 20_000_000
+    );
+    assert_eq!(outcome(&group.session(1), &name), "aborted");
+    assert_eq!(group.session(1).number("SELECT count(*) FROM other"), 130);
+    group.session(1).fails("SELECT price FROM poison", "42703");
 }
 
 #[test]

@@ -21,6 +21,7 @@ pub fn record(voided: &Voided) {
         voided.is_forced.into_datum(),
         voided.summary.into_datum(),
         voided.error.into_datum(),
+        voided.part.cast_signed().into_datum(),
         voided.write_set.into_datum(),
     ];
     let mut nulls = values.map(|value| value.is_none());
@@ -34,7 +35,9 @@ pub fn record(voided: &Voided) {
 
 /// Fails unless this member left out all the commits that were voided at position `at`.
 pub fn confirm(at: Position, commits: u64) {
-    let sql = format!("SELECT count(*) >= {commits} FROM interlock.voided WHERE voided_at = {at}");
+    let sql = format!(
+        "SELECT count(*) >= {commits} FROM interlock.voided WHERE voided_at = {at} AND part = 0"
+    );
     if catalog::query(&CString::new(sql).expect("numbers hold no NUL"), &[]) != ["t"] {
         fail(PgSqlErrorCode::ERRCODE_DATA_CORRUPTED, "this member has applied a voided commit");
     }

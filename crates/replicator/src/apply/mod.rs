@@ -284,19 +284,7 @@ impl Follower {
         let Batch { after, upto, .. } = batch;
         let ended = move |applier, result| Ended { applier, after, upto, result };
         if let Some(void) = self.voids.of(upto).cloned() {
-            let work = self.schedule.last_handed_out().expect("it is under way").clone();
-            work.job.inspect(|source| self.workers.roll_back(source.job));
-            self.tally.voided += 1;
-            self.last_record = upto;
-            let shared = self.shared.clone();
-            self.busy.spawn(async move {
-                let result = async {
-                    let early = vec![voids::record_of(&shared, &void, upto, &work).await?];
-                    applier.apply(Batch { after, upto, early, ..Batch::default() }).await
-                };
-                let result = result.await;
-                ended(applier, result)
-            });
+            self.hand_out_record(applier, void, batch);
         } else if self.shared.hooks.crashes.lock().is_culprit(upto) {
             let failure = Failure::Apply("PostgreSQL crashes whenever it is applied".into());
             self.busy.spawn(async move { ended(applier, Err(failure)) });

@@ -10,7 +10,7 @@ use interlock_peer::{Committed, Reader};
 use interlock_writeset::{JobId, Position};
 
 use super::schedule::{Task, Work};
-use super::voids::{decode, unreadable, write_set_of};
+use super::voids::{decode, summarize, unreadable, write_set_of};
 use super::{Ended, Follower, READ_BYTES};
 use crate::command::Command;
 use crate::jobs::JobCommand;
@@ -118,7 +118,7 @@ impl Follower {
     ) -> Result<(), Failure> {
         let write_set = write_set_of(&self.shared, work).await?;
         let set = decode(&write_set)?;
-        let (summary, error) = (interlock_changes::summarize(set.changes), failure.cause());
+        let (summary, error) = (summarize(&self.shared, work).await?, failure.cause());
         let error = error[..error.floor_char_boundary(ERROR_BYTES_MAX)].to_owned();
         tracing::error!("could not apply a commit at position {position} ({summary}): {error}");
         let report = Report { victim: Victim { position, name: set.name }, error };

@@ -4,12 +4,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use interlock_changes::{Change, Voided};
+use interlock_changes::{Change, Summary, Voided};
+use interlock_link::{Attempt, Changes, Fragment};
 use interlock_writeset::{Outcome, Position, Verdict, WriteSet, codec};
+use tokio::sync::watch;
 
-use super::schedule::{Schedule, Task, Work};
+use super::applier::Applier;
+use super::job_session::{Interruption, JobSession};
+use super::schedule::{Batch, Schedule, Task, Work};
+use super::worker::Workshop;
+use super::{Ended, Follower};
 use crate::command::{Command, Reply};
-use crate::jobs::JobCommand;
+use crate::jobs::{JobCommand, Pieces, Source};
 use crate::shared::Shared;
 use crate::voiding::{Event, Void, VoidCommand};
 use crate::{Failure, JobError};
@@ -99,29 +105,111 @@ pub fn confirmation_of(void: &Void) -> Task {
     Task::Apply(Work { changes: changes.into(), alone: true, ..Work::default() })
 }
 
-/// The changes that are applied in place of a voided commit.
-pub async fn record_of(
-    shared: &Shared,
-    void: &Void,
+/// Yields the changes that are applied in place of a voided commit: a row for each of its parts.
+struct Record {
+    void: Arc<Void>,
     position: Position,
-    work: &Work,
-) -> Result<Bytes, Failure> {
-    let write_set = write_set_of(shared, work).await?;
-    let (error, name) = (void.reason(position), void.victim_at(position).and_then(|it| it.name));
-    let summary = interlock_changes::summarize(decode(&write_set)?.changes);
-    tracing::warn!("voiding the commit at position {position} ({summary}): {error}");
-    let mut changes = Vec::new();
-    let voided = Voided {
-        position,
-        voided_at: void.at,
-        name,
-        is_forced: void.is_forced,
-        error: &error,
-        summary: &summary,
-        write_set: &write_set,
-    };
-    Change::Void(voided).write(&mut changes);
-    Ok(changes.into())
+    summary: String,
+    write_set: Option<Bytes>,
+    pieces: Option<Pieces>,
+    part: u32,
+}
+
+impl Record {
+    async fn of(
+        shared: &Shared,
+        void: Arc<Void>,
+        position: Position,
+        work: &Work,
+    ) -> Result<Self, Failure> {
+        let write_set = write_set_of(shared, work).await?;
+        let summary = summarize(shared, work).await?;
+        tracing::warn!(
+            "voiding the commit at position {position} ({summary}): {}",
+            void.reason(position)
+        );
+        let is_whole = !decode(&write_set)?.changes.is_empty();
+        let pieces = work.job.filter(|_| !is_whole).map(|job| Pieces::of(&shared.peer, job));
+        Ok(Self { void, position, summary, write_set: Some(write_set), pieces, part: 0 })
+    }
+
+    async fn next(&mut self) -> Result<Option<Bytes>, Failure> {
+        let bytes = match (self.write_set.take(), &mut self.pieces) {
+            (None, Some(pieces)) => pieces.next().await?,
+            (write_set, _) => write_set,
+        };
+        let Some(bytes) = bytes else { return Ok(None) };
+        let voided = Voided {
+            position: self.position,
+            voided_at: self.void.at,
+            name: self.void.victim_at(self.position).and_then(|victim| victim.name),
+            is_forced: self.void.is_forced,
+            summary: &self.summary,
+            error: &self.void.reason(self.position),
+            part: self.part,
+            write_set: &bytes,
+        };
+        self.part += 1;
+        let mut changes = Vec::new();
+        Change::Void(voided).write(&mut changes);
+        Ok(Some(changes.into()))
+    }
+}
+
+/// Says what a commit changes.
+pub async fn summarize(shared: &Shared, work: &Work) -> Result<String, Failure> {
+    let mut summary = Summary::default();
+    summary.add(&work.changes);
+    if let Some(job) = work.job {
+        let mut pieces = Pieces::of(&shared.peer, job);
+        while let Some(piece) = pieces.next().await? {
+            summary.add(&piece);
+        }
+    }
+    Ok(summary.to_string())
+}
+
+impl Follower {
+    /// Saves a voided commit, as the batch that would have applied it.
+    pub(super) fn hand_out_record(&mut self, mut applier: Applier, void: Arc<Void>, batch: Batch) {
+        let Batch { after, upto, .. } = batch;
+        let work = self.schedule.last_handed_out().expect("it is under way").clone();
+        work.job.inspect(|source| self.workers.roll_back(source.job));
+        self.tally.voided += 1;
+        self.last_record = upto;
+        let (shared, workshop) = (self.shared.clone(), self.workers.workshop());
+        self.busy.spawn(async move {
+            let save = async {
+                let mut record = Record::of(&shared, void, upto, &work).await?;
+                let Some(job) = work.job else {
+                    let early = Vec::from_iter(record.next().await?);
+                    return applier.apply(Batch { after, upto, early, ..Batch::default() }).await;
+                };
+                save_job(workshop, job, record, batch).await.map_err(|why| match why {
+                    Interruption::Failure(failure) => failure,
+                    Interruption::Error(error) => Failure::Apply(error.to_string()),
+                    Interruption::GaveWay => Failure::Apply("another job was in its way".into()),
+                })
+            };
+            let result = save.await;
+            Ended { applier, after, upto, result }
+        });
+    }
+}
+
+/// A job may be too large for one message, so its rows are sent one by one, in one transaction.
+async fn save_job(
+    workshop: Arc<Workshop>,
+    job: Source,
+    mut record: Record,
+    batch: Batch,
+) -> Result<(), Interruption> {
+    let (_turn, is_due) = watch::channel(Some(batch.clone()));
+    let mut session = JobSession::begin(workshop, job, is_due, 0).await?;
+    while let Some(row) = record.next().await? {
+        session.replay(&Fragment { changes: Changes(&row), attempt: Attempt::Decided }).await?;
+    }
+    session.commit(&batch).await
 }
 
 /// The encoded write set of a commit. A job's is read from the log again.

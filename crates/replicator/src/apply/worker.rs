@@ -58,6 +58,10 @@ impl Workers {
         });
     }
 
+    pub fn workshop(&self) -> Arc<Workshop> {
+        self.workshop.clone()
+    }
+
     pub fn roll_back(&mut self, job: JobId) {
         self.running.remove(&job);
     }
