@@ -29,6 +29,7 @@ pub struct Detector {
     /// Since when something has waited at every sample, with no commit applied.
     since: Option<Duration>,
     last_commit: Position,
+    certified: Position,
     turned_away: u64,
     leases: u64,
     is_quiet: bool,
@@ -36,6 +37,7 @@ pub struct Detector {
 
 /// What has changed since the sample before.
 struct News {
+    has_log_grown: bool,
     has_turned_away: bool,
     has_leased: bool,
 }
@@ -49,6 +51,8 @@ impl Detector {
     pub fn observe(&mut self, now: Duration, sample: &Sample) -> Option<Stall> {
         let tally = &sample.replication.tally;
         let news = News {
+            has_log_grown: std::mem::replace(&mut self.certified, tally.certified)
+                != tally.certified,
             has_turned_away: std::mem::replace(&mut self.turned_away, tally.fenced) != tally.fenced,
             has_leased: std::mem::replace(&mut self.leases, sample.leases) != sample.leases,
         };
@@ -70,10 +74,8 @@ fn diagnose(sample: &Sample, news: &News) -> Option<(StallCause, String)> {
     let Sample { me, group, replication, pool, .. } = sample;
     // A client that waits for its own job is being served.
     let own_jobs = replication.jobs.iter().filter(|job| job.origin == *me).count();
-    let has_writers = replication.in_flight > 0
-        || pool.committing > own_jobs as u64
-        || news.has_turned_away
-        || sample.is_locked_out;
+    let has_held_writers =
+        pool.committing > own_jobs as u64 || news.has_turned_away || sample.is_locked_out;
     if !group.has_quorum || group.leader.is_none() {
         let cause = if group.awaits_suspects { StallCause::Suspects } else { StallCause::NoQuorum };
         let awaited = group.waiting_for.as_deref().unwrap_or("an election");
@@ -82,8 +84,10 @@ fn diagnose(sample: &Sample, news: &News) -> Option<(StallCause, String)> {
         Some((StallCause::CannotApply, describe_stuck(stuck)))
     } else if replication.tally.certified > replication.applied {
         Some(diagnose_apply(replication))
-    } else if has_writers {
-        Some(diagnose_writers(group, replication))
+    } else if replication.in_flight > 0 && (replication.paced || !news.has_log_grown) {
+        Some(diagnose_in_flight(group, replication))
+    } else if has_held_writers && let Some(found) = diagnose_held_writers(replication) {
+        Some(found)
     } else {
         let detail =
             format!("{} transactions wait for a backend, and none is given back", pool.queued);
@@ -123,36 +127,33 @@ fn diagnose_apply(replication: &Stats) -> (StallCause, String) {
     )
 }
 
-fn diagnose_writers(group: &PeerStatus, replication: &Stats) -> (StallCause, String) {
-    // A writer that was turned away is held back, and has nothing in flight.
-    let is_logged = replication.in_flight == 0;
+fn diagnose_in_flight(group: &PeerStatus, replication: &Stats) -> (StallCause, String) {
     if replication.paced {
         let behind = replication.others.iter().filter(|it| it.applied < replication.applied);
-        let behind: Vec<_> = behind.map(|it| it.member).collect();
-        let detail =
-            format!("answers wait for a majority to catch up; behind is member {}", list(&behind));
-        (StallCause::SlowMajority, detail)
-    } else if let Some(job) = replication.jobs.first().filter(|_| is_logged) {
+        let behind = list(&behind.map(|it| it.member).collect::<Vec<_>>());
+        let detail = format!("answers wait for a majority to catch up; behind is member {behind}");
+        return (StallCause::SlowMajority, detail);
+    }
+    let leader = list(group.leader.as_slice());
+    let suspects = format!("the disks or links of member {leader}, which leads, or of a majority");
+    (StallCause::SlowLog, format!("the log does not grow: {suspects} are slow"))
+}
+
+/// A writer that was turned away is held back for a while, and has nothing in flight.
+fn diagnose_held_writers(replication: &Stats) -> Option<(StallCause, String)> {
+    if let Some(job) = replication.jobs.first() {
         let mut detail =
             format!("{} from member {} has reserved what writers need", job.label, job.origin);
         let waiting = job.votes.iter().filter(|(_, vote)| **vote == Vote::WaitingForLock);
-        if let waiting @ [_, ..] = &waiting.map(|(member, _)| *member).collect::<Vec<_>>()[..] {
-            detail += &format!(", and waits for a reader on member {}", list(waiting));
+        let waiting: Vec<_> = waiting.map(|(member, _)| *member).collect();
+        if !waiting.is_empty() {
+            detail += &format!(", and waits for a reader on member {}", list(&waiting));
         }
-        (StallCause::Reservation, detail)
-    } else if is_logged && !replication.fence_holders.is_empty() {
-        let holders = list(&replication.fence_holders);
-        (
-            StallCause::Fence,
-            format!("a transaction on member {holders} has fenced off what writers need"),
-        )
-    } else {
-        let leader = list(group.leader.as_slice());
-        let detail = format!(
-            "the log does not grow: the disks or links of member {leader}, which leads, or of a majority are slow"
-        );
-        (StallCause::SlowLog, detail)
+        return Some((StallCause::Reservation, detail));
     }
+    let holders = list(&replication.fence_holders);
+    let detail = format!("a transaction on member {holders} has fenced off what writers need");
+    (!holders.is_empty()).then_some((StallCause::Fence, detail))
 }
 
 fn list<T: Display + Ord>(items: &[T]) -> String {
@@ -198,6 +199,12 @@ mod tests {
             it.leases += 1;
         };
         assert_eq!(cause(reads), None);
+        let uploads = |it: &mut Sample| {
+            (it.pool.committing, it.replication.in_flight) = (1, 4);
+            it.replication.tally.certified.0 += 4;
+            it.replication.applied = it.replication.tally.certified;
+        };
+        assert_eq!(cause(uploads), None);
     }
 
     #[test]
