@@ -1,8 +1,8 @@
-//! The oracle of `interlock fuzz` passes plain PostgreSQL, and reports each kind of damage that is
-//! done to a database from outside.
+//! A group survives a fixed budget of `interlock fuzz`. Its oracle passes plain PostgreSQL, and
+//! reports each kind of damage that is done to a database from outside.
 
 use interlock_fuzz::{Kind, Log, Round, Summary, Target, Verdict, inspect, replay};
-use interlock_tests::{Group, Plain, Session, scratch_dir};
+use interlock_tests::{Group, Plain, Session, interlock, scratch_dir};
 
 /// Gives `plain` the role and the database that a group has, and returns a superuser's URL.
 fn like_a_group(plain: &Plain) -> String {
@@ -17,6 +17,15 @@ fn assert_reports(verdict: &Verdict, kind: Kind, words: &str) {
     let mut findings = verdict.findings.iter();
     let is_reported = findings.any(|found| found.kind == kind && found.detail.contains(words));
     assert!(is_reported, "no {kind:?} about {words} among {:#?}", verdict.findings);
+}
+
+#[test]
+fn a_group_survives_six_thousand_random_statements() {
+    let out = scratch_dir().keep();
+    let budget = ["fuzz", "--seed=1", "--rounds=2", "--statements=3000", "--out"];
+    // What a failure leaves in `out` stays, so that it can be replayed.
+    interlock(&[&budget[..], &[out.to_str().unwrap()]].concat()).succeeds();
+    std::fs::remove_dir(out).unwrap();
 }
 
 #[test]

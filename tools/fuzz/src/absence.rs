@@ -1,18 +1,22 @@
 //! Takes a member away for a stage. It votes on none of that stage's schema changes, and has to
 //! apply them all from the log when it is back.
 
-use anyhow::{Context, Result};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
 
 use crate::connection::{PATIENCE, Protocol};
 use crate::log::{Log, Purpose, Statement};
-use crate::target::Target;
+use crate::target::{Member, Target};
 
 pub const KILL: &str = "kill";
 pub const START: &str = "start";
 
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 /// Kills or starts the member that `session` uses, and records that. Plain PostgreSQL is left alone.
 pub async fn inflict(target: &Target, session: usize, action: &str, log: &Log) -> Result<()> {
-    let Some(group) = target.group.clone().filter(|_| target.can_spare_a_member()) else {
+    let Some(group) = target.group.as_ref().filter(|_| target.can_spare_a_member()) else {
         return Ok(());
     };
     let id = interlock_dev::MemberId(target.member_of(session).number);
@@ -26,17 +30,19 @@ pub async fn inflict(target: &Target, session: usize, action: &str, log: &Log) -
         sql: action.into(),
     };
     log.record(statement, async { Ok(()) }).await?;
-    let fault = tokio::task::spawn_blocking(move || {
-        if is_kill {
-            group.kill(id)?;
-            // A commit in flight at a change of leader could rightly have an unknown outcome.
-            let others = Vec::from_iter(group.members().into_iter().filter(|&other| other != id));
-            interlock_dev::wait_until(PATIENCE, || Ok(group.leader()?.is_some()))?;
-            group.wait_online(&others, PATIENCE)
-        } else {
-            group.start(id)?;
-            group.wait_online(&[id], PATIENCE)
-        }
-    });
-    fault.await?.with_context(|| format!("could not {action} member {id}"))
+    if is_kill { group.kill(id) } else { group.start(id) }?;
+    // Sessions that began during a change of leader could rightly be left with unknown outcomes.
+    for member in target.members.iter().filter(|member| !is_kill || member.number != id.0) {
+        wait_until_writable(member).await?;
+    }
+    Ok(())
+}
+
+async fn wait_until_writable(member: &Member) -> Result<()> {
+    let start = Instant::now();
+    while let Err(error) = member.write().await {
+        ensure!(start.elapsed() < PATIENCE, "{error:#}");
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }

@@ -94,6 +94,12 @@ impl Member {
         Connection::open(self.superuser_url.parse::<Config>()?.options(INSPECTOR_OPTIONS)).await
     }
 
+    /// Commits a notification, which is a write that needs no table.
+    pub async fn write(&self) -> Result<()> {
+        let written = async { self.inspector().await?.rows("NOTIFY oracle").await }.await;
+        written.map(drop).with_context(|| format!("member {} takes no write", self.number))
+    }
+
     /// Runs one of PostgreSQL's client programs as the inspector, and returns what it printed.
     pub async fn program(&self, name: &str, arguments: &[String]) -> Result<String> {
         let mut command = tokio::process::Command::new(self.bin_dir.join(name));

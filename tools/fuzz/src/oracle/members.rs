@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use anyhow::{Context, Result};
 use interlock_dev::{DevGroup, MemberId};
 
 use super::{Finding, Kind};
@@ -37,13 +36,4 @@ fn why_stopped(group: &DevGroup, id: MemberId) -> Option<String> {
     }
     let has_failed = group.status_of(id).ok()?.answer?.failures > 0;
     has_failed.then(|| "its status counts a failure".into())
-}
-
-/// Fails unless every member still takes a write. A notification is one, and needs no table.
-pub async fn check_writable(target: &Target) -> Result<()> {
-    for member in &target.members {
-        let written = member.inspector().await?.rows("NOTIFY oracle").await;
-        written.with_context(|| format!("member {} takes no write", member.number))?;
-    }
-    Ok(())
 }

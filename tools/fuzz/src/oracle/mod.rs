@@ -12,13 +12,14 @@ mod members;
 use std::fmt;
 
 use anyhow::Result;
+use futures_util::future::try_join_all;
 
 pub use answers::bad_answers;
 pub use commits::commit_and_compare;
 pub use members::stopped_members;
 
 use crate::connection::Failure;
-use crate::target::Target;
+use crate::target::{Member, Target};
 
 /// Occurs in the definition of every index, constraint or column whose expression is wrongly
 /// declared immutable. PostgreSQL itself promises nothing about those, so they are not validated.
@@ -79,7 +80,7 @@ pub async fn check_database(target: &Target, verdict: &mut Verdict) {
         // The rows are the same on the others, or that has been reported.
         constraints::check(&target.members[0], verdict).await?;
         indexes::check(target, verdict).await?;
-        members::check_writable(target).await
+        try_join_all(target.members.iter().map(Member::write)).await.map(drop)
     };
     if let Err(error) = checks.await {
         verdict.report(Kind::Stopped, format!("the oracle was not served: {error:#}"));
