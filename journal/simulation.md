@@ -22,6 +22,12 @@ votes. So a suspect is now not cleared until it holds a database. The seed passe
 as before, and a test of real members holds a transfer open to see it. The price: a wiped member helps no quorum for as long as
 its transfer takes.
 
+**250,000 seeds (0 to 249,999) with [the witness](witness.md) and [slow members](slow-elections.md), none failed.** That was
+99 days of simulated time, 971,110 starts with a current disk, 3.2 million power cuts, 345,752 old disks, 263,658 wipes and
+62,543 restarts among slow members. Two earlier attempts failed. Two seeds of the first 3,000 showed a flaw in the witness, which its
+entry describes. Then four of 70,000 showed one in the simulation: its slow phase began with a partition still in force.
+With restarts that keep their trust, the model's four sizes below have 10,347,583, 6,114,018, 1,524,766 and 4,582,552 states, and all are safe.
+
 Planted bugs, and how many of 1,000 seeds catch each:
 
 | Bug | Seeds |
