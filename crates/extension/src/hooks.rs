@@ -9,8 +9,8 @@ use pgrx::{pg_guard, pg_sys};
 use crate::backend::Local;
 use crate::passage;
 use crate::settings::{is_background, is_client};
-use crate::transaction::{self, hand_off};
-use crate::{convoy, executors, memory, position, session, wal_writer};
+use crate::transaction::{self, hand_off, in_place};
+use crate::{convoy, executors, link, memory, position, session, wal_writer};
 use crate::{sandbox, schema, sequences, small_tables};
 
 /// The hooks that other libraries installed before ours.
@@ -363,18 +363,22 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
             sequences::private::ship_changed();
             session::before_commit();
-            if hand_off::is_needed() {
-                hand_off::send(session::before_hand_off());
+            if !hand_off::is_needed() {
+                session::before_local_commit();
+            } else if in_place::is_in_procedure() {
+                in_place::commit();
+            } else {
+                link::send_report(&hand_off::encode(session::before_hand_off(), None));
                 schema::fences::on_hand_off();
                 return true;
             }
-            session::before_local_commit();
         }
         XactEvent::XACT_EVENT_PRE_COMMIT if is_background() => {
             transaction::guard::check(transaction::guard::Occasion::Commit { ran_ddl: true });
         }
         XactEvent::XACT_EVENT_PRE_PREPARE => hand_off::refuse_to_prepare(),
         XactEvent::XACT_EVENT_COMMIT => {
+            in_place::allow_failure();
             session::terminate::at_commit();
             position::at_commit();
             transaction::end();

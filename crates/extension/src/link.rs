@@ -1,9 +1,10 @@
-//! The backend's two ways to its member: reports on the client connection, and asks on a socket.
+//! The backend's ways to its member: reports on the client connection, asks on a socket, and
+//! another socket for a verdict.
 
 use std::ffi::{c_char, c_int};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::time::Duration;
 
 use interlock_link::{ASK_SOCKET_NAME, Answer, Ask, REPORT_MESSAGE_TYPE, Report};
@@ -31,7 +32,11 @@ unsafe extern "C" {
 
 /// Queues a report. It leaves with PostgreSQL's next flush, at the latest with ReadyForQuery.
 pub fn report(report: &Report) {
-    let body = codec::encode(report);
+    send_report(&codec::encode(report));
+}
+
+/// Like [`report`], for one that is encoded already.
+pub fn send_report(body: &[u8]) {
     // SAFETY: `body` outlives the call. A lost connection is noticed at the next read.
     unsafe {
         pg_guard_ffi_boundary(|| {
@@ -105,10 +110,7 @@ fn ask_on(socket: Option<UnixStream>, ask: &Ask) -> (Answer, UnixStream) {
     let asked = socket.map_or_else(connect, Ok);
     match asked.and_then(|socket| Ok((exchange(&mut Patient(&socket), ask)?, socket))) {
         Ok(answered) => answered,
-        Err(error) => fail(
-            PgSqlErrorCode::ERRCODE_CONNECTION_FAILURE,
-            format!("could not reach this server's member: {error}"),
-        ),
+        Err(error) => fail_to_reach_member(error),
     }
 }
 
@@ -127,12 +129,67 @@ pub fn hang_up() {
     ASK_SOCKET.set(None);
 }
 
-fn connect() -> io::Result<UnixStream> {
+/// Where the gateway sends a verdict. Dropping it removes its file.
+pub struct VerdictSocket {
+    socket: UnixDatagram,
+    path: String,
+}
+
+impl VerdictSocket {
+    pub fn bind() -> Self {
+        let path = socket_path(&format!("v{}", std::process::id()));
+        // A backend that was ended while it waited has left its file behind.
+        let _ = std::fs::remove_file(&path);
+        let bound = UnixDatagram::bind(&path).and_then(|it| it.set_nonblocking(true).map(|()| it));
+        Self { socket: bound.unwrap_or_else(|error| fail_to_reach_member(error)), path }
+    }
+
+    pub fn path(&self) -> &str {
+        &self.path
+    }
+
+    /// Sends what is queued, and waits for the verdict's SQLSTATE. The caller must hold cancels off.
+    /// The gateway is told of one, and calls the commit off if it still can.
+    pub fn wait(self) -> String {
+        let (mut sqlstate, mut is_canceled) = ([0; 5], false);
+        loop {
+            // SAFETY: a plain global.
+            if !is_canceled && unsafe { pg_sys::QueryCancelPending } != 0 {
+                is_canceled = true;
+                report(&Report::Canceled);
+            }
+            flush();
+            match self.socket.recv(&mut sqlstate) {
+                Ok(_) => return String::from_utf8_lossy(&sqlstate).into_owned(),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    wait_for_socket(self.socket.as_raw_fd(), pg_sys::WL_SOCKET_READABLE);
+                }
+                Err(error) => fail_to_reach_member(error),
+            }
+        }
+    }
+}
+
+impl Drop for VerdictSocket {
+    fn drop(&mut self) {
+        let _ = std::fs::remove_file(&self.path);
+    }
+}
+
+fn fail_to_reach_member(error: io::Error) -> ! {
+    let message = format!("could not reach this server's member: {error}");
+    fail(PgSqlErrorCode::ERRCODE_CONNECTION_FAILURE, message)
+}
+
+fn socket_path(name: &str) -> String {
     // SAFETY: the setting exists, and its value is copied before anything can change it.
     let directories =
         unsafe { text(pg_sys::GetConfigOption(c"unix_socket_directories".as_ptr(), false, false)) };
-    let socket =
-        UnixStream::connect(format!("{}/{ASK_SOCKET_NAME}", directories.trim_matches('"')))?;
+    format!("{}/{name}", directories.trim_matches('"'))
+}
+
+fn connect() -> io::Result<UnixStream> {
+    let socket = UnixStream::connect(socket_path(ASK_SOCKET_NAME))?;
     socket.set_nonblocking(true)?;
     Ok(socket)
 }

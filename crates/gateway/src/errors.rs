@@ -85,6 +85,19 @@ pub fn no_verdict(error: CommitError) -> Diagnostic {
     }
 }
 
+/// Says that a procedure got part of the way. `25006` would promise that nothing has committed.
+pub fn after_procedure_committed(error: Diagnostic) -> Diagnostic {
+    let earlier = "What the procedure or DO block committed before this transaction stays.";
+    let detail = error.detail.as_ref().map_or(earlier.to_owned(), |it| format!("{it} {earlier}"));
+    let sqlstate = if &*error.sqlstate == "25006" { "40001".into() } else { error.sqlstate };
+    Diagnostic { sqlstate, ..error }.detail(detail)
+}
+
+pub fn interrupted_after_commit() -> Diagnostic {
+    Diagnostic::new("08007", "statement was interrupted after it had committed a transaction")
+        .detail("Some or all of its work has committed.")
+}
+
 pub fn canceled() -> Diagnostic {
     Diagnostic::new("57014", "canceling statement due to user request")
 }

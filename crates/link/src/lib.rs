@@ -1,6 +1,6 @@
 //! What a member and the extension in its PostgreSQL say to each other.
 //!
-//! There are three channels, all encoded with [`interlock_writeset::codec`]:
+//! There are four channels. The first three are encoded with [`interlock_writeset::codec`].
 //!
 //! - [`Report`]s travel from a backend to whoever holds its connection, in a protocol message
 //!   type of our own that SQL cannot forge.
@@ -8,6 +8,7 @@
 //!   a job's worker as that of `interlock.replay`.
 //! - An [`Ask`] travels over a socket of its own, for the rare statement that needs the group
 //!   while it runs.
+//! - A verdict travels as a datagram to a backend that is its [`Waiter`].
 //!
 //! The member and the extension come from one build, so these formats carry no version.
 
@@ -21,7 +22,7 @@ pub use ask::{ASK_SOCKET_NAME, Answer, Ask, OFFERED_EXTENSIONS_SQL, RoleEvent, S
 pub use batch::{Attempt, Batch, Changes, Fragment};
 pub use report::{
     Abandoned, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Report, Resume,
-    Session,
+    Session, Waiter,
 };
 
 /// The superuser that the member itself connects as. No client may log in as it.

@@ -12,7 +12,7 @@ pub const HAND_OFF_SQLSTATE: &str = "IL000";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report<'a> {
-    /// The transaction reached its commit, and is about to be rolled back in this backend.
+    /// The transaction reached its commit, and is rolled back in this backend.
     #[serde(borrow)]
     HandOff(HandOff<'a>),
     /// The session's state changed for good. Sent before the next ReadyForQuery that says idle.
@@ -30,6 +30,8 @@ pub enum Report<'a> {
     Blocked { pid: i32, seen_at_nanos: u64, table: Option<&'a str> },
     /// A batch was rolled back before its commit.
     Abandoned(Abandoned),
+    /// The statement of a [`Waiter`] has been canceled, or has timed out. It goes on waiting.
+    Canceled,
 }
 
 /// What a batch was writing when it was rolled back.
@@ -59,6 +61,23 @@ pub struct HandOff<'a> {
     /// The session's state if the verdict is to commit, where the rollback would lose it. The
     /// ParameterStatus messages up to this report then describe that state.
     pub session: Option<Session>,
+    /// If there is one, the backend itself goes on after the verdict, and `resume` does not apply.
+    #[serde(borrow)]
+    pub waiter: Option<Waiter<'a>>,
+}
+
+/// A backend that has rolled back already, and waits for the verdict in the middle of its commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiter<'a> {
+    /// The path of its datagram socket, which takes one SQLSTATE: [`Self::COMMITTED`], or the
+    /// error to raise. Its connection will not do, as pipelined messages may be queued there.
+    pub socket: &'a str,
+    /// The commit is that of a procedure or a `DO` block, which has more to run.
+    pub is_procedure: bool,
+}
+
+impl Waiter<'_> {
+    pub const COMMITTED: &'static str = "00000";
 }
 
 impl<'a> HandOff<'a> {

@@ -235,10 +235,7 @@ fn an_index_entry_that_fits_only_as_it_was_compressed_stops_no_member() {
 #[test]
 fn what_cannot_be_captured_is_refused() {
     let group = Group::start(3);
-    group.run(
-        "CREATE TABLE t (id int PRIMARY KEY);
-         CREATE PROCEDURE sell() LANGUAGE plpgsql AS 'BEGIN INSERT INTO t VALUES (1); COMMIT; END'",
-    );
+    group.run("CREATE TABLE t (id int PRIMARY KEY)");
     let root = group.superuser(1);
     for sql in [
         "SELECT lo_create(0)",
@@ -248,8 +245,6 @@ fn what_cannot_be_captured_is_refused() {
         "COPY pg_description FROM PROGRAM 'echo 1,1,1,x' (FORMAT csv)",
         "UPDATE interlock.applied SET position = 0",
         "SET track_counts = off",
-        "CALL sell()",
-        "DO 'BEGIN INSERT INTO t VALUES (1); COMMIT; END'",
         "BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'two-phase'",
     ] {
         assert_ne!(root.fails(sql, "0A000").hint, "", "{sql}");

@@ -9,4 +9,5 @@ mod hot_rows;
 mod lock_queues;
 mod moving_rows;
 mod outcomes;
+mod procedures;
 mod reads;

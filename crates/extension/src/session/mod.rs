@@ -8,6 +8,7 @@ mod advisory;
 mod consistency;
 mod functions;
 mod identity;
+mod kept;
 pub mod notify;
 mod pins;
 mod settings;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::advisory::resources_released;
 pub use self::consistency::before_query;
+pub use self::kept::Kept;
 use self::settings::Settings;
 pub use self::temporary::after_temporary_definition;
 use crate::backend::{Local, text};

@@ -1,7 +1,7 @@
 //! The end of a client's transaction: its write set goes to the member, and it rolls back.
 
 use interlock_changes::keys;
-use interlock_link::{HAND_OFF_SQLSTATE, HandOff, Report, Resume, Session};
+use interlock_link::{HAND_OFF_SQLSTATE, HandOff, Report, Resume, Session, Waiter};
 use interlock_writeset::{Claim, WriteSet, codec};
 use pgrx::pg_sys;
 
@@ -9,7 +9,7 @@ use super::guard::{self, Occasion};
 use super::statement::{IN_UTILITY, LAST};
 use super::{EXCUSED, KEPT_BYTES_MAX, Transaction, encode_events, has_changes, name, with};
 use crate::error::{self, refuse};
-use crate::{compat, convoy, isolation, link, position};
+use crate::{compat, convoy, isolation, position};
 
 /// Whether the transaction that is about to commit must be certified. Refuses it if it can be
 /// neither certified nor committed here.
@@ -20,10 +20,10 @@ pub fn is_needed() -> bool {
         guard::check(Occasion::Commit { ran_ddl: with(|it| it.ran_ddl) });
     }
     let is_needed = has_changes() || name().is_some();
-    if is_needed && IN_UTILITY.get() {
+    if is_needed && IN_UTILITY.get() && !super::in_place::is_in_procedure() {
         refuse(
-            "cannot commit replicated changes inside a procedure or DO block",
-            "Leave out the COMMIT, or call the procedure once for each transaction.",
+            "cannot commit replicated changes from within a maintenance command",
+            "Make those changes in a transaction of their own.",
         );
     }
     is_needed
@@ -36,7 +36,8 @@ pub fn refuse_to_prepare() -> ! {
     )
 }
 
-pub fn send(session: Option<Session>) {
+/// Turns the transaction into the report that hands it off.
+pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     assert!(isolation::holds(), "a client's transaction escaped snapshot isolation");
     let snapshot = position::of_transaction();
     // Names in the write set must be no older than that position.
@@ -79,14 +80,15 @@ pub fn send(session: Option<Session>) {
     super::abandoned::forget();
     let last = LAST.get();
     let tag = last.tag();
-    link::report(&Report::HandOff(HandOff {
+    codec::encode(&Report::HandOff(HandOff {
         write_set: &write_set,
         is_job,
         fence: with(|it| it.fence),
         tables: tables.iter().map(|(length, table)| (*length, &**table)).collect(),
         resume: Resume { tag: &tag, rest_at: last.rest_at, chain: last.chain },
         session,
-    }));
+        waiter,
+    }))
 }
 
 /// Raises the error that rolls the transaction back. It is never logged. Nor is it sent, when

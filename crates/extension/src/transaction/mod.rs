@@ -3,6 +3,7 @@
 pub mod abandoned;
 pub mod guard;
 pub mod hand_off;
+pub mod in_place;
 mod spool;
 pub mod statement;
 

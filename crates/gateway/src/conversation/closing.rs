@@ -5,6 +5,7 @@ use interlock_wire::frontend::Request;
 use interlock_wire::{Diagnostic, Severity};
 
 use super::ending::Ending;
+use super::in_place::Wakeup;
 use super::{Conversation, Phase, Transaction};
 use crate::errors;
 
@@ -39,6 +40,9 @@ impl Conversation {
     /// Ends the conversation, and rolls back so that the backend can serve others.
     pub fn close(&mut self, error: Option<&Diagnostic>) {
         self.say_last_word(error);
+        if let Some(socket) = self.waiter().map(|waiter| waiter.socket.into()) {
+            self.wakeup = Some(Wakeup { socket, sqlstate: CommitError::Unknown.sqlstate().into() });
+        }
         self.interrupt |= !matches!(self.phase, Phase::Unwinding(_));
         self.just_leased = false;
         self.phase = if self.is_running() {
@@ -63,6 +67,10 @@ impl Conversation {
             Phase::Certifying(_) | Phase::Riding(_) => {
                 unknown = errors::no_verdict(CommitError::Unknown);
                 Some(&unknown)
+            }
+            _ if self.committed().any() => {
+                unknown = errors::interrupted_after_commit();
+                error.and(Some(&unknown))
             }
             _ => error,
         };

@@ -80,6 +80,9 @@ impl Conversation {
             if !self.expected.is_empty() {
                 self.stall();
             }
+        } else if cause != Cause::Preempted && self.waiter().is_some_and(|it| it.is_procedure) {
+            // It holds no lock now, but would go on holding its backend after the verdict.
+            self.running().doom = Some(Box::new(Doom { cause, error }));
         }
         self.interrupt_again();
     }
@@ -172,6 +175,7 @@ impl Conversation {
     ) {
         let told =
             self.running().errored || at.is_none() && self.backend().status == Status::FailedBlock;
+        let error = self.committed().qualify(error);
         let abort = Abort { at, cause, error, in_block, told, rolling_back: false };
         self.phase = Phase::Unwinding(Box::new(Ending::Abort(abort)));
     }

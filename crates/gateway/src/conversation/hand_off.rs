@@ -13,7 +13,9 @@ use interlock_writeset::{FenceId, Verdict, codec};
 
 use super::buffers::Place;
 use super::ending::Ending;
+use super::in_place::Committed;
 use super::replies::Reply;
+use super::transaction::Doom;
 use super::{Begin, Conversation, Parameters, Phase, Running, Skip, Transaction};
 use crate::{Cause, errors};
 
@@ -33,6 +35,17 @@ pub struct HandedOff {
     is_job: bool,
     /// The client has asked to cancel. Only a job takes notice.
     pub is_canceled: bool,
+    /// What came before it, if its backend has been unwound since.
+    earlier: Committed,
+}
+
+impl HandedOff {
+    pub fn report(&self) -> HandOff<'_> {
+        match codec::decode(&self.report) {
+            Ok(Report::HandOff(hand_off)) => hand_off,
+            _ => unreachable!("it was decoded when it arrived"),
+        }
+    }
 }
 
 /// PostgreSQL commits before it sends the tag of a Query or an Execute, but after the replies
@@ -56,7 +69,9 @@ impl Conversation {
             _ => return Err(Violation::Format),
         };
         self.fence = hand_off.fence;
-        self.skip_to_sync();
+        if hand_off.waiter.is_none() {
+            self.skip_to_sync();
+        }
         self.abort_if_doomed(Some(at), false);
         // A write set that is dropped here has simply not committed.
         if matches!(self.phase, Phase::Serving) {
@@ -80,9 +95,16 @@ impl Conversation {
                 index_logged,
                 is_job: hand_off.is_job,
                 is_canceled: false,
+                earlier: self.committed(),
             };
-            self.phase = Phase::Unwinding(Box::new(Ending::Submit(handed_off)));
-            self.interrupt = false;
+            if hand_off.waiter.is_some() {
+                self.phase = Phase::Certifying(handed_off);
+            } else {
+                self.phase = Phase::Unwinding(Box::new(Ending::Submit(handed_off)));
+                self.interrupt = false;
+            }
+        } else if let Some(waiter) = hand_off.waiter {
+            self.wake(waiter, "40001");
         }
         Ok(())
     }
@@ -122,11 +144,14 @@ impl Conversation {
         else {
             unreachable!("a verdict comes only while it is needed");
         };
-        let Ok(Report::HandOff(hand_off)) = codec::decode(&handed_off.report) else {
-            unreachable!("it was decoded when it arrived");
-        };
+        let hand_off = handed_off.report();
         let (cause, error) = match outcome {
-            Ok(Verdict::Commit) => return self.resume(&handed_off, hand_off, now),
+            Ok(Verdict::Commit) => {
+                return match hand_off.waiter {
+                    Some(waiter) => self.commit_in_place(&handed_off, waiter, now),
+                    None => self.resume(&handed_off, hand_off, now),
+                };
+            }
             Ok(Verdict::Conflict { claim, .. }) => {
                 (Cause::Conflict, errors::conflict(hand_off.table_of(claim)))
             }
@@ -147,6 +172,10 @@ impl Conversation {
         // The index exists, so no error will do that says that nothing has committed.
         let has_index = handed_off.index_logged && cause != Cause::Unknown;
         let error = if has_index { errors::index_left_invalid() } else { error };
+        if let Some(waiter) = hand_off.waiter {
+            return self.lose_in_place(waiter, Doom { cause, error });
+        }
+        let error = handed_off.earlier.qualify(error);
         self.parameters = handed_off.parameters.clone();
         if !self.retry(Some(cause), &error) {
             self.fail(handed_off.at, error, false);

@@ -4,7 +4,7 @@
 //! - `local` answers those that need no backend. `forward` sends the others to one, and `preparing`
 //!   gives that backend the statements they name.
 //! - `replies` matches what the backend says with what was sent.
-//! - `hand_off` takes a commit to its verdict.
+//! - `hand_off` takes a commit to its verdict. `in_place` is for a backend that waits for it.
 //! - `ending` rolls a transaction back under its client, and runs a unit again. `postponing` chooses
 //!   when a pre-empted client is told, and `closing` ends the conversation.
 //! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
@@ -18,6 +18,7 @@ mod forward;
 #[cfg(test)]
 mod fuzz;
 mod hand_off;
+mod in_place;
 mod local;
 mod postponing;
 mod preparing;
@@ -48,6 +49,7 @@ pub use trip::{Arrival, Trip};
 use self::buffers::{Outbox, Place, Tape};
 use self::ending::Ending;
 use self::hand_off::HandedOff;
+use self::in_place::Wakeup;
 use self::quantum::Quantum;
 use self::replies::{Expected, Reply};
 use self::statements::Statements;
@@ -169,6 +171,7 @@ pub struct Conversation {
     abandoned: Option<Abandoned>,
     /// The fence that came with the last hand-off, until the shell takes it.
     fence: Option<FenceId>,
+    wakeup: Option<Wakeup>,
 }
 
 impl Conversation {
@@ -210,6 +213,7 @@ impl Conversation {
             losses: Vec::new(),
             abandoned: None,
             fence: None,
+            wakeup: None,
         };
         conversation.output.bytes = greeting;
         conversation.ready();
@@ -300,7 +304,7 @@ impl Conversation {
             return Activity::Abandoned;
         }
         match &self.transaction {
-            Transaction::Running(running) => {
+            Transaction::Running(running) if !self.has_handed_off() => {
                 let owed = !self.expected.is_empty() && !running.unflushed;
                 let unsent = self.backend.as_ref().is_some_and(|it| !it.outgoing.bytes.is_empty());
                 let busy = unsent || owed && !running.copying;

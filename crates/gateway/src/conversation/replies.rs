@@ -9,6 +9,7 @@ use interlock_wire::{Diagnostic, Frame, Severity, Violation, diagnostic_field, p
 use interlock_writeset::codec;
 
 use super::backend::{SLOT_PREFIX, Slot};
+use super::in_place::Committed;
 use super::statements::Statement;
 use super::{BoundEnding, Conversation, Phase, Skip, Transaction};
 use crate::sql::{Control, Kind};
@@ -143,9 +144,12 @@ impl Conversation {
         match codec::decode(body).map_err(|_| Violation::Format)? {
             Report::HandOff(hand_off) => self.on_hand_off(body, &hand_off)?,
             Report::Session(session) => {
+                // A procedure has committed a SET, which a second run would find in force.
+                let has_committed = session.settings() != self.session.settings()
+                    && self.expected.front().is_some_and(|it| it.reply.is_for_client());
                 self.session = Rc::new(session);
                 self.backend().session = Some(self.session.clone());
-                if self.session.pinned {
+                if self.session.pinned || has_committed {
                     self.show();
                 }
             }
@@ -164,6 +168,11 @@ impl Conversation {
                 self.show();
             }
             Report::Terminating(token) => self.termination_token = Some(token),
+            Report::Canceled => {
+                if let Phase::Certifying(handed_off) = &mut self.phase {
+                    handed_off.is_canceled = true;
+                }
+            }
             Report::Blocked { .. } => {}
         }
         Ok(())
@@ -248,6 +257,7 @@ impl Conversation {
     }
 
     fn on_command(&mut self, tag: &[u8]) {
+        self.running().committed.is_unanswered = false;
         match tag {
             b"SET" | b"RESET" => self.unsettle(),
             b"COMMIT" | b"ROLLBACK" => {
@@ -311,6 +321,7 @@ impl Conversation {
         let running = self.running();
         running.has_snapshot &= !running.closing;
         (running.errored, running.closing) = (false, false);
+        running.committed = Committed::default();
         if status == Status::Idle {
             self.transaction = Transaction::None;
         }
@@ -335,6 +346,12 @@ impl Conversation {
         let was_preparing = matches!(reply, Reply::Prepare(_) | Reply::Refusal(_));
         let refusal = match reply {
             Reply::Refusal(error) => Some(Diagnostic::clone(error)),
+            // The member has refused a lease, a fence or a lock.
+            _ if self.committed().by_procedure
+                && (field(b'C'), field(b'R')) == (Some(b"25006"), Some(b"interlock")) =>
+            {
+                Some(errors::after_procedure_committed(Diagnostic::decode(frame.body())))
+            }
             // A stand-in lacks what the doomed transaction had created, so its errors mislead.
             _ => self.postponed.as_deref().cloned(),
         };

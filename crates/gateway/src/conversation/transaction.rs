@@ -5,6 +5,7 @@ use std::time::Duration;
 use interlock_wire::Diagnostic;
 
 use super::buffers::Place;
+use super::in_place::Committed;
 use crate::Cause;
 use crate::sql::Control;
 
@@ -82,6 +83,7 @@ pub struct Running {
     pub index_logged: bool,
     /// The client has been sent an error since the last ReadyForQuery.
     pub errored: bool,
+    pub committed: Committed,
 }
 
 /// Work of which the client has seen nothing, so that it can be run again from its start. While

@@ -1,6 +1,7 @@
 //! One client's task: moves bytes for its conversation, and gets it what it needs.
 
 use std::future::poll_fn;
+use std::os::unix::net::UnixDatagram;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -215,6 +216,9 @@ impl<'a> Client<'a> {
             rounds += 1;
             let need = self.conversation.advance(&conditions);
             self.guard_fence();
+            if !self.wake_backend() {
+                continue;
+            }
             if self.stream.is_some() && !self.memory.resize(self.conversation.held_bytes()) {
                 self.reading = false;
                 self.conversation.close(Some(&errors::out_of_memory()));
@@ -269,6 +273,20 @@ impl<'a> Client<'a> {
             self.fence = Some(self.attachment.replicator.fence(id));
         }
         self.fence.take_if(|_| !self.conversation.holds_write_set());
+    }
+
+    /// Passes a verdict on to the backend, if that waits for one. Returns false if the session had
+    /// to be closed.
+    fn wake_backend(&mut self) -> bool {
+        let Some(wakeup) = self.conversation.take_wakeup() else { return true };
+        let sent = UnixDatagram::unbound().and_then(|socket| {
+            socket.set_nonblocking(true)?;
+            socket.send_to(wakeup.sqlstate.as_bytes(), &*wakeup.socket)
+        });
+        if sent.is_err() {
+            self.conversation.terminate(&errors::backend_lost());
+        }
+        sent.is_ok()
     }
 
     pub fn count_losses(&mut self) {
