@@ -28,6 +28,12 @@ pub fn table(schema: &str, name: &str) -> Key {
     within(Key::from_hash(xxh3_64_with_seed(schema.as_bytes(), 0)), name.as_bytes())
 }
 
+/// Shared by a writer of this table whose check of a unique index may have missed older rows;
+/// exclusive for the step after which no such writer may commit.
+pub fn unchecked(table: Key) -> Key {
+    within(table, b"unchecked")
+}
+
 /// Shared by a schema change of a role that owns nothing. Other schema changes may fence it off.
 pub const YIELDING: Key = Key::from_hash(0x9e37_79b1_85eb_ca86);
 

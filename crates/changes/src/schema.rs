@@ -41,6 +41,30 @@ pub enum Schema {
     Reindexed,
     /// Lock this table against readers too, as its author did before the changes that follow.
     Lock(Name),
+    /// Take this index one step further, while its table's writers go on.
+    Index { index: Name, step: IndexStep },
+}
+
+/// A step in building a unique index concurrently, or in dropping any index so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexStep {
+    /// Make a disabled index as it was when it was created: empty, and maintained by writers.
+    Restart,
+    /// Add the entries of the older rows, without checking uniqueness.
+    Fill,
+    /// Abort the writers that checked uniqueness before the index was filled.
+    Enforce,
+    /// Mark it valid. The origin has found no duplicate since `Enforce`.
+    Validate,
+    /// Mark it valid. Its table has just been emptied, and rows without duplicates follow.
+    ValidateEmptied,
+    /// Keep new queries from using it.
+    Invalidate,
+    /// Wait for the transactions that are using its table.
+    AwaitReaders,
+    /// Keep writers from maintaining it too.
+    Disable,
+    Drop,
 }
 
 /// A statement, with all that its meaning depends on besides the schema.

@@ -361,6 +361,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
     }
     match event {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
+            schema::before_client_commit();
             sequences::private::ship_changed();
             session::before_commit();
             if !hand_off::is_needed() {

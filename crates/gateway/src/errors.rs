@@ -105,8 +105,9 @@ pub fn canceled() -> Diagnostic {
 pub fn index_left_building() -> Diagnostic {
     Diagnostic::new("57014", "canceling the wait for the index, to let another transaction go on")
         .hint(
-            "The index exists, and becomes valid in the background, unless its function \
-               needs your session. Do not create it again without dropping it.",
+            "The index exists, and may be invalid. One that is being created and is not unique \
+               becomes valid in the background, unless its function needs your session. \
+               Do not create it again without dropping it.",
         )
 }
 

@@ -359,7 +359,6 @@ fn what_cannot_be_replicated_is_refused() {
         "ALTER TABLE counted SET UNLOGGED",
         "EXPLAIN ANALYZE CREATE TABLE u AS SELECT 1",
         "CLUSTER",
-        "REINDEX TABLE CONCURRENTLY t",
         "SELECT lo_create(0)",
         "ALTER TABLE t ADD n int DEFAULT writes()",
         "ALTER TABLE t ADD n int DEFAULT defines()",

@@ -9,7 +9,7 @@ use super::{Action, Event};
 use crate::backend::Scratch;
 use crate::error::{fail, refuse};
 use crate::keys::{Claimant, Precision, Strength};
-use crate::table::{OpenIndexes, Table, Tuple, Version};
+use crate::table::{Coverage, OpenIndexes, Table, Tuple, Version};
 use crate::values::Purpose;
 use crate::{position, transaction};
 
@@ -84,7 +84,7 @@ impl Encoder {
             table
         };
         self.rows.flush(&table, &mut self.claims);
-        let whole = [table.key].into_iter().chain(table.catalog_key());
+        let whole = [table.key].into_iter().chain(table.catalog_key()).chain(table.unchecked_key());
         whole.for_each(|key| transaction::claim_on(&table, Claim::shared(key)));
     }
 
@@ -216,7 +216,7 @@ impl RowWriter {
     fn entries(&mut self, table: &Table, indexes: &mut OpenIndexes) {
         let is_update = !self.changed.is_empty();
         for (at, index) in table.indexes.iter().enumerate() {
-            if !index.is_valid && index.constraint.is_some() {
+            if index.coverage == Coverage::Broken {
                 let name = indexes.name(table, at);
                 refuse(
                     format!("cannot check constraint \"{name}\", whose index is invalid here"),

@@ -2,7 +2,8 @@
 //!
 //! The log creates the index empty, maintained by every writer but not yet valid. So from that
 //! position on, a row that cannot be indexed fails in its own transaction. Each member then adds
-//! the older rows in the background, and marks the index valid for itself.
+//! the older rows in the background, and marks the index valid for itself. A unique index takes
+//! further steps through the log instead (`online/unique.rs`).
 
 use std::ffi::{c_char, c_void};
 
@@ -15,6 +16,7 @@ use pgrx::{PgRelation, PgSqlErrorCode};
 
 use super::catalog::{self, Class, null, resolve};
 use super::naming::Naming;
+use super::online::{self, Stage};
 use super::subtransaction::Subtransaction;
 use super::targets::Targets;
 use super::text::{describe, parse_again, source_text};
@@ -28,18 +30,19 @@ use crate::values::is_founding;
 use crate::{compat, rows, sandbox, session, transaction};
 
 pub fn is_built_in_background(tree: Tree) -> bool {
-    tree.get::<pg_sys::IndexStmt>().is_some_and(|index| index.concurrent) && may_be_invalid(tree)
+    tree.get::<pg_sys::IndexStmt>().is_some_and(|it| it.concurrent && is_on_replicated_table(it))
 }
 
-/// A unique index is built the ordinary way: uniqueness is certified against a complete index.
+/// Whether the statement creates an index that one member can do without.
 pub fn may_be_invalid(tree: Tree) -> bool {
-    tree.get::<pg_sys::IndexStmt>().is_some_and(|index| {
-        let table = || resolve(Tree::of(index.relation)).and_then(Class::of);
-        !index.unique && table().is_some_and(|table| table.is_replicated())
-    })
+    tree.get::<pg_sys::IndexStmt>().is_some_and(|it| !it.unique && is_on_replicated_table(it))
 }
 
-/// Where `CONCURRENTLY` is ignored, it is still an error wherever PostgreSQL makes it one.
+fn is_on_replicated_table(index: &pg_sys::IndexStmt) -> bool {
+    resolve(Tree::of(index.relation)).and_then(Class::of).is_some_and(|it| it.is_replicated())
+}
+
+/// Makes `CONCURRENTLY` an error wherever PostgreSQL does.
 pub fn check_concurrently(utility: &Utility) {
     let tree = Tree(utility.node());
     let detaches = alter_table::of_kind(tree, AlterTableType::AT_DetachPartition);
@@ -123,15 +126,16 @@ pub fn create_concurrently(utility: &Utility) {
     // SAFETY: raised above.
     unsafe { pg_sys::QueryCancelHoldoffCount -= 1 };
     claims::settled_position();
-    if let Some(index) = catalog::find(&index)
-        && transaction::excused(|| watch(|| finish(index))).left_sandbox
-    {
-        send_entries(catalog::table_of(index));
+    let Some(index) = catalog::find(&index) else { return };
+    if Stage::of(index).awaits_log() {
+        online::unique::complete(index);
+    } else if transaction::excused(|| watch(|| finish(index))).left_sandbox {
+        send_entries(index, || None);
     }
 }
 
 /// Ends a transaction that has changed nothing, and begins one that holds no snapshot or lock.
-fn start_afresh() {
+pub fn start_afresh() {
     // SAFETY: PostgreSQL's own `CREATE INDEX CONCURRENTLY` commits like this, at the top level.
     unsafe {
         if pg_sys::ActiveSnapshotSet() {
@@ -143,8 +147,10 @@ fn start_afresh() {
 }
 
 /// No other member's worker has the session or the snapshot that an index function just read. Emptying the table
-/// there makes its indexes valid, and the rows come back with their entries.
-fn send_entries(table: Oid) {
+/// there makes its indexes valid, and the rows come back with their entries. `when_locked` may
+/// check the rows, and return a change to go in between.
+pub fn send_entries(index: Oid, when_locked: impl FnOnce() -> Option<Schema>) {
+    let table = catalog::table_of(index);
     // The rows must be claimed from a snapshot that is newer than the index.
     start_afresh();
     // SAFETY: a transaction is running.
@@ -154,8 +160,10 @@ fn send_entries(table: Oid) {
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
     }
     let tables = catalog::replicated([table]);
-    refuse_if_unfinished(&[table]);
+    refuse_invalid(unfinished(&[table]).into_iter().find(|&other| other != index));
+    let between = when_locked();
     contents::push_truncations(&tables);
+    between.into_iter().for_each(statement::push);
     tables.iter().for_each(|table| rows::capture_all(table.0.oid));
     claims::claim_locked(&[]);
     // SAFETY: pushed above.
@@ -181,12 +189,15 @@ pub fn create_empty(tree: Tree, source: *const c_char) -> Option<Oid> {
         pg_sys::CommandCounterIncrement();
         as_for_rows(&catalog::open(table, pg_sys::NoLock), || build_empty(table, index));
         set_valid(index, false);
+        if flags(index).is_some_and(|it| it.indisunique) {
+            Stage::Unfilled.set(index);
+        }
         Some(index)
     }
 }
 
 /// Has the index's access method build it, from a stand-in for the table that shows no rows.
-fn build_empty(table: Oid, index: Oid) {
+pub fn build_empty(table: Oid, index: Oid) {
     #[allow(clippy::too_many_arguments)]
     extern "C-unwind" fn scan_nothing(
         _: pg_sys::Relation,
@@ -234,13 +245,23 @@ fn build_empty(table: Oid, index: Oid) {
 
 /// A valid index is also withheld from snapshots older than this transaction, whose rows it may
 /// lack. That spares us waiting for them.
-fn set_valid(index: Oid, valid: bool) {
+pub fn set_valid(index: Oid, valid: bool) {
+    edit(index, |it| (it.indisvalid, it.indcheckxmin) = (valid, valid));
+}
+
+/// An index's row in `pg_index`.
+pub fn flags(index: Oid) -> Option<pg_sys::FormData_pg_index> {
+    catalog::row(SysCacheIdentifier::INDEXRELID, index)
+}
+
+/// Changes the flags of an index, whose table must be locked against other schema changes.
+pub fn edit(index: Oid, change: impl FnOnce(&mut pg_sys::FormData_pg_index)) {
     let indexes = catalog::open(pg_sys::IndexRelationId, pg_sys::RowExclusiveLock);
-    // SAFETY: the index exists and is locked; we change our own copy of its row.
+    // SAFETY: the index exists; we change our own copy of its row.
     unsafe {
         let row = catalog::copy_of_row(SysCacheIdentifier::INDEXRELID, index);
         let form = &mut *pg_sys::GETSTRUCT(row).cast::<pg_sys::FormData_pg_index>();
-        (form.indisvalid, form.indcheckxmin) = (valid, valid);
+        change(form);
         pg_sys::CatalogTupleUpdate(indexes.as_ptr(), &mut (*row).t_self, row);
         pg_sys::CacheInvalidateRelcacheByRelid(form.indrelid);
         pg_sys::CommandCounterIncrement();
@@ -254,14 +275,23 @@ pub fn set_aside(index: Oid, why: &str) {
     // SAFETY: the applier has the table locked, so it exists. This keeps out `finish`, whose
     // snapshot would not have the row.
     unsafe { pg_sys::LockRelationOid(table, pg_sys::ShareUpdateExclusiveLock as _) };
-    let state = catalog::row::<pg_sys::FormData_pg_index>(SysCacheIdentifier::INDEXRELID, index);
-    if state.is_some_and(|it| it.indisvalid) {
+    if flags(index).is_some_and(|it| it.indisvalid) {
         claims::lock_replay(pg_sys::ExclusiveLock);
         // SAFETY: as above. No plan that uses the index may meet a snapshot that has the row.
         unsafe { pg_sys::LockRelationOid(table, pg_sys::AccessExclusiveLock as _) };
         set_valid(index, false);
+        if Stage::of(index).awaits_log() {
+            // A rewrite of the table has made it valid on every member.
+            Stage::Settled.set(index);
+        }
         report_invalid(index, why);
         worker::wake();
+    } else if Stage::of(index) == Stage::Filled {
+        claims::lock_replay(pg_sys::ExclusiveLock);
+        // SAFETY: as above. No check of uniqueness may go on that would miss the row.
+        unsafe { pg_sys::LockRelationOid(table, pg_sys::AccessExclusiveLock as _) };
+        Stage::Flawed.set(index);
+        report_invalid(index, why);
     }
 }
 
@@ -273,26 +303,45 @@ pub fn report_invalid(index: Oid, why: &str) {
     );
 }
 
-/// Adds the rows that an index lacks and marks it valid, unless someone else has.
+/// Completes an index that is invalid only for lack of entries here, and marks it valid.
 pub fn finish(index: Oid) {
-    let state = || catalog::row::<pg_sys::FormData_pg_index>(SysCacheIdentifier::INDEXRELID, index);
-    let Some(table) = state().map(|it| it.indrelid) else { return };
-    // SAFETY: the index is looked up again once its table is locked.
-    unsafe {
-        pg_sys::LockRelationOid(table, pg_sys::ShareUpdateExclusiveLock as _);
-        if state().is_none_or(|it| it.indisvalid) {
-            return;
+    let is_needed =
+        || Stage::of(index) == Stage::Settled && flags(index).is_some_and(|it| !it.indisvalid);
+    if is_needed() {
+        let lock = pg_sys::ShareUpdateExclusiveLock as _;
+        // SAFETY: the index is looked up again once its table is locked.
+        unsafe { pg_sys::LockRelationOid(catalog::table_of(index), lock) };
+    }
+    if is_needed() {
+        add_older_rows(index);
+        set_valid(index, true);
+    }
+}
+
+/// Adds the entries that an index lacks. Its table must be locked against other schema changes.
+///
+/// Uniqueness is not checked. That would wait for rows that are only tentative, and could fail on
+/// one member alone.
+pub fn add_older_rows(index: Oid) {
+    let before = flags(index).expect("its table is locked");
+    sizes::check(&[index]);
+    let set_unique = |is_unique| {
+        if before.indisunique {
+            edit(index, |it| it.indisunique = is_unique);
         }
-        sizes::check(&[index]);
+    };
+    set_unique(false);
+    // SAFETY: the snapshot stays registered while it is used.
+    unsafe {
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot());
-        as_for_rows(&catalog::open(table, pg_sys::NoLock), || {
-            pg_sys::validate_index(table, index, snapshot)
+        as_for_rows(&catalog::open(before.indrelid, pg_sys::NoLock), || {
+            pg_sys::validate_index(before.indrelid, index, snapshot)
         });
         pg_sys::UnregisterSnapshot(snapshot);
         pg_sys::PopActiveSnapshot();
     }
-    set_valid(index, true);
+    set_unique(true);
 }
 
 /// Evaluates a table's index expressions with the role and search path that rows are applied with.
@@ -347,9 +396,13 @@ fn relied_on(tree: Tree) -> Vec<Oid> {
 }
 
 pub fn refuse_if_unfinished(tables: &[Oid]) {
-    if !tables.is_empty()
-        && let Some(index) = unfinished(tables).pop().and_then(Class::of)
-    {
+    if !tables.is_empty() {
+        refuse_invalid(unfinished(tables).pop());
+    }
+}
+
+fn refuse_invalid(index: Option<Oid>) {
+    if let Some(index) = index.and_then(Class::of) {
         refuse(
             format!("cannot replicate this while index \"{}\" is invalid", index.name().relation),
             "Wait until the index is built, or drop it.",

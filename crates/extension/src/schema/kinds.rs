@@ -17,6 +17,7 @@ pub enum Kind {
     CreateAs,
     Refresh,
     ConcurrentIndex,
+    ConcurrentDrop,
     /// Every member runs it again.
     Definition,
 }
@@ -40,6 +41,7 @@ impl Kind {
             T_CreateTableAsStmt => Self::CreateAs,
             T_RefreshMatViewStmt => Self::Refresh,
             T_IndexStmt if super::index::is_built_in_background(tree) => Self::ConcurrentIndex,
+            T_DropStmt if super::online::is_concurrent_drop(tree) => Self::ConcurrentDrop,
             T_ClusterStmt => cluster(tree),
 
             T_RenameStmt if renames_database(tree) => refuse_database(tree),

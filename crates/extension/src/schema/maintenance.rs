@@ -1,6 +1,5 @@
-//! `VACUUM`, `ANALYZE` and `REINDEX` change no data, so they run and commit on one member. But
-//! every member plans queries, so the others are advised to vacuum and analyze too, and to try
-//! again at the indexes that they have invalid.
+//! `VACUUM` and `ANALYZE` change no data, so they run and commit on one member. But every member
+//! plans queries, so the others are advised to vacuum and analyze too.
 
 use interlock_changes::Change;
 use interlock_changes::schema::{Name, Schema};
@@ -9,11 +8,9 @@ use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
 use super::catalog::{self, Class, resolve};
-use super::targets::Targets;
 use super::tree::{Tree, all, c_text, option_is_on};
 use super::worker::Chore;
 use super::{announcement, claims, fences, statement};
-use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::settings::MEMBER_ID;
 use crate::transaction;
@@ -51,7 +48,8 @@ pub fn vacuum(utility: &Utility) {
     advise(Schema::Maintain { tables, vacuum, analyze, done_by });
 }
 
-fn advise(advice: Schema) {
+/// Sends advice to the other members, with the transaction if that has changes.
+pub fn advise(advice: Schema) {
     if transaction::has_changes() {
         return statement::push(advice);
     }
@@ -103,20 +101,5 @@ pub fn apply(tables: &[Name], vacuum: bool, analyze: bool, done_by: Option<Membe
     if done_by != Some(this_member()) {
         let tables = tables.iter().filter_map(catalog::find);
         tables.for_each(|table| announcement::note_chore(Chore { table, vacuum, analyze }));
-    }
-}
-
-pub fn reindex(utility: &Utility) {
-    let tree = Tree(utility.node());
-    if tree.get::<pg_sys::ReindexStmt>().is_some_and(|it| option_is_on(it.params, "concurrently")) {
-        refuse(
-            "cannot replicate REINDEX CONCURRENTLY",
-            "Use CREATE INDEX CONCURRENTLY under another name, then drop the old index.",
-        );
-    }
-    fences::ahead_of_lock(Targets::of(tree).families());
-    fences::across_commits(|| transaction::excused(|| utility.run()));
-    if !Targets::of(tree).places().temporary {
-        advise(Schema::Reindexed);
     }
 }

@@ -15,6 +15,7 @@ mod index_storage;
 mod kinds;
 mod maintenance;
 mod naming;
+mod online;
 mod outcome;
 mod precedence;
 mod refusals;
@@ -41,6 +42,8 @@ use pgrx::pg_sys;
 pub use self::announcement::before_commit;
 pub use self::index::{keep_user_code_in_process, set_aside};
 use self::kinds::Kind;
+pub use self::online::Stage;
+pub use self::online::reindex::before_commit as before_client_commit;
 pub use self::replay::before_function;
 pub use self::statement::as_role;
 pub use self::subtransaction::Subtransaction;
@@ -91,11 +94,12 @@ fn dispatch(utility: &Utility) {
         }
         Kind::Lock => contents::lock(utility),
         Kind::Vacuum => maintenance::vacuum(utility),
-        Kind::Reindex => maintenance::reindex(utility),
+        Kind::Reindex => online::reindex::run(utility),
         Kind::Truncate => contents::truncate(utility),
         Kind::CreateAs => contents::create_as(utility),
         Kind::Refresh => contents::refresh(utility),
         Kind::ConcurrentIndex => index::create_concurrently(utility),
+        Kind::ConcurrentDrop => online::drop_index(utility),
         Kind::Definition => statement::define(utility),
     }
 }
@@ -128,6 +132,7 @@ pub fn apply(change: &Schema, attempt: Attempt) {
         Schema::Statement(statement) => replay::statement(statement, attempt),
         Schema::Reindexed => worker::retry_indexes(),
         Schema::Lock(table) => contents::apply_lock(table),
+        Schema::Index { index, step } => online::apply(index, *step, attempt),
         Schema::Truncate(table) => contents::apply_truncate(table),
         Schema::Refresh { view, populated } => contents::apply_refresh(view, *populated),
         Schema::Maintain { tables, vacuum, analyze, done_by } => {

@@ -7,6 +7,7 @@ use interlock_link::Attempt;
 use pgrx::pg_sys;
 
 use super::catalog::{self, null};
+use super::online::reindex;
 use super::statement::{as_role, lock_on_role};
 use super::subtransaction::Subtransaction;
 use super::tree::{self, Tree, all, c_text, word};
@@ -35,7 +36,8 @@ pub fn statement(statement: &Statement, tries: Attempt) {
     if tries == Attempt::Trial {
         return run(statement, Build::Whole);
     }
-    let remedies: [fn(); 3] = [
+    let remedies: [fn(); 4] = [
+        reindex::drop_all_spares,
         end_older_snapshots,
         || temporary::dependent_schemas().into_iter().for_each(temporary::evict),
         || temporary::occupied_schemas().into_iter().for_each(temporary::evict),
@@ -97,6 +99,7 @@ fn run(statement: &Statement, build: Build) {
         settings::prepare_stored(tree, &statement.settings, author_of(statement));
         let _hidden = settings::Hidden::unless_known(tree, &statement.settings);
         naming::before_replay(tree);
+        reindex::before_replay(tree);
         // With the session's role changed too, not even RESET ROLE leads back to the superuser.
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
             let execute = || without_effects(statement, || execute(statement, build, raw, source));

@@ -39,7 +39,7 @@ pub fn expose_calls(tree: Tree, targets: &Targets) {
 }
 
 /// A backend keeps an index's expressions with the results of calls on constants filled in.
-fn forget_folded(relations: Vec<Oid>) {
+pub fn forget_folded(relations: Vec<Oid>) {
     for relation in relations {
         // SAFETY: both are computed again when null, and their users hold only copies.
         unsafe {

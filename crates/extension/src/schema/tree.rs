@@ -51,6 +51,7 @@ tagged! {
     CreatePolicyStmt T_CreatePolicyStmt
     CreateRoleStmt T_CreateRoleStmt
     CreateStatsStmt T_CreateStatsStmt
+    CreateSchemaStmt T_CreateSchemaStmt
     CreateStmt T_CreateStmt
     CreateTableAsStmt T_CreateTableAsStmt
     CreateTrigStmt T_CreateTrigStmt
@@ -74,6 +75,7 @@ tagged! {
     RoleSpec T_RoleSpec
     RuleStmt T_RuleStmt
     String T_String
+    TableLikeClause T_TableLikeClause
     TruncateStmt T_TruncateStmt TypeName T_TypeName
     VacuumRelation T_VacuumRelation
     VacuumStmt T_VacuumStmt

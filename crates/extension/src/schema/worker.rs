@@ -1,5 +1,5 @@
 //! The background worker that does what would hold up an applier for too long: finishing indexes,
-//! and vacuuming and analyzing on another member's advice. It changes no replicated data.
+//! dropping spare ones, and vacuuming and analyzing on another member's advice. It changes no replicated data.
 
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use pgrx::{
 };
 
 use super::catalog::{Class, null};
+use super::online::reindex;
 use super::tree::{self, Tree, c_text};
 use super::{claims, index};
 use crate::settings::DATABASE;
@@ -20,6 +21,9 @@ use crate::{compat, sandbox};
 
 /// Tables waiting their turn. Further advice is dropped, and autovacuum gets to them later.
 const CHORES_MAX: usize = 4096;
+
+/// How often the spare indexes of a `REINDEX CONCURRENTLY` are looked at, in case it has failed.
+const SPARES_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Chore {
@@ -106,26 +110,31 @@ pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
         }
         let chores: Vec<Chore> =
             INBOX.exclusive().chores.iter_mut().filter_map(Option::take).collect();
-        let mut indexes = Vec::new();
+        let (mut indexes, mut spares) = (Vec::new(), Vec::new());
         persist(|| {
             // Whoever woke us may not have committed yet.
             claims::settled_position();
-            indexes = index::unfinished(&[]);
+            (indexes, spares) = (index::unfinished(&[]), reindex::spares());
         });
         for index in indexes {
             if !failed.contains(&index) && !persist(|| sandbox::confine(|| index::finish(index))) {
                 failed.push(index);
             }
         }
+        for &spare in &spares {
+            persist(|| reindex::drop_if_abandoned(spare));
+        }
         for chore in chores {
             persist(|| vacuum(chore));
         }
-        sleep_until_woken();
+        sleep_until_woken((!spares.is_empty()).then_some(SPARES_PERIOD));
     }
 }
 
-fn sleep_until_woken() {
-    let events = pg_sys::WL_LATCH_SET | pg_sys::WL_EXIT_ON_PM_DEATH;
+fn sleep_until_woken(limit: Option<Duration>) {
+    let timeout = if limit.is_some() { pg_sys::WL_TIMEOUT } else { 0 };
+    let events = (pg_sys::WL_LATCH_SET | pg_sys::WL_EXIT_ON_PM_DEATH | timeout) as _;
+    let millis = limit.map_or(-1, |it| it.as_millis() as _);
     loop {
         // SAFETY: every backend has a latch.
         unsafe { pg_sys::ResetLatch(pg_sys::MyLatch) };
@@ -134,7 +143,12 @@ fn sleep_until_woken() {
             return;
         }
         // SAFETY: as above.
-        unsafe { pg_sys::WaitLatch(pg_sys::MyLatch, events as _, -1, pg_sys::PG_WAIT_EXTENSION) };
+        let cause = unsafe {
+            pg_sys::WaitLatch(pg_sys::MyLatch, events, millis, pg_sys::PG_WAIT_EXTENSION)
+        };
+        if cause as u32 & pg_sys::WL_TIMEOUT != 0 {
+            return;
+        }
     }
 }
 

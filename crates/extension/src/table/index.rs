@@ -12,7 +12,7 @@ use super::bounds::Bounds;
 use crate::backend::{cells, pointers};
 use crate::keys::Constraint;
 use crate::sandbox::is_user_code;
-use crate::schema::catalog;
+use crate::schema::{Stage, catalog};
 use crate::values::{Type, exposes_oids, is_founding};
 
 pub struct Index {
@@ -32,6 +32,8 @@ pub struct Index {
     pub is_immediate: bool,
     /// If not, some rows may lack entries, or be unable to have any.
     pub is_valid: bool,
+    /// How far a check of its constraint on this member can be trusted.
+    pub coverage: Coverage,
     /// It has an expression or a predicate.
     pub is_computed: bool,
     /// One of those calls something that is not built in, or goes through text, whose form can
@@ -44,6 +46,52 @@ pub struct Index {
     pub constraint: Option<Constraint>,
     /// An applier can find rows with it.
     pub can_find: bool,
+}
+
+/// Whether the check of a constraint finds every row that nobody is touching.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Coverage {
+    /// It does, or nothing rests on this index.
+    Complete,
+    /// It does for snapshots that see this transaction, which added the older rows or came later.
+    Since(pg_sys::TransactionId),
+    /// It may not, and the log does not rely on it yet.
+    Pending,
+    /// It may not, although the log relies on it.
+    Broken,
+}
+
+impl Coverage {
+    /// # Safety
+    /// The index is open.
+    unsafe fn of(index: Relation) -> Self {
+        // SAFETY: an open index has its rows in `pg_class` and `pg_index`.
+        let (stage, flags, changed_by) = unsafe {
+            let header = &*(*(*index).rd_indextuple).t_data;
+            (Stage::of_class(&*(*index).rd_rel), &*(*index).rd_index, header.t_choice.t_heap.t_xmin)
+        };
+        match (stage, flags.indisvalid) {
+            _ if !flags.indisunique && !flags.indisexclusion => Self::Complete,
+            (Stage::Spare, _) => Self::Complete,
+            (Stage::Filled, _) => Self::Since(changed_by),
+            (_, true) if flags.indcheckxmin => Self::Since(changed_by),
+            (_, true) => Self::Complete,
+            (Stage::Unfilled, false) => Self::Pending,
+            (Stage::Settled | Stage::Flawed, false) => Self::Broken,
+        }
+    }
+
+    /// Whether a check by the running transaction may have missed such a row.
+    pub fn is_doubtful(self) -> bool {
+        match self {
+            Self::Complete => false,
+            // SAFETY: a transaction is running.
+            Self::Since(xid) => unsafe {
+                pg_sys::XidInMVCCSnapshot(xid, pg_sys::GetTransactionSnapshot())
+            },
+            Self::Pending | Self::Broken => true,
+        }
+    }
 }
 
 impl Index {
@@ -102,6 +150,8 @@ impl Index {
                 .collect();
 
             let runs_user_code = trees.iter().any(|&tree| calls_user_code(tree, null_mut()));
+            // Its name could mean another index on another member.
+            let is_spare = Stage::of_class(&*(*relation).rd_rel) == Stage::Spare;
             let is_btree = (*(*relation).rd_rel).relam == pg_sys::BTREE_AM_OID;
             // An index that was built around broken update chains may lack rows.
             let can_find = is_btree
@@ -118,10 +168,12 @@ impl Index {
                 is_unique: row.indisunique,
                 is_immediate: row.indimmediate,
                 is_valid: row.indisvalid,
+                coverage: Coverage::of(relation),
                 is_computed,
                 runs_user_code,
-                sends_entries: runs_user_code
-                    || is_computed && !trees.iter().any(|&tree| exposes_oids(tree)),
+                sends_entries: !is_spare
+                    && (runs_user_code
+                        || is_computed && !trees.iter().any(|&tree| exposes_oids(tree))),
                 constraint: Constraint::of(relation, table, &numbers[..keys], &types[..keys]),
                 can_find,
                 bounds: Bounds::of(relation, &types, keys),

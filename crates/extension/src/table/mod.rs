@@ -9,7 +9,7 @@ use std::ffi::CString;
 use std::rc::Rc;
 
 pub use entries::{Entry, OpenIndexes};
-pub use index::{Index, has_index_on_user_code};
+pub use index::{Coverage, Index, has_index_on_user_code};
 use interlock_changes::keys;
 use interlock_writeset::Key;
 use pgrx::pg_sys::{self, Datum, Oid, Relation};
@@ -175,6 +175,13 @@ impl Table {
                 || self.sent_types().any(|it| it.names_objects());
             if names_objects { keys::CATALOG } else { keys::FIELDS }
         })
+    }
+
+    /// What its writer shares if it may have checked uniqueness against an index that was still
+    /// being filled. It then loses to the step that enforces the index.
+    pub fn unchecked_key(&self) -> Option<Key> {
+        let is_doubtful = self.indexes.iter().any(|index| index.coverage.is_doubtful());
+        is_doubtful.then(|| keys::unchecked(self.key))
     }
 
     /// Appends the given columns of `tuple`, which must be a row of this table.

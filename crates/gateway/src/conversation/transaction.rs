@@ -79,7 +79,7 @@ pub struct Running {
     pub unflushed: bool,
     /// Nothing more is sent until all that was sent has been answered.
     pub stalled: bool,
-    /// It is a CREATE INDEX CONCURRENTLY that has taken effect, and only waits for the build.
+    /// It is a CONCURRENTLY statement whose first step has taken effect.
     pub index_logged: bool,
     /// The client has been sent an error since the last ReadyForQuery.
     pub errored: bool,

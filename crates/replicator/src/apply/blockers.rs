@@ -161,11 +161,13 @@ impl Blockers {
 }
 
 /// Lists the backends that hold or want what `waiter` wants, other than to read a relation.
+/// A wait for a transaction's end, as `CONCURRENTLY` makes, is like a wait for a reader.
 fn writers_sql(waiter: i32) -> String {
     format!(
         "WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
          SELECT other.pid FROM locks wanted, locks other
          WHERE wanted.pid = {waiter} AND NOT wanted.granted AND other.pid IS NOT NULL
+           AND wanted.locktype <> 'virtualxid'
            AND (wanted.locktype <> 'relation'
                 OR other.relation = wanted.relation AND other.mode <> 'AccessShareLock')"
     )

@@ -1,0 +1,15 @@
+//! The `CONCURRENTLY` forms, which change a table's indexes while its writers go on.
+//!
+//! PostgreSQL's own commit several times, so they cannot be handed off. Ours are sequences of small
+//! jobs, which the client's backend submits one after another. README.md has the argument.
+
+mod drop;
+mod duplicates;
+pub mod reindex;
+mod stage;
+mod steps;
+pub mod unique;
+
+pub use self::drop::{drop_index, is_concurrent_drop};
+pub use self::stage::Stage;
+pub use self::steps::apply;

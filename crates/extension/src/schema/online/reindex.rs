@@ -1,0 +1,188 @@
+//! `REINDEX` changes no data, so PostgreSQL runs it, and on one member only.
+//!
+//! Two things must not come of that. An index that the log has not validated must not become valid
+//! here. And the spare copies that `CONCURRENTLY` makes, such as `t_pkey_ccnew`, must never look
+//! like indexes that other members have too.
+
+use interlock_changes::schema::Schema;
+use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
+
+use super::{Stage, steps, unique};
+use crate::backend::Local;
+use crate::error::refuse;
+use crate::hooks::Utility;
+use crate::schema::catalog::{self, Class, resolve};
+use crate::schema::targets::Targets;
+use crate::schema::tree::{Tree, each, option_is_on};
+use crate::schema::{alter_table, claims, fences, index, maintenance, worker};
+use crate::transaction;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Running {
+    No,
+    Plainly,
+    Concurrently,
+}
+
+static RUNNING: Local<Running> = Local::new(Running::No);
+
+pub fn run(utility: &Utility) {
+    let tree = Tree(utility.node());
+    let request = tree.get::<pg_sys::ReindexStmt>().expect("chosen by its tag");
+    let is_concurrent = option_is_on(request.params, "concurrently");
+    if let Some(index) = abandoned_target(utility) {
+        return unique::complete(index);
+    }
+    let is_temporary = Targets::of(tree).places().temporary;
+    let run = || fences::across_commits(|| transaction::excused(|| utility.run()));
+    if is_concurrent {
+        RUNNING.during(Running::Concurrently, run);
+    } else {
+        fences::ahead_of_lock(Targets::of(tree).families());
+        RUNNING.during(Running::Plainly, run);
+    }
+    refuse_if_ahead_of_log();
+    if !is_temporary {
+        maintenance::advise(Schema::Reindexed);
+    }
+}
+
+/// The index that a `REINDEX INDEX` names, if its build or its drop was abandoned, and this
+/// statement can go on with it.
+fn abandoned_target(utility: &Utility) -> Option<Oid> {
+    let request = Tree(utility.node()).get::<pg_sys::ReindexStmt>()?;
+    let index = resolve(Tree::of(request.relation))?;
+    // SAFETY: these only read the transaction's state and the catalogs.
+    let is_possible = unsafe {
+        request.kind == pg_sys::ReindexObjectType::REINDEX_OBJECT_INDEX
+            && Stage::of(index).awaits_log()
+            && pg_sys::pg_class_ownercheck(index, pg_sys::GetUserId())
+            && !pg_sys::XactReadOnly
+    };
+    is_possible.then(|| {
+        let command = c"REINDEX of an unfinished index".as_ptr();
+        // SAFETY: it only raises an error or returns.
+        unsafe { pg_sys::PreventInTransactionBlock(utility.is_top_level(), command) };
+        index
+    })
+}
+
+/// Called before each commit of a client's, since `REINDEX` commits on its way.
+pub fn before_commit() {
+    // SAFETY: a transaction is running.
+    let own_id = || unsafe { pg_sys::GetTopTransactionIdIfAny() };
+    if RUNNING.get() == Running::No || own_id() == pg_sys::InvalidTransactionId {
+        return;
+    }
+    refuse_if_ahead_of_log();
+    if RUNNING.get() == Running::Concurrently {
+        mark_spares();
+    }
+}
+
+fn is_changed_by_us(index: Oid) -> bool {
+    // SAFETY: the row is pinned while it is read.
+    let is_ours = |row: pg_sys::HeapTuple| unsafe {
+        pg_sys::TransactionIdIsCurrentTransactionId((*(*row).t_data).t_choice.t_heap.t_xmin)
+    };
+    catalog::with_row(SysCacheIdentifier::INDEXRELID, index, is_ours).unwrap_or(false)
+}
+
+fn refuse_if_ahead_of_log() {
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::CommandCounterIncrement() };
+    let changed = Stage::find(Stage::awaits_log).into_iter().find(|&it| is_changed_by_us(it));
+    if let Some(index) = changed.and_then(Class::of) {
+        refuse(
+            format!("cannot reindex unfinished index \"{}\" this way", index.name().relation),
+            "Name it in REINDEX INDEX, or drop it.",
+        );
+    }
+}
+
+/// A copy is a spare from its creation until it is swapped in, and the old index from then on.
+/// Those are the only invalid indexes whose flags `REINDEX CONCURRENTLY` changes.
+fn mark_spares() {
+    let sql = c"SELECT indexrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+                WHERE relkind = 'i' AND (NOT indisvalid OR relreplident <> 'n')";
+    for index in catalog::query_oids(sql, &[]).into_iter().filter(|&it| is_changed_by_us(it)) {
+        let is_valid = index::flags(index).is_some_and(|it| it.indisvalid);
+        let stage = if is_valid { Stage::Settled } else { Stage::Spare };
+        if Stage::of(index) != stage {
+            stage.set(index);
+            // The worker waits for this lock, and then watches the spare until it is gone.
+            claims::lock_replay(pg_sys::ExclusiveLock);
+            worker::wake();
+        }
+    }
+}
+
+/// The spares on this member.
+pub fn spares() -> Vec<Oid> {
+    Stage::find(|stage| stage == Stage::Spare)
+}
+
+/// Drops a spare that a failed `REINDEX` has left, without making anybody wait. It does nothing
+/// while the table is locked, as by a `REINDEX` that is still running. It commits on its way.
+pub fn drop_if_abandoned(spare: Oid) {
+    let table = catalog::table_of(spare);
+    let is_abandoned = || {
+        index::start_afresh();
+        let lock = pg_sys::ShareUpdateExclusiveLock as _;
+        // SAFETY: any OID may be locked.
+        let is_locked = unsafe { pg_sys::ConditionalLockRelationOid(table, lock) };
+        is_locked && Stage::of(spare) == Stage::Spare
+    };
+    if !is_abandoned() {
+        return;
+    }
+    index::set_valid(spare, false);
+    index::edit(spare, |it| (it.indisready, it.indislive) = (false, false));
+    if is_abandoned() {
+        steps::await_lockers(table, pg_sys::AccessExclusiveLock);
+        drop_spare(spare);
+    }
+}
+
+fn drop_spare(spare: Oid) {
+    drop(catalog::open(spare, pg_sys::AccessExclusiveLock));
+    steps::delete(spare);
+}
+
+/// Drops the spares that a statement would turn into lasting indexes, by copying or rebuilding them.
+pub fn before_replay(tree: Tree) {
+    let mut tables = copied_tables(tree);
+    if !alter_table::of_kind(tree, pg_sys::AlterTableType::AT_AlterColumnType).is_empty() {
+        tables.extend(Targets::of(tree).families());
+    }
+    drop_spares_of(&tables);
+}
+
+/// Drops every spare, since one may be in the way of a replay that must succeed.
+pub fn drop_all_spares() {
+    drop_spares_of(&spares().into_iter().map(catalog::table_of).collect::<Vec<_>>());
+}
+
+/// In a replay this cancels any `REINDEX` of these tables.
+fn drop_spares_of(tables: &[Oid]) {
+    if tables.is_empty() {
+        return;
+    }
+    for &table in tables {
+        // SAFETY: any OID may be locked. No spare can appear once we have this lock.
+        unsafe { pg_sys::LockRelationOid(table, pg_sys::ShareUpdateExclusiveLock as _) };
+    }
+    spares().into_iter().filter(|&it| tables.contains(&catalog::table_of(it))).for_each(drop_spare);
+}
+
+/// The tables whose indexes a statement copies with `LIKE`.
+fn copied_tables(tree: Tree) -> Vec<Oid> {
+    if let Some(schema) = tree.get::<pg_sys::CreateSchemaStmt>() {
+        return each(schema.schemaElts).flat_map(copied_tables).collect();
+    }
+    let elements = tree.get::<pg_sys::CreateStmt>().into_iter().flat_map(|it| each(it.tableElts));
+    let likes = elements.filter_map(Tree::get::<pg_sys::TableLikeClause>);
+    let indexes = pg_sys::TableLikeOption::CREATE_TABLE_LIKE_INDEXES;
+    let copies = likes.filter(|it| it.options & indexes != 0);
+    copies.filter_map(|it| resolve(Tree::of(it.relation))).collect()
+}

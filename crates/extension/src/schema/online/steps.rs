@@ -1,0 +1,202 @@
+//! One logged step in the life of an index: how it is submitted, and what every member does for it.
+
+use interlock_changes::schema::{IndexStep, Name, Schema};
+use interlock_changes::{Change, keys};
+use interlock_link::{Attempt, Report};
+use interlock_writeset::{Claim, Position, Verdict, WriteSet};
+use pgrx::PgSqlErrorCode;
+use pgrx::pg_sys::{self, Oid};
+
+use super::Stage;
+use crate::apply::relation_tag;
+use crate::error::fail;
+use crate::schema::catalog::{self, Class};
+use crate::schema::subtransaction::Subtransaction;
+use crate::schema::{claims, fences, index, resend, worker};
+use crate::table::Table;
+use crate::{compat, session, transaction};
+
+/// A step loses only to other schema changes. It is submitted this often before the client is told.
+const TRIES_MAX: usize = 100;
+
+/// Commits one step, as a job of its own. The running transaction is ended, and another begun.
+/// `check` sees the index as the step will find it, and may raise an error.
+pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
+    for _ in 0..TRIES_MAX {
+        let table = catalog::table_of(index);
+        if step == IndexStep::Restart {
+            fences::ahead_of_lock([table]);
+        }
+        let seen = claims::settled_position();
+        let (Some(class), Some(table)) = (Class::of(index), Class::of(table)) else { interfered() };
+        check();
+        let (name, late_claims) = (class.name(), claims_of(step, &class, &table, seen));
+        let job = Some(transaction::job_spec(label(step)));
+        let fence = transaction::fence();
+        let set = WriteSet { snapshot: seen, late_claims, fence, job, ..WriteSet::default() };
+        if commit(Schema::Index { index: name, step }, set) {
+            return;
+        }
+    }
+    interfered()
+}
+
+/// Submits a job for which this backend must hold no lock or snapshot, and says whether it committed.
+/// After that the gateway will not run the client's statement again.
+fn commit(change: Schema, set: WriteSet) -> bool {
+    fences::across_commits(index::start_afresh);
+    let verdict = claims::commit_apart(&Change::Schema(change), set);
+    if verdict == Verdict::Commit {
+        session::tell_gateway(&Report::IndexLogged);
+    }
+    index::start_afresh();
+    claims::settled_position();
+    verdict == Verdict::Commit
+}
+
+/// Raises the error for an index that somebody else changed between two steps.
+pub fn interfered() -> ! {
+    fail(
+        PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "could not finish, because the index or its table was changed concurrently",
+    )
+}
+
+fn label(step: IndexStep) -> &'static str {
+    use IndexStep::*;
+    match step {
+        Restart | Fill | Enforce | Validate | ValidateEmptied => "CREATE INDEX",
+        Invalidate | AwaitReaders | Disable | Drop => "DROP INDEX",
+    }
+}
+
+/// A step shares its table as a writer does, so it excludes only other changes to the table.
+fn claims_of(
+    step: IndexStep,
+    index: &Class,
+    table: &Class,
+    seen: Position,
+) -> Vec<(Position, Claim)> {
+    use IndexStep::*;
+    let table_key = table.name().key();
+    let mut claims =
+        vec![(seen, Claim::shared(table_key)), (seen, Claim::exclusive(index.name().key()))];
+    // The others can take long, and change nothing that another statement could depend on.
+    if !matches!(step, Fill | Enforce | AwaitReaders) {
+        claims.push((seen, Claim::exclusive(keys::DDL)));
+    }
+    let aborted = match step {
+        Enforce => Some(keys::unchecked(table_key)),
+        Restart => Some(table_key),
+        Disable if shapes_reference_keys(index.0.oid, table.0.oid) => Some(table_key),
+        _ => None,
+    };
+    claims.extend(aborted.map(|key| (Position::FUTURE, Claim::exclusive(key))));
+    claims
+}
+
+/// Without a primary key, a row's reference key is made of the columns of all unique indexes.
+fn shapes_reference_keys(index: Oid, table: Oid) -> bool {
+    let relation = catalog::open(table, pg_sys::AccessShareLock);
+    // SAFETY: the table is open and locked.
+    let indexes = &unsafe { Table::of(relation.as_ptr()) }.indexes;
+    indexes.iter().all(|it| !it.is_primary)
+        && indexes.iter().any(|it| it.oid == index && it.is_unique)
+}
+
+/// Carries out a step on this member.
+pub fn apply(name: &Name, step: IndexStep, attempt: Attempt) {
+    let find = || catalog::find(name).expect("the schema is as at the origin");
+    let table = catalog::table_of(find());
+    // SAFETY: any OID may be locked.
+    unsafe { pg_sys::LockRelationOid(table, pg_sys::ShareUpdateExclusiveLock as _) };
+    // A local `REINDEX CONCURRENTLY` may have moved the name while we waited.
+    let index = find();
+    match step {
+        IndexStep::Restart => restart(table, index),
+        IndexStep::Fill => fill(index, attempt),
+        // Only a courtesy. Those whom it does not wait for lose by their claim.
+        IndexStep::Enforce if attempt == Attempt::Trial => await_lockers(table, pg_sys::ShareLock),
+        IndexStep::Enforce => {}
+        IndexStep::Validate => validate(index, Stage::of(index) == Stage::Filled),
+        IndexStep::ValidateEmptied => validate(index, true),
+        IndexStep::Invalidate => invalidate(index),
+        IndexStep::AwaitReaders => await_lockers(table, pg_sys::AccessExclusiveLock),
+        IndexStep::Disable => {
+            invalidate(index);
+            index::edit(index, |it| (it.indisready, it.indislive) = (false, false));
+        }
+        IndexStep::Drop => {
+            // Nobody opens a disabled index, so no reader or writer queues behind this.
+            drop(catalog::open(index, pg_sys::AccessExclusiveLock));
+            delete(index);
+        }
+    }
+}
+
+/// Waits for the transactions whose present locks on a table conflict with `mode`. It joins no
+/// queue, so nobody waits behind it.
+pub fn await_lockers(table: Oid, mode: u32) {
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::WaitForLockers(relation_tag(table), mode as _, false) };
+}
+
+/// Drops an index without locking its table against readers or writers.
+pub fn delete(index: Oid) {
+    let address = pg_sys::ObjectAddress {
+        classId: pg_sys::RelationRelationId,
+        objectId: index,
+        objectSubId: 0,
+    };
+    let flags = pg_sys::PERFORM_DELETION_CONCURRENT_LOCK as _;
+    // SAFETY: a transaction is running, and PostgreSQL takes the locks that it needs.
+    unsafe {
+        pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
+        pg_sys::performDeletion(&address, pg_sys::DropBehavior::DROP_RESTRICT, flags);
+        pg_sys::PopActiveSnapshot();
+        pg_sys::CommandCounterIncrement();
+    }
+}
+
+fn restart(table: Oid, index: Oid) {
+    let relation = catalog::open(table, pg_sys::ShareLock);
+    compat::set_new_file(&catalog::open(index, pg_sys::AccessExclusiveLock));
+    index::edit(index, |it| (it.indisready, it.indislive) = (true, true));
+    resend::without_calls(|| index::as_for_rows(&relation, || index::build_empty(table, index)));
+    invalidate(index);
+}
+
+/// A failure aborts a trial. Once the step has committed, it costs this member only the index.
+fn fill(index: Oid, attempt: Attempt) {
+    let run = || {
+        index::add_older_rows(index);
+        // The new version of this row tells writers which snapshots are too old to be trusted.
+        index::edit(index, |it| it.indcheckxmin = true);
+        Stage::Filled.set(index);
+    };
+    if attempt == Attempt::Trial {
+        return run();
+    }
+    let outcome = Subtransaction::attempt(|subtransaction| {
+        run();
+        subtransaction.keep();
+    });
+    if let Err(error) = outcome {
+        Stage::Flawed.set(index);
+        index::report_invalid(index, &error);
+    }
+}
+
+fn validate(index: Oid, is_complete: bool) {
+    index::set_valid(index, is_complete);
+    Stage::Settled.set(index);
+    if !is_complete {
+        worker::retry_indexes();
+    }
+}
+
+fn invalidate(index: Oid) {
+    index::set_valid(index, false);
+    index::edit(index, |it| (it.indisclustered, it.indisreplident) = (false, false));
+    Stage::Unfilled.set(index);
+}

@@ -1,0 +1,71 @@
+//! Takes a unique index from empty to valid, in the backend of the client that asked for it.
+
+use std::panic::AssertUnwindSafe;
+
+use interlock_changes::schema::{IndexStep, Schema};
+use pgrx::pg_sys::{Oid, SysCacheIdentifier, TransactionId};
+use pgrx::{PgSqlErrorCode, PgTryBuilder};
+
+use super::{Stage, duplicates, steps};
+use crate::schema::catalog::{self, Class};
+use crate::schema::subtransaction::Subtransaction;
+use crate::schema::watch::watch;
+use crate::schema::{index, resend};
+use crate::transaction;
+
+/// Makes an index valid that awaits the log, at whichever stage it was left.
+pub fn complete(index: Oid) {
+    let is_disabled = || index::flags(index).is_some_and(|it| !it.indisready);
+    if is_disabled() {
+        steps::submit(index, IndexStep::Restart, || require(is_disabled()));
+    }
+    // This first look fails early, and shows whether the other members can compute the entries.
+    resend::forget_folded(vec![index]);
+    if transaction::excused(|| watch(|| check_or_disable(index))).left_sandbox {
+        return index::send_entries(index, || {
+            duplicates::check(index);
+            let index = Class::of(index).unwrap_or_else(|| steps::interfered()).name();
+            Some(Schema::Index { index, step: IndexStep::ValidateEmptied })
+        });
+    }
+    steps::submit(index, IndexStep::Fill, || {
+        require(Stage::of(index).awaits_log() && !is_disabled())
+    });
+
+    // Every member's index must stay complete from here until it is valid.
+    let filled = version(index);
+    let is_untouched = || require(Stage::of(index) == Stage::Filled && version(index) == filled);
+    steps::submit(index, IndexStep::Enforce, is_untouched);
+    check_or_disable(index);
+    steps::submit(index, IndexStep::Validate, is_untouched);
+}
+
+fn require(is_as_expected: bool) {
+    if !is_as_expected {
+        steps::interfered();
+    }
+}
+
+/// The transaction that last changed the index's flags.
+fn version(index: Oid) -> Option<TransactionId> {
+    // SAFETY: the row is pinned while it is read.
+    catalog::with_row(SysCacheIdentifier::INDEXRELID, index, |row| unsafe {
+        (*(*row).t_data).t_choice.t_heap.t_xmin
+    })
+}
+
+/// Raises `23505` for a duplicate. The index is then left as PostgreSQL leaves it: invalid, and no
+/// longer in the way of those who update the rows.
+fn check_or_disable(index: Oid) {
+    require(index::flags(index).is_some());
+    PgTryBuilder::new(AssertUnwindSafe(|| {
+        let subtransaction = Subtransaction::begin();
+        duplicates::check(index);
+        subtransaction.keep();
+    }))
+    .catch_when(PgSqlErrorCode::ERRCODE_UNIQUE_VIOLATION, |error| {
+        steps::submit(index, IndexStep::Disable, || require(Stage::of(index).awaits_log()));
+        error.rethrow()
+    })
+    .execute();
+}

@@ -1,0 +1,314 @@
+//! Changes to the very tables that are being written, which must not hold up their writers.
+
+use interlock_replicator::{JobStatus, Vote};
+use interlock_tests::{Group, Load, MemberId, Pending, Session, block_on, eventually, wait_until};
+
+const VALIDITY: &str = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('one_each')";
+const CREATE: &str = "CREATE UNIQUE INDEX CONCURRENTLY one_each ON ticket (stalls(id, seat))";
+
+/// A group whose table `ticket` has seats 1 to 100. On one member, [`CREATE`] stalls at the first
+/// row until [`open_gate`].
+fn with_slow_member(slow: u64) -> Group {
+    let group = Group::start(3);
+    group.wait_until_acquainted();
+    // The sandbox takes a superuser's functions at their word.
+    group.superuser(1).run(
+        "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'show_config_by_name';
+         CREATE FUNCTION drawn(oid) RETURNS int8 IMMUTABLE LANGUAGE internal
+             AS 'pg_sequence_last_value';
+         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
+    );
+    group.run(&format!(
+        "CREATE SEQUENCE gate; CREATE TABLE ticket (id int PRIMARY KEY, seat int);
+         INSERT INTO ticket SELECT n, n FROM generate_series(1, 100) n;
+         CREATE FUNCTION stalls(id int, seat int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+         DECLARE gate regclass := 'public.gate'::varchar::name;
+         BEGIN
+             WHILE id = 1 AND setting('interlock.member_id') = '{slow}' AND drawn(gate) IS NULL
+             LOOP PERFORM nap(0.01); END LOOP;
+             RETURN seat;
+         END $$",
+    ));
+    group
+}
+
+fn open_gate(group: &Group) {
+    group.session(2).run("SELECT setval('gate', 1)");
+}
+
+fn jobs(group: &Group) -> Vec<JobStatus> {
+    group.status(2).replication.map(|it| it.jobs).unwrap_or_default()
+}
+
+/// Waits until a job is ready on members 1 and 2, and member 3 has cast this vote.
+fn wait_for_vote_of_third(group: &Group, vote: Vote) {
+    let expected = [(1, Vote::Ready), (2, Vote::Ready), (3, vote)];
+    let expected = expected.map(|(id, vote)| (MemberId(id), vote)).into();
+    wait_until("the job waits for member 3", || jobs(group).iter().any(|it| it.votes == expected));
+}
+
+/// Has member 1 begin `statement`, and waits until it stalls on the slow member.
+fn stalled(group: &Group, slow: u64, statement: &str) -> (Session, Pending) {
+    let (builder, watcher) = (group.session(1), group.superuser(slow));
+    let build = builder.send(statement);
+    wait_until("it stalls", || {
+        watcher.number("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") > 0
+    });
+    (builder, build)
+}
+
+/// Begins [`CREATE`], and waits until only member 3 is still filling the index.
+fn stalled_build(group: &Group) -> (Session, Pending) {
+    let build = stalled(group, 3, CREATE);
+    wait_for_vote_of_third(group, Vote::Working);
+    build
+}
+
+fn cancel(session: &Session) {
+    block_on(session.client().cancel_token().cancel_query(tokio_postgres::NoTls)).unwrap();
+}
+
+fn assert_everywhere(group: &Group, query: &str, expected: &[&str]) {
+    for member in group.members() {
+        assert_eq!(group.synchronized(member).run(query), expected, "on member {member}");
+    }
+}
+
+fn assert_enforced(group: &Group) {
+    assert_everywhere(group, VALIDITY, &["t"]);
+    for member in group.members() {
+        group.synchronized(member).fails("INSERT INTO ticket VALUES (999, 60)", "23505");
+    }
+    assert_everywhere(group, "SELECT count(*) - count(DISTINCT seat) FROM ticket", &["0"]);
+    group.assert_identical();
+}
+
+#[test]
+fn a_table_is_written_on_every_member_while_its_unique_index_is_built() {
+    let group = with_slow_member(3);
+    let (_builder, build) = stalled_build(&group);
+    for member in group.members() {
+        let session = group.synchronized(member);
+        session.run(&format!("INSERT INTO ticket VALUES (10{member}, 10{member})"));
+        // Validity is the log's to decide, although two members have all the entries.
+        session.fails(
+            "INSERT INTO ticket VALUES (0, 1) ON CONFLICT (stalls(id, seat)) DO NOTHING",
+            "42P10",
+        );
+    }
+    // New values are claimed already.
+    let (early, late) = (group.synchronized(2), group.synchronized(3));
+    late.run("BEGIN; INSERT INTO ticket VALUES (201, 200)");
+    early.run("INSERT INTO ticket VALUES (202, 200)");
+    late.fails("COMMIT", "40001");
+
+    // A writer that is in flight when the index is filled is waited for, and not aborted.
+    late.run("BEGIN; INSERT INTO ticket VALUES (203, 203)");
+    open_gate(&group);
+    wait_for_vote_of_third(&group, Vote::WaitingForLock);
+    early.run("INSERT INTO ticket VALUES (204, 204)");
+    late.run("COMMIT");
+    build.wait().unwrap();
+    assert_enforced(&group);
+}
+
+#[test]
+fn a_duplicate_that_a_slow_member_lets_in_fails_the_build() {
+    let group = with_slow_member(3);
+    let (builder, build) = stalled_build(&group);
+    group.synchronized(3).run("INSERT INTO ticket VALUES (200, 50)");
+    open_gate(&group);
+    let error = build.wait().unwrap_err();
+    assert_eq!(error.code, "23505");
+    assert!(error.detail.contains("(50) is duplicated"), "{error:?}");
+
+    // As in PostgreSQL, what is left is in nobody's way, and can be rebuilt.
+    assert_everywhere(&group, VALIDITY, &["f"]);
+    builder.run("INSERT INTO ticket VALUES (201, 50)");
+    builder.fails("REINDEX INDEX one_each", "23505");
+    builder.run("DELETE FROM ticket WHERE id >= 200");
+    builder.run("REINDEX INDEX CONCURRENTLY one_each");
+    assert_enforced(&group);
+}
+
+#[test]
+fn a_duplicate_that_was_checked_against_an_unfilled_index_cannot_commit_later() {
+    let group = with_slow_member(1);
+    let (_builder, build) = stalled(&group, 1, CREATE);
+    let racer = group.synchronized(3);
+    racer.run("BEGIN; INSERT INTO ticket VALUES (200, 50)");
+    // Nobody waits for a writer on a member that is cut off.
+    group.behind_the_back_of(3, || {
+        open_gate(&group);
+        build.wait().unwrap();
+    });
+    assert_everywhere(&group, VALIDITY, &["t"]);
+    racer.fails("COMMIT", "40001");
+    assert_enforced(&group);
+}
+
+#[test]
+fn a_member_that_is_wiped_or_killed_during_the_build_enforces_the_index() {
+    let group = with_slow_member(1);
+    let (_builder, build) = stalled(&group, 1, CREATE);
+    group.kill(3);
+    group.wipe(3);
+    group.restart(3);
+    group.wait_online(&[3]);
+    group.kill(2);
+    eventually(|| group.try_session(3)?.try_run("SELECT setval('gate', 1)"));
+    build.wait().unwrap();
+    group.restart(2);
+    assert_enforced(&group);
+}
+
+#[test]
+fn an_abandoned_build_stays_invalid_everywhere_until_it_is_resumed() {
+    let group = with_slow_member(3);
+    let (builder, build) = stalled_build(&group);
+    cancel(&builder);
+    assert_eq!(build.wait().unwrap_err().code, "57014");
+    wait_until("the job has ended", || jobs(&group).is_empty());
+
+    let (_builder, build) = stalled(&group, 3, "REINDEX INDEX one_each");
+    wait_for_vote_of_third(&group, Vote::Working);
+    group.kill(1);
+    assert!(build.wait().is_err());
+    wait_until("the job has ended", || jobs(&group).is_empty());
+    group.restart(1);
+    open_gate(&group);
+
+    // Nothing that one member does by itself may make it valid.
+    let other = group.synchronized(2);
+    other.fails("REINDEX TABLE ticket", "0A000");
+    other.fails("REINDEX SCHEMA public", "0A000");
+    other.run("VACUUM FULL ticket");
+    other.fails("ALTER TABLE ticket CLUSTER ON one_each", "0A000");
+    assert_everywhere(&group, VALIDITY, &["f"]);
+    other.run("REINDEX INDEX one_each");
+    assert_enforced(&group);
+}
+
+#[test]
+fn a_unique_index_that_reads_its_session_is_sent_with_its_rows() {
+    let group = Group::start(3);
+    let builder = group.session(1);
+    builder.run(
+        "SET app.shift = 0; CREATE TABLE t AS SELECT generate_series(1, 10) n;
+         CREATE FUNCTION shifted(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN n + current_setting('app.shift')::int; END $$",
+    );
+    builder.run("CREATE UNIQUE INDEX CONCURRENTLY one_each ON t (shifted(n))");
+    assert_everywhere(&group, VALIDITY, &["t"]);
+    group.synchronized(2).fails("SET app.shift = 0; INSERT INTO t VALUES (5)", "23505");
+}
+
+#[test]
+fn an_index_is_dropped_without_queueing_anybody_behind_a_reader() {
+    let group = with_slow_member(0);
+    group.run("CREATE UNIQUE INDEX one_each ON ticket (seat)");
+    let (dropper, reader) = (group.session(1), group.synchronized(3));
+    dropper.fails("DROP INDEX CONCURRENTLY ticket_pkey", "2BP01");
+    reader.run("SET enable_seqscan = off");
+    reader.run("BEGIN; DECLARE seats CURSOR FOR SELECT seat FROM ticket ORDER BY seat");
+    let drop = dropper.send("DROP INDEX CONCURRENTLY one_each");
+    wait_for_vote_of_third(&group, Vote::WaitingForLock);
+
+    let writer = group.synchronized(3);
+    writer.run("INSERT INTO ticket VALUES (101, 101)");
+    assert_eq!(reader.run("FETCH ALL seats").len(), 100);
+    reader.run("COMMIT");
+    drop.wait().unwrap();
+    assert_everywhere(&group, VALIDITY, &[]);
+    writer.run("INSERT INTO ticket VALUES (102, 101)");
+    group.assert_identical();
+}
+
+const INDEXES: &str = "SELECT indexname FROM pg_indexes WHERE schemaname = 'public' AND tablename !~ '^load' ORDER BY 1";
+
+#[test]
+fn a_table_is_written_while_one_member_reindexes_it() {
+    let group = with_slow_member(1);
+    open_gate(&group);
+    group.run(CREATE);
+    group.run("SELECT setval('gate', 1, false)");
+    let (_builder, build) = stalled(&group, 1, "REINDEX TABLE CONCURRENTLY ticket");
+    for member in group.members() {
+        group
+            .synchronized(member)
+            .run(&format!("INSERT INTO ticket VALUES (10{member}, 10{member})"));
+    }
+    // The build's last step waits for this reader, when both copies of each index take entries.
+    let reader = group.synchronized(1);
+    reader.run("BEGIN; SELECT FROM ticket");
+    open_gate(&group);
+    let waiting = "SELECT count(*) FROM pg_locks WHERE locktype = 'virtualxid' AND NOT granted";
+    let writer = group.synchronized(1);
+    wait_until("the build waits", || writer.number(waiting) > 0);
+    writer.run("INSERT INTO ticket VALUES (111, 111)");
+    group.synchronized(2).run("INSERT INTO ticket VALUES (112, 112)");
+    reader.run("COMMIT");
+    build.wait().unwrap();
+
+    assert_everywhere(&group, INDEXES, &["one_each", "ticket_pkey"]);
+    writer.fails("INSERT INTO ticket VALUES (113, 112)", "23505");
+    assert_enforced(&group);
+}
+
+#[test]
+fn the_spare_index_of_a_reindex_is_never_kept_or_copied() {
+    let group = with_slow_member(1);
+    open_gate(&group);
+    group.run(CREATE);
+    group.run("SELECT setval('gate', 1, false)");
+    let reindex = "REINDEX INDEX CONCURRENTLY one_each";
+    let (builder, build) = stalled(&group, 1, reindex);
+    cancel(&builder);
+    assert_eq!(build.wait().unwrap_err().code, "57014");
+    wait_until("the spare is gone", || builder.run(INDEXES) == ["one_each", "ticket_pkey"]);
+
+    let (_builder, build) = stalled(&group, 1, reindex);
+    group.session(2).run("CREATE TABLE copy (LIKE ticket INCLUDING INDEXES)");
+    open_gate(&group);
+    // The copy cancels it, but the gateway may run it again.
+    let _ = build.wait();
+    let expected = ["copy_pkey", "copy_stalls_idx", "one_each", "ticket_pkey"];
+    assert_everywhere(&group, INDEXES, &expected);
+    group.assert_identical();
+}
+
+#[test]
+fn a_primary_key_is_moved_to_a_wider_column_under_load() {
+    let group = Group::start(3);
+    let load = Load::start(&group);
+    let session = group.synchronized(1);
+    let step = |statement: &str| {
+        load.wait_for_commits_on(&group.members(), 10);
+        session.run(statement);
+    };
+    step("ALTER TABLE load_account ADD wide bigint");
+    step(
+        "CREATE FUNCTION widen() RETURNS trigger LANGUAGE plpgsql
+             AS $$ BEGIN NEW.wide := NEW.id; RETURN NEW; END $$;
+         CREATE TRIGGER widen BEFORE INSERT OR UPDATE ON load_account
+             FOR EACH ROW EXECUTE FUNCTION widen()",
+    );
+    let batch = "UPDATE load_account SET wide = id
+                 WHERE id IN (SELECT id FROM load_account WHERE wide IS NULL LIMIT 5) RETURNING id";
+    while !eventually(|| session.try_run(batch)).is_empty() {}
+    step("CREATE UNIQUE INDEX CONCURRENTLY wide_key ON load_account (wide)");
+    step("ALTER TABLE load_account ADD CONSTRAINT filled CHECK (wide IS NOT NULL) NOT VALID");
+    step("ALTER TABLE load_account VALIDATE CONSTRAINT filled");
+    step(
+        "BEGIN; ALTER TABLE load_account ALTER wide SET NOT NULL;
+         ALTER TABLE load_account DROP CONSTRAINT load_account_pkey, DROP CONSTRAINT filled,
+             ADD CONSTRAINT load_account_pkey PRIMARY KEY USING INDEX wide_key;
+         DROP TRIGGER widen ON load_account; ALTER TABLE load_account DROP id;
+         ALTER TABLE load_account RENAME wide TO id; COMMIT",
+    );
+    step("REINDEX TABLE CONCURRENTLY load_account");
+    load.wait_for_commits_on(&group.members(), 30);
+    assert_everywhere(&group, "SELECT DISTINCT pg_typeof(id) FROM load_account", &["bigint"]);
+    load.finish(&group);
+}
