@@ -45,6 +45,21 @@ impl<T: Copy> Local<T> {
     }
 }
 
+/// Starts a walk over one of PostgreSQL's trees with a `#[pg_guard]` function of ours.
+///
+/// Never call such a function directly. It raises its errors as C does, by a jump, which would skip
+/// the destructors of our frames above it, and so leave whatever [`Local::during`] had set.
+///
+/// # Safety
+/// `node` is one that `visit` accepts, and `visit` needs no context.
+pub unsafe fn walk<Node, R>(
+    visit: unsafe extern "C-unwind" fn(*mut Node, *mut std::ffi::c_void) -> R,
+    node: *mut Node,
+) -> R {
+    // SAFETY: as the caller promises, and the closure owns nothing.
+    unsafe { pg_sys::ffi::pg_guard_ffi_boundary(|| visit(node, std::ptr::null_mut())) }
+}
+
 /// The elements of a list of pointers.
 ///
 /// # Safety

@@ -68,3 +68,24 @@ fn a_compressed_field_of_a_composite_is_sized_as_appliers_will_get_it() {
     session.run("INSERT INTO indexed SELECT ROW(body)::note FROM source");
     group.assert_identical();
 }
+
+/// Any error would do, and in practice it is a cancel. This one can be aimed at our own code, whose
+/// walks over an expression take more stack than PostgreSQL's.
+#[test]
+fn an_error_while_an_expression_is_inspected_leaves_the_backend_sound() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE fare (pence int)");
+    let session = group.superuser(1);
+    session.run("CREATE TEMP TABLE keeps_the_backend (); SET max_stack_depth = '100kB'");
+    for statement in ["CREATE INDEX ON fare ((pence@))", "ALTER TABLE fare ADD tax int DEFAULT 1@"]
+    {
+        let is_too_deep = |depth| {
+            let sql = statement.replace('@', &" + 1".repeat(depth));
+            let outcome = session.try_run(&format!("BEGIN; {sql}"));
+            session.run("ROLLBACK");
+            session.run("INSERT INTO fare VALUES (900)");
+            outcome.is_err_and(|error| error.code == "54001")
+        };
+        assert!((20..2000).step_by(20).any(is_too_deep), "{statement}");
+    }
+}

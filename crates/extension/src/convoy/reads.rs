@@ -2,7 +2,6 @@
 //! still to come, so all else that they saw must still be true at that place.
 
 use std::ffi::c_void;
-use std::ptr::null_mut;
 
 use interlock_changes::keys;
 use interlock_writeset::{Claim, Key};
@@ -11,7 +10,7 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, NodeTag, PlanState, Relation, ScanKeyData, TupleTableSlot};
 
 use super::mark_unfit;
-use crate::backend::{Local, pointers};
+use crate::backend::{Local, pointers, walk};
 use crate::table::{Entry, Table};
 use crate::values::is_founding;
 
@@ -51,9 +50,9 @@ pub unsafe fn watch(query: *mut pg_sys::QueryDesc) {
         if (*(*query).plannedstmt).parallelModeNeeded {
             mark_unfit();
         }
-        visit((*query).planstate, null_mut());
+        walk(visit, (*query).planstate);
         for plan in pointers((*(*query).estate).es_subplanstates) {
-            visit(plan, null_mut());
+            walk(visit, plan);
         }
     }
 }

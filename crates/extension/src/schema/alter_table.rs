@@ -14,6 +14,7 @@ use super::targets::{self, Targets};
 use super::tree::{self, Tree, all, each, word};
 use super::validation::Pending;
 use super::watch::Effects;
+use crate::backend::walk;
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
 use crate::values::{Type, Variance, is_founding};
@@ -286,11 +287,11 @@ fn reads_local_numbers(tree: Tree) -> bool {
     let columns = of_kind(tree, AlterTableType::AT_AlterColumnType).into_iter();
     let mut columns = columns.filter_map(|it| Tree(it.def).get::<pg_sys::ColumnDef>());
     // SAFETY: `raw_default` holds the `USING` expression, if any.
-    let converts = columns.any(|column| unsafe { visit(column.raw_default, null()) });
+    let converts = columns.any(|column| unsafe { walk(visit, column.raw_default) });
     let added = added_columns(tree).flat_map(|it| all::<pg_sys::Constraint>(it.constraints));
     let mut values = added.filter(|it| it.contype != ConstrType::CONSTR_CHECK);
     // SAFETY: `raw_expr` holds the default or the generating expression, if any.
-    converts || values.any(|it| unsafe { visit(it.raw_expr, null()) })
+    converts || values.any(|it| unsafe { walk(visit, it.raw_expr) })
 }
 
 /// Prepares a statement for an applier: new constraints are not validated again, and defaults

@@ -6,6 +6,7 @@ use std::ffi::c_void;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CoercionForm, Node, Oid};
 
+use crate::backend::walk;
 use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::schema::catalog::{self, null};
@@ -80,10 +81,10 @@ pub unsafe fn redirect(query: *mut pg_sys::Query) -> *mut pg_sys::Query {
             && !(*query).hasModifyingCTE
             // A rule can put the new row's expressions into any query.
             && (*query).querySource == pg_sys::QuerySource::QSRC_ORIGINAL;
-        if only_reads || !draws(query.cast(), null()) {
+        if only_reads || !walk(draws, query.cast()) {
             return query;
         }
-        with_calls(query.cast(), null()).cast()
+        walk(with_calls, query.cast()).cast()
     }
 }
 

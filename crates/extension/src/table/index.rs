@@ -9,7 +9,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, FormData_pg_attribute, Node, Oid, Relation};
 
 use super::bounds::Bounds;
-use crate::backend::{cells, pointers};
+use crate::backend::{cells, pointers, walk};
 use crate::keys::Constraint;
 use crate::sandbox::is_user_code;
 use crate::schema::{Stage, catalog};
@@ -149,7 +149,7 @@ impl Index {
                 })
                 .collect();
 
-            let runs_user_code = trees.iter().any(|&tree| calls_user_code(tree, null_mut()));
+            let runs_user_code = trees.iter().any(|&tree| walk(calls_user_code, tree));
             // Its name could mean another index on another member.
             let is_spare = Stage::of_class(&*(*relation).rd_rel) == Stage::Spare;
             let is_btree = (*(*relation).rd_rel).relam == pg_sys::BTREE_AM_OID;
@@ -220,9 +220,7 @@ pub unsafe fn has_index_on_user_code(table: Relation) -> bool {
         cells(pg_sys::RelationGetIndexList(table)).iter().any(|cell| {
             let index = catalog::open(cell.oid_value, pg_sys::AccessShareLock);
             has_user_support(index.as_ptr())
-                || written_trees(index.as_ptr())
-                    .iter()
-                    .any(|&tree| calls_user_code(tree, null_mut()))
+                || written_trees(index.as_ptr()).iter().any(|&tree| walk(calls_user_code, tree))
         })
     }
 }

@@ -6,7 +6,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Node, NodeTag};
 
 use super::{Type, Variance};
-use crate::backend::{pointers, text};
+use crate::backend::{pointers, text, walk};
 
 /// Whether an expression casts a `reg*` value to or from a number, or hashes one or an enum.
 /// What its functions do within their bodies is not looked at.
@@ -15,7 +15,7 @@ use crate::backend::{pointers, text};
 /// `expression` is null, an analyzed expression, or a list of them.
 pub unsafe fn exposes_oids(expression: *mut Node) -> bool {
     // SAFETY: as the caller promises.
-    unsafe { visit(expression, std::ptr::null_mut()) }
+    unsafe { walk(visit, expression) }
 }
 
 #[pg_guard]
@@ -26,7 +26,7 @@ unsafe extern "C-unwind" fn visit(node: *mut Node, context: *mut c_void) -> bool
             None => return false,
             Some(NodeTag::T_OpExpr) => {
                 if let Some(objects) = compared_objects(&*node.cast()) {
-                    return objects.into_iter().any(|it| visit(it, context));
+                    return objects.into_iter().any(|it| walk(visit, it));
                 }
                 false
             }

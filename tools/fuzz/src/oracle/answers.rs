@@ -32,7 +32,8 @@ pub fn bad_answers(entries: &[Entry]) -> Vec<Finding> {
             pinned.insert(connection);
         }
         if let Some(failure) = failure
-            && is_bad(failure, pinned.contains(&connection))
+            && (is_bad(failure, pinned.contains(&connection))
+                || is_misplaced(failure, &statement.sql))
         {
             let Failure { code, message } = failure;
             let detail = format!("{code} {message}, at tick {began}: {:.300}", statement.sql);
@@ -41,6 +42,13 @@ pub fn bad_answers(entries: &[Entry]) -> Vec<Finding> {
         }
     }
     findings
+}
+
+/// Whether a statement was refused for what an earlier one had done on the same backend.
+fn is_misplaced(failure: &Failure, sql: &str) -> bool {
+    let maintains = ["VACUUM", "ANALYZE", "REINDEX", "CLUSTER", "CONCURRENTLY"];
+    failure.message.contains("within a maintenance command")
+        && !maintains.iter().any(|word| sql.contains(word))
 }
 
 fn is_bad(failure: &Failure, is_pinned: bool) -> bool {
