@@ -57,6 +57,8 @@ WITH RECURSIVE space AS (
             THEN 'partition_key' END,
         CASE WHEN EXISTS (SELECT FROM pg_index WHERE indrelid = r.oid AND indisunique AND indimmediate
                           AND indnkeyatts = 1 AND indkey[0] = attnum AND indpred IS NULL) THEN 'unique' END,
+        CASE WHEN EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND (conrelid = r.oid AND attnum = ANY (conkey)
+                          OR confrelid = r.oid AND attnum = ANY (confkey))) THEN 'linked' END,
         CASE WHEN k.confrelid IS NOT NULL THEN 'reference' END,
         CASE WHEN attnotnull THEN 'required' END] || t.tags,
         relowner, json_build_object('parent', r.name, 'type', format_type(atttypid, atttypmod), 'base', base,
