@@ -108,8 +108,9 @@ runs of 20 s with kills, pauses or partitions.
 The test that runs all workloads under faults failed once. We lost its output, and 21 repeats passed. A run that only
 crashed PostgreSQL then gave `58000` to 3 of 289 schema changes, which is the likely cause. A member that loses its
 PostgreSQL during a trial votes against the change, on purpose, since the change may be what crashed it. Neither the
-list of errors in the guide nor the checker knew that code. The checker now allows it, but only for a schema change that
-overlaps a fault, and that change must have left no trace.
+list of errors in the guide nor the checker knew that code. We first taught the checker to allow it. That was the wrong way
+round: one member's crash should cost a client a retry, and not an error that it does not know. So the checker is as strict
+as it was, and the system changed. Such a job now gets `40001`, and a member that cannot even reach its PostgreSQL has no vote.
 
 ## Guards, and the tests that fail without them
 

@@ -186,7 +186,8 @@ fn a_job_whose_trial_crashes_is_aborted() {
     let waiting = "SELECT pid FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock'";
     let worker = group.superuser(3).number(waiting);
     kill(Pid::from_raw(worker as i32), Signal::SIGKILL).unwrap();
-    assert_eq!(change.wait().unwrap_err().code, "58000");
+    let error = change.wait().unwrap_err();
+    assert!(error.code == "40001" && error.detail.contains("Member 3 reports"), "{error:?}");
     assert_timetable(&group, UNCHANGED);
 }
 

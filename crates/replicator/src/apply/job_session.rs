@@ -36,6 +36,8 @@ pub enum Interruption {
     Error(SqlError),
     /// Something with precedence needed one of its locks.
     GaveWay,
+    /// It could not begin.
+    NoBackend(Failure),
     Failure(Failure),
 }
 

@@ -28,6 +28,8 @@ const BRIEF: Duration = Duration::from_millis(100);
 
 /// Tries at a trial that fails at once, or keeps having to give way, before the job is aborted.
 const TRIALS_MAX: u32 = 4;
+/// Tries at getting a backend, which take four seconds in all.
+const CONNECTS_MAX: u32 = 20;
 const RETRY_STEP: Duration = Duration::from_millis(20);
 
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
@@ -131,7 +133,9 @@ impl Run {
                     retries.after(&batch, &error).await?;
                     attempt = Attempt::Retry;
                 }
-                Err(Interruption::Failure(failure)) => return Err(failure),
+                Err(Interruption::NoBackend(failure) | Interruption::Failure(failure)) => {
+ return Err(failure)
+}
             }
         }
     }
@@ -160,6 +164,8 @@ impl Run {
                     continue;
                 }
                 Err(Interruption::GaveWay) if trial < TRIALS_MAX => None,
+                // If PostgreSQL is down, this member is about to leave service, and so has no vote.
+                Err(Interruption::NoBackend(_)) if trial < CONNECTS_MAX => None,
                 // An index build, for one, may meet a row that was deleted only a moment ago.
                 Err(Interruption::Error(error))
                     if trial < TRIALS_MAX && is_brief && !error.is_timeout() =>
@@ -189,7 +195,8 @@ impl Run {
     async fn replay(&self, attempt: Attempt) -> Result<JobSession, Interruption> {
         let lock_timeout_ms = if attempt == Attempt::Trial { self.lock_timeout_ms } else { 0 };
         let (workshop, turn) = (self.workshop.clone(), self.turn.clone());
-        let mut session = JobSession::begin(workshop, self.source, turn, lock_timeout_ms).await?;
+        let begun = JobSession::begin(workshop, self.source, turn, lock_timeout_ms).await;
+        let mut session = begun.map_err(Interruption::NoBackend)?;
         let mut pieces = Pieces::of(&self.workshop.shared.peer, self.source);
         let mut reported_at = Instant::now();
         loop {
@@ -222,9 +229,10 @@ impl Run {
                 let message = "could not serialize access due to commits that need its locks";
                 JobError::new("40001", message, Some(&place))
             }
-            // The job may have caused it, and would then do the same to every member in turn.
-            Interruption::Failure(failure) => {
-                JobError::new("58000", &failure.to_string(), Some(&place))
+            // The job may have caused it, and would then do the same to every member at every start.
+            Interruption::NoBackend(failure) | Interruption::Failure(failure) => {
+                let message = "transaction was rolled back because a member failed while trying it";
+                JobError::new("40001", message, Some(&format!("Member {member} reports: {failure}.")))
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use super::ledger::Ledger;
 use super::{Anomaly, Findings};
-use crate::history::{Ending, Episode, History, Inquiry, Micros, Statement, Transaction};
+use crate::history::{Ending, History, Inquiry, Micros, Statement};
 
 /// `interlock.outcome` may answer "unknown" only of old transactions. No promise says
 /// how old; a group that forgets within this many is of no use to a client that reconnects.
@@ -19,10 +19,6 @@ pub fn check_error_codes(history: &History, findings: &mut Findings) {
         let is_allowed = match error.code.as_str() {
             "40001" | "25006" | "53000" | "57P03" => true,
             "40P01" => transaction.statements().any(|it| matches!(it, Statement::Booking(_))),
-            // A member that loses its PostgreSQL while it tries a schema change votes against it.
-            "58000" => {
-                transaction.schema_changes().next().is_some() && met_fault(history, transaction)
-            }
             "08007" => transaction.is_in_doubt(),
             code => code.starts_with("23") || error.is_farewell(),
         };
@@ -30,11 +26,6 @@ pub fn check_error_codes(history: &History, findings: &mut Findings) {
             findings.add(Anomaly::WrongError, format!("{transaction} got {error:?}"));
         }
     }
-}
-
-fn met_fault(history: &History, transaction: &Transaction) -> bool {
-    let overlaps = |it: &Episode| it.began < transaction.ended && transaction.began < it.recovered;
-    history.episodes.iter().any(overlaps)
 }
 
 pub fn check_minority_writes(history: &History, findings: &mut Findings) {

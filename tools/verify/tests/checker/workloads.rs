@@ -174,23 +174,6 @@ fn a_drop_without_rows_is_judged_by_the_catalog_alone() {
 }
 
 #[test]
-fn only_a_schema_change_that_met_a_fault_may_be_voted_down() {
-    for (step, recovered, anomalies) in [
-        (change(Change::Create(COLUMN)), 12, &[][..]),
-        (change(Change::Create(COLUMN)), 8, &[WrongError]),
-        (run(Stamp), 12, &[WrongError]),
-    ] {
-        let mut story = Story::default();
-        story.vanish([step], error("58000"));
-        let fault = "kill PostgreSQL of 2".to_owned();
-        let episode =
-            Episode { fault, began: 0, in_force: 1, lifted: 2, recovered, cut_off: vec![] };
-        story.history.episodes.push(episode);
-        story.shows(anomalies);
-    }
-}
-
-#[test]
 fn a_restored_group_holds_what_came_before_its_backup_and_does_not_deny_it() {
     for (backup_began, (about, answer), drawn, anomalies) in [
         (16, (1, "committed"), 5, &[][..]),
