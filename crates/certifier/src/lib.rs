@@ -116,7 +116,7 @@ impl Certifier {
     /// Decides the fate of a write set. A loser leaves no trace, except that its fence falls.
     pub fn certify(&mut self, set: &WriteSet) -> Certified {
         let at = self.advance();
-        let depends_on = match self.admit(set, false) {
+        let depends_on = match self.admit(set) {
             Ok(depends_on) => depends_on,
             Err(verdict) => return Certified { verdict, depends_on: Position::default() },
         };
@@ -128,7 +128,7 @@ impl Certifier {
     /// [`abort`](Self::abort). Its fence falls either way.
     pub fn prepare(&mut self, job: JobId, set: &WriteSet, bulk: Bulk) -> Result<(), Verdict> {
         self.advance();
-        self.admit(set, true)?;
+        self.admit(set)?;
         self.reservations.add(Reservation::new(job, set, bulk)).map_err(reserved_by)
     }
 
@@ -140,15 +140,20 @@ impl Certifier {
     }
 
     /// Commits a prepared job at the next position. `listed_in` is kept for its [`Escalation`].
-    pub fn commit(&mut self, job: JobId, listed_in: RangeInclusive<u64>) {
+    /// Returns the other jobs that lose to it, which must be aborted.
+    #[must_use]
+    pub fn commit(&mut self, job: JobId, listed_in: RangeInclusive<u64>) -> Vec<(JobId, Verdict)> {
         let position = self.advance();
         let reservation = self.reservations.remove(job).expect("only a prepared job commits");
+        let losers = self.reservations.losers_to(&reservation);
         self.record(position, reservation.claims().into_iter(), reservation.name);
         self.claims.record_job(position, reservation.bulk_claims, BULK_CLAIMS_MAX);
         let tables = reservation.bulk.tables;
         if !tables.is_empty() {
             self.claims.record_escalation(Escalation { job, position, tables, listed_in });
         }
+        let loss = |key| Verdict::Conflict { claim: u32::MAX, key, winner: position };
+        losers.into_iter().map(|(loser, key)| (loser, loss(key))).collect()
     }
 
     /// Ends a job's reservation without a trace. It takes no position of its own.
@@ -257,8 +262,8 @@ impl Certifier {
     }
 
     /// Examines a write set, and lifts its fence.
-    fn admit(&mut self, set: &WriteSet, is_job: bool) -> Result<Position, Verdict> {
-        let examined = self.examine(set, is_job);
+    fn admit(&mut self, set: &WriteSet) -> Result<Position, Verdict> {
+        let examined = self.examine(set);
         if let Some(fence) = set.fence {
             self.fences.lift(fence);
         }
@@ -266,7 +271,7 @@ impl Certifier {
     }
 
     /// The last position the write set depends on, or why it cannot commit.
-    fn examine(&self, set: &WriteSet, is_job: bool) -> Result<Position, Verdict> {
+    fn examine(&self, set: &WriteSet) -> Result<Position, Verdict> {
         match set.name.and_then(|name| self.known_outcome(name)) {
             None => {}
             // It may have been declared aborted in the part that is forgotten.
@@ -282,7 +287,7 @@ impl Certifier {
                 return Err(Verdict::Fenced { claim: index, fence });
             }
             let last = self.check(index, claim, since)?;
-            if let Some(job) = self.reservations.in_the_way(claim, is_job) {
+            if let Some(job) = self.reservations.in_the_way(claim) {
                 return Err(Verdict::Reserved { claim: index, job });
             }
             depends_on = depends_on.max(last);

@@ -37,8 +37,8 @@ pub struct Reservation {
     pub job: JobId,
     pub name: Option<TransactionId>,
     held: Arc<FxHashSet<Claim>>,
-    /// Claims from [`Position::FUTURE`]. Ordinary write sets may pass them, since those commit
-    /// before the job does. Another job may not, since it might commit afterwards.
+    /// Claims from [`Position::FUTURE`]. They turn nobody away. Whoever holds a rival of one when
+    /// this job commits loses, as any transaction in flight does.
     deferred: FxHashSet<Claim>,
     pub bulk: Bulk,
     pub bulk_claims: ClaimSet,
@@ -61,8 +61,8 @@ impl Reservation {
         claims
     }
 
-    fn turns_away(&self, claim: Claim, is_job: bool) -> bool {
-        claim.rivals().any(|it| self.held.contains(&it) || is_job && self.deferred.contains(&it))
+    fn turns_away(&self, claim: Claim) -> bool {
+        claim.rivals().any(|it| self.held.contains(&it))
             || self.bulk.tables.contains(&claim.key())
             || self.bulk_claims.has_rival(claim)
     }
@@ -81,7 +81,7 @@ impl Reservations {
             self.0.iter().find(|it| it.bulk.claims > 0).filter(|_| bulk_claims > BULK_CLAIMS_MAX)
         });
         let mut tables = new.bulk.tables.iter().map(|&table| Claim::exclusive(table));
-        let in_the_way = tables.find_map(|claim| self.in_the_way(claim, true));
+        let in_the_way = tables.find_map(|claim| self.in_the_way(claim));
         if let Some(other) = in_the_way.or(crowding.map(|it| it.job)) {
             return Err(other);
         }
@@ -93,7 +93,7 @@ impl Reservations {
     /// sends more than it announced, or sends them out of order, is in its own way.
     pub fn extend(&mut self, job: JobId, claims: &[Claim]) -> Result<(), JobId> {
         let mut others = self.0.iter().filter(|other| other.job != job);
-        if let Some(other) = others.find(|it| claims.iter().any(|&new| it.turns_away(new, true))) {
+        if let Some(other) = others.find(|it| claims.iter().any(|&new| it.turns_away(new))) {
             return Err(other.job);
         }
         let own = self.0.iter_mut().find(|it| it.job == job).ok_or(job)?;
@@ -102,8 +102,17 @@ impl Reservations {
     }
 
     /// The job whose reservation turns away `claim`.
-    pub fn in_the_way(&self, claim: Claim, is_job: bool) -> Option<JobId> {
-        self.0.iter().find(|it| it.turns_away(claim, is_job)).map(|it| it.job)
+    pub fn in_the_way(&self, claim: Claim) -> Option<JobId> {
+        self.0.iter().find(|it| it.turns_away(claim)).map(|it| it.job)
+    }
+
+    /// The jobs that lose to the commit of this one, each with a key on which it does.
+    pub fn losers_to(&self, winner: &Reservation) -> Vec<(JobId, Key)> {
+        let lost_key = |loser: &Reservation| {
+            let lost = winner.deferred.iter().filter(|&&claim| loser.turns_away(claim));
+            lost.map(|claim| claim.key()).min()
+        };
+        self.0.iter().filter_map(|loser| Some((loser.job, lost_key(loser)?))).collect()
     }
 
     pub fn named(&self, name: TransactionId) -> Option<JobId> {

@@ -81,8 +81,11 @@ impl Runner for Script {
                     .map_or_else(loss, |()| "reserved".into())
             }
             "commit" => {
-                self.0.commit(job.ok_or("no job")?, 0..=0);
-                "committed".into()
+                let losers = self.0.commit(job.ok_or("no job")?, 0..=0).into_iter();
+                losers.fold("committed".into(), |said, (job, verdict)| {
+                    self.0.abort(job);
+                    format!("{said}; job {job} has a {}", loss(verdict))
+                })
             }
             "abort" => {
                 self.0.abort(job.ok_or("no job")?);

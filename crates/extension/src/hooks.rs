@@ -363,6 +363,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
             schema::before_client_commit();
             sequences::private::ship_changed();
+            schema::claims::before_commit();
             session::before_commit();
             if !hand_off::is_needed() {
                 session::before_local_commit();

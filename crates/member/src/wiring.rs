@@ -67,7 +67,7 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
         appliers: Sizing::of(&member.config).appliers,
         checkpoint_bytes: (replication.log_retention.0 / 4).clamp(1, CHECKPOINT_BYTES_MAX),
         spool_dir: member.dir.path(PG).join(Spool::DIRECTORY),
-        archive_bytes_max: replication.log_retention.0,
+        log_retention_bytes: replication.log_retention.0,
         staleness_max: Duration::from_millis(replication.staleness_max_ms),
         fence_age_max: match replication.fence_max_ms {
             0 => Duration::MAX,

@@ -29,8 +29,9 @@ pub struct ReplicatorConfig {
     pub checkpoint_bytes: u64,
     /// Where backends leave the files of large transactions.
     pub spool_dir: PathBuf,
-    /// Disk for the history that the certifier has forgotten, and long transactions still need.
-    pub archive_bytes_max: u64,
+    /// How much of the log is kept for members that are away. The history that old transactions
+    /// need may take as much again.
+    pub log_retention_bytes: u64,
     /// How stale a read may be, unless its client asked for local reads. A member that is
     /// further behind than this refuses writes.
     pub staleness_max: Duration,

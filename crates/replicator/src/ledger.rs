@@ -43,8 +43,8 @@ pub struct Effect {
     pub task: Option<Task>,
     /// Callers of earlier commands, whose wait for a turn is over.
     pub released: Vec<Caller>,
-    /// The job that this command ended, or refused.
-    pub ending: Option<Box<Ending>>,
+    /// The jobs that this command ended, or refused.
+    pub endings: Vec<Ending>,
     pub voiding: Option<Box<Event>>,
 }
 
@@ -114,14 +114,15 @@ impl Ledger {
             Command::Job(job, command) => {
                 effect.reply = command.is_answered().then_some(Reply::Done);
                 let from = Proposer { member, incarnation: caller.incarnation, index: self.index };
-                let ending = self.jobs.decide(&mut self.certifier, from, job, command)?;
-                effect.task = ending.as_ref().and_then(|it| it.source).map(Task::commit_of);
-                effect.ending = ending.map(Box::new);
+                effect.endings = self.jobs.decide(&mut self.certifier, from, job, command)?;
+                effect.task =
+                    effect.endings.iter().find_map(|it| it.source.clone()).map(Task::commit_of);
             }
             Command::Settle(name) => {
-                effect.ending = self.certifier.job_named(name).and_then(|job| {
-                    self.jobs.abort(&mut self.certifier, job, Ok(Verdict::Disowned)).map(Box::new)
-                });
+                if let Some(job) = self.certifier.job_named(name) {
+                    let ending = self.jobs.abort(&mut self.certifier, job, Ok(Verdict::Disowned));
+                    effect.endings.extend(ending);
+                }
                 let outcome = match self.lineage.timeline.has_issued(name) {
                     true => self.certifier.settle(name),
                     false => self.certifier.recall(name),

@@ -328,6 +328,7 @@ impl Shared {
             incarnation: self.peer.incarnation(),
             online: that_are(Standing::Online),
             lagging: that_are(Standing::Lagging),
+            is_disk_short: false,
         }
     }
 

@@ -27,8 +27,12 @@ pub struct Position(pub u64);
 
 impl Position {
     /// A claim that is checked from here loses to no earlier commit, yet later ones lose to it. It
-    /// suits a change that committed rows survive, but that rows still in flight may not.
+    /// suits a change that committed rows survive, but that rows still in flight may not. A job does
+    /// not reserve it, so others commit freely until the job does.
     pub const FUTURE: Self = Self(u64::MAX);
+
+    /// Like [`FUTURE`](Self::FUTURE), but a job reserves the claim.
+    pub const FUTURE_RESERVED: Self = Self(u64::MAX - 1);
 
     #[must_use]
     pub const fn next(self) -> Self {

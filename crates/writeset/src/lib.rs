@@ -46,7 +46,7 @@ impl WriteSet<'_> {
     /// The last position whose commit this transaction relies on.
     pub fn saw(&self) -> Position {
         let late = self.late_claims.iter().map(|&(since, _)| since);
-        late.filter(|&since| since != Position::FUTURE).fold(self.snapshot, Position::max)
+        late.filter(|&since| since < Position::FUTURE_RESERVED).fold(self.snapshot, Position::max)
     }
 
     /// Every claim with the position it is checked from: `claims` first, then `late_claims`.

@@ -209,3 +209,60 @@ fn a_change_that_waited_for_a_job_goes_by_the_schema_which_that_left() {
     waiting.wait().unwrap();
     group.assert_identical();
 }
+
+/// Claims on rows are hashed from names and labels, so the two inserts claim different keys.
+#[test]
+fn a_transaction_that_renames_and_then_writes_conflicts_with_writers_under_the_old_name() {
+    let group = Group::start(3);
+    let (renamer, rival) = (group.synchronized(1), group.synchronized(2));
+    for (key, rename, old_value) in [
+        ("int", "ALTER SCHEMA s RENAME TO r; INSERT INTO r.t VALUES (1)", "1"),
+        (
+            "s.class",
+            "ALTER TYPE s.class RENAME VALUE 'a' TO 'b'; INSERT INTO s.t VALUES ('b')",
+            "'a'",
+        ),
+        ("regclass", "ALTER TABLE s.a RENAME TO b; INSERT INTO s.t VALUES ('s.b')", "'s.a'"),
+    ] {
+        renamer.run(&format!(
+            "DROP SCHEMA IF EXISTS s, r CASCADE; CREATE SCHEMA s; CREATE TYPE s.class AS ENUM ('a');
+             CREATE TABLE s.a (); CREATE TABLE s.t (seat {key} PRIMARY KEY)"
+        ));
+        renamer.run(&format!("BEGIN; {rename}"));
+        rival.run(&format!("INSERT INTO s.t VALUES ({old_value})"));
+        renamer.fails("COMMIT", "40001");
+    }
+}
+
+/// Its applier would need the lock on the type, and every trial would have to give way.
+#[test]
+fn an_open_job_turns_away_writers_of_a_type_that_it_has_locked() {
+    let group = Group::start(3);
+    group.run(&format!("{TIMETABLE}; CREATE TYPE leg AS (a int); CREATE TABLE trip (leg leg)"));
+    let (reader, changer, writer) =
+        (reading(&group, 3), group.synchronized(1), group.synchronized(3));
+    let change = changer.send(&format!("{CHANGE}; ALTER TYPE leg RENAME ATTRIBUTE a TO b"));
+    wait_until_held_up_by(&group, 3);
+    writer.run("BEGIN; INSERT INTO trip VALUES (ROW(1))");
+    writer.fails("COMMIT", "40001");
+    reader.run("COMMIT");
+    change.wait().unwrap();
+}
+
+#[test]
+fn a_schema_change_that_waits_does_not_keep_the_log_from_being_trimmed() {
+    let group = Group::start_with(3, &["replication.log_retention=1MB"]);
+    group.run("CREATE TABLE sale (note text)");
+    let (_changer, change, reader) = open_job(&group);
+    let (seller, opened_by) = (group.session(2), group.status(2).log.last);
+    wait_until("the log is trimmed", || {
+        seller.run("INSERT INTO sale VALUES (repeat('x', 200000))");
+        group.status(2).log.base > opened_by
+    });
+    group.kill(2);
+    group.restart(2);
+    group.wait_online(&[2]);
+    reader.run("COMMIT");
+    change.wait().unwrap();
+    assert_timetable(&group, CHANGED);
+}

@@ -16,6 +16,9 @@ use crate::{position, transaction};
 /// `MaxHeapTupleSize` for pages of 8 kB.
 const ROW_BYTES_MAX: usize = 8160;
 
+/// An index that takes values apart, as GIN does, may make an entry of so few bytes of one.
+const BYTES_PER_ENTRY: usize = 8;
+
 /// A range can take dozens of claims. Past this many versions of one table's rows, each takes one,
 /// so that a bulk load need not reserve its whole table.
 const VERSIONS_BY_OVERLAP_MAX: usize = 256;
@@ -41,8 +44,8 @@ struct RowWriter {
     identity: Vec<u8>,
     fields: Vec<u8>,
     stream: Vec<u8>,
-    /// The rows in `stream`.
-    count: usize,
+    /// Of the rows in `stream`.
+    weight: usize,
     /// Whether rows of this table have gone before `stream`.
     continues: bool,
 }
@@ -86,6 +89,12 @@ impl Encoder {
         self.rows.flush(&table, &mut self.claims);
         let whole = [table.key].into_iter().chain(table.catalog_key()).chain(table.unchecked_key());
         whole.for_each(|key| transaction::claim_on(&table, Claim::shared(key)));
+        // Values that name objects are hashed by those names, which this transaction has changed.
+        if transaction::overturns(keys::SCHEMA_EPOCH)
+            || transaction::overturns(keys::CATALOG) && table.names_objects()
+        {
+            transaction::claim_on(&table, Claim::exclusive(table.key));
+        }
     }
 
     unsafe fn read_versions(&mut self, relation: Relation, table: &Table) {
@@ -139,7 +148,7 @@ impl Encoder {
                     }
                 });
                 old.into_iter().chain(new).for_each(Version::release);
-                rows.count += 1;
+                rows.weight += transaction::ROW_WEIGHT_MIN.max(1 + table.indexes.len());
                 rows.flush_if_full(table, claimant.claims);
             }
             indexes.close();
@@ -151,7 +160,7 @@ impl Encoder {
 impl RowWriter {
     fn restart(&mut self) {
         self.stream.clear();
-        (self.count, self.continues) = (0, false);
+        (self.weight, self.continues) = (0, false);
     }
 
     fn flush_if_full(&mut self, table: &Table, claims: &mut Vec<Claim>) {
@@ -167,7 +176,7 @@ impl RowWriter {
         if !self.stream.is_empty() {
             let (schema, continues) = (&table.schema, self.continues);
             let rows = Rows { schema, table: &table.name, continues, rows: &self.stream };
-            transaction::add_rows(rows, self.count);
+            transaction::add_rows(rows, self.weight);
             self.restart();
             self.continues = true;
         }
@@ -226,12 +235,14 @@ impl RowWriter {
             // An invalid index may be unable to hold the row, and PostgreSQL has not asked it to.
             let is_spared = !index.is_valid && is_update && !index.reads_any(&self.changed);
             let is_sent = index.sends_entries && (index.runs_user_code || !is_spared);
-            if !is_sent && !index.may_overflow() {
+            let may_be_many = !is_spared && index.takes_values_apart();
+            if !is_sent && !index.may_overflow() && !may_be_many {
                 continue;
             }
             let mut entry = indexes.entry(table, at, &self.new);
             if let Some(entry) = &mut entry {
                 indexes.check_size(table, at, entry);
+                self.weight += if may_be_many { entry.expand(index) / BYTES_PER_ENTRY } else { 0 };
             }
             if is_sent {
                 self.fields.clear();

@@ -235,3 +235,9 @@ pub fn query_oids(sql: &CStr, oids: &[Oid]) -> Vec<Oid> {
 pub fn null<T>() -> *mut T {
     std::ptr::null_mut::<c_void>().cast()
 }
+
+/// Whether this transaction holds a lock of exactly this mode on a relation that is not shared.
+pub fn holds_lock(relation: Oid, mode: u32) -> bool {
+    // SAFETY: a tag needs no relation behind it.
+    unsafe { pg_sys::LockHeldByMe(&crate::apply::relation_tag(relation), mode as _) }
+}

@@ -8,8 +8,8 @@ use pgrx::pg_sys::{self, Oid};
 use rustc_hash::FxHashSet;
 
 use super::catalog::{self, Class};
-use super::fences;
 use super::watch::Effects;
+use super::{fences, targets};
 use crate::backend::Local;
 use crate::{link, transaction};
 
@@ -21,6 +21,8 @@ struct Held {
     /// Saves repeating every claim at each statement of a long migration.
     claimed: FxHashSet<Key>,
     renamed_a_schema: bool,
+    /// Tables whose writers are stopped although it has not locked them, by every name they have had.
+    stopped: Vec<(Oid, Name)>,
 }
 
 static HELD: Local<Option<Held>> = Local::new(None);
@@ -79,9 +81,7 @@ pub fn claim_former_names(effects: &Effects) {
 /// index for each entry, and renaming one does not lock its table.
 pub fn claim_index_names(renamed: &[Oid]) {
     let tables = renamed.iter().map(|&it| catalog::table_of(it)).filter(|it| !renamed.contains(it));
-    for name in catalog::replicated(tables).iter().map(Class::name) {
-        transaction::claim_from(Position::FUTURE, Claim::exclusive(name.key()), &name.relation);
-    }
+    catalog::replicated(tables).iter().for_each(|table| stop_writers_of(table.0.oid, table.name()));
 }
 
 /// For a statement that ran against the schema as of `seen`, and changed it.
@@ -130,9 +130,51 @@ pub fn claim_role_name(name: &str) {
     transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::role(name)), SCHEMA);
 }
 
-/// Aborts the write sets in flight that have rows of this table, or draw from this sequence.
-pub fn abort_writers_of(name: &Name) {
-    transaction::claim_from(Position::FUTURE, Claim::exclusive(name.key()), &name.relation);
+/// Turns away those who know a table or sequence by this name, from when the job is prepared. What
+/// they have committed by then survives the change.
+pub fn stop_writers_of(table: Oid, name: Name) {
+    transaction::claim_from(
+        Position::FUTURE_RESERVED,
+        Claim::exclusive(name.key()),
+        &name.relation,
+    );
+    held(|held| held.stopped.push((table, name)));
+}
+
+/// Adds the claims that depend on all that a transaction with a schema change has locked.
+pub fn before_commit() {
+    let Some(stopped) = HELD.with(|held| held.as_mut().map(|it| std::mem::take(&mut it.stopped)))
+    else {
+        return;
+    };
+    // The transaction may have used such a table after changing the names or labels that claims on
+    // its rows are hashed from. Others' claims would not meet its own, so it takes the whole table.
+    for (table, name) in stopped {
+        let (claim, holds) =
+            (Claim::exclusive(name.key()), |mode| catalog::holds_lock(table, mode));
+        if holds(pg_sys::RowShareLock) || holds(pg_sys::RowExclusiveLock) {
+            transaction::claim(claim, &name.relation);
+        } else if (pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock).any(holds) {
+            transaction::claim_late(claim, &name.relation);
+        }
+    }
+    if transaction::is_job() {
+        stop_writers_behind_locks();
+    }
+}
+
+/// An applier also locks a table's indexes, and the relations that define its composite columns.
+/// If it waited for a job's trial, the trial would be lost on every member, perhaps after its vote.
+fn stop_writers_behind_locks() {
+    let locked = catalog::locked_against_writers();
+    let row_types = locked.iter().filter_map(|&it| Class::of(it)).map(|it| it.0.reltype);
+    let row_types =
+        row_types.filter(|&it| it != Oid::INVALID).map(|it| (pg_sys::TypeRelationId, it));
+    let mut tables = targets::tables_depending_on(row_types);
+    tables.extend(locked.iter().map(|&it| catalog::table_of(it)));
+    for table in catalog::replicated(tables).iter().filter(|it| !locked.contains(&it.0.oid)) {
+        stop_writers_of(table.0.oid, table.name());
+    }
 }
 
 /// Aborts every write set in flight.

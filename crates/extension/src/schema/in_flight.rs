@@ -32,9 +32,12 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
         let name = table.name();
         // A write set has the name that its member knew when it was handed off, which may be either.
         if let Some(rename) = schema_rename.filter(|it| word(it.newname) == name.schema) {
-            claims::abort_writers_of(&Name { schema: word(rename.subname).into(), ..name.clone() });
+            claims::stop_writers_of(
+                table.0.oid,
+                Name { schema: word(rename.subname).into(), ..name.clone() },
+            );
         }
-        claims::abort_writers_of(&name);
+        claims::stop_writers_of(table.0.oid, name);
     }
 }
 

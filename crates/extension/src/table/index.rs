@@ -189,6 +189,11 @@ impl Index {
         self.columns[..self.keys].iter().flatten().copied()
     }
 
+    /// Whether the work of indexing a value may grow with its size, and without limit.
+    pub fn takes_values_apart(&self) -> bool {
+        !self.is_btree && self.types.iter().any(|it| it.varies_in_length())
+    }
+
     /// Whether an entry could be too large.
     pub fn may_overflow(&self) -> bool {
         self.is_bounded() || self.is_btree && self.types.iter().any(|it| it.varies_in_length())

@@ -167,6 +167,11 @@ impl Table {
             || self.indexes.iter().any(|index| index.runs_user_code)
     }
 
+    /// Whether any of its values name database objects, as a `regclass` does.
+    pub fn names_objects(&self) -> bool {
+        self.columns.iter().flatten().any(|column| column.names_objects())
+    }
+
     /// What its writers share, so that they lose to a schema change that could leave their rows
     /// unreadable without locking this table.
     pub fn catalog_key(&self) -> Option<Key> {

@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use guard::{Ledger, Occasion};
 use interlock_changes::{Change, Rows};
-use interlock_writeset::{Claim, FenceId, JobSpec, Position, TransactionId};
+use interlock_writeset::{Claim, FenceId, JobSpec, Key, Position, TransactionId};
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{PgSqlErrorCode, pg_sys};
 
@@ -35,9 +35,12 @@ const PIECE_BYTES_MAX: usize = 960 << 20;
 /// Claims on rows that a write set holds. Further ones go to the spool.
 pub const CLAIMS_MAX: usize = 32 << 10;
 
-/// A transaction with this many rows is a job. Applying it in turn would hold up the commits behind
-/// it for more than about ten milliseconds.
-const JOB_ROWS_MIN: usize = 2048;
+/// A transaction of this weight is a job: 2,048 rows, or fewer if they have many index entries.
+/// Applying it in turn would hold up the commits behind it for more than about ten milliseconds.
+const JOB_WEIGHT_MIN: usize = 2048 * ROW_WEIGHT_MIN;
+
+/// A row weighs one, and one more for each index entry, but no less than this.
+pub const ROW_WEIGHT_MIN: usize = 4;
 
 /// Events are compacted when they have grown by this many, or have doubled.
 const COMPACTION_EVENTS_MIN: usize = 64 << 10;
@@ -56,8 +59,8 @@ struct Transaction {
     /// Those that follow the spool's.
     changes: Vec<u8>,
     spool: Option<SpoolFile>,
-    /// How many rows all its changes hold.
-    rows: usize,
+    /// How much work its rows are for an applier.
+    weight: usize,
     claims: Vec<Claim>,
     /// Runs of `claims`, each by its length and its table.
     tables: Vec<(u32, Rc<str>)>,
@@ -81,7 +84,7 @@ struct Savepoint {
     rows_written: usize,
     changes: usize,
     spool: spool::Mark,
-    rows: usize,
+    weight: usize,
     claims: usize,
     tables: usize,
     late_claims: usize,
@@ -123,7 +126,7 @@ impl Transaction {
         if self.spool.is_some() {
             self.spill_changes();
         }
-        let is_large = self.spool.is_some() || self.rows >= JOB_ROWS_MIN;
+        let is_large = self.spool.is_some() || self.weight >= JOB_WEIGHT_MIN;
         let label = self.job.or(is_large.then_some("large transaction"))?;
         Some(JobSpec { spool: self.spool.take().map(SpoolFile::hand_off), ..job_spec(label) })
     }
@@ -230,9 +233,9 @@ pub fn push(change: &Change) {
     check_size(with(|transaction| transaction.bytes()));
 }
 
-/// Adds a stream of `count` rows.
-pub fn add_rows(rows: Rows, count: usize) {
-    with(|transaction| transaction.rows += count);
+/// Adds a stream of rows, which have this weight.
+pub fn add_rows(rows: Rows, weight: usize) {
+    with(|transaction| transaction.weight += weight);
     push(&Change::Rows(rows));
 }
 
@@ -341,6 +344,15 @@ pub fn make_job(label: &'static str) {
     with(|transaction| transaction.job = transaction.job.or(Some(label)));
 }
 
+pub fn is_job() -> bool {
+    with(|transaction| transaction.job.is_some())
+}
+
+/// Whether a schema change of this transaction aborts those in flight who share `key`.
+pub fn overturns(key: Key) -> bool {
+    with(|it| it.late_claims.iter().any(|(_, claim, _)| *claim == Claim::exclusive(key)))
+}
+
 /// Describes a job of this session's.
 pub fn job_spec(label: &str) -> JobSpec {
     // SAFETY: plain globals.
@@ -387,7 +399,7 @@ pub fn savepoint() {
             rows_written: it.rows_written,
             changes: it.changes.len(),
             spool: it.spool.as_ref().map(SpoolFile::mark).unwrap_or_default(),
-            rows: it.rows,
+            weight: it.weight,
             claims: it.claims.len(),
             tables: it.tables.len(),
             late_claims: it.late_claims.len(),
@@ -410,7 +422,7 @@ pub fn roll_back_to_savepoint() {
         it.ledger = savepoint.ledger;
         let buffered = it.spool.as_mut().map(|it| it.roll_back(savepoint.spool, savepoint.changes));
         it.changes.truncate(buffered.unwrap_or(savepoint.changes));
-        it.rows = savepoint.rows;
+        it.weight = savepoint.weight;
         it.rows_written = savepoint.rows_written;
         it.claims.truncate(savepoint.claims);
         it.tables.truncate(savepoint.tables);

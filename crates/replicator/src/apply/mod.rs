@@ -197,7 +197,7 @@ impl Follower {
                     self.voids.learn(position, *event, &mut self.schedule);
                 }
                 let released = effect.released.into_iter().map(|other| (other, Reply::Waited));
-                let ended = effect.ending.map(|ending| {
+                let ended = effect.endings.into_iter().map(|ending| {
                     if ending.source.is_none() {
                         self.workers.roll_back(ending.job);
                     }
@@ -288,7 +288,7 @@ impl Follower {
         } else if self.shared.hooks.crashes.lock().is_culprit(upto) {
             let failure = Failure::Apply("PostgreSQL crashes whenever it is applied".into());
             self.busy.spawn(async move { ended(applier, Err(failure)) });
-        } else if let Some(job) = batch.job {
+        } else if let Some(job) = batch.job.clone() {
             // A job goes alone, so the applier would be idle anyway.
             let committed = self.workers.commit(job, batch);
             self.busy.spawn(async move { ended(applier, committed.await) });

@@ -31,7 +31,12 @@ pub enum Task {
 
 impl Task {
     pub fn commit_of(job: Source) -> Self {
-        Self::Apply(Work { alone: true, job: Some(job), ..Work::default() })
+        Self::Apply(Work {
+            alone: true,
+            write_set: job.write_set.clone(),
+            job: Some(job),
+            ..Work::default()
+        })
     }
 }
 
@@ -217,7 +222,7 @@ impl Schedule {
                 break;
             };
             batch.upto = position;
-            batch.job = work.job;
+            batch.job.clone_from(&work.job);
             batch.commits += 1;
             bytes += work.changes.len();
             if !work.changes.is_empty() {

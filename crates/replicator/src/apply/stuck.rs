@@ -10,7 +10,7 @@ use interlock_peer::{Committed, Reader};
 use interlock_writeset::{JobId, Position};
 
 use super::schedule::{Task, Work};
-use super::voids::{decode, summarize, unreadable, write_set_of};
+use super::voids::{decode, summarize, unreadable};
 use super::{Ended, Follower, READ_BYTES};
 use crate::command::Command;
 use crate::jobs::JobCommand;
@@ -116,7 +116,7 @@ impl Follower {
         work: &Work,
         failure: Failure,
     ) -> Result<(), Failure> {
-        let write_set = write_set_of(&self.shared, work).await?;
+        let write_set = work.write_set.clone();
         let set = decode(&write_set)?;
         let (summary, error) = (summarize(&self.shared, work).await?, failure.cause());
         let error = error[..error.floor_char_boundary(ERROR_BYTES_MAX)].to_owned();

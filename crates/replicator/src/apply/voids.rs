@@ -15,7 +15,7 @@ use super::schedule::{Batch, Schedule, Task, Work};
 use super::worker::Workshop;
 use super::{Ended, Follower};
 use crate::command::{Command, Reply};
-use crate::jobs::{JobCommand, Pieces, Source};
+use crate::jobs::{Pieces, Source};
 use crate::shared::Shared;
 use crate::voiding::{Event, Void, VoidCommand};
 use crate::{Failure, JobError};
@@ -122,14 +122,15 @@ impl Record {
         position: Position,
         work: &Work,
     ) -> Result<Self, Failure> {
-        let write_set = write_set_of(shared, work).await?;
+        let write_set = work.write_set.clone();
         let summary = summarize(shared, work).await?;
         tracing::warn!(
             "voiding the commit at position {position} ({summary}): {}",
             void.reason(position)
         );
         let is_whole = !decode(&write_set)?.changes.is_empty();
-        let pieces = work.job.filter(|_| !is_whole).map(|job| Pieces::of(&shared.peer, job));
+        let pieces =
+            work.job.as_ref().filter(|_| !is_whole).map(|job| Pieces::of(&shared.peer, job));
         Ok(Self { void, position, summary, write_set: Some(write_set), pieces, part: 0 })
     }
 
@@ -160,7 +161,7 @@ impl Record {
 pub async fn summarize(shared: &Shared, work: &Work) -> Result<String, Failure> {
     let mut summary = Summary::default();
     summary.add(&work.changes);
-    if let Some(job) = work.job {
+    if let Some(job) = &work.job {
         let mut pieces = Pieces::of(&shared.peer, job);
         while let Some(piece) = pieces.next().await? {
             summary.add(&piece);
@@ -174,7 +175,7 @@ impl Follower {
     pub(super) fn hand_out_record(&mut self, mut applier: Applier, void: Arc<Void>, batch: Batch) {
         let Batch { after, upto, .. } = batch;
         let work = self.schedule.last_handed_out().expect("it is under way").clone();
-        work.job.inspect(|source| self.workers.roll_back(source.job));
+        work.job.as_ref().inspect(|source| self.workers.roll_back(source.job));
         self.tally.voided += 1;
         self.last_record = upto;
         let (shared, workshop) = (self.shared.clone(), self.workers.workshop());
@@ -186,7 +187,7 @@ impl Follower {
                     return applier.apply(Batch { after, upto, early, ..Batch::default() }).await;
                 };
                 save_job(workshop, job, record, batch).await.map_err(|why| match why {
-                    Interruption::Failure(failure) => failure,
+                    Interruption::NoBackend(failure) | Interruption::Failure(failure) => failure,
                     Interruption::Error(error) => Failure::Apply(error.to_string()),
                     Interruption::GaveWay => Failure::Apply("another job was in its way".into()),
                 })
@@ -210,24 +211,6 @@ async fn save_job(
         session.replay(&Fragment { changes: Changes(&row), attempt: Attempt::Decided }).await?;
     }
     session.commit(&batch).await
-}
-
-/// The encoded write set of a commit. A job's is read from the log again.
-pub async fn write_set_of(shared: &Shared, work: &Work) -> Result<Bytes, Failure> {
-    let Some(source) = work.job else { return Ok(work.write_set.clone()) };
-    let mut reader = shared.peer.reader(source.first - 1);
-    loop {
-        let entries = reader.next(0).await.map_err(unreadable)?;
-        let proposals = entries.iter().filter_map(|entry| entry.proposal.as_ref());
-        for bytes in proposals.flat_map(|proposal| &proposal.commands) {
-            if let (_, Command::Job(job, JobCommand::Prepare(prepare))) =
-                Command::decode(bytes).map_err(unreadable)?
-                && job == source.job
-            {
-                return Ok(bytes.slice_ref(prepare.write_set));
-            }
-        }
-    }
 }
 
 pub fn decode(write_set: &[u8]) -> Result<WriteSet<'_>, Failure> {

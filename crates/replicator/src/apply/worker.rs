@@ -56,7 +56,7 @@ impl Workers {
     /// Starts to try a job, unless that has been done. Everything before it must be applied.
     pub fn start_trial(&mut self, job: &Job) {
         self.running.entry(job.id()).or_insert_with(|| {
-            Worker::start(self.workshop.clone(), job.source, job.spec.lock_timeout_ms)
+            Worker::start(self.workshop.clone(), job.source.clone(), job.spec.lock_timeout_ms)
         });
     }
 
@@ -134,8 +134,8 @@ impl Run {
                     attempt = Attempt::Retry;
                 }
                 Err(Interruption::NoBackend(failure) | Interruption::Failure(failure)) => {
- return Err(failure)
-}
+                    return Err(failure);
+                }
             }
         }
     }
@@ -195,9 +195,9 @@ impl Run {
     async fn replay(&self, attempt: Attempt) -> Result<JobSession, Interruption> {
         let lock_timeout_ms = if attempt == Attempt::Trial { self.lock_timeout_ms } else { 0 };
         let (workshop, turn) = (self.workshop.clone(), self.turn.clone());
-        let begun = JobSession::begin(workshop, self.source, turn, lock_timeout_ms).await;
+        let begun = JobSession::begin(workshop, self.source.clone(), turn, lock_timeout_ms).await;
         let mut session = begun.map_err(Interruption::NoBackend)?;
-        let mut pieces = Pieces::of(&self.workshop.shared.peer, self.source);
+        let mut pieces = Pieces::of(&self.workshop.shared.peer, &self.source);
         let mut reported_at = Instant::now();
         loop {
             let piece = tokio::select! {
@@ -232,7 +232,11 @@ impl Run {
             // The job may have caused it, and would then do the same to every member at every start.
             Interruption::NoBackend(failure) | Interruption::Failure(failure) => {
                 let message = "transaction was rolled back because a member failed while trying it";
-                JobError::new("40001", message, Some(&format!("Member {member} reports: {failure}.")))
+                JobError::new(
+                    "40001",
+                    message,
+                    Some(&format!("Member {member} reports: {failure}.")),
+                )
             }
         }
     }

@@ -233,7 +233,7 @@ pub async fn keep(shared: Arc<Shared>) -> Result<(), Failure> {
         let tend = tokio::task::spawn_blocking(move || {
             // If this fails, so does each write, which says why.
             let _ = fs::create_dir_all(&dir);
-            shared.archive.tend(needed_after, &dir, shared.config.archive_bytes_max);
+            shared.archive.tend(needed_after, &dir, shared.config.log_retention_bytes);
             crate::jobs::sweep_spools(&shared.config.spool_dir);
             drop(running);
         });

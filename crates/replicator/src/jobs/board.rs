@@ -1,7 +1,9 @@
 //! The open jobs and their votes. Like the certifier, this is a function of the log alone.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use interlock_certifier::Certifier;
 use interlock_peer::Index;
 use interlock_writeset::{JobId, JobSpec, MemberId, Position, Verdict, WriteSet, codec};
@@ -10,14 +12,30 @@ use serde::{Deserialize, Serialize};
 use super::{JobCommand, JobError, Prepare, Vote};
 use crate::command::Caller;
 
-/// Where in the log a job's changes lie. No member keeps them in memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a worker needs to run a job.
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub struct Source {
     pub job: JobId,
-    /// The entry that holds the first of them.
-    pub first: Index,
     /// All commits before this position must be visible before the job is tried.
     pub prepared_at: Position,
+    /// Encoded. It holds the changes, unless those follow in fragments.
+    pub write_set: Bytes,
+    pub fragments: Option<Fragments>,
+}
+
+/// Spares comparing a megabyte of write set.
+impl PartialEq for Source {
+    fn eq(&self, other: &Self) -> bool {
+        self.prepared_at == other.prepared_at
+    }
+}
+
+/// Where in the log a large job's changes lie. No member keeps them in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fragments {
+    /// No entry before this one holds any.
+    pub first: Index,
+    pub bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,8 +49,8 @@ pub struct Job {
     /// Every participant, and any other member that has voted.
     pub votes: BTreeMap<MemberId, Vote>,
     pub progress: BTreeMap<MemberId, u8>,
-    /// The last entry that lists claims of it.
-    listed_until: Index,
+    /// The entries that list claims of it.
+    listed_in: RangeInclusive<Index>,
 }
 
 impl Job {
@@ -76,21 +94,21 @@ impl Board {
 
     /// The first entry of the log that an open job still needs.
     pub fn first_needed(&self) -> Option<Index> {
-        self.open.iter().map(|job| job.source.first).min()
+        self.open.iter().filter_map(|job| Some(job.source.fragments?.first)).min()
     }
 
     /// Consumes one command, and one of the certifier's positions. Commands about a job that has
-    /// ended change nothing, so the first decision in the log stands.
+    /// ended change nothing, so the first decision in the log stands. Returns the jobs that it ends.
     pub fn decide(
         &mut self,
         certifier: &mut Certifier,
         from: Proposer,
         job: JobId,
         command: JobCommand,
-    ) -> Result<Option<Ending>, codec::Malformed> {
+    ) -> Result<Vec<Ending>, codec::Malformed> {
         let commits = match (command, self.open.iter_mut().find(|it| it.id() == job)) {
             (JobCommand::Prepare(prepare), None) => {
-                return self.prepare(certifier, from, job, prepare);
+                return self.prepare(certifier, from, job, prepare).map(Vec::from_iter);
             }
             (JobCommand::Vote(vote), Some(open)) => {
                 open.votes.insert(from.member, vote);
@@ -99,14 +117,15 @@ impl Board {
             (JobCommand::Commit, Some(open)) => open.ready_count() >= open.quorum,
             (JobCommand::Abort(error), Some(_)) => {
                 certifier.advance();
-                return Ok(self.abort(certifier, job, Err(error)));
+                return Ok(Vec::from_iter(self.abort(certifier, job, Err(error))));
             }
             (JobCommand::Reserve(claims), Some(_)) => {
                 let refusal = certifier.reserve(job, &claims).err();
-                return Ok(refusal.and_then(|verdict| self.abort(certifier, job, Ok(verdict))));
+                let ending = refusal.and_then(|verdict| self.abort(certifier, job, Ok(verdict)));
+                return Ok(Vec::from_iter(ending));
             }
             (JobCommand::List(_), Some(open)) => {
-                open.listed_until = from.index;
+                open.listed_in = *open.listed_in.start()..=from.index;
                 false
             }
             (JobCommand::Progress(percent), Some(open)) => {
@@ -115,14 +134,18 @@ impl Board {
             }
             (JobCommand::Prepare(_) | JobCommand::Changes { .. }, Some(_)) | (_, None) => false,
         };
-        if !commits {
+        let Some(Job { source, waiter, listed_in, .. }) =
+            commits.then(|| self.remove(job)).flatten()
+        else {
             certifier.advance();
-            return Ok(None);
+            return Ok(Vec::new());
+        };
+        let mut endings =
+            vec![Ending { job, waiter, outcome: Ok(Verdict::Commit), source: Some(source) }];
+        for (loser, verdict) in certifier.commit(job, listed_in) {
+            endings.extend(self.abort(certifier, loser, Ok(verdict)));
         }
-        Ok(self.remove(job).map(|Job { source, waiter, listed_until, .. }| {
-            certifier.commit(job, source.first..=listed_until);
-            Ending { job, waiter, outcome: Ok(Verdict::Commit), source: Some(source) }
-        }))
+        Ok(endings)
     }
 
     /// Ends a job without a commit. It takes no position.
@@ -149,14 +172,21 @@ impl Board {
             return Ok(Some(Ending { job, waiter, outcome: Ok(verdict), source: None }));
         }
         self.open.push(Job {
-            source: Source { job, first: from.index, prepared_at: certifier.position() },
+            source: Source {
+                job,
+                prepared_at: certifier.position(),
+                write_set: Bytes::copy_from_slice(prepare.write_set),
+                fragments: prepare
+                    .bytes_to_follow
+                    .map(|bytes| Fragments { first: from.index, bytes }),
+            },
             spec: set.job.unwrap_or_default(),
             origin: from.member,
             waiter,
             quorum: prepare.quorum,
             votes: prepare.participants.into_iter().map(|it| (it, Vote::Working)).collect(),
             progress: BTreeMap::new(),
-            listed_until: from.index,
+            listed_in: from.index..=from.index,
         });
         Ok(None)
     }
@@ -205,7 +235,7 @@ pub(super) mod tests {
         ) -> Option<Result<Verdict, JobError>> {
             let before = self.certifier.position();
             let from = Proposer { member: MemberId(by), incarnation: by, index: 1 };
-            let ending = self.board.decide(&mut self.certifier, from, JOB, command).unwrap();
+            let ending = self.board.decide(&mut self.certifier, from, JOB, command).unwrap().pop();
             assert_eq!(self.certifier.position(), before.next());
             ending.map(|it| it.outcome)
         }

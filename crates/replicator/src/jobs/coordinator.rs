@@ -27,6 +27,8 @@ pub struct GroupView {
     /// This member included.
     pub online: Vec<MemberId>,
     pub lagging: Vec<MemberId>,
+    /// This member's log must be trimmed soon.
+    pub is_disk_short: bool,
 }
 
 struct Timers {
@@ -97,6 +99,9 @@ impl Timers {
         if is_from_earlier_life || now - self.origin_served_at > ORIGIN_ABSENCE {
             return Some(JobCommand::Abort(JobError::origin_lost(job.origin)));
         }
+        if group.is_disk_short && job.source.fragments.is_some() {
+            return Some(JobCommand::Abort(JobError::disk_short(group.me)));
+        }
         let vote_of = |member| job.votes.get(member).copied().unwrap_or(Vote::Working);
         let mut votes = group.online.iter().map(vote_of);
         let is_overdue = self.enough_since.is_some_and(|since| {
@@ -116,7 +121,13 @@ mod tests {
     /// Looks ten times a second as member 2, and says in which second it first decides what.
     fn first_decision(log: &Log, online: &[u64]) -> Option<(u64, JobCommand<'static>)> {
         let online = online.iter().copied().map(MemberId).collect();
-        let group = GroupView { me: MemberId(2), incarnation: 2, online, lagging: Vec::new() };
+        let group = GroupView {
+            me: MemberId(2),
+            incarnation: 2,
+            online,
+            lagging: Vec::new(),
+            is_disk_short: false,
+        };
         let mut coordinator = Coordinator::default();
         (0..1000).map(|tenths| Duration::from_millis(100 * tenths)).find_map(|now| {
             let (_, decision) = coordinator.due(now, log.board.open(), &group).pop()?;

@@ -65,6 +65,7 @@ pub enum Boundary {
     None,
     /// The fragments since the last piece are whole changes.
     EndOfPiece,
+    /// This one is empty, and the last.
     EndOfJob,
 }
 
@@ -110,6 +111,17 @@ impl JobError {
 
     pub fn canceled() -> Self {
         Self::new("57014", "canceling statement due to user request", None)
+    }
+
+    fn timed_out(behind: JobId) -> Self {
+        let detail = format!("It waited for job {behind}.");
+        Self::new("55P03", "canceling statement due to lock timeout", Some(&detail))
+    }
+
+    fn disk_short(member: MemberId) -> Self {
+        let detail =
+            format!("Member {member} could not trim its log while the transaction was open.");
+        Self::new("53100", "transaction was rolled back to keep a disk from filling", Some(&detail))
     }
 
     fn conflict(table: &str) -> Self {
@@ -168,10 +180,21 @@ pub struct JobStatus {
 pub fn coordinate(shared: &Shared) {
     let jobs = shared.jobs.borrow().clone();
     if !jobs.is_empty() && shared.standing() == Standing::Online {
-        let group = shared.group_view();
+        let group = GroupView { is_disk_short: is_disk_short(shared), ..shared.group_view() };
         let due = shared.coordinator.lock().due(shared.now(), &jobs, &group);
         due.into_iter().for_each(|(job, decision)| shared.announce(Command::Job(job, decision)));
     }
+}
+
+/// Whether the log has outgrown its retention by more than the disk has left.
+fn is_disk_short(shared: &Shared) -> bool {
+    let excess =
+        shared.peer.log_figures().size_bytes.saturating_sub(shared.config.log_retention_bytes);
+    let free = || {
+        nix::sys::statvfs::statvfs(&shared.config.dir)
+            .map(|it| it.blocks_available() * it.fragment_size())
+    };
+    excess > 0 && free().is_ok_and(|free| free < excess)
 }
 
 pub fn describe(shared: &Shared) -> Vec<JobStatus> {

@@ -1,6 +1,7 @@
 //! A job as its origin sees it: from the client's write set to the end of the vote.
 
 use std::pin::{Pin, pin};
+use std::time::Duration;
 
 use interlock_writeset::{JobId, Position, Verdict, WriteSet, codec};
 use tokio::sync::oneshot;
@@ -23,6 +24,7 @@ pub async fn run(
     mut set: WriteSet<'_>,
     cancel: impl Future<Output = ()>,
 ) -> Result<Verdict, CommitError> {
+    let lock_timeout_ms = set.job.as_ref().map_or(0, |spec| spec.lock_timeout_ms);
     let spool = set.job.as_mut().and_then(|spec| spec.spool.take());
     let spool = spool.map(|contents| SpoolReader::open(&shared.config.spool_dir, contents));
     let spool = spool.transpose().map_err(|error| JobError::unreadable(&error))?;
@@ -46,7 +48,8 @@ pub async fn run(
             Verdict::SnapshotTooOld if revalidations < REVALIDATIONS_MAX => revalidations += 1,
             Verdict::Reserved { job: other, .. } => {
                 revalidations = 0;
-                unless_canceled(cancel.as_mut(), await_end_of(shared, other)).await?;
+                unless_canceled(cancel.as_mut(), await_end_of(shared, other, lock_timeout_ms))
+                    .await?;
             }
             verdict => return Ok(verdict),
         }
@@ -64,9 +67,11 @@ async fn unless_canceled<T>(
     }
 }
 
-async fn await_end_of(shared: &Shared, job: JobId) -> Result<(), CommitError> {
+async fn await_end_of(shared: &Shared, job: JobId, timeout_ms: u32) -> Result<(), CommitError> {
+    let timeout = tokio::time::sleep(Duration::from_millis(timeout_ms.into()));
     tokio::select! {
         () = shared.job_ended(job) => Ok(()),
+        () = timeout, if timeout_ms > 0 => Err(JobError::timed_out(job).into()),
         standing = shared.out_of_service() => Err(CommitError::Refused(standing)),
     }
 }
