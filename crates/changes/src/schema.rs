@@ -43,6 +43,10 @@ pub enum Schema {
     Lock(Name),
     /// Take this index one step further, while its table's writers go on.
     Index { index: Name, step: IndexStep },
+    /// Mark this partition as being detached, so that new queries leave it out.
+    BeginDetach { parent: Name, partition: Name },
+    /// Wait for the transactions that are using these tables. It changes nothing.
+    AwaitReaders(Vec<Name>),
 }
 
 /// A step in building a unique index concurrently, or in dropping any index so.

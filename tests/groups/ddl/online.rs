@@ -225,6 +225,79 @@ fn an_index_is_dropped_without_queueing_anybody_behind_a_reader() {
     group.assert_identical();
 }
 
+#[test]
+fn a_partition_is_detached_without_queueing_anybody_behind_a_reader() {
+    let group = with_slow_member(0);
+    group.run(
+        "CREATE TABLE sale (day int PRIMARY KEY, ticket int REFERENCES ticket) PARTITION BY RANGE (day);
+         CREATE TABLE past PARTITION OF sale FOR VALUES FROM (0) TO (10);
+         CREATE TABLE present PARTITION OF sale FOR VALUES FROM (10) TO (20);
+         CREATE TABLE rest PARTITION OF sale DEFAULT; CREATE TABLE refund (day int REFERENCES sale);
+         INSERT INTO sale VALUES (1, 1), (11, 1); INSERT INTO refund VALUES (1)",
+    );
+    let detach = "ALTER TABLE sale DETACH PARTITION past CONCURRENTLY";
+    let (changer, reader, writer) = (group.session(1), group.session(3), group.synchronized(3));
+    changer.fails(detach, "55000");
+    changer.run("ALTER TABLE sale DETACH PARTITION rest");
+    changer.fails(detach, "23503");
+    changer.run("DELETE FROM refund");
+
+    reader.run("BEGIN; TABLE sale");
+    let change = changer.send(detach);
+    wait_for_vote_of_third(&group, Vote::WaitingForLock);
+    writer.run("INSERT INTO sale VALUES (12, 2); UPDATE ticket SET seat = 0 WHERE id = 2");
+    assert_eq!(writer.run("SELECT day FROM sale ORDER BY 1"), ["11", "12"]);
+    writer.fails("INSERT INTO refund VALUES (1)", "23503");
+    assert_eq!(reader.run("SELECT day FROM sale ORDER BY 1"), ["1", "11"]);
+    cancel(&changer);
+    assert_eq!(change.wait().unwrap_err().code, "57014");
+    reader.run("COMMIT");
+
+    // Only the users of this table are waited for.
+    let bystanders = [1, 3].map(|member| group.session(member));
+    bystanders.iter().for_each(|it| drop(it.run("BEGIN; TABLE rest")));
+    changer.run(detach);
+    assert_everywhere(
+        &group,
+        "SELECT inhrelid::regclass FROM pg_inherits WHERE inhparent = 'sale'::regclass",
+        &["present"],
+    );
+    writer.fails("INSERT INTO past VALUES (2, 999)", "23503");
+    group.assert_identical();
+}
+
+#[test]
+fn constraints_are_validated_while_their_tables_are_written() {
+    let group = with_slow_member(1);
+    group.run(
+        "CREATE TABLE seat AS SELECT generate_series(1, 200) id; ALTER TABLE seat ADD PRIMARY KEY (id);
+         ALTER TABLE ticket ADD CONSTRAINT seated CHECK (seat IS NOT NULL AND stalls(id, seat) > 0) NOT VALID,
+             ADD CONSTRAINT real_seat FOREIGN KEY (seat) REFERENCES seat NOT VALID",
+    );
+    let in_flight = group.members().into_iter().map(|member| {
+        let session = group.synchronized(member);
+        session.run(&format!("BEGIN; INSERT INTO ticket VALUES (11{member}, 1)"));
+        session.run(&format!("DELETE FROM seat WHERE id = 19{member}"));
+        session
+    });
+    let in_flight: Vec<_> = in_flight.collect();
+    let validate = "ALTER TABLE ticket VALIDATE CONSTRAINT real_seat, VALIDATE CONSTRAINT seated";
+    let (changer, change) = stalled(&group, 1, validate);
+    for member in group.members() {
+        let session = group.synchronized(member);
+        session.run(&format!("INSERT INTO ticket VALUES (10{member}, 10{member})"));
+        session.fails("INSERT INTO ticket VALUES (0, NULL)", "23514");
+    }
+    open_gate(&group);
+    change.wait().unwrap();
+    in_flight.iter().for_each(|session| drop(session.run("COMMIT")));
+    assert_everywhere(&group, "SELECT conname FROM pg_constraint WHERE NOT convalidated", &[]);
+
+    changer.run("SET client_min_messages = debug1; ALTER TABLE ticket ALTER seat SET NOT NULL");
+    assert!(format!("{:?}", changer.notices()).contains("sufficient to prove"));
+    group.assert_identical();
+}
+
 const INDEXES: &str = "SELECT indexname FROM pg_indexes WHERE schemaname = 'public' AND tablename !~ '^load' ORDER BY 1";
 
 #[test]

@@ -42,7 +42,7 @@ fn every_kind_of_object_is_created_changed_and_dropped() {
                  FOR VALUES FROM ('02/03/2020') TO ('tomorrow'); INSERT INTO sale VALUES ('2020-03-02', 2)",
             "CREATE TABLE sale_old (LIKE sale); ALTER TABLE sale ATTACH PARTITION sale_old
                  FOR VALUES FROM (MINVALUE) TO ('2000-01-01'); CREATE INDEX ON sale (n)",
-            "ALTER TABLE sale DETACH PARTITION sale_old CONCURRENTLY",
+            "ALTER TABLE sale DETACH PARTITION sale_old",
             "CREATE UNIQUE INDEX CONCURRENTLY one_line ON seat (line)",
             "CLUSTER seat USING seat_pkey",
             "DROP INDEX CONCURRENTLY one_line",

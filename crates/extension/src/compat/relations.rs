@@ -106,3 +106,31 @@ pub unsafe fn define_unbuilt_index(
         .objectId
     }
 }
+
+/// Sets `pg_inherits.inhdetachpending` for a partition, which has exactly one row there.
+pub fn set_detach_pending(partition: Oid) {
+    const INHERITS: Oid = Oid::from_u32(2611);
+    const BY_CHILD: Oid = Oid::from_u32(2680);
+    #[repr(C)]
+    struct Inherits {
+        child: Oid,
+        parent: Oid,
+        number: i32,
+        is_detach_pending: bool,
+    }
+    let mut key = pg_sys::ScanKeyData::default();
+    // SAFETY: the usual scan of a catalog by its index. We change our own copy of the row.
+    unsafe {
+        let inherits = pg_sys::table_open(INHERITS, pg_sys::RowExclusiveLock as _);
+        let equal = pg_sys::BTEqualStrategyNumber as _;
+        pg_sys::ScanKeyInit(&mut key, 1, equal, pg_sys::F_OIDEQ.into(), partition.into());
+        let latest = std::ptr::null_mut();
+        let scan = pg_sys::systable_beginscan(inherits, BY_CHILD, true, latest, 1, &mut key);
+        let row = pg_sys::heap_copytuple(pg_sys::systable_getnext(scan));
+        pg_sys::systable_endscan(scan);
+        assert!(!row.is_null(), "the table is a partition");
+        (*pg_sys::GETSTRUCT(row).cast::<Inherits>()).is_detach_pending = true;
+        pg_sys::CatalogTupleUpdate(inherits, &mut (*row).t_self, row);
+        pg_sys::table_close(inherits, pg_sys::RowExclusiveLock as _);
+    }
+}

@@ -66,7 +66,7 @@ fn declares(column: &pg_sys::ColumnDef, kind: ConstrType::Type) -> bool {
 
 /// Changes a statement in the same way on every member, the originating one included.
 pub fn adjust(tree: Tree) {
-    // These forms commit on the way, so they cannot be handed off.
+    // These forms commit on the way. Only those on temporary tables, or with errors, come here.
     tree.edit::<pg_sys::IndexStmt>(|it| it.concurrent = false);
     tree.edit::<pg_sys::DropStmt>(|it| it.concurrent = false);
     for command in commands(tree) {
@@ -100,7 +100,7 @@ pub fn reads_constraints_by_snapshot(tree: Tree) -> bool {
 /// Runs a statement. A constraint that is newer than the snapshot is a conflict, not a fault.
 pub fn run(utility: &Utility) {
     if !reads_constraints_by_snapshot(Tree(utility.node())) {
-        return utility.run();
+        return super::online::detach::without_second_wait(Tree(utility.node()), || utility.run());
     }
     PgTryBuilder::new(|| utility.run())
         .catch_when(PgSqlErrorCode::ERRCODE_INTERNAL_ERROR, |error| match &error {

@@ -18,6 +18,7 @@ pub enum Kind {
     Refresh,
     ConcurrentIndex,
     ConcurrentDrop,
+    ConcurrentDetach,
     /// Every member runs it again.
     Definition,
 }
@@ -42,6 +43,9 @@ impl Kind {
             T_RefreshMatViewStmt => Self::Refresh,
             T_IndexStmt if super::index::is_built_in_background(tree) => Self::ConcurrentIndex,
             T_DropStmt if super::online::is_concurrent_drop(tree) => Self::ConcurrentDrop,
+            T_AlterTableStmt if super::online::detach::is_concurrent(tree) => {
+                Self::ConcurrentDetach
+            }
             T_ClusterStmt => cluster(tree),
 
             T_RenameStmt if renames_database(tree) => refuse_database(tree),

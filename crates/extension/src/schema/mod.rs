@@ -100,6 +100,7 @@ fn dispatch(utility: &Utility) {
         Kind::Refresh => contents::refresh(utility),
         Kind::ConcurrentIndex => index::create_concurrently(utility),
         Kind::ConcurrentDrop => online::drop_index(utility),
+        Kind::ConcurrentDetach => online::detach::run(utility),
         Kind::Definition => statement::define(utility),
     }
 }
@@ -133,6 +134,8 @@ pub fn apply(change: &Schema, attempt: Attempt) {
         Schema::Reindexed => worker::retry_indexes(),
         Schema::Lock(table) => contents::apply_lock(table),
         Schema::Index { index, step } => online::apply(index, *step, attempt),
+        Schema::BeginDetach { parent, partition } => online::detach::apply_mark(parent, partition),
+        Schema::AwaitReaders(tables) => online::detach::await_readers(tables),
         Schema::Truncate(table) => contents::apply_truncate(table),
         Schema::Refresh { view, populated } => contents::apply_refresh(view, *populated),
         Schema::Maintain { tables, vacuum, analyze, done_by } => {

@@ -7,7 +7,7 @@ use interlock_link::Attempt;
 use pgrx::pg_sys;
 
 use super::catalog::{self, null};
-use super::online::reindex;
+use super::online::{detach, reindex};
 use super::statement::{as_role, lock_on_role};
 use super::subtransaction::Subtransaction;
 use super::tree::{self, Tree, all, c_text, word};
@@ -214,9 +214,9 @@ fn execute(statement: &Statement, build: Build, raw: *mut pg_sys::RawStmt, sourc
         });
         let context = pg_sys::ProcessUtilityContext::PROCESS_UTILITY_QUERY;
         // SAFETY: this is how SPI runs a utility statement.
-        unsafe {
+        detach::without_second_wait(tree, || unsafe {
             let (planned, output) = (planned.0.cast(), pg_sys::None_Receiver);
             pg_sys::ProcessUtility(planned, source, false, context, null(), null(), output, null());
-        }
+        });
     }
 }

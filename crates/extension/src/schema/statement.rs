@@ -202,6 +202,9 @@ pub fn push(change: Schema) {
         Schema::Truncate(_) => transaction::make_job("TRUNCATE TABLE"),
         Schema::Refresh { .. } => transaction::make_job("REFRESH MATERIALIZED VIEW"),
         Schema::Index { .. } => transaction::make_job("CREATE INDEX"),
+        Schema::BeginDetach { .. } | Schema::AwaitReaders(_) => {
+            transaction::make_job("ALTER TABLE")
+        }
         Schema::Lock(_) => transaction::make_job("LOCK TABLE"),
         // Advice cannot fail.
         Schema::Maintain { .. } | Schema::Reindexed => transaction::set_alone(),

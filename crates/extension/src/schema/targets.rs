@@ -107,6 +107,11 @@ impl Targets {
         if self.places().temporary {
             return Vec::new();
         }
+        if let Some(partition) = super::online::detach::finalized_by(tree) {
+            let tables = family(partition);
+            let related = [referenced_by(&tables), referencing(&tables)].concat();
+            return related.into_iter().flat_map(family).chain(tables).collect();
+        }
         let mut tables = self.families();
         let mut related = Vec::new();
         match tree.tag() {

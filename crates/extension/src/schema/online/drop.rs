@@ -1,11 +1,10 @@
 //! `DROP INDEX CONCURRENTLY`, in the same stages as PostgreSQL's.
 
 use interlock_changes::schema::IndexStep;
-use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, ObjectType, Oid};
 
 use super::{Stage, steps};
-use crate::error::{fail, refuse};
+use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::schema::catalog::{self, Class};
 use crate::schema::subtransaction::Subtransaction;
@@ -31,7 +30,7 @@ pub fn drop_index(utility: &Utility) {
     unsafe { pg_sys::PreventCommandIfReadOnly(c"DROP INDEX".as_ptr()) };
     index::check_concurrently(utility);
     claims::settled_position();
-    let Some(index) = target(Tree(utility.node())) else { conflict() };
+    let Some(index) = target(Tree(utility.node())) else { steps::conflict() };
     check_rights(index);
     if Stage::of(index) == Stage::Spare {
         refuse(
@@ -58,16 +57,9 @@ pub fn drop_index(utility: &Utility) {
     }
 }
 
-fn conflict() -> ! {
-    fail(
-        PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
-        "could not serialize access due to concurrent schema change",
-    )
-}
-
 /// The owner of an index may drop it, and so may the owner of its schema.
 fn check_rights(index: Oid) {
-    let Some(class) = Class::of(index) else { conflict() };
+    let Some(class) = Class::of(index) else { steps::conflict() };
     // SAFETY: catalog look-ups, and an error.
     unsafe {
         let user = pg_sys::GetUserId();

@@ -1,8 +1,9 @@
-//! The `CONCURRENTLY` forms, which change a table's indexes while its writers go on.
+//! The `CONCURRENTLY` forms, which change a table's indexes or partitions while its writers go on.
 //!
 //! PostgreSQL's own commit several times, so they cannot be handed off. Ours are sequences of small
 //! jobs, which the client's backend submits one after another. README.md has the argument.
 
+pub mod detach;
 mod drop;
 mod duplicates;
 pub mod reindex;

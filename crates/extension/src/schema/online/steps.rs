@@ -35,23 +35,29 @@ pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
         let fence = transaction::fence();
         let set = WriteSet { snapshot: seen, late_claims, fence, job, ..WriteSet::default() };
         if commit(Schema::Index { index: name, step }, set) {
-            return;
+            // From now on the gateway must not run the client's statement again.
+            return session::tell_gateway(&Report::IndexLogged);
         }
     }
     interfered()
 }
 
-/// Submits a job for which this backend must hold no lock or snapshot, and says whether it committed.
-/// After that the gateway will not run the client's statement again.
-fn commit(change: Schema, set: WriteSet) -> bool {
+/// Ends the running transaction, submits a job, and says whether that committed. The backend holds
+/// no lock or snapshot meanwhile, and has begun another transaction afterwards.
+pub fn commit(change: Schema, set: WriteSet) -> bool {
     fences::across_commits(index::start_afresh);
     let verdict = claims::commit_apart(&Change::Schema(change), set);
-    if verdict == Verdict::Commit {
-        session::tell_gateway(&Report::IndexLogged);
-    }
     index::start_afresh();
     claims::settled_position();
     verdict == Verdict::Commit
+}
+
+/// Raises the error for a statement that lost to another schema change, and may be run again.
+pub fn conflict() -> ! {
+    fail(
+        PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
+        "could not serialize access due to concurrent schema change",
+    )
 }
 
 /// Raises the error for an index that somebody else changed between two steps.

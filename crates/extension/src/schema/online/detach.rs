@@ -1,0 +1,192 @@
+//! `DETACH PARTITION CONCURRENTLY`: mark the partition, wait for readers, and then `FINALIZE`.
+//!
+//! Each part may be repeated. So the gateway may run the statement again, and so may the client.
+
+use interlock_changes::keys;
+use interlock_changes::schema::{Name, Schema};
+use interlock_writeset::{Claim, WriteSet};
+use pgrx::PgSqlErrorCode;
+use pgrx::pg_sys::{self, AlterTableType, Oid};
+
+use super::steps;
+use crate::error::fail;
+use crate::hooks::Utility;
+use crate::schema::catalog::{self, Class, resolve};
+use crate::schema::tree::{self, Tree, c_text, word};
+use crate::schema::{alter_table, claims, fences, statement, targets};
+use crate::{compat, transaction};
+
+/// A partition and its table.
+struct Pair {
+    parent: Class,
+    partition: Class,
+}
+
+impl Pair {
+    /// What a concurrent detach or a `FINALIZE` names, if that is a permanent table and its partition.
+    fn named_by(tree: Tree) -> Option<Self> {
+        let detaches = alter_table::of_kind(tree, AlterTableType::AT_DetachPartition);
+        let command = detaches.iter().find_map(|it| Tree(it.def).get::<pg_sys::PartitionCmd>());
+        let name = command.filter(|it| it.concurrent).map(|it| Tree::of(it.name));
+        let partition =
+            name.and_then(resolve).or_else(|| finalized_by(tree)).and_then(Class::of)?;
+        let parent = resolve(Tree::of(tree.get::<pg_sys::AlterTableStmt>()?.relation))?;
+        let sql = c"SELECT inhrelid FROM pg_inherits WHERE (inhparent, inhrelid) = ($1[1], $1[2])";
+        let is_child = !catalog::query(sql, &[parent, partition.0.oid]).is_empty();
+        let parent = Class::of(parent).filter(|it| it.is(pg_sys::RELKIND_PARTITIONED_TABLE))?;
+        (is_child && !parent.is_temporary()).then_some(Self { parent, partition })
+    }
+
+    fn names(&self) -> [Name; 2] {
+        [self.parent.name(), self.partition.name()]
+    }
+
+    /// The parent's partition that is marked already, which may be another.
+    fn pending(&self) -> Option<Class> {
+        let sql = c"SELECT inhrelid FROM pg_inherits WHERE inhparent = $1[1] AND inhdetachpending";
+        catalog::query_oids(sql, &[self.parent.0.oid]).pop().and_then(Class::of)
+    }
+}
+
+/// The partition that a `DETACH PARTITION ... FINALIZE` names.
+pub fn finalized_by(tree: Tree) -> Option<Oid> {
+    let command = alter_table::of_kind(tree, AlterTableType::AT_DetachPartitionFinalize).pop()?;
+    resolve(Tree::of(Tree(command.def).get::<pg_sys::PartitionCmd>()?.name))
+}
+
+/// Whether this is a statement for [`run`]. All other forms are local, or end in an error.
+pub fn is_concurrent(tree: Tree) -> bool {
+    Pair::named_by(tree).is_some()
+}
+
+pub fn run(utility: &Utility) {
+    let tree = Tree(utility.node());
+    // SAFETY: these only raise an error or return. The last checks that the user owns the table.
+    unsafe {
+        pg_sys::PreventCommandIfReadOnly(c"ALTER TABLE".as_ptr());
+        let command = c"ALTER TABLE ... DETACH CONCURRENTLY".as_ptr();
+        pg_sys::PreventInTransactionBlock(utility.is_top_level(), command);
+        pg_sys::AlterTableLookupRelation(tree.0.cast(), pg_sys::AccessShareLock as _);
+    }
+    if finalized_by(tree).is_none() {
+        mark(tree);
+    }
+    let Some(pair) = Pair::named_by(tree) else { steps::conflict() };
+    let (names, snapshot) = (pair.names(), transaction::visible_position());
+    let job = Some(transaction::job_spec("ALTER TABLE"));
+    let set = WriteSet { snapshot, job, ..WriteSet::default() };
+    if !steps::commit(Schema::AwaitReaders(names.to_vec()), set) {
+        steps::conflict();
+    }
+    finalize(utility, &names);
+}
+
+/// Hides the partition from new queries on every member, unless that has been done.
+fn mark(tree: Tree) {
+    let family = |it: &Pair| catalog::family(it.partition.0.oid);
+    let referrers = |it: &Pair| -> Vec<Oid> {
+        targets::referencing(&family(it)).into_iter().flat_map(catalog::family).collect()
+    };
+    fences::ahead_of_lock(Pair::named_by(tree).iter().flat_map(referrers));
+    let seen = claims::settled_position();
+    let Some(pair) = Pair::named_by(tree) else { steps::conflict() };
+    match pair.pending() {
+        Some(pending) if pending.0.oid == pair.partition.0.oid => return,
+        Some(pending) => not_now(format!(
+            "partition \"{}\" already pending detach in partitioned table \"{}\"",
+            pending.name().relation,
+            pair.parent.name()
+        )),
+        None => check(&pair),
+    }
+    let referrers = catalog::replicated(referrers(&pair));
+    let keys = referrers.iter().map(|it| it.name().key()).chain([keys::DDL]);
+    let late_claims = keys.map(|key| (seen, Claim::exclusive(key))).collect();
+    let (fence, job) = (transaction::fence(), Some(transaction::job_spec("ALTER TABLE")));
+    let set = WriteSet { snapshot: seen, late_claims, fence, job, ..WriteSet::default() };
+    let [parent, partition] = pair.names();
+    if !steps::commit(Schema::BeginDetach { parent, partition }, set) {
+        steps::conflict();
+    }
+}
+
+fn not_now(message: String) -> ! {
+    fail(PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+}
+
+/// Raises PostgreSQL's errors for a default partition, and for rows that others refer to.
+fn check(pair: &Pair) {
+    let sql =
+        c"SELECT partdefid FROM pg_partitioned_table WHERE partrelid = $1[1] AND partdefid <> 0";
+    if !catalog::query(sql, &[pair.parent.0.oid]).is_empty() {
+        not_now("cannot detach partitions concurrently when a default partition exists".into());
+    }
+    let partition = catalog::open(pair.partition.0.oid, pg_sys::AccessShareLock);
+    let sql = c"SELECT unnest(ARRAY[oid, conrelid, conindid]) FROM pg_constraint
+                WHERE confrelid = $1[1] AND contype = 'f' AND conparentid <> 0";
+    for &[constraint, table, index] in catalog::query_oids(sql, &[partition.oid()]).as_chunks().0 {
+        let table = catalog::open(table, pg_sys::ShareLock);
+        // SAFETY: both tables are open, and the check reads no other field of the trigger.
+        unsafe {
+            let mut trigger = pg_sys::Trigger {
+                tgname: pg_sys::get_constraint_name(constraint),
+                tgconstrrelid: partition.oid(),
+                tgconstrindid: index,
+                tgconstraint: constraint,
+                ..Default::default()
+            };
+            pg_sys::RI_PartitionRemove_Check(&mut trigger, table.as_ptr(), partition.as_ptr());
+        }
+    }
+}
+
+/// Runs `FINALIZE` as an ordinary schema change, which commits with the client's statement.
+fn finalize(utility: &Utility, names: &[Name; 2]) {
+    // SAFETY: the names are C strings.
+    let [parent, partition] = names.each_ref().map(|name| unsafe {
+        word(pg_sys::quote_qualified_identifier(c_text(&name.schema), c_text(&name.relation)))
+    });
+    let source = c_text(&format!("ALTER TABLE {parent} DETACH PARTITION {partition} FINALIZE"));
+    let statement = tree::statement_of(tree::parse(source).expect("it is one statement"));
+    let planned = tree::make::<pg_sys::PlannedStmt>(|it| {
+        (it.commandType, it.utilityStmt) = (pg_sys::CmdType::CMD_UTILITY, statement.0);
+    });
+    // SAFETY: a transaction is running. After an error, the abort pops the snapshot.
+    unsafe { pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot()) };
+    statement::define(&Utility { planned: planned.0.cast(), source, ..*utility });
+    // SAFETY: pushed above.
+    unsafe { pg_sys::PopActiveSnapshot() };
+}
+
+/// Runs a statement. If it is a `FINALIZE`, it does not wait for older snapshots: its readers have
+/// been waited for, and it would now hold up the writers of every table that it has claimed.
+pub fn without_second_wait(tree: Tree, run: impl FnOnce()) {
+    if finalized_by(tree).is_none() {
+        return run();
+    }
+    // SAFETY: it waits for snapshots no newer than the active one's `xmin`. Lowering that in a
+    // copy hides no row, since the transactions in progress are listed as well.
+    unsafe {
+        pg_sys::PushCopiedSnapshot(pg_sys::GetActiveSnapshot());
+        let copy = &mut *pg_sys::GetActiveSnapshot();
+        let oldest = pg_sys::GetOldestNonRemovableTransactionId(catalog::null());
+        (copy.xmin, copy.suboverflowed) = (oldest.into_inner().wrapping_sub(1).into(), false);
+        run();
+        pg_sys::PopActiveSnapshot();
+    }
+}
+
+/// Marks a partition as being detached, on this member.
+pub fn apply_mark(parent: &Name, partition: &Name) {
+    let parent = catalog::open_named(parent, pg_sys::ShareUpdateExclusiveLock);
+    let partition = catalog::open_named(partition, pg_sys::ShareUpdateExclusiveLock);
+    compat::set_detach_pending(partition.oid());
+    // SAFETY: the table is open.
+    unsafe { pg_sys::CacheInvalidateRelcache(parent.as_ptr()) };
+}
+
+/// Waits for the transactions that are using these tables on this member.
+pub fn await_readers(tables: &[Name]) {
+    let tables = tables.iter().filter_map(catalog::find);
+    tables.for_each(|table| steps::await_lockers(table, pg_sys::AccessExclusiveLock));
+}
