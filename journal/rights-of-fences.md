@@ -54,6 +54,7 @@ members could differ. A fence changes no claim, and so cannot be unsafe.
 
 **Left.** A role that owns something can still make migrations fail with changes to its own objects, and can abort the
 writers of tables with `reg*` values or with users' functions in their indexes. Both need schema changes to claim the objects that they touch.
+[They now do](claims-on-objects.md), and the fence for roles that own nothing is gone.
 
 ## Notifications
 

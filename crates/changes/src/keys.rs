@@ -13,12 +13,8 @@ pub const SCHEMA_EPOCH: Key = Key::from_hash(0x9e37_79b9_7f4a_7c14);
 /// does not lose to earlier ones.
 pub const CATALOG: Key = Key::from_hash(0x1656_67b1_9e37_79f8);
 
-/// Shared by a write set with composite values; exclusive for a schema change that drops anything,
-/// which can cascade to a field without locking the tables that hold it.
-pub const FIELDS: Key = Key::from_hash(0x85eb_ca77_c2b2_ae62);
-
-/// Claimed only by schema changes, so that writers cannot starve them.
-pub const DDL: Key = Key::from_hash(0xc2b2_ae3d_27d4_eb4e);
+/// The scope of the keys that only schema changes claim, so that writers cannot starve them.
+pub(crate) const DDL: Key = Key::from_hash(0xc2b2_ae3d_27d4_eb4e);
 
 /// The scope of advisory locks. A write set claims those that its session holds.
 pub const ADVISORY: Key = Key::from_hash(0x1656_67b1_9e37_79f8);
@@ -33,12 +29,6 @@ pub fn table(schema: &str, name: &str) -> Key {
 pub fn unchecked(table: Key) -> Key {
     within(table, b"unchecked")
 }
-
-/// Shared by a schema change of a role that owns nothing. Other schema changes may fence it off.
-pub const YIELDING: Key = Key::from_hash(0x9e37_79b1_85eb_ca86);
-
-/// Shared by the same changes, and never fenced. Claiming it waits for those that are being voted on.
-pub const YIELDING_UNDER_WAY: Key = Key::from_hash(0xc2b2_ae35_61c8_8646);
 
 /// Shared by a statement that sets a role's password or settings; exclusive for one that may change
 /// which roles there are, or who may alter them. The second kind never loses to the first.

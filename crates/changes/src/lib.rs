@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod footprint;
 pub mod keys;
 pub mod lease;
 pub mod net;

@@ -1,14 +1,16 @@
 //! Changes to the schema, and to the state of sequences.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use interlock_writeset::{Key, MemberId};
 use serde::{Deserialize, Serialize};
 
+use crate::footprint::{Subject, looks_made_up};
 use crate::keys;
 
 /// A table, materialized view or sequence.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Name {
     pub schema: String,
     pub relation: String,
@@ -94,8 +96,32 @@ pub struct Statement {
     pub digests: Vec<Digest>,
     /// The extensions that it created or updated, each with the version that it left.
     pub extensions: Vec<(String, String)>,
-    /// Its author owns nothing, so it yields to other schema changes.
-    pub yields: bool,
+    /// What it did to the catalogs. A statement that only sets a role's login has none.
+    pub outline: Option<Outline>,
+}
+
+/// What a statement did to the catalogs at its origin, as far as a replay needs to know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// A hash of the names that it took and freed, and of what it made anything depend on.
+    pub digest: u64,
+    /// The names that it took and that PostgreSQL may have made up.
+    pub made_up: Vec<Name>,
+    /// The keys of the first few subjects that it changed.
+    pub changed: Vec<Key>,
+}
+
+impl Outline {
+    pub fn new(taken: &BTreeSet<Name>, freed: &BTreeSet<Name>, needed: &BTreeSet<Subject>) -> Self {
+        let taken_keys = taken.iter().map(|it| keys::within(it.key(), b"taken"));
+        let freed_keys = freed.iter().map(|it| keys::within(it.key(), b"freed"));
+        let all = taken_keys.chain(freed_keys).chain(needed.iter().map(Subject::key));
+        Self {
+            digest: all.map(Key::bits).fold(0, u64::wrapping_add),
+            made_up: taken.iter().filter(|it| looks_made_up(&it.relation)).cloned().collect(),
+            changed: Vec::new(),
+        }
+    }
 }
 
 /// The settings of the session that ran a statement.

@@ -263,6 +263,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     };
     // Inlining passes no other hook, and reads the body by the session's settings and clock.
     executors::before_function(function);
+    schema::note_call(function);
     schema::event_triggers::is_of_interest(function)
         || sandbox::needs_hook(function)
         || PREVIOUS.get().needs_call_hook.is_some_and(asks)

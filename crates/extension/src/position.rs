@@ -37,6 +37,8 @@ struct Shared {
     /// The position before a schema change that is visible already, but not yet announced to the
     /// caches of other backends; else `u64::MAX`.
     announced: AtomicU64,
+    /// How many schema changes have begun to commit since the start.
+    schema_changes: AtomicU64,
     /// One past the position that the last change to an immutable function followed, or 0.
     function_changed: AtomicU64,
     /// The batch that is about to commit. A snapshot can see it before it is among the recent.
@@ -211,6 +213,11 @@ pub fn store(position: Position) {
     STORED.set(Some((xid, position, place, file)));
 }
 
+/// A number that grows just before each schema change becomes visible.
+pub fn schema_changes() -> u64 {
+    shared().schema_changes.load(SeqCst)
+}
+
 /// Holds snapshots at the current position until this applier's transaction is wholly over.
 pub fn expect_schema_change() {
     struct Announce;
@@ -219,6 +226,7 @@ pub fn expect_schema_change() {
             shared().announced.store(u64::MAX, SeqCst);
         }
     }
+    shared().schema_changes.fetch_add(1, SeqCst);
     // This memory goes only after the invalidation messages have.
     PgMemoryContexts::TopTransactionContext.leak_and_drop_on_delete(Box::new(Announce));
     shared().announced.store(visible().0, SeqCst);

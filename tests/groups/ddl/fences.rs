@@ -144,8 +144,8 @@ fn a_role_that_owns_nothing_cannot_keep_beating_schema_changes() {
     ];
     for (number, change) in idle_changes.into_iter().enumerate() {
         ann.run(change);
-        migration.run(&format!("BEGIN; CREATE TABLE t{number} (id int)"));
-        ann.fails(change, "40001");
+        migration.run(&format!("BEGIN; CREATE TABLE t{number} (id int); CREATE ROLE r{number}"));
+        ann.run(change);
         migration.run("COMMIT");
     }
 

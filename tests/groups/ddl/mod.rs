@@ -4,6 +4,7 @@ mod extensions;
 mod fences;
 mod fuzzed;
 mod jobs;
+mod objects;
 mod online;
 mod roles;
 mod sabotage;

@@ -25,6 +25,17 @@ pub fn mutate_children(node: *mut pg_sys::Node, mutator: Mutator) -> *mut pg_sys
 
 /// Has PostgreSQL's lexer list the identifiers, strings and numbers in `source`.
 pub fn tokens(source: *const c_char) -> Vec<String> {
+    scan(source, c_int::MAX)
+}
+
+/// As [`tokens`], with the keywords too.
+pub fn words(source: *const c_char) -> Vec<String> {
+    // `gram.y` numbers the keywords right after the tokens that `scanner.h` promises.
+    const FIRST_KEYWORD: c_int = 275;
+    scan(source, FIRST_KEYWORD)
+}
+
+fn scan(source: *const c_char, keywords_from: c_int) -> Vec<String> {
     // `scanner.h` promises these numbers.
     const IDENT: c_int = 258;
     const FCONST: c_int = 260;
@@ -56,6 +67,9 @@ pub fn tokens(source: *const c_char) -> Vec<String> {
                 0 => break,
                 IDENT | FCONST | SCONST => tokens.push(crate::backend::text(value.str_).to_owned()),
                 ICONST => tokens.push(value.ival.to_string()),
+                token if token >= keywords_from => {
+                    tokens.push(crate::backend::text(value.keyword).to_owned());
+                }
                 _ => {}
             }
         }

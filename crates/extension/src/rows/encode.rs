@@ -325,7 +325,7 @@ pub fn capture_all(table: Oid) {
         pg_sys::relation_close(relation, pg_sys::NoLock as _);
         rows.flush(&table, no_claims);
         if rows.continues && table.follows_catalog() {
-            transaction::claim_on(&table, Claim::shared(keys::DDL));
+            transaction::claim_on(&table, Claim::shared(keys::CATALOG));
         }
     }
     memory.free();

@@ -15,7 +15,7 @@ use super::tree::{self, Tree, all, each, word};
 use super::validation::Pending;
 use super::watch::Effects;
 use crate::backend::walk;
-use crate::error::{fail, refuse};
+use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::values::{Type, Variance, is_founding};
 
@@ -49,10 +49,10 @@ pub fn keeps_names(tree: Tree) -> bool {
 }
 
 /// `USING INDEX` does more: it renames the index.
-pub fn only_adds_named_constraints(tree: Tree) -> bool {
+pub fn only_adds_constraints(tree: Tree) -> bool {
     let added = of_kind(tree, AlterTableType::AT_AddConstraint);
     let constraints = added.iter().filter_map(|it| Tree(it.def).get::<pg_sys::Constraint>());
-    let plain = constraints.filter(|it| !it.conname.is_null() && it.indexname.is_null()).count();
+    let plain = constraints.filter(|it| it.indexname.is_null()).count();
     plain > 0 && plain == commands(tree).len()
 }
 
@@ -107,10 +107,7 @@ pub fn run(utility: &Utility) {
             CaughtError::PostgresError(it)
                 if it.message().starts_with("could not find tuple for constraint") =>
             {
-                fail(
-                    PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
-                    "could not serialize access due to concurrent schema change",
-                )
+                super::claims::lose_to_schema_change()
             }
             _ => error.rethrow(),
         })

@@ -165,7 +165,12 @@ pub fn dependent_catalogs(catalog: Oid, object: Oid) -> Vec<Oid> {
 
 /// The relations that this transaction has locked against writers.
 pub fn locked_against_writers() -> Vec<Oid> {
-    let strong = !0 << pg_sys::ShareLock;
+    locked_at_least(pg_sys::ShareLock)
+}
+
+/// The relations that this transaction has locked in `mode` or a stronger one.
+pub fn locked_at_least(mode: u32) -> Vec<Oid> {
+    let strong = !0 << mode;
     // SAFETY: PostgreSQL returns `nelements` locks, in memory that is ours to free.
     unsafe {
         let status = &*pg_sys::GetLockStatusData();

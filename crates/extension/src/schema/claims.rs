@@ -4,13 +4,16 @@ use interlock_changes::schema::Name;
 use interlock_changes::{Change, keys};
 use interlock_link::{Answer, Ask};
 use interlock_writeset::{Claim, Key, Position, Verdict, WriteSet, codec};
+use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Oid};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::catalog::{self, Class};
+use super::footprint::Trace;
 use super::watch::Effects;
 use super::{fences, targets};
 use crate::backend::Local;
+use crate::error::fail;
 use crate::{link, transaction};
 
 /// What conflicts are blamed on when no table is.
@@ -20,6 +23,8 @@ const SCHEMA: &str = "the schema";
 struct Held {
     /// Saves repeating every claim at each statement of a long migration.
     claimed: FxHashSet<Key>,
+    /// The same for the claims on the schema.
+    checked_from: FxHashMap<Claim, Position>,
     renamed_a_schema: bool,
     /// Tables whose writers are stopped although it has not locked them, by every name they have had.
     stopped: Vec<(Oid, Name)>,
@@ -84,9 +89,28 @@ pub fn claim_index_names(renamed: &[Oid]) {
     catalog::replicated(tables).iter().for_each(|table| stop_writers_of(table.0.oid, table.name()));
 }
 
-/// For a statement that ran against the schema as of `seen`, and changed it.
-pub fn claim_schema(seen: Position) {
-    transaction::claim_from(seen, Claim::exclusive(keys::DDL), SCHEMA);
+/// Adds the claims of a statement that ran against the schema as of `seen`.
+pub fn claim_footprint(trace: &Trace, seen: Position) {
+    for (since, claim) in trace.claims(seen) {
+        let is_new = held(|held| {
+            let known = held.checked_from.get(&claim).copied();
+            // A claim that is checked from an earlier position covers this one.
+            let is_new = known.is_none_or(|known| since < known);
+            held.checked_from.extend(is_new.then_some((claim, since)));
+            is_new
+        });
+        if is_new {
+            transaction::claim_from(since, claim, SCHEMA);
+        }
+    }
+}
+
+/// Fails a transaction that has met the result of a concurrent schema change.
+pub fn lose_to_schema_change() -> ! {
+    fail(
+        PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
+        "could not serialize access due to concurrent schema change",
+    )
 }
 
 /// For a statement after which a name in a write set may lead elsewhere, or nowhere.
@@ -94,30 +118,12 @@ pub fn claim_names() {
     transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::CATALOG), SCHEMA);
 }
 
-/// For a statement that dropped something, which may have been a field of a composite type.
-pub fn claim_fields() {
-    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::FIELDS), SCHEMA);
-}
-
-pub fn claim_schema_from_snapshot() {
-    transaction::claim(Claim::exclusive(keys::DDL), SCHEMA);
-}
-
-/// For a statement that ran against the schema as of `seen`, and only added named indexes or constraints.
-/// Two of those can get in each other's way only through a table that both lock or a name that
-/// both take. So they can run side by side, as `pg_restore --jobs` has them.
-pub fn claim_additions(seen: Position, effects: &Effects) {
-    transaction::claim_from(seen, Claim::shared(keys::DDL), SCHEMA);
-    for index in effects.created.iter().copied().filter_map(Class::of) {
-        transaction::claim_from(seen, Claim::exclusive(index.name().key()), SCHEMA);
-    }
-}
-
 /// For a statement that ran against the roles as of `seen`, and set the login attributes or the
 /// settings of `role`. No other schema change depends on those, so none loses to it.
 pub fn claim_login(seen: Position, role: &str) {
     transaction::claim_from(seen, Claim::shared(keys::ROLES), SCHEMA);
-    transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::login(role)), SCHEMA);
+    // It loses to no earlier commit, but must not be open beside another job that writes that row.
+    transaction::claim_from(Position::FUTURE_RESERVED, Claim::exclusive(keys::login(role)), SCHEMA);
 }
 
 /// For a statement that may change which roles there are, or who may alter them.
@@ -206,7 +212,12 @@ pub fn commit_apart(change: &Change, set: WriteSet) -> Verdict {
 }
 
 pub fn on_savepoint_rollback() {
-    HELD.with(|held| held.as_mut().map(|held| held.claimed.clear()));
+    HELD.with(|held| {
+        if let Some(held) = held {
+            held.claimed.clear();
+            held.checked_from.clear();
+        }
+    });
 }
 
 pub fn on_transaction_end() {

@@ -2,13 +2,13 @@
 //! other members get the outcome.
 
 use interlock_changes::Change;
-use interlock_changes::schema::{Name, Schema};
+use interlock_changes::schema::{Name, Schema, Statement};
 use interlock_writeset::Claim;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
 
 use super::catalog::{self, Class, null};
-use super::naming::Naming;
+use super::footprint::{self, Mark, Trace};
 use super::statement::{self, push};
 use super::targets::{self, Targets};
 use super::text::{describe, source_text};
@@ -108,11 +108,13 @@ pub fn push_truncations(tables: &[Class]) {
 /// `CREATE TABLE AS`, `SELECT INTO` and `CREATE MATERIALIZED VIEW`.
 pub fn create_as(utility: &Utility) {
     let tree = Tree(utility.node());
-    let naming = (!targets::creates_temporary(tree)).then(Naming::begin);
-    let seen = claims::settled_position();
+    if let Some(name) = targets::filled_by(tree).filter(|_| !targets::creates_temporary(tree)) {
+        footprint::wait_for_related(&name, tree);
+    }
+    let (seen, mark) = (claims::settled_position(), Mark::now());
     let created = FILLING.during(true, || run_watched(utility)).created;
     let Some(class) = catalog::replicated(created.iter().copied()).pop() else {
-        return naming.into_iter().for_each(Naming::withdraw);
+        return;
     };
     let table = class.0.oid;
     statement::refuse_unlogged();
@@ -127,12 +129,14 @@ pub fn create_as(utility: &Utility) {
         refusals::check_numbered_objects(&text);
     }
     transaction::excused(|| rows::attach(table));
-    push(Schema::Statement(Box::new(describe(text, tree))));
+    let trace = Trace::since(mark, &text, tree, &[]);
+    let outline = Some(trace.outline.clone());
+    push(Schema::Statement(Box::new(Statement { outline, ..describe(text, tree) })));
     if is_view {
         push(Schema::Refresh { view: class.name(), populated: class.0.relispopulated });
     }
     rows::capture_all(table);
-    claims::claim_schema(seen);
+    claims::claim_footprint(&trace, seen);
     claims::claim_locked(&created);
 }
 

@@ -52,12 +52,6 @@ pub fn behind_lock(tables: impl IntoIterator<Item = Oid>) {
     raise(catalog::replicated(tables));
 }
 
-/// Fences a key that stands for no table, until the transaction or the savepoint ends. Returns
-/// false if it was fenced already, or the transaction is read-only.
-pub fn around_key(key: Key) -> bool {
-    enclose([(key, None)])
-}
-
 /// Turns away other writers of these tables, and waits for those already certified. Without that,
 /// an applier would need the lock and take it from us.
 fn raise(tables: Vec<Class>) {

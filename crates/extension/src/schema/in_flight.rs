@@ -20,11 +20,15 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
     if matches!(tree.tag(), T_AlterExtensionStmt | T_AlterTypeStmt | T_AlterOpFamilyStmt) {
         return claims::move_epoch();
     }
+    // A `DROP` can cascade to a field of a composite type, and locks no table that holds one.
+    let relations = effects.changed.iter().filter(|it| it.0 == pg_sys::RelationRelationId);
+    let relations: Vec<_> = relations.map(|it| it.1).collect();
+    let drops_field = effects.dropped_any && targets::row_type_is_used(&relations);
     let rename = tree.get::<pg_sys::RenameStmt>();
     let schema_rename = rename.filter(|it| it.renameType == ObjectType::OBJECT_SCHEMA);
     if schema_rename.is_some() {
         claims::note_renamed_schema();
-    } else if !effects.changed_immutable && !reshapes_values(tree, targets) {
+    } else if !effects.changed_immutable && !drops_field && !reshapes_values(tree, targets) {
         return;
     }
     let changed = targets.objects().into_iter().chain(effects.changed.iter().copied());

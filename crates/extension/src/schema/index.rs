@@ -7,15 +7,15 @@
 
 use std::ffi::{c_char, c_void};
 
-use interlock_changes::schema::Schema;
-use interlock_changes::{Change, keys};
+use interlock_changes::Change;
+use interlock_changes::schema::{Schema, Statement};
 use interlock_link::Report;
 use interlock_writeset::{Claim, Verdict, WriteSet};
 use pgrx::pg_sys::{self, AlterTableType, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
 use super::catalog::{self, Class, null, resolve};
-use super::naming::Naming;
+use super::footprint::{self, Mark, Trace};
 use super::online::{self, Stage};
 use super::subtransaction::Subtransaction;
 use super::targets::Targets;
@@ -89,24 +89,26 @@ pub fn create_concurrently(utility: &Utility) {
     }
     let tables = Targets::of(tree).relations;
     // This may wait for a job, and so comes before the fence.
-    Naming::begin().withdraw();
+    footprint::wait_for_related(&text, tree);
     fences::ahead_of_lock(tables.iter().copied());
     let seen = claims::settled_position();
 
     // A rehearsal finds the errors and the name. Its locks must be gone before the appliers start.
     let rehearse = || {
         let _undone = Subtransaction::begin();
-        let naming = Naming::begin();
+        let mark = Mark::now();
         let index = transaction::excused(|| create_empty(tree.copy(), utility.source))?;
-        naming.end(&[index]);
         refusals::check_operator_classes(&[index]);
         refusals::check_numbered_objects(&text);
-        Some((Class::of(index)?.name(), Class::of(catalog::table_of(index))?.name()))
+        let trace = Trace::since(mark, &text, tree, &[]);
+        Some((Class::of(index)?.name(), Class::of(catalog::table_of(index))?.name(), trace))
     };
-    let Some((index, table)) = rehearse() else { return };
+    let Some((index, table, trace)) = rehearse() else { return };
 
-    let change = Change::Schema(Schema::Statement(Box::new(describe(text, tree))));
-    let late_claims = [keys::DDL, table.key()].map(|key| (seen, Claim::exclusive(key))).into();
+    let mut late_claims = trace.claims(seen);
+    late_claims.push((seen, Claim::exclusive(table.key())));
+    let statement = Statement { outline: Some(trace.outline), ..describe(text, tree) };
+    let change = Change::Schema(Schema::Statement(Box::new(statement)));
     let (snapshot, fence) = (seen, transaction::fence());
     let job = Some(transaction::job_spec("CREATE INDEX"));
     let set = WriteSet { snapshot, late_claims, fence, job, ..WriteSet::default() };

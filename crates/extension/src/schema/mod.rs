@@ -9,15 +9,15 @@ mod contents;
 pub mod event_triggers;
 mod extensions;
 pub mod fences;
+mod footprint;
 mod in_flight;
 mod index;
 mod index_storage;
 mod kinds;
 mod maintenance;
-mod naming;
 mod online;
 mod outcome;
-mod precedence;
+mod races;
 mod refusals;
 mod replay;
 mod resend;
@@ -48,20 +48,16 @@ pub use self::replay::before_function;
 pub use self::statement::as_role;
 pub use self::subtransaction::Subtransaction;
 use self::tree::Tree;
-pub use self::watch::{is_watching, note_left_sandbox, on_object_access};
+pub use self::watch::{is_watching, note_call, note_left_sandbox, on_object_access};
 use crate::hooks::Utility;
 use crate::sequences;
 use crate::settings::{is_background, is_client, refuse_in_background};
 
 pub fn request_memory() {
-    naming::request_memory();
-    precedence::request_memory();
     worker::request_memory();
 }
 
 pub fn attach_memory() {
-    naming::attach_memory();
-    precedence::attach_memory();
     worker::attach_memory();
 }
 
@@ -101,7 +97,7 @@ fn dispatch(utility: &Utility) {
         Kind::ConcurrentIndex => index::create_concurrently(utility),
         Kind::ConcurrentDrop => online::drop_index(utility),
         Kind::ConcurrentDetach => online::detach::run(utility),
-        Kind::Definition => statement::define(utility),
+        Kind::Definition => races::as_conflicts(|| statement::define(utility)),
     }
 }
 
@@ -116,6 +112,7 @@ pub fn on_transaction_end() {
     announcement::on_transaction_end();
     claims::on_transaction_end();
     fences::on_transaction_end();
+    footprint::on_transaction_end();
     contents::forget_locks();
     snapshots::on_transaction_end();
     sequences::private::on_transaction_end();

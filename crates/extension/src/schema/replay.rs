@@ -13,7 +13,7 @@ use super::subtransaction::Subtransaction;
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::watch;
 use super::{
-    alter_table, extensions, index, naming, outcome, resend, settings, temporary, validation,
+    alter_table, extensions, footprint, index, outcome, resend, settings, temporary, validation,
 };
 use crate::backend::Local;
 use crate::error::refuse;
@@ -23,9 +23,6 @@ use crate::{rows, sandbox};
 /// that only this member has is in the way. In a trial that aborts the job. Once the job has
 /// committed, the obstacle must be cleared, starting with the least disruptive step.
 pub fn statement(statement: &Statement, tries: Attempt) {
-    if statement.yields {
-        super::precedence::note_yielding();
-    }
     // Before the remedies, which would end sessions and bring no files.
     if !statement.extensions.is_empty() {
         with_settings(statement, || {
@@ -92,26 +89,27 @@ fn author_of(statement: &Statement) -> pg_sys::Oid {
 
 fn run(statement: &Statement, build: Build) {
     validation::mark_valid(&statement.validated);
-    let effects = with_settings(statement, || {
+    let (effects, mark) = with_settings(statement, || {
         let source = c_text(&statement.text);
         let raw = tree::parse(source).expect("the originating member parsed this text");
         let tree = tree::statement_of(raw);
         settings::prepare_stored(tree, &statement.settings, author_of(statement));
         let _hidden = settings::Hidden::unless_known(tree, &statement.settings);
-        naming::before_replay(tree);
         reindex::before_replay(tree);
+        let mark = statement.outline.as_ref().map(footprint::before_replay);
         // With the session's role changed too, not even RESET ROLE leads back to the superuser.
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
             let execute = || without_effects(statement, || execute(statement, build, raw, source));
             let effects = watch(|| as_author(statement, tree, execute));
             outcome::verify(&statement.digests);
-            effects
+            (effects, mark)
         })
     });
     if effects.changed_immutable {
         super::announcement::note_changed_function();
     }
     effects.created.into_iter().for_each(rows::attach);
+    mark.into_iter().zip(&statement.outline).for_each(|(mark, it)| footprint::verify(mark, it));
 }
 
 /// Where the running replay may prepare a call of a volatile function.

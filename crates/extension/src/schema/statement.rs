@@ -2,24 +2,23 @@
 
 use interlock_changes::Change;
 use interlock_changes::schema::{Schema, Statement};
-use interlock_writeset::Position;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 
 use super::catalog::{self, Class};
+use super::footprint::{self, Mark, Trace};
 use super::kinds::command;
-use super::naming::{self, Naming};
 use super::targets::{self, Targets};
 use super::text::{describe, parse_again, source_text};
 use super::tree::{self, Tree};
 use super::watch::{Effects, watch};
 use super::{
     alter_table, claims, contents, event_triggers, extensions, fences, in_flight, index, outcome,
-    precedence, refusals, resend, roles, sizes, temporary,
+    refusals, resend, roles, sizes, temporary,
 };
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
-use crate::{rows, sequences, session, transaction};
+use crate::{position, rows, sequences, session, transaction};
 
 /// A statement that will be run again is running, so nothing inside it may be logged too.
 static DEFINING: Local<bool> = Local::new(false);
@@ -32,17 +31,23 @@ pub fn define(utility: &Utility) {
     let source = source_text(utility);
     let parsed = parse_again(&source, original);
 
-    // These two may wait while other schema changes commit, so they go by a guess. The lock on
-    // names comes first, or the fence would stand for as long as another job takes.
+    // These two may wait while other schema changes commit, so they go by a guess. The fence comes
+    // second, or it would stand for as long as another job takes.
     let guess = Targets::of(original);
     let is_temporary = guess.places().temporary && !guess.places().permanent;
     let login_of = roles::whose_login_it_sets(original);
-    let takes_no_name = is_temporary || targets::creates_temporary(original) || login_of.is_some();
-    let naming = (!takes_no_name).then(Naming::begin);
+    let reads_by_snapshot = alter_table::reads_constraints_by_snapshot(original);
+    if !(is_temporary || targets::creates_temporary(original) || login_of.is_some())
+        && footprint::wait_for_related(&source, original)
+        && reads_by_snapshot
+    {
+        // It would lose at its commit, after a rewrite that may take long.
+        claims::lose_to_schema_change();
+    }
     let foothold = fences::clear_the_way(original, &guess);
 
-    // The change loses to any other after this position. So whatever decides how it is replicated
-    // must be read from the catalogs after here.
+    // The change loses to a related one after this position. So whatever decides how it is
+    // replicated must be read from the catalogs after here.
     let seen = claims::settled_position();
     let targets = Targets::of(original);
     let mut places = targets.places();
@@ -58,13 +63,12 @@ pub fn define(utility: &Utility) {
 
     let utility = utility.with_own_tree();
     alter_table::adjust(Tree(utility.node()));
-    let only_adds = naming::only_adds_named(original);
+    let mark = Mark::now();
     let mut effects = Effects::default();
     let opened_temporary = temporary::is_opened_by(|| effects = run_tentatively(&utility));
     // Checking a function's body opens the tables it reads, but appliers do not check it.
     places.temporary |= opened_temporary && original.tag() != NodeTag::T_CreateFunctionStmt;
     foothold.release();
-    naming.iter().for_each(|it| it.end(if only_adds { &[] } else { &effects.created }));
     places.add(effects.places);
 
     let owned = [NodeTag::T_DropOwnedStmt, NodeTag::T_ReassignOwnedStmt];
@@ -73,30 +77,30 @@ pub fn define(utility: &Utility) {
         session::after_temporary_definition(original.tag());
     }
     if is_temporary || original.tag() == NodeTag::T_DropStmt && !effects.dropped_any {
-        return naming.into_iter().for_each(Naming::withdraw);
+        return;
     }
     if places.temporary || mention.is_some() {
         refuse_temporary(original, mention);
     }
     check_outcome(original, &statement.text, &effects.created);
 
+    let text = &statement.text;
+    let trace = login_of.is_none().then(|| Trace::since(mark, text, original, &effects.called));
+    statement.outline = trace.as_ref().map(|it| it.outline.clone());
     statement.extensions = installed.map(|it| it.changes(original)).unwrap_or_default();
     roles::conceal_password(&mut statement, parsed);
     let reloaded = record_values(&mut statement, original, &targets, before, &effects);
-    statement.yields = login_of.is_none() && precedence::user_owns_nothing();
-    if statement.yields {
-        precedence::claim_as_yielding(seen);
-    }
     push_with_rows(statement, &reloaded, &effects);
 
     if let Some(role) = login_of {
-        return claims::claim_login(seen, &role);
+        claims::claim_login(seen, &role);
     }
-    claims::claim_locked(&effects.created);
-    if only_adds {
-        return claims::claim_additions(seen, &effects);
+    if let Some(trace) = trace {
+        let since = if reads_by_snapshot { seen.min(position::of_transaction()) } else { seen };
+        claims::claim_footprint(&trace, since);
+        claim_against_writers(original, &targets, &effects, &trace);
+        roles::claim(original, &effects);
     }
-    claim_change(seen, original, &targets, &effects);
 }
 
 /// Adds to `statement` the values that it computed, or a digest of them. Returns the tables whose
@@ -154,23 +158,16 @@ fn push_with_rows(statement: Statement, reloaded: &[Class], effects: &Effects) {
     }
 }
 
-/// What a statement claims beyond its locked tables, unless it only added named things.
-fn claim_change(seen: Position, tree: Tree, targets: &Targets, effects: &Effects) {
-    claims::claim_schema(seen);
-    if effects.dropped_any || !keeps_names(tree) {
+/// Claims what keeps out the rows that would no longer fit.
+fn claim_against_writers(tree: Tree, targets: &Targets, effects: &Effects, trace: &Trace) {
+    claims::claim_locked(&effects.created);
+    if trace.changes_meanings && (effects.dropped_any || !keeps_names(tree)) {
         claims::claim_names();
-    }
-    if effects.dropped_any {
-        claims::claim_fields();
-    }
-    if alter_table::reads_constraints_by_snapshot(tree) {
-        claims::claim_schema_from_snapshot();
     }
     claims::claim_former_names(effects);
     if tree.tag() == NodeTag::T_RenameStmt {
         claims::claim_index_names(&targets.relations);
     }
-    roles::claim(tree, effects);
     in_flight::abort_invalidated(tree, targets, effects);
 }
 
@@ -181,7 +178,9 @@ fn keeps_names(tree: Tree) -> bool {
     match tree.tag() {
         T_CommentStmt | T_CreatePolicyStmt | T_CreateStatsStmt | T_CreateTrigStmt | T_IndexStmt
         | T_RuleStmt => true,
-        T_AlterTableStmt => alter_table::keeps_names(tree),
+        T_AlterTableStmt => {
+            alter_table::keeps_names(tree) || alter_table::only_adds_constraints(tree)
+        }
         _ => false,
     }
 }

@@ -217,6 +217,15 @@ pub fn creates_temporary(tree: Tree) -> bool {
     name.is_some_and(|name| name.relpersistence as u8 == pg_sys::RELPERSISTENCE_TEMP)
 }
 
+/// The name of the table or view that a `CREATE ... AS` fills, as SQL would spell it.
+pub fn filled_by(tree: Tree) -> Option<String> {
+    // SAFETY: a `CreateTableAsStmt` always has a target, and its names are C strings.
+    tree.get::<pg_sys::CreateTableAsStmt>().map(|it| unsafe {
+        let name = &*(*it.into).rel;
+        word(pg_sys::quote_qualified_identifier(name.schemaname, name.relname)).to_owned()
+    })
+}
+
 fn named_relations(tree: Tree) -> Vec<Tree> {
     macro_rules! fields {
         ($($node:ident.$field:ident),*; $($list_node:ident.$list:ident),*) => {

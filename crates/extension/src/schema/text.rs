@@ -54,7 +54,7 @@ pub fn describe(text: String, tree: Tree) -> Statement {
             skips_calls: false,
             digests: Vec::new(),
             extensions: Vec::new(),
-            yields: false,
+            outline: None,
         }
     }
 }

@@ -56,6 +56,7 @@ tagged! {
     CreateTableAsStmt T_CreateTableAsStmt
     CreateTrigStmt T_CreateTrigStmt
     DefElem T_DefElem
+    DropOwnedStmt T_DropOwnedStmt
     DropStmt T_DropStmt
     ExplainStmt T_ExplainStmt
     FuncExpr T_FuncExpr
@@ -69,6 +70,7 @@ tagged! {
     Query T_Query
     RangeVar T_RangeVar
     RawStmt T_RawStmt
+    ReassignOwnedStmt T_ReassignOwnedStmt
     RefreshMatViewStmt T_RefreshMatViewStmt
     ReindexStmt T_ReindexStmt
     RenameStmt T_RenameStmt
@@ -179,6 +181,12 @@ pub fn parse(text: *const c_char) -> Option<*mut pg_sys::RawStmt> {
 pub fn tokens(text: &str) -> Vec<String> {
     let quiet = [("client_min_messages", "error")];
     super::catalog::with_settings(&quiet, || crate::compat::tokens(c_text(text)))
+}
+
+/// As [`tokens`], with the keywords too, most of which can be names.
+pub fn words(text: &str) -> Vec<String> {
+    let quiet = [("client_min_messages", "error")];
+    super::catalog::with_settings(&quiet, || crate::compat::words(c_text(text)))
 }
 
 /// The statement within what [`parse`] returned.

@@ -33,6 +33,8 @@ pub struct Effects {
     pub left_sandbox: bool,
     /// It changed a function that an index may call.
     pub changed_immutable: bool,
+    /// The users' functions that it called or inlined.
+    pub called: Vec<Oid>,
     /// A new object cannot be looked up until its command ends.
     new_objects: Vec<(Oid, Oid)>,
 }
@@ -127,6 +129,16 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
             note(|effects| effects.impure |= !is_repeatable);
         }
         _ => {}
+    }
+}
+
+/// Notes that a function is about to be called or inlined.
+pub fn note_call(function: Oid) {
+    let is_new = |watches: &mut Vec<Effects>| {
+        watches.last().is_some_and(|it| !it.called.contains(&function))
+    };
+    if WATCHES.with(is_new) && sandbox::is_user_code(function) {
+        note(|effects| effects.called.push(function));
     }
 }
 

@@ -175,11 +175,9 @@ impl Table {
     /// What its writers share, so that they lose to a schema change that could leave their rows
     /// unreadable without locking this table.
     pub fn catalog_key(&self) -> Option<Key> {
-        self.follows_catalog().then(|| {
-            let names_objects = self.indexes.iter().any(|index| index.runs_user_code)
-                || self.sent_types().any(|it| it.names_objects());
-            if names_objects { keys::CATALOG } else { keys::FIELDS }
-        })
+        let names_objects = self.indexes.iter().any(|index| index.runs_user_code)
+            || self.sent_types().any(|it| it.names_objects());
+        names_objects.then_some(keys::CATALOG)
     }
 
     /// What its writer shares if it may have checked uniqueness against an index that was still

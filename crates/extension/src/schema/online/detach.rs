@@ -2,7 +2,7 @@
 //!
 //! Each part may be repeated. So the gateway may run the statement again, and so may the client.
 
-use interlock_changes::keys;
+use interlock_changes::footprint::Footprint;
 use interlock_changes::schema::{Name, Schema};
 use interlock_writeset::{Claim, WriteSet};
 use pgrx::PgSqlErrorCode;
@@ -99,9 +99,14 @@ fn mark(tree: Tree) {
         )),
         None => check(&pair),
     }
+    let subjects = |tables: Vec<Oid>| {
+        tables.into_iter().filter_map(Class::of).map(|it| it.name().into()).collect()
+    };
+    let written = subjects([family(&pair), vec![pair.parent.0.oid]].concat());
+    let footprint = Footprint { read: subjects(referrers(&pair)), written, ..Footprint::default() };
+    let mut late_claims = footprint.claims(seen);
     let referrers = catalog::replicated(referrers(&pair));
-    let keys = referrers.iter().map(|it| it.name().key()).chain([keys::DDL]);
-    let late_claims = keys.map(|key| (seen, Claim::exclusive(key))).collect();
+    late_claims.extend(referrers.iter().map(|it| (seen, Claim::exclusive(it.name().key()))));
     let (fence, job) = (transaction::fence(), Some(transaction::job_spec("ALTER TABLE")));
     let set = WriteSet { snapshot: seen, late_claims, fence, job, ..WriteSet::default() };
     let [parent, partition] = pair.names();

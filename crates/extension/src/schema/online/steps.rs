@@ -1,5 +1,6 @@
 //! One logged step in the life of an index: how it is submitted, and what every member does for it.
 
+use interlock_changes::footprint::{Footprint, Subject};
 use interlock_changes::schema::{IndexStep, Name, Schema};
 use interlock_changes::{Change, keys};
 use interlock_link::{Attempt, Report};
@@ -87,10 +88,20 @@ fn claims_of(
     let table_key = table.name().key();
     let mut claims =
         vec![(seen, Claim::shared(table_key)), (seen, Claim::exclusive(index.name().key()))];
-    // The others can take long, and change nothing that another statement could depend on.
-    if !matches!(step, Fill | Enforce | AwaitReaders) {
-        claims.push((seen, Claim::exclusive(keys::DDL)));
+    let mut footprint = Footprint::default();
+    let subjects = [index, table].map(|it| Subject::from(it.name()));
+    match step {
+        // These can take long, and change nothing that another statement could depend on.
+        Fill | Enforce | AwaitReaders => footprint.read.extend(subjects),
+        _ => {
+            footprint.written.extend(subjects);
+            footprint.surveyed.insert(index.name().into());
+        }
     }
+    if step == Drop {
+        footprint.note_name(&index.name().schema, &index.name().relation, false);
+    }
+    claims.extend(footprint.claims(seen));
     let aborted = match step {
         Enforce => Some(keys::unchecked(table_key)),
         Restart => Some(table_key),

@@ -1,0 +1,198 @@
+//! Finds what a statement has read and written in the catalogs, so that it conflicts only with
+//! changes to those. README.md, beside this directory, has the argument.
+
+mod reach;
+mod rows;
+mod subjects;
+mod waiting;
+
+use std::collections::BTreeSet;
+
+use interlock_changes::footprint::{self, Footprint, Subject};
+use interlock_changes::schema::{Name, Outline};
+use interlock_writeset::{Claim, Position};
+use pgrx::pg_sys::{self, Oid};
+
+use self::reach::{Spelling, closure};
+pub use self::rows::Mark;
+use self::rows::{Difference, Row};
+use self::subjects::{Address, CLASS, PROC, ROLE, Subjects, is_built_in, referenced};
+pub use self::waiting::on_transaction_end;
+use super::catalog;
+use super::tree::{Tree, all};
+use super::{alter_table, claims};
+
+/// Waits for the open jobs that change something which the statement spells. Returns whether there
+/// were any.
+pub fn wait_for_related(text: &str, tree: Tree) -> bool {
+    let subjects = Spelling::of(text, tree).candidates().unwrap_or_default();
+    waiting::wait_for(subjects.iter().chain([&Subject::Everything]).map(Subject::key))
+}
+
+/// What a statement has done to the catalogs, and what it needs of them.
+pub struct Trace {
+    pub outline: Outline,
+    footprint: Footprint,
+    /// It changed or dropped something that was there before, or created a function. So a name may
+    /// no longer mean what it did.
+    pub changes_meanings: bool,
+}
+
+impl Trace {
+    /// For the statement that has run since `mark`, and that a replay will know as `text`. `called`
+    /// are the users' functions that a replay may call.
+    pub fn since(mark: Mark, text: &str, tree: Tree, called: &[Oid]) -> Self {
+        let mut edit = Edit::since(mark);
+        let mut spelling = Spelling::of(text, tree);
+        called.iter().for_each(|&function| spelling.add_function(function));
+
+        let mut footprint = Footprint::default();
+        edit.add_writes(&mut footprint, tree, &spelling);
+        // PostgreSQL's own locks say which relations must hold still, even if no row of theirs changed.
+        let locked = catalog::locked_at_least(pg_sys::ShareUpdateExclusiveLock);
+        let locked = locked.into_iter().filter(|&it| catalog::Class::of(it).is_some());
+        let locked: Vec<Address> =
+            locked.filter(|&it| !is_built_in(it)).map(|it| (CLASS, it)).collect();
+        footprint.written.extend(edit.subjects_of(locked.iter().copied()));
+
+        let candidates = spelling.candidates();
+        let called = called.iter().map(|&function| (PROC, function));
+        let named = if candidates.is_some() { spelling.objects() } else { Vec::new() };
+        footprint.read = edit.subjects_of(closure(called.chain(named).chain(locked)));
+        footprint.extended.extend(edit.subjects_of(closure(edit.dependencies())));
+        footprint.read.extend(edit.default_privileges());
+        footprint.surveyed.extend(listed_by(tree));
+        if candidates.is_none() || edit.subjects.lost_any {
+            footprint.surveyed.insert(Subject::Everything);
+        }
+        footprint.read.extend(candidates.into_iter().flatten());
+
+        let Difference { added, removed } = &edit.difference;
+        let changes_meanings = !removed.is_empty()
+            || added.iter().any(|row| row.catalog == PROC)
+            || footprint.written.contains(&Subject::Everything);
+        let changed = footprint.written.iter().take(waiting::LOCKS_MAX).map(Subject::key).collect();
+        Self { outline: Outline { changed, ..edit.outline() }, footprint, changes_meanings }
+    }
+
+    /// Its claims, if the statement saw the catalogs as of `seen`.
+    pub fn claims(&self, seen: Position) -> Vec<(Position, Claim)> {
+        self.footprint.claims(seen)
+    }
+}
+
+/// Prepares the replay of a statement. PostgreSQL steps around uncommitted relations when it makes
+/// up a name, and those differ between members. So this waits for the transactions that hold such
+/// names, which has the member roll them back.
+pub fn before_replay(outline: &Outline) -> Mark {
+    waiting::announce(&outline.changed);
+    for Name { schema, relation: name } in &outline.made_up {
+        let is_numbered = footprint::steps_around_others(name);
+        let underscores = name.len() - name.trim_start_matches('_').len();
+        let stem = &name[..underscores + footprint::stem(name).len()];
+        let mut subjects = Subjects::after(&Difference::default());
+        for (row, holder) in rows::uncommitted_relations(if is_numbered { stem } else { name }) {
+            let is_in_the_way = row.name == *name
+                || is_numbered && footprint::stem(&row.name) == footprint::stem(name);
+            if is_in_the_way && subjects.names(&row).iter().any(|it| it.schema == *schema) {
+                let (table, row) = (catalog::null(), catalog::null());
+                // SAFETY: it is another transaction's id, and the wait concerns no row.
+                unsafe {
+                    pg_sys::XactLockTableWait(holder, table, row, pg_sys::XLTW_Oper::XLTW_None)
+                };
+            }
+        }
+    }
+    Mark::now()
+}
+
+/// Fails a replay that has not taken the names that its origin did, or depends on other objects.
+pub fn verify(mark: Mark, outline: &Outline) {
+    if Edit::since(mark).outline().digest != outline.digest {
+        claims::lose_to_schema_change();
+    }
+}
+
+/// The rows of the catalogs that one statement has written.
+struct Edit {
+    difference: Difference,
+    subjects: Subjects,
+}
+
+impl Edit {
+    fn since(mark: Mark) -> Self {
+        // SAFETY: a transaction is running.
+        unsafe { pg_sys::CommandCounterIncrement() };
+        let mut difference = mark.difference();
+        let mut subjects = Subjects::after(&difference);
+        for rows in [&mut difference.added, &mut difference.removed] {
+            rows.retain(|row| !subjects.of_row(row).is_empty());
+        }
+        Self { difference, subjects }
+    }
+
+    fn subjects_of(&mut self, objects: impl IntoIterator<Item = Address>) -> BTreeSet<Subject> {
+        objects.into_iter().flat_map(|it| self.subjects.of_object(it)).collect()
+    }
+
+    /// The objects that something has come to depend on.
+    fn dependencies(&self) -> Vec<Address> {
+        self.difference.added.iter().filter_map(referenced).collect()
+    }
+
+    /// The names that it took, and those that it freed.
+    fn names(&mut self) -> [BTreeSet<Name>; 2] {
+        let mut names = |rows: &[Row]| -> BTreeSet<Name> {
+            rows.iter().flat_map(|row| self.subjects.names(row)).collect()
+        };
+        let (now, before) = (names(&self.difference.added), names(&self.difference.removed));
+        [&now - &before, &before - &now]
+    }
+
+    fn add_writes(&mut self, footprint: &mut Footprint, tree: Tree, spelling: &Spelling) {
+        let rows = self.difference.added.iter().chain(&self.difference.removed);
+        footprint.written.extend(rows.flat_map(|row| self.subjects.of_row(row)));
+        if !ignores_dependents(tree) {
+            footprint.surveyed.clone_from(&footprint.written);
+        }
+        let [taken, freed] = self.names();
+        for Name { schema, relation } in &taken {
+            footprint.note_name(schema, relation, !spelling.has(relation));
+        }
+        freed.iter().for_each(|it| footprint.note_name(&it.schema, &it.relation, false));
+    }
+
+    /// Those of the roles that may own what it created. Nothing records what a built-in role owns.
+    fn default_privileges(&mut self) -> BTreeSet<Subject> {
+        // SAFETY: a plain global.
+        let user = Some(unsafe { pg_sys::GetUserId() }).filter(|&it| is_built_in(it));
+        let owners = self.dependencies().into_iter().filter(|it| it.0 == ROLE).map(|it| it.1);
+        owners.chain(user).flat_map(|it| self.subjects.default_privileges(it)).collect()
+    }
+
+    fn outline(&mut self) -> Outline {
+        let [taken, freed] = self.names();
+        let needed = self.subjects_of(self.dependencies());
+        Outline::new(&taken, &freed, &needed)
+    }
+}
+
+/// Whether the statement does the same whatever depends on the objects that it changes.
+fn ignores_dependents(tree: Tree) -> bool {
+    use pg_sys::NodeTag::*;
+    matches!(tree.tag(), T_ClusterStmt | T_CommentStmt | T_GrantStmt | T_IndexStmt)
+        || alter_table::only_adds_constraints(tree)
+}
+
+/// The schemas or roles of which the statement acts on all the objects.
+fn listed_by(tree: Tree) -> Vec<Subject> {
+    let all_in_schema = pg_sys::GrantTargetType::ACL_TARGET_ALL_IN_SCHEMA;
+    let grant = tree.get::<pg_sys::GrantStmt>().filter(|it| it.targtype == all_in_schema);
+    let schemas = grant.into_iter().flat_map(|it| super::tree::each(it.objects));
+    let roles = (tree.get::<pg_sys::DropOwnedStmt>().map(|it| it.roles))
+        .or(tree.get::<pg_sys::ReassignOwnedStmt>().map(|it| it.roles));
+    // SAFETY: the statement has just found these roles.
+    let name_of = |role| super::tree::word(unsafe { pg_sys::get_rolespec_name(role) });
+    let roles = roles.into_iter().flat_map(all::<pg_sys::RoleSpec>).map(|it| name_of(it));
+    schemas.filter_map(Tree::string).chain(roles).map(|it| Subject::Global(it.into())).collect()
+}

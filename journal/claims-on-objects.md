@@ -1,0 +1,57 @@
+# Schema changes claim the objects that they touch
+
+## The problem
+
+Nearly every schema change claimed one key exclusively. Two transactions that created different tables could not both
+commit, which is how dbt works with more than one thread. Once changes became jobs, a rewrite of one table held that key for as long as it
+took, and every other change waited. And any role that owned something could make every migration fail, by altering its own table in a loop.
+
+The one key was also the whole argument that a replay means what the statement meant at its origin. Jobs commit in any order, and a
+member that missed the vote replays one later, against a newer schema. A replay that fails only aborts its job. One that
+*succeeds differently* leaves members with different schemas, and nothing would say so.
+
+## What a statement wrote
+
+| Option | Why not |
+|---|---|
+| A rule for each kind of statement | There are about sixty kinds, and cascades reach anything. A forgotten case is silently unsafe. |
+| The object access hook | It is not called for `GRANT`, `COMMENT` or most dependencies. |
+| Cache invalidations | They carry hashes of OIDs, and catalogs without a cache send none. |
+| **The catalogs' pages** | Chosen. Each version of a row says which transaction and command wrote it, so nothing can be missed. |
+
+Only the catalogs that the transaction has written are read, and of those only the pages with a new enough LSN are
+looked into. A table says which object each catalog's rows belong to. A catalog that is not in it conflicts with everything, so
+an omission costs concurrency and not safety.
+
+## What it read
+
+PostgreSQL has no hook for a look-up, least of all for one that found nothing. But that matters: `CREATE VIEW v AS TABLE t` means
+something else once an earlier schema on the path has a `t`. We considered reading the catalog caches' entries after the statement,
+negative ones included. Invalidations remove them in mid-statement, and scans bypass them.
+
+So we over-estimate. Every word of the statement counts as a name in every schema that it could mean, and `pg_depend` adds what those objects are
+made of. Three things are used without being spelled, and each needed its own rule: operators (`IN` uses `=`), the names that a
+made-up name stepped around, and default privileges. The price is false conflicts: `ALTER TABLE other.t` waits for a change to `public.t`.
+
+Because such an argument can have holes, a replay must also arrive at the origin's digest of names and dependencies.
+
+## Who loses
+
+The first design had one key for each object, shared by readers and exclusive for writers. But then a committed *reader* beats a
+writer, and anyone can read: a loop of `ALTER TABLE IF EXISTS` that spells the victim's table would be the old attack again. Now a
+write is checked against nothing, and only reads are checked. `DROP` reads the set of an object's dependents, which is a second key.
+
+That made the fence for roles that own nothing needless, and the lock that all changes shared for the sake of made-up names. The
+key that writers of composite values shared is gone too: a `DROP` that reaches a field now stops the tables that hold the type.
+
+## What went wrong
+
+- The digest failed every `CREATE TABLE` at first. The origin attached its capture triggers before we looked, and the replay after.
+- The schema fuzzer got `XX000 could not open relation` from an `ALTER DOMAIN`. That is PostgreSQL's own race with a concurrent
+  `DROP TABLE`. The shared lock had hidden it, by rolling back every open schema change whenever another committed. An internal error in a
+  statement beside which a schema change committed is now reported as `40001`.
+
+## What it costs a sale
+
+Nothing is added to its path but one look at an empty list when a function that is not built in is first called. A writer of
+composite values has one claim less.

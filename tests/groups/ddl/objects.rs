@@ -1,0 +1,124 @@
+//! Schema changes conflict when they concern the same objects, and only then.
+
+use interlock_replicator::Vote;
+use interlock_tests::{Group, MemberId, wait_until};
+
+const FIXTURE: &str = "
+    DROP SCHEMA IF EXISTS s, first, other, moved CASCADE; CREATE SCHEMA s; CREATE SCHEMA first;
+    CREATE SCHEMA other; CREATE TABLE s.t (id serial PRIMARY KEY, n int); CREATE TABLE other.t (n int);
+    CREATE TABLE s.u (id int GENERATED ALWAYS AS IDENTITY, n int); CREATE INDEX u_n ON s.u (n);
+    CREATE TYPE s.leg AS (a int); CREATE TABLE s.trip (leg s.leg); CREATE TYPE s.class AS ENUM ('a');
+    CREATE DOMAIN s.pence AS int; CREATE DOMAIN s.fare AS s.pence; CREATE TABLE s.old_pkey ();
+    CREATE FUNCTION s.g(numeric) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+    CREATE FUNCTION s.f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN s.g($1); END';
+    CREATE TABLE s.parts (n int) PARTITION BY LIST (n); INSERT INTO s.t (n) VALUES (1);
+    CREATE TABLE s.one PARTITION OF s.parts FOR VALUES IN (1);
+    CREATE TABLE s.two PARTITION OF s.parts FOR VALUES IN (2)";
+
+const UNRELATED: [(&str, &str); 10] = [
+    ("CREATE TABLE a (id serial PRIMARY KEY)", "CREATE TABLE b (id serial PRIMARY KEY)"),
+    ("CREATE TABLE a AS TABLE t", "CREATE TABLE b AS TABLE t"),
+    ("CREATE VIEW a AS TABLE t", "CREATE VIEW b AS TABLE t"),
+    ("CREATE TABLE a (c class)", "CREATE TABLE b (c class)"),
+    ("ALTER TABLE t ALTER n TYPE bigint", "DROP TABLE u"),
+    ("ALTER TABLE t RENAME TO a", "ALTER TABLE u RENAME TO b"),
+    ("SET LOCAL search_path = other; ALTER TABLE t ADD m int", "ALTER TABLE t ADD m int"),
+    ("CREATE INDEX ON one (n)", "CREATE INDEX ON two (n)"),
+    ("GRANT SELECT ON t TO PUBLIC", "ALTER TYPE class ADD VALUE 'b'"),
+    ("CREATE FUNCTION a() RETURNS int RETURN 1", "DROP FUNCTION f"),
+];
+
+/// Run after the first, the second would fail, or have another result than it had before.
+const RELATED: [(&str, &str); 15] = [
+    ("CREATE TABLE first.u (n int)", "CREATE VIEW s.v AS SELECT n FROM u"),
+    ("CREATE TABLE first.u (n int)", "CREATE VIEW s.v AS SELECT 'u'::regclass"),
+    ("CREATE FUNCTION g(int) RETURNS int RETURN 2", "CREATE VIEW v AS SELECT g(1)"),
+    ("CREATE FUNCTION s.g(int) RETURNS int RETURN 2", "CREATE INDEX ON t (f(n))"),
+    (
+        "CREATE FUNCTION eq(int, text) RETURNS bool RETURN true;
+         CREATE OPERATOR = (function = eq, leftarg = int, rightarg = text)",
+        "CREATE VIEW v AS SELECT n IN (1) FROM t",
+    ),
+    ("ALTER TYPE leg ADD ATTRIBUTE b int", "CREATE VIEW v AS SELECT (trip.leg).* FROM trip"),
+    ("ALTER INDEX u_n SET (fillfactor = 50)", "CREATE TABLE a (LIKE u INCLUDING ALL)"),
+    ("ALTER SEQUENCE u_id_seq INCREMENT 2", "CREATE TABLE a (LIKE u INCLUDING ALL)"),
+    ("DROP TABLE old_pkey", "CREATE TABLE s.old (n int PRIMARY KEY)"),
+    ("CREATE TABLE s.a ()", "GRANT SELECT ON ALL TABLES IN SCHEMA s TO PUBLIC"),
+    (
+        "ALTER DEFAULT PRIVILEGES IN SCHEMA s GRANT SELECT ON TABLES TO PUBLIC",
+        "CREATE TABLE s.a ()",
+    ),
+    ("CREATE TABLE a (price fare)", "ALTER DOMAIN pence ADD CHECK (VALUE > 0)"),
+    ("CREATE VIEW v AS SELECT f(1)", "DROP FUNCTION f CASCADE"),
+    ("ALTER SCHEMA first RENAME TO moved", "CREATE TABLE a ()"),
+    ("CREATE TABLE three PARTITION OF parts FOR VALUES IN (3)", "ALTER TABLE parts ADD m int"),
+];
+
+fn has_vote(group: &Group, member: u64, vote: Vote) -> bool {
+    let jobs = group.status(member).replication.map(|it| it.jobs).unwrap_or_default();
+    jobs.iter().any(|job| job.votes.get(&MemberId(member)) == Some(&vote))
+}
+
+/// Commits `first` while `second` is open on `member`, and returns the error of the second's commit.
+fn race(group: &Group, member: u64, first: &str, second: &str) -> Option<String> {
+    let (one, other) = (group.synchronized(1), group.synchronized(member));
+    one.run(FIXTURE);
+    other.run(&format!("SET search_path = first, s; BEGIN; {second}"));
+    one.run("SET search_path = first, s; SET interlock.retries = 0");
+    let first = one.send(first);
+    wait_until("the first has committed, or waits for what the second has read", || {
+        first.is_answered() || has_vote(group, member, Vote::WaitingForLock)
+    });
+    let outcome = other.try_run("COMMIT");
+    first.wait().unwrap();
+    outcome.err().map(|error| error.code)
+}
+
+#[test]
+fn changes_to_unrelated_objects_both_commit() {
+    let group = Group::start(3);
+    for (one, other) in UNRELATED {
+        assert_eq!(race(&group, 1, one, other), None, "{other}");
+        assert_eq!(race(&group, 2, other, one), None, "{one}");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_change_loses_to_one_that_wrote_what_it_read() {
+    let group = Group::start(3);
+    for (first, second) in RELATED {
+        assert_eq!(race(&group, 2, first, second), Some("40001".into()), "{first}; {second}");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn an_open_job_delays_only_related_changes_and_those_then_commit() {
+    let group = Group::start(3);
+    group.wait_until_acquainted();
+    group.run("CREATE TABLE slow (n int); CREATE TABLE quick (n int)");
+    let (reader, changer) = (group.synchronized(3), group.synchronized(1));
+    reader.run("BEGIN; TABLE slow");
+    let rewrite = changer.send("ALTER TABLE slow ALTER n TYPE bigint");
+    wait_until("member 2 has tried the job", || has_vote(&group, 2, Vote::Ready));
+
+    let (related, other) = (group.session(2), group.session(2));
+    related.run("BEGIN; SELECT 1");
+    let copy = related.send("CREATE TABLE copy (LIKE slow); COMMIT");
+    let watcher = group.superuser(2);
+    wait_until("it waits", || {
+        watcher.number("SELECT count(*) FROM pg_locks WHERE NOT granted") == 1
+    });
+    other.run("SET interlock.retries = 0");
+    other.run("CREATE ROLE clerk; CREATE SCHEMA s AUTHORIZATION CURRENT_USER; CREATE TABLE s.t ()");
+    other.run("ALTER TABLE quick ALTER n TYPE bigint; GRANT ALL ON quick TO clerk");
+    other.run("DROP TABLE quick");
+
+    reader.run("COMMIT");
+    rewrite.wait().unwrap();
+    copy.wait().unwrap();
+    let column = "SELECT atttypid::regtype FROM pg_attribute WHERE attrelid = 'copy'::regclass AND attnum = 1";
+    assert_eq!(related.run(column), ["bigint"]);
+    group.assert_identical();
+}
