@@ -8,13 +8,19 @@ which writes committed, and in what order for each register.
 import argparse
 import json
 import sys
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, namedtuple
 
-CERTAINLY_NOT_COMMITTED = {"40001", "40P01", "25006", "53000"}
+CERTAINLY_NOT_COMMITTED = {"40001", "40P01", "25006", "53000", "58000"}
 # 57P01 to 57P03 are how PostgreSQL says that it is about to close the connection.
 MAYBE_COMMITTED = {"08007", "08006", "57P01", "57P02", "57P03", "closed", "silent"}
 # Shorter times without a commit are not listed.
 PAUSE_SECONDS_MIN = 0.5
+# The documents allow these errors to certain transactions only.
+ONLY_FOR = {"58000": {"change_schema", "rewrite"}, "23P01": {"book", "extend"}}
+# A job is aborted 2 s after its origin stopped serving. The rest is for noticing that, and slack.
+ORPHAN_SECONDS_MAX = 10
+
+Booking = namedtuple("Booking", "seat first end touches")
 
 
 class Record:
@@ -24,6 +30,7 @@ class Record:
             of_kind[event["kind"]].append(event)
         self.transactions = sorted(of_kind["transaction"], key=lambda t: t["began"])
         self.outcomes, self.cuts, self.finals = of_kind["outcome"], of_kind["cut"], of_kind["final"]
+        self.majorities = of_kind["majority"]
         self.snapshots = with_snapshots(self.transactions)
         self.writes = [t for t in self.transactions if t["keys"]]
         self.acknowledged = [t for t in self.writes if t["answer"] == "ok"]
@@ -32,6 +39,10 @@ class Record:
         self.committed = defaultdict(dict)
         for writer, key, version in self.receipts:
             self.committed[writer][key] = version
+        self.jobs = [t for t in self.writes if t["act"] == "rewrite"]
+        self.sales = [t for t in self.transactions if "booking" in t]
+        rows = self.answering[0]["bookings"] if self.answering else []
+        self.bookings = {row[0]: Booking(*row[1:]) for row in rows}
 
 
 def with_snapshots(transactions):
@@ -165,7 +176,7 @@ def a_minority_refuses(record):
     for cut in record.cuts:
         for t in record.transactions:
             is_inside = cut["from"] < t["began"] and t["ended"] < cut["to"]
-            needs_majority = t["keys"] or t["consistency"] == "synchronized"
+            needs_majority = t["keys"] or "booking" in t or t["consistency"] == "synchronized"
             if is_inside and needs_majority and t["member"] in cut["members"] and t["answer"] == "ok":
                 yield f"member {t['member']} served {t['id']} while it was cut off"
 
@@ -205,8 +216,132 @@ def outcomes_are_true(record):
 
 def errors_are_documented(record):
     for t in record.transactions:
-        if t["answer"] not in {"ok"} | CERTAINLY_NOT_COMMITTED | MAYBE_COMMITTED:
-            yield f"{t['id']} on member {t['member']} got {t['answer']}"
+        if t["answer"] in ONLY_FOR:
+            is_documented = t["act"] in ONLY_FOR[t["answer"]]
+        else:
+            is_documented = t["answer"] in {"ok"} | CERTAINLY_NOT_COMMITTED | MAYBE_COMMITTED
+        if not is_documented:
+            yield f"{t['id']} on member {t['member']} got {t['answer']}: {t.get('error')}"
+
+
+def surveys(record):
+    """Yields each look at a table of jobs.py, with the registers of the same snapshot."""
+    for t in record.snapshots:
+        if "survey" in t:
+            yield f"{t['id']} on member {t['member']}", t["survey"], versions(t)
+    for final in record.answering:
+        for survey in final["surveys"]:
+            yield f"member {final['member']} at the end", survey, versions(final)
+
+
+def jobs_appear_whole(record):
+    for who, survey, seen in surveys(record):
+        version = seen[survey["rewrites_key"]]
+        found = [survey[field] for field in ("rows", "oldest", "newest")]
+        if found != [survey["size"], version, version]:
+            yield f"{who} saw {survey} at version {version}"
+
+
+def columns_come_with_their_rows(record):
+    for who, survey, seen in surveys(record):
+        if survey["table"] == "reshaped" and survey["columns"] != [seen[survey["rewrites_key"]]]:
+            yield f"{who} saw columns {survey['columns']} at version {seen[survey['rewrites_key']]}"
+
+
+def jobs_overwrite_no_commit(record):
+    for who, survey, seen in surveys(record):
+        if survey["nudges"] != seen[survey["nudges_key"]]:
+            yield f"{who} saw {survey} after {seen[survey['nudges_key']]} nudges"
+
+
+def orphans(record):
+    """Yields each job that got no verdict, and for how many seconds its table then took no write.
+
+    Only those seconds count in which the group committed something, and the origin nothing.
+    """
+    serving = defaultdict(set)
+    for t in record.acknowledged:
+        serving[int(t["ended"])].add(t["member"])
+    writes = [t for t in record.acknowledged if "table" in t]
+    for job in record.jobs:
+        if "sent_commit" in job and job["answer"] in MAYBE_COMMITTED:
+            start = job["sent_commit"]
+            later = [t["ended"] for t in writes if t["table"] == job["table"] and t["ended"] > start]
+            seconds = range(int(start), int(min(later, default=max(serving))))
+            yield job, sum(bool(serving[s]) and job["member"] not in serving[s] for s in seconds)
+
+
+def orphaned_jobs_free_their_tables(record):
+    for job, seconds in orphans(record):
+        if seconds > ORPHAN_SECONDS_MAX:
+            yield f"{job['table']} took no write for {seconds} s after {job['id']} lost its origin"
+
+
+def tables_end_identical(record):
+    for final in record.answering:
+        for table, digest in final["digests"].items():
+            if digest != record.answering[0]["digests"][table]:
+                yield f"{table} differs on member {final['member']}"
+
+
+def no_leg_is_sold_twice(record):
+    ordered = sorted(record.bookings.values())
+    for a, b in zip(ordered, ordered[1:]):
+        if a.seat == b.seat and b.first < a.end:
+            yield f"{a} overlaps {b}"
+
+
+def bookings_match_their_answers(record):
+    """Each booking's end and count of touches lie between what was acknowledged and what may be."""
+    sales_of = {sales[0]["booking"]: sales for sales in grouped(record.sales, "booking")}
+    for id in sales_of.keys() | record.bookings.keys():
+        sales, booking = sales_of.get(id, []), record.bookings.get(id)
+        sure = [t for t in sales if t["answer"] == "ok"]
+        possible = sure + [t for t in sales if t["answer"] in MAYBE_COMMITTED]
+        if booking is None:
+            if sure:
+                yield f"booking {id} has vanished"
+            continue
+        least, most = (sum(t["act"] == "touch" for t in ts) for ts in (sure, possible))
+        is_right = (
+            any(t["id"] == id for t in possible)
+            and least <= booking.touches <= most
+            and all(t["legs"][1] <= booking.end for t in sure)
+            and any([booking.first, booking.end] == t["legs"] for t in possible)
+        )
+        if not is_right:
+            yield f"booking {id} ended as {booking}, which its clients' answers rule out"
+
+
+def refused_legs_were_taken(record):
+    """Bookings only grow, so whatever was in the way is still there."""
+    on_seat = defaultdict(dict)
+    for id, booking in record.bookings.items():
+        on_seat[booking.seat][id] = booking
+    for t in record.sales:
+        first, end = t["legs"]
+        others = [b for id, b in on_seat[t["seat"]].items() if id != t["booking"]]
+        if t["answer"] == "23P01" and not any(b.first < end and first < b.end for b in others):
+            yield f"{t['id']} was refused legs {t['legs']} of seat {t['seat']}, which are free"
+
+
+def legs_apart_do_not_conflict(record):
+    """They may lose to a schema change or a restart, but never to a writer of their table."""
+    for t in record.transactions:
+        if t["act"] == "book_apart" and t["answer"] == "40001" and "berth" in t["error"]:
+            yield f"{t['id']} on member {t['member']} got {t['error']}"
+
+
+def a_trusted_majority_commits(record):
+    for span in record.majorities:
+        if not any(span["from"] < t["began"] and t["ended"] < span["to"] for t in record.acknowledged):
+            yield f"nothing was committed from {span['from']} to {span['to']}"
+
+
+def every_kind_of_job_committed(record):
+    for table in {survey["table"] for _, survey, _ in surveys(record)}:
+        if not any(t["table"] == table and t["answer"] == "ok" for t in record.jobs):
+            yield f"{table} was never rewritten"
 
 
 def every_member_served(record):
@@ -243,6 +378,17 @@ CHECKS = {
     schema_is_as_new_as_rows: "interface",
     outcomes_are_true: "interface",
     errors_are_documented: "interface",
+    jobs_appear_whole: "jobs",
+    columns_come_with_their_rows: "jobs",
+    jobs_overwrite_no_commit: "jobs",
+    orphaned_jobs_free_their_tables: "jobs",
+    tables_end_identical: "promise 3",
+    no_leg_is_sold_twice: "seats",
+    bookings_match_their_answers: "seats",
+    refused_legs_were_taken: "seats",
+    legs_apart_do_not_conflict: "seats",
+    a_trusted_majority_commits: "progress",
+    every_kind_of_job_committed: "progress",
     every_member_served: "progress",
     every_act_succeeded: "progress",
 }
@@ -261,6 +407,11 @@ def report(record):
     print(f"{len(record.transactions)} transactions from {record.transactions[0]['began']:.1f}")
     print("writes:", dict(Counter(t["answer"] for t in record.writes)))
     print("succeeded:", dict(Counter(t["act"] for t in record.transactions if t["answer"] == "ok")))
+    print("sales:", dict(Counter(t["answer"] for t in record.sales)))
+    for jobs in grouped(record.jobs, "table"):
+        print(f"jobs on {jobs[0]['table']}:", dict(Counter(t["answer"] for t in jobs)))
+    waits = Counter(seconds for _, seconds in orphans(record))
+    print("jobs without a verdict, by the seconds until their table was free:", dict(waits))
     print("outcomes:", dict(Counter(outcome["answer"] for outcome in record.outcomes)))
     print(f"cuts: {len(record.cuts)}")
     print("pauses of the group:", pauses(record, record.acknowledged))
@@ -288,6 +439,11 @@ def cut(text):
     return {"kind": "cut", "members": members, "from": float(start), "to": float(end)}
 
 
+def majority(text):
+    start, end = text.split(":")
+    return {"kind": "majority", "from": float(start), "to": float(end)}
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record")
@@ -295,8 +451,13 @@ def main():
         "--cut", type=cut, action="append", default=[], metavar="ID,ID:FROM:TO",
         help="these members had no majority between these Unix times; they count as in --urls",
     )
+    parser.add_argument(
+        "--majority", type=majority, action="append", default=[], metavar="FROM:TO",
+        help="a majority was up and above suspicion between these Unix times, so it must commit",
+    )
     arguments = parser.parse_args()
-    sys.exit(0 if report(Record(load(arguments.record) + arguments.cut)) else 1)
+    events = load(arguments.record) + arguments.cut + arguments.majority
+    sys.exit(0 if report(Record(events)) else 1)
 
 
 if __name__ == "__main__":

@@ -5,6 +5,8 @@ Exits with 1 unless the check that is meant to notice each lie does.
 """
 
 import argparse
+import gc
+import multiprocessing
 import sys
 
 import check
@@ -87,6 +89,65 @@ def stay_down(record):
     del record.finals[-1]["receipts"]
 
 
+def survey_of(record, table):
+    return [survey for _, survey, _ in check.surveys(record) if survey["table"] == table][0]
+
+
+def show_half_a_job(record):
+    survey_of(record, "huge")["oldest"] -= 1
+
+
+def add_a_column_early(record):
+    survey_of(record, "reshaped")["columns"][0] += 1
+
+
+def overwrite_a_nudge(record):
+    survey_of(record, "tall")["nudges"] -= 1
+
+
+def keep_a_reservation(record):
+    """The first job's origin dies, and nobody writes its table again."""
+    job = next(t for t in record.jobs if "sent_commit" in t)
+    for t in record.acknowledged:
+        if t["member"] == job["member"] or t.get("table") == job["table"]:
+            t["answer"] = "40001"
+    job["answer"] = "closed"
+
+
+def change_a_row_on_one_member(record):
+    record.finals[-1]["digests"]["wide"] = "0"
+
+
+def sell_a_leg_twice(record):
+    rows = record.finals[0]["bookings"]
+    rows.append([-1, *rows[0][1:]])
+
+
+def lose_a_touch(record):
+    touch = next(t for t in record.sales if t["act"] == "touch" and t["answer"] == "ok")
+    next(row for row in record.finals[0]["bookings"] if row[0] == touch["booking"])[-1] = 0
+
+
+def refuse_free_legs(record):
+    next(t for t in record.sales if t["act"] == "book" and t["answer"] == "ok")["answer"] = "23P01"
+
+
+def ignore_the_legs(record):
+    sale = next(t for t in record.transactions if t["act"] == "book_apart")
+    sale.update(answer="40001", error='DETAIL: table "berth"')
+
+
+def idle_with_a_majority(record):
+    start = record.transactions[0]["began"]
+    return {"kind": "majority", "from": start - 10, "to": start}
+
+
+def starve_large_jobs(record):
+    for t in record.jobs:
+        if t["table"] == "huge":
+            t["answer"] = "40001"
+
+
 LIES = {
     check.acknowledged_commits_survive: lose_a_commit,
     check.no_two_writers_of_a_version: let_a_rival_win_too,
@@ -105,24 +166,44 @@ LIES = {
     check.schema_is_as_new_as_rows: run_an_old_function,
     check.outcomes_are_true: deny_a_commit,
     check.errors_are_documented: fail_oddly,
+    check.jobs_appear_whole: show_half_a_job,
+    check.columns_come_with_their_rows: add_a_column_early,
+    check.jobs_overwrite_no_commit: overwrite_a_nudge,
+    check.orphaned_jobs_free_their_tables: keep_a_reservation,
+    check.tables_end_identical: change_a_row_on_one_member,
+    check.no_leg_is_sold_twice: sell_a_leg_twice,
+    check.bookings_match_their_answers: lose_a_touch,
+    check.refused_legs_were_taken: refuse_free_legs,
+    check.legs_apart_do_not_conflict: ignore_the_legs,
+    check.a_trusted_majority_commits: idle_with_a_majority,
+    check.every_kind_of_job_committed: starve_large_jobs,
     check.every_member_served: stay_down,
     check.every_act_succeeded: starve_schema_changes,
 }
 
 
+def lie(verdict, events, honest):
+    """Exits with 0 if the check notices its lie, which changes events or returns one to add."""
+    if added := LIES[verdict](honest):
+        events.append(added)
+    sys.exit(0 if any(verdict(check.Record(events))) else 1)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record", help="one that check.py passes")
-    path = parser.parse_args().record
+    # Collecting would touch, and so copy, the whole record in every child.
+    gc.disable()
+    events = check.load(parser.parse_args().record)
+    honest = check.Record(events)
     unnoticed = []
     for verdict in check.CHECKS:
-        events = check.load(path)
-        honest = check.Record(events)
         assert not any(verdict(honest)), "the record is bad already"
-        # A lie changes events in place, or returns one to add.
-        if added := LIES[verdict](honest):
-            events.append(added)
-        if not any(verdict(check.Record(events))):
+        # A child has its own copy of the record to spoil.
+        child = multiprocessing.get_context("fork").Process(target=lie, args=(verdict, events, honest))
+        child.start()
+        child.join()
+        if child.exitcode != 0:
             unnoticed.append(verdict.__name__)
     print(f"{len(check.CHECKS)} lies planted; unnoticed by: {', '.join(unnoticed) or 'none'}")
     sys.exit(1 if unnoticed else 0)
