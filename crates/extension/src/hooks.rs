@@ -368,7 +368,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             session::before_commit();
             if !hand_off::is_needed() {
                 session::before_local_commit();
-            } else if in_place::is_in_procedure() {
+            } else if in_place::is_in_procedure() || session::Kept::is_needed() {
                 in_place::commit();
             } else {
                 link::send_report(&hand_off::encode(session::before_hand_off(), None));
@@ -381,7 +381,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         }
         XactEvent::XACT_EVENT_PRE_PREPARE => hand_off::refuse_to_prepare(),
         XactEvent::XACT_EVENT_COMMIT => {
-            in_place::allow_failure();
+            in_place::at_commit();
             session::terminate::at_commit();
             position::at_commit();
             transaction::end();

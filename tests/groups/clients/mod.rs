@@ -9,4 +9,5 @@ mod pools;
 mod protocol;
 mod protocol_fuzz;
 mod sessions;
+mod temporary;
 mod terminations;

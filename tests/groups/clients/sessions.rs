@@ -176,35 +176,12 @@ fn what_cannot_move_pins_its_backend_until_it_is_gone() {
 }
 
 #[test]
-fn a_transaction_keeps_both_its_local_and_its_replicated_changes_or_is_refused() {
+fn staging_tables_can_feed_a_replicated_table() {
     let group = Group::start(3);
     group.run(SEAT);
     let ann = group.session(1);
     ann.run("CREATE TEMP TABLE kept AS SELECT 1 AS id");
     ann.run("CREATE TEMP TABLE staged (id int) ON COMMIT DELETE ROWS");
-    ann.run(
-        "CREATE TYPE pg_temp.class AS ENUM (); CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1",
-    );
-    for local in [
-        "GRANT SELECT ON kept TO PUBLIC",
-        "ALTER TYPE pg_temp.class ADD VALUE 'first'",
-        "ALTER FUNCTION pg_temp.f RENAME TO g",
-        "CREATE OR REPLACE FUNCTION pg_temp.f() RETURNS int RETURN 2",
-        "CREATE INDEX ON kept (id)",
-        "INSERT INTO kept VALUES (2)",
-        "DELETE FROM kept",
-        "TRUNCATE kept",
-        "DROP TABLE kept",
-        "ALTER TABLE staged ADD b int",
-        "CREATE TEMP TABLE more (id int)",
-        "CREATE TEMP VIEW v AS SELECT 1",
-        "LISTEN x",
-        "DECLARE c CURSOR WITH HOLD FOR TABLE seat",
-    ] {
-        ann.fails(&format!("BEGIN; INSERT INTO seat VALUES (0); {local}; COMMIT"), "0A000");
-        ann.run("ROLLBACK");
-    }
-    ann.fails("FETCH c", "34000");
     assert_eq!(ann.run("TABLE seat; TABLE kept"), ["1"]);
 
     ann.run("INSERT INTO seat SELECT id FROM kept");

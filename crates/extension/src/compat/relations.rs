@@ -53,6 +53,10 @@ pub fn set_new_file(relation: &PgRelation) {
     }
 }
 
+pub fn is_created_by_this_transaction(relation: &PgRelation) -> bool {
+    relation.rd_createSubid != 0
+}
+
 /// From 16 on, the second field is `rd_firstRelfilelocatorSubid`.
 pub fn has_file_of_this_transaction(relation: &PgRelation) -> bool {
     relation.rd_createSubid != 0 || relation.rd_firstRelfilenodeSubid != 0

@@ -46,15 +46,3 @@ pub fn written_tables(mut visit: impl FnMut(pg_sys::Oid, Counts)) {
         }
     }
 }
-
-/// Whether this transaction has written a row of the table, even one that it deleted again.
-pub fn has_written(table: pg_sys::Oid) -> bool {
-    // SAFETY: as in `written_tables`.
-    unsafe {
-        let innermost = pg_sys::GetCurrentTransactionNestLevel();
-        let innermost = pg_guard_ffi_boundary(|| pgstat_get_xact_stack_level(innermost));
-        std::iter::successors(innermost.as_ref(), |level| level.outer.as_ref())
-            .flat_map(|level| std::iter::successors(level.first.as_ref(), |it| it.next.as_ref()))
-            .any(|it| (*it.parent).t_id == table)
-    }
-}

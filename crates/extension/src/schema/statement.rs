@@ -74,7 +74,7 @@ pub fn define(utility: &Utility) {
     let owned = [NodeTag::T_DropOwnedStmt, NodeTag::T_ReassignOwnedStmt];
     let is_temporary = places.temporary && !places.permanent && !owned.contains(&original.tag());
     if is_temporary {
-        session::after_temporary_definition(original.tag());
+        session::after_temporary_definition();
     }
     if is_temporary || original.tag() == NodeTag::T_DropStmt && !effects.dropped_any {
         return;

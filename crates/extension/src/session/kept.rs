@@ -1,23 +1,48 @@
 //! What a commit leaves to its session, saved across the rollback of a commit in place.
 
+use super::pins::{self, Channels, HeldCursors};
 use super::settings::Settings;
-use super::{BACKEND, advisory, consistency, pins, temporary};
+use super::{BACKEND, advisory, consistency, temporary};
 
 pub struct Kept {
     settings: Option<Settings>,
+    temporary: Option<temporary::Changes>,
+    cursors: HeldCursors,
+    channels: Channels,
 }
 
 impl Kept {
-    /// Saves it from the transaction that is about to be rolled back.
-    pub fn save() -> Self {
-        pins::before_hand_off();
-        temporary::before_hand_off();
-        advisory::before_hand_off();
-        Self { settings: BACKEND.with(|backend| backend.pending.take()) }
+    /// Whether the commit leaves something that cannot travel with an ordinary hand-off.
+    pub fn is_needed() -> bool {
+        pins::have_changed() || temporary::have_changed()
     }
 
-    /// Puts it back, in a new transaction that is about to commit here.
+    /// Saves it from the committing transaction, and adds the session's claims to the write set.
+    pub fn save() -> Self {
+        advisory::before_hand_off();
+        Self {
+            settings: BACKEND.with(|backend| backend.pending.take()),
+            temporary: temporary::Changes::save(),
+            cursors: HeldCursors::save(),
+            channels: Channels::save(),
+        }
+    }
+
+    /// Must come right before the rollback, with no error in between.
+    pub fn before_rollback(&self) {
+        self.temporary.iter().for_each(temporary::Changes::preserve_files);
+    }
+
+    /// Must come before the write set leaves, while no transaction is running.
+    pub fn after_rollback(&self) {
+        self.channels.listen_early();
+    }
+
+    /// Starts a transaction, and puts it all back there. That transaction must commit.
     pub fn restore(self) {
+        start_transaction();
+        self.temporary.into_iter().for_each(temporary::Changes::restore);
+        self.channels.restore();
         if let Some(settings) = self.settings {
             settings.install();
             // The verdict has come after every commit that was acknowledged before.
@@ -26,4 +51,17 @@ impl Kept {
             BACKEND.with(|backend| backend.pending = Some(settings));
         }
     }
+
+    /// Leaves the session as a rollback would have, and starts a transaction.
+    pub fn discard(self) {
+        self.channels.discard();
+        start_transaction();
+        self.cursors.close();
+        self.temporary.into_iter().for_each(temporary::Changes::discard);
+    }
+}
+
+fn start_transaction() {
+    // SAFETY: none is running, since the rollback.
+    unsafe { pgrx::pg_sys::StartTransactionCommand() };
 }

@@ -28,7 +28,7 @@ pub use self::advisory::resources_released;
 pub use self::consistency::before_query;
 pub use self::kept::Kept;
 use self::settings::Settings;
-pub use self::temporary::after_temporary_definition;
+pub use self::temporary::touch as after_temporary_definition;
 use crate::backend::{Local, text};
 use crate::error::fail;
 use crate::hooks::Utility;
@@ -178,6 +178,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 let payload = if notify.payload.is_null() { "" } else { text(notify.payload) };
                 notify::record(text(notify.conditionname), payload);
             }
+            T_CreateStmt | T_CreateTableAsStmt => temporary::around_creation(utility, run),
             _ => run(),
         }
     }
@@ -266,11 +267,9 @@ pub fn before_local_commit() {
     consistency::before_local_commit();
 }
 
-/// The transaction is about to be handed off. Refuses it if the rollback would lose something for
-/// good. Returns the session that a commit leaves, if it differs from what the rollback leaves.
+/// The transaction is about to be handed off. Returns the session that a commit leaves, if it
+/// differs from what the rollback leaves.
 pub fn before_hand_off() -> Option<Session> {
-    pins::before_hand_off();
-    temporary::before_hand_off();
     advisory::before_hand_off();
     report_if_stale();
     let settings = BACKEND.with(|backend| {

@@ -1,13 +1,13 @@
 //! What ties a client to this backend, and whether it still does.
 
 use std::collections::BTreeSet;
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys;
 
-use super::{advisory, temporary};
+use super::{advisory, temporary, unbound};
 use crate::backend::Local;
-use crate::error::refuse;
+use crate::schema::tree::c_text;
 
 struct Pins {
     /// Statements prepared by SQL. Some may have been deallocated since.
@@ -100,28 +100,82 @@ pub fn roll_back_to(savepoint: pg_sys::SubTransactionId) {
     PINS.with(|pins| pins.listening.retain(|&(made_in, _)| made_in < savepoint));
 }
 
-pub fn before_hand_off() {
-    // PostgreSQL has already detached these, so they would outlive the rollback and show rows of
-    // a transaction that may yet lose.
-    let mut held = false;
-    for name in PINS.with(|pins| std::mem::take(&mut pins.new_cursors)) {
-        if let Some(portal) = held_cursor(&name) {
-            // SAFETY: no cursor is running at commit.
-            unsafe { pg_sys::PortalDrop(portal, false) };
-            held = true;
+/// Whether a commit would leave other cursors or channels than a rollback.
+pub fn have_changed() -> bool {
+    PINS.with(|pins| {
+        pins.new_cursors.iter().any(|name| held_cursor(name).is_some())
+            || !pins.listening.is_empty() && pins.channels_after() != pins.channels
+    })
+}
+
+/// The committing transaction's cursors `WITH HOLD`. PostgreSQL has already detached them, so they
+/// outlive its rollback.
+pub struct HeldCursors(Vec<CString>);
+
+impl HeldCursors {
+    pub fn save() -> Self {
+        Self(PINS.with(|pins| pins.new_cursors.clone()))
+    }
+
+    /// They would show the rows of a transaction that lost.
+    pub fn close(self) {
+        for portal in self.0.iter().filter_map(|name| held_cursor(name)) {
+            // SAFETY: no cursor is running at commit. One that is pinned is a procedure's loop.
+            unsafe {
+                if !(*portal).portalPinned {
+                    pg_sys::PortalDrop(portal, false);
+                }
+            }
         }
     }
-    if held {
-        refuse(
-            "cannot hold a cursor past a transaction that changes replicated data",
-            "Close the cursor before COMMIT, or declare it in a transaction of its own.",
-        );
+}
+
+/// What the committing transaction does to the channels that the session listens on.
+pub struct Channels {
+    added: Vec<String>,
+    removed: Vec<String>,
+}
+
+impl Channels {
+    pub fn save() -> Self {
+        PINS.with(|pins| {
+            let after = pins.channels_after();
+            Self {
+                added: after.difference(&pins.channels).cloned().collect(),
+                removed: pins.channels.difference(&after).cloned().collect(),
+            }
+        })
     }
-    if PINS.with(|pins| !pins.listening.is_empty() && pins.channels_after() != pins.channels) {
-        refuse(
-            "cannot LISTEN or UNLISTEN in a transaction that changes replicated data or notifies",
-            "Run it in a transaction of its own.",
-        );
+
+    /// Listens before the verdict, or the session would miss its own notifications, and any answer
+    /// to its commit. A backend passes none on until it is idle.
+    pub fn listen_early(&self) {
+        self.commit_for_added(unbound::Async_Listen);
+    }
+
+    pub fn restore(self) {
+        self.added.iter().for_each(|channel| listen(channel));
+        for channel in &self.removed {
+            // SAFETY: it copies the name.
+            unsafe { unbound::Async_Unlisten(c_text(channel)) };
+            unlisten(Some(channel));
+        }
+    }
+
+    pub fn discard(self) {
+        self.commit_for_added(unbound::Async_Unlisten);
+    }
+
+    /// No transaction may be running.
+    fn commit_for_added(&self, action: unsafe fn(*const c_char)) {
+        if !self.added.is_empty() {
+            // SAFETY: both actions copy the name.
+            unsafe {
+                pg_sys::StartTransactionCommand();
+                self.added.iter().for_each(|channel| action(c_text(channel)));
+                pg_sys::CommitTransactionCommand();
+            }
+        }
     }
 }
 
