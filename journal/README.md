@@ -68,3 +68,4 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [voiding](voiding.md): the last resort for a commit that no member can apply, and when it needs an operator.
 - [stalls](stalls.md): noticing that nothing commits, naming the cause, and letting an operator in.
 - [claims-on-objects](claims-on-objects.md): letting unrelated schema changes run side by side, without letting members differ.
+- [commits-in-place](commits-in-place.md): procedures that commit, and temporary tables that survive a rollback.

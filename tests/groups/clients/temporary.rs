@@ -28,6 +28,7 @@ const CHANGES: &[&str] = &[
      CREATE TEMP TABLE brief ON COMMIT DROP AS SELECT 1; COMMENT ON TABLE kept IS 'c'",
     "INSERT INTO staged VALUES (2); CREATE TEMP VIEW sold AS SELECT sales FROM seat;
      GRANT SELECT ON kept TO PUBLIC; CREATE TEMP SEQUENCE counter; SELECT nextval('counter')",
+    "DO $$ BEGIN EXECUTE format('COMMENT ON TABLE kept IS %L', noise(999)); END $$",
     "CREATE TYPE pg_temp.class AS ENUM ('first');
      CREATE FUNCTION pg_temp.mark() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n := 99; RETURN NEW; END'",
     "ALTER TYPE pg_temp.class ADD VALUE 'second';
@@ -43,7 +44,7 @@ const CHANGES: &[&str] = &[
 
 /// All that a session can tell of its own state. Some of these fail at times.
 const PROBES: &[&str] = &[
-    "SELECT relname, relkind, relnatts, relacl IS NULL, obj_description(oid) FROM pg_class
+    "SELECT relname, relkind, relnatts, relacl IS NULL, md5(obj_description(oid)) FROM pg_class
      WHERE relnamespace = pg_my_temp_schema() ORDER BY 1",
     "SELECT attname, n_distinct FROM pg_stats WHERE tablename = 'kept' ORDER BY 1",
     "SELECT md5(k::text) FROM kept k ORDER BY id",
@@ -140,9 +141,17 @@ fn a_temporary_object_never_outlives_what_it_depends_on() {
 
     let waiting = "SELECT pid FROM pg_stat_activity
                    WHERE state = 'active' AND xact_start IS NULL AND wait_event = 'Extension'";
-    for change in ["ALTER TYPE fare ALTER ATTRIBUTE pence TYPE text", "DROP TYPE fare"] {
+    let fares = "BEGIN; CREATE TEMP TABLE t AS SELECT ARRAY[ROW(1)::fare]";
+    for (temporary, change) in [
+        (fares, "ALTER TYPE fare ALTER ATTRIBUTE pence TYPE text"),
+        (fares, "DROP TYPE fare"),
+        (
+            "CREATE TEMP VIEW v AS SELECT noise(1); COMMIT; BEGIN; CREATE TEMP TABLE t ()",
+            "DROP FUNCTION noise CASCADE",
+        ),
+    ] {
         let ann = group.synchronized(1);
-        ann.run(&format!("BEGIN; CREATE TEMP TABLE t AS SELECT ARRAY[ROW(1)::fare]; {SALE}"));
+        ann.run(&format!("{temporary}; {SALE}"));
         let appliers = Stopped::appliers(&group, &[1]);
         let commit = ann.send("COMMIT");
         wait_until("it waits for its verdict", || root.run(waiting).len() == 1);
@@ -153,6 +162,6 @@ fn a_temporary_object_never_outlives_what_it_depends_on() {
         assert_eq!(commit.wait().unwrap_err().code, "08007");
         wait_until("its files are gone", || root.number(STRAYS) == 0);
     }
-    assert_eq!(ann.run("SELECT sales FROM seat"), ["2"]);
+    assert_eq!(ann.run("SELECT sales FROM seat"), ["3"]);
     group.assert_identical();
 }

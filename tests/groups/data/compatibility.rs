@@ -23,7 +23,7 @@ fn a_chain_keeps_all_its_modes_through_a_commit() {
 }
 
 #[test]
-fn a_temporary_table_that_was_locked_but_not_written_does_not_stop_a_commit() {
+fn a_write_to_a_temporary_table_is_kept_however_it_came_about() {
     let group = Group::start(1);
     let session = group.session(1);
     session.run("CREATE TEMP TABLE scratch AS SELECT 1 AS n");
@@ -36,9 +36,12 @@ fn a_temporary_table_that_was_locked_but_not_written_does_not_stop_a_commit() {
         "UPDATE scratch SET n = 3",
         "DO $$ BEGIN PERFORM add(); EXCEPTION WHEN OTHERS THEN END $$",
     ] {
-        session.fails(&format!("{write}; INSERT INTO t VALUES (2)"), "0A000");
+        session.run(&format!("{write}; INSERT INTO t VALUES (2)"));
     }
-    assert_eq!(session.value("SELECT * FROM scratch, t"), "1|1");
+    assert_eq!(
+        session.run("SELECT n FROM scratch ORDER BY n; SELECT sum(n) FROM t"),
+        ["2", "3", "7"]
+    );
 }
 
 #[test]

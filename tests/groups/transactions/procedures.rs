@@ -1,7 +1,10 @@
 //! Procedures and `DO` blocks that commit as they go.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
 use interlock_tests::requests::pipeline;
-use interlock_tests::{Group, Plain, Raw, Session, State, Stopped, wait_until};
+use interlock_tests::{Group, Load, Plain, Raw, Session, SqlError, State, Stopped, wait_until};
 use interlock_wire::frontend::Request;
 
 /// `pause()` waits for as long as another session holds `gate` locked.
@@ -201,4 +204,101 @@ fn a_procedure_that_has_committed_is_never_told_that_nothing_has() {
     observer.run("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query LIKE 'DO %'");
     assert_eq!(call.wait().unwrap_err().code, "08007");
     assert_eq!(group.synchronized(group.leader()).run(SALES), ["2", "0"]);
+}
+
+const STEPS: i64 = 5;
+
+/// Each step is a transaction, which notes itself in a replicated table and in a temporary one.
+/// `step` has no key, so a second run would show. Some steps contend for a row.
+const WALK: &str = "
+    CREATE TABLE step (call bigint, n int);
+    CREATE PROCEDURE walk(call_id bigint, steps int) LANGUAGE plpgsql AS $$ BEGIN
+        FOR n IN 1..steps LOOP
+            CREATE TEMP TABLE IF NOT EXISTS own_step (LIKE step);
+            INSERT INTO step VALUES (call_id, n);
+            INSERT INTO own_step VALUES (call_id, n);
+            UPDATE seat SET sales = sales + 1 WHERE id = 1 AND random() < 0.1;
+            COMMIT;
+        END LOOP; END $$";
+
+/// What a client was told of one call, and how many steps its temporary table then held.
+#[derive(Debug)]
+struct Call {
+    id: u64,
+    outcome: Result<(), SqlError>,
+    own_steps: Option<i64>,
+}
+
+fn keep_calling(group: &Group, member: u64, ids: &AtomicU64, is_over: &AtomicBool) -> Vec<Call> {
+    let mut calls = Vec::new();
+    while !is_over.load(Relaxed) {
+        let session = interlock_tests::eventually(|| group.try_session(member));
+        for _ in 0..10 {
+            let id = ids.fetch_add(1, Relaxed);
+            let outcome = session.try_run(&format!("CALL walk({id}, {STEPS})")).map(drop);
+            let own = session.try_run(&format!("SELECT FROM own_step WHERE call = {id}"));
+            calls.push(Call {
+                id,
+                outcome,
+                own_steps: own.as_ref().ok().map(|it| it.len() as i64),
+            });
+            if own.is_err() {
+                break;
+            }
+        }
+    }
+    calls
+}
+
+#[test]
+fn what_a_procedure_is_told_holds_while_members_fail() {
+    let group = Group::start(3);
+    group.run(SCHEMA);
+    group.run(WALK);
+    let (load, ids, is_over) = (Load::start(&group), AtomicU64::new(0), AtomicBool::new(false));
+    let calls: Vec<Call> = std::thread::scope(|scope| {
+        let (group, ids, is_over) = (&group, &ids, &is_over);
+        let clients = [1, 1, 2, 2, 3, 3]
+            .map(|member| scope.spawn(move || keep_calling(group, member, ids, is_over)));
+        let let_them_call = || {
+            group.wait_online(&group.members());
+            let enough = ids.load(Relaxed) + 60;
+            wait_until("more calls are made", || ids.load(Relaxed) >= enough);
+        };
+        let_them_call();
+        let leader = group.leader();
+        group.kill(leader);
+        group.restart(leader);
+        let_them_call();
+        let leader = group.leader();
+        group.partition(&[leader]);
+        group.wait_for_state(leader, State::Minority);
+        group.heal();
+        let_them_call();
+        group.kill_postgres(group.follower());
+        let_them_call();
+        is_over.store(true, Relaxed);
+        clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
+    });
+    load.finish(&group);
+
+    let reader = group.synchronized(1);
+    for call in calls {
+        let steps = reader.run(&format!("SELECT n FROM step WHERE call = {} ORDER BY n", call.id));
+        let count = steps.len() as i64;
+        assert_eq!(steps, (1..=count).map(|n| n.to_string()).collect::<Vec<_>>(), "{call:?}");
+        let code = call.outcome.as_ref().map_or_else(|error| error.code.as_str(), |()| "");
+        let possible = match code {
+            "" => STEPS..=STEPS,
+            "40001" => 0..=STEPS - 1,
+            "25006" | "53000" | "57P03" => 0..=0,
+            "08006" | "08007" | "57P01" | SqlError::CLOSED => 0..=STEPS,
+            _ => panic!("{call:?}"),
+        };
+        assert!(possible.contains(&count), "{count} steps of {call:?}");
+        let in_doubt = i64::from(code == "08007");
+        let agrees = |own| (own..=own + in_doubt).contains(&count);
+        assert!(call.own_steps.is_none_or(agrees), "{count} steps of {call:?}");
+    }
+    group.assert_identical();
 }

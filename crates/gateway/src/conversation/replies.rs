@@ -346,6 +346,7 @@ impl Conversation {
         let was_preparing = matches!(reply, Reply::Prepare(_) | Reply::Refusal(_));
         let refusal = match reply {
             Reply::Refusal(error) => Some(Diagnostic::clone(error)),
+            _ if self.committed().is_unanswered => Some(errors::interrupted_after_commit()),
             // The member has refused a lease, a fence or a lock.
             _ if self.committed().by_procedure
                 && (field(b'C'), field(b'R')) == (Some(b"25006"), Some(b"interlock")) =>

@@ -157,15 +157,16 @@ impl Changes {
         let schemas = Schemas::own().filter(|_| have_changed())?;
         let mut tables = written_tables();
         let definitions = has_written_catalogs().then(|| {
-            let image = Image::read(schemas);
+            let image = with_snapshot(|| Image::read(schemas));
             // A rewrite fills its new file under another OID, or without counting the rows.
             let heaps = image.classes().filter(is_heap).map(|class| class.0.oid);
             tables.extend(heaps.filter(|&table| {
                 compat::has_file_of_this_transaction(&catalog::open(table, pg_sys::AccessShareLock))
             }));
+            let references = with_snapshot(|| References::of(&image));
             let mut emptied_on_commit = EMPTIED_ON_COMMIT.with(std::mem::take);
             emptied_on_commit.retain(|&table| Class::of(table).is_some());
-            Definitions { references: References::of(&image), image, emptied_on_commit }
+            Definitions { references, image, emptied_on_commit }
         });
         Some(Self { definitions, writers: Writers::current(), tables })
     }
@@ -182,8 +183,10 @@ impl Changes {
     pub fn restore(self) {
         touch();
         if let Some(Definitions { image, references, emptied_on_commit }) = self.definitions {
-            references.lock_and_check();
-            let former = image.restore();
+            let former = with_snapshot(|| {
+                references.lock_and_check();
+                image.restore()
+            });
             files::keep_only(&image, &former);
             for table in emptied_on_commit {
                 let action = pg_sys::OnCommitAction::ONCOMMIT_DELETE_ROWS;
@@ -197,7 +200,18 @@ impl Changes {
     /// Finishes their rollback. A transaction must be running.
     pub fn discard(self) {
         if let Some(Definitions { image, .. }) = self.definitions {
-            files::keep_only(&Image::read(image.schemas), &image);
+            files::keep_only(&with_snapshot(|| Image::read(image.schemas)), &image);
         }
+    }
+}
+
+/// A catalog row can have TOASTed values, which may be used only while a snapshot is active.
+fn with_snapshot<R>(run: impl FnOnce() -> R) -> R {
+    // SAFETY: a transaction is running. After an error, its abort pops the snapshot.
+    unsafe {
+        pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+        let result = run();
+        pg_sys::PopActiveSnapshot();
+        result
     }
 }

@@ -1,7 +1,8 @@
-//! The permanent objects on which a transaction's new temporary objects depend.
+//! The permanent objects on which a session's temporary objects depend.
 //!
-//! Between the rollback and the verdict, no catalog shows these dependencies, and nothing keeps a
-//! schema change from breaking them. So they are checked again afterwards.
+//! Between the rollback and the verdict, no catalog shows the new dependencies, so a schema change
+//! can break them. It can also cascade to an older object, which the image would then bring back.
+//! So all of them are checked again afterwards.
 
 use std::collections::BTreeSet;
 
@@ -32,7 +33,7 @@ impl References {
     /// Refuses the transaction if its own rollback would break one.
     pub fn of(image: &Image) -> Self {
         let mut references = Self::default();
-        for row in image.rows.iter().filter(|row| row.is_new) {
+        for row in &image.rows {
             let object = match row.catalog {
                 PG_DEPEND => row.object_at(4),
                 PG_SHDEPEND => row.object_at(5),
@@ -42,12 +43,8 @@ impl References {
             if image.objects.contains(&object) {
                 continue;
             }
-            if row.catalog == PG_INHERITS || is_tentative(object) {
-                refuse(
-                    "cannot keep a temporary object that depends on a permanent one in this way",
-                    "It inherits from a permanent table, or uses an object that this transaction \
-                     has created or altered. Create it in a transaction of its own.",
-                );
+            if row.is_new && (row.catalog == PG_INHERITS || is_tentative(object)) {
+                refuse_dependency();
             }
             if row.catalog == PG_DEPEND && object.catalog == PG_CLASS && row.number_at(6) as i32 > 0
             {
@@ -81,8 +78,12 @@ impl References {
     }
 
     fn add_type(&mut self, of_type: Oid) {
-        if of_type.to_u32() >= pg_sys::FirstNormalObjectId {
-            self.add(Object { catalog: PG_TYPE, id: of_type.to_u32() });
+        let object = Object { catalog: PG_TYPE, id: of_type.to_u32() };
+        if object.id >= pg_sys::FirstNormalObjectId && !self.objects.contains(&object) {
+            if is_tentative(object) {
+                refuse_dependency();
+            }
+            self.add(object);
         }
     }
 
@@ -107,6 +108,14 @@ impl References {
             fail(PgSqlErrorCode::ERRCODE_UNDEFINED_OBJECT, message);
         }
     }
+}
+
+fn refuse_dependency() -> ! {
+    refuse(
+        "cannot keep a temporary object that depends on a permanent one in this way",
+        "It inherits from a permanent table, or uses an object that this transaction has created \
+         or altered. Change the temporary objects in a transaction of their own.",
+    )
 }
 
 /// Whether the object may have another OID once an applier has committed this transaction.
