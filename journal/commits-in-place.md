@@ -42,6 +42,8 @@ pays that pass each time. Noting the pages that are written would avoid it.
   assertions stopped at the first insert.
 - We first checked only the new objects' dependencies after the verdict. But a `DROP ... CASCADE` during the wait can
   remove an older temporary view, and the copy would have brought it back without its function. Now all are checked.
+- After a loss we checked that every temporary relation still had its file. The test under faults showed why that is wrong: a crash leaves
+  catalog rows without files, a new session clears them in its first transaction, and the rollback brings them back.
 - The gateway ran a procedure again after it had committed a `SET`. That was so before, too. Such a commit now ends the unit.
 
 ## What it costs a sale

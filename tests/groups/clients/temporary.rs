@@ -165,3 +165,27 @@ fn a_temporary_object_never_outlives_what_it_depends_on() {
     assert_eq!(ann.run("SELECT sales FROM seat"), ["3"]);
     group.assert_identical();
 }
+
+#[test]
+fn a_loss_passes_over_what_a_crash_left_in_the_temporary_schema() {
+    let group = Group::start(1);
+    group.run(SCHEMA);
+    let create = "CREATE TEMP TABLE t AS SELECT 1";
+    let crashed: Vec<_> = (0..5).map(|_| group.session(1)).collect();
+    crashed.iter().for_each(|session| drop(session.run(create)));
+    // It has PostgreSQL flush those tables' rows in the catalogs.
+    group.superuser(1).run("CHECKPOINT");
+    group.kill(1);
+    group.restart(1);
+    group.wait_online(&[1]);
+    let sessions: Vec<_> = (0..5).map(|_| group.session(1)).collect();
+    for (id, session) in (2..).zip(&sessions) {
+        session.run(&format!("BEGIN; {create}; INSERT INTO seat VALUES ({id})"));
+    }
+    for session in &sessions {
+        let name = session.value("SELECT interlock.transaction_id()");
+        group.run(&format!("SELECT interlock.outcome('{name}')"));
+        session.fails("COMMIT", "40001");
+        session.run(&format!("{create}; {SALE}; TABLE t"));
+    }
+}

@@ -68,6 +68,10 @@ impl Conversation {
                 unknown = errors::no_verdict(CommitError::Unknown);
                 Some(&unknown)
             }
+            _ if self.committed().is_in_doubt => {
+                unknown = errors::no_verdict(CommitError::Unknown);
+                error.and(Some(&unknown))
+            }
             _ if self.committed().any() => {
                 unknown = errors::interrupted_after_commit();
                 error.and(Some(&unknown))

@@ -12,7 +12,7 @@ use interlock_wire::Diagnostic;
 use super::hand_off::HandedOff;
 use super::transaction::{Doom, Running};
 use super::{Conversation, Phase, Transaction};
-use crate::errors;
+use crate::{Cause, errors};
 
 /// What the shell must send to a waiting backend.
 pub struct Wakeup {
@@ -26,6 +26,8 @@ pub struct Committed {
     pub by_procedure: bool,
     /// A client's transaction, whose command tag has yet to come.
     pub is_unanswered: bool,
+    /// A transaction whose outcome is unknown.
+    pub is_in_doubt: bool,
 }
 
 impl Committed {
@@ -90,6 +92,7 @@ impl Conversation {
     /// The backend's error then leads to the unit's retry, or is replaced with the doom's.
     pub(super) fn lose_in_place(&mut self, waiter: Waiter, doom: Doom) {
         self.wake(waiter, &doom.error.sqlstate);
+        self.running().committed.is_in_doubt |= doom.cause == Cause::Unknown;
         self.running().doom = Some(Box::new(doom));
     }
 }

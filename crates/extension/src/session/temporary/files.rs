@@ -33,14 +33,18 @@ pub fn keep_only(current: &Image, other: &Image) {
         kept.iter().any(|it| (it.spcNode, it.relNode) == (file.spcNode, file.relNode))
     };
     files_of(other).into_iter().filter(|file| !is_kept(file)).for_each(remove);
+    PRESERVED.set(Some(Vec::new()));
+}
+
+/// Fails if another session has dropped one of the image's relations, as `DROP OWNED` can.
+pub fn check(image: &Image) {
     // SAFETY: it only looks at the disk.
     let exists =
         |&file| unsafe { pg_sys::smgrexists(open(file), pg_sys::ForkNumber::MAIN_FORKNUM) };
-    if !kept.iter().all(exists) {
+    if !files_of(image).iter().all(exists) {
         let message = "a temporary table of this session was dropped during its commit";
         fail(PgSqlErrorCode::ERRCODE_UNDEFINED_TABLE, message);
     }
-    PRESERVED.set(Some(Vec::new()));
 }
 
 fn files_of(image: &Image) -> Vec<RelFileNode> {

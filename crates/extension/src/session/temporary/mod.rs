@@ -185,6 +185,7 @@ impl Changes {
         if let Some(Definitions { image, references, emptied_on_commit }) = self.definitions {
             let former = with_snapshot(|| {
                 references.lock_and_check();
+                files::check(&image);
                 image.restore()
             });
             files::keep_only(&image, &former);
