@@ -103,6 +103,10 @@ impl Group {
         self.dev.url(MemberId(id)).expect("no such member")
     }
 
+    pub fn url_as(&self, id: u64, role: &str, password: &str) -> String {
+        format!("postgresql://{role}:{password}@{}", self.url(id).split_once('@').unwrap().1)
+    }
+
     pub fn superuser_url(&self, id: u64) -> String {
         self.dev.superuser_url(MemberId(id)).expect("no such member")
     }

@@ -2,7 +2,6 @@
 //! members of a group must agree on everything here.
 
 use interlock_writeset::Key;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Shared by every write set; exclusive for a schema change that may invalidate rows in flight in
 /// any table, such as the update of an extension.
@@ -21,7 +20,7 @@ pub const ADVISORY: Key = Key::from_hash(0x1656_67b1_9e37_79f8);
 
 /// Shared by every writer of a table or sequence; exclusive for a change to its definition.
 pub fn table(schema: &str, name: &str) -> Key {
-    within(Key::from_hash(xxh3_64_with_seed(schema.as_bytes(), 0)), name.as_bytes())
+    within(within(Key::from_hash(0), schema.as_bytes()), name.as_bytes())
 }
 
 /// Shared by a writer of this table whose check of a unique index may have missed older rows;
@@ -45,8 +44,14 @@ pub fn role(name: &str) -> Key {
 }
 
 /// The key of something that `bytes` tell apart from all else in `scope`.
+///
+/// The hash is one-way. Otherwise a role could work out a row for a table of its own that has the key
+/// of somebody else's table, and so abort or lock out that table's writers.
 pub fn within(scope: Key, bytes: &[u8]) -> Key {
-    Key::from_hash(xxh3_64_with_seed(bytes, scope.bits()))
+    let mut key = [0; blake3::KEY_LEN];
+    key[..8].copy_from_slice(&scope.bits().to_le_bytes());
+    let hash = blake3::keyed_hash(&key, bytes);
+    Key::from_hash(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
 }
 
 /// What a foreign key depends on in a row: that it stays, with the same key. Other updates of

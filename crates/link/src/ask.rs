@@ -52,6 +52,8 @@ pub enum Ask<'a> {
     },
     /// Whether this socket's hold still stands.
     Held,
+    /// Leave this socket's hold to the write set that names it, which is about to be handed off.
+    PassOn,
     /// End this socket's hold. Answered once the group knows.
     Unlock,
     /// What [`OFFERED_EXTENSIONS_SQL`] gives on each other member that answers.

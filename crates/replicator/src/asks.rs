@@ -111,6 +111,10 @@ impl Backend {
             Ask::Held => Answer::Held(
                 self.hold.is_some_and(|hold| advisory::is_held(&self.replicator.shared, hold)),
             ),
+            Ask::PassOn => {
+                self.hold.take().inspect(|&hold| advisory::pass_on(&self.replicator.shared, hold));
+                Answer::Done
+            }
             Ask::Unlock => {
                 if let Some(hold) = self.let_go() {
                     advisory::ended(&self.replicator.shared, hold).await;

@@ -52,6 +52,7 @@ pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
 pub use voiding::{Crashes, StuckCommit, VoidError};
 
+use crate::advisory::Holds;
 use crate::command::{Command, Reply};
 use crate::history::Listings;
 use crate::shared::{Shared, next_ticket};
@@ -134,24 +135,29 @@ impl Replicator {
             drop(turns);
             return Box::pin(self.commit_job(&write_set, std::future::pending())).await;
         }
-        let is_too_old = history::is_too_old(&self.shared, &set);
-        drop(set);
-        let mut verdict = Verdict::SnapshotTooOld;
-        if !is_too_old {
-            verdict = self.propose(&write_set, turns).await?;
-        }
-        if verdict == Verdict::SnapshotTooOld {
-            verdict = Box::pin(self.commit_old(&write_set)).await?;
-        }
+        let holds = Holds::take_over(&self.shared, &set.holds)?;
+        let verdict = if history::is_too_old(&self.shared, &set) {
+            drop(turns);
+            Box::pin(self.commit_old(set, holds)).await?
+        } else {
+            drop(set);
+            self.propose(&write_set, turns, holds).await?
+        };
         if matches!(verdict, Verdict::Fenced { .. } | Verdict::Reserved { .. }) {
             self.hold_back(verdict).await;
         }
         Ok(verdict)
     }
 
-    async fn propose(&self, write_set: &[u8], turns: Vec<Turn>) -> Result<Verdict, CommitError> {
+    async fn propose(
+        &self,
+        write_set: &[u8],
+        turns: Vec<Turn>,
+        holds: Holds<'_>,
+    ) -> Result<Verdict, CommitError> {
         let (command, reply) = self.shared.enroll(next_ticket(), Command::Write(write_set)).await?;
         Turn::end_behind(&self.shared, command, turns);
+        drop(holds);
         match reply.await.map_err(|_| CommitError::Unknown)? {
             Reply::Verdict(verdict) => Ok(verdict),
             Reply::Aborted(error) => Err(CommitError::Aborted(error)),
@@ -160,11 +166,14 @@ impl Replicator {
     }
 
     /// For a write set whose snapshot is older than the certifier's history.
-    async fn commit_old(&self, write_set: &[u8]) -> Result<Verdict, CommitError> {
-        let mut set = decode(write_set)?;
+    async fn commit_old(
+        &self,
+        mut set: WriteSet<'_>,
+        holds: Holds<'_>,
+    ) -> Result<Verdict, CommitError> {
         match history::revalidate(&self.shared, &mut set, Listings::GiveUp).await? {
             Some(loss) => Ok(loss),
-            None => self.propose(&codec::encode(&set), Vec::new()).await,
+            None => self.propose(&codec::encode(&set), Vec::new(), holds).await,
         }
     }
 
@@ -175,7 +184,11 @@ impl Replicator {
         write_set: &[u8],
         cancel: impl Future<Output = ()>,
     ) -> Result<Verdict, CommitError> {
-        let verdict = jobs::run(&self.shared, decode(write_set)?, cancel).await?;
+        let set = decode(write_set)?;
+        let holds = Holds::take_over(&self.shared, &set.holds)?;
+        let verdict = jobs::run(&self.shared, set, cancel).await;
+        holds.end().await;
+        let verdict = verdict?;
         self.hold_back(verdict).await;
         Ok(verdict)
     }

@@ -33,6 +33,9 @@ pub struct WriteSet<'a> {
     pub name: Option<TransactionId>,
     /// The fence this transaction raised. It may pass that fence, and its verdict lifts it.
     pub fence: Option<FenceId>,
+    /// The advisory locks that end with this transaction. Its member keeps them until the log has
+    /// the commit.
+    pub holds: Vec<HoldId>,
     /// Apply in a batch of its own, with no other batch under way.
     pub alone: bool,
     /// Set if it must commit in two phases: the members try it first, and vote.

@@ -5,12 +5,8 @@ use interlock_tests::{Group, Raw, Session};
 const SWEEP: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'ann'";
 const TERMINATED: &str = "E:57P01, closed";
 
-fn url_as(group: &Group, member: u64, user: &str, password: &str) -> String {
-    format!("postgresql://{user}:{password}@{}", group.url(member).split_once('@').unwrap().1)
-}
-
 fn ann(group: &Group, member: u64, password: &str) -> Raw {
-    Raw::connect(&url_as(group, member, "ann", password))
+    Raw::connect(&group.url_as(member, "ann", password))
 }
 
 /// Leaves the member with no pooled backend but the caller's, and ends no session. SQL cannot
@@ -96,7 +92,7 @@ fn a_new_password_alone_ends_nothing_and_only_those_with_the_right_end_sessions(
 #[test]
 fn terminating_an_idle_backend_ends_the_session_that_used_it_last() {
     let (group, admin) = start(1);
-    let url = url_as(&group, 1, "ann", "one");
+    let url = group.url_as(1, "ann", "one");
     let (earlier, mut later) = (Session::connect(&url).unwrap(), Raw::connect(&url));
     earlier.run("SELECT 1");
     let replies = later.query("SELECT pg_backend_pid()");
@@ -110,7 +106,7 @@ fn terminating_an_idle_backend_ends_the_session_that_used_it_last() {
 fn a_session_keeps_its_roles_when_others_take_their_names() {
     let (group, admin) = start(1);
     admin.run("CREATE ROLE clerk; GRANT clerk TO ann");
-    let connect = || Session::connect(&url_as(&group, 1, "ann", "one")).unwrap();
+    let connect = || Session::connect(&group.url_as(1, "ann", "one")).unwrap();
     let (plain, as_clerk) = (connect(), connect());
     as_clerk.run("SET ROLE clerk");
     admin.run(
@@ -138,7 +134,7 @@ fn a_session_keeps_its_roles_when_others_take_their_names() {
 fn a_pooled_backend_keeps_no_right_that_its_role_has_lost() {
     let (group, admin) = start(1);
     admin.run("CREATE TABLE fare AS SELECT 7 AS pence; GRANT SELECT ON fare TO ann");
-    let session = Session::connect(&url_as(&group, 1, "ann", "one")).unwrap();
+    let session = Session::connect(&group.url_as(1, "ann", "one")).unwrap();
     admin.run("ALTER ROLE ann SUPERUSER");
     close_backends(&admin);
     session.run("SELECT 1");

@@ -104,3 +104,18 @@ fn under_load_holders_take_turns_and_each_sees_the_last() {
     load.finish(&group);
     assert_eq!(group.run("SELECT count(*), count(DISTINCT number) FROM ticket"), ["150|150"]);
 }
+
+/// The commit is large, so it is decided long after its backend has handed it off.
+#[test]
+fn a_transactions_lock_lasts_until_its_commit_is_decided() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE booking (seat int)");
+    let (ann, bob) = (group.session(1), group.synchronized(2));
+    ann.run("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    ann.run("INSERT INTO booking SELECT generate_series(1, 100000)");
+    let locked = bob.send("SELECT pg_advisory_lock(1)");
+    let committed = ann.send("COMMIT");
+    locked.wait().unwrap();
+    assert_eq!(bob.number("SELECT count(*) FROM booking"), 100_000);
+    committed.wait().unwrap();
+}

@@ -81,3 +81,26 @@ fn a_client_that_is_extending_a_table_is_no_rival() {
     loader.run("COMMIT");
     assert_eq!(watcher.number("SELECT count(*) FROM seat"), 1000);
 }
+
+#[test]
+fn a_holder_that_never_looks_for_interrupts_is_ended_without_a_crash() {
+    let group = Group::start(3);
+    group.run(SEATS);
+    let (holder, watcher) = (group.synchronized(2), group.synchronized(2));
+    watcher.run("CREATE TEMP TABLE survivor ()");
+    let pid = holder.number("BEGIN; SELECT pg_backend_pid() FROM seat FOR UPDATE");
+    // Compares every element with every other, for hours.
+    let busy = holder.send(
+        "SELECT array_fill(0, ARRAY[n]) || 1 @> array_fill(1, ARRAY[n])
+         FROM (SELECT 2000000 + id FROM seat) size (n)",
+    );
+    let is_busy = format!(
+        "SELECT count(*) FROM pg_stat_activity WHERE pid = {pid} AND state = 'active'
+         AND query LIKE '%array_fill%' AND query_start < now() - interval '1 s'"
+    );
+    wait_until("it is deep in the comparison", || watcher.number(&is_busy) == 1);
+
+    group.session(1).run("UPDATE seat SET buyer = 'ann'");
+    assert!(busy.wait().is_err());
+    assert_eq!(watcher.value("TABLE survivor; SELECT buyer FROM seat"), "ann");
+}

@@ -122,8 +122,12 @@ pub fn claim_names() {
 /// settings of `role`. No other schema change depends on those, so none loses to it.
 pub fn claim_login(seen: Position, role: &str) {
     transaction::claim_from(seen, Claim::shared(keys::ROLES), SCHEMA);
-    // It loses to no earlier commit, but must not be open beside another job that writes that row.
-    transaction::claim_from(Position::FUTURE_RESERVED, Claim::exclusive(keys::login(role)), SCHEMA);
+    // An administrator's change loses to no earlier commit, but must not be open beside another job
+    // that writes that row. The role's own change loses to an administrator's.
+    // SAFETY: a transaction is running.
+    let is_administrator = unsafe { pg_sys::has_createrole_privilege(pg_sys::GetUserId()) };
+    let since = if is_administrator { Position::FUTURE_RESERVED } else { seen };
+    transaction::claim_from(since, Claim::exclusive(keys::login(role)), SCHEMA);
 }
 
 /// For a statement that may change which roles there are, or who may alter them.

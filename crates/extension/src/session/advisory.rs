@@ -34,16 +34,14 @@ struct Lock {
 }
 
 struct Hold {
+    id: HoldId,
     lock: Lock,
     socket: UnixStream,
-    /// Whether it was ever taken for the session, and so may outlive the transaction.
-    for_session: bool,
+    /// How often it is held for the session. If at all, it outlives the transaction.
+    session_count: u64,
 }
 
 static HOLDS: Local<Vec<Hold>> = Local::new(Vec::new());
-
-/// Whether the transaction that is ending was handed off.
-static HANDED_OFF: Local<bool> = Local::new(false);
 
 const EXCLUSIVE: LOCKMODE = pg_sys::ExclusiveLock as _;
 const SHARED: LOCKMODE = pg_sys::ShareLock as _;
@@ -90,6 +88,7 @@ sql_function!("interlock_advisory_unlock_all", unlock_all);
 fn unlock_all(_: FunctionCallInfo) -> Datum {
     // SAFETY: as PostgreSQL's function of this name does.
     unsafe { pg_sys::LockReleaseSession(pg_sys::USER_LOCKMETHOD as _) };
+    HOLDS.with(|holds| holds.iter_mut().for_each(|hold| hold.session_count = 0));
     let_go_of_released();
     Datum::null()
 }
@@ -147,18 +146,19 @@ impl Lock {
         let tentative = Tentative(self, scope);
         let is_held = HOLDS.with(|holds| {
             let found = holds.iter_mut().find(|hold| hold.lock.claim() == self.claim());
-            found.map(|hold| hold.for_session |= scope == Session).is_some()
+            found.map(|hold| hold.session_count += u64::from(scope == Session)).is_some()
         });
         if !is_held {
-            let Some(socket) = self.ask_group(manner) else { return false };
-            let hold = Hold { lock: self, socket, for_session: scope == Session };
+            let id = HoldId(random());
+            let Some(socket) = self.ask_group(id, manner) else { return false };
+            let hold = Hold { id, lock: self, socket, session_count: (scope == Session).into() };
             HOLDS.with(|holds| holds.push(hold));
         }
         std::mem::forget(tentative);
         true
     }
 
-    fn ask_group(&self, manner: Manner) -> Option<UnixStream> {
+    fn ask_group(&self, hold: HoldId, manner: Manner) -> Option<UnixStream> {
         if HOLDS.with(|holds| holds.len()) >= HOLDS_MAX {
             let message = format!("cannot hold more than {HOLDS_MAX} advisory locks at once");
             fail(ERRCODE_PROGRAM_LIMIT_EXCEEDED, message);
@@ -169,7 +169,7 @@ impl Lock {
             (Wait, 0) => Duration::MAX,
             (Wait, millis) => Duration::from_millis(millis as u64),
         };
-        let ask = Ask::Lock { hold: HoldId(random()), claim: self.claim(), patience };
+        let ask = Ask::Lock { hold, claim: self.claim(), patience };
         match link::ask_apart(&ask) {
             (Answer::Held(true), socket) => Some(socket),
             _ if manner == Try => None,
@@ -180,13 +180,17 @@ impl Lock {
     fn unlock(self) -> bool {
         // SAFETY: PostgreSQL warns of a lock that we do not hold.
         let was_held = unsafe { pg_sys::LockRelease(&self.tag, self.mode, true) };
+        HOLDS.with(|holds| {
+            let own = holds.iter_mut().filter(|hold| was_held && hold.lock.claim() == self.claim());
+            own.for_each(|hold| hold.session_count = hold.session_count.saturating_sub(1));
+        });
         let_go_of_released();
         was_held
     }
 }
 
 pub fn any_for_session() -> bool {
-    HOLDS.with(|holds| holds.iter().any(|hold| hold.for_session))
+    HOLDS.with(|holds| holds.iter().any(|hold| hold.session_count > 0))
 }
 
 /// Ends the holds whose locks PostgreSQL has released. It raises no error.
@@ -194,7 +198,7 @@ pub fn let_go_of_released() {
     for hold in HOLDS.with(std::mem::take) {
         if compat::is_lock_held(&hold.lock.tag, hold.lock.mode) {
             HOLDS.with(|holds| holds.push(hold));
-        } else if !HANDED_OFF.get() {
+        } else {
             // Our client may next tell another that the lock is free.
             let _ = link::ask_briefly(&hold.socket, &Ask::Unlock, RELEASE_PATIENCE);
         }
@@ -218,8 +222,14 @@ pub fn before_commit() {
 pub fn before_hand_off() {
     for claim in HOLDS.with(|holds| holds.iter().map(|it| it.lock.claim()).collect::<Vec<_>>()) {
         transaction::claim(claim, "pg_locks");
-        // Waiting would let the next holder in before our write set has even left.
-        HANDED_OFF.set(true);
+    }
+    // The rollback frees the transaction's locks here. In the group they must last until its commit.
+    for hold in
+        HOLDS.with(|holds| holds.extract_if(.., |it| it.session_count == 0).collect::<Vec<_>>())
+    {
+        // If this fails the hold ends now, and the member refuses the write set.
+        let _ = link::ask_briefly(&hold.socket, &Ask::PassOn, Duration::MAX);
+        transaction::add_hold(hold.id);
     }
 }
 
@@ -235,7 +245,6 @@ pub unsafe extern "C-unwind" fn resources_released(
     if after_locks && HOLDS.with(|holds| !holds.is_empty()) {
         let_go_of_released();
         if is_top_level {
-            HANDED_OFF.set(false);
             super::report_if_stale();
         }
     }

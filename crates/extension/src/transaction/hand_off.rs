@@ -56,6 +56,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
             checks: convoy::take_checks(),
             name: it.name,
             fence: it.fence,
+            holds: std::mem::take(&mut it.holds),
             alone: it.alone,
             job,
             changes: &it.changes,

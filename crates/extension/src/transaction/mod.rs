@@ -10,13 +10,13 @@ pub mod statement;
 use std::rc::Rc;
 
 use guard::{Ledger, Occasion};
-use interlock_changes::{Change, Rows};
-use interlock_writeset::{Claim, FenceId, JobSpec, Key, Position, TransactionId};
+use interlock_changes::{Change, Rows, keys};
+use interlock_writeset::{Claim, FenceId, HoldId, JobSpec, Key, Position, TransactionId};
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{PgSqlErrorCode, pg_sys};
 
 use self::spool::SpoolFile;
-use crate::backend::Local;
+use crate::backend::{Local, text};
 use crate::error::{fail, raise};
 pub use crate::position::visible as visible_position;
 use crate::rows::{self, Action, Encoder, Event};
@@ -70,6 +70,7 @@ struct Transaction {
     job: Option<&'static str>,
     name: Option<TransactionId>,
     fence: Option<FenceId>,
+    holds: Vec<HoldId>,
     savepoints: Vec<Savepoint>,
     encoder: Option<Box<Encoder>>,
     /// The most that it has held.
@@ -358,7 +359,19 @@ pub fn job_spec(label: &str) -> JobSpec {
     // SAFETY: plain globals.
     let timeouts = unsafe { [pg_sys::LockTimeout, pg_sys::StatementTimeout] };
     let shortest = timeouts.into_iter().filter(|&ms| ms > 0).min();
-    JobSpec { label: label.into(), lock_timeout_ms: shortest.unwrap_or(0) as u32, spool: None }
+    // SAFETY: a transaction is running. A role that has been dropped has no name, and no rights.
+    let (name, is_administrator) = unsafe {
+        let role = pg_sys::GetAuthenticatedUserId();
+        let name = pg_sys::GetUserNameFromId(role, true);
+        (if name.is_null() { "" } else { text(name) }, pg_sys::has_createrole_privilege(role))
+    };
+    JobSpec {
+        label: label.into(),
+        lock_timeout_ms: shortest.unwrap_or(0) as u32,
+        role: keys::role(name).bits(),
+        is_administrator,
+        spool: None,
+    }
 }
 
 pub fn name() -> Option<TransactionId> {
@@ -368,6 +381,11 @@ pub fn name() -> Option<TransactionId> {
 /// A named transaction is always handed off, so that the group knows its outcome.
 pub fn set_name(name: TransactionId) {
     with(|transaction| transaction.name = Some(name));
+}
+
+/// Names an advisory lock that has been passed on to the write set.
+pub fn add_hold(hold: HoldId) {
+    with(|transaction| transaction.holds.push(hold));
 }
 
 pub fn fence() -> Option<FenceId> {

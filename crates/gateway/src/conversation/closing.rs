@@ -24,7 +24,7 @@ impl Conversation {
     }
 
     /// Ends the conversation on an operator's order. A commit that is under way is answered first,
-    /// so that its client is not left in doubt.
+    /// so that its client is not left in doubt. If that is a job, it is canceled.
     pub fn dismiss(&mut self) {
         self.is_dismissed = true;
         if let Phase::Riding(ride) = &mut self.phase {

@@ -136,7 +136,8 @@ impl Conversation {
     }
 
     pub fn is_commit_canceled(&self) -> bool {
-        matches!(&self.phase, Phase::Certifying(handed_off) if handed_off.is_canceled)
+        self.is_dismissed
+            || matches!(&self.phase, Phase::Certifying(handed_off) if handed_off.is_canceled)
     }
 
     pub fn decided(&mut self, outcome: Result<Verdict, CommitError>, now: Duration) {

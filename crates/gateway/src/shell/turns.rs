@@ -140,8 +140,9 @@ pub async fn commit_past_fences(
         // The replicator holds this verdict back until the fence has fallen, or for a second.
         let outcome =
             replicator.commit_in_turn(write_set.clone(), std::mem::take(&mut turns)).await;
-        // A schema change, or a batch whose own fence has now fallen, must start again.
-        let must_restart = |set: WriteSet| set.fence.is_some() || set.job.is_some();
+        // A schema change must start again, and so must one whose own fence or locks have now fallen.
+        let must_restart =
+            |set: WriteSet| set.fence.is_some() || set.job.is_some() || !set.holds.is_empty();
         if !matches!(outcome, Ok(Verdict::Fenced { .. }))
             || must_restart(decode(&write_set))
             || *first_refused_at.get_or_insert_with(now) + FENCE_TIME_MAX <= now()

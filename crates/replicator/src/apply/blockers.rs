@@ -22,7 +22,15 @@ use crate::shared::Shared;
 use crate::{Failure, SlowApplier};
 
 /// A backend that is still in the way after this long is terminated.
-const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_millis(400);
+
+/// The same, for a role that has had a backend terminated within `GRUDGE`. Otherwise it could make
+/// commit after commit wait for all of `PATIENCE`.
+const SHORT_PATIENCE: Duration = Duration::from_millis(100);
+const GRUDGE: Duration = Duration::from_secs(10);
+
+/// A long wait for another applier means that a later batch holds what an earlier one needs.
+const APPLIER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Of two that want a lock, the lesser has the way. The order is the same on every member, so jobs
 /// cannot deadlock across members.
@@ -38,6 +46,8 @@ pub struct Blockers {
     control: tokio::sync::Mutex<Connection>,
     appliers: Vec<i32>,
     workers: Mutex<FxHashMap<i32, Worker>>,
+    /// When each role, by its OID, last had a backend terminated.
+    offenders: Mutex<FxHashMap<u32, Instant>>,
 }
 
 struct Worker {
@@ -69,13 +79,25 @@ impl Drop for Registration {
     }
 }
 
-/// The backends that blocked one applier when it was last looked at, and since when.
+/// What one applier or worker has been waiting for.
 #[derive(Default)]
-pub struct Standoff(Vec<(i32, Instant)>);
+pub struct Standoff {
+    /// The backends that blocked it when it was last looked at, and since when.
+    blockers: Vec<(i32, Instant)>,
+    /// A role that would not give way, and when all its writers were asked to. It may hold every
+    /// row that the batch has yet to reach, and their patience must not add up.
+    swept: Vec<(u32, Instant)>,
+}
 
 impl Blockers {
     pub fn new(shared: Arc<Shared>, control: Connection, appliers: Vec<i32>) -> Self {
-        Self { shared, control: control.into(), appliers, workers: Mutex::default() }
+        Self {
+            shared,
+            control: control.into(),
+            appliers,
+            workers: Mutex::default(),
+            offenders: Mutex::default(),
+        }
     }
 
     pub fn register(self: &Arc<Self>, pid: i32, prepared_at: Position) -> Registration {
@@ -120,8 +142,7 @@ impl Blockers {
         precedence: Precedence,
         standoff: &mut Standoff,
     ) -> Result<bool, Failure> {
-        let clock = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("the monotonic clock exists");
-        let seen_at_nanos = Duration::from(clock).as_nanos() as u64;
+        let seen_at_nanos = monotonic_nanos();
         let query = format!("SELECT pg_catalog.unnest(interlock.rivals({waiter}))");
         let mut pids: Vec<i32> = self.control.lock().await.column(&query).await?;
         if precedence == Precedence::Commit {
@@ -137,27 +158,92 @@ impl Blockers {
         }
 
         let now = Instant::now();
-        let since = |pid| standoff.0.iter().find(|old| old.0 == pid).map_or(now, |old| old.1);
-        standoff.0 = pids.into_iter().map(|pid| (pid, since(pid))).collect();
-        for &(pid, since) in &standoff.0 {
-            let overdue = now - since >= PATIENCE;
-            let signal = if self.appliers.contains(&pid) {
-                // A long wait for another applier means that a later batch holds what an earlier
-                // one needs, and must start again.
-                overdue.then_some(Signal::SIGINT)
-            } else if overdue {
-                tracing::warn!("terminating backend {pid}, which holds up a commit");
-                Some(Signal::SIGTERM)
-            } else {
-                (!self.preempt(pid, precedence, seen_at_nanos, None)).then_some(Signal::SIGINT)
-            };
-            if let Some(signal) = signal {
-                // It may have ended by itself meanwhile.
-                let _ = kill(Pid::from_raw(pid), signal);
+        let since =
+            |pid| standoff.blockers.iter().find(|old| old.0 == pid).map_or(now, |old| old.1);
+        standoff.blockers = pids.into_iter().map(|pid| (pid, since(pid))).collect();
+        for (pid, since) in standoff.blockers.clone() {
+            if self.appliers.contains(&pid) {
+                if now - since >= APPLIER_PATIENCE {
+                    signal(pid, Signal::SIGINT);
+                }
+                continue;
             }
+            let is_client = self.preempt(pid, precedence, seen_at_nanos, None);
+            if !is_client {
+                signal(pid, Signal::SIGINT);
+            }
+            if now - since >= SHORT_PATIENCE {
+                self.insist(pid, now - since, is_client, standoff).await?;
+            }
+        }
+        for &(role, asked_at) in standoff.swept.iter().filter(|it| it.1.elapsed() >= SHORT_PATIENCE)
+        {
+            self.writers_of(role, asked_at).await?.into_iter().for_each(terminate);
         }
         Ok(has_readers)
     }
+
+    /// Terminates a backend that has been in the way for too long. If it is a client's, the other
+    /// writers of its role are asked to roll back.
+    async fn insist(
+        &self,
+        pid: i32,
+        waited: Duration,
+        is_client: bool,
+        standoff: &mut Standoff,
+    ) -> Result<(), Failure> {
+        let query = format!("SELECT usesysid FROM pg_stat_get_activity({pid}) WHERE usesysid > 0");
+        let role = self.control.lock().await.column(&query).await?.pop().filter(|_| is_client);
+        let (now, seen_at_nanos) = (Instant::now(), monotonic_nanos());
+        {
+            let mut offenders = self.offenders.lock();
+            offenders.retain(|_, at| now - *at < GRUDGE);
+            if waited < PATIENCE && role.is_none_or(|role| !offenders.contains_key(&role)) {
+                return Ok(());
+            }
+            offenders.extend(role.map(|role| (role, now)));
+        }
+        terminate(pid);
+        if let Some(role) = role.filter(|&role| standoff.swept.iter().all(|it| it.0 != role)) {
+            standoff.swept.push((role, now));
+            for writer in self.writers_of(role, now).await? {
+                self.preempt(writer, Precedence::Commit, seen_at_nanos, None);
+            }
+        }
+        Ok(())
+    }
+
+    /// The backends of a role whose transactions have written or locked rows, and began before then.
+    async fn writers_of(&self, role: u32, began_before: Instant) -> Result<Vec<i32>, Failure> {
+        let mut control = self.control.lock().await;
+        let query = format!(
+            "SELECT pid FROM pg_stat_get_activity(NULL) WHERE usesysid = {role}
+             AND backend_xid IS NOT NULL AND xact_start < now() - interval '{} microseconds'",
+            began_before.elapsed().as_micros()
+        );
+        control.column(&query).await
+    }
+}
+
+fn monotonic_nanos() -> u64 {
+    let clock = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("the monotonic clock exists");
+    Duration::from(clock).as_nanos() as u64
+}
+
+fn signal(pid: i32, signal: Signal) {
+    // It may have ended by itself meanwhile.
+    let _ = kill(Pid::from_raw(pid), signal);
+}
+
+fn terminate(pid: i32) {
+    tracing::warn!("terminating backend {pid}, which holds up a commit");
+    end_backend(pid);
+}
+
+/// Ends a backend, even one that never looks for interrupts. See the extension's `forced_exit.rs`.
+pub fn end_backend(pid: i32) {
+    signal(pid, Signal::SIGTERM);
+    signal(pid, Signal::SIGVTALRM);
 }
 
 /// Lists the backends that hold or want what `waiter` wants, other than to read a relation.

@@ -5,12 +5,10 @@ use std::time::{Duration, Instant};
 
 use interlock_link::{Fragment, Report};
 use interlock_writeset::codec;
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::blockers::{Precedence, Registration, Standoff};
+use super::blockers::{Precedence, Registration, Standoff, end_backend};
 use super::schedule::Batch;
 use super::worker::Workshop;
 use crate::Failure;
@@ -168,8 +166,7 @@ impl JobSession {
 impl Drop for JobSession {
     fn drop(&mut self) {
         if let Some(connection) = &self.connection {
-            // It may have ended by itself meanwhile.
-            let _ = kill(Pid::from_raw(connection.pid()), Signal::SIGTERM);
+            end_backend(connection.pid());
         }
     }
 }

@@ -22,8 +22,7 @@ use crate::jobs::{Job, JobCommand, JobError, Pieces, Source, Vote};
 use crate::postgres::SqlError;
 use crate::shared::Shared;
 
-/// A trial that took less than this is cheap to repeat: after an error that may pass, and at the
-/// commit if it had to give way.
+/// A trial that took less than this is cheap to repeat, after an error that may pass.
 const BRIEF: Duration = Duration::from_millis(100);
 
 /// Tries at a trial that fails at once, or keeps having to give way, before the job is aborted.
@@ -157,11 +156,9 @@ impl Run {
                         _ = self.await_turn() => return Some(session),
                         () = session.lost() => {}
                     }
-                    if is_brief {
-                        break;
-                    }
+                    // Whatever needed its lock may have changed what the vote vouched for.
                     self.propose(JobCommand::Vote(Vote::Working));
-                    continue;
+                    (trial >= TRIALS_MAX).then(|| self.explain(Interruption::GaveWay))
                 }
                 Err(Interruption::GaveWay) if trial < TRIALS_MAX => None,
                 // If PostgreSQL is down, this member is about to leave service, and so has no vote.

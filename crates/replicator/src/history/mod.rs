@@ -24,6 +24,7 @@ pub fn oldest_position(set: &WriteSet) -> Position {
     set.late_claims.iter().map(|&(since, _)| since).fold(set.snapshot, Position::min)
 }
 
+/// Whether the certifier has forgotten what a write set must be checked against.
 pub fn is_too_old(shared: &Shared, set: &WriteSet) -> bool {
     oldest_position(set) < shared.archive.horizon()
 }
