@@ -52,9 +52,11 @@ fn wait_for_vote_of_third(group: &Group, vote: Vote) {
 fn stalled(group: &Group, slow: u64, statement: &str) -> (Session, Pending) {
     let (builder, watcher) = (group.session(1), group.superuser(slow));
     let build = builder.send(statement);
-    wait_until("it stalls", || {
-        watcher.number("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") > 0
-    });
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    wait_until("it stalls", || watcher.number(sleepers) > 0 || build.is_answered());
+    if build.is_answered() {
+        panic!("{statement} did not stall, and gave {:?}", build.wait());
+    }
     (builder, build)
 }
 
