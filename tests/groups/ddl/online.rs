@@ -210,20 +210,29 @@ fn a_unique_index_that_reads_its_session_is_sent_with_its_rows() {
 fn an_index_is_dropped_without_queueing_anybody_behind_a_reader() {
     let group = with_slow_member(0);
     group.run("CREATE UNIQUE INDEX one_each ON ticket (seat)");
-    let (dropper, reader) = (group.session(1), group.synchronized(3));
+    let (dropper, writer) = (group.session(1), group.synchronized(3));
+    // One reader is on the member that the statement runs on.
+    let readers = [1, 3].map(|member| group.synchronized(member));
+    for reader in &readers {
+        reader.run("SET enable_seqscan = off");
+        reader.run("BEGIN; DECLARE seats CURSOR FOR SELECT seat FROM ticket ORDER BY seat");
+    }
     dropper.fails("DROP INDEX CONCURRENTLY ticket_pkey", "2BP01");
-    reader.run("SET enable_seqscan = off");
-    reader.run("BEGIN; DECLARE seats CURSOR FOR SELECT seat FROM ticket ORDER BY seat");
     let drop = dropper.send("DROP INDEX CONCURRENTLY one_each");
-    wait_for_vote_of_third(&group, Vote::WaitingForLock);
+    wait_until("the drop waits for both readers", || {
+        let votes = jobs(&group).into_iter().flat_map(|job| job.votes.into_values());
+        votes.filter(|&vote| vote == Vote::WaitingForLock).count() == 2
+    });
 
-    let writer = group.synchronized(3);
+    group.synchronized(1).run("INSERT INTO ticket VALUES (0, 0)");
     writer.run("INSERT INTO ticket VALUES (101, 101)");
-    assert_eq!(reader.run("FETCH ALL seats").len(), 100);
-    reader.run("COMMIT");
+    for reader in &readers {
+        assert_eq!(reader.run("FETCH ALL seats").len(), 100);
+        reader.run("COMMIT");
+    }
     drop.wait().unwrap();
     assert_everywhere(&group, VALIDITY, &[]);
-    writer.run("INSERT INTO ticket VALUES (102, 101)");
+    group.synchronized(3).run("INSERT INTO ticket VALUES (102, 101)");
     group.assert_identical();
 }
 

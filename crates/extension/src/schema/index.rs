@@ -321,29 +321,24 @@ pub fn finish(index: Oid) {
 }
 
 /// Adds the entries that an index lacks. Its table must be locked against other schema changes.
-///
-/// Uniqueness is not checked. That would wait for rows that are only tentative, and could fail on
-/// one member alone.
 pub fn add_older_rows(index: Oid) {
-    let before = flags(index).expect("its table is locked");
     sizes::check(&[index]);
-    let set_unique = |is_unique| {
-        if before.indisunique {
-            edit(index, |it| it.indisunique = is_unique);
-        }
-    };
-    set_unique(false);
-    // SAFETY: the snapshot stays registered while it is used.
+    let table = catalog::open(catalog::table_of(index), pg_sys::NoLock);
+    let index = catalog::open(index, pg_sys::RowExclusiveLock);
+    // SAFETY: the index is open. The snapshot stays registered until the entries are made, and so
+    // keeps their rows in place.
     unsafe {
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot());
-        as_for_rows(&catalog::open(before.indrelid, pg_sys::NoLock), || {
-            pg_sys::validate_index(before.indrelid, index, snapshot)
-        });
+        let scan = || pg_sys::validate_index(table.oid(), index.oid(), snapshot);
+        if (*index.rd_rel).relam == pg_sys::BTREE_AM_OID {
+            online::sort::insert_in_order(&table, &index, scan);
+        } else {
+            as_for_rows(&table, scan);
+        }
         pg_sys::UnregisterSnapshot(snapshot);
         pg_sys::PopActiveSnapshot();
     }
-    set_unique(true);
 }
 
 /// Evaluates a table's index expressions with the role and search path that rows are applied with.

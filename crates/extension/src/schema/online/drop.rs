@@ -1,17 +1,16 @@
 //! `DROP INDEX CONCURRENTLY`, in the same stages as PostgreSQL's.
 
 use interlock_changes::schema::IndexStep;
+use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, ObjectType, Oid};
 
 use super::{Stage, steps};
-use crate::error::refuse;
+use crate::error::{fail, refuse};
 use crate::hooks::Utility;
 use crate::schema::catalog::{self, Class};
-use crate::schema::subtransaction::Subtransaction;
 use crate::schema::targets::Targets;
 use crate::schema::tree::{Tree, c_text};
 use crate::schema::{claims, index};
-use crate::transaction;
 
 /// Whether this drops an existing index of a replicated table concurrently. All other forms lock
 /// nothing that is replicated, or end in an error.
@@ -38,22 +37,32 @@ pub fn drop_index(utility: &Utility) {
             "It goes by itself once that has ended.",
         );
     }
-    // This fails if a constraint or a partitioned index needs it.
-    let rehearse = || {
-        let _undone = Subtransaction::begin();
-        transaction::excused(|| steps::delete(index));
-    };
     // A `REINDEX` or a rewrite may make it valid again, and a constraint then rely on it.
     let check_again = || {
         if Stage::of(index) != Stage::Unfilled {
             steps::interfered();
         }
-        rehearse();
+        check_dependencies(index);
     };
     use IndexStep::{AwaitReaders, Disable, Drop, Invalidate};
-    steps::submit(index, Invalidate, rehearse);
+    steps::submit(index, Invalidate, || check_dependencies(index));
     for step in [AwaitReaders, Disable, AwaitReaders, Drop] {
         steps::submit(index, step, check_again);
+    }
+}
+
+/// Raises `2BP01` if something needs the index. PostgreSQL's own check would first lock it
+/// against every reader and writer of its table.
+fn check_dependencies(index: Oid) {
+    let sql = c"
+        SELECT pg_describe_object(refclassid, refobjid, 0) || ' requires it' FROM pg_depend
+        WHERE (classid, objid) = ('pg_class'::regclass, $1[1]) AND deptype IN ('i', 'P', 'e')
+        UNION ALL
+        SELECT pg_describe_object(classid, objid, objsubid) || ' depends on it' FROM pg_depend
+        WHERE (refclassid, refobjid) = ('pg_class'::regclass, $1[1]) AND deptype = 'n'";
+    if let (Some(reason), Some(index)) = (catalog::query(sql, &[index]).first(), Class::of(index)) {
+        let message = format!("cannot drop index {} because {reason}", index.name().relation);
+        fail(PgSqlErrorCode::ERRCODE_DEPENDENT_OBJECTS_STILL_EXIST, message);
     }
 }
 

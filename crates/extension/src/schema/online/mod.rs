@@ -5,8 +5,8 @@
 
 pub mod detach;
 mod drop;
-mod duplicates;
 pub mod reindex;
+pub mod sort;
 mod stage;
 mod steps;
 pub mod unique;

@@ -140,13 +140,8 @@ pub fn drop_if_abandoned(spare: Oid) {
     index::edit(spare, |it| (it.indisready, it.indislive) = (false, false));
     if is_abandoned() {
         steps::await_lockers(table, pg_sys::AccessExclusiveLock);
-        drop_spare(spare);
+        steps::delete(spare);
     }
-}
-
-fn drop_spare(spare: Oid) {
-    drop(catalog::open(spare, pg_sys::AccessExclusiveLock));
-    steps::delete(spare);
 }
 
 /// Drops the spares that a statement would turn into lasting indexes, by copying or rebuilding them.
@@ -172,7 +167,10 @@ fn drop_spares_of(tables: &[Oid]) {
         // SAFETY: any OID may be locked. No spare can appear once we have this lock.
         unsafe { pg_sys::LockRelationOid(table, pg_sys::ShareUpdateExclusiveLock as _) };
     }
-    spares().into_iter().filter(|&it| tables.contains(&catalog::table_of(it))).for_each(drop_spare);
+    spares()
+        .into_iter()
+        .filter(|&it| tables.contains(&catalog::table_of(it)))
+        .for_each(steps::delete);
 }
 
 /// The tables whose indexes a statement copies with `LIKE`.

@@ -143,11 +143,7 @@ pub fn apply(name: &Name, step: IndexStep, attempt: Attempt) {
             invalidate(index);
             index::edit(index, |it| (it.indisready, it.indislive) = (false, false));
         }
-        IndexStep::Drop => {
-            // Nobody opens a disabled index, so no reader or writer queues behind this.
-            drop(catalog::open(index, pg_sys::AccessExclusiveLock));
-            delete(index);
-        }
+        IndexStep::Drop => delete(index),
     }
 }
 
@@ -158,7 +154,8 @@ pub fn await_lockers(table: Oid, mode: u32) {
     unsafe { pg_sys::WaitForLockers(relation_tag(table), mode as _, false) };
 }
 
-/// Drops an index without locking its table against readers or writers.
+/// Drops an index without locking its table against readers or writers. It does lock the index,
+/// but nobody queues for one that is disabled.
 pub fn delete(index: Oid) {
     let address = pg_sys::ObjectAddress {
         classId: pg_sys::RelationRelationId,

@@ -6,7 +6,7 @@ use interlock_changes::schema::{IndexStep, Schema};
 use pgrx::pg_sys::{Oid, SysCacheIdentifier, TransactionId};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
-use super::{Stage, duplicates, steps};
+use super::{Stage, sort, steps};
 use crate::schema::catalog::{self, Class};
 use crate::schema::subtransaction::Subtransaction;
 use crate::schema::watch::watch;
@@ -23,7 +23,7 @@ pub fn complete(index: Oid) {
     resend::forget_folded(vec![index]);
     if transaction::excused(|| watch(|| check_or_disable(index))).left_sandbox {
         return index::send_entries(index, || {
-            duplicates::check(index);
+            sort::check_unique(index);
             let index = Class::of(index).unwrap_or_else(|| steps::interfered()).name();
             Some(Schema::Index { index, step: IndexStep::ValidateEmptied })
         });
@@ -60,7 +60,7 @@ fn check_or_disable(index: Oid) {
     require(index::flags(index).is_some());
     PgTryBuilder::new(AssertUnwindSafe(|| {
         let subtransaction = Subtransaction::begin();
-        duplicates::check(index);
+        sort::check_unique(index);
         subtransaction.keep();
     }))
     .catch_when(PgSqlErrorCode::ERRCODE_UNIQUE_VIOLATION, |error| {
