@@ -69,3 +69,5 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [stalls](stalls.md): noticing that nothing commits, naming the cause, and letting an operator in.
 - [claims-on-objects](claims-on-objects.md): letting unrelated schema changes run side by side, without letting members differ.
 - [commits-in-place](commits-in-place.md): procedures that commit, and temporary tables that survive a rollback.
+- [newer-tables](newer-tables.md): when a transaction may use a table that its snapshot does not know.
+- [long-reruns](long-reruns.md): telling long work from a long wait, before running a transaction again.

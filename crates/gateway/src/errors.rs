@@ -2,6 +2,8 @@
 //!
 //! Where PostgreSQL has an error for the same situation, the code and wording are its own.
 
+use std::time::Duration;
+
 use interlock_replicator::{CommitError, Standing};
 use interlock_wire::{Diagnostic, Violation};
 
@@ -48,6 +50,15 @@ pub fn evicted() -> Diagnostic {
     Diagnostic::new("40001", "transaction was rolled back to free its backend")
         .detail("It had held the backend for long, and no other was left for waiting clients.")
         .hint("Retry the transaction, and keep transactions short.")
+}
+
+/// A notice, for a transaction that lost with `error` after running for long.
+pub fn running_again(error: &Diagnostic, after: Duration) -> Diagnostic {
+    let seconds = after.as_secs_f32();
+    let message = format!("transaction was rolled back after {seconds:.1} s, and is run again");
+    Diagnostic::new("00000", message)
+        .detail(error.detail.as_ref().unwrap_or(&error.message))
+        .hint("Set interlock.retries to 0 to get an error instead.")
 }
 
 pub fn overloaded() -> Diagnostic {

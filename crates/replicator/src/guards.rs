@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use interlock_peer::Vigil;
-use interlock_writeset::{FenceId, Key};
+use interlock_writeset::{FenceId, Key, Verdict};
 
 use crate::CommitError;
 use crate::command::{Command, Reply, Ticket};
@@ -102,9 +102,13 @@ impl Fence {
         self.id
     }
 
-    /// Puts `keys` behind the fence, and waits until all that came before is visible here.
-    pub async fn enclose(&self, keys: Vec<Key>) -> Result<(), CommitError> {
-        self.shared.submit(Command::RaiseFence(self.id, keys)).await.map(drop)
+    /// Puts `keys` behind the fence, and waits until all that came before is visible here. If an
+    /// older fence or a job has any of them, it returns the verdict that this would lead to.
+    pub async fn enclose(&self, keys: Vec<Key>) -> Result<Option<Verdict>, CommitError> {
+        Ok(match self.shared.submit(Command::RaiseFence(self.id, keys)).await? {
+            Reply::Verdict(verdict) => Some(verdict),
+            _ => None,
+        })
     }
 
     /// Takes `keys` out from behind the fence.

@@ -4,6 +4,8 @@ use crate::{Fields, backend, put_message};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Severity {
+    /// Ends nothing.
+    Notice,
     /// Ends the statement.
     Error,
     /// Ends the connection.
@@ -48,9 +50,10 @@ impl Diagnostic {
     }
 
     pub fn put(&self, out: &mut Vec<u8>, severity: Severity) {
-        let severity = match severity {
-            Severity::Error => "ERROR",
-            Severity::Fatal => "FATAL",
+        let (tag, severity) = match severity {
+            Severity::Notice => (backend::NOTICE_RESPONSE, "NOTICE"),
+            Severity::Error => (backend::ERROR_RESPONSE, "ERROR"),
+            Severity::Fatal => (backend::ERROR_RESPONSE, "FATAL"),
         };
         let fields = [
             (b'S', Some(severity)),
@@ -70,7 +73,7 @@ impl Diagnostic {
                 body.push(0);
             }
         }
-        put_message(out, backend::ERROR_RESPONSE, &[&body, b"\0"]);
+        put_message(out, tag, &[&body, b"\0"]);
     }
 }
 

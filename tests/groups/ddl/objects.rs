@@ -12,6 +12,7 @@ const FIXTURE: &str = "
     CREATE FUNCTION s.g(numeric) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
     CREATE FUNCTION s.f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN s.g($1); END';
     CREATE TABLE s.parts (n int) PARTITION BY LIST (n); INSERT INTO s.t (n) VALUES (1);
+    CREATE TABLE s.bare (n int) PARTITION BY LIST (n);
     CREATE TABLE s.one PARTITION OF s.parts FOR VALUES IN (1);
     CREATE TABLE s.two PARTITION OF s.parts FOR VALUES IN (2)";
 
@@ -51,7 +52,7 @@ const RELATED: [(&str, &str); 15] = [
     ("CREATE TABLE a (price fare)", "ALTER DOMAIN pence ADD CHECK (VALUE > 0)"),
     ("CREATE VIEW v AS SELECT f(1)", "DROP FUNCTION f CASCADE"),
     ("ALTER SCHEMA first RENAME TO moved", "CREATE TABLE a ()"),
-    ("CREATE TABLE three PARTITION OF parts FOR VALUES IN (3)", "ALTER TABLE parts ADD m int"),
+    ("CREATE TABLE three PARTITION OF bare FOR VALUES IN (3)", "ALTER TABLE bare ADD m int"),
 ];
 
 fn has_vote(group: &Group, member: u64, vote: Vote) -> bool {
@@ -121,4 +122,74 @@ fn an_open_job_delays_only_related_changes_and_those_then_commit() {
     let column = "SELECT atttypid::regtype FROM pg_attribute WHERE attrelid = 'copy'::regclass AND attnum = 1";
     assert_eq!(related.run(column), ["bigint"]);
     group.assert_identical();
+}
+
+#[test]
+fn a_change_queues_behind_an_open_one_to_its_table_on_another_member() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE t (n int)");
+    let (first, second) = (group.synchronized(1), group.synchronized(2));
+    first.run("BEGIN; CREATE INDEX ON t (n)");
+    second.run("SET interlock.retries = 0; SET lock_timeout = 50");
+    second.fails("CREATE INDEX ON t (n)", "55P03");
+    second.run("RESET lock_timeout");
+    let fences = || group.status(1).replication.map(|it| it.fences);
+    wait_until("its fence has fallen", || fences() == Some(1));
+    let queued = second.send("CREATE INDEX ON t (n)");
+    wait_until("it has raised its fence", || fences() == Some(2));
+    first.run("COMMIT");
+    queued.wait().unwrap();
+    assert_eq!(second.number("SELECT count(*) FROM pg_indexes WHERE tablename = 't'"), 2);
+    group.assert_identical();
+}
+
+#[test]
+fn a_table_that_is_newer_than_the_snapshot_can_be_used_if_it_was_still_empty() {
+    let group = Group::start(3);
+    let (old, changer) = (group.synchronized(1), group.synchronized(2));
+    let begin_before = |change: &str| {
+        old.run("BEGIN; SELECT 1");
+        changer.run(change);
+        group.synchronized(1).run("SELECT 1");
+    };
+    begin_before("CREATE TABLE pool (id int PRIMARY KEY)");
+    assert_eq!(old.number("SELECT count(*) FROM pool"), 0);
+    changer.run("INSERT INTO pool VALUES (1)");
+    old.run("INSERT INTO pool VALUES (2)");
+    assert_eq!(old.run("TABLE pool"), ["2"]);
+    old.run("COMMIT");
+
+    // Its writer still loses to what came after it looked.
+    for rival in ["INSERT INTO seat VALUES (1)", "ALTER TABLE seat ADD CHECK (id > 1)"] {
+        begin_before("CREATE TABLE seat (id int PRIMARY KEY)");
+        old.run("INSERT INTO seat VALUES (1)");
+        group.behind_the_back_of(1, || drop(changer.run(rival)));
+        old.fails("COMMIT", "40001");
+        changer.run("DROP TABLE seat");
+    }
+    for (change, read) in [
+        ("CREATE TABLE full_one AS SELECT 1 n", "TABLE full_one"),
+        ("ALTER TABLE pool RENAME TO archive; CREATE TABLE pool ()", "TABLE pool"),
+    ] {
+        begin_before(change);
+        old.fails(read, "40001");
+        old.run("ROLLBACK");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_long_statement_is_not_run_again_in_silence() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
+    let (slow, watcher) = (group.session(1), group.superuser(1));
+    // The first attempt sleeps until it is rolled back, and the second finds the rival's change.
+    let pending = slow.send("UPDATE t SET n = n + 1; SELECT pg_sleep(600) FROM t WHERE n = 1");
+    wait_until("it has been running for long", || {
+        let old = "wait_event = 'PgSleep' AND now() - query_start > '1.5 s'";
+        watcher.number(&format!("SELECT count(*) FROM pg_stat_activity WHERE {old}")) == 1
+    });
+    group.session(2).run("UPDATE t SET n = 10");
+    pending.wait().unwrap();
+    assert!(slow.notices().iter().any(|it| it.ends_with("and is run again")));
 }

@@ -87,7 +87,13 @@ impl Encoder {
             table
         };
         self.rows.flush(&table, &mut self.claims);
-        let whole = [table.key].into_iter().chain(table.catalog_key()).chain(table.unchecked_key());
+        match crate::schema::snapshots::adopted_at(events[0].table) {
+            Some(position) => {
+                transaction::claim_from(position, Claim::shared(table.key), &table.name)
+            }
+            None => transaction::claim_on(&table, Claim::shared(table.key)),
+        }
+        let whole = table.catalog_key().into_iter().chain(table.unchecked_key());
         whole.for_each(|key| transaction::claim_on(&table, Claim::shared(key)));
         // Values that name objects are hashed by those names, which this transaction has changed.
         if transaction::overturns(keys::SCHEMA_EPOCH)

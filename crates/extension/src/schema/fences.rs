@@ -6,8 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-use interlock_link::Ask;
-use interlock_writeset::{FenceId, Key};
+use interlock_link::{Answer, Ask};
+use interlock_writeset::{FenceId, Key, Verdict};
+use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, AclMode, Oid, SubTransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -15,6 +16,7 @@ use super::catalog::{self, Class};
 use super::targets::Targets;
 use super::tree::Tree;
 use crate::backend::{Local, random};
+use crate::error::fail;
 use crate::{link, transaction};
 
 /// How long a schema change waits for local writers to drain before it queues behind them.
@@ -54,17 +56,56 @@ pub fn behind_lock(tables: impl IntoIterator<Item = Oid>) {
 
 /// Turns away other writers of these tables, and waits for those already certified. Without that,
 /// an applier would need the lock and take it from us.
-fn raise(tables: Vec<Class>) {
+///
+/// Returns the verdict that awaits this transaction if an older fence or a job is ahead of it.
+fn raise(tables: Vec<Class>) -> Option<Verdict> {
     // A materialized view has no writers.
     let tables = tables.iter().filter(|table| !table.is(pg_sys::RELKIND_MATVIEW));
-    enclose(tables.map(|table| (table.name().key(), Some(table.0.oid))));
+    enclose(tables.map(|table| (table.name().key(), Some(table.0.oid))))
 }
 
-/// Puts keys behind the fence, each with the table that it stands for. Returns whether any was new.
-fn enclose(wanted: impl IntoIterator<Item = (Key, Option<Oid>)>) -> bool {
+/// As [`raise`], and then waits for those who are ahead, as it would for their lock on one server.
+/// Returns whether there were any. Nothing would find a deadlock in this wait, so a transaction
+/// that has a fence or a table's lock already does not wait, and will lose instead.
+fn raise_and_queue(tables: Vec<Class>) -> bool {
+    let had_fence = fenced(|fenced| !fenced.is_empty());
+    let mut ahead = raise(tables).filter(|_| {
+        let locked = catalog::locked_at_least(pg_sys::AccessShareLock);
+        !had_fence && !locked.into_iter().any(is_users)
+    });
+    let (start, has_waited) = (Instant::now(), ahead.is_some());
+    // SAFETY: a plain global.
+    let timeout = Some(unsafe { pg_sys::LockTimeout } as u64).filter(|&ms| ms > 0);
+    let timeout = timeout.map_or(Duration::MAX, Duration::from_millis);
+    while let Some((obstacle, fence)) = ahead.zip(transaction::fence()) {
+        let Some(patience) = timeout.checked_sub(start.elapsed()) else {
+            let code = PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
+            fail(code, "canceling statement due to lock timeout")
+        };
+        link::ask(&Ask::Outwait { obstacle, patience: patience.min(Duration::from_secs(3600)) });
+        ahead = ask_for(fence, fenced(|fenced| fenced.keys().copied().collect()));
+    }
+    has_waited
+}
+
+/// Whether another transaction's schema change could need a lock on this relation.
+fn is_users(relation: Oid) -> bool {
+    relation.to_u32() >= pg_sys::FirstNormalObjectId
+        && Class::of(relation).is_none_or(|it| it.name().schema != "interlock")
+}
+
+fn ask_for(fence: FenceId, keys: Vec<Key>) -> Option<Verdict> {
+    let answer = link::ask(&Ask::Fence { fence, keys });
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::AcceptInvalidationMessages() };
+    if let Answer::Verdict(verdict) = answer { Some(verdict) } else { None }
+}
+
+/// Puts keys behind the fence, each with the table that it stands for.
+fn enclose(wanted: impl IntoIterator<Item = (Key, Option<Oid>)>) -> Option<Verdict> {
     // SAFETY: a plain global.
     if unsafe { pg_sys::XactReadOnly } {
-        return false;
+        return None;
     }
     // SAFETY: a transaction is running.
     let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
@@ -78,14 +119,11 @@ fn enclose(wanted: impl IntoIterator<Item = (Key, Option<Oid>)>) -> bool {
         }
     }
     if keys.is_empty() {
-        return false;
+        return None;
     }
     let fence = standing.unwrap_or_else(|| FenceId(random()));
     transaction::set_fence(fence);
-    link::ask(&Ask::Fence { fence, keys });
-    // SAFETY: a transaction is running.
-    unsafe { pg_sys::AcceptInvalidationMessages() };
-    true
+    ask_for(fence, keys)
 }
 
 /// Lowers the fence around every table but these, which the transaction has locked.
@@ -156,6 +194,8 @@ fn rights_for(tree: Tree, targets: &Targets) -> AclMode {
 pub struct Foothold {
     tables: Vec<Oid>,
     lock: pg_sys::LOCKMODE,
+    /// It has queued behind another transaction's change to those tables.
+    pub has_waited: bool,
 }
 
 impl Foothold {
@@ -177,19 +217,22 @@ impl Foothold {
 /// here holds any of them. A statement that queued for one while holding another could deadlock
 /// with writers that are doomed anyway.
 pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
-    let mut tables = Vec::new();
+    let (mut tables, mut has_waited) = (Vec::new(), false);
     if let at_stake @ [_, ..] = &*targets.tables_at_stake(tree) {
         tables = lockable(at_stake.iter().copied(), rights_for(tree, targets));
         tables.retain(|table| !table.is(pg_sys::RELKIND_MATVIEW));
-        raise(tables.clone());
+        has_waited = raise_and_queue(tables.clone());
     }
     let tables: Vec<Oid> = tables.iter().map(|table| table.0.oid).collect();
     let (lock, start) = (foothold_lock(tree), Instant::now());
     while tables.len() > 1 && start.elapsed() < CLEARING_TIME_MAX {
         // SAFETY: any OID may be locked.
         let is_free = |&it: &Oid| unsafe { pg_sys::ConditionalLockRelationOid(it, lock) };
-        let foothold =
-            Foothold { tables: tables.iter().copied().take_while(is_free).collect(), lock };
+        let foothold = Foothold {
+            tables: tables.iter().copied().take_while(is_free).collect(),
+            lock,
+            has_waited,
+        };
         if foothold.tables.len() == tables.len() {
             return foothold;
         }
@@ -198,7 +241,7 @@ pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
         unsafe { pg_sys::pg_usleep(1000) };
         pgrx::check_for_interrupts!();
     }
-    Foothold { tables: Vec::new(), lock }
+    Foothold { tables: Vec::new(), lock, has_waited }
 }
 
 /// Keeps out writers and other schema changes, and is no weaker than what the statement will take.

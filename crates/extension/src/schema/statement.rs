@@ -37,14 +37,13 @@ pub fn define(utility: &Utility) {
     let is_temporary = guess.places().temporary && !guess.places().permanent;
     let login_of = roles::whose_login_it_sets(original);
     let reads_by_snapshot = alter_table::reads_constraints_by_snapshot(original);
-    if !(is_temporary || targets::creates_temporary(original) || login_of.is_some())
-        && footprint::wait_for_related(&source, original)
-        && reads_by_snapshot
-    {
+    let is_exempt = is_temporary || targets::creates_temporary(original) || login_of.is_some();
+    let has_waited = !is_exempt && footprint::wait_for_related(&source, original);
+    let foothold = fences::clear_the_way(original, &guess);
+    if reads_by_snapshot && (has_waited || foothold.has_waited) {
         // It would lose at its commit, after a rewrite that may take long.
         claims::lose_to_schema_change();
     }
-    let foothold = fences::clear_the_way(original, &guess);
 
     // The change loses to a related one after this position. So whatever decides how it is
     // replicated must be read from the catalogs after here.

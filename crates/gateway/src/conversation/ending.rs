@@ -14,11 +14,17 @@ use super::buffers::Place;
 use super::forward::POISON;
 use super::hand_off::HandedOff;
 use super::replies::Reply;
-use super::transaction::Doom;
+use super::transaction::{Doom, Unit};
 use super::{Conversation, Need, Phase, Skip, Transaction};
 use crate::sql::{Head, Kind};
 use crate::stats::Loss;
 use crate::{Cause, errors};
+
+/// A unit whose attempts have taken this much processor time is not run again.
+const WORK_MAX: Duration = Duration::from_secs(5);
+
+/// The client is told when an attempt that took this long is run again.
+const NOTICE_AFTER: Duration = Duration::from_secs(1);
 
 /// What follows once the backend is idle.
 pub enum Ending {
@@ -283,8 +289,17 @@ impl Conversation {
         }
     }
 
+    /// Adds to what the running unit has cost. Only long statements are measured.
+    pub fn charge(&mut self, elapsed: Duration, work: Duration) {
+        if let Some(unit) = &mut self.unit {
+            unit.elapsed += elapsed;
+            unit.work += work;
+        }
+    }
+
     pub(super) fn can_retry(&self) -> bool {
-        self.unit.as_ref().is_some_and(|unit| unit.retries < self.session.retries)
+        let is_allowed = |unit: &Unit| unit.retries < self.session.retries && unit.work < WORK_MAX;
+        self.unit.as_ref().is_some_and(is_allowed)
     }
 
     /// Counts a loss, and goes back to the start of the unit if that is allowed.
@@ -295,6 +310,12 @@ impl Conversation {
         if retried && let Some(unit) = &mut self.unit {
             unit.retries += 1;
             self.output.retract(unit.output_before);
+            let elapsed = std::mem::take(&mut unit.elapsed);
+            if elapsed >= NOTICE_AFTER {
+                errors::running_again(error, elapsed).put(&mut self.output.bytes, Severity::Notice);
+                self.output.show();
+                unit.output_before = 0;
+            }
             self.bound_ending = None;
             self.transaction =
                 if unit.deferred { Transaction::Deferred } else { Transaction::None };

@@ -198,6 +198,20 @@ fn a_commit_whose_fate_is_unknown_is_never_run_again() {
 }
 
 #[test]
+fn a_long_wait_is_run_again_with_a_notice_and_long_work_is_not() {
+    let minute = Duration::from_secs(60);
+    for (work, expected) in [(Duration::ZERO, "N"), (minute, "E40001 ZI")] {
+        let mut it = Script::local();
+        it.query("UPDATE");
+        it.backend_gets();
+        it.conversation.charge(minute, work);
+        it.backend_says("i ZI");
+        it.decide(Ok(Verdict::SnapshotTooOld));
+        assert_eq!(it.client_gets(), expected);
+    }
+}
+
+#[test]
 fn a_request_to_preempt_an_earlier_transaction_is_ignored() {
     let mut it = Script::local();
     let now = it.conditions.now;

@@ -101,4 +101,8 @@ pub struct Unit {
     /// A long statement's notices report its progress, so they are not held back.
     pub has_notice: bool,
     pub is_long: bool,
+    /// How long this attempt has been on a backend, counted from when it turned out to be long.
+    pub elapsed: Duration,
+    /// The processor time of all its long attempts. Waiting for a lock takes none.
+    pub work: Duration,
 }

@@ -22,6 +22,7 @@ use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole, Refusal};
 use super::lock_waits::TableLock;
 use super::login::{self, Admitted, Stream};
+use super::meter::{Meter, Reading};
 use super::turns::Contender;
 use super::{Attachment, now};
 use crate::conversation::{Backend, Conditions, Conversation, Need};
@@ -79,6 +80,8 @@ pub(super) struct Client<'a> {
     fence: Option<Fence>,
     /// The lock that its transaction was waiting for when it was last displaced.
     awaited_lock: Option<TableLock>,
+    /// It runs from when a statement turns out to be long until the backend is given back.
+    meter: Option<Meter>,
     memory: Share<'a>,
     /// Which halves of the client's socket still work.
     reading: bool,
@@ -104,6 +107,7 @@ impl<'a> Client<'a> {
             seat,
             role,
             awaited_lock: None,
+            meter: None,
             memory: seat.home.shared.budget.share(role),
             attachment,
             stream,
@@ -208,6 +212,11 @@ impl<'a> Client<'a> {
             fresh: replicator.fresh(),
             drain: self.seat.home.shared.drain(),
         };
+        if let Some(Reading { elapsed, work }) =
+            self.meter.as_mut().map(|it| it.read(conditions.now))
+        {
+            self.conversation.charge(elapsed, work);
+        }
         let mut progressed = self.read_backend(cx);
         self.read_client(cx);
         self.read_mailbox(conditions.now);
@@ -342,11 +351,13 @@ impl<'a> Client<'a> {
         }
         if mailbox.linger.take() {
             conversation.linger();
+            self.meter = mailbox.backend_pid().and_then(|pid| Meter::start(pid, now));
             self.lease.iter_mut().for_each(|lease| lease.socket.roam());
         }
     }
 
     fn give_back(&mut self) {
+        self.meter = None;
         let (lease, backend) = (self.lease.take(), self.conversation.release());
         let lease = lease.expect("the conversation's backend came with a lease");
         match backend {

@@ -16,6 +16,7 @@ mod lease;
 mod listener;
 mod lock_waits;
 mod login;
+mod meter;
 mod pending_logins;
 mod process;
 mod roles;

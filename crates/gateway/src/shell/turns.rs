@@ -206,7 +206,7 @@ impl Client<'_> {
         }
         let fence = self.attachment.replicator.fence(FenceId(rand::random()));
         let raised = self.during(Need::Backend, pin!(fence.enclose(keys))).await;
-        if raised == Some(Ok(())) {
+        if matches!(raised, Some(Ok(_))) {
             self.contender.hold(Vec::new(), Some(fence), FENCE_TIME_MAX);
         }
         raised.is_some()
