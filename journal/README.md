@@ -63,6 +63,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [gateway-testing](gateway-testing.md): comparing the gateway's replies with plain PostgreSQL's.
 - [regression-suite](regression-suite.md): what PostgreSQL's own tests and sqlsmith found.
 - [review](review.md): trying to break it as an ordinary role.
+- [nested-statements](nested-statements.md): a double sale, and other wrong answers, from statements that run within statements.
 - [independent-check](independent-check.md): a second checker, faults on separate machines, and tests that were changed after failing.
 - [lock-queues](lock-queues.md): an applier behind a queue of clients, and members that took turns at lagging.
 - [voiding](voiding.md): the last resort for a commit that no member can apply, and when it needs an operator.

@@ -20,6 +20,7 @@ struct Previous {
     executor_start: pg_sys::ExecutorStart_hook_type,
     executor_end: pg_sys::ExecutorEnd_hook_type,
     object_access: pg_sys::object_access_hook_type,
+    analyzed: pg_sys::post_parse_analyze_hook_type,
     planner: pg_sys::planner_hook_type,
     relation_info: pg_sys::get_relation_info_hook_type,
     needs_call_hook: pg_sys::needs_fmgr_hook_type,
@@ -33,6 +34,7 @@ static PREVIOUS: Local<Previous> = Local::new(Previous {
     executor_start: None,
     executor_end: None,
     object_access: None,
+    analyzed: None,
     planner: None,
     relation_info: None,
     needs_call_hook: None,
@@ -70,6 +72,7 @@ pub fn install() {
             executor_start: pg_sys::ExecutorStart_hook,
             executor_end: pg_sys::ExecutorEnd_hook,
             object_access: pg_sys::object_access_hook,
+            analyzed: pg_sys::post_parse_analyze_hook,
             planner: pg_sys::planner_hook,
             relation_info: pg_sys::get_relation_info_hook,
             needs_call_hook: pg_sys::needs_fmgr_hook,
@@ -80,6 +83,7 @@ pub fn install() {
         pg_sys::ProcessUtility_hook = Some(process_utility);
         pg_sys::ExecutorStart_hook = Some(executor_start);
         pg_sys::object_access_hook = Some(object_access);
+        pg_sys::post_parse_analyze_hook = Some(analyzed);
         pg_sys::planner_hook = Some(planner);
         pg_sys::get_relation_info_hook = Some(relation_info);
         pg_sys::needs_fmgr_hook = Some(needs_call_hook);
@@ -285,6 +289,21 @@ unsafe extern "C-unwind" fn call_hook(
     }
 }
 
+#[pg_guard]
+unsafe extern "C-unwind" fn analyzed(
+    state: *mut pg_sys::ParseState,
+    query: *mut pg_sys::Query,
+    jumble: *mut pg_sys::JumbleState,
+) {
+    // SAFETY: these are the arguments that the hook was called with.
+    unsafe {
+        if let Some(next) = PREVIOUS.get().analyzed {
+            pg_guard_ffi_boundary(|| next(state, query, jumble));
+        }
+        transaction::statement::before_rules((*state).p_sourcetext, (*query).commandType);
+    }
+}
+
 unsafe extern "C-unwind" fn planner(
     query: *mut pg_sys::Query,
     source: *const c_char,
@@ -311,12 +330,16 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             } else {
                 passage::call(|| build(query, flags));
             }
-            if transaction::is_capturing() && flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int == 0 {
+            if flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int != 0 {
+                return;
+            }
+            if transaction::is_capturing() {
                 transaction::guard::check_plan((*query).plannedstmt);
-
                 schema::snapshots::check_plan((*query).plannedstmt);
                 transaction::abandoned::prepare(query);
                 convoy::after_executor_start(query);
+            } else if is_background() {
+                transaction::guard::check_plan((*query).plannedstmt);
             }
         });
     }

@@ -48,6 +48,7 @@ pub extern "C-unwind" fn _PG_init() {
     settings::protect_builtins();
     isolation::enforce();
     rows::locks::install();
+    rows::speculation::install();
     table::watch_catalog();
     schema::snapshots::install();
     schema::worker::register();

@@ -4,6 +4,7 @@ mod extensions;
 mod fences;
 mod fuzzed;
 mod jobs;
+mod nesting;
 mod objects;
 mod online;
 mod roles;

@@ -37,8 +37,9 @@ pub fn written_tables(mut visit: impl FnMut(pg_sys::Oid, Counts)) {
                     it.upper.as_ref().filter(|_| !it.truncdropped)
                 });
                 let counts = levels.fold(Counts::default(), |sum, it| Counts {
-                    added: sum.added + it.tuples_inserted - it.tuples_deleted,
+                    inserted: sum.inserted + it.tuples_inserted,
                     updated: sum.updated + it.tuples_updated,
+                    deleted: sum.deleted + it.tuples_deleted,
                 });
                 // From 16 on, the field is `id`.
                 visit((*table.parent).t_id, counts);

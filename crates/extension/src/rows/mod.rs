@@ -6,6 +6,7 @@
 
 mod encode;
 pub mod locks;
+pub mod speculation;
 mod trigger;
 
 pub use encode::{Encoder, capture_all};

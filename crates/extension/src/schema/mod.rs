@@ -76,13 +76,20 @@ fn dispatch(utility: &Utility) {
     // SAFETY: a plain global.
     let is_scripted = unsafe { pg_sys::creating_extension } && !event_triggers::is_running();
     let tree = Tree(utility.node());
-    if is_background() && !matches!(Kind::of(tree), Kind::Local | Kind::Lock | Kind::Vacuum) {
-        refuse_in_background(kinds::command(tree));
-    }
-    if !is_client() || is_part || is_scripted {
+    if is_part || is_scripted || !(is_client() || is_background()) {
         return utility.run();
     }
-    match Kind::of(Tree(utility.node())) {
+    let kind = Kind::of(tree);
+    if is_background() && !matches!(kind, Kind::Local | Kind::Lock | Kind::Vacuum) {
+        refuse_in_background(kinds::command(tree));
+    }
+    let may_create = !matches!(kind, Kind::Local | Kind::Copy | Kind::Lock);
+    let run = || if is_client() { run_as(kind, utility) } else { utility.run() };
+    watch::with_right_to_create(may_create, run);
+}
+
+fn run_as(kind: Kind, utility: &Utility) {
+    match kind {
         Kind::Local => utility.run(),
         Kind::Copy => {
             snapshots::check_copy(Tree(utility.node()));

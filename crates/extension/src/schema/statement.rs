@@ -70,6 +70,10 @@ pub fn define(utility: &Utility) {
     foothold.release();
     places.add(effects.places);
 
+    if places.temporary && !places.permanent && !is_fully_reported(original) {
+        places.permanent = footprint::alters_replicated(mark);
+    }
+
     let owned = [NodeTag::T_DropOwnedStmt, NodeTag::T_ReassignOwnedStmt];
     let is_temporary = places.temporary && !places.permanent && !owned.contains(&original.tag());
     if is_temporary {
@@ -100,6 +104,13 @@ pub fn define(utility: &Utility) {
         claim_against_writers(original, &targets, &effects, &trace);
         roles::claim(original, &effects);
     }
+}
+
+/// Whether its targets and the object access hook tell all that a statement changes. These are the
+/// statements that sessions run on temporary tables all day, so the catalogs are not read for them.
+fn is_fully_reported(tree: Tree) -> bool {
+    use NodeTag::*;
+    matches!(tree.tag(), T_AlterTableStmt | T_CreateStmt | T_DropStmt | T_IndexStmt)
 }
 
 /// Adds to `statement` the values that it computed, or a digest of them. Returns the tables whose

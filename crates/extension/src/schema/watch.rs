@@ -9,8 +9,8 @@ use super::catalog::{self, Class};
 use super::temporary::Places;
 use crate::backend::Local;
 use crate::error::refuse;
-use crate::settings::is_client;
-use crate::{sandbox, transaction};
+use crate::sandbox;
+use crate::settings::{is_background, is_client};
 
 const LARGE_OBJECT_CATALOG: Oid = Oid::from_u32(2613);
 
@@ -41,6 +41,14 @@ pub struct Effects {
 
 /// One for each statement under way, innermost last.
 static WATCHES: Local<Vec<Effects>> = Local::new(Vec::new());
+
+/// Whether the innermost utility statement is one that answers for the relations that it creates.
+static MAY_CREATE: Local<bool> = Local::new(false);
+
+/// Runs a utility statement. It does not inherit the right to create relations from one around it.
+pub fn with_right_to_create(may_create: bool, run: impl FnOnce()) {
+    MAY_CREATE.during(may_create, run);
+}
 
 pub fn watch(run: impl FnOnce()) -> Effects {
     struct Unwatch(usize);
@@ -87,16 +95,16 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
     if catalog == LARGE_OBJECT_CATALOG && access == ObjectAccessType::OAT_POST_CREATE {
         refuse("cannot replicate large objects", "Store the data in a bytea column.");
     }
+    let is_new_relation =
+        access == ObjectAccessType::OAT_POST_CREATE && catalog == pg_sys::RelationRelationId;
+    // `EXPLAIN ANALYZE EXECUTE` of a `SELECT INTO` passes no other hook.
+    if is_new_relation && !MAY_CREATE.get() && (is_client() || is_background()) {
+        refuse(
+            "cannot replicate a table that is created by EXPLAIN ANALYZE",
+            "Explain the query by itself.",
+        );
+    }
     if !is_watching() {
-        let is_new_table =
-            access == ObjectAccessType::OAT_POST_CREATE && catalog == pg_sys::RelationRelationId;
-        // `EXPLAIN ANALYZE EXECUTE` of a `SELECT INTO` passes no other hook.
-        if is_new_table && is_client() && !transaction::is_excused() {
-            refuse(
-                "cannot replicate a table that is created by EXPLAIN ANALYZE",
-                "Explain the query by itself.",
-            );
-        }
         return;
     }
     match access {

@@ -43,7 +43,7 @@ pub fn at_abort() {
     }
     let mut tables = Vec::new();
     compat::written_tables(|table, counts| {
-        if counts.updated + counts.added.abs() >= BATCH_ROWS_MIN as i64 {
+        if counts.inserted + counts.updated + counts.deleted >= BATCH_ROWS_MIN as i64 {
             tables.extend(Table::known_key(table).map(|key| (table.to_u32(), key)));
         }
     });

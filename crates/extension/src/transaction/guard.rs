@@ -15,16 +15,18 @@ use crate::error::refuse;
 /// `pg_largeobject` and `pg_largeobject_metadata`.
 const LARGE_OBJECT_CATALOGS: [u32; 2] = [2613, 2995];
 
-/// A failed `ON CONFLICT` insert counts as an insert and a delete, so only their difference is kept.
+/// How many rows of one table were written in each way. Each only grows, so no write can hide another.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Counts {
-    pub added: i64,
+    pub inserted: i64,
     pub updated: i64,
+    pub deleted: i64,
 }
 
 impl Counts {
     pub fn add(&mut self, write: Write) {
-        self.added += i64::from(write.old.is_none()) - i64::from(write.new.is_none());
+        self.inserted += i64::from(write.old.is_none());
+        self.deleted += i64::from(write.new.is_none());
         self.updated += i64::from(write.old.is_some() && write.new.is_some());
     }
 }
@@ -33,12 +35,26 @@ impl std::ops::Sub for Counts {
     type Output = Self;
 
     fn sub(self, other: Self) -> Self {
-        Self { added: self.added - other.added, updated: self.updated - other.updated }
+        Self {
+            inserted: self.inserted - other.inserted,
+            updated: self.updated - other.updated,
+            deleted: self.deleted - other.deleted,
+        }
     }
 }
 
 /// For each table, the writes that are accounted for.
 pub type Ledger = FxHashMap<Oid, Counts>;
+
+/// Accounts for a row that `ON CONFLICT` inserted and took back. PostgreSQL counts an insert and a
+/// delete, and fires no trigger.
+pub fn note_withdrawn(table: Oid) {
+    with(|transaction| {
+        let counts = transaction.ledger.entry(table).or_default();
+        counts.inserted += 1;
+        counts.deleted += 1;
+    });
+}
 
 /// When the books are checked.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -16,8 +16,9 @@ use crate::{compat, convoy, isolation, position};
 pub fn is_needed() -> bool {
     // SAFETY: a transaction is running. Without an id it has written nothing.
     let has_written = unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;
-    if has_written && !EXCUSED.get() {
-        guard::check(Occasion::Commit { ran_ddl: with(|it| it.ran_ddl) });
+    if has_written {
+        // Only the first transaction of a `VACUUM` or a `REINDEX` saw it begin.
+        guard::check(Occasion::Commit { ran_ddl: EXCUSED.get() || with(|it| it.ran_ddl) });
     }
     let is_needed = has_changes() || name().is_some();
     if is_needed && IN_UTILITY.get() && !super::in_place::is_in_procedure() {

@@ -142,10 +142,6 @@ fn with<R>(use_it: impl FnOnce(&mut Transaction) -> R) -> R {
     CURRENT.with(|current| use_it(current.get_or_insert_default()))
 }
 
-pub fn is_excused() -> bool {
-    EXCUSED.get()
-}
-
 pub fn is_capturing() -> bool {
     CAPTURING.get() && is_client()
 }
@@ -227,7 +223,7 @@ pub fn claim_from(position: Position, claim: Claim, table: &str) {
 /// Adds a change. A schema change must have run within [`excused`], so that it comes after the
 /// rows written before it. Rows that its own triggers wrote follow it.
 pub fn push(change: &Change) {
-    if matches!(change, Change::Schema(_)) && !EXCUSED.get() {
+    if matches!(change, Change::Schema(_)) {
         guard::check(Occasion::SchemaChange);
     }
     with(|transaction| transaction.add_change(change));
@@ -270,7 +266,7 @@ pub fn claim_on(table: &Table, claim: Claim) {
 
 /// Turns the rows written so far into changes, as their tables stand now.
 pub fn cut() {
-    if is_client() && !EXCUSED.get() {
+    if is_capturing() {
         guard::check(Occasion::SchemaChange);
     }
     encode_events();
@@ -317,11 +313,12 @@ fn encode_events() {
 /// Cuts, then runs DDL. Rows that it writes are captured as usual, and the guard forgives whatever
 /// else it writes: catalogs, a table that it fills, a materialized view.
 ///
-/// Within a statement that is still writing rows there can be no cut. DDL on temporary objects
-/// needs none; any other is refused when its change is pushed.
+/// While any write has yet to be reported there can be no cut, however deep the statements nest: a
+/// later write of the same row would get ahead of it. DDL on temporary objects needs no cut; any
+/// other is refused when its change is pushed.
 pub fn excused<R>(run: impl FnOnce() -> R) -> R {
     let outstanding = guard::outstanding();
-    if outstanding.is_empty() || EXCUSED.get() {
+    if outstanding.is_empty() {
         encode_events();
     }
     let result = EXCUSED.during(true, run);

@@ -61,6 +61,24 @@ fn is_simple(source: *const c_char) -> bool {
     source == unsafe { pg_sys::debug_query_string }
 }
 
+fn tag_of(command: CmdType::Type) -> CommandTag::Type {
+    match command {
+        CmdType::CMD_INSERT => CommandTag::CMDTAG_INSERT,
+        CmdType::CMD_UPDATE => CommandTag::CMDTAG_UPDATE,
+        CmdType::CMD_DELETE => CommandTag::CMDTAG_DELETE,
+        CmdType::CMD_MERGE => CommandTag::CMDTAG_MERGE,
+        _ => CommandTag::CMDTAG_SELECT,
+    }
+}
+
+/// Notes a statement as the client wrote it. If rules replace it with others, or with nothing, its
+/// tag stands, with no rows. The text of a Parse message cannot be told from that of a Query here.
+pub fn before_rules(source: *const c_char, command: CmdType::Type) {
+    if is_simple(source) && command != CmdType::CMD_UTILITY {
+        LAST.set(Statement { tag: tag_of(command), ..NONE });
+    }
+}
+
 /// # Safety
 /// `query` has run and not yet ended.
 pub unsafe fn at_executor_end(query: *const pg_sys::QueryDesc) {
@@ -68,13 +86,7 @@ pub unsafe fn at_executor_end(query: *const pg_sys::QueryDesc) {
     let (query, state) = unsafe { (&*query, &*(*query).estate) };
     // SAFETY: every query has a plan.
     if is_simple(query.sourceText) && unsafe { (*query.plannedstmt).canSetTag } {
-        let tag = match query.operation {
-            CmdType::CMD_INSERT => CommandTag::CMDTAG_INSERT,
-            CmdType::CMD_UPDATE => CommandTag::CMDTAG_UPDATE,
-            CmdType::CMD_DELETE => CommandTag::CMDTAG_DELETE,
-            CmdType::CMD_MERGE => CommandTag::CMDTAG_MERGE,
-            _ => CommandTag::CMDTAG_SELECT,
-        };
+        let tag = tag_of(query.operation);
         LAST.set(Statement { tag, rows: state.es_processed, is_simple: true, ..NONE });
     }
 }
@@ -108,7 +120,8 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 ));
             }
         }
-        if is_outermost && utility.is_top_level() {
+        // A rule's `NOTIFY` runs at the top level too.
+        if is_outermost && utility.is_top_level() && (*utility.planned).canSetTag {
             LAST.set(describe(utility));
         }
     }

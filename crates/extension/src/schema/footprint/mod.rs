@@ -29,6 +29,12 @@ pub fn wait_for_related(text: &str, tree: Tree) -> bool {
     waiting::wait_for(subjects.iter().chain([&Subject::Everything]).map(Subject::key))
 }
 
+/// Whether the transaction has changed or removed, since `mark`, any row of the catalogs that the
+/// other members have too.
+pub fn alters_replicated(mark: Mark) -> bool {
+    !Edit::since(mark).difference.removed.is_empty()
+}
+
 /// What a statement has done to the catalogs, and what it needs of them.
 pub struct Trace {
     pub outline: Outline,
