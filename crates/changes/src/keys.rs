@@ -29,6 +29,11 @@ pub fn unchecked(table: Key) -> Key {
     within(table, b"unchecked")
 }
 
+/// Exclusive for `LOCK TABLE` in `SHARE UPDATE EXCLUSIVE` mode, which lets writers pass.
+pub fn maintenance(table: Key) -> Key {
+    within(table, b"maintenance")
+}
+
 /// Shared by a statement that sets a role's password or settings; exclusive for one that may change
 /// which roles there are, or who may alter them. The second kind never loses to the first.
 pub const ROLES: Key = Key::from_hash(0x27d4_eb2f_1656_67c4);

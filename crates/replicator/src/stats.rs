@@ -51,7 +51,7 @@ pub struct Tally {
     pub horizon: Position,
     /// The last position that has been read.
     pub certified: Position,
-    /// The end of the last batch that was applied.
+    /// The end of the last batch that was applied, unless it only leased sequence values.
     pub last_commit: Position,
 }
 

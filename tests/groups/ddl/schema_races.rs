@@ -313,6 +313,28 @@ fn lock_table_keeps_out_the_writers_of_other_members() {
 }
 
 #[test]
+fn holders_of_conflicting_table_locks_never_both_commit() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE ticket (n int); CREATE TABLE gate (); CREATE VIEW a_view AS SELECT 1;
+         CREATE TABLE parted (x int) PARTITION BY LIST (x)",
+    );
+    let (ann, bob) = (group.synchronized(1), group.synchronized(2));
+    for (first, second, conflict) in [
+        ("gate IN SHARE UPDATE EXCLUSIVE MODE", "gate IN SHARE UPDATE EXCLUSIVE MODE", true),
+        ("gate IN ROW EXCLUSIVE MODE", "gate IN SHARE MODE", true),
+        ("gate IN ROW SHARE MODE", "gate IN EXCLUSIVE MODE", true),
+        ("a_view", "a_view", true),
+        ("parted", "parted", true),
+        ("gate IN ROW EXCLUSIVE MODE", "gate IN SHARE UPDATE EXCLUSIVE MODE", false),
+    ] {
+        ann.run(&format!("BEGIN; LOCK {first}; INSERT INTO ticket VALUES (1)"));
+        bob.run(&format!("BEGIN; LOCK {second}; INSERT INTO ticket VALUES (2); COMMIT"));
+        assert_eq!(ann.try_run("COMMIT").is_err(), conflict, "{first}, then {second}");
+    }
+}
+
+#[test]
 fn a_busy_table_does_not_starve_a_schema_change() {
     let group = Group::start(3);
     let load = Load::start(&group);

@@ -191,6 +191,9 @@ fn no_key_may_expose_an_oid() {
         "CREATE TABLE u (c class) PARTITION BY RANGE (hashenum(c))",
         "CREATE TABLE u (n int) PARTITION BY LIST ((n + 't'::regclass::int))",
         "CREATE UNIQUE INDEX ON t ((what::int8))",
+        "CREATE UNIQUE INDEX ON t (hash_record(ROW(c)))",
+        "CREATE TYPE place AS (seat int); CREATE TABLE u (k place) PARTITION BY HASH (k);
+         ALTER TYPE place ADD ATTRIBUTE c class",
     ] {
         all[0].fails(change, "0A000");
     }

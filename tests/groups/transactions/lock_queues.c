@@ -29,3 +29,14 @@ Datum extend_slowly(PG_FUNCTION_ARGS) {
     relation_close(table, NoLock);
     PG_RETURN_VOID();
 }
+
+PG_FUNCTION_INFO_V1(fill_lock_table);
+
+/* Takes session locks until PostgreSQL has room for no more. */
+Datum fill_lock_table(PG_FUNCTION_ARGS) {
+    for (Oid object = 1;; object++) {
+        LOCKTAG tag;
+        SET_LOCKTAG_OBJECT(tag, InvalidOid, PG_GETARG_OID(0), object, 0);
+        LockAcquire(&tag, AccessShareLock, true, false);
+    }
+}

@@ -14,7 +14,7 @@ fn install_lockers(group: &Group) {
     let library = group.dir().join("lock_queues.so");
     let options = ["-shared", "-fPIC", "-I", headers.trim(), source, "-o"];
     run(Command::new("cc").args(options).arg(&library)).succeeds();
-    for name in ["lock_table", "extend_slowly"] {
+    for name in ["lock_table", "extend_slowly", "fill_lock_table"] {
         let library = library.display();
         let create =
             format!("CREATE FUNCTION {name}(regclass) RETURNS void AS '{library}' LANGUAGE c");
@@ -103,4 +103,20 @@ fn a_holder_that_never_looks_for_interrupts_is_ended_without_a_crash() {
     group.session(1).run("UPDATE seat SET buyer = 'ann'");
     assert!(busy.wait().is_err());
     assert_eq!(watcher.value("TABLE survivor; SELECT buyer FROM seat"), "ann");
+}
+
+#[test]
+fn a_client_that_fills_the_lock_table_is_ended_and_the_commit_is_applied() {
+    let group = Group::start(3);
+    group.run(SEATS);
+    install_lockers(&group);
+    let (hoarder, watcher) = (group.synchronized(2), group.synchronized(2));
+    watcher.run("SELECT 1");
+    // These locks outlast the error, and need no object behind them.
+    hoarder.fails("LISTEN pinned; COMMIT; SELECT fill_lock_table('seat')", "53200");
+
+    group.session(1).run("UPDATE seat SET buyer = 'ann'; NOTIFY sold");
+    assert_eq!(watcher.value("SELECT buyer FROM seat"), "ann");
+    assert!(hoarder.try_run("SELECT 1").is_err());
+    assert!(!group.log(2).contains("could not apply a commit"));
 }

@@ -31,9 +31,12 @@ impl Class {
     /// Whether write sets may hold its rows or its state, and so claim its key.
     pub fn is_replicated(&self) -> bool {
         let kinds = [pg_sys::RELKIND_RELATION, pg_sys::RELKIND_MATVIEW, pg_sys::RELKIND_SEQUENCE];
-        kinds.into_iter().any(|kind| self.is(kind))
-            && !self.is_temporary()
-            && self.0.oid.to_u32() >= pg_sys::FirstNormalObjectId
+        kinds.into_iter().any(|kind| self.is(kind)) && self.is_shared()
+    }
+
+    /// Whether a user made it, for every member.
+    pub fn is_shared(&self) -> bool {
+        !self.is_temporary() && self.0.oid.to_u32() >= pg_sys::FirstNormalObjectId
     }
 
     pub fn name(&self) -> Name {

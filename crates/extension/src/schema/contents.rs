@@ -1,8 +1,8 @@
 //! Statements that replace what a table holds. Their triggers and queries run once, here; the
 //! other members get the outcome.
 
-use interlock_changes::Change;
 use interlock_changes::schema::{Name, Schema, Statement};
+use interlock_changes::{Change, keys};
 use interlock_writeset::Claim;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
@@ -30,12 +30,13 @@ pub fn is_filling() -> bool {
     FILLING.get()
 }
 
-/// A lock that keeps out this member's writers must keep out the other members' too.
+/// Locks that conflict on this member must conflict across members too.
 pub fn lock(utility: &Utility) {
     let tree = Tree(utility.node());
     let mode = tree.get::<pg_sys::LockStmt>().map_or(0, |lock| lock.mode as u32);
     if mode < pg_sys::ShareLock {
-        return utility.run();
+        utility.run();
+        return claim_locks(mode);
     }
     fences::ahead_of_lock(Targets::of(tree).families());
     utility.run();
@@ -49,10 +50,22 @@ pub fn lock(utility: &Utility) {
             pending.extend(names);
         });
     }
-    // From the snapshot, since that is what the holder goes on to read.
-    for table in catalog::replicated(locked) {
-        let name = table.name();
-        transaction::claim(Claim::exclusive(name.key()), &name.relation);
+    claim_locks(mode);
+}
+
+/// Claims every relation that is locked in `mode`, whether or not it holds rows. The claims are
+/// checked from the snapshot, since that is what the holder goes on to read.
+fn claim_locks(mode: u32) {
+    let locked = catalog::locked_at_least(mode).into_iter();
+    let locked = locked.filter(|&it| catalog::holds_lock(it, mode)).filter_map(Class::of);
+    for class in locked.filter(|it| it.is_shared() && !it.is(pg_sys::RELKIND_INDEX)) {
+        let name = class.name();
+        let claim = if mode < pg_sys::ShareLock { Claim::shared } else { Claim::exclusive };
+        transaction::claim(claim(name.key()), &name.relation);
+        // The only weak mode that conflicts with itself.
+        if mode == pg_sys::ShareUpdateExclusiveLock {
+            transaction::claim(Claim::exclusive(keys::maintenance(name.key())), &name.relation);
+        }
     }
 }
 

@@ -16,8 +16,16 @@ use super::{catalog, claims};
 
 /// Adds the claims for a statement that has just run.
 pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
-    // These can change how values of any table are read or ordered.
-    if matches!(tree.tag(), T_AlterExtensionStmt | T_AlterTypeStmt | T_AlterOpFamilyStmt) {
+    // A superuser's can change how values of any table are read or ordered. Anybody else can
+    // update only a trusted extension, whose script keeps to its own objects.
+    // SAFETY: a transaction is running, and the statement has just found the extension.
+    let trusted = tree.get::<pg_sys::AlterExtensionStmt>().and_then(|it| unsafe {
+        let extension = pg_sys::get_extension_oid(it.extname, false);
+        (!pg_sys::superuser()).then_some((pg_sys::ExtensionRelationId, extension))
+    });
+    if trusted.is_none()
+        && matches!(tree.tag(), T_AlterExtensionStmt | T_AlterTypeStmt | T_AlterOpFamilyStmt)
+    {
         return claims::move_epoch();
     }
     // A `DROP` can cascade to a field of a composite type, and locks no table that holds one.
@@ -31,7 +39,8 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
     } else if !effects.changed_immutable && !drops_field && !reshapes_values(tree, targets) {
         return;
     }
-    let changed = targets.objects().into_iter().chain(effects.changed.iter().copied());
+    let changed =
+        targets.objects().into_iter().chain(effects.changed.iter().copied()).chain(trusted);
     for table in catalog::replicated(targets::tables_depending_on(changed)) {
         let name = table.name();
         // A write set has the name that its member knew when it was handed off, which may be either.
@@ -48,7 +57,10 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
 /// Whether the statement changes which values a type has, or how text is indexed.
 fn reshapes_values(tree: Tree, targets: &Targets) -> bool {
     match tree.tag() {
-        T_AlterDomainStmt | T_AlterTSDictionaryStmt | T_AlterTSConfigurationStmt => true,
+        T_AlterExtensionStmt
+        | T_AlterDomainStmt
+        | T_AlterTSDictionaryStmt
+        | T_AlterTSConfigurationStmt => true,
         T_AlterEnumStmt => {
             tree.get::<pg_sys::AlterEnumStmt>().is_some_and(|it| !it.oldVal.is_null())
         }

@@ -85,7 +85,7 @@ pub fn define(utility: &Utility) {
     if places.temporary || mention.is_some() {
         refuse_temporary(original, mention);
     }
-    check_outcome(original, &statement.text, &effects.created);
+    check_outcome(original, &statement.text, &effects.created, &targets);
 
     let text = &statement.text;
     let trace = login_of.is_none().then(|| Trace::since(mark, text, original, &effects.called));
@@ -146,10 +146,15 @@ fn record_values(
 }
 
 /// Refuses what only the tentative run could show.
-fn check_outcome(tree: Tree, text: &str, created: &[Oid]) {
+fn check_outcome(tree: Tree, text: &str, created: &[Oid], targets: &Targets) {
     refuse_unlogged();
-    refusals::check_partition_keys(created);
-    refusals::check_exposed_oids(created);
+    let mut keyed = created.to_vec();
+    // A new field of a composite type is a new part of every key that holds one.
+    if tree.tag() == NodeTag::T_AlterTableStmt && targets::row_type_is_used(&targets.families()) {
+        keyed.extend(targets::tables_depending_on(targets.objects()));
+    }
+    refusals::check_partition_keys(&keyed);
+    refusals::check_exposed_oids(&keyed);
     refusals::check_operator_classes(created);
     refusals::check_range(tree);
     refusals::check_numbered_objects(text);

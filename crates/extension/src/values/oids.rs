@@ -78,8 +78,27 @@ unsafe fn unlabeled(node: *mut Node) -> *mut Node {
 unsafe fn variance(node: *mut Node) -> Variance {
     // SAFETY: as the caller promises.
     match unsafe { pg_sys::exprType(node) } {
-        // Its fields are unknown, and nothing casts it to a number.
+        // Nothing casts it to a number, but it can be hashed.
+        // SAFETY: as above.
+        pg_sys::RECORDOID | pg_sys::RECORDARRAYOID if unsafe { walk(varies, node) } => {
+            Variance::Hashes
+        }
         pg_sys::RECORDOID | pg_sys::RECORDARRAYOID => Variance::Nothing,
         of_type => Type::of(of_type).variance(),
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn varies(node: *mut Node, context: *mut c_void) -> bool {
+    // SAFETY: `node` is part of an expression, and its tag says what it is.
+    unsafe {
+        let of_type = match node.as_ref().map(|it| it.type_) {
+            None => return false,
+            Some(NodeTag::T_Var | NodeTag::T_Const | NodeTag::T_FuncExpr) => pg_sys::exprType(node),
+            Some(_) => pg_sys::RECORDOID,
+        };
+        let is_known = ![pg_sys::RECORDOID, pg_sys::RECORDARRAYOID].contains(&of_type);
+        is_known && Type::of(of_type).variance() != Variance::Nothing
+            || pg_sys::expression_tree_walker(node, Some(varies), context)
     }
 }

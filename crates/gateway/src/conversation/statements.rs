@@ -1,12 +1,12 @@
 //! A client's prepared statements, which belong to no backend.
 
 use std::cell::OnceCell;
+use std::collections::HashMap;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
 use interlock_wire::{Fields, Violation};
 use ring::digest;
-use rustc_hash::FxHashMap;
 
 use crate::sql::{self, Head, Kind};
 
@@ -94,7 +94,8 @@ fn shape_of(columns: &[u8]) -> Result<Digest, Violation> {
 /// it. So it is undone if that message fails, is skipped, or is to be sent again.
 #[derive(Default)]
 pub struct Statements {
-    by_name: FxHashMap<Box<[u8]>, Rc<Statement>>,
+    /// The client chooses these keys, so their hash must be one that it cannot predict.
+    by_name: HashMap<Box<[u8]>, Rc<Statement>>,
     bytes: usize,
     changes: VecDeque<Change>,
 }

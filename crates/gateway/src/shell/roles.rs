@@ -29,7 +29,7 @@ const LOOKUP: &str = "
            CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil >= now() THEN rolpassword END,
            CASE WHEN rolsuper THEN -1 ELSE rolconnlimit END,
            has_database_privilege(oid, current_database(), 'CONNECT'),
-           (SELECT coalesce(string_agg(setting::text, ' ' ORDER BY setdatabase, setrole), '')
+           (SELECT coalesce(string_agg(setrole || ':' || setting.xmin, ' ' ORDER BY setdatabase, setrole), '')
               FROM pg_db_role_setting setting WHERE setrole IN (0, pg_authid.oid)) || rolsuper,
            rolsuper
       FROM pg_authid WHERE rolname = ANY ($1::text[]::name[])";
@@ -46,7 +46,8 @@ pub struct Role {
     pub can_log_in: bool,
     pub can_connect: bool,
     pub connections_max: Option<usize>,
-    /// What a backend reads only when it starts, such as `ALTER ROLE ... SET`.
+    /// Changes with what a backend reads only when it starts, such as `ALTER ROLE ... SET`. It is a
+    /// version and not the text, which may be of any length.
     pub defaults: String,
 }
 

@@ -36,8 +36,16 @@ pub struct Retries(u32);
 
 impl Retries {
     /// Pauses before the next try, or says why there will be none.
-    pub async fn after(&mut self, batch: &Batch, error: &SqlError) -> Result<(), Failure> {
-        self.0 += 1;
+    pub async fn after(
+        &mut self,
+        batch: &Batch,
+        error: &SqlError,
+        blockers: &Blockers,
+    ) -> Result<(), Failure> {
+        // A try that clients made fail says nothing about the batch.
+        if !(error.is_out_of_memory() && blockers.evict_lock_hoarders().await?) {
+            self.0 += 1;
+        }
         let what = format!("after position {}: {error}", batch.after);
         if error.is_corruption() {
             return Err(Failure::Damaged(what));
@@ -52,7 +60,7 @@ impl Retries {
             return Err(Failure::Apply(what));
         }
         tracing::debug!("applying a batch again {what}");
-        tokio::time::sleep(RETRY_STEP * self.0).await;
+        tokio::time::sleep(RETRY_STEP * self.0.max(1)).await;
         Ok(())
     }
 }
@@ -75,7 +83,7 @@ impl Applier {
             if self.blockers.is_in_vain(&batch) {
                 return Err(Failure::Apply("the batch before it failed".into()));
             }
-            retries.after(&batch, &error).await?;
+            retries.after(&batch, &error, &self.blockers).await?;
             // If it was in the way of an earlier batch, it must now wait for its turn.
             batch.late.splice(..0, batch.early.drain(..));
         }

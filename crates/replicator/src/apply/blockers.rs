@@ -213,6 +213,19 @@ impl Blockers {
         Ok(())
     }
 
+    /// Terminates the clients that have more than their share of PostgreSQL's lock table, which
+    /// cannot be full without one. Says whether there were any.
+    pub async fn evict_lock_hoarders(&self) -> Result<bool, Failure> {
+        // It names no relation, since it could not lock one.
+        let query = "SELECT pid FROM pg_lock_status() WHERE NOT fastpath AND pid > 0 GROUP BY pid
+                     HAVING count(*) > current_setting('max_locks_per_transaction')::int";
+        let mut pids: Vec<i32> = self.control.lock().await.column(query).await?;
+        let workers = self.workers.lock();
+        pids.retain(|pid| !self.appliers.contains(pid) && !workers.contains_key(pid));
+        pids.iter().copied().for_each(terminate);
+        Ok(!pids.is_empty())
+    }
+
     /// The backends of a role whose transactions have written or locked rows, and began before then.
     async fn writers_of(&self, role: u32, began_before: Instant) -> Result<Vec<i32>, Failure> {
         let mut control = self.control.lock().await;

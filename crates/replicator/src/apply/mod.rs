@@ -165,8 +165,7 @@ impl Follower {
                 biased;
                 Some(ended) = self.busy.join_next() => match ended.expect("an applier panicked") {
                     Ended { applier, upto, result: Ok(()), .. } => {
-                        self.schedule.committed(upto);
-                        self.tally.last_commit = upto;
+                        if self.schedule.committed(upto) { self.tally.last_commit = upto; }
                         self.free.push(applier);
                     }
                     failed => self.recover(failed).await?,

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use interlock_changes::Change;
 use interlock_writeset::Position;
 
 use crate::jobs::Source;
@@ -159,8 +160,15 @@ impl Schedule {
     }
 
     /// A batch has committed. So have all before it, even if their news is still on the way.
-    pub fn committed(&mut self, upto: Position) {
+    /// Says whether they did more than lease sequence values, as writers that are held up still do.
+    pub fn committed(&mut self, upto: Position) -> bool {
+        let is_lease = |work: &Work| {
+            matches!(Change::read_all(&work.changes).next(), Some(Ok(Change::Sequence(_))))
+        };
+        let ended = self.under_way.iter().filter(|batch| batch.upto <= upto);
+        let has_served = ended.flat_map(|batch| &batch.commits).any(|(_, work)| !is_lease(work));
         self.under_way.retain(|batch| batch.upto > upto);
+        has_served
     }
 
     /// From now on, applies each commit in `range` in a batch of its own.

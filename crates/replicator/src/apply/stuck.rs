@@ -95,7 +95,7 @@ impl Follower {
         while let Some(Ended { applier, after, upto, result }) = next {
             self.free.push(applier);
             match result {
-                Ok(()) => self.schedule.committed(upto),
+                Ok(()) => _ = self.schedule.committed(upto),
                 Err(failure) if !failure.may_be_the_commits_fault() => return Err(failure),
                 Err(_) if first.as_ref().is_some_and(|(earlier, _)| *earlier < after) => {}
                 Err(failure) => {

@@ -129,7 +129,7 @@ impl Run {
                 Ok(()) => return Ok(()),
                 Err(Interruption::GaveWay) => {}
                 Err(Interruption::Error(error)) => {
-                    retries.after(&batch, &error).await?;
+                    retries.after(&batch, &error, &self.workshop.blockers).await?;
                     attempt = Attempt::Retry;
                 }
                 Err(Interruption::NoBackend(failure) | Interruption::Failure(failure)) => {

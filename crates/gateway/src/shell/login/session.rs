@@ -1,12 +1,12 @@
 //! Turns a startup packet's settings into a session, which like clients then share.
 
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use interlock_link::Session;
 use interlock_wire::frontend::put_function_call;
 use interlock_wire::startup::Startup;
-use rustc_hash::FxHashMap;
 
 use super::Failure;
 use crate::conversation::{ADOPT_OID, OPEN_SESSION_OID, Parameters};
@@ -28,7 +28,7 @@ pub struct Opened {
 }
 
 #[derive(Default)]
-pub struct Openings(FxHashMap<(RoleKey, Vec<u8>), (Duration, Opened)>);
+pub struct Openings(HashMap<(RoleKey, Vec<u8>), (Duration, Opened)>);
 
 /// Has a backend turn the startup packet's settings into a session.
 pub(super) async fn open_session(
