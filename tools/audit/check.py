@@ -7,6 +7,7 @@ which writes committed, and in what order for each register.
 
 import argparse
 import json
+import math
 import sys
 from collections import Counter, defaultdict, namedtuple
 
@@ -15,8 +16,9 @@ CERTAINLY_NOT_COMMITTED = {"40001", "40P01", "25006", "53000", "58000"}
 MAYBE_COMMITTED = {"08007", "08006", "57P01", "57P02", "57P03", "closed", "silent"}
 # Shorter times without a commit are not listed.
 PAUSE_SECONDS_MIN = 0.5
+JOB_ACTS = {"change_schema", "rewrite"}
 # The documents allow these errors to certain transactions only.
-ONLY_FOR = {"58000": {"change_schema", "rewrite"}, "23P01": {"book", "extend"}}
+ONLY_FOR = {"58000": JOB_ACTS, "23P01": {"book", "extend"}}
 # A job is aborted 2 s after its origin stopped serving. The rest is for noticing that, and slack.
 ORPHAN_SECONDS_MAX = 10
 
@@ -254,27 +256,40 @@ def jobs_overwrite_no_commit(record):
             yield f"{who} saw {survey} after {seen[survey['nudges_key']]} nudges"
 
 
-def orphans(record):
-    """Yields each job that got no verdict, and for how many seconds its table then took no write.
+def seconds_without(record):
+    """For each member, the seconds in which it committed nothing, and the group was at work.
 
-    Only those seconds count in which the group committed something, and the origin nothing.
+    A reservation can keep everybody off the registers, so a majority that sells berths counts too.
     """
     serving = defaultdict(set)
-    for t in record.acknowledged:
-        serving[int(t["ended"])].add(t["member"])
-    writes = [t for t in record.acknowledged if "table" in t]
-    for job in record.jobs:
-        if "sent_commit" in job and job["answer"] in MAYBE_COMMITTED:
-            start = job["sent_commit"]
-            later = [t["ended"] for t in writes if t["table"] == job["table"] and t["ended"] > start]
-            seconds = range(int(start), int(min(later, default=max(serving))))
-            yield job, sum(bool(serving[s]) and job["member"] not in serving[s] for s in seconds)
+    for t in record.transactions:
+        if t["answer"] == "ok" and (t["keys"] or t["act"] == "book_apart"):
+            serving[int(t["ended"])].add(t["member"])
+    at_work = {int(t["ended"]) for t in record.acknowledged}
+    at_work |= {s for s, members in serving.items() if 2 * len(members) > len(record.finals)}
+    return {f["member"]: {s for s in at_work if f["member"] not in serving[s]} for f in record.finals}
+
+
+def orphans(record):
+    """Yields each job that got no verdict, and for how long its table then took no write.
+
+    Only the seconds without its origin count.
+    """
+    without = seconds_without(record)
+    writes = {"register": record.acknowledged}
+    for job in record.writes:
+        if job["act"] in JOB_ACTS and "sent_commit" in job and job["answer"] in MAYBE_COMMITTED:
+            table, start = job.get("table", "register"), job["sent_commit"]
+            if table not in writes:
+                writes[table] = [t for t in record.acknowledged if t.get("table") == table]
+            end = min((t["ended"] for t in writes[table] if t["began"] > start), default=math.inf)
+            yield job, sum(int(start) <= s and s + 1 <= end for s in without[job["member"]])
 
 
 def orphaned_jobs_free_their_tables(record):
     for job, seconds in orphans(record):
         if seconds > ORPHAN_SECONDS_MAX:
-            yield f"{job['table']} took no write for {seconds} s after {job['id']} lost its origin"
+            yield f"{job['id']} kept its table for {seconds} s after it lost its origin"
 
 
 def tables_end_identical(record):

@@ -108,7 +108,7 @@ def overwrite_a_nudge(record):
 def keep_a_reservation(record):
     """The first job's origin dies, and nobody writes its table again."""
     job = next(t for t in record.jobs if "sent_commit" in t)
-    for t in record.acknowledged:
+    for t in record.transactions:
         if t["member"] == job["member"] or t.get("table") == job["table"]:
             t["answer"] = "40001"
     job["answer"] = "closed"

@@ -15,12 +15,6 @@ ROWS = {"tall": 3_000, "wide": 1_000, "huge": 40_000, "reshaped": 2_500}
 WIDE_PAD_BYTES = 1_600
 JOB_SECONDS_MAX = 20
 
-SCHEMA = "".join(
-    f"""CREATE TABLE audit.{table} (id int PRIMARY KEY, version int, nudges int, pad text);
-        INSERT INTO audit.{table} SELECT id, 0, 0 FROM generate_series(1, {rows}) id;"""
-    for table, rows in ROWS.items()
-) + "ALTER TABLE audit.reshaped ADD edition_0 int"
-
 # Each replaces the column that names the edition, and then gives every row the new version.
 RESHAPINGS = [
     """ALTER TABLE audit.reshaped RENAME edition_{old} TO edition_{new};
@@ -35,6 +29,14 @@ RESHAPINGS = [
        INSERT INTO audit.reshaped
        SELECT id, {new}, (id = 1)::int * {nudges} FROM generate_series(1, {rows}) id""",
 ]
+
+
+def schema():
+    return "".join(
+        f"""CREATE TABLE audit.{table} (id int PRIMARY KEY, version int, nudges int, pad text);
+            INSERT INTO audit.{table} SELECT id, 0, 0 FROM generate_series(1, {rows}) id;"""
+        for table, rows in ROWS.items()
+    ) + "ALTER TABLE audit.reshaped ADD edition_0 int"
 
 
 def rewrites_key(table):

@@ -165,7 +165,7 @@ class Recorder:
         self.note(event)
 
     def record(self, seconds):
-        for schema in SCHEMA, jobs.SCHEMA, seats.SCHEMA:
+        for schema in SCHEMA, jobs.schema(), seats.SCHEMA:
             Connection(self.urls[1]).run(schema, SETTLE_SECONDS_MAX)
         for url in self.urls.values():
             Connection(url).run(SNAPSHOT, SETTLE_SECONDS_MAX)
@@ -202,8 +202,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--urls", required=True, help="one for each member, comma-separated")
     parser.add_argument("--seconds", type=float, help="default: until SIGTERM")
+    parser.add_argument(
+        "--huge-rows", type=int, default=jobs.ROWS["huge"], help="the size of the largest job"
+    )
     parser.add_argument("record", type=argparse.FileType("w"))
     arguments = parser.parse_args()
+    jobs.ROWS["huge"] = arguments.huge_rows
     recorder = Recorder(arguments.urls.split(","), arguments.record)
     signal.signal(signal.SIGTERM, lambda *_: recorder.stopping.set())
     with arguments.record:

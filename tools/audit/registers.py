@@ -8,6 +8,8 @@ makes `audit.edition()` return that count.
 import itertools
 import random
 
+from connection import now
+
 REGISTERS = 24
 # The registers between these two belong to jobs.py.
 EDITION = REGISTERS + 8
@@ -54,7 +56,7 @@ def read(connection, event):
 
 def commit(connection, event):
     event["name"] = connection.run("SELECT interlock.transaction_id()")[0][0].decode()
-    event["sent_commit"] = True
+    event["sent_commit"] = now()
     connection.run("COMMIT")
 
 
