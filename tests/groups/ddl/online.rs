@@ -25,8 +25,8 @@ fn with_slow_member(slow: u64) -> Group {
          CREATE FUNCTION stalls(id int, seat int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
          DECLARE gate regclass := 'public.gate'::varchar::name;
          BEGIN
-             WHILE id = 1 AND setting('interlock.member_id') = '{slow}' AND drawn(gate) IS NULL
-             LOOP PERFORM nap(0.01); END LOOP;
+             WHILE id = 1 AND public.setting('interlock.member_id') = '{slow}' AND public.drawn(gate) IS NULL
+             LOOP PERFORM public.nap(0.01); END LOOP;
              RETURN seat;
          END $$",
     ));
@@ -336,8 +336,39 @@ fn a_table_is_written_while_one_member_reindexes_it() {
     build.wait().unwrap();
 
     assert_everywhere(&group, INDEXES, &["one_each", "ticket_pkey"]);
+    let checker = group.superuser(1);
+    checker.run("CREATE EXTENSION amcheck");
+    checker.run(
+        "SELECT bt_index_check(indexrelid, true) FROM pg_index WHERE indrelid = 'ticket'::regclass",
+    );
     writer.fails("INSERT INTO ticket VALUES (113, 112)", "23505");
     assert_enforced(&group);
+}
+
+#[test]
+fn a_reindex_leaves_the_order_of_a_tables_indexes_as_on_the_other_members() {
+    let group = Group::start(3);
+    let session = group.session(1);
+    session.run(
+        "CREATE TABLE model AS SELECT repeat(md5(n::text), 9000) code FROM generate_series(1, 1) n;
+         CREATE INDEX first ON model (left(code, 1)); CREATE INDEX second ON model (left(code, 2))",
+    );
+    let files = "SELECT relfilenode FROM pg_class WHERE relname = 'first'";
+    let database = session.value("SELECT current_database()");
+    for scope in [
+        "TABLE CONCURRENTLY model",
+        "SCHEMA CONCURRENTLY public",
+        &format!("DATABASE CONCURRENTLY {database}"),
+        "INDEX CONCURRENTLY first",
+    ] {
+        let before = session.value(files);
+        session.run(&format!("REINDEX {scope}"));
+        assert_ne!(session.value(files), before, "{scope}");
+    }
+    session.fails("REINDEX TABLE CONCURRENTLY pg_class", "42501");
+    session.run("CREATE TABLE copy (LIKE model INCLUDING INDEXES)");
+    assert_eq!(session.number("SELECT length(code) FROM model"), 288_000);
+    group.assert_identical();
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 pub mod detach;
 mod drop;
+mod rebuild;
 pub mod reindex;
 pub mod sort;
 mod stage;

@@ -1,4 +1,4 @@
-//! `REINDEX` changes no data, so PostgreSQL runs it, and on one member only.
+//! `REINDEX` changes no data, so it runs on one member only.
 //!
 //! Two things must not come of that. An index that the log has not validated must not become valid
 //! here. And the spare copies that `CONCURRENTLY` makes, such as `t_pkey_ccnew`, must never look
@@ -7,24 +7,18 @@
 use interlock_changes::schema::Schema;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
-use super::{Stage, steps, unique};
+use super::{Stage, rebuild, steps, unique};
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::schema::catalog::{self, Class, resolve};
 use crate::schema::targets::Targets;
 use crate::schema::tree::{Tree, each, option_is_on};
-use crate::schema::{alter_table, claims, fences, index, maintenance, worker};
+use crate::schema::{alter_table, fences, index, maintenance};
 use crate::transaction;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Running {
-    No,
-    Plainly,
-    Concurrently,
-}
-
-static RUNNING: Local<Running> = Local::new(Running::No);
+/// PostgreSQL is running a `REINDEX`.
+static IS_RUNNING: Local<bool> = Local::new(false);
 
 pub fn run(utility: &Utility) {
     let tree = Tree(utility.node());
@@ -34,14 +28,17 @@ pub fn run(utility: &Utility) {
         return unique::complete(index);
     }
     let is_temporary = Targets::of(tree).places().temporary;
-    let run = || fences::across_commits(|| transaction::excused(|| utility.run()));
-    if is_concurrent {
-        RUNNING.during(Running::Concurrently, run);
+    if let Some(indexes) = is_concurrent.then(|| rebuild::indexes_for(request)).flatten() {
+        let command = c"REINDEX CONCURRENTLY".as_ptr();
+        // SAFETY: it only raises an error or returns.
+        unsafe { pg_sys::PreventInTransactionBlock(utility.is_top_level(), command) };
+        transaction::excused(|| indexes.into_iter().for_each(rebuild::rebuild));
     } else {
         fences::ahead_of_lock(Targets::of(tree).families());
-        RUNNING.during(Running::Plainly, run);
+        let run = || fences::across_commits(|| transaction::excused(|| utility.run()));
+        IS_RUNNING.during(true, run);
+        refuse_if_ahead_of_log();
     }
-    refuse_if_ahead_of_log();
     if !is_temporary {
         maintenance::advise(Schema::Reindexed);
     }
@@ -71,12 +68,8 @@ fn abandoned_target(utility: &Utility) -> Option<Oid> {
 pub fn before_commit() {
     // SAFETY: a transaction is running.
     let own_id = || unsafe { pg_sys::GetTopTransactionIdIfAny() };
-    if RUNNING.get() == Running::No || own_id() == pg_sys::InvalidTransactionId {
-        return;
-    }
-    refuse_if_ahead_of_log();
-    if RUNNING.get() == Running::Concurrently {
-        mark_spares();
+    if IS_RUNNING.get() && own_id() != pg_sys::InvalidTransactionId {
+        refuse_if_ahead_of_log();
     }
 }
 
@@ -97,23 +90,6 @@ fn refuse_if_ahead_of_log() {
             format!("cannot reindex unfinished index \"{}\" this way", index.name().relation),
             "Name it in REINDEX INDEX, or drop it.",
         );
-    }
-}
-
-/// A copy is a spare from its creation until it is swapped in, and the old index from then on.
-/// Those are the only invalid indexes whose flags `REINDEX CONCURRENTLY` changes.
-fn mark_spares() {
-    let sql = c"SELECT indexrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-                WHERE relkind = 'i' AND (NOT indisvalid OR relreplident <> 'n')";
-    for index in catalog::query_oids(sql, &[]).into_iter().filter(|&it| is_changed_by_us(it)) {
-        let is_valid = index::flags(index).is_some_and(|it| it.indisvalid);
-        let stage = if is_valid { Stage::Settled } else { Stage::Spare };
-        if Stage::of(index) != stage {
-            stage.set(index);
-            // The worker waits for this lock, and then watches the spare until it is gone.
-            claims::lock_replay(pg_sys::ExclusiveLock);
-            worker::wake();
-        }
     }
 }
 
