@@ -12,6 +12,7 @@ fn with_slow_member(slow: u64) -> Group {
     let group = Group::start(3);
     group.wait_until_acquainted();
     // The sandbox takes a superuser's functions at their word.
+    // Their arguments must vary, or the planner would call them only once.
     group.superuser(1).run(
         "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
              AS 'show_config_by_name';
@@ -26,7 +27,7 @@ fn with_slow_member(slow: u64) -> Group {
          DECLARE gate regclass := 'public.gate'::varchar::name;
          BEGIN
              WHILE id = 1 AND public.setting('interlock.member_id') = '{slow}' AND public.drawn(gate) IS NULL
-             LOOP PERFORM public.nap(0.01); END LOOP;
+             LOOP PERFORM public.nap(0.01 * id); END LOOP;
              RETURN seat;
          END $$",
     ));
