@@ -1,5 +1,7 @@
 //! One logged step in the life of an index: how it is submitted, and what every member does for it.
 
+use std::time::Duration;
+
 use interlock_changes::footprint::{Footprint, Subject};
 use interlock_changes::schema::{IndexStep, Name, Schema};
 use interlock_changes::{Change, keys};
@@ -19,6 +21,8 @@ use crate::{compat, session, transaction};
 
 /// A step loses only to other schema changes. It is submitted this often before the client is told.
 const TRIES_MAX: usize = 100;
+
+const HAND_OFF_GRACE: Duration = Duration::from_millis(250);
 
 /// Commits one step, as a job of its own. The running transaction is ended, and another begun.
 /// `check` sees the index as the step will find it, and may raise an error.
@@ -133,7 +137,7 @@ pub fn apply(name: &Name, step: IndexStep, attempt: Attempt) {
         IndexStep::Restart => restart(table, index),
         IndexStep::Fill => fill(index, attempt),
         // Only a courtesy. Those whom it does not wait for lose by their claim.
-        IndexStep::Enforce if attempt == Attempt::Trial => await_lockers(table, pg_sys::ShareLock),
+        IndexStep::Enforce if attempt == Attempt::Trial => await_writers(table),
         IndexStep::Enforce => {}
         IndexStep::Validate => validate(index, Stage::of(index) == Stage::Filled),
         IndexStep::ValidateEmptied => validate(index, true),
@@ -144,6 +148,18 @@ pub fn apply(name: &Name, step: IndexStep, attempt: Attempt) {
             index::edit(index, |it| (it.indisready, it.indislive) = (false, false));
         }
         IndexStep::Drop => delete(index),
+    }
+}
+
+/// Waits for a table's present writers. Each lets go of its lock as it hands off, and so is given
+/// time to reach the log ahead of this member's vote.
+fn await_writers(table: Oid) {
+    let mut count = 0;
+    // SAFETY: the list that is returned is freed with the current context.
+    unsafe { pg_sys::GetLockConflicts(&relation_tag(table), pg_sys::ShareLock as _, &mut count) };
+    if count > 0 {
+        await_lockers(table, pg_sys::ShareLock);
+        std::thread::sleep(HAND_OFF_GRACE);
     }
 }
 
