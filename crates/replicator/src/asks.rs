@@ -107,10 +107,12 @@ impl Backend {
             Ask::Sessions(ask) => (self.replicator.shared.hooks.sessions)(ask),
             Ask::Status => Answer::Status((self.replicator.shared.hooks.status)()),
             Ask::Extensions => (self.replicator.shared.hooks.extensions)().await,
-            Ask::Lock { hold, claim, patience } => {
+            Ask::Lock { hold, claim, role, patience } => {
                 self.let_go();
                 self.hold = Some(hold);
-                Answer::Held(advisory::take(&self.replicator.shared, hold, claim, patience).await?)
+                Answer::Held(
+                    advisory::take(&self.replicator.shared, hold, claim, role, patience).await?,
+                )
             }
             Ask::Held => Answer::Held(
                 self.hold.is_some_and(|hold| advisory::is_held(&self.replicator.shared, hold)),

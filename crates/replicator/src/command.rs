@@ -31,7 +31,8 @@ pub enum Command<'a> {
     LiftFence(FenceId),
     Settle(TransactionId),
     Mark(u64),
-    Lock(HoldId, Claim),
+    /// The number stands for the login role.
+    Lock(HoldId, Claim, u64),
     Unlock(HoldId),
     Evict(HoldId),
     /// Answered when the turn comes.

@@ -89,3 +89,15 @@ fn an_error_while_an_expression_is_inspected_leaves_the_backend_sound() {
         assert!((20..2000).step_by(20).any(is_too_deep), "{statement}");
     }
 }
+
+/// The origin has the inner types in its cache, and an applier has not.
+#[test]
+fn a_type_too_deep_for_an_applier_is_refused_at_the_origin() {
+    let group = Group::start(1);
+    let session = group.session(1);
+    let domains = (1..=120).map(|n| format!("CREATE DOMAIN d{n} AS d{}[];", n - 1));
+    session.run(&format!("CREATE DOMAIN d0 AS int; {}", domains.collect::<String>()));
+    session.run("CREATE TYPE pair AS (a d60, b d120); CREATE TABLE warm (v d60)");
+    session.run("INSERT INTO warm VALUES ('{}')");
+    session.fails("CREATE TABLE t (p pair); INSERT INTO t VALUES (ROW(NULL, '{}'))", "0A000");
+}

@@ -73,6 +73,16 @@ pub fn define() {
     settings::remember_configuration();
 }
 
+/// A number that stands for the login role on every member.
+pub fn login_role() -> u64 {
+    // SAFETY: a transaction is running. A role that has been dropped has no name.
+    let name = unsafe {
+        let name = pg_sys::GetUserNameFromId(pg_sys::GetAuthenticatedUserId(), true);
+        if name.is_null() { "" } else { crate::backend::text(name) }
+    };
+    interlock_changes::keys::role(name).bits()
+}
+
 /// Begins a client's session on this backend.
 fn open(startup_packet: &[u8]) {
     forget();

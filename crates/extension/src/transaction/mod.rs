@@ -10,13 +10,13 @@ pub mod statement;
 use std::rc::Rc;
 
 use guard::{Ledger, Occasion};
-use interlock_changes::{Change, Rows, keys};
+use interlock_changes::{Change, Rows};
 use interlock_writeset::{Claim, FenceId, HoldId, JobSpec, Key, Position, TransactionId};
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{PgSqlErrorCode, pg_sys};
 
 use self::spool::SpoolFile;
-use crate::backend::{Local, text};
+use crate::backend::Local;
 use crate::error::{fail, raise};
 pub use crate::position::visible as visible_position;
 use crate::rows::{self, Action, Encoder, Event};
@@ -356,16 +356,13 @@ pub fn job_spec(label: &str) -> JobSpec {
     // SAFETY: plain globals.
     let timeouts = unsafe { [pg_sys::LockTimeout, pg_sys::StatementTimeout] };
     let shortest = timeouts.into_iter().filter(|&ms| ms > 0).min();
-    // SAFETY: a transaction is running. A role that has been dropped has no name, and no rights.
-    let (name, is_administrator) = unsafe {
-        let role = pg_sys::GetAuthenticatedUserId();
-        let name = pg_sys::GetUserNameFromId(role, true);
-        (if name.is_null() { "" } else { text(name) }, pg_sys::has_createrole_privilege(role))
-    };
+    // SAFETY: a transaction is running.
+    let is_administrator =
+        unsafe { pg_sys::has_createrole_privilege(pg_sys::GetAuthenticatedUserId()) };
     JobSpec {
         label: label.into(),
         lock_timeout_ms: shortest.unwrap_or(0) as u32,
-        role: keys::role(name).bits(),
+        role: crate::session::login_role(),
         is_administrator,
         spool: None,
     }

@@ -93,7 +93,7 @@ impl Container {
         }
     }
 
-    fn inner(&self) -> Option<&Type> {
+    pub(super) fn inner(&self) -> Option<&Type> {
         match self {
             Self::Array { element: inner, .. }
             | Self::Range { bound: inner, .. }

@@ -51,6 +51,8 @@ pub struct Type {
     /// Nobody has said that its bytes hold no OIDs.
     is_unknown: bool,
     pub container: Option<Container>,
+    /// How many arrays and ranges lie within each other, down to a composite or a plain value.
+    nesting: usize,
     /// Whether a schema change that locks no table can change the encoding or what it refers to.
     /// Enums do not count: renaming a label moves the schema epoch.
     pub follows_catalog: bool,
@@ -67,6 +69,20 @@ enum Form {
 
 /// Only composites can change their structure, and their fields are looked up at each use.
 static TYPES: Local<FxHashMap<Oid, Rc<Type>>> = Local::new(FxHashMap::with_hasher(FxBuildHasher));
+
+/// How many containers enclose the value that is being written.
+static WRITE_DEPTH: Local<usize> = Local::new(0);
+
+/// Whether a deep value fits on the stack depends on what a backend has cached, so the origin's
+/// success would say nothing about an applier's. Within this limit it always fits.
+fn check_nesting(depth: usize) {
+    if depth > 100 {
+        crate::error::refuse(
+            "cannot replicate a type that is nested more than 100 deep",
+            "Flatten it.",
+        );
+    }
+}
 
 pub fn forget_types() {
     TYPES.with(FxHashMap::clear);
@@ -104,7 +120,19 @@ impl Type {
             || container.as_ref().is_some_and(Container::follows_catalog);
         let (length, by_value, alignment) = (entry.typlen, entry.typbyval, entry.typalign);
         let is_unknown = form == Form::Stored && !portable::is_vouched_for(base);
-        Self { base, length, by_value, alignment, form, is_unknown, container, follows_catalog }
+        let nesting = container.as_ref().and_then(Container::inner).map_or(0, |it| it.nesting + 1);
+        check_nesting(nesting);
+        Self {
+            base,
+            length,
+            by_value,
+            alignment,
+            form,
+            is_unknown,
+            container,
+            nesting,
+            follows_catalog,
+        }
     }
 
     pub fn travels_as_stored(&self) -> bool {
@@ -174,7 +202,11 @@ impl Type {
                 Form::Privilege => {
                     field(&names::write_privilege(self.stored_bytes(value), purpose))
                 }
-                Form::Parts => field(&self.parts().write(value, purpose)),
+                Form::Parts => {
+                    let depth = WRITE_DEPTH.get() + 1;
+                    check_nesting(depth);
+                    field(&WRITE_DEPTH.during(depth, || self.parts().write(value, purpose)));
+                }
             }
         }
     }
