@@ -50,6 +50,16 @@ key that writers of composite values shared is gone too: a `DROP` that reaches a
 - The schema fuzzer got `XX000 could not open relation` from an `ALTER DOMAIN`. That is PostgreSQL's own race with a concurrent
   `DROP TABLE`. The shared lock had hidden it, by rolling back every open schema change whenever another committed. An internal error in a
   statement beside which a schema change committed is now reported as `40001`.
+- We had assumed that an OID's value never matters. Their *order* does: of several roles through which one may grant, PostgreSQL records the
+  first as the grantor. Two roles that were created side by side had another order on one member, and there a right outlasted
+  `REVOKE ... CASCADE`. The one key had kept that order for free. The fuzzer missed it, because it creates few roles and its trials seldom wait. Jobs
+  that create roles now take turns.
+- We ignored rows that were written back unchanged, so that a `GRANT` of nothing would beat nobody. Three loops of that stalled one another, because
+  their trials queued for one row in another order on each member. And a `GRANT ... ON ALL TABLES` that changed nothing had read tables
+  that it did not spell. Such rows now count as read, and their jobs take turns.
+
+With three connections of another role looping over changes to its own tables, or over statements that spell the victim's table, none of ten
+migrations of 0.1 s failed, and the slowest took 0.23 s (on a busy machine).
 
 ## What it costs a sale
 

@@ -65,6 +65,9 @@ pub struct Footprint {
     pub read: BTreeSet<Subject>,
     /// It changed their definitions.
     pub written: BTreeSet<Subject>,
+    /// It wrote rows of theirs back unchanged, as a `GRANT` of nothing does. Two such jobs take turns,
+    /// or their trials would fight over those rows.
+    pub touched: BTreeSet<Subject>,
     /// It made something depend on them.
     pub extended: BTreeSet<Subject>,
     /// What it did is a function of what depends on them, as for a `DROP`.
@@ -86,7 +89,7 @@ impl Footprint {
     pub fn claims(&self, seen: Position) -> Vec<(Position, Claim)> {
         let everything = &Subject::Everything;
         let subjects = || {
-            let sets = [&self.read, &self.written, &self.extended, &self.surveyed];
+            let sets = [&self.read, &self.written, &self.touched, &self.extended, &self.surveyed];
             sets.into_iter().flatten().chain([everything])
         };
         let schemas = subjects().filter_map(|subject| match subject {
@@ -105,6 +108,8 @@ impl Footprint {
         claims.extend(
             extended.map(|it| (Position::FUTURE_RESERVED, Claim::shared(it.key_of_dependents()))),
         );
+        let rows = self.touched.iter().map(|it| Claim::exclusive(keys::within(it.key(), b"rows")));
+        claims.extend(rows.map(|claim| (Position::FUTURE_RESERVED, claim)));
         claims.sort_unstable();
         claims.dedup();
         claims

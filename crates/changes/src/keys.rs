@@ -38,6 +38,10 @@ pub fn maintenance(table: Key) -> Key {
 /// which roles there are, or who may alter them. The second kind never loses to the first.
 pub const ROLES: Key = Key::from_hash(0x27d4_eb2f_1656_67c4);
 
+/// Exclusive for a job that creates a role. PostgreSQL chooses among possible grantors by OID, so
+/// roles must get theirs in the same order on every member.
+pub const ROLE_ORDER: Key = Key::from_hash(0x85eb_ca77_c2b2_ae62);
+
 /// Exclusive for a statement that sets the password or settings of the role with this name.
 pub fn login(role: &str) -> Key {
     within(ROLES, role.as_bytes())

@@ -14,7 +14,8 @@ const FIXTURE: &str = "
     CREATE TABLE s.parts (n int) PARTITION BY LIST (n); INSERT INTO s.t (n) VALUES (1);
     CREATE TABLE s.bare (n int) PARTITION BY LIST (n);
     CREATE TABLE s.one PARTITION OF s.parts FOR VALUES IN (1);
-    CREATE TABLE s.two PARTITION OF s.parts FOR VALUES IN (2)";
+    CREATE TABLE s.two PARTITION OF s.parts FOR VALUES IN (2);
+    REVOKE ALL ON ALL TABLES IN SCHEMA s FROM PUBLIC";
 
 const UNRELATED: [(&str, &str); 10] = [
     ("CREATE TABLE a (id serial PRIMARY KEY)", "CREATE TABLE b (id serial PRIMARY KEY)"),
@@ -30,7 +31,7 @@ const UNRELATED: [(&str, &str); 10] = [
 ];
 
 /// Run after the first, the second would fail, or have another result than it had before.
-const RELATED: [(&str, &str); 15] = [
+const RELATED: [(&str, &str); 16] = [
     ("CREATE TABLE first.u (n int)", "CREATE VIEW s.v AS SELECT n FROM u"),
     ("CREATE TABLE first.u (n int)", "CREATE VIEW s.v AS SELECT 'u'::regclass"),
     ("CREATE FUNCTION g(int) RETURNS int RETURN 2", "CREATE VIEW v AS SELECT g(1)"),
@@ -44,6 +45,7 @@ const RELATED: [(&str, &str); 15] = [
     ("ALTER INDEX u_n SET (fillfactor = 50)", "CREATE TABLE a (LIKE u INCLUDING ALL)"),
     ("ALTER SEQUENCE u_id_seq INCREMENT 2", "CREATE TABLE a (LIKE u INCLUDING ALL)"),
     ("DROP TABLE old_pkey", "CREATE TABLE s.old (n int PRIMARY KEY)"),
+    ("GRANT SELECT ON t TO PUBLIC", "REVOKE ALL ON ALL TABLES IN SCHEMA s FROM PUBLIC"),
     ("CREATE TABLE s.a ()", "GRANT SELECT ON ALL TABLES IN SCHEMA s TO PUBLIC"),
     (
         "ALTER DEFAULT PRIVILEGES IN SCHEMA s GRANT SELECT ON TABLES TO PUBLIC",
@@ -192,4 +194,29 @@ fn a_long_statement_is_not_run_again_in_silence() {
     group.session(2).run("UPDATE t SET n = 10");
     pending.wait().unwrap();
     assert!(slow.notices().iter().any(|it| it.ends_with("and is run again")));
+}
+
+/// PostgreSQL chooses a grantor by that order.
+#[test]
+fn roles_get_their_oids_in_the_same_order_on_every_member() {
+    let group = Group::start(3);
+    group.wait_until_acquainted();
+    group.run("CREATE TABLE slow (n int)");
+    let (reader, one, other) = (group.synchronized(3), group.session(1), group.session(2));
+    reader.run("BEGIN; TABLE slow");
+    let first = one.send("ALTER TABLE slow ADD m int; CREATE ROLE r_first");
+    wait_until("the job waits on member 3 alone", || {
+        has_vote(&group, 3, Vote::WaitingForLock) && has_vote(&group, 1, Vote::Ready)
+    });
+    let turned_away = || group.status(2).replication.map(|it| it.tally.fenced);
+    let before = turned_away();
+    let second = other.send("CREATE ROLE r_second");
+    wait_until("the second has been tried", || second.is_answered() || turned_away() > before);
+    reader.run("COMMIT");
+    first.wait().unwrap();
+    second.wait().unwrap();
+    for member in group.members() {
+        let roles = "SELECT rolname FROM pg_roles WHERE rolname ~ '^r_' ORDER BY oid";
+        assert_eq!(group.synchronized(member).run(roles), ["r_first", "r_second"]);
+    }
 }

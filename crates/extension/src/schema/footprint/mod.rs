@@ -9,6 +9,7 @@ mod waiting;
 use std::collections::BTreeSet;
 
 use interlock_changes::footprint::{self, Footprint, Subject};
+use interlock_changes::keys;
 use interlock_changes::schema::{Name, Outline};
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, Oid};
@@ -39,6 +40,7 @@ pub fn alters_replicated(mark: Mark) -> bool {
 pub struct Trace {
     pub outline: Outline,
     footprint: Footprint,
+    creates_role: bool,
     /// It changed or dropped something that was there before, or created a function. So a name may
     /// no longer mean what it did.
     pub changes_meanings: bool,
@@ -73,17 +75,29 @@ impl Trace {
         }
         footprint.read.extend(candidates.into_iter().flatten());
 
-        let Difference { added, removed } = &edit.difference;
+        let Difference { added, removed, .. } = &edit.difference;
         let changes_meanings = !removed.is_empty()
             || added.iter().any(|row| row.catalog == PROC)
             || footprint.written.contains(&Subject::Everything);
+        let is_new =
+            |row: &Row| removed.iter().all(|it| (it.catalog, it.oid(1)) != (ROLE, row.oid(1)));
+        let creates_role = added.iter().any(|row| row.catalog == ROLE && is_new(row));
         let changed = footprint.written.iter().take(waiting::LOCKS_MAX).map(Subject::key).collect();
-        Self { outline: Outline { changed, ..edit.outline() }, footprint, changes_meanings }
+        Self {
+            outline: Outline { changed, ..edit.outline() },
+            footprint,
+            creates_role,
+            changes_meanings,
+        }
     }
 
     /// Its claims, if the statement saw the catalogs as of `seen`.
     pub fn claims(&self, seen: Position) -> Vec<(Position, Claim)> {
-        self.footprint.claims(seen)
+        let mut claims = self.footprint.claims(seen);
+        // Such jobs take turns, and neither loses.
+        let order = (Position::FUTURE_RESERVED, Claim::exclusive(keys::ROLE_ORDER));
+        claims.extend(self.creates_role.then_some(order));
+        claims
     }
 }
 
@@ -158,6 +172,8 @@ impl Edit {
     fn add_writes(&mut self, footprint: &mut Footprint, tree: Tree, spelling: &Spelling) {
         let rows = self.difference.added.iter().chain(&self.difference.removed);
         footprint.written.extend(rows.flat_map(|row| self.subjects.of_row(row)));
+        let unchanged = self.difference.unchanged.iter();
+        footprint.touched.extend(unchanged.flat_map(|row| self.subjects.of_row(row)));
         if !ignores_dependents(tree) {
             footprint.surveyed.clone_from(&footprint.written);
         }

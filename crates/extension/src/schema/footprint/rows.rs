@@ -138,6 +138,8 @@ pub struct Mark {
 pub struct Difference {
     pub added: Vec<Row>,
     pub removed: Vec<Row>,
+    /// Those that were written back as they were.
+    pub unchanged: Vec<Row>,
 }
 
 impl Mark {
@@ -172,9 +174,12 @@ impl Mark {
                 };
                 balances.entry(columns).or_insert((0, tuple)).0 += change;
             }
-            for (balance, tuple) in balances.into_values().filter(|it| it.0 != 0) {
-                let rows =
-                    if balance > 0 { &mut difference.added } else { &mut difference.removed };
+            for (balance, tuple) in balances.into_values() {
+                let rows = match balance {
+                    ..0 => &mut difference.removed,
+                    0 => &mut difference.unchanged,
+                    1.. => &mut difference.added,
+                };
                 // SAFETY: the tuple was copied from this table.
                 rows.push(unsafe { Row::read(&table, &layout, tuple) });
             }
