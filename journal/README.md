@@ -72,3 +72,4 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [commits-in-place](commits-in-place.md): procedures that commit, and temporary tables that survive a rollback.
 - [newer-tables](newer-tables.md): when a transaction may use a table that its snapshot does not know.
 - [long-reruns](long-reruns.md): telling long work from a long wait, before running a transaction again.
+- [online-changes](online-changes.md): unique indexes, drops, detaches and reindexing beside the sales on the same table.

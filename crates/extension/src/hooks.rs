@@ -96,6 +96,7 @@ pub fn install() {
             Some(session::resources_released),
             std::ptr::null_mut(),
         );
+        pg_sys::RegisterResourceReleaseCallback(Some(resources_released), std::ptr::null_mut());
         pg_sys::RegisterSubXactCallback(Some(subtransaction_event), std::ptr::null_mut());
     }
 }
@@ -423,6 +424,18 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         _ => {}
     }
     false
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn resources_released(
+    phase: pg_sys::ResourceReleasePhase::Type,
+    has_committed: bool,
+    is_top_level: bool,
+    _argument: *mut c_void,
+) {
+    if is_top_level && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
+        position::after_locks_released(has_committed);
+    }
 }
 
 #[pg_guard]

@@ -10,15 +10,16 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use interlock_changes::net::Place;
+use interlock_link::Report;
 use interlock_writeset::Position;
+use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Datum, Relation, Snapshot, TransactionId};
-use pgrx::{PgMemoryContexts, PgSqlErrorCode};
 
 use crate::backend::Local;
 use crate::error::fail;
 use crate::settings::require_applier;
 use crate::table::{Tuple, place_of, tid_of};
-use crate::{compat, sql_function};
+use crate::{compat, link, sql_function};
 
 /// Batches that shared memory remembers: about a second's worth at full load. A snapshot that is
 /// older reads the row instead, which is as exact and only slower.
@@ -75,6 +76,8 @@ static SHARED: Local<*const Shared> = Local::new(std::ptr::null());
 
 /// What this applier's transaction will have done once it commits.
 static STORED: Local<Option<(TransactionId, Position, Place, u32)>> = Local::new(None);
+
+static IS_ANNOUNCING: Local<bool> = Local::new(false);
 
 fn shared() -> &'static Shared {
     // SAFETY: `attach_memory` ran in the postmaster, and shared memory outlives every backend.
@@ -218,18 +221,21 @@ pub fn schema_changes() -> u64 {
     shared().schema_changes.load(SeqCst)
 }
 
-/// Holds snapshots at the current position until this applier's transaction is wholly over.
+/// Holds snapshots at the current position until this applier's transaction has released its locks.
 pub fn expect_schema_change() {
-    struct Announce;
-    impl Drop for Announce {
-        fn drop(&mut self) {
-            shared().announced.store(u64::MAX, SeqCst);
+    IS_ANNOUNCING.set(true);
+    shared().announced.store(visible().0, SeqCst);
+}
+
+/// Ends what [`expect_schema_change`] began. By now the invalidation messages have been sent.
+pub fn after_locks_released(has_committed: bool) {
+    if IS_ANNOUNCING.with(std::mem::take) {
+        shared().announced.store(u64::MAX, SeqCst);
+        if has_committed {
+            link::report(&Report::Committed);
+            link::flush();
         }
     }
-    shared().schema_changes.fetch_add(1, SeqCst);
-    // This memory goes only after the invalidation messages have.
-    PgMemoryContexts::TopTransactionContext.leak_and_drop_on_delete(Box::new(Announce));
-    shared().announced.store(visible().0, SeqCst);
 }
 
 pub fn note_changed_function() {

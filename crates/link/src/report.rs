@@ -28,6 +28,9 @@ pub enum Report<'a> {
     /// An applier is about to wait for the transaction that backend `pid` was running at
     /// `seen_at_nanos` on `CLOCK_MONOTONIC`.
     Blocked { pid: i32, seen_at_nanos: u64, table: Option<&'a str> },
+    /// A schema change has committed, and has let go of its locks. Its backend may still take long
+    /// to delete the files that it dropped, which holds nobody up.
+    Committed,
     /// A batch was rolled back before its commit.
     Abandoned(Abandoned),
     /// The statement of a [`Waiter`] has been canceled, or has timed out. It goes on waiting.

@@ -152,8 +152,13 @@ impl Connection {
 
     /// Runs statements that cannot fail, and return nothing.
     pub async fn run(&mut self, statements: &str) -> Result<(), Failure> {
-        self.send(|out| frontend::query(statements, out)).await?;
+        self.send_query(statements).await?;
         self.values().await.map(drop)
+    }
+
+    /// Sends off statements, and leaves their events to [`next`](Self::next).
+    pub async fn send_query(&mut self, statements: &str) -> Result<(), Failure> {
+        self.send(|out| frontend::query(statements, out)).await
     }
 
     pub async fn position(&mut self, query: &str) -> Result<Position, Failure> {

@@ -173,7 +173,7 @@ impl Conversation {
                     handed_off.is_canceled = true;
                 }
             }
-            Report::Blocked { .. } => {}
+            Report::Blocked { .. } | Report::Committed => {}
         }
         Ok(())
     }

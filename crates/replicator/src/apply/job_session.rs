@@ -29,6 +29,15 @@ const SPARES_MAX: usize = 2;
 #[derive(Default)]
 pub struct Spares(Mutex<Vec<Connection>>);
 
+impl Spares {
+    fn keep(&self, idle: Option<Connection>) {
+        let mut spares = self.0.lock();
+        if spares.len() < SPARES_MAX {
+            spares.extend(idle);
+        }
+    }
+}
+
 /// Why a session ended early. Its transaction is then rolled back.
 pub enum Interruption {
     Error(SqlError),
@@ -95,11 +104,28 @@ impl JobSession {
         self.connection().call("SELECT interlock.apply($1)", &codec::encode(&message)).await?;
         self.finish_statement().await?;
         // From here on it must not give way, since its commit may have happened.
-        self.connection().run("COMMIT").await?;
-        let (idle, mut spares) = (self.connection.take(), self.workshop.spares.0.lock());
-        if spares.len() < SPARES_MAX {
-            spares.extend(idle);
+        self.connection().send_query("COMMIT").await?;
+        loop {
+            match self.connection().next().await? {
+                Event::Report(bytes) if matches!(codec::decode(&bytes), Ok(Report::Committed)) => {
+                    break;
+                }
+                Event::Error(error) => return Err(Interruption::Error(error)),
+                Event::Ready => {
+                    self.workshop.spares.keep(self.connection.take());
+                    return Ok(());
+                }
+                Event::Report(_) | Event::Value(_) => {}
+            }
         }
+        // Deleting a large index or table takes seconds, and the next batch need not wait for that.
+        let mut connection = self.connection.take().expect("the transaction was open");
+        let workshop = self.workshop.clone();
+        tokio::spawn(async move {
+            if matches!(connection.next().await, Ok(Event::Ready)) {
+                workshop.spares.keep(Some(connection));
+            }
+        });
         Ok(())
     }
 
