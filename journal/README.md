@@ -60,6 +60,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [verify](verify.md): how `interlock verify` knows what happened.
 - [bugs-found-by-verify](bugs-found-by-verify.md): what it found, and the planted bugs that it missed.
 - [checks-that-can-fail](checks-that-can-fail.md): teaching verify to find a double sale, two new bugs that it found, and showing that tests fail without their guards.
+- [random-sql](random-sql.md): a generator of SQL and its oracle, a million statements, and PostgreSQL with assertions.
 - [gateway-testing](gateway-testing.md): comparing the gateway's replies with plain PostgreSQL's.
 - [regression-suite](regression-suite.md): what PostgreSQL's own tests and sqlsmith found.
 - [review](review.md): trying to break it as an ordinary role.

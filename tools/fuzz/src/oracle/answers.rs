@@ -8,7 +8,10 @@ use crate::connection::Failure;
 use crate::log::Entry;
 
 /// Internal errors that plain PostgreSQL raises too, most when a schema change races another statement.
-const POSTGRESQLS_OWN: [&str; 8] = [
+const POSTGRESQLS_OWN: [&str; 10] = [
+    // These two are how hstore rejects its input.
+    "Unexpected end of string",
+    "Syntax error near",
     "unprocessed inval messages",
     "cannot alter constraint",
     "failed to add item to index page",

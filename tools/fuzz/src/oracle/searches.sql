@@ -12,3 +12,5 @@ FROM pg_index JOIN oracle.relation r ON r.oid = indrelid JOIN pg_opclass c ON c.
         AND oprname IN ('=', '&&', '~=', '@>')
     ORDER BY oprname LIMIT 1) o
 WHERE indisvalid AND relkind <> 'p' AND relispopulated AND opcmethod <> (SELECT oid FROM pg_am WHERE amname = 'btree')
+    -- In plain PostgreSQL too, SP-GiST and some hash functions ignore that such a collation has equal spellings.
+    AND indcollation[0] NOT IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic)

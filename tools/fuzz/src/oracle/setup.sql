@@ -10,11 +10,11 @@ WHERE nspname !~ '^(pg_|information_schema$|interlock$|oracle$)';
 
 -- For each table, a query for its rows as text.
 --
--- A reg* value whose object has been dropped shows as its OID, which is each member's own. So in
+-- A reg* or aclitem value whose object has been dropped shows as its OID, which is each member's own. So in
 -- the columns that can hold one, numbers of five digits or more are left out.
 CREATE OR REPLACE VIEW oracle.reading (source, query) AS
 WITH RECURSIVE holds_oid (type) AS (
-    SELECT oid FROM pg_type WHERE typname ~ '^reg' AND typnamespace = 'pg_catalog'::regnamespace
+    SELECT oid FROM pg_type WHERE typname ~ '^(reg|aclitem$)' AND typnamespace = 'pg_catalog'::regnamespace
   UNION
     SELECT outer_type FROM holds_oid JOIN (
         SELECT oid, typelem FROM pg_type UNION ALL SELECT oid, typbasetype FROM pg_type
