@@ -54,9 +54,11 @@ key that writers of composite values shared is gone too: a `DROP` that reaches a
   first as the grantor. Two roles that were created side by side had another order on one member, and there a right outlasted
   `REVOKE ... CASCADE`. The one key had kept that order for free. The fuzzer missed it, because it creates few roles and its trials seldom wait. Jobs
   that create roles now take turns.
-- We ignored rows that were written back unchanged, so that a `GRANT` of nothing would beat nobody. Three loops of that stalled one another, because
-  their trials queued for one row in another order on each member. And a `GRANT ... ON ALL TABLES` that changed nothing had read tables
+- We ignored rows that were written back unchanged, so that a `GRANT` of nothing would beat nobody. The trials of three loops of that fought over one row. And a `GRANT ... ON ALL TABLES` that changed nothing had read tables
   that it did not spell. Such rows now count as read, and their jobs take turns.
+- Those loops also deadlocked across members, although an older trial is meant to overrule a younger. All workers and appliers ask one connection
+  who is in their way. A job that was aborted while it asked left its answer unread, and from then on each asker got the answer of the one before.
+  We found that by reading the code. It fits the locks that we saw, but we did not catch it in the act.
 
 With three connections of another role looping over changes to its own tables, or over statements that spell the victim's table, none of ten
 migrations of 0.1 s failed, and the slowest took 0.23 s (on a busy machine).

@@ -38,6 +38,8 @@ pub struct Connection {
     socket: UnixStream,
     received: BytesMut,
     pid: i32,
+    /// The answer to a query of [`column`](Self::column) has yet to be read.
+    is_owed_answer: bool,
 }
 
 /// The messages that matter to the replicator.
@@ -130,7 +132,8 @@ impl Connection {
     pub async fn open(config: &ReplicatorConfig) -> Result<Self, Failure> {
         let path = config.socket_dir.join(format!(".s.PGSQL.{}", config.port));
         let socket = UnixStream::connect(path).await.map_err(lost)?;
-        let mut connection = Self { socket, received: BytesMut::new(), pid: 0 };
+        let mut connection =
+            Self { socket, received: BytesMut::new(), pid: 0, is_owed_answer: false };
         let login = [("user", SYSTEM_ROLE), ("database", config.database.as_str())];
         let startup = login.into_iter().chain(SETTINGS);
         connection.send(|out| frontend::startup_message(startup, out)).await?;
@@ -142,11 +145,19 @@ impl Connection {
         self.pid
     }
 
-    /// Runs a query, and parses the first column of each row.
+    /// Runs a query, and parses the first column of each row. If the wait is cancelled, as when a job
+    /// is aborted, the next call discards that answer instead of taking it for its own.
     pub async fn column<T: FromStr>(&mut self, query: &str) -> Result<Vec<T>, Failure> {
+        if self.is_owed_answer {
+            self.values().await?;
+            self.is_owed_answer = false;
+        }
         self.send(|out| frontend::query(query, out)).await?;
+        self.is_owed_answer = true;
+        let values = self.values().await?;
+        self.is_owed_answer = false;
         let parse = |value: &Bytes| str::from_utf8(value).ok()?.parse().ok();
-        let values: Option<_> = self.values().await?.iter().map(parse).collect();
+        let values: Option<_> = values.iter().map(parse).collect();
         values.ok_or_else(|| lost(format_args!("unexpected answer to {query}")))
     }
 
@@ -246,5 +257,26 @@ impl Connection {
             }
         }
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_answer_to_an_abandoned_query_is_not_taken_for_the_next() {
+        let (socket, mut server) = UnixStream::pair().unwrap();
+        let received = BytesMut::new();
+        let mut connection = Connection { socket, received, pid: 0, is_owed_answer: false };
+        tokio::select! {
+            _ = connection.column::<i32>("SELECT 1") => unreachable!("nothing was answered"),
+            _ = server.read_u8() => {}
+        }
+        for digit in [b'1', b'2'] {
+            let row = [b"D\0\0\0\x0b\0\x01\0\0\0\x01", &[digit][..], b"Z\0\0\0\x05I"].concat();
+            server.write_all(&row).await.unwrap();
+        }
+        assert_eq!(connection.column::<i32>("SELECT 2").await.unwrap(), [2]);
     }
 }
