@@ -20,6 +20,8 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [witness](witness.md): how a member that restarts shows that its disk is current, and a full disk at the start.
 - [log-store](log-store.md): cheap flushes, and telling a torn write from corruption.
 - [certifier-history](certifier-history.md): a bounded history, in generations of hash tables.
+- [jobs](jobs.md): every member tries a schema change beside the sales, and votes, before it commits.
+- [large-transactions](large-transactions.md): millions of claims, and snapshots older than the certifier's history.
 - [flow-control](flow-control.md): pacing by window or by rate, and who counts as lagging.
 
 ## Inside PostgreSQL
@@ -67,6 +69,7 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [nested-statements](nested-statements.md): a double sale, and other wrong answers, from statements that run within statements.
 - [independent-check](independent-check.md): a second checker, faults on separate machines, and tests that were changed after failing.
 - [lock-queues](lock-queues.md): an applier behind a queue of clients, and members that took turns at lagging.
+- [holding-up-appliers](holding-up-appliers.md): what one role could make an applier wait for, and what it still can.
 - [voiding](voiding.md): the last resort for a commit that no member can apply, and when it needs an operator.
 - [stalls](stalls.md): noticing that nothing commits, naming the cause, and letting an operator in.
 - [claims-on-objects](claims-on-objects.md): letting unrelated schema changes run side by side, without letting members differ.

@@ -103,3 +103,15 @@ a release build of 0773710, and "after" a development build that has other chang
 |---|--:|--:|
 | Half hours at random times, with no `=` column: commits a second | 1,690 | 8,130 |
 | Inserts, updates and deletes of random legs of 20 seats: transactions that failed | 1.8% | 0.5% |
+
+## Two kinds of lock that excluded less than they said
+
+**`LOCK TABLE`** claimed nothing below `SHARE` mode, nor for a view or a partitioned parent. We had thought of it as a way to keep out
+writers, but applications use it as a mutex, and five pairs of conflicting locks each sold a seat twice. Now every mode claims
+every relation that it locks. A key for each pair of modes would be exact. We use the table's key and one more, so `SHARE` conflicts
+with itself and with `ROW SHARE` across members, which costs a needless `40001`.
+
+**A transaction's advisory lock** ended at the hand-off, because its claim makes a stale holder lose. That protects a holder who reads and writes
+in one transaction. The next holder could read in one and write in another, and see nothing of a commit that was still being decided.
+The window had been a millisecond, and jobs made it seconds. The hold now passes to the write set, and ends with the verdict. Neither
+change touches a sale that takes no such lock.
