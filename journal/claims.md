@@ -113,5 +113,5 @@ with itself and with `ROW SHARE` across members, which costs a needless `40001`.
 
 **A transaction's advisory lock** ended at the hand-off, because its claim makes a stale holder lose. That protects a holder who reads and writes
 in one transaction. The next holder could read in one and write in another, and see nothing of a commit that was still being decided.
-The window had been a millisecond, and jobs made it seconds. The hold now passes to the write set, and ends with the verdict. Neither
+The window had been one commit long, and jobs made it seconds. The hold now passes to the write set, and ends with the verdict. Neither
 change touches a sale that takes no such lock.

@@ -47,7 +47,6 @@ its tables until a third member is back: 11 to 13 s in a test on five machines.
   way withdraws its vote. A withdrawal can still reach the log after the last vote. We have not seen that since.
 - **"The order of two look-ups does not matter."** A statement resolved its names before it noted which position it
   had seen. A commit in between gave it an old object and a new position, and members came to differ.
-- **"Votes are cheap, so report every change."** Members flooded each other with news of open jobs.
 - **"An open job pins the log, and jobs are short."** A job waits for a reader for as long as the reader likes. The log grew from 9 MB
   to 193 MB under a retention of 8 MB. Small jobs are now kept in the checkpoint, and a large one is aborted when the disk runs short.
 - **"Sixteen places are plenty."** One role took them all with `TRUNCATE`s behind its own reader, and the `ALTER ROLE` that
@@ -57,5 +56,5 @@ its tables until a third member is back: 11 to 13 s in a test on five machines.
 - **A job aborted by a member's crash gave `58000`.** We first taught `interlock verify` to accept that. That was the wrong
   end to change. Nothing had committed and a retry would work, so it is `40001`, and `verify` is as strict as before.
 
-Apart from the last, and the look-ups and the flood, these came from someone reading the code with an eye to abusing it.
+Apart from the last, and the look-ups, these came from someone reading the code with an eye to abusing it.
 Fault tests found none of them: 124 large commits under kills, pauses, wipes and partitions all committed everywhere or nowhere.

@@ -2,7 +2,7 @@
 
 **The problem.** No transaction could pass 256 MB, so `pg_restore` of an ordinary dump failed. One that fitted was applied in
 its turn: a `COPY` of 2 million rows stopped all sales for 4.6 s. Its claims also pushed everybody else's history out of the certifier. And a
-transaction that ran for longer than that history reached, a few seconds at the peak, could never commit.
+transaction that ran for longer than that history reached could never commit.
 
 A large transaction is now a [job](jobs.md), so members apply it beside the sales. Three questions remained. The rejected
 options were weighed and not built. Figures from a quiet machine are in [docs/scenarios.md](../docs/scenarios.md).
@@ -39,6 +39,5 @@ indexes. It needs only the right to insert. Keeping such claims on disk behind a
 | Read the log back to the snapshot | The log may be trimmed, and has write sets but no verdicts. |
 | **Keep on disk what the certifier forgets** | Chosen. It is written only while this member has so old a transaction, and holds just claims that committed. If a piece is missing the transaction gets `40001`, so losing it costs only time. |
 
-The origin makes the certifier's check against that archive, and submits the write set with a newer snapshot. Our first version
-did so only after a verdict of "too old", which cost a trip through the log and complicated the hand-over of advisory locks. Now it checks
-beforehand, whenever the snapshot is near the edge.
+The origin makes the certifier's check against that archive, and submits the write set with a newer snapshot. For an ordinary write set it
+decides that beforehand. At first it also tried again after a verdict of "too old", but the transaction's advisory locks end with that verdict.

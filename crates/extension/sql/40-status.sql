@@ -49,6 +49,23 @@ LEFT JOIN LATERAL (
     FROM json_array_elements(s->'replication'->'others') o
 ) heard (id, standing, applied, silent_for) ON heard.id = member.key;
 
+-- A row for each open job and each member that takes part in it.
+CREATE VIEW interlock.jobs AS
+SELECT job->>'id' AS id,
+    job->>'label' AS command,
+    (job->>'origin')::int8 AS origin_id,
+    make_interval(secs => (job->'age'->>'secs')::int8) AS age,
+    vote.key::int8 AS member_id,
+    vote.value AS state,
+    CASE vote.value WHEN 'ready' THEN 100 ELSE (job->'progress'->>vote.key)::int END AS percent_done
+FROM json_array_elements(interlock.status()->'replication'->'jobs') job,
+    json_each_text(job->'votes') vote;
+
+CREATE FUNCTION interlock.cancel_job(id text) RETURNS void
+AS 'interlock', 'interlock_cancel_job' LANGUAGE c STRICT;
+
+COMMENT ON FUNCTION interlock.cancel_job IS 'ask the group to roll back an open job';
+
 -- These two count the transactions of this member's clients, since its process started.
 CREATE VIEW interlock.aborts AS
 SELECT key AS cause, value::int8 AS count
@@ -58,6 +75,7 @@ CREATE VIEW interlock.conflicts AS
 SELECT key AS table_name, value::int8 AS count
 FROM json_each_text(interlock.status()->'gateway'->'conflicts_by_table');
 
-GRANT SELECT ON interlock.this_member, interlock.members, interlock.aborts, interlock.conflicts
+GRANT SELECT ON interlock.this_member, interlock.members, interlock.jobs,
+    interlock.aborts, interlock.conflicts
 TO PUBLIC;
 

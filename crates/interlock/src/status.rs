@@ -119,5 +119,6 @@ fn note(status: &Status) -> String {
     }
     let donating = status.donating_to.map(|id| format!("sending the database to member {id}"));
     let notes = [status.reason.clone().or(donating), status.warning.clone()];
-    notes.into_iter().flatten().collect::<Vec<_>>().join("; ")
+    let jobs = status.replication.iter().flat_map(|it| &it.jobs).map(|job| job.describe(status.id));
+    notes.into_iter().flatten().chain(jobs).collect::<Vec<_>>().join("; ")
 }

@@ -7,7 +7,7 @@ use std::ffi::CStr;
 use std::time::Duration;
 
 use interlock_writeset::{
-    Claim, FenceId, HoldId, Key, MemberId, Outcome, Timeline, TransactionId, Verdict, codec,
+    Claim, FenceId, HoldId, JobId, Key, MemberId, Outcome, Timeline, TransactionId, Verdict, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,8 @@ pub enum Ask<'a> {
     Held,
     /// Leave this socket's hold to the write set that names it, which is about to be handed off.
     PassOn,
+    /// Proposes to abort a job, if the asker may. Answered with [`Answer::Done`] or an error.
+    CancelJob(JobId, Canceler),
     /// End this socket's hold. Answered once the group knows.
     Unlock,
     /// What [`OFFERED_EXTENSIONS_SQL`] gives on each other member that answers.
@@ -78,6 +80,16 @@ pub enum SessionAsk {
     BackendTerminated(i32),
     /// The roles that were altered lately, and whose sessions have not been terminated since.
     AlteredRoles,
+}
+
+/// Whose jobs a session may cancel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Canceler {
+    /// Stands for its login role.
+    pub role: u64,
+    /// It is a member of `pg_signal_backend`, and so may cancel all but administrators' jobs.
+    pub may_signal: bool,
+    pub is_superuser: bool,
 }
 
 /// Something that happened to a role, which is named by its OID on this member.

@@ -18,7 +18,9 @@ mod ask;
 mod batch;
 mod report;
 
-pub use ask::{ASK_SOCKET_NAME, Answer, Ask, OFFERED_EXTENSIONS_SQL, RoleEvent, SessionAsk};
+pub use ask::{
+    ASK_SOCKET_NAME, Answer, Ask, Canceler, OFFERED_EXTENSIONS_SQL, RoleEvent, SessionAsk,
+};
 pub use batch::{Attempt, Batch, Changes, Fragment};
 pub use report::{
     Abandoned, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Report, Resume,

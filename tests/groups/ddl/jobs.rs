@@ -3,7 +3,9 @@
 //! A reader keeps a job open for as long as a test likes, because the job waits for its lock.
 
 use interlock_replicator::{JobStatus, Vote};
-use interlock_tests::{Group, Load, MemberId, Pending, Session, block_on, eventually, wait_until};
+use interlock_tests::{
+    Group, Load, MemberId, Pending, Session, block_on, eventually, interlock, wait_until,
+};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -294,4 +296,26 @@ fn one_role_cannot_take_every_place_for_a_job() {
     reader.run("COMMIT");
     truncations.into_iter().for_each(|it| drop(it.wait()));
     group.assert_identical();
+}
+
+#[test]
+fn a_job_shows_on_every_member_and_can_be_canceled_through_any() {
+    let group = Group::start(3);
+    group.superuser(1).run("CREATE ROLE partner LOGIN PASSWORD 'p'");
+    let (_changer, change, reader) = open_job(&group);
+    let watcher = group.session(2);
+    let stages = "SELECT command, origin_id, state FROM interlock.jobs ORDER BY member_id";
+    let expected = ["ready", "ready", "waiting_for_lock"].map(|it| format!("ALTER TABLE|1|{it}"));
+    wait_until("the view shows the votes", || watcher.run(stages) == expected);
+    let http = group.dev().config(MemberId(3)).unwrap().http.listen.to_string();
+    let table = interlock(&["status", "--http", &http]).succeeds();
+    assert!(table.contains("ALTER TABLE") && table.contains("waiting for a reader"), "{table}");
+
+    let cancel = "SELECT interlock.cancel_job(id) FROM interlock.jobs WHERE member_id = 1";
+    Session::connect(&group.url_as(2, "partner", "p")).unwrap().fails(cancel, "42501");
+    watcher.fails("SELECT interlock.cancel_job('1')", "42704");
+    watcher.run(cancel);
+    assert_eq!(change.wait().unwrap_err().code, "57014");
+    reader.run("COMMIT");
+    assert_timetable(&group, UNCHANGED);
 }

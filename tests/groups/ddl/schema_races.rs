@@ -317,7 +317,8 @@ fn holders_of_conflicting_table_locks_never_both_commit() {
     let group = Group::start(3);
     group.run(
         "CREATE TABLE ticket (n int); CREATE TABLE gate (); CREATE VIEW a_view AS SELECT 1;
-         CREATE TABLE parted (x int) PARTITION BY LIST (x)",
+         CREATE TABLE parted (x int) PARTITION BY LIST (x);
+         CREATE TABLE parent (x int) PARTITION BY LIST (x); CREATE TABLE child PARTITION OF parent DEFAULT",
     );
     let (ann, bob) = (group.synchronized(1), group.synchronized(2));
     for (first, second, conflict) in [
@@ -326,6 +327,7 @@ fn holders_of_conflicting_table_locks_never_both_commit() {
         ("gate IN ROW SHARE MODE", "gate IN EXCLUSIVE MODE", true),
         ("a_view", "a_view", true),
         ("parted", "parted", true),
+        ("ONLY parent", "gate IN ACCESS SHARE MODE; INSERT INTO parent VALUES (1)", true),
         ("gate IN ROW EXCLUSIVE MODE", "gate IN SHARE UPDATE EXCLUSIVE MODE", false),
     ] {
         ann.run(&format!("BEGIN; LOCK {first}; INSERT INTO ticket VALUES (1)"));

@@ -6,6 +6,7 @@ use interlock_changes::{Change, keys};
 use interlock_writeset::Claim;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
+use rustc_hash::FxHashSet;
 
 use super::catalog::{self, Class, null};
 use super::footprint::{self, Mark, Trace};
@@ -57,7 +58,9 @@ pub fn lock(utility: &Utility) {
 /// checked from the snapshot, since that is what the holder goes on to read.
 fn claim_locks(mode: u32) {
     let locked = catalog::locked_at_least(mode).into_iter();
-    let locked = locked.filter(|&it| catalog::holds_lock(it, mode)).filter_map(Class::of);
+    // Who writes through a parent claims only the child, so `ONLY` cannot spare the children.
+    let locked = locked.filter(|&it| catalog::holds_lock(it, mode)).flat_map(catalog::family);
+    let locked = locked.collect::<FxHashSet<_>>().into_iter().filter_map(Class::of);
     for class in locked.filter(|it| it.is_shared() && !it.is(pg_sys::RELKIND_INDEX)) {
         let name = class.name();
         let claim = if mode < pg_sys::ShareLock { Claim::shared } else { Claim::exclusive };

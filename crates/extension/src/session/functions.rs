@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use interlock_link::{Answer, Ask};
-use interlock_writeset::{Outcome, Timeline};
+use interlock_link::{Answer, Ask, Canceler};
+use interlock_writeset::{JobId, Outcome, Timeline};
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
 
@@ -18,6 +18,7 @@ sql_function!("interlock_notify", pg_notify);
 sql_function!("interlock_transaction_id", transaction_id);
 sql_function!("interlock_outcome", outcome);
 sql_function!("interlock_status", status);
+sql_function!("interlock_cancel_job", cancel_job);
 
 unsafe fn open_session(call: FunctionCallInfo) -> Datum {
     // SAFETY: PostgreSQL made the call record.
@@ -96,6 +97,25 @@ fn status(_: FunctionCallInfo) -> Datum {
         Answer::Status(json) => text(&json),
         other => unreachable!("asked for the status and got {other:?}"),
     }
+}
+
+unsafe fn cancel_job(call: FunctionCallInfo) -> Datum {
+    // SAFETY: the function is strict and takes `text`.
+    let id: &str = unsafe { pg_getarg(call, 0) }.unwrap_or_default();
+    let Ok(job) = id.parse().map(JobId) else {
+        let code = PgSqlErrorCode::ERRCODE_INVALID_TEXT_REPRESENTATION;
+        fail(code, format!("invalid job id: \"{id}\""));
+    };
+    // SAFETY: a transaction is running.
+    let (may_signal, is_superuser) = unsafe {
+        let role = super::terminate::SIGNAL_ROLE;
+        (pg_sys::has_privs_of_role(pg_sys::GetUserId(), role), pg_sys::superuser())
+    };
+    link::ask(&Ask::CancelJob(
+        job,
+        Canceler { role: super::login_role(), may_signal, is_superuser },
+    ));
+    Datum::null()
 }
 
 fn text(value: &str) -> Datum {

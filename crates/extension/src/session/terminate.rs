@@ -35,7 +35,7 @@ const CLIENT_PATIENCE: Duration = Duration::from_secs(1);
 const APPLIER_PATIENCE: Duration = Duration::from_secs(30);
 
 /// `pg_signal_backend`.
-const SIGNAL_ROLE: Oid = Oid::from_u32(4200);
+pub const SIGNAL_ROLE: Oid = Oid::from_u32(4200);
 
 /// What the running transaction has done to roles.
 struct Pending {

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 pub use board::{Board, Ending, Job, Proposer, Source};
 pub use coordinator::{Coordinator, GroupView};
 use interlock_certifier::Bulk;
+use interlock_link::{Answer, Canceler};
 use interlock_writeset::{Claim, JobId, MemberId, codec};
 pub use origin::run;
 pub use pieces::Pieces;
@@ -174,6 +175,31 @@ pub struct JobStatus {
     pub votes: BTreeMap<MemberId, Vote>,
     /// For a job with many rows, the percentage of them that each member has applied.
     pub progress: BTreeMap<MemberId, u8>,
+}
+
+/// Proposes to abort an open job. Its last vote may still come first.
+pub fn cancel(shared: &Shared, id: JobId, by: Canceler) -> Answer {
+    let failed = |sqlstate: &str, message| Answer::Failed { sqlstate: sqlstate.into(), message };
+    let spec = shared.jobs.borrow().iter().find(|job| job.id() == id).map(|job| job.spec.clone());
+    let Some(spec) = spec else { return failed("42704", format!("job {id} is not open")) };
+    if spec.role != by.role && !by.is_superuser && (spec.is_administrator || !by.may_signal) {
+        return failed("42501", format!("permission denied to cancel job {id}"));
+    }
+    shared.announce(Command::Job(id, JobCommand::Abort(JobError::canceled())));
+    Answer::Done
+}
+
+impl JobStatus {
+    /// What the job is, and how far `member` has got with it.
+    pub fn describe(&self, member: MemberId) -> String {
+        let stage = match (self.votes.get(&member), self.progress.get(&member)) {
+            (Some(Vote::Ready), _) => "ready".into(),
+            (Some(Vote::WaitingForLock), _) => "waiting for a reader".into(),
+            (_, Some(percent)) => format!("{percent}% done"),
+            _ => "working".into(),
+        };
+        format!("job {} ({}, {} s): {stage}", self.id, self.label, self.age.as_secs())
+    }
 }
 
 /// Proposes the decisions that are due. Flow control calls it at every tick.

@@ -122,7 +122,7 @@ function memberCard({ id, status }, leader, sample) {
   set(".applied", formatNumber(status?.replication?.applied));
   set(".lag", formatNumber(sample.lagOf.get(id)));
 
-  const progress = status && rejoinProgress(status);
+  const progress = status && (rejoinProgress(status) ?? jobProgress(status));
   Object.assign(card.querySelector("progress"), { hidden: !progress, value: progress?.share ?? 0 });
   set(".note", status ? progress?.text ?? memberNote(status) : "It is down, or out of this member's reach.");
   return card;
@@ -133,6 +133,17 @@ function memberNote(status) {
   if (status.donating_to) return `Sending data to member ${status.donating_to}.`;
   if (status.replication?.paced) return "Pacing its writers for a slow majority.";
   return status.warning ?? "";
+}
+
+/** How far a member has come with the oldest schema change or large transaction that is open. */
+function jobProgress({ id, state, replication }) {
+  const [job, ...more] = replication?.jobs ?? [];
+  if (!job || state !== "online") return null;
+  const percent = job.votes[id] === "ready" ? 100 : job.progress[id];
+  const stage = { ready: "ready", waiting_for_lock: "waiting for a reader" }[job.votes[id]];
+  const others = more.length > 0 ? ` ${more.length} more are open.` : "";
+  const text = `${job.label}, ${job.age.secs} s: ${stage ?? (percent ? `${percent}% done` : "working")}.${others}`;
+  return { share: (percent ?? 0) / 100, text };
 }
 
 /** How far a member has come in fetching the database, or in working off its backlog. */
