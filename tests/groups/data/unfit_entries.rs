@@ -178,7 +178,9 @@ fn a_concurrent_index_whose_rows_cannot_be_sent_says_what_is_left() {
     wait_until("the rows are being sent", || {
         watcher.number("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") > 0
     });
+    // Rows for an index on a user's function lose to a change that could take a name from them.
     all[1].run("CREATE TABLE rival ()");
+    all[1].run("ALTER TABLE rival RENAME TO renamed");
     all[1].run("SELECT setval('gate', 1)");
     let error = build.wait().unwrap_err();
     assert_eq!(error.code, "57014");

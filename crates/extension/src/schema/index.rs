@@ -179,7 +179,8 @@ pub fn create_empty(tree: Tree, source: *const c_char) -> Option<Oid> {
     unsafe {
         let table = pg_sys::RangeVarGetRelidExtended(
             (*tree.0.cast::<pg_sys::IndexStmt>()).relation,
-            pg_sys::ShareLock as _,
+            // One step above `CREATE INDEX`'s own lock, as changing the index's stage requires.
+            pg_sys::ShareRowExclusiveLock as _,
             0,
             Some(compat::RangeVarCallbackOwnsRelation),
             null(),
