@@ -74,7 +74,10 @@ fn race(group: &Group, member: u64, first: &str, second: &str) -> Option<String>
     });
     let outcome = other.try_run("COMMIT");
     first.wait().unwrap();
-    outcome.err().map(|error| error.code)
+    let error = outcome.err()?;
+    // A member without a trial would have no such second chance.
+    assert!(!error.detail.contains("It failed on member"), "only its trial stopped: {second}");
+    Some(error.code)
 }
 
 #[test]
