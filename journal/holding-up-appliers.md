@@ -19,7 +19,9 @@ through another member. All sales stopped for as long as it liked.
 The longest gap in sales is now 0.47 s. Patience went from a second to 400 ms.
 
 **Patience added up.** Backends that catch their cancels each took the whole of it, one row after another. Now the first
-termination rolls back that role's other writers on the member, and for ten seconds it gets only 100 ms. The gap is 0.57 s.
+termination rolls back that role's other writers on the member, and for ten seconds it gets only 100 ms. The gap is 0.57 s. The
+attacker then reconnected and took further rows of the same commit, for a gap of 8 to 14 s. So a role that is in one commit's way a second
+time loses all its writers there at once, and the gap is 0.59 s.
 
 ## Other things that it could take
 

@@ -158,6 +158,15 @@ impl Blockers {
         }
 
         let now = Instant::now();
+        // A role that was swept, and is in the same commit's way again, gets no more patience.
+        for &(role, asked_at) in &standoff.swept {
+            if precedence == Precedence::Commit && now - asked_at >= SHORT_PATIENCE {
+                let writers = self.writers_of(role, now).await?;
+                if writers.iter().any(|it| pids.contains(it)) {
+                    writers.into_iter().for_each(terminate);
+                }
+            }
+        }
         let since =
             |pid| standoff.blockers.iter().find(|old| old.0 == pid).map_or(now, |old| old.1);
         standoff.blockers = pids.into_iter().map(|pid| (pid, since(pid))).collect();
