@@ -11,9 +11,9 @@ import math
 import sys
 from collections import Counter, defaultdict, namedtuple
 
-CERTAINLY_NOT_COMMITTED = {"40001", "40P01", "25006", "53000", "58000"}
-# 57P01 to 57P03 are how PostgreSQL says that it is about to close the connection.
-MAYBE_COMMITTED = {"08007", "08006", "57P01", "57P02", "57P03", "closed", "silent"}
+CERTAINLY_NOT_COMMITTED = {"40001", "40P01", "25006", "53000", "57P03", "58000"}
+# 57P01 and 57P02 are how PostgreSQL says that it is about to close the connection.
+MAYBE_COMMITTED = {"08007", "08006", "57P01", "57P02", "closed", "silent"}
 # Shorter times without a commit are not listed.
 PAUSE_SECONDS_MIN = 0.5
 JOB_ACTS = {"change_schema", "rewrite"}

@@ -18,8 +18,8 @@ import jobs
 import seats
 from connection import Connection, Failed, now
 from registers import (
-    PLAIN_ACTS, PLANNING, PREPARED, PREPARED_ACTS, READS, RECEIPTS, REGISTERS, SCHEMA, SNAPSHOT,
-    change_schema, read_prepared, write_blindly,
+    IN_PLACE_ACTS, PLAIN_ACTS, PLANNING, PREPARED, PREPARED_ACTS, READS, RECEIPTS, REGISTERS, SCHEMA,
+    SNAPSHOT, change_schema, read_prepared, write_blindly, write_in_procedure,
 )
 
 # How long the members have, once the clients have stopped, to serve again.
@@ -29,6 +29,7 @@ THINK_SECONDS = 0.01
 THINK_SECONDS_BEFORE = {
     # Long enough for a backend to run each statement many times between two schema changes.
     change_schema: 1,
+    write_in_procedure: 0.05,
     jobs.rewrite: 0.5,
     jobs.nudge: 0.4,
     jobs.survey: 0.1,
@@ -177,7 +178,7 @@ class Recorder:
             kinds += [(home, "auto", [write_blindly])] * 2
         for home in self.urls:
             kinds += [(home, "auto", [jobs.rewrite]), (home, "auto", [jobs.nudge])]
-            kinds += [(home, "local", [jobs.survey])]
+            kinds += [(home, "local", [jobs.survey]), (home, "auto", IN_PLACE_ACTS)]
             kinds += [(home, "auto", seats.ACTS), (home, "auto", [seats.book_apart])]
         threads = [threading.Thread(target=self.inquirer)] + [
             threading.Thread(target=self.client, args=(client, *kind))

@@ -20,6 +20,12 @@ SCHEMA = f"""
     CREATE TABLE audit.register (key int PRIMARY KEY, version int NOT NULL, writer int NOT NULL);
     CREATE TABLE audit.receipt (writer int, key int, version int, PRIMARY KEY (writer, key));
     CREATE FUNCTION audit.edition() RETURNS int STABLE RETURN 0;
+    CREATE PROCEDURE audit.raise(who int, what int, INOUT raised int) LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE audit.register SET writer = who, version = version + 1 WHERE key = what
+        RETURNING version INTO raised;
+        INSERT INTO audit.receipt VALUES (who, what, raised);
+        COMMIT;
+    END $$;
     INSERT INTO audit.register SELECT key, 0, 0 FROM generate_series(0, {EDITION}) key"""
 SNAPSHOT = "SELECT version, writer FROM audit.register ORDER BY key"
 RECEIPTS = "SELECT writer, key, version FROM audit.receipt ORDER BY 1, 2"
@@ -60,9 +66,9 @@ def commit(connection, event):
     connection.run("COMMIT")
 
 
-def write_in_steps(connection, event):
+def write_in_steps(connection, event, begin="BEGIN"):
     """Writes versions that the client worked out, so only certification prevents a lost update."""
-    connection.run("BEGIN")
+    connection.run(begin)
     saw = connection.numbers(SNAPSHOT)
     event["saw"] = saw
     for key in event["keys"]:
@@ -109,6 +115,18 @@ def write_blindly(connection, event):
     event["raised"] = connection.execute(*itertools.chain(*pairs))
 
 
+def write_in_procedure(connection, event):
+    key = event["keys"][0]
+    event.update(keys=[key], sent_commit=True)
+    [[version]] = connection.numbers(f"CALL audit.raise({event['id']}, {key}, NULL)")
+    event["raised"] = [[key, version]]
+
+
+def write_beside_temporary(connection, event):
+    connection.run("CREATE TEMPORARY TABLE IF NOT EXISTS basket (id int) ON COMMIT DELETE ROWS")
+    write_in_steps(connection, event, f"BEGIN; INSERT INTO basket VALUES ({event['id']})")
+
+
 def change_schema(connection, event):
     """Half of the time only the function changes, which touches no table."""
     event["keys"] = [EDITION]
@@ -127,4 +145,6 @@ def change_schema(connection, event):
 
 READS = [read, read_prepared]
 PLAIN_ACTS = [read, write_in_steps, write_at_once]
+# Their backend waits for the verdict, and goes on from there.
+IN_PLACE_ACTS = [write_in_procedure, write_beside_temporary]
 PREPARED_ACTS = [read_prepared, write_prepared, write_blindly]
