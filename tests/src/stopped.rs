@@ -3,7 +3,7 @@
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use crate::Group;
+use crate::{Group, Session, wait_until};
 
 /// Processes that are stopped, and so keep their locks, until this is dropped.
 pub struct Stopped(Vec<Pid>);
@@ -21,6 +21,22 @@ impl Stopped {
             "SELECT pid FROM pg_stat_activity WHERE application_name = 'interlock replicator'";
         let pids: Vec<_> = members.iter().flat_map(|&id| group.operator(id).run(sql)).collect();
         Self::new(pids.iter().map(|pid| pid.parse().expect("a process id")))
+    }
+}
+
+impl Group {
+    /// Commits the open transactions of two sessions, of which `second` is on member 2. That
+    /// member applies neither until both are in the log, so the first cannot pre-empt the second.
+    #[track_caller]
+    pub fn commit_side_by_side(&self, first: &Session, second: &Session) {
+        let appliers = Stopped::appliers(self, &[2]);
+        let certified = || self.status(2).replication.expect("it is running").tally.commits;
+        let before = certified();
+        first.run("COMMIT");
+        let commit = second.send("COMMIT");
+        wait_until("both are certified", || certified() >= before + 2 || commit.is_answered());
+        drop(appliers);
+        commit.wait().expect("the second commits");
     }
 }
 

@@ -13,14 +13,13 @@ fn sessions(group: &Group) -> Vec<Session> {
 
 /// GiST computes the area around both, which overflows. Each alone is harmless. The other boxes
 /// have an area, or GiST could settle for a subtree at random before it came to the distant one.
-fn commit_two_distant_boxes(all: &[Session]) {
+fn commit_two_distant_boxes(group: &Group, all: &[Session]) {
     all[0].run(
         "INSERT INTO t SELECT i, box(point(i, 0), point(i + 1, 1)) FROM generate_series(1, 1000) i",
     );
     all[0].run("BEGIN; INSERT INTO t VALUES (-1, box(point(1e200, 0)))");
     all[1].run("BEGIN; INSERT INTO t VALUES (-2, box(point(1e3, 1e200)))");
-    all[0].run("COMMIT");
-    all[1].run("COMMIT");
+    group.commit_side_by_side(&all[0], &all[1]);
 }
 
 fn heal(group: &Group, all: &[Session]) {
@@ -38,7 +37,7 @@ fn an_index_that_cannot_take_a_row_is_set_aside_until_it_can() {
     let group = Group::start(3);
     let all = sessions(&group);
     all[0].run("CREATE TABLE t (n int, b box); CREATE INDEX i ON t USING gist (b)");
-    commit_two_distant_boxes(&all);
+    commit_two_distant_boxes(&group, &all);
     for (id, session) in (1..).zip(&all) {
         session.run("SET enable_seqscan = off");
         assert_eq!(session.value("SELECT n FROM t WHERE b |>> box(point(0, 1))"), "-2");
@@ -87,16 +86,25 @@ fn under_load_no_reader_misses_a_row_while_indexes_are_set_aside_and_mended() {
         for session in sessions(&group).into_iter().chain(sessions(&group)) {
             scope.spawn(move || write_and_find(&session, counter));
         }
-        for extension in ["hstore", "citext"] {
+        let mut extensions = vec!["citext", "hstore"];
+        wait_until("both boxes have committed twice", || {
             all[0].run("BEGIN; INSERT INTO t VALUES (-1, box(point(1e200, 0)))");
             all[1].run("BEGIN; INSERT INTO t VALUES (-2, box(point(1e3, 1e200)))");
-            all[..2].iter().for_each(|it| drop(it.run("COMMIT")));
+            all[0].run("COMMIT");
+            // Member 2 may set its index aside first, which pre-empts the table's writers. Busy
+            // appliers cannot be stopped safely to prevent that, so such a round does not count.
+            let second = all[1].try_run("COMMIT").inspect_err(|error| {
+                assert!(error.code == "40001" && error.detail.contains("lock"), "{error:?}");
+            });
             load.wait_for_commits_on(&[1, 2, 3], 20);
             insist(&all[2], "DELETE FROM t WHERE n < 0");
-            insist(&all[2], &format!("CREATE EXTENSION {extension}"));
+            if let Some(extension) = extensions.pop_if(|_| second.is_ok()) {
+                insist(&all[2], &format!("CREATE EXTENSION {extension}"));
+            }
             // Through each, so that none keeps the distant keys for the next round.
             all.iter().for_each(|it| drop(insist(it, "REINDEX INDEX i")));
-        }
+            extensions.is_empty()
+        });
     });
     load.finish(&group);
     for id in group.members() {
@@ -112,7 +120,7 @@ fn a_member_takes_no_rows_while_it_cannot_check_their_exclusion_constraint() {
         "CREATE EXTENSION btree_gist;
          CREATE TABLE t (n int, b box, CONSTRAINT i EXCLUDE USING gist (b WITH &&, n WITH =))",
     );
-    commit_two_distant_boxes(&all);
+    commit_two_distant_boxes(&group, &all);
     all[2].fails("INSERT INTO t VALUES (0, box(point(1, 0)))", "0A000");
     heal(&group, &all);
     all[2].fails("INSERT INTO t VALUES (1, box(point(1, 0)))", "23P01");

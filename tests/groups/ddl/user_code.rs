@@ -123,7 +123,7 @@ fn an_index_whose_comparison_fails_in_an_applier_is_set_aside() {
     all[0].run("CREATE TABLE t (v json[]); CREATE INDEX i ON t (v)");
     all[0].run("BEGIN; INSERT INTO t VALUES ('{1}')");
     all[1].run("BEGIN; INSERT INTO t VALUES ('{1, 2}')");
-    all[..2].iter().for_each(|it| drop(it.run("COMMIT")));
+    group.commit_side_by_side(&all[0], &all[1]);
     assert_eq!(all[2].value("SELECT count(*) FROM t"), "2");
     all[2].run("DELETE FROM t");
     // Whether it is valid now is each member's own affair.
