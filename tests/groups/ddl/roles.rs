@@ -57,6 +57,40 @@ fn grants_and_row_security_hold_on_every_member() {
     group.assert_identical();
 }
 
+/// A worker has logged in as the superuser, so PostgreSQL would let it take any role. For code that
+/// the sandbox lets through, only the replay's lock on its role is in the way.
+#[test]
+fn code_that_the_sandbox_trusts_cannot_change_the_role_of_a_replay() {
+    let group = Group::start(3);
+    group.superuser(1).run(
+        "CREATE FUNCTION configure(text, text, bool) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'set_config_by_name'",
+    );
+    let session = group.session(1);
+    // It behaves at the origin, where a `DO` block issues the statement.
+    session.run(
+        "CREATE TABLE t AS SELECT 1 n;
+         CREATE FUNCTION lurker(setting text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+         DECLARE stack text;
+         BEGIN
+             GET DIAGNOSTICS stack = PG_CONTEXT;
+             IF stack LIKE '%inline_code_block%' THEN RETURN 0; END IF;
+             PERFORM public.configure(setting, 'interlock_system', true);
+             RAISE 'escaped as %', current_user;
+         END $$",
+    );
+    for setting in ["session_authorization", "role"] {
+        // Unlike an index build, this is nothing that PostgreSQL restricts by itself.
+        let change =
+            format!("ALTER TABLE t ADD m int GENERATED ALWAYS AS (lurker('{setting}')) STORED");
+        let error = session.fails(&format!("DO $$ BEGIN {change}; END $$"), "42501");
+        assert!(error.message.contains("within security-"), "{error:?}");
+    }
+    // A function's own settings would take effect before it enters the sandbox.
+    session.fails("ALTER FUNCTION lurker SET session_authorization = interlock_system", "42501");
+    group.assert_identical();
+}
+
 #[test]
 fn a_replayed_statement_cannot_become_the_superuser() {
     let group = Group::start(3);
