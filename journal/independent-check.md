@@ -6,8 +6,8 @@ partition is a filter inside the member and a kill leaves the page cache intact.
 
 **What we did.** Someone who wrote none of it listed the promises, wrote a second recorder and checker
 without reading `verify`'s (`tools/audit`, Python on libpq), and ran them on separate virtual
-machines with real faults. `make audit` repeats the check on one machine, in about two minutes.
-The newest outcome is [at the end](#repeated-for-58982e4).
+machines with real faults. `make audit` repeats the check on one machine, in about four minutes.
+The newest outcome is [at the end](#repeated-for-jobs-exclusion-constraints-and-the-witness).
 
 ## The promises, and how each is checked
 
@@ -245,3 +245,57 @@ other sizes than five members; any speed. Only `verify` covers foreign keys and 
 |---|---|---|
 | The simulation tells the core whether its checkpoint reaches its log (`b5455cc`), after seed 518694 failed | No; the system was fixed, and needs that input | As strict. Faults, limits and checks are untouched. That seed and 372,000 new ones pass, and the four planted bugs that were tried are still caught. It works the fact out afresh at every step, so only the tests of real groups cover how a member reports it. |
 | The schema fuzzer's variable has a new name | No failure | The same default course. |
+
+## Repeated for jobs, exclusion constraints and the witness
+
+By someone who wrote none of the system, and who did not use `verify`'s code. The audit had no large transaction, no
+exclusion constraint and no reboot, and asked for three outcomes in a run. Its old clients, checks and faults were kept.
+
+### What is newly promised, and what the record must show
+
+Four tables are each rewritten whole, again and again: 3,000 rows, 1.6 MB in 1,000 rows, 40,000 rows, and 2,500 rows
+together with a change of columns, a rewrite or a `TRUNCATE`. Small transactions update single rows of the same tables.
+Each raises a register, so all the older checks apply to jobs too. One client in ten hangs up on its `COMMIT`, and one
+commit in ten is asked about while it is under way. Other clients book, extend and update legs of the same seat.
+
+| Promise | The record must show |
+|---|---|
+| A job commits everywhere or nowhere, and no snapshot sees half | In every snapshot, all rows of a table have the version of its register. At the end, each table has one digest on all members |
+| A schema change and its rows appear together | The catalog of that snapshot has just the column of that version |
+| A job and a small writer of one row never both commit | The rows' counters add up to the register of the small writers |
+| A dead origin's tables are free within seconds | The table takes a write within 10 s, counting the seconds in which the group worked without the origin. Most such jobs are not asked about for 20 s, since asking aborts them |
+| Exclusion constraints hold, also while rows are updated | No two bookings overlap; each booking agrees with its clients' answers; each `23P01` has a booking in its way |
+| They conflict by overlap only | Neighboring legs, sold through different members, never lose to each other |
+| `interlock.outcome` never lies | It agrees with the receipts, during a commit, after it and at the end |
+| A restart without a reboot is trusted | A bare majority commits again after one or all of its members were killed |
+| An old disk is not, even without a reboot | Nothing commits while that disk is the only link between the old majority and a new one |
+| Commits in procedures and beside temporary tables are like any other | All the older checks |
+| `57P03` and `58000` mean that it did not commit | No receipt. Only a job may get `58000` |
+
+**It can fail.** There are now 30 checks and 30 lies, and each is noticed. On `0773710`, which ignored the ranges, it
+reports 448 false conflicts between neighboring legs in 30 s.
+
+**Our own mistakes.** The first trial reported unequal members. A job whose client had hung up committed between two of
+the final reads, so writes had not stopped. The recorder now asks for outcomes before those reads. And in the first run, a
+kill that was aimed at an origin came a second late, when its job was mostly over. Later runs strike within 0.1 s.
+
+### The runs
+
+Five members of 4 cores each had a virtual machine, with TLS between them, and `interlock bench` offered 3,000 sales a second
+beside the recorder. Each run lasted 560 s, and none was repeated after a failure. Jobs are counted if they were acknowledged.
+
+| Commit | Faults | Transactions | Acknowledged writes and bookings | Jobs | Outcomes | Broken |
+|---|---|--:|--:|--:|--:|---|
+| `3a7bad0` | 19, by plan | 224,505 | 72,342 | 1,351 | 1,878 | nothing |
+| `0dfc747` | 26, at random; the largest job had 200,000 rows | 285,301 | 80,556 | 731 | 1,750 | nothing |
+
+The random faults included a 10% loss of packets, disks at 3 MB/s, and partitions that one member bridged. The sales never
+paused for more than 0.4 s in that run, and a table was free at most 4 whole seconds after its job's origin had gone.
+
+`interlock verify` ran for 120 s on machines of its own, with 12 seeds at `3a7bad0` (three to nine members) and 8 at
+`0dfc747`. Every promise was kept. Seed 12 had once given a `40P01`, and did not again. In that history a migration
+built one index and dropped another, which is the deadlock that `72c5858` fixed while that run was under way.
+
+**A job can hold up its tables while a majority recovers.** The log goes on as soon as a majority stores it, so sales resume
+on the first members that are online. A job that starts then cannot get its votes until a majority's PostgreSQL has
+recovered, and its tables stay reserved meanwhile: for 10.7, 11.5 and 13.4 s in the first run. That breaks no promise.
