@@ -131,6 +131,45 @@ fn a_commit_keeps_the_sessions_own_changes_and_a_loss_keeps_none() {
     group.assert_identical();
 }
 
+/// In [`CHANGES`], one that the commit overlooked would be kept along with its neighbors.
+#[test]
+fn each_kind_of_local_change_is_kept_when_it_is_the_only_one() {
+    let (group, plain) = (Group::start(1), Plain::start());
+    let mut twins = Twins([group.url(1), plain.url.clone()].map(|url| Raw::connect(&url)));
+    twins.run(SCHEMA);
+    twins.run(
+        "SET TimeZone = UTC; CREATE TEMP TABLE kept AS SELECT 1 AS id;
+         CREATE TEMP TABLE staged (id int) ON COMMIT DELETE ROWS;
+         CREATE TYPE pg_temp.class AS ENUM (); CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1",
+    );
+    let state = |twins: &mut Twins| {
+        let functions = "SELECT proname, pg_get_function_sqlbody(oid) FROM pg_proc
+                         WHERE pronamespace = pg_my_temp_schema()";
+        let probes = PROBES.iter().chain([&functions]);
+        probes.map(|probe| twins.run(probe)).collect::<Vec<_>>()
+    };
+    for change in [
+        "GRANT SELECT ON kept TO PUBLIC",
+        "ALTER TYPE pg_temp.class ADD VALUE 'first'",
+        "CREATE OR REPLACE FUNCTION pg_temp.f() RETURNS int RETURN 2",
+        "ALTER FUNCTION pg_temp.f RENAME TO g",
+        "CREATE INDEX ON kept (id)",
+        "DELETE FROM kept",
+        "INSERT INTO kept VALUES (2)",
+        "TRUNCATE kept",
+        "DROP TABLE kept",
+        "ALTER TABLE staged ADD b int",
+        "CREATE TEMP TABLE more (id int)",
+        "CREATE TEMP VIEW v AS SELECT 1",
+        "LISTEN x",
+        "DECLARE c CURSOR WITH HOLD FOR TABLE seat",
+    ] {
+        let before = state(&mut twins);
+        twins.run(&format!("BEGIN; {SALE}; {change}; COMMIT; TABLE seat"));
+        assert_ne!(state(&mut twins), before, "no probe shows {change}");
+    }
+}
+
 #[test]
 fn a_temporary_object_never_outlives_what_it_depends_on() {
     let group = Group::start(3);
