@@ -15,9 +15,41 @@ options were weighed and not built. Figures from a quiet machine are in [docs/sc
 | **From a file, after `COMMIT`** | Chosen. Until then it costs the group nothing. Two fragments are in flight at a time, so a sale is never far behind. |
 
 The price is time: the origin writes the rows, rolls them back, and writes them again with everybody else. On a busy
-machine, 5 million rows took 4.6 s to copy and 8.3 s to commit; with a primary key, 9.3 s and 16.8 s. The origin's first copy
-stays until vacuum, so its table is up to twice as large as the others'. Inserting many rows at a time, and reclaiming that copy
-before the replay, are the next things to try.
+machine, 5 million rows took 4.6 s to copy and 8.3 s to commit; with a primary key, 9.3 s and 16.8 s.
+
+## The origin's first copy
+
+The rows that the origin rolled back stayed until autovacuum came, by when the replay had extended the table. So the member that took a
+load ended twice as large as the others. Rolled-back rows are dead to every snapshot at once, so a vacuum can free them before the replay.
+
+| When to vacuum | Verdict |
+|---|---|
+| Beside the replay | The worker would extend the table while the vacuum is still at work. |
+| In the origin's worker, before it replays | The job's reservation would last longer. And the others may commit without a straggler, whose appliers then wait for its worker. |
+| In the maintenance worker | It may be busy with an index for an hour. |
+| **After the hand-off, before `Prepare`** | Chosen. Nothing is reserved, and no member waits. The history is pinned already, so the snapshot cannot become too old. A job with a fence skips it, since writers wait behind that. |
+
+A vacuum reads every index whole. So a table gets one only if the transaction put rows on a sixteenth of its pages. The backend counts those
+from the places that it captured, because `reltuples` may be stale or missing. A sale pays one test for each table that it wrote, of whether it has a spool.
+
+Two things were found by reading how PostgreSQL vacuums, and the test checks the outcome of both:
+
+- **It takes two vacuums.** A B-tree reuses a deleted page only once a vacuum has seen that every snapshot is newer than the deletion. So the member uses up a
+  transaction id, waits up to 200 ms for older snapshots to end, and vacuums again. That one skips the pages which the first left all-visible.
+- **The vacuum records many pages and no rows**, and the planner would take the loaded table for empty until it is analyzed. So the counts from before are put
+  back. A vacuum that is interrupted may leave its own, until autovacuum analyzes the load.
+
+A million rows through one of three small members, two runs each, in a development build on a busy machine:
+
+| | The origin's table | Its index | `COMMIT` |
+|---|---|---|---|
+| No index, before | 146 MB | | 3.0 and 2.8 s |
+| No index, now | 73 MB | | 2.5 and 2.8 s |
+| Primary key, before | 146 MB | 43 MB | 3.9 and 5.0 s |
+| Primary key, now | 73 MB | 21 MB | 3.8 and 4.3 s |
+
+The vacuum's cost is lost in that noise. **Still left to autovacuum:** loads made of many transactions that are each small beside the table, rows undone by a
+rollback to a savepoint, and B-tree pages while an older transaction is open on the origin. GIN and GiST indexes were not measured.
 
 ## Where millions of claims are checked
 

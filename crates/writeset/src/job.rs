@@ -28,6 +28,8 @@ pub struct Spool {
     pub pieces: Vec<Extent>,
     /// These are checked from the write set's snapshot.
     pub claims: Vec<ClaimRun>,
+    /// The tables in which its rollback leaves a large share of dead rows, by the origin's OIDs.
+    pub bloated_tables: Vec<u32>,
 }
 
 impl Spool {

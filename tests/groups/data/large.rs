@@ -145,3 +145,55 @@ fn a_transaction_that_is_older_than_the_history_commits_unless_it_conflicts() {
         std::fs::read_dir(&archive).unwrap().count() == 0
     });
 }
+
+/// Autovacuum is kept out of it, so that only the commit can have reclaimed anything.
+const LOADED: &str = "CREATE TABLE t (id int PRIMARY KEY, tag text UNIQUE, body text)
+                      WITH (autovacuum_enabled = false, toast.autovacuum_enabled = false);
+                      ALTER TABLE t ALTER body SET STORAGE EXTERNAL";
+
+fn load(from: u64, rows: u64) -> String {
+    format!(
+        "INSERT INTO t SELECT g, md5(g::text), CASE WHEN g % 100 = 0 THEN repeat('x', 4000) END
+         FROM generate_series({from}, {from} + {rows} - 1) g"
+    )
+}
+
+#[test]
+fn the_member_that_took_a_load_ends_no_larger_than_the_others() {
+    let group = Group::start(2);
+    group.run(LOADED);
+    let sessions = [1, 2].map(|id| group.synchronized(id));
+    for from in [1, MANY + 1] {
+        sessions[0].run(&load(from, MANY));
+        for size in ["pg_table_size('t')", "pg_relation_size('t_pkey')", "pg_indexes_size('t')"] {
+            let [origin, other] =
+                sessions.each_ref().map(|it| it.number(&format!("SELECT {size}")));
+            assert!(origin <= other + other / 10, "{size} is {origin}, and {other} elsewhere");
+        }
+        // The planner must not be left thinking that the table is empty.
+        let estimates = "SELECT relpages, reltuples FROM pg_class
+                         WHERE relname IN ('t', 't_pkey') ORDER BY relname";
+        assert_eq!(sessions[0].run(estimates), sessions[1].run(estimates));
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_load_is_not_reclaimed_if_it_is_small_beside_its_table_or_the_table_is_locked() {
+    let group = Group::start(1);
+    group.run(LOADED);
+    let [loader, holder] = [1; 2].map(|id| group.session(id));
+    let vacuums = || loader.number("SELECT pg_stat_get_vacuum_count('t'::regclass)");
+
+    holder.run("BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE");
+    loader.run(&load(1, MANY));
+    holder.run("ROLLBACK");
+    assert_eq!(vacuums(), 0);
+
+    // Large enough for a spool, and on a hundredth of the pages.
+    loader.run("INSERT INTO t SELECT -g, g, repeat('x', 4000) FROM generate_series(1, 1000) g");
+    assert_eq!(vacuums(), 0);
+    loader.run(&load(MANY + 1, MANY));
+    assert!(vacuums() > 0);
+    assert_eq!(loader.number("SELECT count(*) FROM t"), 2 * MANY as i64 + 1000);
+}

@@ -138,3 +138,39 @@ pub fn set_detach_pending(partition: Oid) {
         pg_sys::table_close(inherits, pg_sys::RowExclusiveLock as _);
     }
 }
+
+/// Whether the running transaction made the table's file, so that a rollback deletes it.
+pub fn has_new_file(table: &pg_sys::RelationData) -> bool {
+    #[cfg(feature = "pg15")]
+    let replaced_in = table.rd_firstRelfilenodeSubid;
+    #[cfg(not(feature = "pg15"))]
+    let replaced_in = table.rd_firstRelfilelocatorSubid;
+    table.rd_createSubid != 0 || replaced_in != 0
+}
+
+/// Sets the counts of pages and rows in `pg_class` to those of `class`, in place as a vacuum does.
+///
+/// # Safety
+/// The relation is open, and it or its table is locked in `SHARE UPDATE EXCLUSIVE` mode.
+pub unsafe fn restore_size_estimate(
+    relation: &pgrx::PgRelation,
+    class: &pg_sys::FormData_pg_class,
+) {
+    // SAFETY: as the caller promises. With these last arguments it changes nothing else.
+    unsafe {
+        pg_sys::vac_update_relstats(
+            relation.as_ptr(),
+            class.relpages as _,
+            class.reltuples.into(),
+            class.relallvisible as _,
+            #[cfg(feature = "pg18")]
+            (class.relallfrozen as _),
+            class.relhasindex,
+            pg_sys::InvalidTransactionId,
+            pg_sys::InvalidTransactionId,
+            std::ptr::null_mut(),
+            std::ptr::null_mut(),
+            true,
+        );
+    }
+}

@@ -76,6 +76,9 @@ fn dispatch(utility: &Utility) {
     // SAFETY: a plain global.
     let is_scripted = unsafe { pg_sys::creating_extension } && !event_triggers::is_running();
     let tree = Tree(utility.node());
+    if crate::settings::is_applier() && utility.tag() == pg_sys::NodeTag::T_VacuumStmt {
+        return crate::transaction::bloat::vacuum(utility);
+    }
     if is_part || is_scripted || !(is_client() || is_background()) {
         return utility.run();
     }

@@ -1,6 +1,7 @@
 //! The write set of the running transaction. All but its name and fence follows savepoints.
 
 pub mod abandoned;
+pub mod bloat;
 pub mod guard;
 pub mod hand_off;
 pub mod in_place;
@@ -293,9 +294,12 @@ fn encode_events() {
     events.sort_unstable_by_key(|event| event.table.to_u32());
     // SAFETY: a transaction is running. Fetching a TOASTed value needs a snapshot to be active.
     unsafe { pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot()) };
-    events
-        .chunk_by(|one, other| one.table == other.table)
-        .for_each(|events| encoder.encode(events));
+    for events in events.chunk_by(|one, other| one.table == other.table) {
+        encoder.encode(events);
+        if with(|it| it.spool.is_some()) && bloat::is_worth_reclaiming(events) {
+            with(|it| it.spool.iter_mut().for_each(|it| it.add_bloated_table(events[0].table)));
+        }
+    }
     // SAFETY: it was pushed above.
     unsafe { pg_sys::PopActiveSnapshot() };
     with(|it| {

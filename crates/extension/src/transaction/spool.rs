@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use interlock_writeset::{Claim, ClaimRun, Extent, Spool};
 use pgrx::PgSqlErrorCode::{ERRCODE_DISK_FULL, ERRCODE_IO_ERROR};
+use pgrx::pg_sys::Oid;
 
 use crate::backend::random;
 use crate::error::fail;
@@ -51,6 +52,13 @@ impl SpoolFile {
         let extent = self.append(&bytes);
         let table_name = table.name.to_string();
         self.contents.claims.push(ClaimRun { extent, table: table.key, table_name });
+    }
+
+    /// Has the member vacuum this table before the transaction is replayed.
+    pub fn add_bloated_table(&mut self, table: Oid) {
+        if !self.contents.bloated_tables.contains(&table.to_u32()) {
+            self.contents.bloated_tables.push(table.to_u32());
+        }
     }
 
     pub fn mark(&self) -> Mark {

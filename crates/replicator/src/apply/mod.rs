@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+pub use blockers::end_backend;
 use interlock_certifier::Forgotten;
 use interlock_peer::{Committed, Index};
 use interlock_writeset::{Key, Position};

@@ -5,6 +5,7 @@ mod board;
 mod coordinator;
 mod origin;
 mod pieces;
+mod reclaim;
 mod spool;
 mod upload;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use interlock_writeset::{JobId, Position, Verdict, WriteSet, codec};
 use tokio::sync::oneshot;
 
+use super::reclaim::reclaim;
 use super::spool::SpoolReader;
 use super::upload::Upload;
 use super::{JobCommand, JobError, Prepare};
@@ -30,6 +31,14 @@ pub async fn run(
     let spool = spool.transpose().map_err(|error| JobError::unreadable(&error))?;
     let (snapshot, _pin) = (set.snapshot, shared.archive.pin(history::oldest_position(&set)));
     let (mut cancel, mut revalidations) = (pin!(cancel), 0);
+    // A fence keeps writers waiting until the verdict, and they must not wait for a vacuum too.
+    if let Some(spool) = spool.as_ref().filter(|_| set.fence.is_none()) {
+        let reclaimed = async {
+            reclaim(shared, &spool.contents).await;
+            Ok(())
+        };
+        unless_canceled(cancel.as_mut(), reclaimed).await?;
+    }
     loop {
         let prepared = async {
             if revalidations > 0 || history::is_too_old(shared, &set) {
