@@ -18,6 +18,10 @@ through another member. All sales stopped for as long as it liked.
 
 The longest gap in sales is now 0.47 s. Patience went from a second to 400 ms.
 
+A review found two gaps. The busy code could run in a parallel worker, for which the holder waits before it lets go of its locks, so those are
+now ended too. And a spinlock is invisible to the handler, which is still open. A domain whose check calls `pg_current_wal_insert_lsn()`, applied to
+a long array, is often ended while it holds the one for WAL insertion. That member then sold nothing for seven seconds, on a busy machine.
+
 **Patience added up.** Backends that catch their cancels each took the whole of it, one row after another. Now the first
 termination rolls back that role's other writers on the member, and for ten seconds it gets only 100 ms. The gap is 0.57 s. The
 attacker then reconnected and took further rows of the same commit, for a gap of 8 to 14 s. So a role that is in one commit's way a second

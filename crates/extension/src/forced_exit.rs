@@ -8,7 +8,8 @@
 //! processor time. A backend that is merely waiting for a core never sees it expire. One that
 //! computes on serves its interrupt in the timer's handler, unless it is in a critical section,
 //! holds a lightweight lock, or is inside the C library or this extension. So no page is being
-//! changed. At worst it was changing its own memory and crashes, which is what SIGKILL would cost.
+//! changed. At worst it was changing its own memory and crashes, which is what SIGKILL would cost, or
+//! it held a spinlock, which nothing records, and whoever next wants that hangs until a restart.
 
 use std::ffi::{c_int, c_void};
 use std::ops::Range;

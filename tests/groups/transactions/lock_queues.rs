@@ -84,10 +84,20 @@ fn a_client_that_is_extending_a_table_is_no_rival() {
 
 #[test]
 fn a_holder_that_never_looks_for_interrupts_is_ended_without_a_crash() {
+    a_busy_holder_is_ended("off");
+}
+
+#[test]
+fn so_is_one_whose_parallel_worker_never_looks() {
+    a_busy_holder_is_ended("on");
+}
+
+fn a_busy_holder_is_ended(force_parallel_mode: &str) {
     let group = Group::start(3);
     group.run(SEATS);
     let (holder, watcher) = (group.synchronized(2), group.synchronized(2));
     watcher.run("CREATE TEMP TABLE survivor ()");
+    holder.run(&format!("SET force_parallel_mode = {force_parallel_mode}"));
     let pid = holder.number("BEGIN; SELECT pg_backend_pid() FROM seat FOR UPDATE");
     // Compares every element with every other, for hours.
     let busy = holder.send(

@@ -163,7 +163,7 @@ impl Blockers {
             if precedence == Precedence::Commit && now - asked_at >= SHORT_PATIENCE {
                 let writers = self.writers_of(role, now).await?;
                 if writers.iter().any(|it| pids.contains(it)) {
-                    writers.into_iter().for_each(terminate);
+                    self.terminate(&writers).await?;
                 }
             }
         }
@@ -187,7 +187,7 @@ impl Blockers {
         }
         for &(role, asked_at) in standoff.swept.iter().filter(|it| it.1.elapsed() >= SHORT_PATIENCE)
         {
-            self.writers_of(role, asked_at).await?.into_iter().for_each(terminate);
+            self.terminate(&self.writers_of(role, asked_at).await?).await?;
         }
         Ok(has_readers)
     }
@@ -212,7 +212,7 @@ impl Blockers {
             }
             offenders.extend(role.map(|role| (role, now)));
         }
-        terminate(pid);
+        self.terminate(&[pid]).await?;
         if let Some(role) = role.filter(|&role| standoff.swept.iter().all(|it| it.0 != role)) {
             standoff.swept.push((role, now));
             for writer in self.writers_of(role, now).await? {
@@ -229,10 +229,25 @@ impl Blockers {
         let query = "SELECT pid FROM pg_lock_status() WHERE NOT fastpath AND pid > 0 GROUP BY pid
                      HAVING count(*) > current_setting('max_locks_per_transaction')::int";
         let mut pids: Vec<i32> = self.control.lock().await.column(query).await?;
-        let workers = self.workers.lock();
-        pids.retain(|pid| !self.appliers.contains(pid) && !workers.contains_key(pid));
-        pids.iter().copied().for_each(terminate);
+        pids.retain(|pid| !self.appliers.contains(pid) && !self.workers.lock().contains_key(pid));
+        self.terminate(&pids).await?;
         Ok(!pids.is_empty())
+    }
+
+    /// Ends backends, and their parallel workers. A backend keeps its locks until those have gone.
+    async fn terminate(&self, pids: &[i32]) -> Result<(), Failure> {
+        if pids.is_empty() {
+            return Ok(());
+        }
+        for &pid in pids {
+            tracing::warn!("terminating backend {pid}, which holds up a commit");
+            end_backend(pid);
+        }
+        let query = format!(
+            "SELECT pid FROM pg_stat_get_activity(NULL) WHERE leader_pid = ANY (ARRAY{pids:?})"
+        );
+        self.control.lock().await.column(&query).await?.into_iter().for_each(end_backend);
+        Ok(())
     }
 
     /// The backends of a role whose transactions have written or locked rows, and began before then.
@@ -255,11 +270,6 @@ fn monotonic_nanos() -> u64 {
 fn signal(pid: i32, signal: Signal) {
     // It may have ended by itself meanwhile.
     let _ = kill(Pid::from_raw(pid), signal);
-}
-
-fn terminate(pid: i32) {
-    tracing::warn!("terminating backend {pid}, which holds up a commit");
-    end_backend(pid);
 }
 
 /// Ends a backend, even one that never looks for interrupts. See the extension's `forced_exit.rs`.
