@@ -119,3 +119,16 @@ fn a_transactions_lock_lasts_until_its_commit_is_decided() {
     assert_eq!(bob.number("SELECT count(*) FROM booking"), 100_000);
     committed.wait().unwrap();
 }
+
+#[test]
+fn a_commit_that_is_refused_for_its_temporary_table_frees_its_lock_at_once() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE booking (seat int)");
+    let (ann, bob) = (group.session(1), group.session(2));
+    ann.run("BEGIN; SELECT pg_advisory_xact_lock(1); INSERT INTO booking VALUES (1)");
+    ann.run("CREATE TEMP TABLE draft () INHERITS (booking)");
+    assert!(ann.try_run("COMMIT").is_err());
+    // An error is sent before the rollback ends.
+    ann.run("SELECT");
+    assert!(is_free(&bob));
+}

@@ -19,13 +19,15 @@ impl Kept {
 
     /// Saves it from the committing transaction, and adds the session's claims to the write set.
     pub fn save() -> Self {
-        advisory::before_hand_off();
-        Self {
+        let kept = Self {
             settings: BACKEND.with(|backend| backend.pending.take()),
             temporary: temporary::Changes::save(),
             cursors: HeldCursors::save(),
             channels: Channels::save(),
-        }
+        };
+        // After all that may refuse the commit, since a hold that is passed on outlives the rollback.
+        advisory::before_hand_off();
+        kept
     }
 
     /// Must come right before the rollback, with no error in between.
