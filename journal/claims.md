@@ -110,6 +110,8 @@ a release build of 0773710, and "after" a development build that has other chang
 writers, but applications use it as a mutex, and five pairs of conflicting locks each sold a seat twice. Now every mode claims
 every relation that it locks. A key for each pair of modes would be exact. We use the table's key and one more, so `SHARE` conflicts
 with itself and with `ROW SHARE` across members, which costs a needless `40001`.
+At first the weak modes claimed at once. That turned a reader into a write set that could lose, and `pg_dump`, which locks table after table,
+claimed each again for every later one. Now they claim at commit, and only if the transaction has something else to certify.
 
 **A transaction's advisory lock** ended at the hand-off, because its claim makes a stale holder lose. That protects a holder who reads and writes
 in one transaction. The next holder could read in one and write in another, and see nothing of a commit that was still being decided.

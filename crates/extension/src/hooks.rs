@@ -389,6 +389,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             schema::before_client_commit();
             sequences::private::ship_changed();
             schema::claims::before_commit();
+            schema::claim_weak_locks();
             session::before_commit();
             if !hand_off::is_needed() {
                 session::before_local_commit();

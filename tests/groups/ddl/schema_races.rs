@@ -337,6 +337,16 @@ fn holders_of_conflicting_table_locks_never_both_commit() {
 }
 
 #[test]
+fn a_weak_table_lock_does_not_make_a_reader_lose() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (n int)");
+    let (reader, writer) = (group.synchronized(1), group.synchronized(1));
+    reader.run("BEGIN READ ONLY; LOCK ticket IN ACCESS SHARE MODE; TABLE ticket");
+    writer.run("BEGIN; LOCK ticket IN EXCLUSIVE MODE; INSERT INTO ticket VALUES (1); COMMIT");
+    reader.run("COMMIT");
+}
+
+#[test]
 fn a_busy_table_does_not_starve_a_schema_change() {
     let group = Group::start(3);
     let load = Load::start(&group);

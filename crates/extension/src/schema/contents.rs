@@ -27,6 +27,9 @@ static FILLING: Local<bool> = Local::new(false);
 /// The tables that `LOCK TABLE` has closed to readers since the transaction's last schema change.
 static LOCKED: Local<Vec<Name>> = Local::new(Vec::new());
 
+/// The modes below `SHARE` that the transaction's `LOCK TABLE` statements have used, a bit for each.
+static WEAK_MODES: Local<u32> = Local::new(0);
+
 pub fn is_filling() -> bool {
     FILLING.get()
 }
@@ -36,8 +39,8 @@ pub fn lock(utility: &Utility) {
     let tree = Tree(utility.node());
     let mode = tree.get::<pg_sys::LockStmt>().map_or(0, |lock| lock.mode as u32);
     if mode < pg_sys::ShareLock {
-        utility.run();
-        return claim_locks(mode);
+        WEAK_MODES.with(|modes| *modes |= 1 << mode);
+        return utility.run();
     }
     fences::ahead_of_lock(Targets::of(tree).families());
     utility.run();
@@ -52,6 +55,19 @@ pub fn lock(utility: &Utility) {
         });
     }
     claim_locks(mode);
+}
+
+/// Claims the locks that let writers pass, unless the transaction only reads, as `pg_dump` does.
+pub fn before_commit() {
+    let modes = WEAK_MODES.get();
+    if modes != 0 && transaction::has_changes() {
+        (1..pg_sys::ShareLock).filter(|mode| modes & (1 << mode) != 0).for_each(claim_locks);
+    }
+}
+
+pub fn on_transaction_end() {
+    WEAK_MODES.set(0);
+    forget_locks();
 }
 
 /// Claims every relation that is locked in `mode`, whether or not it holds rows. The claims are

@@ -40,6 +40,7 @@ use interlock_link::Attempt;
 use pgrx::pg_sys;
 
 pub use self::announcement::before_commit;
+pub use self::contents::before_commit as claim_weak_locks;
 pub use self::index::{keep_user_code_in_process, set_aside};
 use self::kinds::Kind;
 pub use self::online::Stage;
@@ -123,7 +124,7 @@ pub fn on_transaction_end() {
     claims::on_transaction_end();
     fences::on_transaction_end();
     footprint::on_transaction_end();
-    contents::forget_locks();
+    contents::on_transaction_end();
     snapshots::on_transaction_end();
     sequences::private::on_transaction_end();
 }
