@@ -149,6 +149,11 @@ fn a_pooled_backend_keeps_no_right_that_its_role_has_lost() {
     (0..4).for_each(|_| assert!(user_at_login().contains("D:boss")));
     admin.run("REVOKE boss FROM ann");
     assert!(user_at_login().contains("D:ann"));
+    // The gateway does not read settings that are this long.
+    admin.run(&format!("GRANT boss TO ann; ALTER ROLE ann SET app.pad = '{}'", "x".repeat(9000)));
+    (0..4).for_each(|_| assert!(user_at_login().contains("D:boss")));
+    admin.run("REVOKE boss FROM ann");
+    assert!(user_at_login().contains("D:ann"));
 
     let client = session.client();
     let statement = interlock_tests::block_on(client.prepare("TABLE fare")).unwrap();

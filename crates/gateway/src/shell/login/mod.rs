@@ -169,12 +169,11 @@ async fn admit<'a>(
 
     seat.mailbox.presence.log_in(role.oid, terminations);
     // The right to become another role may be revoked at any moment.
-    let changes_role = ["role", "authorization"]
-        .iter()
-        .any(|word| mentions(startup, word) || role.defaults.contains(word));
+    let changes_role = role.may_change_role
+        || ["role", "authorization"].iter().any(|word| mentions(startup, word));
 
     let mut hasher = DefaultHasher::new();
-    (attachment.number, role.oid, &user, &role.defaults).hash(&mut hasher);
+    (attachment.number, role.oid, &user, &role.defaults_version).hash(&mut hasher);
     let role = PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser);
     let mut opened = open_session(seat, &role, startup, !changes_role).await?;
     let local = opened.session.consistency == Some(Consistency::Local);
