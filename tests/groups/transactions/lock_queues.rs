@@ -122,11 +122,16 @@ fn a_client_that_fills_the_lock_table_is_ended_and_the_commit_is_applied() {
     install_lockers(&group);
     let (hoarder, watcher) = (group.synchronized(2), group.synchronized(2));
     watcher.run("SELECT 1");
-    // These locks outlast the error, and need no object behind them.
-    hoarder.fails("LISTEN pinned; COMMIT; SELECT fill_lock_table('seat')", "53200");
-
-    group.session(1).run("UPDATE seat SET buyer = 'ann'; NOTIFY sold");
-    assert_eq!(watcher.value("SELECT buyer FROM seat"), "ann");
-    assert!(hoarder.try_run("SELECT 1").is_err());
+    // Whatever another backend holds while the table is filled, it frees later. The applier may get
+    // by with that, and the hoarder then takes the rest.
+    let mut buyers = 0..;
+    wait_until("the hoarder is ended", || {
+        // These locks outlast the error, and need no object behind them.
+        hoarder.fails("LISTEN pinned; COMMIT; SELECT fill_lock_table('seat')", "53200");
+        let buyer = buyers.next().unwrap();
+        group.session(1).run(&format!("UPDATE seat SET buyer = {buyer}; NOTIFY sold"));
+        assert_eq!(watcher.number("SELECT buyer FROM seat"), buyer);
+        hoarder.try_run("SELECT 1").is_err()
+    });
     assert!(!group.log(2).contains("could not apply a commit"));
 }
