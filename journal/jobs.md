@@ -32,8 +32,9 @@ their turn, and to lag; one crash then leaves no majority that keeps up. We wait
 and one more once the rest have had as long again. A member that waits for a reader is always waited for, so that a
 `pg_dump` there is not killed.
 
-**Left.** When a majority stores the log but less than a majority is online, a new job is still admitted. It then keeps
-its tables until a third member is back: 11 to 13 s in a test on five machines.
+A majority may store the log while less than a majority is online, as during crash recovery. Sales go on then. A job that was admitted
+could not get its votes, and kept its tables for 11 to 13 s in a test on five machines. So a new one now waits, and reserves nothing.
+One that is already open still keeps them.
 
 ## What we got wrong
 

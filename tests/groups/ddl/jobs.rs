@@ -319,3 +319,32 @@ fn a_job_shows_on_every_member_and_can_be_canceled_through_any() {
     reader.run("COMMIT");
     assert_timetable(&group, UNCHANGED);
 }
+
+#[test]
+fn a_job_reserves_nothing_while_too_few_members_could_vote() {
+    let group = Group::start(3);
+    group.run(TIMETABLE);
+    let (loader, seller) = (group.session(1), group.local(1));
+    group.slow(2, 1);
+    let lagging = "SELECT count(*) FROM interlock.members WHERE id = 2 AND state = 'lagging'";
+    let mut sales = 0;
+    wait_until("member 2 is far behind", || {
+        for _ in 0..100 {
+            sales += u32::from(seller.try_run("INSERT INTO timetable DEFAULT VALUES").is_ok());
+        }
+        sales >= 500 && seller.number(lagging) == 1
+    });
+    group.stop(3);
+    let online =
+        "SELECT count(*) FROM interlock.members WHERE state = 'online' AND silent_for < '2 s'";
+    wait_until("member 1 alone is online", || seller.number(online) == 1);
+
+    eventually(|| loader.try_run("BEGIN; INSERT INTO timetable SELECT -generate_series(1, 5000)"));
+    let load = loader.send("COMMIT");
+    for _ in 0..5 {
+        eventually(|| seller.try_run("INSERT INTO timetable DEFAULT VALUES"));
+    }
+    assert!(jobs(&group, 1).is_empty() && !load.is_answered());
+    group.slow(2, 0);
+    load.wait().unwrap();
+}

@@ -7,14 +7,13 @@ use std::time::Duration;
 use interlock_gateway::PoolStats;
 use interlock_peer::PeerStatus;
 use interlock_replicator::{Stats, StuckCommit, Vote};
-use interlock_writeset::{MemberId, Position};
+use interlock_writeset::Position;
 
 use super::{Stall, StallCause};
 
 const STALL_MIN: Duration = Duration::from_secs(1);
 
 pub struct Sample {
-    pub me: MemberId,
     pub group: PeerStatus,
     pub replication: Stats,
     pub pool: PoolStats,
@@ -71,11 +70,9 @@ impl Detector {
 
 /// What writes are waiting for, if any are. An earlier cause would hold them up without the later.
 fn diagnose(sample: &Sample, news: &News) -> Option<(StallCause, String)> {
-    let Sample { me, group, replication, pool, .. } = sample;
-    // A client that waits for its own job is being served.
-    let own_jobs = replication.jobs.iter().filter(|job| job.origin == *me).count();
-    let has_held_writers =
-        pool.committing > own_jobs as u64 || news.has_turned_away || sample.is_locked_out;
+    let Sample { group, replication, pool, .. } = sample;
+    // A client that waits for its own job is being served, and is not among those committing.
+    let has_held_writers = pool.committing > 0 || news.has_turned_away || sample.is_locked_out;
     if !group.has_quorum || group.leader.is_none() {
         let cause = if group.awaits_suspects { StallCause::Suspects } else { StallCause::NoQuorum };
         let awaited = group.waiting_for.as_deref().unwrap_or("an election");
@@ -163,13 +160,15 @@ fn list<T: Display + Ord>(items: &[T]) -> String {
 
 #[cfg(test)]
 mod tests {
+    use interlock_writeset::MemberId;
+
     use super::*;
 
     fn idle() -> Sample {
         let group =
             PeerStatus { has_quorum: true, leader: Some(MemberId(2)), ..PeerStatus::default() };
         let (replication, pool) = Default::default();
-        Sample { me: MemberId(1), group, replication, pool, leases: 0, is_locked_out: false }
+        Sample { group, replication, pool, leases: 0, is_locked_out: false }
     }
 
     /// The cause after two seconds, in which `change` is called before each sample.

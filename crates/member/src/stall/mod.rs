@@ -96,14 +96,7 @@ async fn sample(member: &Member, is_quiet: bool) -> Option<Sample> {
     let leases = gateway.latency.get(&Stage::Queue).map_or(0, |it| it.counts.iter().sum());
     let may_be_locked_out = is_quiet && replication.jobs.iter().any(|job| job.age >= LOOK);
     let is_locked_out = may_be_locked_out && has_client_waiting_for_a_job(member).await;
-    Some(Sample {
-        me: member.config.id,
-        group,
-        replication,
-        pool: gateway.pool,
-        leases,
-        is_locked_out,
-    })
+    Some(Sample { group, replication, pool: gateway.pool, leases, is_locked_out })
 }
 
 /// Only PostgreSQL knows of those who wait for the locks that a job's worker holds.

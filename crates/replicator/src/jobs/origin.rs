@@ -18,6 +18,8 @@ use crate::shared::{Shared, next_ticket};
 /// How often in a row a job may be told that its snapshot is too old, and be checked here instead.
 const REVALIDATIONS_MAX: u32 = 3;
 
+const VOTERS_POLL: Duration = Duration::from_millis(50);
+
 /// Puts a write set to the vote, and returns its verdict once that is visible here. While another
 /// job is in its way, it waits and tries again. `cancel` asks for an abort, which may come too late.
 pub async fn run(
@@ -41,6 +43,7 @@ pub async fn run(
     }
     loop {
         let prepared = async {
+            await_voters(shared).await?;
             if revalidations > 0 || history::is_too_old(shared, &set) {
                 let verdict = history::revalidate(shared, &mut set, Listings::Read).await?;
                 if let Some(verdict) = verdict {
@@ -76,6 +79,22 @@ async fn unless_canceled<T>(
     }
 }
 
+fn quorum(shared: &Shared) -> usize {
+    shared.peer.status().borrow().voters.len() / 2 + 1
+}
+
+/// Sales need only a majority that stores the log. A job that could not get its votes would keep
+/// its tables from them, so it waits outside.
+async fn await_voters(shared: &Shared) -> Result<(), CommitError> {
+    while shared.group_view().online.len() < quorum(shared) {
+        tokio::select! {
+            () = tokio::time::sleep(VOTERS_POLL) => {}
+            standing = shared.out_of_service() => return Err(CommitError::Refused(standing)),
+        }
+    }
+    Ok(())
+}
+
 async fn await_end_of(shared: &Shared, job: JobId, timeout_ms: u32) -> Result<(), CommitError> {
     let timeout = tokio::time::sleep(Duration::from_millis(timeout_ms.into()));
     tokio::select! {
@@ -108,7 +127,7 @@ impl<'a> Open<'a> {
             Some(spool) => Some(Upload::plan(shared, id, spool, snapshot).await?),
             None => None,
         };
-        let (waiter, quorum) = (next_ticket(), shared.peer.status().borrow().voters.len() / 2 + 1);
+        let (waiter, quorum) = (next_ticket(), quorum(shared));
         let prepare = Prepare {
             write_set: &codec::encode(set),
             waiter,
