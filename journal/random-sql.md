@@ -109,7 +109,7 @@ No member stopped, and no assertion fired. Four rounds failed, and for each we c
 | 24015 | An SP-GiST index missed rows under a case-insensitive collation | Plain PostgreSQL does the same. |
 | 25019 | An `aclitem` differed between members | Its role had been dropped. This is a real difference, now documented. |
 | 27022 | `XX000` | That is how `hstore` rejects its input. |
-| 20021 | A foreign key from a `timestamptz` to a `timestamp` did not validate | That comparison depends on the session's time zone. We concluded this from the statements; a replay did not repeat it. |
+| 20021 | A foreign key from a `timestamptz` to a `timestamp` did not validate | That comparison depends on the session's time zone. The orphan was written in New York's and checked in UTC. A replay did not repeat it, but such a key breaks in plain PostgreSQL too. |
 
 So about one round in fifty raised an alarm that was not a new defect, and rarer kinds surely remain. `make test` runs
 6,000 statements. If it fails, it leaves the log: replay that on plain PostgreSQL before suspecting either side.

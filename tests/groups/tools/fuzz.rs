@@ -103,6 +103,27 @@ fn the_oracle_finds_a_violation_of_each_kind_of_constraint() {
 }
 
 #[test]
+fn under_a_caseless_collation_the_oracle_excuses_only_the_indexes_that_ignore_it() {
+    let plain = Plain::start();
+    let url = like_a_group(&plain);
+    let (superuser, target) = (Session::connect(&url).unwrap(), Target::plain(&url).unwrap());
+    superuser.run(
+        "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+         CREATE TABLE buyer (said text COLLATE caseless, spelt text COLLATE caseless, named name COLLATE caseless);
+         CREATE INDEX ON buyer USING spgist (spelt); CREATE INDEX ON buyer USING hash (named);
+         CREATE INDEX hashed ON buyer USING hash (said);
+         INSERT INTO buyer VALUES ('ann', 'ann', 'ann'), ('Ann', 'Ann', 'Ann')",
+    );
+    let verdict = inspect(&target).unwrap();
+    assert!(verdict.findings.is_empty() && verdict.not_checked == 0, "{verdict:#?}");
+
+    let toggle =
+        "UPDATE pg_index SET indisready = NOT indisready WHERE indexrelid = 'hashed'::regclass";
+    superuser.run(&format!("{toggle}; INSERT INTO buyer VALUES ('bob'); {toggle}"));
+    assert_reports(&inspect(&target).unwrap(), Kind::Corrupt, "hashed finds");
+}
+
+#[test]
 fn the_oracle_finds_a_commit_that_leaves_more_than_its_transaction_saw() {
     let (plain, dir) = (Plain::start(), scratch_dir());
     // The cursor's query runs, and writes, only during the commit.

@@ -12,5 +12,7 @@ FROM pg_index JOIN oracle.relation r ON r.oid = indrelid JOIN pg_opclass c ON c.
         AND oprname IN ('=', '&&', '~=', '@>')
     ORDER BY oprname LIMIT 1) o
 WHERE indisvalid AND relkind <> 'p' AND relispopulated AND opcmethod <> (SELECT oid FROM pg_am WHERE amname = 'btree')
-    -- In plain PostgreSQL too, SP-GiST and some hash functions ignore that such a collation has equal spellings.
-    AND indcollation[0] NOT IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
+    -- In plain PostgreSQL too, these operator classes ignore that such a collation has equal spellings.
+    AND NOT (indcollation[0] IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
+             AND ((SELECT amname FROM pg_am WHERE oid = opcmethod), opcname) IN (
+                 ('spgist', 'text_ops'), ('hash', 'name_ops'), ('gin', 'gin_trgm_ops'), ('gist', 'gist_trgm_ops')))
