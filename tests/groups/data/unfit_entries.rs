@@ -157,7 +157,8 @@ fn an_index_that_one_member_cannot_build_stays_invalid_there() {
     );
     all[0].run("CREATE TABLE t AS SELECT 2 n");
     let create = "CREATE INDEX i ON t ((1 / (n - setting('interlock.member_id')::int)))";
-    all[0].fails(create, "22012");
+    let error = all[0].fails(create, "22012");
+    assert!(error.detail.contains("It failed on member 2,"), "{error:?}");
     group.behind_the_back_of(2, || drop(eventually(|| all[0].try_run(create))));
     assert_eq!(all.iter().map(|it| it.value(VALIDITY)).collect::<Vec<_>>(), ["t", "f", "t"]);
     all[0].run("DELETE FROM t");

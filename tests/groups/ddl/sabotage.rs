@@ -238,7 +238,8 @@ fn an_old_writer_cannot_make_an_index_build_stop_its_member() {
     writer.run("BEGIN; INSERT INTO other VALUES (1)");
     client.run("DELETE FROM t");
     let create = "CREATE INDEX ON t ((1 / n))";
-    client.fails(create, "22012");
+    let error = client.fails(create, "22012");
+    assert!(error.detail.contains("It failed on member 2,"), "{error:?}");
     group.behind_the_back_of(2, || drop(eventually(|| client.try_run(create))));
     assert_unharmed(&group, &all);
 }

@@ -277,7 +277,8 @@ fn temporary_objects_stay_local_and_never_block_a_replay() {
     }
 
     // As on one server, the view forbids the drop. A member that has no vote must clear it away.
-    group.session(1).fails("DROP TABLE t", "2BP01");
+    let error = group.session(1).fails("DROP TABLE t", "2BP01");
+    assert!(error.detail.contains("It failed on member 2,"), "{error:?}");
     dependent.run("TABLE over_t");
     group.behind_the_back_of(2, || drop(group.session(1).run("DROP TABLE t")));
     group.assert_identical();
@@ -296,7 +297,8 @@ fn an_old_snapshot_cannot_make_an_index_build_fail_on_one_member() {
     session.run("DELETE FROM t WHERE v <> '1'");
     // As on one server, the build meets the deleted row. A member that has no vote must get past it.
     let create = "CREATE INDEX ON t ((v::int))";
-    session.fails(create, "22P02");
+    let error = session.fails(create, "22P02");
+    assert!(error.detail.contains("It failed on member 2,"), "{error:?}");
     reader.run("SELECT 1");
     group.behind_the_back_of(2, || drop(eventually(|| session.try_run(create))));
     group.assert_identical();
