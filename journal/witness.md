@@ -61,6 +61,10 @@ At first none of 500 seeds caught the second, because nearly every old copy was 
 rollback to a copy from moments ago became a fault of its own. The same weakening, made in the real code, fails
 `a_copy_from_the_same_run_is_a_suspect_after_an_orderly_stop_and_after_the_next_start`.
 
+The witness also took coverage away, without failing any test. A test that killed a member used to get a
+suspect back, and now got a trusted member; one that put back an old disk now got a member that could tell.
+Those stories are told both ways, with a reboot and without, and `interlock verify` draws both.
+
 ## A wiped member advised vouching
 
 Status counted a leader as in touch for 3 s after its last word, but reported no quorum after 1.5 s. In

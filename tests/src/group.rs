@@ -21,6 +21,28 @@ pub struct Group {
     _turn: Turn,
 }
 
+/// How a member dies: by [`Group::kill`] or by [`Group::cut_power`].
+pub type Death = fn(&Group, u64);
+
+/// Makes two tests of a function that takes a [`Death`]. After a reboot a member comes back as a
+/// suspect. Without one, its witness tells whether its disk is current.
+#[macro_export]
+macro_rules! with_and_without_a_reboot {
+    ($story:ident) => {
+        mod $story {
+            #[test]
+            fn with_a_reboot() {
+                super::$story($crate::Group::cut_power);
+            }
+
+            #[test]
+            fn without_a_reboot() {
+                super::$story($crate::Group::kill);
+            }
+        }
+    };
+}
+
 /// Defines methods that do to one member what [`DevGroup`]'s of the same name does.
 macro_rules! faults {
     ($($name:ident),*) => {$(

@@ -32,7 +32,7 @@ use std::fmt::Debug;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-pub use group::Group;
+pub use group::{Death, Group};
 pub use interlock_dev::MemberId;
 pub use interlock_member::{StallCause, State, Status};
 pub use load::{Load, LoadReport};

@@ -127,10 +127,12 @@ fn no_value_repeats_across_members_crashes_and_lost_disks() {
         sell_on_all();
         group.kill_postgres(1);
         sell_on_all();
-        let leader = group.leader();
-        group.kill(leader);
-        group.restart(leader);
-        sell_on_all();
+        for die in [Group::kill, Group::cut_power] {
+            let leader = group.leader();
+            die(&group, leader);
+            group.restart(leader);
+            sell_on_all();
+        }
         group.wipe(2);
         group.restart(2);
         sell_on_all();

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use interlock_tests::{Group, Load, eventually, wait_until};
+use interlock_tests::{Death, Group, Load, eventually, wait_until, with_and_without_a_reboot};
 
 const FIXTURE: &str = "
     DROP SCHEMA IF EXISTS s, renamed CASCADE; CREATE SCHEMA s;
@@ -383,8 +383,7 @@ fn a_busy_table_does_not_starve_a_schema_change() {
     load.finish(&group);
 }
 
-#[test]
-fn writes_go_on_while_an_index_is_built_concurrently() {
+fn writes_go_on_while_an_index_is_built_concurrently(die: Death) {
     let group = Group::start(3);
     let load = Load::start(&group);
     // Every build stalls on one old row until the moment that this test names in the gate.
@@ -404,7 +403,7 @@ fn writes_go_on_while_an_index_is_built_concurrently() {
     load.wait_for_commits_on(&group.members(), 100);
     watcher.fails("CLUSTER load_receipt USING slow", "0A000");
     // A member that dies in mid-build starts again.
-    group.kill(3);
+    die(&group, 3);
     group.restart(3);
     assert!(!build.is_answered());
 
@@ -420,6 +419,7 @@ fn writes_go_on_while_an_index_is_built_concurrently() {
     watcher.run("DELETE FROM load_receipt WHERE id = -1");
     load.finish(&group);
 }
+with_and_without_a_reboot!(writes_go_on_while_an_index_is_built_concurrently);
 
 #[test]
 fn a_concurrent_index_that_reads_its_session_becomes_valid_everywhere_under_load() {

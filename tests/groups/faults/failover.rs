@@ -70,13 +70,13 @@ fn a_flapping_member_does_not_unseat_the_leader() {
     let mut ordeal = Ordeal::start(&group);
     let (leader, flapper) = (group.leader(), group.follower());
     let term = group.status(leader).term;
-    for _ in 0..2 {
+    for die in [Group::cut_power, Group::kill, Group::cut_power] {
         group.partition(&[flapper]);
         group.wait_for_state(flapper, State::Minority);
         group.heal();
         ordeal.await_writes(&[flapper]);
 
-        group.kill(flapper);
+        die(&group, flapper);
         group.restart(flapper);
         ordeal.await_writes(&[flapper]);
     }

@@ -29,9 +29,13 @@ fn five_members_grow_to_nine_and_shrink_to_five_others() {
 
     // Three of these five are a majority again.
     let down = &group.others(&[founders[0]])[..2];
-    down.iter().for_each(|&id| group.kill(id));
-    load.wait_for_commits_on(&[founders[0]], 20);
-    down.iter().for_each(|&id| group.restart(id));
+    for die in [Group::cut_power, Group::kill] {
+        down.iter().for_each(|&id| die(&group, id));
+        load.wait_for_commits_on(&[founders[0]], 20);
+        down.iter().for_each(|&id| group.restart(id));
+        group.wait_online(down);
+        wait_until("both vote again", || down.iter().all(|&id| !group.status(id).suspect));
+    }
     load.finish(&group);
 }
 

@@ -110,8 +110,7 @@ fn an_empty_disk_meets_a_deposed_leader_first() {
 
 /// Unlike in the story above, the forgetful member has a database to serve without fetching one, and
 /// both must name the rule as the cause of the standstill.
-#[test]
-fn only_suspicion_keeps_a_deposed_leader_from_committing_with_an_old_disk() {
+fn only_suspicion_stops_a_deposed_leader(roll_back: fn(Vec<u64>) -> Fault) {
     let group = Group::start(3);
     let mut ordeal = Ordeal::start(&group);
     ordeal.endure(Fault::CopyDisk(group.members()));
@@ -121,7 +120,7 @@ fn only_suspicion_keeps_a_deposed_leader_from_committing_with_an_old_disk() {
     let keeper = group.leader();
     let forgetful = group.others(&[deposed, keeper])[0];
 
-    ordeal.strike(Fault::RollBack(vec![forgetful]));
+    ordeal.strike(roll_back(vec![forgetful]));
     group.heal();
     group.partition(&[keeper]);
     group.restart(forgetful);
@@ -138,6 +137,16 @@ fn only_suspicion_keeps_a_deposed_leader_from_committing_with_an_old_disk() {
 
     group.heal();
     ordeal.finish();
+}
+
+#[test]
+fn only_suspicion_keeps_a_deposed_leader_from_committing_with_an_old_disk() {
+    only_suspicion_stops_a_deposed_leader(Fault::RollBack);
+}
+
+#[test]
+fn only_suspicion_keeps_a_deposed_leader_from_committing_with_an_old_disk_and_no_reboot() {
+    only_suspicion_stops_a_deposed_leader(Fault::RollBackWithoutReboot);
 }
 
 /// The stories above use copies that the member recognizes as such. This one it cannot.
@@ -163,7 +172,7 @@ fn a_copy_from_the_same_run_is_a_suspect_after_an_orderly_stop_and_after_the_nex
     ordeal.await_writes(&[keeper, forgetful]);
 
     group.stop(forgetful);
-    ordeal.strike(Fault::Kill(vec![keeper]).and(Fault::RollBack(vec![forgetful])));
+    ordeal.strike(Fault::Kill(vec![keeper]).and(Fault::RollBackWithoutReboot(vec![forgetful])));
     group.heal();
     for _ in 0..2 {
         group.kill(forgetful);

@@ -1,7 +1,9 @@
 //! Promises 1, 3 and 5: any minority may die or be cut off, and the rest go on.
 
 use interlock_dev::{Link, Rig};
-use interlock_tests::{Group, Load, MemberId, Ordeal, State, interlock, wait_until};
+use interlock_tests::{
+    Death, Group, Load, MemberId, Ordeal, State, interlock, wait_until, with_and_without_a_reboot,
+};
 use interlock_verify::Fault;
 
 #[test]
@@ -68,13 +70,12 @@ fn a_minority_refuses_writes_and_the_majority_takes_them() {
     assert_eq!(group.run("SELECT * FROM note ORDER BY 1"), ["before", "majority"]);
 }
 
-#[test]
-fn a_partition_outlasts_a_restart() {
+fn a_partition_outlasts_a_restart(die: Death) {
     let group = Group::start(3);
     group.run("CREATE TABLE note (said text PRIMARY KEY)");
     let exile = group.follower();
     group.partition(&[exile]);
-    group.kill(exile);
+    die(&group, exile);
     group.restart(exile);
     group.run("INSERT INTO note VALUES ('unheard')");
     assert_ne!(group.status(exile).state, State::Online);
@@ -83,6 +84,7 @@ fn a_partition_outlasts_a_restart() {
     group.heal();
     assert_eq!(group.session(exile).run("SELECT * FROM note"), ["unheard"]);
 }
+with_and_without_a_reboot!(a_partition_outlasts_a_restart);
 
 #[test]
 fn an_election_that_needs_a_member_behind_a_slow_link_completes() {

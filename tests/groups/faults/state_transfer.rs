@@ -4,7 +4,9 @@ use std::fs;
 use std::process::Command;
 
 use interlock_member::Transfer;
-use interlock_tests::{Group, Load, MemberId, State, eventually, run, wait_until};
+use interlock_tests::{
+    Death, Group, Load, MemberId, State, eventually, run, wait_until, with_and_without_a_reboot,
+};
 
 /// So slow that a test can count on catching the transfer under way.
 const CRAWL: &str = "replication.transfer_rate=32kB";
@@ -22,8 +24,7 @@ fn was_transferred(group: &Group, id: u64) -> bool {
     group.log(id).contains("received")
 }
 
-#[test]
-fn a_wiped_member_takes_the_database_from_a_follower() {
+fn a_wiped_member_takes_the_database_from_a_follower(die: Death) {
     let group = Group::start(3);
     group.run("CREATE TABLE ticket (id serial PRIMARY KEY)");
     let sell = |id| group.session(id).run("INSERT INTO ticket SELECT FROM generate_series(1, 50)");
@@ -42,25 +43,25 @@ fn a_wiped_member_takes_the_database_from_a_follower() {
 
     // It counts again: the group needs it once another is gone.
     wait_until("it votes", || !group.status(wiped).suspect);
-    group.kill(donor);
+    die(&group, donor);
     load.wait_for_commits_on(&[wiped], 20);
     group.restart(donor);
     load.finish(&group);
 }
+with_and_without_a_reboot!(a_wiped_member_takes_the_database_from_a_follower);
 
-#[test]
-fn a_member_replays_the_log_while_that_reaches_back_and_is_transferred_once_not() {
+fn a_member_replays_the_log_while_that_reaches_back_and_is_transferred_once_not(die: Death) {
     let group = Group::start_with(3, &["replication.log_retention=1MB"]);
     let away = group.follower();
     group.run("CREATE TABLE bulk (filler text)");
-    group.kill(away);
+    die(&group, away);
     group.run("INSERT INTO bulk VALUES ('a little')");
     group.restart(away);
     group.assert_identical();
     assert!(!was_transferred(&group, away));
 
     let load = Load::start(&group);
-    group.kill(away);
+    die(&group, away);
     let passed = group.status(group.leader()).log.last;
     let present = group.others(&[away]);
     wait_until("the others have trimmed their logs", || {
@@ -73,9 +74,11 @@ fn a_member_replays_the_log_while_that_reaches_back_and_is_transferred_once_not(
     assert!(was_transferred(&group, away));
     load.finish(&group);
 }
+with_and_without_a_reboot!(
+    a_member_replays_the_log_while_that_reaches_back_and_is_transferred_once_not
+);
 
-#[test]
-fn a_transfer_outlives_two_donors_and_its_own_crash() {
+fn a_transfer_outlives_two_donors_and_its_own_crash(die: Death) {
     let group = Group::start(5);
     let load = Load::start(&group);
     let wiped = group.follower();
@@ -90,7 +93,7 @@ fn a_transfer_outlives_two_donors_and_its_own_crash() {
         wait_until("another donates", || transfer_under_way(&group, wiped).donor != last);
         transfer_under_way(&group, wiped).donor
     };
-    group.kill(first.donor.0);
+    die(&group, first.donor.0);
     let second = next_donor(first.donor);
     group.restart(first.donor.0);
     group.wait_online(&[first.donor.0]);
@@ -98,7 +101,7 @@ fn a_transfer_outlives_two_donors_and_its_own_crash() {
     next_donor(second);
     group.resume(second.0);
 
-    group.kill(wiped);
+    die(&group, wiped);
     set(&group, wiped, FULL_SPEED);
     group.restart(wiped);
     load.wait_for_commits_on(&[wiped], 20);
@@ -108,9 +111,9 @@ fn a_transfer_outlives_two_donors_and_its_own_crash() {
         wait_until("no donor keeps WAL for anyone", || slots() == 0);
     }
 }
+with_and_without_a_reboot!(a_transfer_outlives_two_donors_and_its_own_crash);
 
-#[test]
-fn a_copy_taken_file_by_file_from_a_busy_member_can_be_put_back() {
+fn a_copy_taken_file_by_file_from_a_busy_member_can_be_put_back(die: Death) {
     let group = Group::start(3);
     let load = Load::start(&group);
     let id = group.follower();
@@ -120,7 +123,7 @@ fn a_copy_taken_file_by_file_from_a_busy_member_can_be_put_back() {
     run(Command::new("cp").arg("-r").args([&data, &copy]));
     load.wait_for_commits(100);
 
-    group.kill(id);
+    die(&group, id);
     fs::remove_dir_all(&data).unwrap();
     fs::rename(&copy, &data).unwrap();
     group.restart(id);
@@ -128,6 +131,7 @@ fn a_copy_taken_file_by_file_from_a_busy_member_can_be_put_back() {
     assert!(group.log(id).contains("a copy that was taken without a shutdown"));
     load.finish(&group);
 }
+with_and_without_a_reboot!(a_copy_taken_file_by_file_from_a_busy_member_can_be_put_back);
 
 #[test]
 fn a_group_whose_disks_were_all_moved_after_a_crash_goes_on_with_them() {
@@ -146,8 +150,7 @@ fn a_group_whose_disks_were_all_moved_after_a_crash_goes_on_with_them() {
     load.finish(&group);
 }
 
-#[test]
-fn damaged_files_are_healed_from_another_member() {
+fn damaged_files_are_healed_from_another_member(die: Death) {
     let group = Group::start_with(3, &["replication.log_retention=1MB"]);
     let load = Load::start(&group);
     let id = group.follower();
@@ -169,7 +172,7 @@ fn damaged_files_are_healed_from_another_member() {
     ];
     for (message, injure) in injuries {
         load.wait_for_commits_on(&[id], 100);
-        group.kill(id);
+        die(&group, id);
         injure();
         group.restart(id);
         group.wait_for_state(id, State::Online);
@@ -177,10 +180,10 @@ fn damaged_files_are_healed_from_another_member() {
     }
     load.finish(&group);
 }
+with_and_without_a_reboot!(damaged_files_are_healed_from_another_member);
 
 /// It has the log long before the database, but is no copy of what came before that log.
-#[test]
-fn a_wiped_member_counts_for_nothing_until_it_has_the_database() {
+fn a_wiped_member_counts_for_nothing_until_it_has_the_database(die: Death) {
     let group = Group::start(3);
     let load = Load::start(&group);
     let wiped = group.follower();
@@ -195,9 +198,10 @@ fn a_wiped_member_counts_for_nothing_until_it_has_the_database() {
     }
     assert!(group.status(wiped).suspect);
 
-    group.kill(wiped);
+    die(&group, wiped);
     set(&group, wiped, FULL_SPEED);
     group.restart(wiped);
     wait_until("it votes", || !group.status(wiped).suspect);
     load.finish(&group);
 }
+with_and_without_a_reboot!(a_wiped_member_counts_for_nothing_until_it_has_the_database);

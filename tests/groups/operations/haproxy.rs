@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::process::{Child, Command};
 
 use interlock_dev::Reservation;
-use interlock_tests::{Group, MemberId, Session, eventually, wait_until};
+use interlock_tests::{
+    Death, Group, MemberId, Session, eventually, wait_until, with_and_without_a_reboot,
+};
 
 struct HaProxy(Child);
 
@@ -14,8 +16,7 @@ impl Drop for HaProxy {
     }
 }
 
-#[test]
-fn haproxy_leads_clients_only_to_members_that_take_writes() {
+fn haproxy_leads_clients_only_to_members_that_take_writes(die: Death) {
     let group = Group::start(5);
     group.run("CREATE TABLE visit (member text)");
     let port = Reservation::find(1).unwrap();
@@ -42,10 +43,11 @@ fn haproxy_leads_clients_only_to_members_that_take_writes() {
     };
     eventually(|| Session::connect(&url));
     wait_until("clients reach every member", || visit() == Some([1, 2, 3, 4, 5].into()));
-    group.kill(1);
+    die(&group, 1);
     group.partition(&[2]);
     wait_until("clients reach only the majority", || visit() == Some([3, 4, 5].into()));
     group.heal();
     group.restart(1);
     wait_until("clients reach every member again", || visit() == Some([1, 2, 3, 4, 5].into()));
 }
+with_and_without_a_reboot!(haproxy_leads_clients_only_to_members_that_take_writes);

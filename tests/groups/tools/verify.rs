@@ -51,6 +51,14 @@ fn constraints_locks_schema_changes_and_a_restore_hold_under_faults() {
     assert!(history.restore.is_some_and(|restore| !restore.answers.is_empty()));
 }
 
+#[test]
+fn promises_hold_when_members_crash_without_a_reboot() {
+    let dir = scratch_dir();
+    let faults = "--faults=crash,crash-and-roll-back";
+    let arguments = ["verify", "--members=3", "--seconds=15", "--rate=300", "--seed=1", faults];
+    interlock(&[&arguments[..], &["--out", dir.path().to_str().unwrap()]].concat()).succeeds();
+}
+
 #[track_caller]
 fn assert_finds(history: &History, expected: &[Anomaly]) {
     let findings = check(history);

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use interlock_tests::{Group, Load, Session, wait_until};
+use interlock_tests::{Death, Group, Load, Session, wait_until, with_and_without_a_reboot};
 
 /// Whether `session` could take lock 1 just now.
 fn is_free(session: &Session) -> bool {
@@ -55,8 +55,7 @@ fn a_holder_whose_snapshot_misses_the_last_holder_cannot_write() {
     bob.fails(&format!("SELECT pg_advisory_xact_lock(1); {next}; COMMIT"), "40001");
 }
 
-#[test]
-fn the_locks_of_a_lost_member_fall_and_their_holders_write_no_more() {
+fn the_locks_of_a_lost_member_fall_and_their_holders_write_no_more(die: Death) {
     let group = Group::start(3);
     group.run("CREATE TABLE ticket (number int)");
     let (ann, bob, cyd) = (group.session(1), group.session(2), group.session(3));
@@ -69,7 +68,7 @@ fn the_locks_of_a_lost_member_fall_and_their_holders_write_no_more() {
     assert!(ann.try_run("INSERT INTO ticket VALUES (1)").is_err());
     assert!(!is_free(&group.session(1)));
 
-    group.kill(2);
+    die(&group, 2);
     wait_until("the lock has fallen", || cyd.try_run("SELECT pg_advisory_lock(1)").is_ok());
     group.restart(2);
     group.wait_online(&[2]);
@@ -80,6 +79,7 @@ fn the_locks_of_a_lost_member_fall_and_their_holders_write_no_more() {
     wait_until("the lock has fallen", || bob.try_run("SELECT pg_advisory_lock(1)").is_ok());
     assert!(bob.run("TABLE ticket").is_empty());
 }
+with_and_without_a_reboot!(the_locks_of_a_lost_member_fall_and_their_holders_write_no_more);
 
 #[test]
 fn under_load_holders_take_turns_and_each_sees_the_last() {

@@ -68,10 +68,12 @@ pub enum Fault {
     Wipe(Member),
     /// Pauses the members and copies their disks, as a snapshot of a virtual machine does.
     CopyDisk(Vec<Member>),
-    /// Kills the members and puts back the last copies of their disks.
+    /// Cuts the members' power and puts back the last copies of their disks.
     OldDisk(Vec<Member>),
     /// The same as a snapshot of the device does it, so that a member cannot tell.
     RollBack(Vec<Member>),
+    /// The same on machines that stay up, so that only a member's witness can tell.
+    RollBackWithoutReboot(Vec<Member>),
     /// The keepers and one more commit without the rest. Then the keepers freeze, and that one
     /// comes back with an old disk and meets the rest: a majority that knows nothing of it.
     Amnesia {
@@ -136,10 +138,14 @@ impl Fault {
                 each(members, |id| disk::copy_aside(&group.data_dir(id)))
             }
             Self::OldDisk(members) => {
-                each(members, |id| group.kill(id))?;
+                each(members, |id| group.cut_power(id))?;
                 each(members, |id| disk::put_back(&group.data_dir(id)))
             }
             Self::RollBack(members) => {
+                each(members, |id| group.cut_power(id))?;
+                each(members, |id| disk::roll_back(&group.data_dir(id)))
+            }
+            Self::RollBackWithoutReboot(members) => {
                 each(members, |id| group.kill(id))?;
                 each(members, |id| disk::roll_back(&group.data_dir(id)))
             }
@@ -165,7 +171,8 @@ impl Fault {
             | Self::Crash(members)
             | Self::Stop(members)
             | Self::OldDisk(members)
-            | Self::RollBack(members) => each(members, |id| group.start(id)),
+            | Self::RollBack(members)
+            | Self::RollBackWithoutReboot(members) => each(members, |id| group.start(id)),
             Self::Wipe(member) => group.start(MemberId(*member)),
             Self::Pause(members)
             | Self::CopyDisk(members)
@@ -241,7 +248,8 @@ impl Fault {
             | Self::Pause(members)
             | Self::CopyDisk(members)
             | Self::OldDisk(members)
-            | Self::RollBack(members) => members.clone(),
+            | Self::RollBack(members)
+            | Self::RollBackWithoutReboot(members) => members.clone(),
             Self::Wipe(member) | Self::Oust(member) => vec![*member],
             // Until it has caught up, the forgetful one must count for nothing.
             Self::Amnesia { keepers, forgetful } => [&keepers[..], &[*forgetful]].concat(),
@@ -308,6 +316,9 @@ impl fmt::Display for Fault {
             Self::CopyDisk(members) => write!(f, "pause and copy disk of {}", list(members)),
             Self::OldDisk(members) => write!(f, "put back old disk of {}", list(members)),
             Self::RollBack(members) => write!(f, "roll back disk of {}", list(members)),
+            Self::RollBackWithoutReboot(members) => {
+                write!(f, "roll back disk of {} without a reboot", list(members))
+            }
             Self::Amnesia { keepers, forgetful } => {
                 write!(f, "old disk of {forgetful} while only {} remember, frozen", list(keepers))
             }

@@ -42,11 +42,18 @@ pub enum Kind {
     LostAnswers,
     /// PostgreSQL's processes stop and go at random, which widens every race between them
     Stutter,
+    /// Members are killed on machines that stay up, so that their witnesses outlast them
+    Crash,
+    /// All crash in that way, and a minority comes back with old disks
+    CrashAndRollBack,
 }
 
 impl Kind {
     pub fn needs_disk_copies(self) -> bool {
-        matches!(self, Self::KillAll | Self::OldDisk | Self::Amnesia | Self::Storm)
+        matches!(
+            self,
+            Self::CrashAndRollBack | Self::KillAll | Self::OldDisk | Self::Amnesia | Self::Storm
+        )
     }
 }
 
@@ -87,6 +94,11 @@ impl Nemesis {
             (Kind::KillAll, _) => {
                 Fault::Kill(victims[minority.len()..].to_vec()).and(Fault::RollBack(minority))
             }
+            (Kind::Crash, 0..2) => Fault::Crash(minority),
+            (Kind::Crash, 2..4) => Fault::Crash(victims[..victims.len() / 2 + 1].to_vec()),
+            (Kind::Crash, _) => Fault::Crash(victims),
+            (Kind::CrashAndRollBack, _) => Fault::Crash(victims[minority.len()..].to_vec())
+                .and(Fault::RollBackWithoutReboot(minority)),
             (Kind::Stop, _) => Fault::Stop(minority),
             (Kind::Pause, 0..4) => Fault::Pause(minority),
             (Kind::Pause, _) => Fault::CopyDisk(minority),
