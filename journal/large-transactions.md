@@ -48,8 +48,32 @@ A million rows through one of three small members, two runs each, in a developme
 | Primary key, before | 146 MB | 43 MB | 3.9 and 5.0 s |
 | Primary key, now | 73 MB | 21 MB | 3.8 and 4.3 s |
 
-The vacuum's cost is lost in that noise. **Still left to autovacuum:** loads made of many transactions that are each small beside the table, rows undone by a
+The vacuum's cost is lost in that noise. With 400 sales a second through the origin, half of them into the loaded table, the slowest took 49 ms, and 72 ms
+without the vacuum. An open cursor in the table's index held a vacuum until its time was up; that load committed 7 s late, and left its first copy.
+
+**Still left to autovacuum:** loads made of many transactions that are each small beside the table, rows undone by a
 rollback to a savepoint, and B-tree pages while an older transaction is open on the origin. GIN and GiST indexes were not measured.
+
+## Replaying inserted rows
+
+A profile of a load showed no hot spot in the worker: about two thirds of its time was PostgreSQL's, and a quarter ours.
+
+| Option | Verdict |
+|---|---|
+| A `BulkInsertState` | Not built. It saves only looking up the page, and its ring of buffers would have the worker flush the WAL. |
+| **`heap_multi_insert`, up to 256 rows at a time** | Chosen, for jobs only. A table with a computed index still takes one row at a time, so that what its functions allocate is freed after each. A sale pays two tests for each row. |
+
+A million rows and two small members, the median of three runs, in a development build on a busy machine. The `INSERT` before the `COMMIT` took about 2.5 s, or 3.6 s with the key.
+
+| | The worker's CPU | A member's WAL | `COMMIT` |
+|---|---|---|---|
+| No index, row by row | 1.24 s | 92 MB | 2.8 s |
+| No index, in runs | 0.77 s | 49 MB | 2.4 s |
+| Primary key, row by row | 2.21 s | 155 MB | 3.8 s |
+| Primary key, in runs | 1.78 s | 112 MB | 3.5 s |
+
+**That saves about a twentieth of a load's time.** It was not compared with quorum PostgreSQL again, and is too little to bring a load within twice its time. The origin writes the rows, encodes them, vacuums, reserves and only then
+replays, one step after another, and the replay is now about half of the `COMMIT` at most. What is left is to overlap those steps.
 
 ## Where millions of claims are checked
 

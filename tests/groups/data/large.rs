@@ -197,3 +197,26 @@ fn a_load_is_not_reclaimed_if_it_is_small_beside_its_table_or_the_table_is_locke
     assert!(vacuums() > 0);
     assert_eq!(loader.number("SELECT count(*) FROM t"), 2 * MANY as i64 + 1000);
 }
+
+#[test]
+fn every_index_finds_the_rows_that_a_job_inserted_among_its_other_writes() {
+    let group = Group::start(2);
+    group.run(&format!("{LOADED}; ALTER TABLE t ADD gone int; {}", load(1, 1000)));
+    group.run("ALTER TABLE t DROP gone");
+    // Among them are rows with TOASTed values, and rows that take the keys of deleted ones.
+    group.session(1).run(&format!(
+        "BEGIN; DELETE FROM t WHERE id % 2 = 0; {} ON CONFLICT (id) DO UPDATE SET body = t.body || 'y';
+         COMMIT",
+        load(1, 5003)
+    ));
+    for id in [1, 2] {
+        let session = group.synchronized(id);
+        session.run("SET enable_seqscan = off");
+        let found = "SELECT count(*) FROM generate_series(1, 5003) g
+                     WHERE (SELECT tag FROM t WHERE id = g) = md5(g::text)
+                       AND (SELECT id FROM t WHERE tag = md5(g::text)) = g";
+        assert_eq!(session.number(found), 5003);
+        assert_eq!(session.number("SELECT count(*) FROM t WHERE body = repeat('x', 4000)"), 50);
+    }
+    group.assert_identical();
+}

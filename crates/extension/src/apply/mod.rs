@@ -2,6 +2,7 @@
 
 mod blockers;
 mod finder;
+mod inserts;
 mod lock_queue;
 mod prefetch;
 pub mod rehearsal;
@@ -132,7 +133,11 @@ impl<'a> Applier<'a> {
     }
 
     fn apply_rows(&mut self, rows: Rows<'a>) {
+        let is_job = self.is_job;
         let (target, snapshot, memory) = self.target(rows);
+        if is_job {
+            target.insert_in_runs();
+        }
         // SAFETY: the snapshot is a copy, and is kept until the finders are closed.
         unsafe { target.apply(rows, snapshot, memory) };
     }

@@ -11,6 +11,7 @@ use pgrx::pg_sys::{self, Oid, Relation, Snapshot};
 
 use super::blockers::{open_relation, report_holders};
 use super::finder::Finder;
+use super::inserts::{InsertRun, insert_all};
 use super::prefetch::{self, Walk};
 use crate::backend::{Local, Scratch};
 use crate::compat;
@@ -34,6 +35,9 @@ pub struct Target {
     is_wary: bool,
     /// The indexes that could not, each with its first error.
     incomplete: Vec<(Oid, String)>,
+    inserts_in_runs: bool,
+    /// Room for the rows of one such run.
+    run_tuples: Vec<Tuple>,
 }
 
 impl Target {
@@ -60,8 +64,16 @@ impl Target {
                 changed: Vec::new(),
                 is_wary,
                 incomplete: Vec::new(),
+                inserts_in_runs: false,
+                run_tuples: Vec::new(),
             }
         }
+    }
+
+    /// Has new rows written many at a time. Not if an index is computed, since what its functions
+    /// allocate must be freed after each row.
+    pub fn insert_in_runs(&mut self) {
+        self.inserts_in_runs = !self.table.indexes.iter().any(|index| index.is_computed);
     }
 
     /// Applies a stream of rows as one command, which does not see its own writes. So each row is
@@ -97,7 +109,19 @@ impl Target {
         let rows = || stream::read::<Row>(rows).map(well_formed);
         let mut found_ahead = None;
         let mut entries = Vec::new();
+        let mut run = InsertRun::default();
         for row in rows() {
+            if let Row::Insert(values) = row
+                && self.inserts_in_runs
+                && entries.is_empty()
+            {
+                run.push(values);
+                if run.is_full() {
+                    self.write_run(&mut run, memory);
+                }
+                continue;
+            }
+            self.write_run(&mut run, memory);
             if let Row::Entry { index, values } = row {
                 entries.push((index, values));
                 continue;
@@ -130,6 +154,30 @@ impl Target {
             };
             memory.run(|| self.write(Some(place), row, &entries));
         }
+        self.write_run(&mut run, memory);
+    }
+
+    /// Writes the rows of a run, if it has any, and empties it.
+    fn write_run(&mut self, run: &mut InsertRun, memory: &Scratch) {
+        if run.rows.is_empty() {
+            return;
+        }
+        let mut tuples = std::mem::take(&mut self.run_tuples);
+        tuples.resize_with(run.rows.len(), Tuple::default);
+        // SAFETY: the values read fit the table, and last until `memory` is reset after all of this.
+        memory.run(|| unsafe {
+            for (tuple, values) in tuples.iter_mut().zip(&run.rows) {
+                tuple.clear(self.table.columns.len());
+                self.table.read(values, tuple);
+            }
+            for (tid, tuple) in insert_all(self.relation, &mut tuples).into_iter().zip(&mut tuples)
+            {
+                std::mem::swap(&mut self.tuple, tuple);
+                self.add_entries(tid, false, &[]);
+            }
+        });
+        self.run_tuples = tuples;
+        run.clear();
     }
 
     fn write(&mut self, place: Option<Place>, row: Row, entries: &[(&str, &[u8])]) {
