@@ -41,7 +41,7 @@ time loses all its writers there at once, and the gap is 0.59 s.
 
 ## What is still open
 
-All three have one cause: nothing bounds the time that a batch of small commits takes.
+The spinlock above is one. These three have one cause: nothing bounds the time that a batch of small commits takes.
 
 - **A reader that holds a buffer's lock.** GiST tests `point <@ polygon` under it, and the role picks the polygon. The applier
   waits for a lightweight lock, which nobody can break.

@@ -49,11 +49,12 @@ pub fn install() {
 unsafe extern "C" fn on_signal(_: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes both, and the rest are plain globals that handlers may read.
     unsafe {
-        if pg_sys::ProcDiePending == 0 || pg_sys::proc_exit_inprogress {
-            return;
-        }
+        // If both signals were pending, this handler runs first.
         if (*info).si_code == libc::SI_USER {
             return start_timer();
+        }
+        if pg_sys::ProcDiePending == 0 || pg_sys::proc_exit_inprogress {
+            return;
         }
         let at = instruction(&*context.cast());
         let is_delicate = DELICATE.get().is_none_or(|code| code.iter().any(|it| it.contains(&at)));

@@ -83,9 +83,9 @@ impl SqlError {
         ["40", "53200", "55006", "55P03", "57014"].iter().any(|code| self.code.starts_with(code))
     }
 
-    /// PostgreSQL's lock table is full, or memory has run out.
-    pub fn is_out_of_memory(&self) -> bool {
-        self.code == "53200"
+    /// Any other lack of memory has the same SQLSTATE.
+    pub fn is_lock_table_full(&self) -> bool {
+        self.code == "53200" && self.routine.contains("Lock")
     }
 
     pub fn is_timeout(&self) -> bool {

@@ -43,7 +43,7 @@ impl Retries {
         blockers: &Blockers,
     ) -> Result<(), Failure> {
         // A try that clients made fail says nothing about the batch.
-        if !(error.is_out_of_memory() && blockers.evict_lock_hoarders().await?) {
+        if !(error.is_lock_table_full() && blockers.evict_lock_hoarders().await?) {
             self.0 += 1;
         }
         let what = format!("after position {}: {error}", batch.after);
