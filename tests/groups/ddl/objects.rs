@@ -100,6 +100,38 @@ fn a_change_loses_to_one_that_wrote_what_it_read() {
 }
 
 #[test]
+fn a_statement_does_not_walk_again_what_its_transaction_has_claimed() {
+    let group = Group::start(3);
+    let session = group.session(1);
+    session.run("BEGIN; CREATE DOMAIN d0 AS int");
+    let scans =
+        || session.number("SELECT pg_stat_get_xact_numscans('pg_depend_depender_index'::regclass)");
+    let cost = |n: u32| {
+        let before = scans();
+        session.run(&format!("CREATE DOMAIN d{n} AS d{}; CREATE TABLE t{n} (v d{n})", n - 1));
+        scans() - before
+    };
+    let costs: Vec<_> = (1..=40).map(cost).collect();
+    assert!(costs[4] > 0 && costs[39] < 2 * costs[4], "{costs:?}");
+    session.run("ROLLBACK");
+
+    // What was only read has yet to be extended, and what was rolled back covers nothing.
+    let check = "ALTER DOMAIN pence ADD CHECK (VALUE > 0)";
+    for earlier in [
+        "COMMENT ON DOMAIN s.fare IS 'read'",
+        "SAVEPOINT p; CREATE TABLE s.b (price fare); ROLLBACK TO p",
+    ] {
+        let table = format!("{earlier}; CREATE TABLE s.a (price fare)");
+        assert_eq!(race(&group, 2, check, &table), Some("40001".into()), "{earlier}");
+        assert_eq!(
+            race(&group, 2, &format!("BEGIN; {table}; COMMIT"), check),
+            Some("40001".into())
+        );
+    }
+    group.assert_identical();
+}
+
+#[test]
 fn an_open_job_delays_only_related_changes_and_those_then_commit() {
     let group = Group::start(3);
     group.wait_until_acquainted();

@@ -9,7 +9,7 @@ use pgrx::pg_sys::{self, Oid};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::catalog::{self, Class};
-use super::footprint::Trace;
+use super::footprint::{Covered, Trace};
 use super::watch::Effects;
 use super::{fences, targets};
 use crate::backend::Local;
@@ -25,6 +25,7 @@ struct Held {
     claimed: FxHashSet<Key>,
     /// The same for the claims on the schema.
     checked_from: FxHashMap<Claim, Position>,
+    covered: Covered,
     renamed_a_schema: bool,
     /// Tables whose writers are stopped although it has not locked them, by every name they have had.
     stopped: Vec<(Oid, Name)>,
@@ -89,9 +90,14 @@ pub fn claim_index_names(renamed: &[Oid]) {
     catalog::replicated(tables).iter().for_each(|table| stop_writers_of(table.0.oid, table.name()));
 }
 
-/// Adds the claims of a statement that ran against the schema as of `seen`.
-pub fn claim_footprint(trace: &Trace, seen: Position) {
-    for (since, claim) in trace.claims(seen) {
+/// Takes the record of what earlier statements have claimed. [`claim_footprint`] puts it back.
+pub fn take_covered() -> Covered {
+    HELD.with(|held| held.as_mut().map(|it| std::mem::take(&mut it.covered)).unwrap_or_default())
+}
+
+/// Adds the claims of a statement on the catalogs.
+pub fn claim_footprint(trace: &mut Trace) {
+    for (since, claim) in trace.claims() {
         let is_new = held(|held| {
             let known = held.checked_from.get(&claim).copied();
             // A claim that is checked from an earlier position covers this one.
@@ -103,6 +109,7 @@ pub fn claim_footprint(trace: &Trace, seen: Position) {
             transaction::claim_from(since, claim, SCHEMA);
         }
     }
+    held(|held| held.covered = std::mem::take(&mut trace.covered));
 }
 
 /// Fails a transaction that has met the result of a concurrent schema change.
@@ -220,6 +227,7 @@ pub fn on_savepoint_rollback() {
         if let Some(held) = held {
             held.claimed.clear();
             held.checked_from.clear();
+            held.covered = Covered::default();
         }
     });
 }

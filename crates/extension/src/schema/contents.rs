@@ -161,14 +161,14 @@ pub fn create_as(utility: &Utility) {
         refusals::check_numbered_objects(&text);
     }
     transaction::excused(|| rows::attach(table));
-    let trace = Trace::since(mark, &text, tree, &[]);
+    let mut trace = Trace::since(mark, seen, claims::take_covered(), &text, tree, &[]);
     let outline = Some(trace.outline.clone());
     push(Schema::Statement(Box::new(Statement { outline, ..describe(text, tree) })));
     if is_view {
         push(Schema::Refresh { view: class.name(), populated: class.0.relispopulated });
     }
     rows::capture_all(table);
-    claims::claim_footprint(&trace, seen);
+    claims::claim_footprint(&mut trace);
     claims::claim_locked(&created);
 }
 

@@ -100,12 +100,12 @@ pub fn create_concurrently(utility: &Utility) {
         let index = transaction::excused(|| create_empty(tree.copy(), utility.source))?;
         refusals::check_operator_classes(&[index]);
         refusals::check_numbered_objects(&text);
-        let trace = Trace::since(mark, &text, tree, &[]);
+        let trace = Trace::since(mark, seen, footprint::Covered::default(), &text, tree, &[]);
         Some((Class::of(index)?.name(), Class::of(catalog::table_of(index))?.name(), trace))
     };
     let Some((index, table, trace)) = rehearse() else { return };
 
-    let mut late_claims = trace.claims(seen);
+    let mut late_claims = trace.claims();
     late_claims.push((seen, Claim::exclusive(table.key())));
     let statement = Statement { outline: Some(trace.outline), ..describe(text, tree) };
     let change = Change::Schema(Schema::Statement(Box::new(statement)));

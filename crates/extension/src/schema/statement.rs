@@ -88,7 +88,10 @@ pub fn define(utility: &Utility) {
     check_outcome(original, &statement.text, &effects.created, &targets);
 
     let text = &statement.text;
-    let trace = login_of.is_none().then(|| Trace::since(mark, text, original, &effects.called));
+    let since = if reads_by_snapshot { seen.min(position::of_transaction()) } else { seen };
+    let trace = login_of.is_none().then(|| {
+        Trace::since(mark, since, claims::take_covered(), text, original, &effects.called)
+    });
     statement.outline = trace.as_ref().map(|it| it.outline.clone());
     statement.extensions = installed.map(|it| it.changes(original)).unwrap_or_default();
     roles::conceal_password(&mut statement, parsed);
@@ -98,9 +101,8 @@ pub fn define(utility: &Utility) {
     if let Some(role) = login_of {
         claims::claim_login(seen, &role);
     }
-    if let Some(trace) = trace {
-        let since = if reads_by_snapshot { seen.min(position::of_transaction()) } else { seen };
-        claims::claim_footprint(&trace, since);
+    if let Some(mut trace) = trace {
+        claims::claim_footprint(&mut trace);
         claim_against_writers(original, &targets, &effects, &trace);
         roles::claim(original, &effects);
     }

@@ -14,10 +14,12 @@ use interlock_changes::schema::{Name, Outline};
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_sys::{self, Oid};
 
-use self::reach::{Spelling, closure};
+use self::reach::{Spelling, Visited};
 pub use self::rows::Mark;
 use self::rows::{Difference, Row};
-use self::subjects::{Address, CLASS, PROC, ROLE, Subjects, is_built_in, referenced};
+use self::subjects::{
+    Address, CLASS, MEMBERSHIP, NAMESPACE, PROC, ROLE, Subjects, is_built_in, referenced,
+};
 pub use self::waiting::on_transaction_end;
 use super::catalog;
 use super::tree::{Tree, all};
@@ -36,10 +38,24 @@ pub fn alters_replicated(mark: Mark) -> bool {
     !Edit::since(mark).difference.removed.is_empty()
 }
 
+/// What the earlier statements of a transaction have claimed, so that a later one need not walk it
+/// again. If another transaction changes what such an object is made of, this one loses anyway. If
+/// this one does, that statement claims the new ingredients.
+#[derive(Default)]
+pub struct Covered {
+    locked: Visited,
+    read: Visited,
+    extended: Visited,
+}
+
 /// What a statement has done to the catalogs, and what it needs of them.
 pub struct Trace {
     pub outline: Outline,
     footprint: Footprint,
+    /// The position whose catalogs it saw.
+    seen: Position,
+    /// What the transaction will have claimed once it has this statement's claims.
+    pub covered: Covered,
     creates_role: bool,
     /// It changed or dropped something that was there before, or created a function. So a name may
     /// no longer mean what it did.
@@ -48,9 +64,20 @@ pub struct Trace {
 
 impl Trace {
     /// For the statement that has run since `mark`, and that a replay will know as `text`. `called`
-    /// are the users' functions that a replay may call.
-    pub fn since(mark: Mark, text: &str, tree: Tree, called: &[Oid]) -> Self {
+    /// are the users' functions that a replay may call. It saw the catalogs as of `seen`.
+    /// Its claims leave out what is `covered`.
+    pub fn since(
+        mark: Mark,
+        seen: Position,
+        mut covered: Covered,
+        text: &str,
+        tree: Tree,
+        called: &[Oid],
+    ) -> Self {
         let mut edit = Edit::since(mark);
+        if edit.has_unrecorded_reach() {
+            covered = Covered::default();
+        }
         let mut spelling = Spelling::of(text, tree);
         called.iter().for_each(|&function| spelling.add_function(function));
 
@@ -58,16 +85,18 @@ impl Trace {
         edit.add_writes(&mut footprint, tree, &spelling);
         // PostgreSQL's own locks say which relations must hold still, even if no row of theirs changed.
         let locked = catalog::locked_at_least(pg_sys::ShareUpdateExclusiveLock);
-        let locked = locked.into_iter().filter(|&it| catalog::Class::of(it).is_some());
-        let locked: Vec<Address> =
-            locked.filter(|&it| !is_built_in(it)).map(|it| (CLASS, it)).collect();
+        let locked = locked.into_iter().filter(|&it| !is_built_in(it)).map(|it| (CLASS, it));
+        let locked = locked.filter(|&it| covered.locked.insert(it, seen));
+        let locked: Vec<Address> = locked.filter(|it| catalog::Class::of(it.1).is_some()).collect();
         footprint.written.extend(edit.subjects_of(locked.iter().copied()));
 
         let candidates = spelling.candidates();
         let called = called.iter().map(|&function| (PROC, function));
         let named = if candidates.is_some() { spelling.objects() } else { Vec::new() };
-        footprint.read = edit.subjects_of(closure(called.chain(named).chain(locked)));
-        footprint.extended.extend(edit.subjects_of(closure(edit.dependencies())));
+        let read = covered.read.insert_closure(called.chain(named).chain(locked), seen);
+        footprint.read = edit.subjects_of(read);
+        let extended = covered.extended.insert_closure(edit.dependencies(), seen);
+        footprint.extended.extend(edit.subjects_of(extended));
         footprint.read.extend(edit.default_privileges());
         footprint.surveyed.extend(listed_by(tree));
         if candidates.is_none() || edit.subjects.lost_any {
@@ -86,14 +115,16 @@ impl Trace {
         Self {
             outline: Outline { changed, ..edit.outline() },
             footprint,
+            seen,
+            covered,
             creates_role,
             changes_meanings,
         }
     }
 
-    /// Its claims, if the statement saw the catalogs as of `seen`.
-    pub fn claims(&self, seen: Position) -> Vec<(Position, Claim)> {
-        let mut claims = self.footprint.claims(seen);
+    /// Its claims, each with the position to check it from.
+    pub fn claims(&self) -> Vec<(Position, Claim)> {
+        let mut claims = self.footprint.claims(self.seen);
         // Such jobs take turns, and neither loses.
         let order = (Position::FUTURE_RESERVED, Claim::exclusive(keys::ROLE_ORDER));
         claims.extend(self.creates_role.then_some(order));
@@ -153,6 +184,13 @@ impl Edit {
 
     fn subjects_of(&mut self, objects: impl IntoIterator<Item = Address>) -> BTreeSet<Subject> {
         objects.into_iter().flat_map(|it| self.subjects.of_object(it)).collect()
+    }
+
+    /// Whether it may have changed the ingredients or the subjects of objects, and left no
+    /// dependency to say so: by a role's membership, or by a schema's name.
+    fn has_unrecorded_reach(&self) -> bool {
+        self.difference.added.iter().any(|row| row.catalog == MEMBERSHIP)
+            || self.difference.removed.iter().any(|row| row.catalog == NAMESPACE)
     }
 
     /// The objects that something has come to depend on.

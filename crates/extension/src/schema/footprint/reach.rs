@@ -4,8 +4,9 @@
 use std::collections::BTreeSet;
 
 use interlock_changes::footprint::{Subject, names_in};
+use interlock_writeset::Position;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::rows::{Match, find};
 use super::subjects::{
@@ -111,15 +112,34 @@ impl Spelling {
     }
 }
 
-/// These objects and all that they are made of, however indirectly.
-pub fn closure(objects: impl IntoIterator<Item = Address>) -> FxHashSet<Address> {
-    let (mut reached, mut unvisited) = (FxHashSet::default(), Vec::from_iter(objects));
-    while let Some(object) = unvisited.pop() {
-        if reached.insert(object) {
-            unvisited.extend(ingredients(object));
-        }
+/// The objects that a transaction has claimed in one way, each with the position it did so from.
+#[derive(Default)]
+pub struct Visited(FxHashMap<Address, Position>);
+
+impl Visited {
+    /// Notes a claim from `since`. Returns false if one from there or earlier covers it.
+    pub fn insert(&mut self, object: Address, since: Position) -> bool {
+        let is_new = self.0.get(&object).is_none_or(|&known| since < known);
+        self.0.extend(is_new.then_some((object, since)));
+        is_new
     }
-    reached
+
+    /// Inserts these objects and all that they are made of, however indirectly. Returns the new ones.
+    pub fn insert_closure(
+        &mut self,
+        objects: impl IntoIterator<Item = Address>,
+        since: Position,
+    ) -> Vec<Address> {
+        let (mut reached, mut unvisited) = (Vec::new(), Vec::from_iter(objects));
+        while let Some(object) = unvisited.pop() {
+            if self.insert(object, since) {
+                pgrx::check_for_interrupts!();
+                reached.push(object);
+                unvisited.extend(ingredients(object));
+            }
+        }
+        reached
+    }
 }
 
 /// A table is made of its columns' types, a view of its tables, a role of the roles that it is a
