@@ -63,6 +63,28 @@ key that writers of composite values shared is gone too: a `DROP` that reaches a
 With three connections of another role looping over changes to its own tables, or over statements that spell the victim's table, none of ten
 migrations of 0.1 s failed, and the slowest took 0.23 s (on a busy machine).
 
+## What it costs a migration
+
+We had assumed that a statement's footprint is small. But it starts from the relations that the *transaction* has locked, and follows
+every ingredient. So each statement walked all that the earlier ones had, only to find that it had those claims already. No test counted that work.
+A transaction now remembers what it has walked, and from which position. It forgets that when a savepoint takes the claims
+away, and when a membership or a schema's name changes what a walk would find. A test counts the scans of `pg_depend`.
+
+These are seconds on a busy machine, with three members, in two runs that differed in load. The one key is a release build and the
+other two are debug builds, so only those two compare closely.
+
+| | PostgreSQL | One key | Walking each time | Walking once |
+|---|---|---|---|---|
+| 2,400 nested domains, 200 to a transaction | | | 150 | 4 |
+| 1,000 tables, indexes and views in one transaction, up to `COMMIT` | 12, 6 | 13, 12 | 52, 67 | 8, 21 |
+| The same with its `COMMIT` | 12, 6 | 18, 40 | 55, 72 | 11, 43 |
+| 5,000 tables, 100 to a transaction | 1.3, 1.4 | 10, 12 | 33 | 28, 32 |
+| 1,000 statements in autocommit beside those tables | 4, 11 | 15, 12 | 17 | 22, 29 |
+
+Two costs still grow. Each statement visits every page of the catalogs that its transaction has written, at the origin and in each replay.
+With 5,000 tables that is 3,400 pages, and 100 more tables took 0.7 s where the first 100 took 0.5 s. The WAL would say which pages to
+visit, but can be read only once it is written out. And each statement lists its transaction's locks, as it did under the one key.
+
 ## What it costs a sale
 
 Nothing is added to its path but one look at an empty list when a function that is not built in is first called. A writer of
