@@ -78,8 +78,8 @@ other two are debug builds, so only those two compare closely.
 | 2,400 nested domains, 200 to a transaction | | | 150 | 4 |
 | 1,000 tables, indexes and views in one transaction, up to `COMMIT` | 12, 6 | 13, 12 | 52, 67 | 8, 21 |
 | The same with its `COMMIT` | 12, 6 | 18, 40 | 55, 72 | 11, 43 |
-| 5,000 tables, 100 to a transaction | 1.3, 1.4 | 10, 12 | 33 | 28, 32 |
-| 1,000 statements in autocommit beside those tables | 4, 11 | 15, 12 | 17 | 22, 29 |
+| 5,000 tables, 100 to a transaction | 1.3, 1.4 | 10, 12 | 33, 45 | 28, 32 |
+| 1,000 statements in autocommit beside those tables | 4, 11 | 15, 12 | 17, 24 | 22, 29 |
 
 Two costs still grow. Each statement visits every page of the catalogs that its transaction has written, at the origin and in each replay.
 With 5,000 tables that is 3,400 pages, and 100 more tables took 0.7 s where the first 100 took 0.5 s. The WAL would say which pages to
