@@ -37,6 +37,21 @@ fn every_kind_of_transaction_passes_the_audit() {
 }
 
 #[test]
+fn every_step_of_long_work_succeeds_beside_sales() {
+    let group = Group::start(3);
+    // A twentieth of these rows is still a large transaction, so the smallest steps are jobs too.
+    let output = bench(&group, "long-work --rows=50000 --rate=50").succeeds();
+    let report: Value = serde_json::from_str(&output).unwrap();
+    let mut findings = report["audit"].as_array().unwrap().iter();
+    let steps = findings.find(|it| it["claim"] == "every step of the work succeeded").unwrap();
+    assert_eq!(steps["violations"], 0);
+    for member in 1..=3 {
+        let count = "SELECT count(*) FROM tollgate.ledger";
+        assert_eq!(group.session(member).run(count), ["12500"]);
+    }
+}
+
+#[test]
 fn a_slow_disk_and_a_slow_link_delay_commits_and_sales_beside_them_pass_the_audit() {
     let group = Group::start_rigged(3, &[Rig::Disks, Rig::Links]);
     let dev = |words: &[&str]| {
