@@ -299,3 +299,43 @@ built one index and dropped another, which is the deadlock that `72c5858` fixed 
 **A job can hold up its tables while a majority recovers.** The log goes on as soon as a majority stores it, so sales resume
 on the first members that are online. A job that starts then cannot get its votes until a majority's PostgreSQL has
 recovered, and its tables stay reserved meanwhile: for 10.7, 11.5 and 13.4 s in the first run. That breaks no promise.
+
+### The final run, at `e69fa72`
+
+The first run's plan was repeated, with the clients that commit in procedures and beside temporary tables. Each command ran once.
+
+| Run | Faults | Transactions | Acknowledged writes and bookings | Jobs | Outcomes | Checks |
+|---|--:|--:|--:|--:|--:|---|
+| Separate machines | 19 | 473,213 | 149,793 | 1,856 | 1,991 | All 30 passed, and so did the audit of the sales |
+| `tools/audit/run`, on a busy machine | 15 | 68,787 | 25,682 | 340 | 1,232 | All 30 passed, and all 30 lies were noticed |
+| `interlock verify`, 120 s, seeds 12, 121 to 123 and 221 to 224 | 324 | 1,443,731 | | | 55,683 | Every promise was kept. The longest pause was 4.3 s |
+
+A pause is the longest time in which no register was written, which jobs can cause too. It is listed from half a second.
+
+| Fault on separate machines | Pause |
+|---|--:|
+| An origin killed in mid-job: a follower, then the leader | none |
+| An origin frozen in mid-job for 14 s: a follower, then the leader | none, and 0.5 s |
+| The leader and a follower cut off; the leader not heard | 0.6 and 0.5 s |
+| Power cut on a follower, then on the leader | 0.6 and 0.5 s |
+| The leader's disk at 20 operations a second; a link at 100 ms and 20 Mbit/s | none |
+| An origin wiped in mid-job | none |
+| Power cut on all, for 4 s | 8.1 s, and then 5.4 s in which sales went on |
+| A member stopped to copy its disk | none |
+| Two cut off, and one of the other three killed and restarted | 0.5 s, and then 4.8 s in which sales went on |
+| The old copy put back without a reboot, as the only link between two majorities, for 33 s | 34.0 s, as is required |
+| All killed without a reboot, and only three restarted | 5.1 s, and then 6.8 s in which sales went on |
+| An origin's PostgreSQL killed in mid-job; a follower frozen; a follower's unsynced writes dropped | none |
+
+Promises 1 to 5 and 7 were kept, as were all those in the table of new ones. Of the 108 jobs whose clients got no verdict, none
+kept its table for more than 3 whole seconds. Promise 6 was kept for answers, but see below for votes.
+
+**Open: a member with an old copy was counted before it had a database.** No client can see this; its log shows it, in both planned runs.
+It found that its database was a copy and must be replaced. Once its log had caught up it was cleared, and only 1.5 s later did it
+discard that database, and fetch another for 7 s. [The rule](../crates/consensus/README.md#clearing-a-suspect) is that a suspect must first
+hold a database, and the wiped member did wait. The cause seems to be that `holds_state` starts true for any database that exists, and turns
+false only when the transfer begins. It held the whole log and nothing was lost, but for those seconds it was counted as a copy that it was not.
+
+**Not checked:** an old disk that only the witness can tell, since the audit's are copies of files, which a member also recognizes
+as such (`verify` has that fault, on one machine); jobs of over 200,000 rows, and so escalation and old snapshots; voiding; concurrent index
+builds; `disk_never_rolled_back` and `vouch`; a full disk; changes of membership under load; `53000`; bounded memory; any speed.
