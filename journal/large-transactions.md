@@ -97,3 +97,9 @@ indexes. It needs only the right to insert. Keeping such claims on disk behind a
 
 The origin makes the certifier's check against that archive, and submits the write set with a newer snapshot. For an ordinary write set it
 decides that beforehand. At first it also tried again after a verdict of "too old", but the transaction's advisory locks end with that verdict.
+
+## A figure that was too good
+
+Our first table had `COPY` at 1.1 times quorum PostgreSQL's duration, and the `CREATE TABLE AS` after it at 16 times. We suspected the vacuum's
+time limit, which came to the same 25 s. But alone, that statement took 2 s. The driver had returned at `COPY`'s command tag, which precedes an implicit
+commit. On PostgreSQL that commit is short, so nobody had cared. Together the two steps took 2.9 times as long, as `pgbench -i` does.

@@ -170,6 +170,8 @@ impl Work {
                 }
             }
             Self::Copy { table, rows, line } => {
+                // The driver returns at `COPY`'s tag, which comes before an implicit commit.
+                client.batch_execute("BEGIN").await?;
                 let mut sink = pin!(client.copy_in(&format!("COPY {table} FROM STDIN")).await?);
                 for first in (0..rows).step_by(COPY_CHUNK_ROWS) {
                     let mut chunk = Vec::new();
@@ -177,6 +179,7 @@ impl Work {
                     sink.send(Bytes::from(chunk)).await?;
                 }
                 sink.finish().await?;
+                client.batch_execute("COMMIT").await?;
             }
         }
         Ok(())
