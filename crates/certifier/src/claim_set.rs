@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use interlock_writeset::{Claim, Key, Mode};
+use interlock_writeset::{Claim, Key};
 use serde::{Deserialize, Serialize};
 
 /// Claims in the order of their keys, at most one for each. They stay in the chunks in which they
@@ -45,6 +45,6 @@ impl ClaimSet {
         };
         let chunk = &self.chunks[at];
         let found = chunk.binary_search_by_key(&claim.key(), |it| it.key());
-        found.is_ok_and(|at| claim.mode() == Mode::Exclusive || chunk[at].mode() == Mode::Exclusive)
+        found.is_ok_and(|at| claim.conflicts_with(chunk[at]))
     }
 }

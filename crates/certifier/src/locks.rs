@@ -32,9 +32,8 @@ impl Locks {
     }
 
     pub fn would_grant(&self, wanted: &Hold) -> bool {
-        let is_in_the_way = |hold: &Hold| {
-            hold.member != wanted.member && wanted.claim.rivals().any(|rival| rival == hold.claim)
-        };
+        let is_in_the_way =
+            |hold: &Hold| hold.member != wanted.member && wanted.claim.conflicts_with(hold.claim);
         let of_role = self.0.iter().filter(|hold| hold.role == wanted.role).count();
         of_role < HOLDS_PER_FREE_HOLD * (HOLDS_MAX - self.0.len())
             && !self.0.iter().any(is_in_the_way)

@@ -138,8 +138,7 @@ fn without_number(name: &str) -> &str {
 }
 
 fn clip(name: &str, bytes: usize) -> &str {
-    let end = (0..=bytes).rfind(|&at| name.is_char_boundary(at));
-    &name[..end.unwrap_or(0)]
+    &name[..name.floor_char_boundary(bytes)]
 }
 
 /// Every name that `text` may spell: as a whole, or as identifiers within it, quoted or not. It

@@ -51,7 +51,7 @@ pub async fn take(
     let is_free_here = |locks: &Locks| {
         let passed_on = shared.advisory.passed_on.lock();
         let mut holds = locks.holds().iter().filter(|it| passed_on.contains_key(&it.id));
-        !holds.any(|other| claim.rivals().any(|rival| rival == other.claim))
+        !holds.any(|other| claim.conflicts_with(other.claim))
     };
     loop {
         let may_ask = is_free_here(&locks.borrow());

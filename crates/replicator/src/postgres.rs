@@ -152,7 +152,7 @@ impl Connection {
             self.values().await?;
             self.is_owed_answer = false;
         }
-        self.send(|out| frontend::query(query, out)).await?;
+        self.send_query(query).await?;
         self.is_owed_answer = true;
         let values = self.values().await?;
         self.is_owed_answer = false;

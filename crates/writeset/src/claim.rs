@@ -68,6 +68,10 @@ impl Claim {
         let shared = (self.mode() == Mode::Exclusive).then_some(Self::shared(self.key()));
         std::iter::once(Self::exclusive(self.key())).chain(shared)
     }
+
+    pub fn conflicts_with(self, other: Self) -> bool {
+        self.rivals().any(|rival| rival == other)
+    }
 }
 
 /// Sorts claims, and keeps one for each key. An exclusive claim covers a shared one.

@@ -21,8 +21,7 @@ fn group_with_partner(settings: &[&str]) -> Group {
 }
 
 fn partners(group: &Group, count: usize) -> Vec<Raw> {
-    let url = group.url(1);
-    let url = format!("postgresql://partner:secret@{}", url.split_once('@').unwrap().1);
+    let url = group.url_as(1, "partner", "secret");
     (0..count).map(|_| Raw::connect(&url)).collect()
 }
 

@@ -5,10 +5,6 @@ use std::process::Command;
 use interlock_tests::{Group, Raw, eventually, run, scratch_dir, wait_until};
 use interlock_wire::startup::Startup;
 
-fn url_as(url: &str, user: &str, password: &str) -> String {
-    format!("postgresql://{user}:{password}@{}", url.split_once('@').unwrap().1)
-}
-
 fn refusal(url: &str, pairs: &[(&str, &str)]) -> String {
     Raw::try_connect(url, pairs).err().unwrap_or_else(|| "admitted".to_owned())
 }
@@ -16,7 +12,7 @@ fn refusal(url: &str, pairs: &[(&str, &str)]) -> String {
 #[test]
 fn a_change_to_a_role_counts_at_once_on_every_member() {
     let group = Group::start(3);
-    let (admin, url) = (group.superuser(1), url_as(&group.url(2), "ann", "one"));
+    let (admin, url) = (group.superuser(1), group.url_as(2, "ann", "one"));
     let database = admin.value("SELECT current_database()");
     let after = |sql: &str| {
         admin.run(sql);
@@ -68,7 +64,7 @@ fn a_stranger_learns_nothing_about_which_roles_exist() {
     for user in ["nobody", "interlock_system", &owner] {
         assert_eq!(salt(1, user), salt(2, user));
         assert_eq!(salt(1, user).len(), salt(1, &owner).len());
-        assert_eq!(refusal(&url_as(&group.url(1), user, "guess"), &[]), "E:28P01");
+        assert_eq!(refusal(&group.url_as(1, user, "guess"), &[]), "E:28P01");
     }
     assert_ne!(salt(1, "nobody"), salt(1, "nobody_else"));
 }

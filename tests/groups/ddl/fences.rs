@@ -12,8 +12,7 @@ fn start() -> Group {
 }
 
 fn ann(group: &Group, member: u64) -> Session {
-    let url = group.url(member);
-    let url = format!("postgresql://ann:one@{}", url.split_once('@').unwrap().1);
+    let url = group.url_as(member, "ann", "one");
     without_retries(eventually(|| Session::connect(&url)))
 }
 

@@ -5,9 +5,7 @@ use std::fs;
 use interlock_tests::{Group, Session, eventually, wait_until};
 
 fn log_in(group: &Group, id: u64, role: &str, password: &str) -> Session {
-    let url = group.url(id);
-    let (_, place) = url.split_once('@').expect("the URL has a login");
-    eventually(|| Session::connect(&format!("postgresql://{role}:{password}@{place}")))
+    eventually(|| Session::connect(&group.url_as(id, role, password)))
 }
 
 #[test]

@@ -139,15 +139,6 @@ pub fn set_detach_pending(partition: Oid) {
     }
 }
 
-/// Whether the running transaction made the table's file, so that a rollback deletes it.
-pub fn has_new_file(table: &pg_sys::RelationData) -> bool {
-    #[cfg(feature = "pg15")]
-    let replaced_in = table.rd_firstRelfilenodeSubid;
-    #[cfg(not(feature = "pg15"))]
-    let replaced_in = table.rd_firstRelfilelocatorSubid;
-    table.rd_createSubid != 0 || replaced_in != 0
-}
-
 /// Sets the counts of pages and rows in `pg_class` to those of `class`, in place as a vacuum does.
 ///
 /// # Safety

@@ -246,6 +246,5 @@ pub fn null<T>() -> *mut T {
 
 /// Whether this transaction holds a lock of exactly this mode on a relation that is not shared.
 pub fn holds_lock(relation: Oid, mode: u32) -> bool {
-    // SAFETY: a tag needs no relation behind it.
-    unsafe { pg_sys::LockHeldByMe(&crate::apply::relation_tag(relation), mode as _) }
+    crate::compat::is_lock_held(&crate::apply::relation_tag(relation), mode as _)
 }

@@ -31,7 +31,8 @@ pub fn is_worth_reclaiming(events: &[Event]) -> bool {
     let pages = unsafe {
         pg_sys::RelationGetNumberOfBlocksInFork(table.as_ptr(), pg_sys::ForkNumber::MAIN_FORKNUM)
     };
-    !compat::has_new_file(&table) && written.len() * PAGES_PER_WRITTEN_PAGE_MAX >= pages as usize
+    !compat::has_file_of_this_transaction(&table)
+        && written.len() * PAGES_PER_WRITTEN_PAGE_MAX >= pages as usize
 }
 
 /// Runs the member's `VACUUM`, and puts back the sizes that the planner knew before it. The vacuum

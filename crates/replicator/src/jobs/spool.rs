@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_certifier::BULK_CLAIMS_MAX;
-use interlock_writeset::{Claim, ClaimRun, Extent, Key, Mode, Position, Spool, consolidate};
+use interlock_writeset::{Claim, ClaimRun, Extent, Key, Position, Spool, consolidate};
 use rustc_hash::FxHashSet;
 
 use super::JobError;
@@ -83,7 +83,7 @@ impl SpoolReader {
                     self.claims(runs.iter().copied()).map_err(|it| JobError::unreadable(&it))?;
                 let is_rival = |claim: Claim, _| {
                     let own = own[own.binary_search_by_key(&claim.key(), |it| it.key()).ok()?];
-                    [own.mode(), claim.mode()].contains(&Mode::Exclusive).then_some(())
+                    own.conflicts_with(claim).then_some(())
                 };
                 let rival = evidence.search(snapshot, |other| other == table, is_rival);
                 if rival.map_err(|_| JobError::too_old())?.is_some() {

@@ -17,13 +17,12 @@ use pgrx::pg_sys::{self, Oid};
 use self::reach::{Spelling, Visited};
 pub use self::rows::Mark;
 use self::rows::{Difference, Row};
-use self::subjects::{
-    Address, CLASS, MEMBERSHIP, NAMESPACE, PROC, ROLE, Subjects, is_built_in, referenced,
-};
+use self::subjects::{Address, CLASS, MEMBERSHIP, NAMESPACE, PROC, ROLE, Subjects, referenced};
 pub use self::waiting::on_transaction_end;
 use super::catalog;
 use super::tree::{Tree, all};
 use super::{alter_table, claims};
+use crate::values::is_founding;
 
 /// Waits for the open jobs that change something which the statement spells. Returns whether there
 /// were any.
@@ -85,7 +84,7 @@ impl Trace {
         edit.add_writes(&mut footprint, tree, &spelling);
         // PostgreSQL's own locks say which relations must hold still, even if no row of theirs changed.
         let locked = catalog::locked_at_least(pg_sys::ShareUpdateExclusiveLock);
-        let locked = locked.into_iter().filter(|&it| !is_built_in(it)).map(|it| (CLASS, it));
+        let locked = locked.into_iter().filter(|&it| !is_founding(it)).map(|it| (CLASS, it));
         let locked = locked.filter(|&it| covered.locked.insert(it, seen));
         let locked: Vec<Address> = locked.filter(|it| catalog::Class::of(it.1).is_some()).collect();
         footprint.written.extend(edit.subjects_of(locked.iter().copied()));
@@ -225,7 +224,7 @@ impl Edit {
     /// Those of the roles that may own what it created. Nothing records what a built-in role owns.
     fn default_privileges(&mut self) -> BTreeSet<Subject> {
         // SAFETY: a plain global.
-        let user = Some(unsafe { pg_sys::GetUserId() }).filter(|&it| is_built_in(it));
+        let user = Some(unsafe { pg_sys::GetUserId() }).filter(|&it| is_founding(it));
         let owners = self.dependencies().into_iter().filter(|it| it.0 == ROLE).map(|it| it.1);
         owners.chain(user).flat_map(|it| self.subjects.default_privileges(it)).collect()
     }

@@ -11,10 +11,11 @@ use rustc_hash::FxHashMap;
 use super::rows::{Match, find};
 use super::subjects::{
     Address, CLASS, CONSTRAINT, DEPEND, MEMBERSHIP, OPERATOR, PROC, ROLE, SHARED_DEPEND, TS_CONFIG,
-    TYPE, is_built_in, referenced,
+    TYPE, referenced,
 };
 use crate::schema::catalog;
 use crate::schema::tree::{self, Tree, all, c_text, each, word};
+use crate::values::is_founding;
 
 /// A statement that could mean more objects than this counts as reading all there are.
 const CANDIDATES_MAX: usize = 1 << 14;
@@ -107,7 +108,7 @@ impl Spelling {
         let operators = find(OPERATOR, OPERATORS_BY_OID, &[first]);
         let operators = operators.iter().filter(|row| schemas.contains(&row.oid(3)));
         let types = operators.flat_map(|row| [row.oid(8), row.oid(9)]);
-        objects.extend(types.filter(|&it| !is_built_in(it)).map(|it| (TYPE, it)));
+        objects.extend(types.filter(|&it| !is_founding(it)).map(|it| (TYPE, it)));
         objects
     }
 }

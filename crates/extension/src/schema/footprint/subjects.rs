@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::rows::{self, Difference, Match, Row};
 use crate::schema::catalog;
 use crate::schema::online::Stage;
+use crate::values::is_founding;
 
 pub const CLASS: Oid = Oid::from_u32(1259);
 pub const CONSTRAINT: Oid = Oid::from_u32(2606);
@@ -92,10 +93,6 @@ pub fn referenced(row: &Row) -> Option<Address> {
     }
 }
 
-pub fn is_built_in(object: Oid) -> bool {
-    object.to_u32() < pg_sys::FirstNormalObjectId
-}
-
 /// Finds subjects after a statement has run. An object that it renamed has those of both its names.
 pub struct Subjects {
     /// The rows of the objects that have been asked for or written.
@@ -167,11 +164,11 @@ impl Subjects {
             Home::IndexedTable if catalog::table_of(row.oid(1)) != row.oid(1) => {
                 self.of_object((CLASS, catalog::table_of(row.oid(1))))
             }
-            Home::CastTypes if is_built_in(row.oid(2)) && is_built_in(row.oid(3)) => {
+            Home::CastTypes if is_founding(row.oid(2)) && is_founding(row.oid(3)) => {
                 [Subject::Everything].into()
             }
             Home::CastTypes => {
-                let types = [row.oid(2), row.oid(3)].into_iter().filter(|&it| !is_built_in(it));
+                let types = [row.oid(2), row.oid(3)].into_iter().filter(|&it| !is_founding(it));
                 types.flat_map(|it| self.of_object((TYPE, it))).collect()
             }
             Home::DefaultPrivilegesOf(column) => self.default_privileges(row.oid(column)),

@@ -71,12 +71,12 @@ pub fn run(utility: &Utility) {
     if finalized_by(tree).is_none() {
         mark(tree);
     }
-    let Some(pair) = Pair::named_by(tree) else { steps::conflict() };
+    let Some(pair) = Pair::named_by(tree) else { claims::lose_to_schema_change() };
     let (names, snapshot) = (pair.names(), transaction::visible_position());
     let job = Some(transaction::job_spec("ALTER TABLE"));
     let set = WriteSet { snapshot, job, ..WriteSet::default() };
     if !steps::commit(Schema::AwaitReaders(names.to_vec()), set) {
-        steps::conflict();
+        claims::lose_to_schema_change();
     }
     finalize(utility, &names);
 }
@@ -89,7 +89,7 @@ fn mark(tree: Tree) {
     };
     fences::ahead_of_lock(Pair::named_by(tree).iter().flat_map(referrers));
     let seen = claims::settled_position();
-    let Some(pair) = Pair::named_by(tree) else { steps::conflict() };
+    let Some(pair) = Pair::named_by(tree) else { claims::lose_to_schema_change() };
     match pair.pending() {
         Some(pending) if pending.0.oid == pair.partition.0.oid => return,
         Some(pending) => not_now(format!(
@@ -111,7 +111,7 @@ fn mark(tree: Tree) {
     let set = WriteSet { snapshot: seen, late_claims, fence, job, ..WriteSet::default() };
     let [parent, partition] = pair.names();
     if !steps::commit(Schema::BeginDetach { parent, partition }, set) {
-        steps::conflict();
+        claims::lose_to_schema_change();
     }
 }
 

@@ -29,7 +29,7 @@ pub fn drop_index(utility: &Utility) {
     unsafe { pg_sys::PreventCommandIfReadOnly(c"DROP INDEX".as_ptr()) };
     index::check_concurrently(utility);
     claims::settled_position();
-    let Some(index) = target(Tree(utility.node())) else { steps::conflict() };
+    let Some(index) = target(Tree(utility.node())) else { claims::lose_to_schema_change() };
     check_rights(index);
     if Stage::of(index) == Stage::Spare {
         refuse(
@@ -68,7 +68,7 @@ fn check_dependencies(index: Oid) {
 
 /// The owner of an index may drop it, and so may the owner of its schema.
 fn check_rights(index: Oid) {
-    let Some(class) = Class::of(index) else { steps::conflict() };
+    let Some(class) = Class::of(index) else { claims::lose_to_schema_change() };
     // SAFETY: catalog look-ups, and an error.
     unsafe {
         let user = pg_sys::GetUserId();

@@ -57,14 +57,6 @@ pub fn commit(change: Schema, set: WriteSet) -> bool {
     verdict == Verdict::Commit
 }
 
-/// Raises the error for a statement that lost to another schema change, and may be run again.
-pub fn conflict() -> ! {
-    fail(
-        PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
-        "could not serialize access due to concurrent schema change",
-    )
-}
-
 /// Raises the error for an index that somebody else changed between two steps.
 pub fn interfered() -> ! {
     fail(
