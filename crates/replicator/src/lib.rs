@@ -141,7 +141,7 @@ impl Replicator {
             Box::pin(self.commit_old(set, holds)).await?
         } else {
             drop(set);
-            self.propose(&write_set, turns, holds).await?
+            self.propose(write_set, turns, holds).await?
         };
         if matches!(verdict, Verdict::Fenced { .. } | Verdict::Reserved { .. }) {
             self.hold_back(verdict).await;
@@ -151,11 +151,13 @@ impl Replicator {
 
     async fn propose(
         &self,
-        write_set: &[u8],
+        write_set: Bytes,
         turns: Vec<Turn>,
         holds: Holds<'_>,
     ) -> Result<Verdict, CommitError> {
-        let (command, reply) = self.shared.enroll(next_ticket(), Command::Write(write_set)).await?;
+        let (command, reply) =
+            self.shared.enroll(next_ticket(), Command::Write(&write_set)).await?;
+        drop(write_set);
         Turn::end_behind(&self.shared, command, turns);
         drop(holds);
         match reply.await.map_err(|_| CommitError::Unknown)? {
@@ -173,7 +175,7 @@ impl Replicator {
     ) -> Result<Verdict, CommitError> {
         match history::revalidate(&self.shared, &mut set, Listings::GiveUp).await? {
             Some(loss) => Ok(loss),
-            None => self.propose(&codec::encode(&set), Vec::new(), holds).await,
+            None => self.propose(codec::encode(&set).into(), Vec::new(), holds).await,
         }
     }
 

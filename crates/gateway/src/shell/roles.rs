@@ -191,7 +191,7 @@ impl Catalog {
         }
         names.sort_unstable();
         names.dedup();
-        let accounts = self.look_up(&names).await?;
+        let accounts = if names.is_empty() { HashMap::new() } else { self.look_up(&names).await? };
         let mut names = HashMap::<u32, String>::new();
         if !oids.is_empty() {
             for row in self.client.query(NAMES, &[&oids]).await? {
