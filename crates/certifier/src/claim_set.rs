@@ -20,6 +20,7 @@ impl ClaimSet {
         self.len
     }
 
+    /// All claims, in the order of their keys.
     pub fn iter(&self) -> impl Iterator<Item = Claim> {
         self.chunks.iter().flat_map(|chunk| chunk.iter().copied())
     }

@@ -32,7 +32,7 @@ pub struct Escalation {
 
 /// A part of the history that is kept, and forgotten, as a whole. A copy shares its records.
 #[derive(Clone, Debug)]
-pub struct Segment {
+pub struct HistorySegment {
     /// Nothing in it was committed after this position.
     pub last: Position,
     records: Records,
@@ -44,7 +44,7 @@ enum Records {
     Job(ClaimSet),
 }
 
-impl Segment {
+impl HistorySegment {
     /// Each claim with the position at which it was committed, in no particular order.
     pub fn records(&self) -> Box<dyn Iterator<Item = (Claim, Position)> + '_> {
         match &self.records {
@@ -57,13 +57,14 @@ impl Segment {
 /// What has left the history since the caller last asked.
 #[derive(Clone, Debug, Default)]
 pub struct Forgotten {
-    pub segments: VecDeque<Segment>,
+    pub segments: VecDeque<HistorySegment>,
     /// Commits up to here have left it without being among the segments.
     pub lost_up_to: Position,
 }
 
+/// The claims of recent commits, each with the position at which it last committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct History {
+pub struct ClaimHistory {
     window: Window<Claim, Position>,
     /// The bulk claims of jobs, oldest first.
     jobs: VecDeque<(Position, ClaimSet)>,
@@ -74,7 +75,7 @@ pub struct History {
     forgotten: Forgotten,
 }
 
-impl History {
+impl ClaimHistory {
     pub fn new(size: WindowSize) -> Self {
         Self {
             window: Window::new(size),
@@ -90,14 +91,17 @@ impl History {
         self.window.horizon().max(self.floor)
     }
 
+    /// How many claims are remembered.
     pub fn len(&self) -> usize {
         self.window.len() + self.job_claims()
     }
 
+    /// Records an ordinary claim of the commit at `at`. The oldest generation may be forgotten for
+    /// it.
     pub fn record(&mut self, at: Position, claim: Claim) {
         if let Some(oldest) = self.window.record(at, claim, at) {
             let last = self.window.horizon();
-            self.forget(Segment { last, records: Records::Generation(oldest) });
+            self.forget(HistorySegment { last, records: Records::Generation(oldest) });
             self.forget_jobs(usize::MAX);
         }
     }
@@ -110,6 +114,7 @@ impl History {
         }
     }
 
+    /// Records the commit of a job that reserved whole tables.
     pub fn record_escalation(&mut self, escalation: Escalation) {
         self.escalations.push_back(escalation);
         if self.escalations.len() > ESCALATIONS_MAX
@@ -144,18 +149,20 @@ impl History {
         (last > since || !is_hidden()).then_some(last)
     }
 
+    /// The escalations that committed after `since`, newest first.
     pub fn escalations_after(&self, since: Position) -> impl Iterator<Item = &Escalation> {
         self.escalations.iter().rev().take_while(move |it| it.position > since)
     }
 
     /// All that is remembered, as of position `now`.
-    pub fn segments(&self, now: Position) -> Vec<Segment> {
+    pub fn segments(&self, now: Position) -> Vec<HistorySegment> {
         let generations = self.window.share(now).into_iter();
         let generations = generations.map(|(last, it)| (last, Records::Generation(it)));
         let jobs = self.jobs.iter().map(|(at, claims)| (*at, Records::Job(claims.clone())));
-        generations.chain(jobs).map(|(last, records)| Segment { last, records }).collect()
+        generations.chain(jobs).map(|(last, records)| HistorySegment { last, records }).collect()
     }
 
+    /// Returns what has left the history since the last call.
     pub fn take_forgotten(&mut self) -> Forgotten {
         std::mem::take(&mut self.forgotten)
     }
@@ -166,17 +173,18 @@ impl History {
 
     fn forget_jobs(&mut self, kept_max: usize) {
         loop {
-            let (is_full, horizon) = (self.job_claims() > kept_max, self.window.horizon());
+            let is_full = self.job_claims() > kept_max;
+            let horizon = self.window.horizon();
             let Some((at, claims)) = self.jobs.pop_front_if(|(at, _)| is_full || *at <= horizon)
             else {
                 return;
             };
             self.floor = self.floor.max(at);
-            self.forget(Segment { last: at, records: Records::Job(claims) });
+            self.forget(HistorySegment { last: at, records: Records::Job(claims) });
         }
     }
 
-    fn forget(&mut self, segment: Segment) {
+    fn forget(&mut self, segment: HistorySegment) {
         self.forgotten.segments.push_back(segment);
         if self.forgotten.segments.len() > FORGOTTEN_MAX
             && let Some(oldest) = self.forgotten.segments.pop_front()

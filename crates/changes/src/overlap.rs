@@ -35,7 +35,8 @@ struct Zone {
 }
 
 impl Grid {
-    /// Small numbers, such as the stops of a train, have few levels and so make few claims.
+    /// The grid for integers. Small ones, such as the stops of a train, have few levels and so make
+    /// few claims.
     pub const INTEGERS: Self = {
         const WIDTHS: &[i64] = &[1 << 32, 1 << 24, 1 << 18, 1 << 12, 1 << 8, 1 << 4, 1];
         Self(&[
@@ -45,9 +46,11 @@ impl Grid {
         ])
     };
 
+    /// The grid for dates.
     pub const DAYS: Self = Self(&[Zone { points: i64::MIN..=i64::MAX, widths: &[256, 16, 1] }]);
 
-    /// Its cells begin where appointments do, so that those that merely touch do not conflict.
+    /// The grid for timestamps. Its cells begin where appointments do, so that those that merely
+    /// touch do not conflict.
     pub const MICROSECONDS: Self = Self(&[Zone {
         points: i64::MIN..=i64::MAX,
         widths: &[
@@ -70,7 +73,7 @@ impl Grid {
             let first = *range.start().max(zone.points.start());
             let last = *range.end().min(zone.points.end());
             if first <= last {
-                let whole = Piece { cell: root, first: first.into(), last: last.into() };
+                let whole = RangePart { cell: root, first: first.into(), last: last.into() };
                 cover(whole, zone.widths, claims);
             }
         }
@@ -79,13 +82,13 @@ impl Grid {
 
 /// The points of a range that lie within one cell.
 #[derive(Clone, Copy)]
-struct Piece {
+struct RangePart {
     cell: Key,
     first: i128,
     last: i128,
 }
 
-impl Piece {
+impl RangePart {
     /// The numbers of the cells of this width that hold its points.
     fn cells(self, width: i128) -> RangeInclusive<i128> {
         self.first.div_euclid(width)..=self.last.div_euclid(width)
@@ -102,7 +105,7 @@ impl Piece {
 }
 
 /// Divides the cells that a range fills only in part, a level at a time, while claims are left.
-fn cover(whole: Piece, widths: &[i64], claims: &mut Vec<Claim>) {
+fn cover(whole: RangePart, widths: &[i64], claims: &mut Vec<Claim>) {
     // These are the cells at the range's two ends, or the one that holds it all.
     let mut partly_filled = vec![whole];
     let mut claims_left = CLAIMS_MAX - 1;

@@ -1,13 +1,13 @@
-//! The log as raft-rs sees it: an outline, and the few entries that are in memory.
+//! The log as raft-rs sees it: its metadata, and the few entries that are in memory.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 
-use interlock_logstore::{Entry, Outline};
+use interlock_logstore::{LogEntry, LogMetadata};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError, eraftpb};
 
 use crate::Index;
-use crate::proposal::Head;
+use crate::proposal::EntryHead;
 
 /// Recent entries kept for followers: about a second at peak load. One that is further behind is
 /// served from disk.
@@ -16,27 +16,34 @@ const RECENT_BYTES_MAX: usize = 16 << 20;
 /// Runs read from disk that are kept: one for each follower that may be catching up at once.
 const FETCHED_RUNS_MAX: usize = 4;
 
-pub struct Store {
-    pub outline: Outline,
+/// The implementation of raft-rs's `Storage`. It never touches the disk.
+pub struct RaftStorage {
+    pub metadata: LogMetadata,
     /// The end of the log, without gaps.
-    recent: VecDeque<Entry>,
+    recent: VecDeque<LogEntry>,
     recent_bytes: usize,
-    fetched: VecDeque<Vec<Entry>>,
+    fetched: VecDeque<Vec<LogEntry>>,
     /// An entry that raft-rs asked for and that is only on disk.
     pub missed: Cell<Option<Index>>,
 }
 
-impl Store {
-    pub fn new(outline: Outline) -> Self {
-        let (recent, fetched) = (VecDeque::new(), VecDeque::new());
-        Self { outline, recent, recent_bytes: 0, fetched, missed: Cell::new(None) }
+impl RaftStorage {
+    pub fn new(metadata: LogMetadata) -> Self {
+        Self {
+            metadata,
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+            fetched: VecDeque::new(),
+            missed: Cell::new(None),
+        }
     }
 
-    pub fn append(&mut self, entry: Entry) {
+    /// Adds `entry`, in place of everything from its index on.
+    pub fn append(&mut self, entry: LogEntry) {
         while let Some(replaced) = self.recent.pop_back_if(|last| last.index >= entry.index) {
             self.recent_bytes -= replaced.weight_bytes();
         }
-        self.outline.append(&entry);
+        self.metadata.append(&entry);
         self.recent_bytes += entry.weight_bytes();
         self.recent.push_back(entry);
     }
@@ -51,13 +58,14 @@ impl Store {
     }
 
     /// Those entries after `after` that are in memory.
-    pub fn recent_after(&self, after: Index) -> impl Iterator<Item = &Entry> {
+    pub fn recent_after(&self, after: Index) -> impl Iterator<Item = &LogEntry> {
         self.recent.range(self.recent.partition_point(|entry| entry.index <= after)..)
     }
 
-    pub fn keep_fetched(&mut self, mut run: Vec<Entry>) {
+    /// Caches entries that were read from disk for a follower, as far as they are still the log's.
+    pub fn keep_fetched(&mut self, mut run: Vec<LogEntry>) {
         run.truncate(
-            run.partition_point(|entry| self.outline.term(entry.index) == Some(entry.term)),
+            run.partition_point(|entry| self.metadata.term(entry.index) == Some(entry.term)),
         );
         if self.fetched.len() == FETCHED_RUNS_MAX {
             self.fetched.pop_front();
@@ -71,7 +79,7 @@ impl Store {
             .retain(|run| run.last().is_some_and(|last| is_wanted(run[0].index, last.index)));
     }
 
-    fn in_memory(&self, low: Index) -> Option<Box<dyn Iterator<Item = &Entry> + '_>> {
+    fn in_memory(&self, low: Index) -> Option<Box<dyn Iterator<Item = &LogEntry> + '_>> {
         if self.recent.front().is_some_and(|first| first.index <= low) {
             return Some(Box::new(self.recent_after(low - 1)));
         }
@@ -82,12 +90,12 @@ impl Store {
     }
 }
 
-impl Storage for Store {
+impl Storage for RaftStorage {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let mut state = RaftState::default();
-        state.hard_state.term = self.outline.ballot.term;
-        state.hard_state.vote = self.outline.ballot.vote;
-        state.hard_state.commit = self.outline.commit;
+        state.hard_state.term = self.metadata.hard_state.term;
+        state.hard_state.vote = self.metadata.hard_state.vote;
+        state.hard_state.commit = self.metadata.commit;
         Ok(state)
     }
 
@@ -107,8 +115,9 @@ impl Storage for Store {
             self.missed.set(Some(low));
             return Err(StorageError::LogTemporarilyUnavailable.into());
         };
-        let (bytes_max, mut bytes) = (max_size.into().unwrap_or(u64::MAX), 0);
-        let fits = |entry: &&Entry| {
+        let bytes_max = max_size.into().unwrap_or(u64::MAX);
+        let mut bytes = 0;
+        let fits = |entry: &&LogEntry| {
             bytes += entry.weight_bytes() as u64;
             entry.index < high && (entry.index == low || bytes <= bytes_max)
         };
@@ -116,15 +125,15 @@ impl Storage for Store {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        self.outline.term(index).ok_or(StorageError::Compacted.into())
+        self.metadata.term(index).ok_or(StorageError::Compacted.into())
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.outline.base() + 1)
+        Ok(self.metadata.base() + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.outline.last())
+        Ok(self.metadata.last())
     }
 
     /// State travels outside Raft: a follower sees from the heartbeats that it needs some.
@@ -133,12 +142,20 @@ impl Storage for Store {
     }
 }
 
-pub fn to_raft(entry: Entry) -> eraftpb::Entry {
-    let Entry { index, term, head, body, .. } = entry;
+/// Converts an entry to raft-rs's form. The head goes in its `context`.
+pub fn to_raft(entry: LogEntry) -> eraftpb::Entry {
+    let LogEntry { index, term, head, body, .. } = entry;
     eraftpb::Entry { index, term, context: head, data: body, ..Default::default() }
 }
 
-pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
+/// The reverse of [`to_raft`].
+pub fn from_raft(entry: &eraftpb::Entry) -> LogEntry {
     let (head, body) = (entry.context.clone(), entry.data.clone());
-    Entry { index: entry.index, term: entry.term, pinned: Head::is_membership(&head), head, body }
+    LogEntry {
+        index: entry.index,
+        term: entry.term,
+        pinned: EntryHead::is_membership(&head),
+        head,
+        body,
+    }
 }

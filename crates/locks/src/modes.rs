@@ -2,30 +2,37 @@
 
 use interlock_link::LockMode::{self, *};
 
-/// Modes of different kinds have queues of their own.
+/// A family of modes. Each has a queue of its own on a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Kind {
+pub enum LockKind {
     Row,
     Table,
     Advisory,
     Turn,
-    Completion,
+    Running,
     StrongTable,
 }
 
-pub fn kind(mode: LockMode) -> Kind {
+/// The family that a mode belongs to.
+pub fn kind(mode: LockMode) -> LockKind {
     match mode {
-        KeyShare | Share | NoKeyUpdate | Update => Kind::Row,
-        TableShared | TableExclusive => Kind::Table,
-        AdvisoryShared | AdvisoryExclusive => Kind::Advisory,
-        Turn => Kind::Turn,
-        Running | Completion => Kind::Completion,
-        StrongTable => Kind::StrongTable,
+        KeyShare | Share | NoKeyUpdate | Update | WriteNoKey | WriteKey | UniqueValue => {
+            LockKind::Row
+        }
+        TableShared | TableExclusive => LockKind::Table,
+        AdvisoryShared | AdvisoryExclusive => LockKind::Advisory,
+        Turn => LockKind::Turn,
+        Running => LockKind::Running,
+        StrongTable | WeakTable => LockKind::StrongTable,
     }
 }
 
 /// Whether two owners cannot hold these modes on one key. The row modes follow PostgreSQL's table.
 pub fn conflicts(one: LockMode, other: LockMode) -> bool {
+    if one == UniqueValue || other == UniqueValue {
+        return [one, other].iter().all(|mode| matches!(mode, WriteNoKey | WriteKey | UniqueValue));
+    }
+    let (one, other) = (one.without_write(), other.without_write());
     match (one.min(other), one.max(other)) {
         (KeyShare, Share | NoKeyUpdate) => false,
         (Share, NoKeyUpdate) => true,
@@ -48,9 +55,11 @@ mod tests {
 
     #[test]
     fn the_row_modes_conflict_as_in_postgres() {
-        let modes = [KeyShare, Share, NoKeyUpdate, Update];
+        let modes = [KeyShare, Share, NoKeyUpdate, Update, WriteNoKey, WriteKey, UniqueValue];
         let row = |one| modes.map(|other| if conflicts(one, other) { "X" } else { "." }).concat();
-        assert_eq!(modes.map(row), ["...X", "..XX", ".XXX", "XXXX"]);
+        let expected =
+            ["...X.X.", "..XXXX.", ".XXXXX.", "XXXXXX.", ".XXXXXX", "XXXXXXX", "....XXX"];
+        assert_eq!(modes.map(row), expected);
         assert!(!conflicts(Update, Turn) && !conflicts(Update, AdvisoryExclusive));
     }
 }

@@ -264,3 +264,46 @@ fn a_gist_index_that_splits_without_end_stops_growing_and_holds_up_no_member() {
     });
     assert!(group.members().into_iter().all(|id| group.status(id).failures == 0));
 }
+
+#[test]
+fn a_long_value_is_accepted_where_the_index_keeps_only_a_summary() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE EXTENSION ltree;
+         CREATE TABLE t (days int4multirange, amounts nummultirange, paths ltree[]);
+         CREATE INDEX ON t USING gist (days); CREATE INDEX ON t USING gist (amounts);
+         CREATE INDEX ON t USING gist (paths)",
+    );
+    let many = |column, value| {
+        format!("INSERT INTO t ({column}) SELECT {value} FROM generate_series(1, 3000) n")
+    };
+    group.run(&many("days", "range_agg(int4range(2 * n, 2 * n + 1))"));
+    group.run(&many("paths", "array_agg(('Top.Science.n' || n)::ltree)"));
+    // These bounds can be of any length, and so can the range that covers them.
+    group.session(1).fails(&many("amounts", "range_agg(numrange(2 * n, 2 * n + 1))"), "54000");
+    let reader = group.synchronized(2);
+    reader.run("SET enable_seqscan = off");
+    assert_eq!(reader.number("SELECT count(*) FROM t WHERE days @> 6000"), 1);
+    assert_eq!(reader.number("SELECT count(*) FROM t WHERE paths <@ 'Top'"), 1);
+    assert_eq!(reader.number("SELECT count(*) FROM pg_index WHERE NOT indisvalid"), 0);
+    group.assert_identical();
+}
+
+#[test]
+fn a_concurrent_build_that_crashes_postgresql_is_given_up_and_the_group_comes_back() {
+    let group = Group::start(3);
+    // It takes its argument for a pointer, as PostGIS's `spgist_geometry_ops_nd` crashes on a NaN.
+    group.superuser(1).run(
+        "CREATE FUNCTION crash(int8) RETURNS int AS 'textlen' LANGUAGE internal IMMUTABLE STRICT",
+    );
+    group.run("CREATE TABLE t (n int8); INSERT INTO t VALUES (8)");
+    let built = group.session(1).try_run("CREATE INDEX CONCURRENTLY i ON t (crash(n))");
+    assert!(built.is_err());
+    for id in group.members() {
+        wait_until("it gives up", || group.log(id).contains("stays invalid on this member"));
+    }
+    group.wait_online(&[1, 2, 3]);
+    assert!(sessions(&group).iter().all(|it| it.value(VALIDITY) == "f"));
+    group.run("DROP INDEX i; INSERT INTO t VALUES (9)");
+    group.assert_identical();
+}

@@ -15,3 +15,4 @@ mod outcomes;
 mod procedures;
 mod reads;
 mod row_locks;
+mod twins;

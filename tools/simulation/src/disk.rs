@@ -8,7 +8,7 @@ use std::sync::Arc;
 use interlock_logstore::{Disk, File};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::Dice;
+use crate::Rng;
 
 #[derive(Clone, Default)]
 struct Content {
@@ -32,10 +32,14 @@ struct State {
     tampered_with: bool,
 }
 
+/// A handle to a simulated disk. Clones share the disk.
 #[derive(Clone, Default)]
 pub struct MemoryDisk(Arc<Mutex<State>>);
 
-struct MemoryFile(MemoryDisk, usize);
+struct MemoryFile {
+    disk: MemoryDisk,
+    number: usize,
+}
 
 impl MemoryDisk {
     /// A disk that reports flushes it has not made.
@@ -43,6 +47,7 @@ impl MemoryDisk {
         Self(Arc::new(Mutex::new(State { ignores_flushes: true, ..State::default() })))
     }
 
+    /// A separate disk with the same content.
     pub fn copy(&self) -> Self {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))
     }
@@ -52,6 +57,7 @@ impl MemoryDisk {
         self.0.lock().operations_left = operations;
     }
 
+    /// Whether it has failed, or is set to.
     pub fn is_failing(&self) -> bool {
         self.0.lock().operations_left.is_some()
     }
@@ -66,20 +72,21 @@ impl MemoryDisk {
         state.tampered_with || state.ignores_flushes
     }
 
-    pub fn cut_power(&self, dice: &mut Dice) {
+    /// Undoes a random part of all that was not flushed.
+    pub fn cut_power(&self, rng: &mut Rng) {
         let mut state = self.0.lock();
         let earlier = std::mem::take(&mut state.earlier_names);
-        if let Some(names) = earlier.get(dice.below(earlier.len() + 1)) {
+        if let Some(names) = earlier.get(rng.below(earlier.len() + 1)) {
             state.names = names.clone();
         }
         for content in state.contents.iter_mut().filter(|content| !content.unflushed.is_empty()) {
             while let Some((offset, old)) = content.unflushed.pop() {
-                let cut = dice.below(old.len() + 1);
-                let (from, to) = dice.pick(&[(0, 0), (0, old.len()), (0, cut), (cut, old.len())]);
+                let cut = rng.below(old.len() + 1);
+                let (from, to) = rng.pick(&[(0, 0), (0, old.len()), (0, cut), (cut, old.len())]);
                 content.visible[offset + from..offset + to].copy_from_slice(&old[from..to]);
             }
-            if dice.percent(30) {
-                let size = dice.within(content.flushed_bytes as u64..=content.visible.len() as u64);
+            if rng.percent(30) {
+                let size = rng.within(content.flushed_bytes as u64..=content.visible.len() as u64);
                 content.visible.truncate(size as usize);
             }
             content.flushed_bytes = content.visible.len();
@@ -93,7 +100,8 @@ impl MemoryDisk {
         let number = state.names[name];
         let content = &mut state.contents[number];
         change(&mut content.visible);
-        (content.unflushed, content.flushed_bytes) = (Vec::new(), content.visible.len());
+        content.unflushed = Vec::new();
+        content.flushed_bytes = content.visible.len();
     }
 
     /// The log's segments, oldest first.
@@ -129,12 +137,12 @@ impl Disk for MemoryDisk {
         let number = state.contents.len();
         state.contents.push(Content::default());
         state.names.insert(name.into(), number);
-        Ok(Box::new(MemoryFile(self.clone(), number)))
+        Ok(Box::new(MemoryFile { disk: self.clone(), number }))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
         let number = *self.0.lock().names.get(name).ok_or(io::ErrorKind::NotFound)?;
-        Ok(Box::new(MemoryFile(self.clone(), number)))
+        Ok(Box::new(MemoryFile { disk: self.clone(), number }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -156,19 +164,19 @@ impl Disk for MemoryDisk {
 
 impl File for MemoryFile {
     fn size_bytes(&self) -> io::Result<u64> {
-        Ok(self.0.0.lock().contents[self.1].visible.len() as u64)
+        Ok(self.disk.0.lock().contents[self.number].visible.len() as u64)
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let (state, offset) = (self.0.0.lock(), offset as usize);
-        let bytes = state.contents[self.1].visible.get(offset..offset + buffer.len());
+        let (state, offset) = (self.disk.0.lock(), offset as usize);
+        let bytes = state.contents[self.number].visible.get(offset..offset + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let mut state = self.0.operate()?;
-        let content = &mut state.contents[self.1];
+        let mut state = self.disk.operate()?;
+        let content = &mut state.contents[self.number];
         let range = offset as usize..offset as usize + bytes.len();
         content.visible.resize(content.visible.len().max(range.end), 0);
         content.unflushed.push((range.start, content.visible[range.clone()].to_vec()));
@@ -177,9 +185,9 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let mut state = self.0.operate()?;
+        let mut state = self.disk.operate()?;
         if !state.ignores_flushes {
-            let content = &mut state.contents[self.1];
+            let content = &mut state.contents[self.number];
             content.unflushed.clear();
             content.flushed_bytes = content.visible.len();
         }

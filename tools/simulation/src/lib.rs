@@ -5,25 +5,25 @@
 
 #![forbid(unsafe_code)]
 
-mod dice;
+mod conditions;
 mod disk;
 pub mod fuzz;
-mod ledger;
 mod locks;
 mod memory;
 pub mod model;
 mod nemesis;
 mod oracle;
 mod process;
+mod rng;
 mod seeds;
-mod weather;
+mod state_machine;
 mod world;
 
-pub use dice::Dice;
+pub use conditions::{Bug, Conditions};
 pub use disk::MemoryDisk;
 pub use locks::LockBug;
 pub use nemesis::{simulate, simulate_locks};
 pub use oracle::Tally;
+pub use rng::Rng;
 pub use seeds::{Failure, run_seeds};
-pub use weather::{Bug, Weather};
 pub use world::{Backup, World};

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::Tally;
 
+/// A seed that panicked.
 #[derive(Clone, Debug)]
 pub struct Failure {
     pub seed: u64,

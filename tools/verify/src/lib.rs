@@ -16,6 +16,7 @@ mod plan;
 mod sql;
 mod summary;
 mod trial;
+mod upgrade;
 pub mod workloads;
 
 pub use connection::Endpoint;

@@ -7,8 +7,9 @@ use interlock_writeset::MemberId;
 use super::Node;
 use crate::{Term, Trust};
 
+/// A member's role and health, as its consensus core sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Status {
+pub struct NodeStatus {
     pub leader: Option<MemberId>,
     pub term: Term,
     /// In touch, both ways, with a leader that can commit, or was so a moment ago.
@@ -18,12 +19,12 @@ pub struct Status {
     pub needs_state: bool,
     /// A forced recovery is under way.
     pub recovering: bool,
-    pub waiting: Option<Waiting>,
+    pub waiting: Option<QuorumWait>,
 }
 
 /// Why a voter has no quorum. The members named have not been heard from lately.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Waiting {
+pub enum QuorumWait {
     /// Too few voters are in touch.
     Majority { absent: Vec<MemberId> },
     /// A majority is in touch, but too many of them have restarted.
@@ -43,36 +44,37 @@ pub enum Waiting {
 }
 
 impl Node {
-    pub fn status(&self) -> Status {
+    /// This member's status at the time of the last [`Node::advance`].
+    pub fn status(&self) -> NodeStatus {
         let is_member = self.membership.addresses.contains_key(&self.id) || self.last_index() == 0;
         let has_quorum =
             is_member && self.working_at.is_some_and(|at| self.now < at + self.timing.quorum_grace);
         // Entries that were sent just before they were trimmed may still be arriving.
-        let is_stranded = (self.following.stranded_since)
-            .is_some_and(|since| self.following.heard_at >= since + self.timing.silence);
-        Status {
+        let is_behind_base = (self.following.behind_base_since)
+            .is_some_and(|since| self.following.heard_at >= since + self.timing.leader_timeout);
+        NodeStatus {
             leader: self.leader(),
             term: self.term(),
             has_quorum,
             suspect: !self.trusted,
-            needs_state: self.trust() == Trust::Blank || is_stranded,
+            needs_state: self.trust() == Trust::Blank || is_behind_base,
             recovering: self.survivors.is_some(),
             waiting: (!has_quorum && self.membership.voters.contains(&self.id))
                 .then(|| self.waiting()),
         }
     }
 
-    fn waiting(&self) -> Waiting {
+    fn waiting(&self) -> QuorumWait {
         if self.leader().is_some_and(|leader| leader != self.id) {
-            return Waiting::Commit;
+            return QuorumWait::Commit;
         }
         if let lacking = self.awaited_databases()
             && !lacking.is_empty()
         {
-            return Waiting::Databases { lacking };
+            return QuorumWait::Databases { lacking };
         }
         // The last words of a leader do not show that it is still in touch.
-        let lost_at = self.working_at.map_or(Duration::ZERO, |at| at + self.timing.silence);
+        let lost_at = self.working_at.map_or(Duration::ZERO, |at| at + self.timing.leader_timeout);
         let is_recent = |at| lost_at <= at && self.now < at + 2 * self.timing.quorum_grace;
         let is_heard =
             |voter: &MemberId| self.contacts.get(voter).is_some_and(|it| is_recent(it.heard_at));
@@ -87,17 +89,17 @@ impl Node {
         let incomplete: Vec<MemberId> =
             present.copied().filter(|voter| trust(voter) < Trust::Suspect).collect();
         if 2 * empty.len() > voters.len() {
-            Waiting::Recovery { empty }
+            QuorumWait::Recovery { empty }
         } else if 2 * absent.len() >= voters.len() {
-            Waiting::Majority { absent }
+            QuorumWait::Majority { absent }
         } else if 2 * trusted <= voters.len() && !absent.is_empty() {
             let whole = voters.len() - absent.len() - incomplete.len();
             match 2 * whole > voters.len() && !incomplete.contains(&self.id) {
-                true => Waiting::Everyone { absent },
-                false => Waiting::Data { absent, incomplete },
+                true => QuorumWait::Everyone { absent },
+                false => QuorumWait::Data { absent, incomplete },
             }
         } else {
-            Waiting::Leader { absent }
+            QuorumWait::Leader { absent }
         }
     }
 }

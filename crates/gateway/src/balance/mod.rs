@@ -69,9 +69,10 @@ pub enum Preference {
 
 /// What a member observes of itself at a tick.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Sample {
+pub struct LoadSample {
     pub is_online: bool,
-    /// Transactions for each loop: all that are under way, and those of them that wait for a backend.
+    /// Transactions for each loop: all that are under way, and those of them that wait for a
+    /// backend.
     pub load: f32,
     pub queued: f32,
     /// Since the process started.
@@ -80,10 +81,10 @@ pub struct Sample {
 
 /// What a member tells the others.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Report {
+pub struct LoadReport {
     is_online: bool,
     is_closing: bool,
-    /// The moving average of [`Sample::load`].
+    /// The moving average of [`LoadSample::load`].
     load: f32,
     logins: u64,
     closes: u64,
@@ -97,13 +98,14 @@ struct Trial {
     logins_elsewhere: u64,
 }
 
+/// One member's decisions on load balancing, made from its own load and the others' reports.
 #[derive(Debug)]
 pub struct Balancer {
     member: MemberId,
     now: Duration,
-    own: Report,
+    own: LoadReport,
     queued: f32,
-    others: BTreeMap<MemberId, (Duration, Report)>,
+    others: BTreeMap<MemberId, (Duration, LoadReport)>,
     /// When clients were failing over, oldest first.
     failovers: VecDeque<Range<Duration>>,
     trial: Option<Trial>,
@@ -122,7 +124,7 @@ impl Balancer {
         Self {
             member,
             now: Duration::ZERO,
-            own: Report::default(),
+            own: LoadReport::default(),
             queued: 0.0,
             others: BTreeMap::new(),
             failovers: VecDeque::new(),
@@ -136,7 +138,7 @@ impl Balancer {
     }
 
     /// Takes in another member's report.
-    pub fn hear(&mut self, now: Duration, member: MemberId, report: Report) {
+    pub fn hear(&mut self, now: Duration, member: MemberId, report: LoadReport) {
         let Some((_, last)) = self.others.insert(member, (now, report)) else { return };
         let closes = report.closes.saturating_sub(last.closes);
         if closes > 0 {
@@ -169,8 +171,9 @@ impl Balancer {
         }
     }
 
-    /// Updates the averages, decides whether to close sessions, and returns what to tell the others.
-    pub fn tick(&mut self, now: Duration, sample: Sample) -> Report {
+    /// Updates the averages, decides whether to close sessions, and returns what to tell the
+    /// others.
+    pub fn tick(&mut self, now: Duration, sample: LoadSample) -> LoadReport {
         let elapsed = now - std::mem::replace(&mut self.now, now);
         let weight = elapsed.min(TICK).div_duration_f32(SMOOTHING);
         self.own.load += weight * (sample.load - self.own.load);
@@ -192,7 +195,8 @@ impl Balancer {
         self.own
     }
 
-    /// Starts at a wide margin and only while transactions queue, and then goes on until it is even.
+    /// Whether to close sessions. It starts at a wide margin and only while transactions queue, and
+    /// then goes on until the load is even.
     fn should_close(&self) -> bool {
         let Some(least) = self.available().map(|(_, it)| it.load).reduce(f32::min) else {
             return false;
@@ -224,6 +228,7 @@ impl Balancer {
         (CLOSE_RATE_MAX * excess).max(CLOSE_RATE_MIN)
     }
 
+    /// Whether a session with this preference, which logged in at that time, may be closed.
     pub fn is_movable(&self, preference: Preference, logged_in_at: Duration) -> bool {
         match preference {
             Preference::Auto => self.failovers.iter().any(|it| it.contains(&logged_in_at)),
@@ -270,7 +275,7 @@ impl Balancer {
     }
 
     /// The other members that could take a client.
-    fn available(&self) -> impl Iterator<Item = (MemberId, &Report)> {
+    fn available(&self) -> impl Iterator<Item = (MemberId, &LoadReport)> {
         let available = self.others.iter().filter(|(_, (heard_at, report))| {
             report.is_online && self.now.saturating_sub(*heard_at) < REPORT_AGE_MAX
         });
@@ -278,10 +283,20 @@ impl Balancer {
     }
 
     /// The mean load of this member and those available ones that `counts`.
-    fn mean_load(&self, counts: impl Fn(&Report) -> bool) -> f32 {
+    fn mean_load(&self, counts: impl Fn(&LoadReport) -> bool) -> f32 {
         let others = self.available().map(|(_, it)| it).filter(|it| counts(it));
         let (sum, count) =
             others.fold((self.own.load, 1.0), |(sum, n), it| (sum + it.load, n + 1.0));
         sum / count
+    }
+}
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::binary::<LoadReport>("load-report");
     }
 }

@@ -8,16 +8,17 @@ const IDLE_CAPACITY_BYTES_MAX: usize = 4 << 10;
 /// What a busy client's may, beyond its needs.
 const BUSY_CAPACITY_BYTES_MAX: usize = 512 << 10;
 
-/// A place in all that the client has sent.
+/// A position in all that the client has sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place {
-    /// Where a message starts.
+pub struct Cursor {
+    /// The offset at which a message starts.
     pub at: u64,
     /// If it is a Query, how many bytes of its text are done with.
     pub skip: usize,
 }
 
-impl Place {
+impl Cursor {
+    /// The start of the message at offset `at`.
     pub fn start_of(at: u64) -> Self {
         Self { at, skip: 0 }
     }
@@ -25,13 +26,13 @@ impl Place {
 
 /// What the client has sent, from the oldest message that may have to be sent again.
 #[derive(Default)]
-pub struct Tape {
+pub struct ReplayBuffer {
     bytes: Vec<u8>,
-    /// The place of `bytes[0]`.
+    /// The offset of `bytes[0]`.
     start: u64,
 }
 
-impl Tape {
+impl ReplayBuffer {
     pub fn append(&mut self, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
     }
@@ -40,10 +41,12 @@ impl Tape {
         self.bytes.len()
     }
 
+    /// The offset just past the last byte that has arrived.
     pub fn end(&self) -> u64 {
         self.start + self.bytes.len() as u64
     }
 
+    /// All that has arrived from offset `at` on.
     pub fn from(&self, at: u64) -> &[u8] {
         &self.bytes[(at - self.start) as usize..]
     }
@@ -54,7 +57,7 @@ impl Tape {
     }
 
     /// Takes out `length` bytes at `at`, so that what follows moves up.
-    pub fn cut(&mut self, at: u64, length: usize) {
+    pub fn remove(&mut self, at: u64, length: usize) {
         let at = (at - self.start) as usize;
         self.bytes.drain(at..at + length);
     }
@@ -71,12 +74,13 @@ impl Tape {
         }
     }
 
+    /// Frees the buffer if it is empty and large.
     pub fn shrink(&mut self) {
         shrink(&mut self.bytes);
     }
 }
 
-/// Bytes for a socket. Only those that have been shown may be written.
+/// Bytes for a socket. They are held back, and can be retracted, until they are *shown*.
 #[derive(Default)]
 pub struct Outbox {
     pub bytes: Vec<u8>,
@@ -85,10 +89,12 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    /// Lets all that is held be written.
     pub fn show(&mut self) {
         self.shown = self.bytes.len();
     }
 
+    /// How many bytes have not been shown yet.
     pub fn held_bytes(&self) -> usize {
         self.bytes.len() - self.shown
     }
@@ -98,10 +104,12 @@ impl Outbox {
         self.bytes.truncate(self.shown + keep);
     }
 
+    /// The bytes that have been shown and not yet written.
     pub fn writable(&self) -> &[u8] {
         &self.bytes[self.written..self.shown]
     }
 
+    /// Records that the first `count` writable bytes have been written.
     pub fn wrote(&mut self, count: usize) {
         self.written += count;
         if self.written >= self.bytes.len() / 2 {
@@ -111,11 +119,13 @@ impl Outbox {
         }
     }
 
+    /// Frees the buffer if it is empty and large.
     pub fn shrink(&mut self) {
         shrink(&mut self.bytes);
     }
 }
 
+/// Frees the buffer if it is empty and larger than an idle client may keep.
 pub fn shrink(bytes: &mut Vec<u8>) {
     if bytes.is_empty() && bytes.capacity() > IDLE_CAPACITY_BYTES_MAX {
         *bytes = Vec::new();

@@ -1,12 +1,14 @@
 //! Decides what to do about rows that many want at once. It is all advice: a wrong guess costs a
 //! wait or an abort, and only the certifier decides. `README.md` has the argument.
 
-mod cues;
+mod convoy_queues;
+mod escalation;
+mod fingerprints;
 mod heat;
-mod lines;
-mod siege;
+mod retries;
 
-pub use cues::{Cue, Cues};
+pub use convoy_queues::{ConvoyQueues, Runner};
+pub use escalation::{FenceEscalation, FenceScope};
+pub use fingerprints::{Fingerprint, Fingerprints};
 pub use heat::{COOLS_AFTER, Heat, Retry};
-pub use lines::{Conductor, Lines};
-pub use siege::{Enclosure, Siege};
+pub use retries::RetryLimits;

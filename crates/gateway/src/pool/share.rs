@@ -11,14 +11,14 @@ const FREE_MULTIPLE: usize = 8;
 
 /// One role's use of a resource.
 #[derive(Clone, Copy, Debug)]
-pub struct Usage {
+pub struct RoleUsage {
     pub own: usize,
     /// Of all roles, this one included.
     pub total: usize,
     pub limit: usize,
 }
 
-impl Usage {
+impl RoleUsage {
     /// Whether the role may take more.
     pub fn may_grow(self) -> bool {
         self.own < FREE_MULTIPLE.saturating_mul(self.limit.saturating_sub(self.total))

@@ -12,17 +12,18 @@ use tokio::sync::oneshot;
 const CONNECTIONS_MAX: usize = 512;
 
 /// In order of arrival. Dropping a sender closes that connection.
-type Open = Arc<Mutex<BTreeMap<u64, oneshot::Sender<()>>>>;
+type OpenConnections = Arc<Mutex<BTreeMap<u64, oneshot::Sender<()>>>>;
 
+/// The HTTP connections that are open.
 #[derive(Default)]
 pub struct Connections {
-    open: Open,
+    open: OpenConnections,
     arrivals: u64,
 }
 
 /// Counts one connection until it is dropped.
-pub struct Connection {
-    open: Open,
+pub struct HttpConnection {
+    open: OpenConnections,
     number: u64,
     /// Its own sender, once it is exempt.
     keep: OnceLock<oneshot::Sender<()>>,
@@ -30,7 +31,7 @@ pub struct Connection {
 
 impl Connections {
     /// Counts a new connection. The receiver resolves when it must close to make room.
-    pub fn add(&mut self) -> (Connection, oneshot::Receiver<()>) {
+    pub fn add(&mut self) -> (HttpConnection, oneshot::Receiver<()>) {
         self.arrivals += 1;
         let (keep, evicted) = oneshot::channel();
         let mut open = self.open.lock();
@@ -39,13 +40,17 @@ impl Connections {
             open.pop_first();
         }
         (
-            Connection { open: self.open.clone(), number: self.arrivals, keep: OnceLock::new() },
+            HttpConnection {
+                open: self.open.clone(),
+                number: self.arrivals,
+                keep: OnceLock::new(),
+            },
             evicted,
         )
     }
 }
 
-impl Connection {
+impl HttpConnection {
     /// Stops counting the connection, for an operator's call that may take hours.
     pub fn exempt(&self) {
         if let Some(keep) = self.open.lock().remove(&self.number) {
@@ -54,7 +59,7 @@ impl Connection {
     }
 }
 
-impl Drop for Connection {
+impl Drop for HttpConnection {
     fn drop(&mut self) {
         self.open.lock().remove(&self.number);
     }

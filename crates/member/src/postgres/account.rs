@@ -6,11 +6,12 @@ use std::path::Path;
 
 use nix::unistd::{Uid, User};
 
-use crate::error::{Context, Error, Result};
+use crate::error::{Error, IoContext, Result};
 use crate::files;
 
+/// The operating-system user that PostgreSQL runs as.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Account {
+pub enum PostgresUser {
     /// The member is not root, so PostgreSQL runs as the member does.
     Same,
     Other {
@@ -19,7 +20,8 @@ pub enum Account {
     },
 }
 
-impl Account {
+impl PostgresUser {
+    /// Looks up the user `name`, by default `postgres`. It matters only if the member is root.
     pub fn find(name: Option<&str>) -> Result<Self> {
         if !Uid::effective().is_root() {
             return Ok(Self::Same);
@@ -46,7 +48,7 @@ impl Account {
         }
     }
 
-    /// The same, whoever has the root.
+    /// Gives a tree to this user, even if its root is already theirs.
     pub fn give_all(self, root: &Path) -> Result<()> {
         let Self::Other { uid, gid } = self else { return Ok(()) };
         files::walk(root, &mut |path| lchown(path, Some(uid), Some(gid)))

@@ -11,21 +11,22 @@ use parking_lot::Mutex;
 
 use super::found::{Founding, lay_out};
 use crate::data_dir::{DataDir, INCOMING};
-use crate::error::{Context, Result};
+use crate::error::{IoContext, Result};
 use crate::postgres::Postgres;
-use crate::{Config, files};
+use crate::{Config, Locale, files};
 
 /// Like [`found`](super::found()), but flushes nothing, and runs `initdb` only once in this process.
 pub fn found_disposable(members: &[Config], founding: &Founding) -> Result<()> {
-    /// What `initdb` made, for each `postgres.bin_dir`.
-    static BLANKS: Mutex<BTreeMap<Option<PathBuf>, Arc<Image>>> = Mutex::new(BTreeMap::new());
+    /// What `initdb` made, for each directory of programs and each locale.
+    static BLANKS: Mutex<BTreeMap<(PathBuf, Locale), Arc<TreeImage>>> = Mutex::new(BTreeMap::new());
     let build = |postgres: &Postgres, dir: &DataDir| {
-        let (bin_dir, path) = (&members[0].postgres.bin_dir, dir.path(INCOMING));
-        founding.furnish(&members[0], postgres, || {
+        let key = (postgres.installation().bin_dir.clone(), founding.locale.clone());
+        let path = dir.path(INCOMING);
+        founding.initialize(&members[0], postgres, || {
             let mut blanks = BLANKS.lock();
-            let Some(blank) = blanks.get(bin_dir).cloned() else {
-                postgres.initdb()?;
-                blanks.insert(bin_dir.clone(), Arc::new(Image::of(&path)?));
+            let Some(blank) = blanks.get(&key).cloned() else {
+                postgres.initdb(&founding.locale)?;
+                blanks.insert(key, Arc::new(TreeImage::of(&path)?));
                 return Ok(());
             };
             drop(blanks);
@@ -38,9 +39,9 @@ pub fn found_disposable(members: &[Config], founding: &Founding) -> Result<()> {
 }
 
 /// A small tree in memory: each path below its root, parents first, with the content of a file.
-struct Image(Vec<(PathBuf, Option<Vec<u8>>)>);
+struct TreeImage(Vec<(PathBuf, Option<Vec<u8>>)>);
 
-impl Image {
+impl TreeImage {
     fn of(root: &Path) -> Result<Self> {
         let mut entries = Vec::new();
         let mut add = |path: &Path| {

@@ -8,13 +8,13 @@ mod detector;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use interlock_gateway::Stage;
+use interlock_gateway::LatencyStage;
 use serde::{Deserialize, Serialize};
 
-use self::detector::{Detector, Sample};
+use self::detector::{Detector, StallSample};
 use crate::member::Member;
 
-const LOOK: Duration = Duration::from_millis(200);
+const SAMPLE_EVERY: Duration = Duration::from_millis(200);
 const QUERY_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A stall that goes on is logged again this often, since its details may have changed.
@@ -29,6 +29,7 @@ pub struct Stall {
     pub seconds: f64,
 }
 
+/// What writes are waiting for in a [`Stall`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StallCause {
@@ -60,12 +61,14 @@ impl std::fmt::Display for Stall {
     }
 }
 
-/// Runs for as long as the member does.
+/// Samples the member, and reports stalls in its status and its log, for as long as it runs.
 pub async fn watch(member: Arc<Member>) {
-    let (began, mut detector) = (Instant::now(), Detector::default());
-    let (mut last, mut warned_at) = (None::<Stall>, began);
+    let began = Instant::now();
+    let mut detector = Detector::default();
+    let mut last = None::<Stall>;
+    let mut warned_at = began;
     loop {
-        tokio::time::sleep(LOOK).await;
+        tokio::time::sleep(SAMPLE_EVERY).await;
         // A member without a replicator is not online, and says why itself.
         let stall = match sample(&member, detector.is_quiet()).await {
             Some(sample) => detector.observe(began.elapsed(), &sample),
@@ -78,10 +81,10 @@ pub async fn watch(member: Arc<Member>) {
             (Some(last), Some(now))
                 if last.cause == now.cause && warned_at.elapsed() < REMINDER => {}
             (_, Some(now)) => {
-                tracing::warn!("stalled: {now}");
+                tracing::warn!(cause = ?now.cause, "stalled: {now}");
                 warned_at = Instant::now();
             }
-            (Some(last), None) => tracing::info!("the stall has ended after {:.1} s", last.seconds),
+            (Some(last), None) => tracing::info!(seconds = last.seconds, "the stall has ended"),
             (None, None) => {}
         }
         member.show_stall(stall.clone());
@@ -89,14 +92,14 @@ pub async fn watch(member: Arc<Member>) {
     }
 }
 
-async fn sample(member: &Member, is_quiet: bool) -> Option<Sample> {
+async fn sample(member: &Member, is_quiet: bool) -> Option<StallSample> {
     let replication = member.replicator().ok()?.stats();
     let group = member.peer().ok()?.status().borrow().clone();
     let gateway = member.gateway.stats();
-    let leases = gateway.latency.get(&Stage::Queue).map_or(0, |it| it.counts.iter().sum());
-    let may_be_locked_out = is_quiet && replication.jobs.iter().any(|job| job.age >= LOOK);
+    let leases = gateway.latency.get(&LatencyStage::Queue).map_or(0, |it| it.counts.iter().sum());
+    let may_be_locked_out = is_quiet && replication.jobs.iter().any(|job| job.age >= SAMPLE_EVERY);
     let is_locked_out = may_be_locked_out && has_client_waiting_for_a_job(member).await;
-    Some(Sample { group, replication, pool: gateway.pool, leases, is_locked_out })
+    Some(StallSample { group, replication, pool: gateway.pool, leases, is_locked_out })
 }
 
 /// Only PostgreSQL knows of those who wait for the locks that a job's worker holds.

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use donor::{Donations, donate, willingness};
 use interlock_peer::LogBase;
-pub use recipient::{accept_copy, examine, secure_database};
+pub use recipient::{accept_copy, ensure_database, examine};
 use serde::{Deserialize, Serialize};
 
 /// A donor that is waiting for its PostgreSQL says so this often.
@@ -32,11 +32,13 @@ const PIECE_BYTES_MAX: usize = 256 << 10;
 struct Offer {
     base: LogBase,
     checkpoint: Bytes,
+    /// The major version of the donor's PostgreSQL, which the recipient must have too.
+    postgres_major: Option<u32>,
 }
 
 /// What a recipient says after the offer.
 #[derive(Serialize, Deserialize)]
-enum Want {
+enum RecipientMessage {
     /// It has accepted the offer.
     Listing,
     /// A piece of a file of the listing, of which it holds the pages with these digests.
@@ -44,16 +46,17 @@ enum Want {
         file: usize,
         offset: u64,
         len: usize,
-        digests: Vec<pages::Digest>,
+        digests: Vec<pages::PageDigest>,
     },
     End,
 }
 
-/// What a donor says after the offer. Each [`Want`] is answered in turn, and WAL comes in between.
+/// What a donor says after the offer. Each [`RecipientMessage`] is answered in order, and WAL
+/// comes in between.
 #[derive(Serialize, Deserialize)]
-enum Part {
+enum DonorMessage {
     Heartbeat,
-    Listing(Listing),
+    Listing(FileListing),
     Patch(Bytes),
     Wal {
         name: String,
@@ -69,7 +72,7 @@ enum Part {
 /// The donor's data directory just after the backup began. Replaying the WAL makes, extends and
 /// removes whatever changes later.
 #[derive(Default, Serialize, Deserialize)]
-struct Listing {
+struct FileListing {
     /// Parents come first.
     directories: Vec<PathBuf>,
     files: Vec<ListedFile>,
@@ -80,19 +83,32 @@ struct ListedFile {
     path: PathBuf,
     len: u64,
     /// Only for a file of a relation that was last written before the backup began.
-    version: Option<Version>,
+    version: Option<FileVersion>,
 }
 
 /// Changes whenever a file is written or replaced.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Version {
+struct FileVersion {
     inode: u64,
     len: u64,
     ctime: (i64, i64),
 }
 
-impl Version {
+impl FileVersion {
     fn of(file: &Metadata) -> Self {
         Self { inode: file.ino(), len: file.len(), ctime: (file.ctime(), file.ctime_nsec()) }
+    }
+}
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_as_recorded() {
+        interlock_golden::binary::<Option<Offer>>("transfer-offer");
+        interlock_golden::binary::<RecipientMessage>("transfer-request");
+        interlock_golden::binary::<DonorMessage>("transfer-reply");
+        interlock_golden::binary::<interlock_peer::transfer::Willingness>("transfer-willingness");
     }
 }

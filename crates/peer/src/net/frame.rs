@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use interlock_consensus::{COMMAND_BYTES_MAX, Lane, Message};
+use interlock_consensus::{COMMAND_BYTES_MAX, Lane, PeerMessage};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const PREFIX_BYTES: usize = 6;
@@ -17,30 +17,35 @@ const CHUNK_BYTES: usize = 256 << 10;
 
 fn content_bytes_max(lane: Lane) -> usize {
     match lane {
-        Lane::Control => 1 << 20,
+        Lane::Control | Lane::Direct => 1 << 20,
         Lane::Bulk => COMMAND_BYTES_MAX + (4 << 20),
     }
 }
 
-pub struct Outgoing {
+/// A frame that waits to be sent.
+pub struct OutgoingFrame {
     kind: u8,
     channel: u8,
     parts: Vec<Bytes>,
 }
 
-impl Outgoing {
+impl OutgoingFrame {
+    /// A frame that only shows that this process runs.
     pub fn ping() -> Self {
         Self { kind: PING, channel: 0, parts: Vec::new() }
     }
 
-    pub fn message(message: Message) -> Self {
+    /// A frame with a message of the consensus core.
+    pub fn message(message: PeerMessage) -> Self {
         Self { kind: MESSAGE, channel: 0, parts: message.encode() }
     }
 
+    /// A frame with a note for whoever listens on `channel`.
     pub fn note(channel: u8, note: Bytes) -> Self {
         Self { kind: NOTE, channel, parts: vec![note] }
     }
 
+    /// The frame's size on the wire.
     pub fn size_bytes(&self) -> usize {
         PREFIX_BYTES + self.parts.iter().map(Bytes::len).sum::<usize>()
     }
@@ -49,7 +54,7 @@ impl Outgoing {
 /// Writes and flushes `frames`. `buffer` is only there to be reused.
 pub async fn write(
     stream: &mut (impl AsyncWrite + Unpin),
-    frames: Vec<Outgoing>,
+    frames: Vec<OutgoingFrame>,
     buffer: &mut Vec<u8>,
 ) -> io::Result<()> {
     buffer.clear();
@@ -69,19 +74,23 @@ pub async fn write(
     stream.flush().await
 }
 
+/// A frame that has been received and decoded.
 #[derive(Debug)]
-pub enum Incoming {
+pub enum IncomingFrame {
     Ping,
-    Message(Message),
+    Message(PeerMessage),
     Note(u8, Bytes),
 }
 
-/// Each frame gets memory of its own, so that an entry that is kept holds on to nothing else.
-pub async fn read(stream: &mut (impl AsyncRead + Unpin), lane: Lane) -> io::Result<Incoming> {
+/// Reads one frame. Each frame gets memory of its own, so that an entry that is kept holds on to
+/// nothing else.
+pub async fn read(stream: &mut (impl AsyncRead + Unpin), lane: Lane) -> io::Result<IncomingFrame> {
     let malformed = || io::Error::new(io::ErrorKind::InvalidData, "malformed frame");
     let mut prefix = [0; PREFIX_BYTES];
     stream.read_exact(&mut prefix).await?;
-    let (length, kind, channel) = ((&prefix[..]).get_u32_le() as usize, prefix[4], prefix[5]);
+    let length = (&prefix[..]).get_u32_le() as usize;
+    let kind = prefix[4];
+    let channel = prefix[5];
     if length > content_bytes_max(lane) {
         return Err(malformed());
     }
@@ -97,9 +106,27 @@ pub async fn read(stream: &mut (impl AsyncRead + Unpin), lane: Lane) -> io::Resu
         }
     }
     match kind {
-        PING => Ok(Incoming::Ping),
-        MESSAGE => Message::decode(&content.freeze()).map(Incoming::Message).ok_or_else(malformed),
-        NOTE => Ok(Incoming::Note(channel, content.freeze())),
+        PING => Ok(IncomingFrame::Ping),
+        MESSAGE => {
+            PeerMessage::decode(&content.freeze()).map(IncomingFrame::Message).ok_or_else(malformed)
+        }
+        NOTE => Ok(IncomingFrame::Note(channel, content.freeze())),
         _ => Err(malformed()),
+    }
+}
+
+#[cfg(test)]
+mod format_tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_format_is_as_recorded() {
+        let mut bytes = Vec::new();
+        let frames = vec![OutgoingFrame::ping(), OutgoingFrame::note(7, "note".into())];
+        write(&mut bytes, frames, &mut Vec::new()).await.unwrap();
+        interlock_golden::values(
+            "peer-frames",
+            [("a ping and a note", bytes), ("the kind of a message", vec![MESSAGE])],
+        );
     }
 }

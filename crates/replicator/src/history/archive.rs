@@ -12,13 +12,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use interlock_certifier::{Forgotten, Segment};
+use interlock_certifier::{Forgotten, HistorySegment};
 use interlock_writeset::{Claim, Position};
 use parking_lot::Mutex;
 
 use crate::Failure;
-use crate::postgres::Connection;
-use crate::shared::Shared;
+use crate::postgres::SystemConnection;
+use crate::state::ReplicatorState;
 
 /// How often to ask PostgreSQL for its oldest transaction, while anything is being committed.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
@@ -33,12 +33,12 @@ const OLDEST_AGE_SQL: &str = "
 
 /// A segment of history, in memory or on disk.
 #[derive(Clone)]
-pub enum Stored {
-    Memory(Segment),
+pub enum StoredSegment {
+    Memory(HistorySegment),
     Disk(Arc<SegmentFile>),
 }
 
-/// A claim and a position for each record. Dropping it removes the file.
+/// A segment on disk, with a claim and a position for each record. Dropping it removes the file.
 pub struct SegmentFile {
     last: Position,
     path: PathBuf,
@@ -47,7 +47,8 @@ pub struct SegmentFile {
 
 const RECORD_BYTES: u64 = 16;
 
-impl Stored {
+impl StoredSegment {
+    /// A position after which nothing in it was committed.
     pub fn last(&self) -> Position {
         match self {
             Self::Memory(segment) => segment.last,
@@ -82,7 +83,7 @@ impl Stored {
 }
 
 impl SegmentFile {
-    fn write(segment: &Segment, path: PathBuf) -> io::Result<Self> {
+    fn write(segment: &HistorySegment, path: PathBuf) -> io::Result<Self> {
         let mut out = BufWriter::new(File::create(&path)?);
         let mut file = Self { last: segment.last, path, records: 0 };
         for (claim, at) in segment.records() {
@@ -100,42 +101,46 @@ impl Drop for SegmentFile {
     }
 }
 
+/// The segments of history that the certifier has forgotten, and a transaction here may need.
 #[derive(Default)]
 pub struct Archive {
-    state: Mutex<State>,
+    state: Mutex<ArchiveState>,
     /// The certifier's, which the hot path reads.
     horizon: AtomicU64,
 }
 
 #[derive(Default)]
-struct State {
+struct ArchiveState {
     /// With the certifier's history, the segments hold all that was committed after this position.
     floor: Position,
     /// Each with a number of its own, in the order in which they were forgotten.
-    segments: VecDeque<(u64, Stored)>,
+    segments: VecDeque<(u64, StoredSegment)>,
     count: u64,
     /// The snapshots of write sets that have left PostgreSQL, and are not yet checked.
     pins: Vec<Position>,
 }
 
-impl State {
+impl ArchiveState {
     /// Removes the segments that `is_unwanted` picks. The caller drops them after the lock.
-    fn discard(&mut self, mut is_unwanted: impl FnMut(u64, &Stored) -> bool) -> Vec<Stored> {
+    fn discard(
+        &mut self,
+        mut is_unwanted: impl FnMut(u64, &StoredSegment) -> bool,
+    ) -> Vec<StoredSegment> {
         let mut discarded = Vec::new();
         self.segments.retain(|(number, stored)| {
             let goes = is_unwanted(*number, stored);
             discarded.extend(goes.then(|| stored.clone()));
             !goes
         });
-        self.floor = discarded.iter().map(Stored::last).fold(self.floor, Position::max);
+        self.floor = discarded.iter().map(StoredSegment::last).fold(self.floor, Position::max);
         discarded
     }
 }
 
 /// Keeps the history after a position until it is dropped.
-pub struct Pin<'a>(&'a Archive, Position);
+pub struct ArchivePin<'a>(&'a Archive, Position);
 
-impl Drop for Pin<'_> {
+impl Drop for ArchivePin<'_> {
     fn drop(&mut self) {
         let pins = &mut self.0.state.lock().pins;
         pins.iter().position(|&it| it == self.1).map(|at| pins.swap_remove(at));
@@ -159,19 +164,22 @@ impl Archive {
         for segment in forgotten.segments {
             state.count += 1;
             let number = state.count;
-            state.segments.push_back((number, Stored::Memory(segment)));
+            state.segments.push_back((number, StoredSegment::Memory(segment)));
         }
         let oldest_allowed = state.count.saturating_sub(IN_MEMORY_MAX as u64);
-        state.discard(|number, it| number <= oldest_allowed && matches!(it, Stored::Memory(_)));
+        state.discard(|number, it| {
+            number <= oldest_allowed && matches!(it, StoredSegment::Memory(_))
+        });
     }
 
-    pub fn pin(&self, position: Position) -> Pin<'_> {
+    /// Keeps the history after `position` for as long as the result lives.
+    pub fn pin(&self, position: Position) -> ArchivePin<'_> {
         self.state.lock().pins.push(position);
-        Pin(self, position)
+        ArchivePin(self, position)
     }
 
     /// The segments, and the position after which they are complete.
-    pub fn contents(&self) -> (Position, Vec<Stored>) {
+    pub fn contents(&self) -> (Position, Vec<StoredSegment>) {
         let state = self.state.lock();
         (state.floor, state.segments.iter().map(|(_, it)| it.clone()).collect())
     }
@@ -191,16 +199,16 @@ impl Archive {
         drop(state);
         drop(discarded);
         for (number, stored) in kept {
-            let Stored::Memory(segment) = stored else { continue };
+            let StoredSegment::Memory(segment) = stored else { continue };
             match SegmentFile::write(&segment, dir.join(number.to_string())) {
                 Ok(file) => {
                     let mut state = self.state.lock();
                     if let Some((_, slot)) = state.segments.iter_mut().find(|it| it.0 == number) {
-                        *slot = Stored::Disk(file.into());
+                        *slot = StoredSegment::Disk(file.into());
                     }
                 }
                 Err(error) => {
-                    tracing::warn!("could not keep history for a long transaction: {error}");
+                    tracing::warn!(%error, "could not keep history for a long transaction");
                     self.state.lock().discard(|other, _| other == number);
                 }
             }
@@ -209,10 +217,10 @@ impl Archive {
 }
 
 /// Finds out how old this member's oldest transaction is, and keeps the history since then.
-pub async fn keep(shared: Arc<Shared>) -> Result<(), Failure> {
+pub async fn keep(shared: Arc<ReplicatorState>) -> Result<(), Failure> {
     let dir = shared.config.dir.join("history");
     let _ = fs::remove_dir_all(&dir);
-    let mut connection = Connection::open(&shared.config).await?;
+    let mut connection = SystemConnection::open(&shared.config).await?;
     let mut applied = shared.applied.subscribe();
     // What was applied at each look, from the last one before the oldest transaction began.
     let mut looks = VecDeque::from([(Duration::ZERO, Position::default())]);
@@ -229,7 +237,9 @@ pub async fn keep(shared: Arc<Shared>) -> Result<(), Failure> {
         let began = now.saturating_sub(Duration::try_from_secs_f64(age).unwrap_or_default());
         looks.drain(..looks.partition_point(|&(at, _)| at <= began).saturating_sub(1));
 
-        let (shared, dir, running) = (shared.clone(), dir.clone(), shared.running());
+        let running = shared.running();
+        let shared = shared.clone();
+        let dir = dir.clone();
         let tend = tokio::task::spawn_blocking(move || {
             // If this fails, so does each write, which says why.
             let _ = fs::create_dir_all(&dir);

@@ -1,0 +1,68 @@
+//! Tells the gateway which tables a batch was writing when it was rolled back. A batch among busy
+//! rows seldom gets as far as a write set, and the gateway has nothing else to fence off for it.
+
+use interlock_link::{Abandoned, BATCH_ROWS_MIN, Report};
+use interlock_writeset::Key;
+use pgrx::pg_sys;
+
+use super::snapshot;
+use crate::data::last_change;
+use crate::data::table::{LockKeys, Table};
+use crate::pg::backend::{Local, pointers};
+use crate::pg::{compat, link};
+
+/// Whether the transaction has begun to write, and has not been handed off.
+static WRITING: Local<bool> = Local::new(false);
+
+/// Tables that the transaction had used, and whose writers kept its snapshot from moving.
+static OVERTAKEN: Local<Vec<(u32, Key)>> = Local::new(Vec::new());
+
+/// Notes the tables whose writers have kept the snapshot from moving. The transaction is about to
+/// fail, because it used such a table before it took a table lock. It would do so at every try,
+/// unless that table were fenced from the start.
+pub fn note_overtaken() {
+    let has_changed = |&table: &pg_sys::Oid| last_change::of_rows(table) > snapshot::position();
+    let tables = snapshot::used().into_iter().filter(has_changed);
+    OVERTAKEN.set(tables.filter_map(|it| Some((it.to_u32(), LockKeys::of(it)?.writers))).collect());
+}
+
+/// Caches the tables that a query writes, since an abort may not read the catalog.
+///
+/// # Safety
+/// The executor has just started `query`.
+pub unsafe fn prepare(query: *mut pg_sys::QueryDesc) {
+    // SAFETY: a started query has its result relations open.
+    unsafe {
+        let results = (*(*query).estate).es_opened_result_relations;
+        for relation in pointers::<pg_sys::ResultRelInfo>(results).map(|it| (*it).ri_RelationDesc) {
+            if crate::capture::rows::is_replicated(relation) {
+                Table::of(relation);
+                WRITING.set(true);
+            }
+        }
+    }
+}
+
+/// Forgets a transaction that has ended, or that the gateway learns of by its hand-off.
+pub fn forget() {
+    WRITING.set(false);
+    OVERTAKEN.with(Vec::clear);
+}
+
+/// Reports the tables in which the aborting transaction has written many rows, or was overtaken.
+pub fn at_abort() {
+    let mut tables = OVERTAKEN.with(std::mem::take);
+    if !WRITING.get() && tables.is_empty() {
+        return;
+    }
+    compat::written_tables(|table, counts| {
+        if counts.inserted + counts.updated + counts.deleted >= BATCH_ROWS_MIN as i64 {
+            tables.extend(Table::known_key(table).map(|key| (table.to_u32(), key)));
+        }
+    });
+    if !tables.is_empty() {
+        // SAFETY: a plain global. It is not the owner of a `SECURITY DEFINER` function.
+        let role = unsafe { pg_sys::GetOuterUserId() }.to_u32();
+        link::tell_gateway(&Report::Abandoned(Abandoned { role, tables }));
+    }
+}

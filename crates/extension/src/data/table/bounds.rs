@@ -1,0 +1,97 @@
+//! How large a value may be in an index that stores the union of several.
+//!
+//! Which rows are united depends on where they lie, and that differs between members. So a value
+//! passes only if it would fit beside any other that passes, column by column.
+
+use std::rc::Rc;
+
+use pgrx::pg_sys::{self, Relation};
+
+use crate::data::values::{Container, Type};
+use crate::pg::backend::text;
+use crate::pg::{catalog, compat};
+
+/// A BRIN summary holds a least and a greatest value, and must fit a page.
+const SUMMARY_BYTES_MAX: usize = 4000;
+
+/// So does an inner key of GiST or SP-GiST, and two of those must fit a page.
+const TREE_KEY_BYTES_MAX: usize = 1900;
+
+/// Types of GiST keys whose union has a fixed size, however long the values are.
+const SIGNATURES: [&str; 5] = ["gtsvector", "gtrgm", "ghstore", "intbig_gkey", "gidx"];
+
+/// Operator families that keep a signature or a bounding box, although their keys' types do not say so.
+const SUMMARIZING_FAMILIES: [&str; 9] = [
+    "gist__ltree_ops",
+    "spgist_geometry_ops_2d",
+    "spgist_geometry_ops_3d",
+    "spgist_geometry_ops_nd",
+    "spgist_geography_ops_nd",
+    "brin_geometry_inclusion_ops_2d",
+    "brin_geometry_inclusion_ops_3d",
+    "brin_geometry_inclusion_ops_4d",
+    "brin_geography_inclusion_ops",
+];
+
+/// The columns of an index whose values we limit in size.
+#[derive(Default)]
+pub struct SizeLimits {
+    pub columns: Vec<usize>,
+    /// The limit for each of those.
+    pub bytes_max: usize,
+}
+
+impl SizeLimits {
+    /// Works out the limits for an index.
+    ///
+    /// # Safety
+    /// The index is open, takes values of these types, and has that many keys.
+    pub unsafe fn of(index: Relation, types: &[Rc<Type>], keys: usize) -> Self {
+        // SAFETY: as the caller promises.
+        let (method, stored) =
+            unsafe { ((*(*index).rd_rel).relam, compat::attributes((*index).rd_att)) };
+        let grows = |&it: &usize| stored[it].attlen == -1 && !is_signature(stored[it].atttypid);
+        // SAFETY: as the caller promises. Each key has a family.
+        let families = unsafe { std::slice::from_raw_parts((*index).rd_opfamily, keys) };
+        let varying = (0..types.len()).filter(|&it| {
+            types[it].varies_in_length()
+                && !families.get(it).is_some_and(|&family| keeps_summary(family, &types[it]))
+        });
+        let (columns, bytes): (Vec<_>, _) = match method {
+            pg_sys::BRIN_AM_OID => (varying.collect(), SUMMARY_BYTES_MAX),
+            pg_sys::GIST_AM_OID => {
+                (varying.filter(|&it| it < keys).filter(grows).collect(), TREE_KEY_BYTES_MAX)
+            }
+            // A radix tree cuts text into pieces, but not the columns that it includes.
+            pg_sys::SPGIST_AM_OID if types.len() > 1 || stored[0].atttypid != pg_sys::TEXTOID => {
+                (varying.filter(grows).collect(), TREE_KEY_BYTES_MAX)
+            }
+            _ => return Self::default(),
+        };
+        Self { bytes_max: bytes / columns.len().max(1), columns }
+    }
+}
+
+/// Whether the family's key for a value of this type is small, however long the value is. Only a
+/// superuser can make a family.
+fn keeps_summary(family: pg_sys::Oid, of_type: &Type) -> bool {
+    let Some(family) = catalog::row::<pg_sys::FormData_pg_opfamily>(family) else { return false };
+    let name = pg_sys::name_data_to_str(&family.opfname);
+    match &of_type.container {
+        // GiST keeps the one range that covers all of them.
+        Some(Container::Multirange { range, .. }) => {
+            let is_gist = family.opfmethod == pg_sys::GIST_AM_OID && name == "multirange_ops";
+            let Some(Container::Range { bound, .. }) = &range.container else { return false };
+            is_gist && !bound.varies_in_length()
+        }
+        _ => SUMMARIZING_FAMILIES.contains(&name),
+    }
+}
+
+fn is_signature(stored: pg_sys::Oid) -> bool {
+    catalog::row::<pg_sys::FormData_pg_type>(stored).is_some_and(|it| {
+        // SAFETY: a name is a C string. Only a superuser can make a base type.
+        it.typtype as u8 == pg_sys::TYPTYPE_BASE
+            && SIGNATURES.contains(&unsafe { text(it.typname.data.as_ptr()) })
+    })
+}
