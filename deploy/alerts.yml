@@ -58,15 +58,6 @@ groups:
           summary: "{{ $labels.job }} has rolled back a commit that no member could apply"
           description: It is saved, with its error, in the table interlock.voided.
 
-      - alert: InterlockMembersDiffer
-        expr: interlock_data_differences_in_minority > 0
-        labels: { severity: page }
-        annotations:
-          summary: "{{ $labels.instance }} disagrees with other members on {{ $labels.object }}"
-          description: >-
-            Its clients may get wrong answers. `interlock check --found` names the rows. If it alone is
-            in the minority, stop it and empty its data_dir, so that it fetches the database again.
-
       - alert: InterlockShedsLoad
         expr: sum by (job) (rate(interlock_aborts_total{cause="shed"}[1m])) > 1
         for: 2m
@@ -116,21 +107,6 @@ groups:
           summary: "{{ $labels.instance }} keeps failing and healing"
           description: Its log names each failure. Suspect its disk or its memory.
 
-      - alert: InterlockFaultLeftInjected
-        expr: interlock_injected_fault == 1
-        for: 30m
-        labels: { severity: ticket }
-        annotations:
-          summary: "{{ $labels.instance }} still has an injected fault: {{ $labels.kind }}"
-          description: Somebody has rehearsed a failure, and has not ended it. `interlock status` says what it does.
-
-      - alert: InterlockComparisonOverdue
-        expr: time() - max by (job) (interlock_comparison_last_pass_timestamp_seconds) > 7 * 86400
-        labels: { severity: ticket }
-        annotations:
-          summary: The members of {{ $labels.job }} have not compared all their data for a week
-          description: The status page shows how far the pass has come. Raise comparison.rate if it is too slow.
-
       - alert: InterlockElectionsRepeat
         expr: max by (job) (changes(interlock_term[15m])) > 5
         labels: { severity: ticket }
@@ -139,7 +115,7 @@ groups:
           description: Each election pauses writes. Look for a bad link or a stalling disk.
 
       - alert: InterlockWritersPaced
-        expr: max by (job) (avg_over_time(interlock_flow_control_active[5m])) > 0.5
+        expr: max by (job) (avg_over_time(interlock_paced[5m])) > 0.5
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -183,30 +159,3 @@ groups:
           description: >-
             Once it has expired, open connections go on but no new one is made. Renew it before you
             restart any member.
-
-      # These three suit the default intervals in [archive].
-      - alert: InterlockCannotBeRestored
-        expr: >-
-          max by (job) (interlock_archive_wal_timestamp_seconds * (interlock_archive_backup_timestamp_seconds > bool 0))
-          < time() - 900
-        for: 10m
-        labels: { severity: page }
-        annotations:
-          summary: The last 15 minutes of {{ $labels.job }} are in no archive that has a backup
-          description: "`interlock status` says why. It is expected only during a group's first backup."
-
-      - alert: InterlockArchiveBehind
-        expr: interlock_archive_wal_timestamp_seconds < time() - 900 or interlock_archive_failing == 1
-        for: 5m
-        labels: { severity: ticket }
-        annotations:
-          summary: "{{ $labels.instance }} fails to archive, or is far behind with it"
-          description: "`interlock status` says why. Past archive.queue_max it drops its WAL, and needs a new full backup."
-
-      - alert: InterlockBackupOverdue
-        expr: interlock_archive_backup_timestamp_seconds < time() - 30 * 3600
-        for: 6h
-        labels: { severity: ticket }
-        annotations:
-          summary: The newest backup of {{ $labels.instance }} is over 36 hours old, or there is none
-          description: A restore must replay all WAL since. `interlock status` says why backups fail.

@@ -7,15 +7,11 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 
 - [architecture](architecture.md): stock PostgreSQL behind a gateway, and why only the applier commits.
 - [baseline](baseline.md): v0.1.0, beside Galera and quorum PostgreSQL.
-- [earlier-measurements](earlier-measurements.md): figures that docs/ once had, of builds that have been superseded.
 - [speed](speed.md): where a sale's time goes, what paid and what did not.
 - [kept-executors](kept-executors.md): not building a prepared statement's executor for every run.
 - [few-under-way](few-under-way.md): fewer transactions at once sell more, but only for some clients.
 - [memory-and-the-tail](memory-and-the-tail.md): huge pages for code, and two causes of slow seconds.
 - [separate-machines](separate-machines.md): two attempts at the goal, and the settings that made no difference.
-- [restructuring](restructuring.md): standard names, layers, and a commit path that can be followed, with no change in behaviour.
-- [porting](porting.md): PostgreSQL 16 to 18, declarations from its headers, and what compiled and was wrong.
-- [documents](documents.md): tests that keep the documents true, what a quick check runs, and containers that we could not start.
 
 ## Ordering and verdicts
 
@@ -31,17 +27,13 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 
 ## Inside PostgreSQL
 
-- [first-day](first-day.md): the databases `postgres` and `template1`, `UNLOGGED`, and members whose locales differ.
-- [pg-cron](pg-cron.md): running each job once, when its launcher would run on every member.
 - [capture](capture.md): noting where rows were written, and knowing that none was missed.
 - [table-locks](table-locks.md): migrations that lost sales, and moving a snapshot forward.
 - [schema-locks](schema-locks.md): stopping only whom PostgreSQL's locks would stop, and passing locks to a job's worker.
-- [gates](gates.md): a migration that waits for sales on every member, and fences as reservations.
 - [claims](claims.md): a seat sold twice, locks and equalities that claims missed, and conflicts by overlap.
 - [read-committed-rule](read-committed-rule.md): why one snapshot broke programs for READ COMMITTED, and the claims and errors that mend them.
 - [apply](apply.md): writing straight to the heap, and what that costs.
 - [busy-rows](busy-rows.md): finding a row past the versions that an old snapshot keeps, and what did not help with data larger than memory.
-- [backlogs](backlogs.md): more appliers and reading ahead for data larger than memory, and why merging and sorting were undone.
 - [schema](schema.md): replicating schema changes without stopping a member.
 - [user-code](user-code.md): a sandbox and a digest instead of guessing what a user's function will do.
 - [failing-appliers](failing-appliers.md): statements that PostgreSQL accepts and that stopped every applier.
@@ -63,19 +55,12 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 
 ## Running a member
 
-- [format-versions](format-versions.md): upgrading one member at a time, and a member that goes back at the wrong moment.
 - [supervisor](supervisor.md): starting, watching and restarting PostgreSQL.
-- [eject](eject.md): taking our changes out of the catalogs again, and commits that are only in the log.
-- [pg-upgrade](pg-upgrade.md): a new major version one member at a time, and the schema changes that are in the log already.
 - [following-the-guide](following-the-guide.md): the package under systemd on five machines, and what the guide got wrong.
 - [certificates](certificates.md): who holds the authority's key, expiry without a time bomb, and channel binding.
 - [crash-recovery](crash-recovery.md): where the time goes after a crash, and spacing checkpoints by records.
-- [checkpoints](checkpoints.md): why that rule made slow spells in long runs, and spacing them by the clock.
-- [compressing-the-log](compressing-the-log.md): an hour of log in half the space, and catching up from it under load.
 - [resumable-transfer](resumable-transfer.md): a copy that resumes and sends only what differs, and how little members share.
 - [transfer-decisions](transfer-decisions.md): who gives a database and when a copy is kept, as a pure core under simulation.
-- [point-in-time-recovery](point-in-time-recovery.md): who archives, stopping between two commits of a batch, and what a commit's time is.
-- [postgres-versions](postgres-versions.md): getting PostgreSQL 15 to 18 onto a machine, one executable for all, and what differed.
 - [state-transfer](state-transfer.md): copying a database to a member, and adopting an existing one.
 
 ## Finding bugs
@@ -99,34 +84,10 @@ entry's figures are those of the day it was written. [docs/](../docs) describes 
 - [claims-on-objects](claims-on-objects.md): letting unrelated schema changes run side by side, without letting members differ.
 - [commits-in-place](commits-in-place.md): procedures that commit, and temporary tables that survive a rollback.
 - [newer-tables](newer-tables.md): when a transaction may use a table that its snapshot does not know.
-- [fast-replay](fast-replay.md): making a load and a large `DELETE` faster, and why overlapping their phases would not.
 - [pacing-jobs](pacing-jobs.md): how long work yields to sales, and how long a member that never votes is waited for.
 - [long-reruns](long-reruns.md): telling long work from a long wait, before running a transaction again.
 - [online-changes](online-changes.md): unique indexes, drops, detaches and reindexing beside the sales on the same table.
 - [session-state](session-state.md): what a rerun and a change of backend must restore, and bind parameters in the fuzzer.
-- [equal-rows](equal-rows.md): a pool of identical tickets that was sold out after one, and counting rows that have no key.
-- [locking-speed](locking-speed.md): round trips and wake-ups that locking did not need.
 - [row-locks](row-locks.md): locking rows across members, and READ COMMITTED for programs that never retry.
 - [spreading-clients](spreading-clients.md): evening out the load after a fault, without harming clients that know one host.
-- [clients](clients.md): listing the clients of all members, where the rules for addresses are kept, and a log that clients cannot forge.
 - [pinning](pinning.md): pinned loops and real-time priority by default, and the workload that pinning hurt.
-- [background-comparison](background-comparison.md): finding a member whose data has diverged, a range of a key at a time.
-
-## Older names
-
-Most entries were written before [the restructuring](restructuring.md), and keep the words of their day.
-
-| Then | Now |
-|---|---|
-| Canvass, trial (of an election), Grant, Deny, Invite | `RequestVote`, pre-vote, `VoteGranted`, `VoteRejected`, `TimeoutNow` |
-| Alive, Mismatch, Parcel, pulse | `HeartbeatResponse`, `AppendRejected`, `WireEntry`, `read_seq` |
-| ballot, outline (of the log), shelf | `HardState`, `LogMetadata`, `SegmentSet` |
-| round (of the leader), roll call, hand-over | batch, all-voter check, leadership transfer |
-| vigil, visit, ask | busy polling, peer RPC, backend RPC |
-| standing, reach, trail | service state, quorum round trip, `LagTracker` |
-| follower (in the replicator), ledger, board | apply loop, state machine, open jobs |
-| door, crowd, regular, seat | login throttle, surge, established client, client slot |
-| siege, cue, trip, conductor | fence escalation, fingerprint, batched transaction, a convoy's runner |
-| unit, tape, cut | retry scope, replay buffer, materialization |
-| place (of a row), passage, doom | TID, rethrow, caught conflict |
-| foothold, rehearsal, chore | advance locks, dry run or fault injection, vacuum request |

@@ -38,29 +38,13 @@ little there, so we counted the pages of `seat` that a sale visits. One run each
 - A cursor that turned round was given the same place again, but the heap had moved that along the row's chain. A review found it.
 - The executor's word that an update left a key unchanged overlooks triggers. So the unique check is skipped only if the hinted version is the one replaced.
 
-## Half an hour, and a rate that seemed to halve
-
-The rate had fallen from 2,170 to 969 a second within 140 s, although pages for each sale stayed level. We could not repeat that as a trend: on a busy machine the rate moved between 1,400 and 3,800 within
-minutes, before the snapshot as well as beside it. So we take it for the machine's other work, and [measured CPU time against the driver's](../docs/performance.md#beside-a-snapshot-of-half-an-hour) instead.
-
-That showed a step a minute or two after the snapshot was taken, and no growth afterwards. The profile had 5% in `ExecInitBitmapHeapScan`, and this time we caught the plan. Our guess above was wrong: the planner
-expects one row. But it charges a scan of a correlated index for its share of the table's pages, which is ten when 1,000 rows lie in 9,500. So it takes a bitmap scan, whose executor we do not [keep](kept-executors.md).
-
-| Option | Verdict |
-|---|---|
-| Keep the executors of bitmap scans | Rejected on paper: more state to reset by hand, where a slip is a wrong answer. |
-| No bitmap scans on such a table | Rejected on paper: conditions with `OR` would read it whole. |
-| **Cost a unique index as uncorrelated when its table has more pages than rows** | Chosen. Side by side, it took about 6% off PostgreSQL's CPU for a sale. |
-
-The message of `be618ee` says that this was all that a snapshot cost. It was about half. We suppose that the rest is updates that are no longer HOT.
-
 ## Data four times memory
 
 [The figures](../docs/scenarios.md#data-larger-than-memory) are from one run of each variant, and the two runs of the defaults differ by a quarter. Twice the appliers,
 batches four times as large and an eager background writer all fell within that, so none was kept. While a backlog is applied, half of
 the member's cores are idle even with eight appliers. Larger buffers gave the best backlog, once, and deserve a second look.
 
-We did not build merging or sorting then ([we have since](backlogs.md)). A batch of 1,024 sales among half a million pages almost never meets a cold page twice, so it would still
+We did not build merging or sorting. A batch of 1,024 sales among half a million pages almost never meets a cold page twice, so it would still
 read a leaf and a heap page for each.
 
 In memory, an applier's profile is flat. `_bt_compare` has 10% of it, the look-up of buffers about 8%, and all of the extension 13%. We changed nothing there.

@@ -1,7 +1,5 @@
 # Online soon after a crash
 
-The rule that this chose has been [taken back](checkpoints.md): it starved autovacuum, and rushed checkpoints.
-
 **The problem.** After a crash at full load a member took 13 to 45 s to be online, and the aim is 15.
 
 ## Where the time goes

@@ -170,58 +170,6 @@ was to be measured too, but was removed for other reasons first.
 one member, so in a long queue another member went a second without a turn, thought the row had cooled,
 and let its clients loose. A row now stays hot while anyone waits for it.
 
-## A row that changes with every commit
-
-Each client takes the least used of 20,000 rows, so all want the same one, and another after each commit. Only one try in a round can win, and no key stays hot.
-On a quiet 32-core machine that cost little: 60 clients kept 88% of the rate of two. On six cores their doomed tries took the processor from everybody else.
-
-| Option | |
-|---|---|
-| Back off before a retry | The winner keeps winning, and a few unlucky clients do all the waiting. On paper. |
-| One queue for a statement's shape after a few losses | It has the same tail, and holds a sale with ten hot rows to the rate of one. On paper. |
-| Between 1 and 256 queues for a shape, in place of a turn at the row that was lost | It mends the crowd. But `accounts` had a p99 of 540 to 710 ms for 370 to 430, or 2.7 aborts a commit for 1.1, depending on the target. |
-| **One to eight queues, and only while three retries in four lose** | Chosen. `accounts` stays below that, and keeps its turns at rows. |
-
-We had expected the third to replace the guesses at a loser's row. With both, and up to 256 queues, the limit never let go once it had taken hold,
-because it steers to the very share of losses that turns it on.
-
-Three members on six cores of a busy machine, three alternating runs of 5 s. The first row is a release build of `ed69019`, and the second a development build.
-
-| With 60 clients, against two | The crowd's rate | Writers of another table |
-|---|--:|--:|
-| Before | 0.95 / 0.79 / 0.48 | 0.60 / 0.55 / 0.39 |
-| After | 0.91 / 0.89 / 0.86 | 0.96 / 0.95 / 0.88 |
-
-**So more clients still lower the rate by a tenth.** We did not find out how much of that is one pgbench thread serving 60 connections.
-
-## What each heuristic earns
-
-One build could switch each off while it ran. Five members on a quiet 32-core machine, 100 clients (300 for `hot`), three runs of 2 to 3 s in random order. Commits a second,
-unless it says otherwise. Rows marked * are from three members on six or eight busy cores, where only large differences mean anything.
-
-| Without | Workload | With it | Without it | |
-|---|---|--:|--:|---|
-| The vigil | `hot-interactive` | 758 / 737 / 736 | 577 / 520 / 476 | Kept |
-| | `quota` | 2,380 / 2,743 / 2,246 | 2,071 / 2,310 / 2,219 | |
-| Ending a turn in the log | `hot-interactive` | 758 / 737 / 736 | 636 / 632 / 338 | Kept |
-| | `hot` | 14,722 / 14,896 / 15,483 | 13,142 / 13,262 / 14,982 | |
-| A member's turns in one run | `hot-interactive` | 758 / 737 / 736 | 639 / 719 / 592 | Kept |
-| Telling the last proposer first | `hot-interactive` | 758 / 737 / 736 | 737 / 808 / 563 | **Deleted** |
-| Any turn at a row | `quota` | 2,380 / 2,743 / 2,246 | 2,010 / 2,143 / 1,906, with twice the p99 and 1.1 aborts a commit for none | Kept |
-| Cues for values | `quota` | 2,380 / 2,743 / 2,246 | 1,996 / 2,138 / 1,862, with twice the p99 and 0.8 aborts a commit | Kept |
-| Heat from waits | `hot` | 14,722 / 14,896 / 15,483 | 12,588 / 12,038 / 15,430 | Kept |
-| A loser's turn at its row, and its best guess | `accounts`, p99 in ms | 432 / 365 / 403 | 709 / 537 / 602 | Kept |
-| The best guess alone* | `accounts`, aborts a commit | 1.0 / 1.0 / 1.0 | 1.4 / 1.4 / 1.3 | Kept |
-| Rows that stay taken after a hand-off | `accounts` | 1,795 / 1,931 / 1,779 | 1,849 / 1,952 / 1,685 | Kept, since `NOWAIT` and `SKIP LOCKED` need it |
-| Turns at several rows* | Two of four rows | 417 / 386 / 345 | 352 / 29 / 17 | Kept |
-| A batch's fence around rows* | `reprice`, slowest batch in ms | 91 / 103 / 125 | 238 / 214 / 112 | Kept |
-| A batch's fence around tables* | The same | 91 / 103 / 125 | 958 / 1,868 / 4,063 | Kept |
-
-The runs without turns at rows, cues, heat from waits or a loser's turn had the third option above switched on, as a rival. We had hoped to delete much more, and the vigil
-was the first suspect. Switching off a loser's turn left the plain sale as it was (14,711 / 14,361 / 15,971 against 14,960 / 13,063 / 15,556).
-The table is not the whole matrix: each switch ran where it can act. Two runs* of nine variants on `hot-sale`, and of five on `legs` and `advisory`, showed only noise.
-Remembering that a shape is unfit for convoys was not measured.
-
 ## Do the tests bite?
 
 With the followers' checks removed, `a_follower_sees_a_prefix_of_the_log_however_it_reads` found a long

@@ -6,8 +6,8 @@ partition is a filter inside the member and a kill leaves the page cache intact.
 
 **What we did.** Someone who wrote none of it listed the promises, wrote a second recorder and checker
 without reading `verify`'s (`tools/audit`, Python on libpq), and ran them on separate virtual
-machines with real faults. `make audit` repeats the check on one machine, in about eight minutes.
-The newest outcome is [at the end](#repeated-with-the-extended-protocol).
+machines with real faults. `make audit` repeats the check on one machine, in about five minutes.
+The newest outcome is [at the end](#repeated-for-locks-and-page-by-page-transfers).
 
 ## The promises, and how each is checked
 
@@ -83,7 +83,7 @@ and it was heard often enough to stay elected.
 over distant sites, would pass the lead around for ever. *Timing the gossip* was too, since it is read
 only at each tick. Instead the leader pings five times a second while there are commits, and has the
 others measure only while its own round trip to a majority is over 20 ms. It hands over when most are
-four times better placed (`crates/replicator/src/flow/quorum_rtt.rs`). Under the same fault the lead moved
+four times better placed (`crates/replicator/src/flow/reach.rs`). Under the same fault the lead moved
 after 1.9 s, and after 1.7 s with only the delay or only the cap. `interlock bench slow-link` has since
 brought that fault to one machine ([flow-control.md](flow-control.md)).
 
@@ -378,7 +378,7 @@ and 304 increments lost in 90 s. With locking off, 129 second statements were st
 **The audit had hidden that deadlock.** It asked for the outcome of a silent schema change after 3 s, which aborts it. Only a trial that stopped
 at the right moment showed it. The audit now waits 20 s. A load made to provoke it hung `15b3dd8` within 5 s, and not `c10c278` in 60 s.
 The mended audit meets it twice in 60 s on `15b3dd8`, and fails; on `c10c278` it passed 100 s. One group freed itself once its clients were killed. Two others stood for two minutes
-after their clients had given up, with 8,200 locks held, until they were removed. Their logs were not kept, so we cannot be sure why those lasted. [The likely cause](gates.md#the-deadlock-that-outlasted-its-clients) was found later.
+after their clients had given up, with 8,200 locks held, until they were removed. Their logs were not kept, so we have not shown why those lasted.
 
 **Our own mistakes.** The first run failed two new checks, which were wrong, and were replaced. A digest of the new table sorted by a column that is not unique; the rows
 were equal, and are now compared one by one. And it forbade *reads* while the third member had a log and no database. For 2.3 s those succeeded, and were current, as
@@ -419,134 +419,3 @@ disks were wiped at once. With locking on, 9 of 24,240 inserts that conflict wit
 on another; locks inside functions; `NOWAIT`, `lock_timeout` and the order of queues; waits for unique values and foreign keys, except by `verify`; that `40001` is
 rare with locking on; that a moved statement had no effect outside its transaction; how evenly clients are spread; that a transfer sends less when it resumes; whether jobs were
 in fact paced, or hints used; any speed.
-
-## The weakened checks, judged by a third reader
-
-| Check | Judgement | Now |
-|---|---|---|
-| A dead member's locks fall within a second | The excuse was too wide. In a sample of 1,406 deaths, each of 598 followers lost its locks within 0.66 s, and so did 799 of 808 leaders. The other nine took 2.4 to 7.2 s, of which all but 0.8 s were the election. | The first check again, with no excuse at all. We first kept a narrow one, for a leader that died while timeouts were stretched, with 10 s for the election. One seed of 3,000 failed even that, so [the system was mended](../crates/consensus/README.md#time): a follower's patience used to stay stretched for four of the long timeouts, and now ends after 2 s of regular heartbeats. 6,000 seeds pass, with 4,643 deaths, and so do 5,000 of the other faults, 1,285 of them among slow members. |
-| `outrun_the_log` | There was no reason to ignore failures. | Every insert must succeed, in all five tests. |
-| The audit compares `entry` row by row, not by a digest | Rightly replaced, and as strict: every column, in the order of the key. But no lie tested it, and nothing compared `counter` at all. | A check of its own, with a lie. Each member's counters must also stand at the last number that was taken. |
-| The audit allows reads while too few members have a database | Rightly replaced: promise 4 asks only that they are current, which other checks see to. But it saw only commits whose whole transaction ended in that time, and would have passed with no write tried. | It goes by the time of the acknowledgement. No snapshot of that time may show a write that began in it, and some write must have been tried. |
-
-**The inserts that conflict with nothing.** The audit now keeps their messages. At `ed69019`, 28 of 34,589 got `40001`, all of them across a freeze of their
-member for over a second. An insert locks its key, and 26 had lost that lock with their member's registration. The other two were rolled back for holding a backend,
-in a pool of 16. Eleven of the 26 were single statements, which the documents promise to run again. The gateway did not do that after lost locks, and now does. The
-rest are in [the list](../docs/applications.md#locking-for-programs-that-never-retry), and a new check allows those two causes only. It fails on the old record.
-
-**That run failed one check, which was wrong.** A session with a temporary table got `53300`, which the interface documents and the audit did not know. Nothing could
-commit just then, and its client had left three sessions behind that kept their backends, in a loop that has eight. The audit now allows `53300` only to a
-session that keeps a backend, only within 10 s after such a session was abandoned on that member, and only if it left no trace. A second reader judged that as strict: the refusal is documented,
-and it still fails the run for any other session, or at any other time.
-
-At `bf42fe0` the audit ran once more with locking on: 135,355 transactions, all 41 checks passed, and all 41 lies were noticed. Eight of those inserts got `40001`, none for another cause.
-The change to elections came after that run.
-
-**Tests that were staged anew**, judged by a reader who had not changed them. The test of a job that is voided at its commit had relied on a sequence's lock not being passed to
-the worker. That was mended, so it now uses an index's lock, and asserts the same. Three tests that fill the log now use bytes that compression cannot shrink. None is weaker.
-
-The certifier's scripts were only renumbered and gained two cases, the coordinator's test pins the new timings to the second, and `verify` must spare the stamp file: without
-that a member noticed the rolled-back disk and fetched a new one, which tested less. The test of early gossip passed even if that gossip was ignored, and now asserts the standing that was heard.
-With the fence watcher's test gone, a dead holder was tested on a running group only with locking on, so a new test freezes and kills one with locking off; expiry by age was removed on purpose.
-
-## Repeated with the extended protocol
-
-**The problem.** A member that was shutting down gave `57P01`, "not committed", between a `COMMIT` that had succeeded and its Sync. Every checker had missed it, because all
-sent `COMMIT` as a simple query, and most drivers do not. Barriers, table locks and equal rows had changed too. So someone who wrote none of the server extended the audit.
-
-Each connection now draws one of three protocols: simple queries; Parse, Bind, Execute and Sync for each statement; or pipelines that end in a Flush, with the Sync sent once the answers
-are in, and up to 30 ms later for a `COMMIT`. One more kind of write takes two round trips, as psycopg's pipeline does. **The outcome is the server's last error before ReadyForQuery.**
-
-### What is promised, and what the record must show
-
-All the checks and faults above were kept. There are now 48 checks, each with its lie.
-
-| Promise | Where | The record must show |
-|---|---|---|
-| `40001`, `40P01`, `25006`, `53300`, `57014`, `57P01`, `57P03` and `58000` mean "not committed" | [The table of errors](../docs/applications.md#what-each-error-means) | No trace, in any protocol. `57014` only for a client that canceled, as one in twenty of those that note entries does at its commit |
-| An earlier `COMMIT` stands | The same | After its tag, no such error comes before ReadyForQuery, and its writes are there at the end |
-| SIGTERM lets transactions finish, and a commit that was sent before `terminate_sessions` gets its verdict | [Operations](../docs/operations.md) | The two rows above, through ten graceful stops and three terminations |
-| With locking on, every statement sees all that was acknowledged before it | [Locking](../docs/applications.md#locking-for-programs-that-never-retry) | A row has one client, who changes it through one member and at once uses it through another. Each count and each returned row is what a replay gives, also if it then rolls back (`keyed.py`). With locking off these clients ask for `synchronized` |
-| A migration that has locked a table misses no row | [Migrations](../docs/migrations.md), promise 8 | Each counts the table under its lock and changes a default. The rows that have each default add up to those counts (`migrations.py`) |
-| Table locks end with their holders | The same | That table never stands still for over 10 s while all members sell other things |
-| `SKIP LOCKED` sells from a pool of equal rows | The changelog | In every snapshot the tickets match what was added and sold, and a buyer who commits got as many as it locked (`tickets.py`) |
-| Catching up with many appliers, and replaying jobs, give the same data | Promise 3 | The older checks, with six appliers. At the end the jobs' tables are also read through their indexes |
-
-The new faults are a rolling restart; `terminate_sessions`; a follower that is away for 10 s and is killed as it catches up; and a leader that is killed after a spell of slow links.
-No write goes without its barrier while a job is open, and the audit always had one. So it now holds its jobs back for a minute. In that time the leader is cut off three times, is frozen
-three times to wake with one follower, and a follower lags a little.
-
-### It fails on real groups
-
-| Group | Caught |
-|---|---|
-| The build of `ed69019`, whole audit | 27 commits were answered with an error after their tag. Two older checks saw their traces, and one session was moved in mid-transaction |
-| A planted bug: a read index needs no quorum | 7 answers from a leader that was cut off |
-| A planted bug: a write by key never passes the barrier that it owes | A `DELETE` that missed a row which had been acknowledged. **Only on the fourth try**, see below |
-| Clients that count before they lock, and buy without `FOR UPDATE` | 90 violations of each check in 30 s |
-
-**The audit first missed the second planted bug**, which a script of ten lines showed every time. Deposed leaders cannot expose it: a write goes without a barrier only within 100 ms of the
-last one's start. It takes a member that lags by more than a client needs to send its next statement, and yet passes a barrier in that time. With two followers behind slow links,
-barriers took too long. One follower at 8 to 16 ms does it. That window is narrow on a busy machine, so **this check is weak evidence**, and the server's own tests must carry the rest.
-
-### Checks that were changed
-
-| Check | Why | Needs a second reader |
-|---|---|---|
-| Nothing takes back a commit | As first written it failed twice on `751f819`, with locking on. `terminate_sessions` gave `57P01` between the tag and the late Sync of transactions that had *only read*. Nothing was written, and a retry doubles nothing. It now excuses that one error, if nothing was written. The first list of such transactions lacked an `UPDATE` that matches no row, and failed once more on `020f746`. It still finds all 27 in the record of `ed69019` | Yes: it asks less than it did |
-| The schema is as new as the rows | This older check failed three times, in two runs with locking off. A read saw a commit's rows, and ran the function that the same commit had replaced. Each had begun before that commit was acknowledged. PostgreSQL makes a commit visible before it invalidates caches: a plain 15.20 did the same in 3 of 533,651 reads. The check now excuses a reader that began before the acknowledgement, by one edition, if the change locked no table. Those three records do not say whether it did. For two, other reads got through on its origin meanwhile, which suggests that it did not | Yes: it asks less than it did |
-| A single insert that loses its locks is run again | No failure. The documents promise that only if its client has seen nothing, so it is not asked of one whose result a Flush had already brought | Yes. It is unchanged for the other two protocols |
-
-A second reader accepted all three. The first excuses only a transaction for which "not committed" and "committed" mean the same. The second excuses what stock PostgreSQL was seen
-to do, and nothing after an acknowledgement. The third asks what the documents promise.
-
-### The runs
-
-Each used five members and a debug build, on a busy machine. The audit grew between the first runs, and no run was left out but short trials. **No record of a mended build holds a lost, doubled or denied write.**
-
-| Commit | Locking | Transactions | Result |
-|---|---|--:|---|
-| `751f819` | off | 90,814 | Passed |
-| `751f819` | on | 98,595 | `57P01` after a `COMMIT` that had only read, twice |
-| `751f819`, with cancels | on | 108,748 | Passed |
-| `d322572` | off | 128,308 | An old function, twice |
-| `d322572` | on | 130,432 | Passed |
-| **`020f746`** | off | 127,028 | An old function, once, by the check as it had been. The other 47 passed |
-| **`020f746`** | on | 133,973 | `57P01` after an `UPDATE` of no row, once. The other 47 passed, and so does that check as it is now |
-| **`020f746`** | off | 124,823 | All 48 checks passed, and all 48 lies were noticed |
-| **`020f746`** | on | 123,962 | The same |
-
-The last two were begun before the two above them had ended, to record which schema changes lock a table. In all four, no write of the registers that was answered `08007`, or whose connection was closed,
-ran after that. Clients of all three protocols were moved to spread the load.
-
-With locking on, on `751f819`, 65 of about 2,800 sales of equal tickets got `40001`, from a stock of about a dozen that is refilled all the time. The documents allow that for the last few, and beside an insert.
-
-**Not checked:** separate machines and real power cuts, so neither what timed checkpoints flush nor how long crash recovery takes; `53000`, which no client got; `0A000`; timeouts;
-the `CONCURRENTLY` forms, sequences and foreign keys; changes of membership; that writers beside a migration get no `40001` with locking on, since the record cannot tell when a member lags,
-which excuses one; that `SKIP LOCKED` finds every free ticket; how many appliers in fact ran at once, or whether a leaf was appended to; any speed, that of failover included.
-Compression is checked only in that every commit passes through it. A fatal error that libpq meets while it waits for nothing is recorded as a closed connection, which allows either outcome.
-
-## After upgrades, archiving and the restructuring
-
-Someone who wrote none of it ran both checkers again, with five members and debug builds on one busy machine.
-
-| Commit | Run | Transactions | Result |
-|---|---|--:|---|
-| `651329d` | The audit, with locking off and on | 134,441 and 146,636 | All 48 checks passed, and all 48 lies were noticed |
-| `651329d` | `verify --locking --upgrade-to`, 24 faults | 57,621 | Passed |
-| `651329d` | `verify --upgrade-postgres 18`, 6 faults | 437,963 | **Failed:** a member never came back |
-| `01e87db` | The same seed | 169,098 | Passed, but did not reach the fault that had failed |
-| `01e87db` | The same with only disks rolled back, 7 faults | 186,059 | Passed, and took the mended path nine times |
-| `01e87db` | The audit, with locking off and on | 133,993 and 130,954 | All 48 checks passed |
-
-After three more fixes we ran the audit ourselves, on `4c4e462` with locking off. All 48 checks passed.
-
-In the failure, a disk was rolled back in place to a copy from before the upgrade, which left PostgreSQL 15's files under a `PG_VERSION` of 18. The member took that for a mistake in its settings, and exited.
-It now takes it for damage, and fetches the database. No answer was wrong.
-
-A fault test of the suite also failed once, and we first took it for timing. Two members of three had both heard of commits that they lacked, so neither campaigned. They were right to wait for the third, but sent
-nothing, and each told the operator that the other was missing. The simulation reproduces that. Such a member now says at each election timeout that it does not lead.
-
-The same person read the fault tests that had changed, and found them as strict as before, with one exception that is in [known-defects.md](../docs/known-defects.md#tests).
-
-**Not checked:** separate machines and real power cuts; pg_cron, point-in-time recovery and an interrupted `pg_upgrade`, which have only the suite's tests.

@@ -33,41 +33,6 @@ Pacing cannot spread what the kernel collects and writes at once. So a file's ne
 A spool is written back as it grows, and the origin's vacuum flushes as it goes. Dropped files and spools are truncated by 8 MB at a time.
 These went in together, and have no figures of their own.
 
-### What checkpoints had been doing for us
-
-After a faster replay and timed checkpoints had gone in together, the sales' p99 beside a large load was 102 to 610 ms in five steps, where it had been 58 to 110 in three.
-We suspected the throttle, since a worker now writes more in its share of time. So we recorded each second's share, what each kind of process wrote, and, with `cachestat(2)`,
-how much of the tables' files lay dirty in the kernel. That was on a busy machine, with three members and 3,000 sales a second.
-
-The throttle coped: it gave the faster worker a share of 0.1 to 0.5, seldom its floor. But two writers left their pages with the kernel, where no throttle sees them until a checkpoint flushes the file.
-
-- **`COPY`, `CREATE TABLE AS` and rewrites write each page twice:** as zeroes, and 16 MB later from their ring of buffers. We had sent on only the zeroes.
-- **A worker whose load exceeds the buffer pool** evicts its own pages.
-
-At `ed69019` a load's WAL forced a checkpoint every three or four seconds, which kept the bursts small by accident. Spacing the checkpoints made them larger.
-
-| The client's `COPY` of 20 million rows, one run each | Most MB dirty | The sales' p99 in ms, in the seconds when they were flushed |
-|---|--:|---|
-| `ed69019` | 202 | 53 to 120, five times; otherwise mostly 15 to 45 |
-| With timed checkpoints | 598 | 133 and 112, then 126; otherwise mostly 15 to 45 |
-| Write-back starts 20 MB before the file's last known end | 17 | There were no such seconds, but other work on the disk caused worse ones |
-
-We repeated the last two rows three times in turns. Without the change, 970 to 980 MB gathered each time. In the quietest pair the worst second had 261 ms, at the flush, against 28 with the change.
-In another it had 111 at the flush, and 270 later with nothing dirty, against 52. In the third the machine was overloaded, and sales fell two seconds behind with the change and 0.2 without.
-
-Workers now run with `backend_flush_after`. With a load of twice the pool, on two members, that took the most that was dirty from 1,568 MB to 127.
-
-| Option | Verdict |
-|---|---|
-| Halve the throttle's start, floor and slope | Not tried. It would not have touched these bursts. |
-| Frequent checkpoints again | They were [the cause of another tail](checkpoints.md). |
-| `backend_flush_after` for every backend | It would also cover autovacuum, and large updates and deletes. But every sale evicts a page once data exceeds memory, and we have not measured that. |
-| Let the usual latency rise more slowly at the least share | When another program flushed 12 GB, it rose from 3 ms to 25 within twelve seconds, and was back four seconds later. The share stayed near its floor until the disk was free, so we left it. |
-
-[In turns with `ed69019`](../docs/scenarios.md#with-a-loads-pages-written-back-as-it-goes), at 8 million rows, the worst step had 32 ms against 68 on a quiet host, and 255 against 59 and 418 on a busy one.
-That is one run each of the new build, so it does not show that these bursts were the whole cause. Nor do we know why sales once fell 21 s behind during `CLUSTER`.
-A sort's temporary files still lie dirty until they are deleted. No test guards the write-back, since the kernel flushes by itself if one waits.
-
 ## A member that never votes
 
 With one member of five dead and one worker frozen, only a bare majority was ready, and we waited for ever rather than go on with no member to spare.
@@ -87,7 +52,7 @@ Seconds, on five members that share one machine, at the same sizes on quorum Pos
 **The targets of twice and four times are missed, and we changed nothing for them.** The statement and its replay alone take 2.2 and 5.2 times
 PostgreSQL's time, and a profile of both is flat. Overlapping the vacuum and the claims would gain a twentieth. What would reach the targets is to
 replay while the statement still runs, which [we rejected](large-transactions.md#when-its-changes-enter-the-log) for what it does to savepoints and to other writers, or to replay in
-several backends that commit as one. [Later work](fast-replay.md) showed that this was partly wrong.
+several backends that commit as one.
 
 ## Beside sales
 

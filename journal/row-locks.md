@@ -24,21 +24,6 @@ We first meant to lock each claim: the row key and the reference key. Then `FOR 
 deadlocks where PostgreSQL does not. A transaction inserts a child, another queues `FOR UPDATE` holding the row key, and the
 first updates the parent. So the lock table has PostgreSQL's four modes on one key.
 
-## Waits that PostgreSQL does not have
-
-A primary key's value is its row's key, so inserting a duplicate waited for whoever held that row `FOR UPDATE`. PostgreSQL waits only for a writer. A script
-with `ON CONFLICT DO NOTHING` deadlocked five times in five, and now never does.
-
-| Option | |
-|---|---|
-| Answer at once if the row is there | It may have been deleted by a transaction that is still open. A job that is enqueued in that way is lost. |
-| Tell the manager of a write without waiting | Free, but the note may be late. The writer reads, another commits and skips its insert, and the writer deletes: no PostgreSQL gives that. |
-| Ask the holder's member whether it has written | Free for everybody else, but a new exchange between manager, proxy and backend. |
-| **Modes for writers, and one for a value that conflicts only with those** | Chosen. A row that is locked by one statement and deleted by another costs a second round trip. An update that keeps the key [does not wait](locking-speed.md). |
-
-We left the other such wait. Without a key, an `UPDATE` gives a row another identity, so it waits for `FOR KEY SHARE`. If it did not, a later `DELETE` of the new version
-would not find that lock, and its holder would get `40001` where PostgreSQL makes the deleter wait. A needless wait is the smaller harm, and no foreign key can refer to such a row.
-
 ## The position of a claim
 
 Under READ COMMITTED, the newest snapshot would lose updates in silence once a lock is lost, and the first would fail every waiter.
@@ -65,18 +50,6 @@ A row that was changed during a `SKIP LOCKED` statement is simply skipped: its w
 `SKIP LOCKED` first asked for each row in turn, so a buyer paid a round trip for every buyer ahead. It now sends several and gets the first that is free.
 With 100 clients, `bench --workload first-free` went from 340 to 500 sales a second, and with locking on from 310 to 340, which is within
 the noise. Those are single runs of 6 s, on four cores that other work was using too.
-
-That still left two round trips for most sales, since the first row was asked for alone. And the first free lock was often that of a seat which had been sold a
-moment ago, so the buyer waited for that commit to be applied and then started over. Five members on a quiet 32-core machine, 100 clients, locking off, three runs of 3 s:
-
-| `first-free` at REPEATABLE READ | Sales a second | p99, ms |
-|---|--:|--:|
-| Before | 9,262 / 9,123 / 8,866 | 29 / 28 / 30 |
-| Several rows from the start, and skipping those that have changed on this member | 10,466 / 9,700 / 10,001 | 21 / 23 / 22 |
-| The manager also passes over rows that were written after the snapshot | 11,841 / 12,110 / 11,280 | 15 / 16 / 18 |
-
-At the default level the median went from 9,417 to 11,827. That last step is only a preference. Otherwise a token that was just given back by a commit
-would count as taken on a member that is a millisecond behind. On eight busy cores we could see no gain.
 
 ## Bulk statements
 

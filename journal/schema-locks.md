@@ -23,8 +23,6 @@ Running applications and tools beside a migration showed that we stopped more th
 time at its next build. The list of members became a loop, and the next look for blockers spun while it held PostgreSQL's lock on all processes, which froze
 the member. `interlock fuzz` found it.
 
-The posing was [later replaced](gates.md#what-went-wrong), and with locking on the first option was taken after all.
-
 ## Waiting before the fence
 
 Taking the lock first and fencing second does not work: on a busy table an applier needs the lock in between, and takes it away. It even does so from a
@@ -53,5 +51,5 @@ A job holds one more entry, which ties its workers to it. The edges go both ways
 
 At first a job that is merely large had no such entry, since it waits for no reader. But it waits for a schema change that has reserved its table, and keeps its locks meanwhile.
 
-**Fences and reservations stayed two things,** [until later](gates.md). The plan was to merge them. With the queue gone a fence is a set of keys, in 59 lines, and a merged type would
+**Fences and reservations stay two things.** The plan was to merge them. With the queue gone a fence is a set of keys, in 59 lines, and a merged type would
 branch on its kind in every method: a fence refuses every claim on its keys, yields to older ones, shrinks and may be lifted by anybody, and a reservation does none of that.

@@ -48,7 +48,7 @@ and the others were sampled, not all explained. This was before the fixes from t
   against an older clock. Found by reading; appliers now take over the result.
 - **Errors lost their position, context, constraint name and custom SQLSTATE** in every statement that
   passes through a hook, because pgrx keeps only part of an error. Caught by PostgreSQL's regression
-  suite; see `rethrow.rs`. The same run showed `CREATE INDEX CONCURRENTLY` folding an owner's function
+  suite; see `passage.rs`. The same run showed `CREATE INDEX CONCURRENTLY` folding an owner's function
   as the superuser who ran it.
 - **`pg_restore --jobs` failed**, since all schema changes conflicted. Named indexes and constraints now
   share the DDL key, and `TRUNCATE` does not claim it.

@@ -52,15 +52,3 @@ The members were started again 2 to 6 s after the cut, a second apart. The new b
 
 Both passed the yardstick's check. An earlier run without pinning (`be16096`) offered 25,000, about four fifths of its peak. The rate came back as
 quickly, but with so little to spare the 15 s of arrivals that had piled up took 160 s to work off, through the later faults.
-
-## A sale that was made twice
-
-An independent search sent our own example of two round trips, from psycopg, to a crowded member. All 18 sales that got `57P01` had committed, so a client that
-believed the guide made each of them again. The session was closed "between transactions", but before the Sync that follows the `COMMIT`, and a driver takes an error
-in that place for the commit's outcome. Shutting down had the same gap. Every test of ours had used the simple protocol, which has no such place.
-
-A session is now between transactions only once its last commit has had its ReadyForQuery, and is never closed in place of a Sync or a Flush. If it must end
-sooner, for any reason, its last error is `08007`. The same mistake had kept most clients of the extended protocol from being spread at all: the chance to close
-them came at the Sync, with the commit's reply unwritten, and was dropped.
-
-A review found the same gap behind a commit whose outcome is unknown: a session that was being terminated got `08007` and then `57P01`, and some drivers report only the last error. Both are now `08007`.

@@ -66,7 +66,7 @@ written over the original keeps both, so it is now the `ctime` of a file that Po
 A physical copy, because a dump and restore of 800 GB takes far longer and would pass through the log.
 **Bug, caught by the adoption test:** the first insert into a serial column failed with "cache lookup
 failed for function 1574". The extension gives `nextval` a new OID, and stored defaults held the old.
-The extension's `sql/90-attach.sql` now rewrites every stored expression.
+The extension's `sql/20-sequences.sql` now rewrites every stored expression.
 
 ## Removing the last member that has the data
 

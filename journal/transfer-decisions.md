@@ -80,16 +80,5 @@ control file that says "shut down". And it took `chown -R` for a copy, which wou
 | The witness | Gone after a reboot, and knows only the log. |
 | **The times of all files** | Chosen. PostgreSQL's writes leave `ctime` equal to `mtime`; a tool that keeps times cannot. A digest of all sizes and times, taken at shutdown, says whether a copy is whole. |
 
-That is evidence about tools, and two ordinary restores left none: a tool that writes only what differs and keeps no times, and `rsync --inplace` followed by
-`chown -R`, which overwrites every `ctime`. We first believed that only reading every page could cure it. But the member can make sure that every copy differs
-from the original in one file that no tool can put back.
-
-| Option | Verdict |
-|---|---|
-| Take every `chown -R` for a copy | Sound, but a volume mount that sets owners would stop a group after a power cut. |
-| Refuse files that were written after the member was last known to be alive | A frozen member, or a clock that steps, would condemn a sound database, and on all members at once. |
-| A file that is named after its own time of birth, and replaced often | It needs no flush. But a slow copy finds that name gone, and so has nothing to put back. |
-| **A file that holds its own time of birth, and is replaced every five seconds** | Chosen. Written in place it has the wrong contents, and replaced it has the wrong birth. It costs one small flush in five seconds. |
-| **After a shutdown, the digest must match at the next start** | Chosen too. It was consulted only for copies, and now catches any change to a database at rest. |
-
-What is still missed is in [known defects](../docs/known-defects.md). `interlock verify` spares the telltale files on purpose, to imitate a snapshot.
+It is still evidence about tools, not about contents. What it misses is in [known defects](../docs/known-defects.md). `interlock verify` uses
+one of those gaps to imitate a snapshot.

@@ -37,16 +37,3 @@ Checking either took 0.35 s in a debug build. A history takes about 800 bytes a 
 transaction of a convoy sees the first, but reads other rows from the convoy's snapshot. If a commit X
 lands between that snapshot and the convoy's verdict, it has seen the first without X, while others see
 X without the first. So the rush on the hot rows includes statements that write one row and read another.
-
-## A transaction that ran after its client had gone
-
-On a very busy machine, one run reported a contradiction after a failover. A client had given up on a member that was cut off, and had gone on through another. Its statement
-then ran, 0.1 s later, and its receipt showed a newer snapshot than the client's next transaction had. The checker took that snapshot for something that the client had seen.
-
-The record was not kept, so that the client had heard nothing is an inference: any answer but `08007` or a farewell would have been reported as a phantom commit, and the gateway runs
-nothing after those. PostgreSQL too runs a statement whose client has left. So a transaction that met *only* silence no longer binds its client's later ones, which are now compared with
-the last one before it. With any row or any error it still does, and so the check would fire again if the inference is wrong.
-
-**A second reader judged that as strict as promise 7,** which speaks of what a client saw. The silent transaction must still see all that its client saw before, and the client's next one is
-still bound to the last that it heard. That reader's audit supports the inference: in three records, 93 writes ran after their client had gone, all after silence, and none of the 83 that
-committed after `08007` or a closed connection did. It does not prove it. That transaction ended after 1.18 s, with a patience of 1 s, and within about 30 ms of the partition's end, so it may have been answered.

@@ -165,10 +165,8 @@ class Subject:
         url = lambda number: self.urls[max(0, number - 1) % len(self.urls)]
         self.sessions = [Session(url(number), f"isolation/{self.spec.name}/{name}")
                          for number, name in enumerate(self.spec.sessions)]
-        for _ in range(5):
-            if (answer := self.sessions[0].run(CLEAN)) == ["DO"]:
-                return
-        sys.exit(f"error: could not clean up for {self.spec.name} on {url(0)}: {answer}")
+        if not any(self.sessions[0].run(CLEAN) == ["DO"] for _ in range(5)):
+            sys.exit(f"error: could not clean up for {self.spec.name}")
 
     def play(self, permutation, schedule=None):
         """Returns the answers, the schedule that it kept, and the steps that kept to another.

@@ -1,17 +1,13 @@
 # Sourced by the scripts that try what others wrote against a group of three.
 #
 # INTERLOCK names the binary, and WORK a directory for the results. Data is removed at exit.
-# PG is the major version of PostgreSQL, and by default the one that `make build` last built for.
 
 interlock=${INTERLOCK:-$(dirname "$0")/../target/release/interlock}
 work=${WORK:-$(mktemp -d)}
-"$(dirname "$0")/install-packages" build compatibility
-
-PG=${PG:-$(cat "$(dirname "$interlock")/postgresql-default" 2>/dev/null || echo 15)}
-pg_config=$("$(dirname "$0")/install-postgres" "$PG")
-bin=$("$pg_config" --bindir)
-export PATH=$bin:$PATH INTERLOCK_POSTGRES_VERSION=${PG%-assert}
+bin=$(pg_config --bindir)
 export INTERLOCK_DEV_DIR=$work/group PGCONNECT_TIMEOUT=10
+
+"$(dirname "$0")/install-packages" build compatibility
 
 # PostgreSQL runs as another user when we are root, and reads and writes files here.
 mkdir -p "$work"
@@ -68,15 +64,24 @@ check_group() {
     }
 }
 
-# Sets `tree` to the given source tree, or else to that of Debian's source package.
+# Sets `tree` to the given source tree, or else to the tests in Debian's source package.
 fetch_source() {
     tree=${1:-}
-    [ -z "$tree" ] || return 0
-    tree=$work/source
-    "$(dirname "$0")/fetch-postgres-source" "$INTERLOCK_POSTGRES_VERSION" "$tree" || {
-        echo "error: could not get the source of PostgreSQL $INTERLOCK_POSTGRES_VERSION; name a source tree" >&2
-        exit 1
-    }
+    if [ -z "$tree" ]; then
+        local apt=$work/apt major
+        major=$(pg_config --version | grep -oE '[0-9]+' | head -1)
+        mkdir -p "$apt"/{lists/partial,parts}
+        # The machine's own mirrors, without changing its configuration.
+        apt-get indextargets --format 'deb-src $(REPO_URI) $(RELEASE) main' 'Origin: Debian' |
+            sort -u >"$apt/sources.list"
+        local get=(apt-get -qq -o "Dir::Etc::SourceList=$apt/sources.list" -o "Dir::Cache=$apt"
+            -o "Dir::Etc::SourceParts=$apt/parts" -o "Dir::State::Lists=$apt/lists"
+            -o "APT::Sandbox::User=$(id -un)")
+        "${get[@]}" update
+        (cd "$apt" && "${get[@]}" source --download-only "postgresql-$major")
+        tar -xf "$apt"/*.orig.tar.bz2 -C "$apt" --strip-components=1 --wildcards '*/src/test'
+        tree=$apt
+    fi
 }
 
 # Sets `suite` to a copy of src/test/regress, and builds the library that its C functions are in.

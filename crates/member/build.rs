@@ -1,6 +1,7 @@
-//! Builds the extension's SQL into the member, which runs it when it founds a group.
+//! Builds in what a member must know of the extension: its SQL, and which PostgreSQL it is for.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::{env, fs, io};
 
 fn main() -> io::Result<()> {
@@ -12,5 +13,10 @@ fn main() -> io::Result<()> {
     let texts: Vec<String> = paths.iter().map(fs::read_to_string).collect::<io::Result<_>>()?;
     let out_dir = env::var_os("OUT_DIR").expect("cargo sets OUT_DIR");
     fs::write(Path::new(&out_dir).join("extension.sql"), texts.join("\n"))?;
+
+    println!("cargo::rerun-if-env-changed=PGRX_PG_CONFIG_PATH");
+    let pg_config = env::var_os("PGRX_PG_CONFIG_PATH").unwrap_or_else(|| "pg_config".into());
+    let bin_dir = Command::new(pg_config).arg("--bindir").output()?.stdout;
+    println!("cargo::rustc-env=INTERLOCK_POSTGRES_BIN_DIR={}", String::from_utf8_lossy(&bin_dir));
     Ok(())
 }

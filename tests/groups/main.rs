@@ -4,7 +4,6 @@
 mod clients;
 mod data;
 mod ddl;
-mod documents;
 mod faults;
 mod interleavings;
 mod operations;

@@ -6,7 +6,7 @@ use std::thread;
 
 use interlock_dev::{DevGroup, MemberId, Plan, Rig};
 use interlock_member::{State, Status, admin};
-use interlock_replicator::ServiceState;
+use interlock_replicator::Standing;
 use parking_lot::{Condvar, Mutex};
 use tempfile::TempDir;
 
@@ -96,7 +96,7 @@ impl Group {
         wait_until("the members know one another to be online", || {
             members.iter().all(|&id| {
                 let others = self.status(id).replication.map(|it| it.others).unwrap_or_default();
-                others.iter().filter(|it| it.service_state == ServiceState::Online).count() + 1
+                others.iter().filter(|it| it.standing == Standing::Online).count() + 1
                     >= members.len()
             })
         });
@@ -186,19 +186,6 @@ impl Group {
         let is_online = |id: &u64| self.state(*id) == Some(State::Online);
         let id = eventually(|| self.members().into_iter().find(is_online).ok_or("none is online"));
         self.session(id).run(sql)
-    }
-
-    /// Runs `sql` in one member's PostgreSQL alone, behind the back of the log. Names need their schema.
-    #[track_caller]
-    pub fn tamper(&self, id: u64, sql: &str) -> Vec<String> {
-        // A new session waits until the member has all commits.
-        let database = self.session(id).value("SELECT current_database()");
-        let socket_dir = self.data_dir(id).join("run");
-        let target = format!(
-            "host={} port=5432 user=interlock_system dbname={database} options='-c interlock.applier=on'",
-            socket_dir.display()
-        );
-        Session::connect(&target).expect("could not reach PostgreSQL").run(sql)
     }
 
     faults!(kill, cut_power, kill_postgres, stop, pause, resume, wipe);

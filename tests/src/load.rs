@@ -18,6 +18,8 @@ use crate::{Group, RUNTIME, SqlError, block_on, wait_until};
 /// Few enough that writers conflict now and then.
 const ACCOUNTS: i64 = 50;
 
+const WRITERS_PER_MEMBER: usize = 2;
+
 /// Keeps a writer whose member is down from spinning.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
 
@@ -41,15 +43,11 @@ pub struct LoadReport {
     /// Receipts whose commit was sent and never answered.
     pub unknown: BTreeSet<i64>,
     pub conflicts: u64,
-    /// Each error after which a writer connected again, with its member.
-    pub turned_away: Vec<(u64, SqlError)>,
     /// Errors that no fault can excuse.
     pub unexpected: Vec<SqlError>,
 }
 
 impl Load {
-    pub const WRITERS_PER_MEMBER: usize = 2;
-
     /// Creates the tables `load_account` and `load_receipt`, and writes through every member.
     #[track_caller]
     pub fn start(group: &Group) -> Self {
@@ -65,7 +63,7 @@ impl Load {
              INSERT INTO load_account SELECT generate_series(1, {ACCOUNTS}), 0"
         ));
         let (shared, stop) = (Arc::<Shared>::default(), watch::Sender::new(false));
-        let writers = members.repeat(Self::WRITERS_PER_MEMBER).into_iter().map(|member| {
+        let writers = members.repeat(WRITERS_PER_MEMBER).into_iter().map(|member| {
             RUNTIME.spawn(write(group.url(member), member, shared.clone(), stop.subscribe()))
         });
         Self { writers: writers.collect(), shared, stop }
@@ -184,8 +182,7 @@ async fn transfer(client: &Client, member: u64, shared: &Shared) -> bool {
         code if code == SqlError::CLOSED || code.starts_with("08") || code.starts_with("57P") => {
             shared.report.lock().unknown.extend(was_commit_sent.then_some(receipt));
         }
-        _ => shared.report.lock().unexpected.push(error.clone()),
+        _ => shared.report.lock().unexpected.push(error),
     }
-    shared.report.lock().turned_away.push((member, error));
     false
 }

@@ -19,10 +19,6 @@ pub struct Machine {
     dir: TempDir,
     /// For clients, peers and HTTP.
     ports: [u16; 3],
-    /// By default, the one that was built for the tests.
-    pub executable: PathBuf,
-    /// A directory of compiled locales, in place of the system's.
-    pub locales: Option<PathBuf>,
     member: Option<Child>,
     /// Where the operator keeps the key of the group that this machine has joined.
     authority_key: OnceLock<PathBuf>,
@@ -37,16 +33,7 @@ impl Machine {
         let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
         let dir = dir.prefix("interlock-test-").permissions(private).tempdir();
         let dir = dir.expect("could not create a temporary directory");
-        let (executable, authority_key) = (executable().into(), OnceLock::new());
-        Self {
-            dir,
-            ports,
-            executable,
-            locales: None,
-            member: None,
-            authority_key,
-            _reservation: reservation,
-        }
+        Self { dir, ports, member: None, authority_key: OnceLock::new(), _reservation: reservation }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -69,9 +56,8 @@ impl Machine {
     }
 
     fn command(&self) -> Command {
-        let mut command = Command::new(&self.executable);
+        let mut command = Command::new(executable());
         command.env("INTERLOCK_CONFIG", self.path("interlock.toml")).current_dir(self.dir.path());
-        command.envs(self.locales.as_ref().map(|path| ("LOCPATH", path)));
         command
     }
 
@@ -120,14 +106,8 @@ impl Machine {
 
     /// Starts the member, and does not wait for it. It ends with the test's thread at the latest.
     pub fn start(&mut self) {
-        self.start_with(&[]);
-    }
-
-    /// Like [`Self::start`], with these variables in its environment.
-    pub fn start_with(&mut self, environment: &[(&str, &str)]) {
         let log = File::options().create(true).append(true).open(self.path("log"));
         let mut command = self.command();
-        command.envs(environment.iter().copied());
         command.arg("run").stderr(log.expect("could not open the log"));
         // SAFETY: the closure makes one system call.
         unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };

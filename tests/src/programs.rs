@@ -25,36 +25,12 @@ pub fn executable() -> &'static Path {
     &BUILT
 }
 
-/// The executable of a release that does not exist, with a newer format. It shares the extension.
-pub fn next_executable() -> &'static Path {
-    static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
-        let path = executable().with_file_name("interlock-next");
-        let mut script =
-            Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../scripts/build-next-release"));
-        script.env("CARGO", env!("CARGO")).arg("--quiet");
-        script.args(path.ends_with("release/interlock-next").then_some("--release"));
-        run_build(script);
-        path
-    });
-    &BUILT
-}
-
 /// Cargo builds neither another package's executable nor a cdylib for a test, and a stale one
 /// would be tested without a word.
 fn build(is_release: bool) {
     let mut cargo = Command::new(env!("CARGO"));
     cargo.args(["build", "--quiet", "-p", "interlock", "-p", "interlock-extension"]);
     cargo.args(is_release.then_some("--release"));
-    run_build(cargo);
-    // `scripts/with-postgres` sets this.
-    if let Ok(name) = std::env::var("INTERLOCK_POSTGRES_BUILD") {
-        let mut script =
-            Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../scripts/build-extension"));
-        run(script.arg(name).arg(if is_release { "release" } else { "debug" })).succeeds();
-    }
-}
-
-fn run_build(mut cargo: Command) {
     // Build scripts watch these, and would run again for the values that cargo set for this test.
     for (name, _) in std::env::vars() {
         if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {

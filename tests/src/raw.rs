@@ -18,7 +18,7 @@ pub struct Raw {
     socket: BufReader<TcpStream>,
     /// The last value of each reported setting. ParameterStatus is not among the replies.
     pub parameters: BTreeMap<String, String>,
-    pub cancel_key: Vec<u8>,
+    cancel_key: Vec<u8>,
 }
 
 fn text(bytes: &[u8]) -> String {
@@ -49,17 +49,11 @@ impl Raw {
 
     /// `pairs` follow those of the URL in the startup packet. Fails with the reply that refused.
     pub fn try_connect(url: &str, pairs: &[(&str, &str)]) -> Result<Self, String> {
-        Self::try_connect_as(0, url, pairs)
-    }
-
-    /// Likewise, asking for version 3.`minor` of the protocol.
-    pub fn try_connect_as(minor: u8, url: &str, pairs: &[(&str, &str)]) -> Result<Self, String> {
         let config: tokio_postgres::Config = url.parse().expect("a bad URL");
         let (user, database) =
             (config.get_user().expect("a user"), config.get_dbname().expect("a name"));
         let (mut raw, mut packet) = (Self::dial(url), Vec::new());
         Startup::new(&[&[("user", user), ("database", database)], pairs].concat()).put(&mut packet);
-        packet[7] = minor;
         raw.write(&packet);
         raw.authenticate(config.get_password().unwrap_or_default()).map(|()| raw)
     }
@@ -140,9 +134,8 @@ impl Raw {
     /// Returns a function that cancels as a driver does. With `forged`, the secret is wrong.
     pub fn canceller(&self, forged: bool) -> impl Fn() + Send + use<> {
         let address = self.socket().peer_addr().expect("it is connected");
-        let length = 8 + self.cancel_key.len() as u8;
-        let mut packet = [&[0, 0, 0, length, 4, 210, 22, 46], &self.cancel_key[..]].concat();
-        packet[usize::from(length) - 1] ^= u8::from(forged);
+        let mut packet = [&[0, 0, 0, 16, 4, 210, 22, 46], &self.cancel_key[..]].concat();
+        packet[15] ^= u8::from(forged);
         move || {
             let mut raw = Self::dial_address(address);
             raw.write(&packet);

@@ -11,23 +11,18 @@ import math
 import sys
 from collections import Counter, defaultdict, namedtuple
 
-CERTAINLY_NOT_COMMITTED = {"40001", "40P01", "25006", "53000", "53300", "57014", "57P01", "57P03", "58000"}
+CERTAINLY_NOT_COMMITTED = {"40001", "40P01", "25006", "53000", "57P01", "57P03", "58000"}
 # 57P02 is how PostgreSQL says that it is about to close the connection.
 MAYBE_COMMITTED = {"08007", "08006", "57P02", "closed", "silent"}
 # Shorter times without a commit are not listed.
 PAUSE_SECONDS_MIN = 0.5
 JOB_ACTS = {"change_schema", "rewrite"}
-READ_ONLY_ACTS = {"survey", "look_again"}
-# Their sessions keep a backend.
-PINNING_ACTS = {"write_beside_temporary", "hold_for_session"}
 # The documents allow these errors to certain transactions only.
-ONLY_FOR = {"58000": JOB_ACTS | {"migrate"}, "23P01": {"book", "extend"}, "53300": PINNING_ACTS}
+ONLY_FOR = {"58000": JOB_ACTS, "23P01": {"book", "extend"}}
 # A job is aborted 2 s after its origin stopped serving. The rest is for noticing that, and slack.
 ORPHAN_SECONDS_MAX = 10
 # The series of locks.py.
 LOCKED_SERIES, RAISED_SERIES = range(4), range(4, 6)
-# Those of migrations.py.
-COUNTED, ENROLLED = -3, -4
 
 Booking = namedtuple("Booking", "seat first end touches")
 
@@ -200,20 +195,9 @@ def commits_need_a_majority_of_databases(record):
     for span in record.shortages:
         for t in record.transactions:
             is_write = t["keys"] or "booking" in t or t["act"] == "book_apart"
-            acknowledged = t.get("confirmed", t["ended"] if is_write and t["answer"] == "ok" else math.inf)
-            if span["from"] < t["began"] and acknowledged < span["to"]:
+            is_acknowledged = "confirmed" in t or is_write and t["answer"] == "ok"
+            if is_acknowledged and span["from"] < t["began"] and t["ended"] < span["to"]:
                 yield f"member {t['member']} committed {t['id']} while too few had a database"
-
-
-def shortages_show_no_new_commit(record):
-    """A write whose client got no answer must not have committed either."""
-    for span in record.shortages:
-        begun = {t["id"] for t in record.writes if span["from"] < t["began"] < span["to"]}
-        if not begun:
-            yield f"no write was tried between {span['from']} and {span['to']}"
-        for t in record.snapshots:
-            if t["ended"] < span["to"] and (seen := begun & {writer for _, writer in t["saw"]}):
-                yield f"{t['id']} on member {t['member']} saw {seen} while too few had a database"
 
 
 def new_connections_are_current(record):
@@ -236,17 +220,9 @@ def prepared_joins_are_right(record):
 
 
 def schema_is_as_new_as_rows(record):
-    """It may be newer, since PostgreSQL reads its catalog outside the snapshot.
-
-    PostgreSQL shows a commit's rows a moment before it invalidates caches. So if the change locked no
-    table, a reader that began before it was acknowledged may still run the edition before it.
-    """
-    changes = {t["id"]: t for t in record.writes if t["act"] == "change_schema"}
+    """It may be newer, since PostgreSQL reads its catalog outside the snapshot."""
     for t in record.snapshots:
-        version, writer = t["saw"][-1]
-        change = changes.get(writer)
-        is_racing = change and not change["alters"] and t["began"] < change["ended"]
-        if "edition" in t and t["edition"] < version - bool(is_racing):
+        if "edition" in t and t["edition"] < versions(t)[-1]:
             yield f"{t['id']} ran edition {t['edition']} on the rows of {versions(t)[-1]}"
 
 
@@ -257,23 +233,10 @@ def outcomes_are_true(record):
             yield f"{outcome['id']} was said to be {outcome['answer']}, and is {truth}"
 
 
-def is_crowded(record, refused):
-    """Whether clients had just left sessions behind on that member, which keep their backends while
-    they wait for a verdict. Those that are connected are too few to fill the pool's share."""
-    return any(
-        t["act"] in PINNING_ACTS and t["answer"] == "silent" and t["member"] == refused["member"]
-        for t in record.transactions
-        if refused["began"] - ORPHAN_SECONDS_MAX < t["ended"] < refused["ended"]
-    )
-
-
 def errors_are_documented(record):
     for t in record.transactions:
         if t["answer"] in ONLY_FOR:
             is_documented = t["act"] in ONLY_FOR[t["answer"]]
-            is_documented &= t["answer"] != "53300" or is_crowded(record, t)
-        elif t["answer"] == "57014":
-            is_documented = "was_canceled" in t
         else:
             is_documented = t["answer"] in {"ok"} | CERTAINLY_NOT_COMMITTED | MAYBE_COMMITTED
         if not is_documented:
@@ -346,88 +309,17 @@ def orphaned_jobs_free_their_tables(record):
             yield f"{job['id']} kept its table for {seconds} s after it lost its origin"
 
 
-def standstills(record, table, writes):
-    """Counts the seconds between two of these writes in which every member sold berths."""
+def nothing_holds_up_a_whole_group(record):
+    """Counts the seconds between two writes of the registers in which every member sold berths."""
     selling = defaultdict(set)
     for t in record.transactions:
         if t["act"] == "book_apart" and t["answer"] == "ok":
             selling[int(t["ended"])].add(t["member"])
-    times = sorted(int(t["ended"]) for t in [*writes, record.transactions[-1]])
+    times = sorted(int(t["ended"]) for t in [*record.acknowledged, record.transactions[-1]])
     for start, end in zip(times, times[1:]):
         seconds = sum(len(selling[s]) == len(record.finals) for s in range(start + 1, end))
         if seconds > ORPHAN_SECONDS_MAX:
-            yield f"after {start}, {table} took no write for {seconds} s without a fault"
-
-
-def nothing_holds_up_a_whole_group(record):
-    return standstills(record, "register", record.acknowledged)
-
-
-def table_locks_are_released(record):
-    return standstills(record, "roll", [t for t in record.entrants if t["act"] == "enroll" and "confirmed" in t])
-
-
-def migrations_miss_no_row(record):
-    """Each found what the one before it found, and the rows of that one's era."""
-    counted = [(0, 0)] + [(rows, id) for id, key, rows in record.entries if key == COUNTED]
-    enrolled = sum(key == ENROLLED for _, key, _ in record.entries)
-    for final in record.answering:
-        added, total = Counter(dict(final["eras"])), 0
-        for rows, _, id in sorted((rows, added[id], id) for rows, id in counted):
-            if rows != total:
-                yield f"migration {id} found {rows} rows, and member {final['member']} has {total} before it"
-            total = rows + added[id]
-        if not total == added.total() == enrolled:
-            yield f"member {final['member']} has {added.total()} rows, {total} in known eras, of {enrolled}"
-
-
-def tickets_add_up(record):
-    for t in record.transactions + record.answering:
-        if "balance" in t and t["balance"][0] != t["balance"][1]:
-            yield f"{t.get('id', 'the end')} on member {t['member']} saw tickets and entries of {t['balance']}"
-
-
-def locked_tickets_are_there(record):
-    for t in record.entrants:
-        if "locked" in t and "confirmed" in t and t["taken"] != t["locked"]:
-            yield f"{t['id']} on member {t['member']} locked {t['locked']} tickets, and got {t['taken']}"
-
-
-def statements_by_key_are_current(record):
-    """Replays each row of keyed.py. Its client leaves it after a statement that got no verdict.
-
-    A write that returns no rows may count by older data, unless it commits.
-    """
-    for statements in grouped([t for t in record.transactions if "slot" in t], "slot"):
-        row = []
-        for t in statements:
-            verb, commits = t["verb"], t["answer"] == "ok" and t["end"] != "ROLLBACK"
-            if verb in ("insert", "update", "delete"):
-                is_right = not commits or t["count"] == (1 - len(row) if verb == "insert" else len(row))
-            else:
-                is_right = t.get("returned", row) == row
-            if not is_right:
-                yield f"{t['id']} on member {t['member']}, a {verb} of {row}, got {t['count']}: {t['returned']}"
-                break
-            if commits and verb in ("delete", "take"):
-                row = []
-            elif commits and verb == ("update" if row else "insert"):
-                row = [t["id"]]
-
-
-def nothing_takes_back_a_commit(record):
-    """Once COMMIT has its tag, no error up to ReadyForQuery may deny it, and its writes must last.
-
-    An operator may end a session there if it has only read, since no retry can then double anything.
-    """
-    entered = {id for id, _, _ in record.entries}
-    for t in record.transactions:
-        is_lost = t["keys"] and t["id"] not in record.committed or t.get("entries") and t["id"] not in entered
-        has_only_read = t["act"] in READ_ONLY_ACTS or t.get("verb") == "select" or t.get("count") == 0
-        is_excused = has_only_read and t["answer"] == "57P01" and "administrator" in t["error"]
-        is_denied = t["answer"] not in MAYBE_COMMITTED | {"ok"} and not is_excused
-        if t["was_told_commit"] and (is_lost or is_denied):
-            yield f"{t['id']} on member {t['member']} was told COMMIT, and got {t['answer']}: {t.get('error')}"
+            yield f"after {start}, the registers took no write for {seconds} s without a fault"
 
 
 def tables_end_identical(record):
@@ -435,17 +327,8 @@ def tables_end_identical(record):
         for table, digest in final["digests"].items():
             if digest != record.answering[0]["digests"][table]:
                 yield f"{table} differs on member {final['member']}"
-
-
-def series_end_identical(record):
-    """Each counter stands at the last number that was taken from it, and the other rows at 0."""
-    lasts = {key: numbers[-1][0] for key, numbers in series(record).items() if key in RAISED_SERIES}
-    counters = [[key, lasts.get(key, 0)] for key in (*LOCKED_SERIES, *RAISED_SERIES)]
-    for final in record.answering:
         if final["entries"] != record.entries:
             yield f"entry differs on member {final['member']}"
-        if final["counters"] != counters:
-            yield f"member {final['member']} has the counters {final['counters']}, not {counters}"
 
 
 def no_leg_is_sold_twice(record):
@@ -557,17 +440,6 @@ def sessions_move_between_transactions(record):
             yield f"{t['id']} on member {t['member']} was closed after its first statement"
 
 
-def inserts_lose_only_to_faults(record):
-    """The crowd's inserts conflict with nothing, so only a frozen or crowded member may fail them."""
-    for t in record.entrants:
-        if t["act"] == "crowd_in" and t["answer"] == "40001":
-            is_lost = "lost locks" in t["error"] or "locks were lost" in t["error"]
-            # A single statement is run again when its locks are lost, unless a Flush has shown its result.
-            has_seen_something = t["step"] or t["was_shown_result"]
-            if not (is_lost and has_seen_something or "free its backend" in t["error"]):
-                yield f"{t['id']} on member {t['member']} got {t['error']}"
-
-
 def no_lock_outlives_its_client(record):
     for count in record.locks_left:
         if count["held"] != 0:
@@ -602,15 +474,9 @@ def every_act_succeeded(record):
             yield f"{transactions[0]['act']} never did"
 
 
-def every_protocol_committed(record):
-    for protocol in {"simple", "extended", "late_sync"} - {t["protocol"] for t in record.acknowledged}:
-        yield f"no write was acknowledged to a client that speaks {protocol}"
-
-
 CHECKS = {
     acknowledged_commits_survive: "promise 1",
     commits_need_a_majority_of_databases: "promise 1",
-    shortages_show_no_new_commit: "promise 1",
     no_two_writers_of_a_version: "promise 2",
     aborts_leave_no_trace: "promise 2",
     snapshots_fit_one_order: "promise 3",
@@ -633,7 +499,6 @@ CHECKS = {
     orphaned_jobs_free_their_tables: "jobs",
     nothing_holds_up_a_whole_group: "jobs",
     tables_end_identical: "promise 3",
-    series_end_identical: "promise 3",
     no_leg_is_sold_twice: "seats",
     bookings_match_their_answers: "seats",
     refused_legs_were_taken: "seats",
@@ -642,15 +507,7 @@ CHECKS = {
     no_increment_is_lost: "promise 8",
     entries_match_their_answers: "interface",
     statements_are_current: "locking",
-    inserts_lose_only_to_faults: "interface",
     sessions_move_between_transactions: "interface",
-    nothing_takes_back_a_commit: "interface",
-    statements_by_key_are_current: "promise 4",
-    migrations_miss_no_row: "promise 8",
-    tickets_add_up: "promise 2",
-    locked_tickets_are_there: "promise 8",
-    table_locks_are_released: "progress",
-    every_protocol_committed: "progress",
     no_lock_outlives_its_client: "progress",
     a_trusted_majority_commits: "progress",
     every_kind_of_job_committed: "progress",
@@ -675,11 +532,7 @@ def report(record):
     print("sales:", dict(Counter(t["answer"] for t in record.sales)))
     for entrants in grouped(record.entrants, "act"):
         print(f"{entrants[0]['act']}:", dict(Counter(t["answer"] for t in entrants)))
-    print("canceled:", dict(Counter(t["answer"] for t in record.entrants if "was_canceled" in t)))
-    print("by key:", dict(Counter(t["answer"] for t in record.transactions if "slot" in t)))
-    for protocol in grouped(record.transactions, "protocol"):
-        print(f"{protocol[0]['protocol']}:", dict(Counter(t["answer"] for t in protocol)))
-    print("sessions closed to balance the load:", dict(Counter(t["protocol"] for t in record.moved)))
+    print(f"sessions closed to balance the load: {len(record.moved)}")
     for jobs in grouped(record.jobs, "table"):
         print(f"jobs on {jobs[0]['table']}:", dict(Counter(t["answer"] for t in jobs)))
     waits = Counter(seconds for _, seconds in orphans(record))

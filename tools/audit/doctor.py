@@ -62,12 +62,6 @@ def commit_in_a_shortage(record):
     return cut_a_member_that_wrote(record) | {"kind": "shortage"}
 
 
-def show_a_commit_in_a_shortage(record):
-    writes = {t["id"]: t for t in record.writes}
-    read = next(t for t in record.snapshots if t["saw"][0][1] in writes)
-    return {"kind": "shortage", "from": writes[read["saw"][0][1]]["began"] - 1, "to": read["ended"] + 1}
-
-
 def last_prepared(record):
     return [t for t in record.snapshots if "joined" in t][-1]
 
@@ -77,10 +71,7 @@ def use_the_last_parameter(record):
 
 
 def run_an_old_function(record):
-    """It began after the change to that function alone had been acknowledged."""
-    ended = {t["id"]: t["ended"] for t in record.acknowledged if t.get("alters") is False}
-    reads = (t for t in record.snapshots if "edition" in t)
-    read = next(t for t in reads if ended.get(t["saw"][-1][1], t["began"]) < t["began"])
+    read = last_prepared(record)
     read["edition"] = check.versions(read)[-1] - 1
 
 
@@ -136,10 +127,6 @@ def change_a_row_on_one_member(record):
     record.finals[-1]["digests"]["wide"] = "0"
 
 
-def change_an_entry_on_one_member(record):
-    record.finals[-1]["entries"][0][2] += 1
-
-
 def sell_a_leg_twice(record):
     rows = record.finals[0]["bookings"]
     rows.append([-1, *rows[0][1:]])
@@ -190,57 +177,13 @@ def close_at_commit(record):
     write.update(answer="57P01", error="terminating connection to balance the load")
 
 
-def fail_a_lone_insert(record):
-    insert = next(t for t in record.entrants if t["act"] == "crowd_in")
-    error = "could not serialize access due to concurrent update"
-    insert.update(answer="40001", error=error, was_shown_result=False)
-
-
 def leak_a_lock(record):
     record.locks_left[0]["held"] = 1
-
-
-def first_of(record, act):
-    return next(t for t in record.transactions if t["act"] == act and t["answer"] == "ok")
-
-
-def shut_down_before_the_sync(record):
-    first_of(record, "write_in_two_trips").update(answer="57P01", error="due to administrator command")
-
-
-def return_an_older_row(record):
-    next(t for t in record.transactions if t.get("returned"))["returned"][0] -= 1
-
-
-def commit_past_a_table_lock(record):
-    """A row that a migration should have counted is committed after it, with the old default."""
-    eras = sorted(record.finals[0]["eras"])
-    eras[0][1] += 1
-    eras[-1][1] -= 1
-
-
-def sell_a_ticket_twice(record):
-    record.finals[-1]["balance"][0] += 1
-
-
-def grant_a_ticket_twice(record):
-    first_of(record, "sell_tickets")["locked"] += 1
-
-
-def keep_a_table_lock(record):
-    for t in [t for t in record.entrants if t["act"] == "enroll" and "confirmed" in t][1:]:
-        del t["confirmed"]
-
-
-def speak_one_protocol(record):
-    for t in record.acknowledged:
-        t["protocol"] = "simple"
 
 
 LIES = {
     check.acknowledged_commits_survive: lose_a_commit,
     check.commits_need_a_majority_of_databases: commit_in_a_shortage,
-    check.shortages_show_no_new_commit: show_a_commit_in_a_shortage,
     check.no_two_writers_of_a_version: let_a_rival_win_too,
     check.aborts_leave_no_trace: call_a_commit_aborted,
     check.snapshots_fit_one_order: fork,
@@ -263,7 +206,6 @@ LIES = {
     check.orphaned_jobs_free_their_tables: keep_a_reservation,
     check.nothing_holds_up_a_whole_group: deadlock_for_good,
     check.tables_end_identical: change_a_row_on_one_member,
-    check.series_end_identical: change_an_entry_on_one_member,
     check.no_leg_is_sold_twice: sell_a_leg_twice,
     check.bookings_match_their_answers: lose_a_touch,
     check.refused_legs_were_taken: refuse_free_legs,
@@ -272,15 +214,7 @@ LIES = {
     check.no_increment_is_lost: lambda r: repeat_a_number(r, check.RAISED_SERIES),
     check.entries_match_their_answers: run_what_was_turned_away,
     check.statements_are_current: keep_the_first_snapshot,
-    check.inserts_lose_only_to_faults: fail_a_lone_insert,
     check.sessions_move_between_transactions: close_at_commit,
-    check.nothing_takes_back_a_commit: shut_down_before_the_sync,
-    check.statements_by_key_are_current: return_an_older_row,
-    check.migrations_miss_no_row: commit_past_a_table_lock,
-    check.tickets_add_up: sell_a_ticket_twice,
-    check.locked_tickets_are_there: grant_a_ticket_twice,
-    check.table_locks_are_released: keep_a_table_lock,
-    check.every_protocol_committed: speak_one_protocol,
     check.no_lock_outlives_its_client: leak_a_lock,
     check.a_trusted_majority_commits: idle_with_a_majority,
     check.every_kind_of_job_committed: starve_large_jobs,

@@ -48,14 +48,11 @@ def nudges_key(table):
 
 
 def look(connection, table):
-    """What the table holds. A query of the catalog goes by the snapshot, like any other.
-
-    The condition lets the primary key's index be used, where sequential scans are turned off.
-    """
+    """What the table holds. A query of the catalog goes by the snapshot, like any other."""
     [[rows, oldest, newest, nudges]] = connection.numbers(f"""
         SELECT count(*), coalesce(min(version), -1), coalesce(max(version), -1),
             coalesce(sum(nudges), -1)
-        FROM audit.{table} WHERE id > 0""")
+        FROM audit.{table}""")
     columns = connection.numbers(f"""
         SELECT substr(attname, 9) FROM pg_attribute
         WHERE attrelid = 'audit.{table}'::regclass AND attname LIKE 'edition%'""")

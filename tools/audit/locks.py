@@ -21,7 +21,6 @@ SCHEMA = f"""
     CREATE TABLE audit.entry (id int, series int, number int, PRIMARY KEY (id, series));
     CREATE INDEX ON audit.entry (series, number)"""
 ENTRIES = "SELECT id, series, number FROM audit.entry ORDER BY 1, 2"
-COUNTERS = "SELECT series, number FROM audit.counter ORDER BY 1"
 HELD = "SELECT count(*) FROM interlock.locks"
 
 
@@ -39,14 +38,8 @@ def note(event, series, number):
 
 
 def commit(connection, event, sql="COMMIT"):
-    """One client in twenty hangs up on its commit, which frees its locks while that is under way.
-
-    Another one in twenty cancels it.
-    """
+    """One client in twenty hangs up on its commit, which frees its locks while that is under way."""
     event["sent_commit"] = True
-    if random.random() < 0.05:
-        event["was_canceled"] = True
-        connection.cancel_after(random.uniform(0, 0.005))
     connection.run(sql, *[random.uniform(0, 0.005)] * (random.random() < 0.05))
     event["confirmed"] = now()
 

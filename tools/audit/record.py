@@ -1,8 +1,7 @@
 #!/usr/bin/python3
 """Runs clients against a group, and writes down all that they send and get. It judges nothing.
 
-What the clients do is in registers.py, jobs.py, seats.py, locks.py, tickets.py, migrations.py and
-keyed.py. SIGUSR1 holds back the clients that run jobs, and SIGUSR2 lets them go on.
+What the clients do is in registers.py, jobs.py, seats.py and locks.py.
 """
 
 import argparse
@@ -17,12 +16,9 @@ from urllib.parse import urlsplit
 from psycopg import pq
 
 import jobs
-import keyed
 import locks
-import migrations
 import seats
-import tickets
-from connection import PROTOCOLS, Connection, Failed, now
+from connection import Connection, Failed, now
 from registers import (
     IN_PLACE_ACTS, PLAIN_ACTS, PLANNING, PREPARED, PREPARED_ACTS, READS, RECEIPTS, REGISTERS, SCHEMA,
     SNAPSHOT, change_schema, read_prepared, write_blindly, write_in_procedure,
@@ -43,14 +39,7 @@ THINK_SECONDS_BEFORE = {
     locks.hold_advisory: 0.05,
     locks.look_again: 0.1,
     seats.book_apart: seats.BERTH_SECONDS,
-    tickets.sell_tickets: 0.05,
-    migrations.enroll: 0.05,
-    migrations.migrate: 1.5,
-    keyed.use_by_key: 0.02,
 }
-# While a member knows of a job, none of its writes goes without a barrier.
-JOB_ACTS = {change_schema, jobs.rewrite, migrations.migrate}
-UNANSWERED = {"08007", "08006", "57P02", "closed", "silent"}
 # Asking for a job's outcome aborts it, which would hide a group that never does so by itself,
 # and a deadlock through a schema change.
 PATIENCE_SECONDS = 20
@@ -58,19 +47,14 @@ PATIENCE_SECONDS = 20
 DIGESTS = " UNION ALL ".join(
     f"""SELECT '{table}', md5(string_agg(md5(to_jsonb(t)::text), '' ORDER BY id))
         FROM audit.{table} t"""
-    for table in [*jobs.ROWS, *seats.TABLES, "roll", "slot"]
+    for table in [*jobs.ROWS, *seats.TABLES]
 )
 # Clients that list every member, and let the group move them.
 CROWD_SIZE = 24
 # With locking on, these keep the default level. All others rely on one snapshot, and ask for that.
 READ_COMMITTED_ACTS = {
     write_blindly, *seats.ACTS, seats.book_apart, *locks.ACTS, locks.look_again, locks.crowd_in,
-    *tickets.ACTS, migrations.enroll, migrations.migrate, keyed.change_by_key, keyed.use_by_key,
 }
-
-
-def connect(url, consistency, settings=()):
-    return Connection(url, consistency, settings, PREPARED, random.choice(PROTOCOLS))
 
 
 class Recorder:
@@ -84,7 +68,6 @@ class Recorder:
         self.lock = threading.Lock()
         self.ids = itertools.count(1)
         self.stopping = threading.Event()
-        self.holds_jobs = False
         # Transactions to ask about, each with the earliest time to do so.
         self.inquiries = []
         # Transactions to ask about at the end, whether they had an answer or not.
@@ -102,12 +85,10 @@ class Recorder:
         if self.is_locking and not READ_COMMITTED_ACTS.issuperset(acts):
             settings = [*settings, r"default_transaction_isolation=repeatable\ read"]
         while not self.stopping.wait(think_seconds):
-            if self.holds_jobs and acts[0] in JOB_ACTS:
-                continue
             if connection is None or (home is None and random.random() < 0.2):
                 member = home or random.choice(list(self.urls))
                 try:
-                    connection = connect(self.urls[member], consistency, settings)
+                    connection = Connection(self.urls[member], consistency, settings, PREPARED)
                 except Failed:
                     connection = None
                     self.stopping.wait(0.05)
@@ -121,7 +102,7 @@ class Recorder:
         settings = [f"interlock.load_balance={'auto' if client % 3 else 'on'}"]
         while not self.stopping.wait(0.05):
             try:
-                connection = connect(self.url_of_all, "auto", settings)
+                connection = Connection(self.url_of_all, settings=settings)
             except Failed:
                 continue
             member = self.member_at[f"{connection.libpq.host.decode()}:{connection.libpq.port.decode()}"]
@@ -129,33 +110,15 @@ class Recorder:
             while not self.stopping.is_set() and self.transact(connection, {**event}, locks.crowd_in):
                 pass
 
-    def keyed_client(self, client, home):
-        """Changes its row elsewhere, and then uses it at home, which may have been cut off since."""
-        consistency = "auto" if self.is_locking else "synchronized"
-        others = [member for member in self.urls if member != home]
-        connections, slot = {}, next(self.ids)
-        while not self.stopping.wait(THINK_SECONDS_BEFORE[keyed.use_by_key]):
-            for member, act in (random.choice(others), keyed.change_by_key), (home, keyed.use_by_key):
-                try:
-                    url = self.urls[member]
-                    connection = connections.pop(member, None) or connect(url, consistency, keyed.PLANNING)
-                except Failed:
-                    continue
-                event = {"client": client, "member": member, "consistency": consistency, "slot": slot}
-                if self.transact(connection, event, act):
-                    connections[member] = connection
-                if event["answer"] in UNANSWERED:
-                    slot = next(self.ids)
-
     def transact(self, connection, event, act):
         """Returns whether the connection is still of use."""
         event.update(kind="transaction", id=next(self.ids), connection=connection.serial)
-        event.update(act=act.__name__, protocol=connection.protocol)
+        event["act"] = act.__name__
         event["first"], connection.is_new = connection.is_new, False
         # Half of the writes, and all blind ones, go to three registers, so that those count as hot.
         among = range(3 if act is write_blindly else random.choice([3, REGISTERS]))
         event["keys"] = [] if act in READS else sorted(random.sample(among, random.choice([1, 2])))
-        connection.last_error, connection.was_told_commit = None, False
+        connection.last_error = None
         event["began"] = now()
         # Some are asked about while they commit.
         is_watched = act in jobs.WRITES and random.random() < 0.1
@@ -165,10 +128,10 @@ class Recorder:
             act(connection, event)
             event["answer"] = "ok"
         except Failed as failure:
-            event.update(answer=str(failure), was_shown_result=connection.was_shown_result)
-            if act in READ_COMMITTED_ACTS or event["answer"] != "40001":
+            event["answer"] = str(failure)
+            if act in (seats.book_apart, *locks.ACTS) or event["answer"] != "40001":
                 event["error"] = connection.last_error
-        event.update(ended=now(), was_told_commit=connection.was_told_commit)
+        event["ended"] = now()
         self.note(event)
 
         if act in jobs.WRITES and "name" in event:
@@ -183,7 +146,7 @@ class Recorder:
                 connection.run("ROLLBACK")
         except Failed:
             return False
-        return not connection.is_spent and "was_canceled" not in event
+        return not connection.is_spent
 
     def ask(self, connection, event):
         rows = connection.run(f"SELECT interlock.outcome('{event['name']}')")
@@ -226,13 +189,8 @@ class Recorder:
                     for table, digest in connection.run(DIGESTS, SETTLE_SECONDS_MAX)
                 }
                 event["surveys"] = [jobs.look(connection, table) for table in jobs.ROWS]
-                [event["balance"]] = connection.numbers(tickets.BALANCE)
-                event["eras"] = connection.numbers(migrations.ERAS)
-                connection.run("SET LOCAL enable_seqscan = off")
-                event["surveys"] += [jobs.look(connection, table) for table in jobs.ROWS]
                 event["bookings"] = connection.numbers(seats.BOOKINGS, SETTLE_SECONDS_MAX)
                 event["entries"] = connection.numbers(locks.ENTRIES, SETTLE_SECONDS_MAX)
-                event["counters"] = connection.numbers(locks.COUNTERS)
                 event["receipts"] = connection.numbers(RECEIPTS, SETTLE_SECONDS_MAX)
             except Failed:
                 time.sleep(0.2)
@@ -254,8 +212,7 @@ class Recorder:
             connection = Connection(self.urls[1])
             sql = f'ALTER DATABASE "{connection.libpq.db.decode()}" SET interlock.locking = on'
             connection.run(sql, SETTLE_SECONDS_MAX)
-        workloads = seats, locks, tickets, migrations, keyed
-        for schema in SCHEMA, jobs.schema(), *(workload.SCHEMA for workload in workloads):
+        for schema in SCHEMA, jobs.schema(), seats.SCHEMA, locks.SCHEMA:
             Connection(self.urls[1]).run(schema, SETTLE_SECONDS_MAX)
         for url in self.urls.values():
             Connection(url).run(SNAPSHOT, SETTLE_SECONDS_MAX)
@@ -272,8 +229,6 @@ class Recorder:
         for home in self.urls:
             kinds += [(home, "auto", locks.ACTS)] * 2
             kinds += [(home, "auto", [locks.look_again])] * self.is_locking
-            kinds += [(home, "auto", tickets.ACTS), (home, "auto", [migrations.enroll])]
-        kinds += [(None, "auto", [migrations.migrate])] * 2
         threads = [threading.Thread(target=self.inquirer)] + [
             threading.Thread(target=self.client, args=(client, *kind))
             for client, kind in enumerate(kinds)
@@ -281,10 +236,6 @@ class Recorder:
         threads += [
             threading.Thread(target=self.movable_client, args=(len(kinds) + client,))
             for client in range(CROWD_SIZE)
-        ]
-        threads += [
-            threading.Thread(target=self.keyed_client, args=(len(kinds) + CROWD_SIZE + client, home))
-            for client, home in enumerate([*self.urls] * 2)
         ]
         for thread in threads:
             thread.start()
@@ -315,8 +266,6 @@ def main():
     jobs.ROWS["huge"] = arguments.huge_rows
     recorder = Recorder(arguments.urls.split(","), arguments.record, arguments.locking)
     signal.signal(signal.SIGTERM, lambda *_: recorder.stopping.set())
-    signal.signal(signal.SIGUSR1, lambda *_: setattr(recorder, "holds_jobs", True))
-    signal.signal(signal.SIGUSR2, lambda *_: setattr(recorder, "holds_jobs", False))
     with arguments.record:
         recorder.record(arguments.seconds)
 

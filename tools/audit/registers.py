@@ -8,7 +8,7 @@ makes `audit.edition()` return that count.
 import itertools
 import random
 
-from connection import as_numbers, now
+from connection import now
 
 REGISTERS = 24
 # The registers between these two belong to jobs.py.
@@ -79,21 +79,6 @@ def write_in_steps(connection, event, begin="BEGIN"):
     commit(connection, event)
 
 
-def write_in_two_trips(connection, event):
-    """As psycopg's pipeline does: BEGIN with the read and a Flush, then the writes with COMMIT."""
-    _, rows = connection.pipeline(["BEGIN", SNAPSHOT], stays_open=True)
-    saw = event["saw"] = as_numbers(rows)
-    writes = []
-    for key in event["keys"]:
-        version, writer = saw[key][0] + 1, event["id"]
-        writes += [
-            f"UPDATE audit.register SET version = {version}, writer = {writer} WHERE key = {key}",
-            f"INSERT INTO audit.receipt VALUES ({writer}, {key}, {version})",
-        ]
-    event["sent_commit"] = now()
-    connection.pipeline([*writes, "COMMIT"])
-
-
 def write_at_once(connection, event):
     """One statement, which the group may run again, or together with others."""
     event["sent_commit"] = True
@@ -145,7 +130,7 @@ def write_beside_temporary(connection, event):
 def change_schema(connection, event):
     """Half of the time only the function changes, which touches no table."""
     event["keys"] = [EDITION]
-    alters = event["alters"] = random.random() < 0.5
+    alters = random.random() < 0.5
     connection.run("BEGIN; LOCK TABLE audit.register, audit.receipt" if alters else "BEGIN")
     event["saw"] = connection.numbers(SNAPSHOT)
     edition, writer = event["saw"][EDITION][0] + 1, event["id"]
@@ -159,7 +144,7 @@ def change_schema(connection, event):
 
 
 READS = [read, read_prepared]
-PLAIN_ACTS = [read, write_in_steps, write_in_two_trips, write_at_once]
+PLAIN_ACTS = [read, write_in_steps, write_at_once]
 # Their backend waits for the verdict, and goes on from there.
 IN_PLACE_ACTS = [write_in_procedure, write_beside_temporary]
 PREPARED_ACTS = [read_prepared, write_prepared, write_blindly]

@@ -20,7 +20,6 @@ impl ClaimSet {
         self.len
     }
 
-    /// All claims, in the order of their keys.
     pub fn iter(&self) -> impl Iterator<Item = Claim> {
         self.chunks.iter().flat_map(|chunk| chunk.iter().copied())
     }

@@ -32,7 +32,7 @@ pub struct Escalation {
 
 /// A part of the history that is kept, and forgotten, as a whole. A copy shares its records.
 #[derive(Clone, Debug)]
-pub struct HistorySegment {
+pub struct Segment {
     /// Nothing in it was committed after this position.
     pub last: Position,
     records: Records,
@@ -44,7 +44,7 @@ enum Records {
     Job(ClaimSet),
 }
 
-impl HistorySegment {
+impl Segment {
     /// Each claim with the position at which it was committed, in no particular order.
     pub fn records(&self) -> Box<dyn Iterator<Item = (Claim, Position)> + '_> {
         match &self.records {
@@ -57,14 +57,13 @@ impl HistorySegment {
 /// What has left the history since the caller last asked.
 #[derive(Clone, Debug, Default)]
 pub struct Forgotten {
-    pub segments: VecDeque<HistorySegment>,
+    pub segments: VecDeque<Segment>,
     /// Commits up to here have left it without being among the segments.
     pub lost_up_to: Position,
 }
 
-/// The claims of recent commits, each with the position at which it last committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ClaimHistory {
+pub struct History {
     window: Window<Claim, Position>,
     /// The bulk claims of jobs, oldest first.
     jobs: VecDeque<(Position, ClaimSet)>,
@@ -75,7 +74,7 @@ pub struct ClaimHistory {
     forgotten: Forgotten,
 }
 
-impl ClaimHistory {
+impl History {
     pub fn new(size: WindowSize) -> Self {
         Self {
             window: Window::new(size),
@@ -91,17 +90,14 @@ impl ClaimHistory {
         self.window.horizon().max(self.floor)
     }
 
-    /// How many claims are remembered.
     pub fn len(&self) -> usize {
         self.window.len() + self.job_claims()
     }
 
-    /// Records an ordinary claim of the commit at `at`. The oldest generation may be forgotten for
-    /// it.
     pub fn record(&mut self, at: Position, claim: Claim) {
         if let Some(oldest) = self.window.record(at, claim, at) {
             let last = self.window.horizon();
-            self.forget(HistorySegment { last, records: Records::Generation(oldest) });
+            self.forget(Segment { last, records: Records::Generation(oldest) });
             self.forget_jobs(usize::MAX);
         }
     }
@@ -114,7 +110,6 @@ impl ClaimHistory {
         }
     }
 
-    /// Records the commit of a job that reserved whole tables.
     pub fn record_escalation(&mut self, escalation: Escalation) {
         self.escalations.push_back(escalation);
         if self.escalations.len() > ESCALATIONS_MAX
@@ -149,20 +144,18 @@ impl ClaimHistory {
         (last > since || !is_hidden()).then_some(last)
     }
 
-    /// The escalations that committed after `since`, newest first.
     pub fn escalations_after(&self, since: Position) -> impl Iterator<Item = &Escalation> {
         self.escalations.iter().rev().take_while(move |it| it.position > since)
     }
 
     /// All that is remembered, as of position `now`.
-    pub fn segments(&self, now: Position) -> Vec<HistorySegment> {
+    pub fn segments(&self, now: Position) -> Vec<Segment> {
         let generations = self.window.share(now).into_iter();
         let generations = generations.map(|(last, it)| (last, Records::Generation(it)));
         let jobs = self.jobs.iter().map(|(at, claims)| (*at, Records::Job(claims.clone())));
-        generations.chain(jobs).map(|(last, records)| HistorySegment { last, records }).collect()
+        generations.chain(jobs).map(|(last, records)| Segment { last, records }).collect()
     }
 
-    /// Returns what has left the history since the last call.
     pub fn take_forgotten(&mut self) -> Forgotten {
         std::mem::take(&mut self.forgotten)
     }
@@ -173,18 +166,17 @@ impl ClaimHistory {
 
     fn forget_jobs(&mut self, kept_max: usize) {
         loop {
-            let is_full = self.job_claims() > kept_max;
-            let horizon = self.window.horizon();
+            let (is_full, horizon) = (self.job_claims() > kept_max, self.window.horizon());
             let Some((at, claims)) = self.jobs.pop_front_if(|(at, _)| is_full || *at <= horizon)
             else {
                 return;
             };
             self.floor = self.floor.max(at);
-            self.forget(HistorySegment { last: at, records: Records::Job(claims) });
+            self.forget(Segment { last: at, records: Records::Job(claims) });
         }
     }
 
-    fn forget(&mut self, segment: HistorySegment) {
+    fn forget(&mut self, segment: Segment) {
         self.forgotten.segments.push_back(segment);
         if self.forgotten.segments.len() > FORGOTTEN_MAX
             && let Some(oldest) = self.forgotten.segments.pop_front()

@@ -7,24 +7,27 @@
 #![forbid(unsafe_code)]
 
 mod claim_set;
+mod fences;
 mod history;
+mod locks;
 mod reservations;
-mod roster;
 mod window;
 
 use std::ops::{Range, RangeInclusive};
 
-pub use history::{Escalation, Forgotten, HistorySegment};
+pub use fences::Fence;
+pub use history::{Escalation, Forgotten, Segment};
 use interlock_writeset::{
-    Claim, FenceId, JobId, MemberId, Outcome, Position, Reserver, TransactionId, Verdict, WriteSet,
+    Claim, FenceId, JobId, Key, MemberId, Outcome, Position, TransactionId, Verdict, WriteSet,
 };
-pub use reservations::{BULK_CLAIMS_MAX, Bulk, FenceChange, JOBS_MAX, Reservation};
-pub use roster::{Epoch, Roster, RosterCommand};
+pub use locks::{Epoch, Roster, RosterCommand};
+pub use reservations::{BULK_CLAIMS_MAX, Bulk, JOBS_MAX};
 use serde::{Deserialize, Serialize};
 pub use window::WindowSize;
 
-use crate::history::ClaimHistory;
-use crate::reservations::Reservations;
+use crate::fences::Fences;
+use crate::history::History;
+use crate::reservations::{Reservation, Reservations};
 use crate::window::Window;
 
 /// A verdict, and what the applier may conclude from it.
@@ -43,9 +46,10 @@ pub struct Certified {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Certifier {
     position: Position,
-    claims: ClaimHistory,
+    claims: History,
     /// The named transactions that committed, and those that were declared aborted.
     outcomes: Window<TransactionId, Outcome>,
+    fences: Fences,
     roster: Roster,
     reservations: Reservations,
     /// A write set that saw one of these positions may have seen a commit that is voided.
@@ -64,8 +68,9 @@ impl Certifier {
     pub fn new(size: WindowSize) -> Self {
         Self {
             position: Position::default(),
-            claims: ClaimHistory::new(size),
+            claims: History::new(size),
             outcomes: Window::new(size),
+            fences: Fences::default(),
             roster: Roster::default(),
             reservations: Reservations::default(),
             doubtful: Range::default(),
@@ -89,11 +94,10 @@ impl Certifier {
 
     /// Every claim that is remembered. With [`escalations_after`](Self::escalations_after) and all
     /// that [`take_forgotten`](Self::take_forgotten) has given, that is every claim ever committed.
-    pub fn segments(&self) -> Vec<HistorySegment> {
+    pub fn segments(&self) -> Vec<Segment> {
         self.claims.segments(self.position)
     }
 
-    /// The jobs with whole tables reserved that committed after `since`, newest first.
     pub fn escalations_after(&self, since: Position) -> impl Iterator<Item = &Escalation> {
         self.claims.escalations_after(since)
     }
@@ -103,9 +107,9 @@ impl Certifier {
         self.claims.take_forgotten()
     }
 
-    /// The active reservations of fences and of jobs, oldest first.
-    pub fn reservations(&self) -> &[Reservation] {
-        self.reservations.all()
+    /// The fences that stand, oldest first.
+    pub fn fences(&self) -> &[Fence] {
+        self.fences.standing()
     }
 
     /// Decides the fate of a write set. A loser leaves no trace, except that its fence falls.
@@ -124,7 +128,7 @@ impl Certifier {
     pub fn prepare(&mut self, job: JobId, set: &WriteSet, bulk: Bulk) -> Result<(), Verdict> {
         self.advance();
         self.admit(set)?;
-        self.reservations.add(Reservation::new(Reserver::Job(job), set, bulk)).map_err(reserved_by)
+        self.reservations.add(Reservation::new(job, set, bulk)).map_err(reserved_by)
     }
 
     /// Adds some of its [`Bulk`] claims to a job's reservation, in the order of their keys. If that
@@ -139,12 +143,11 @@ impl Certifier {
     #[must_use]
     pub fn commit(&mut self, job: JobId, listed_in: RangeInclusive<u64>) -> Vec<(JobId, Verdict)> {
         let position = self.advance();
-        let reservation =
-            self.reservations.remove(Reserver::Job(job)).expect("only a prepared job commits");
+        let reservation = self.reservations.remove(job).expect("only a prepared job commits");
         let losers = self.reservations.losers_to(&reservation);
         self.record(position, reservation.claims().into_iter(), reservation.name);
         self.claims.record_job(position, reservation.bulk_claims, BULK_CLAIMS_MAX);
-        let tables = Vec::from_iter(reservation.whole);
+        let tables = reservation.bulk.tables;
         if !tables.is_empty() {
             self.claims.record_escalation(Escalation { job, position, tables, listed_in });
         }
@@ -154,7 +157,7 @@ impl Certifier {
 
     /// Ends a job's reservation without a trace. It takes no position of its own.
     pub fn abort(&mut self, job: JobId) {
-        self.reservations.remove(Reserver::Job(job));
+        self.reservations.remove(job);
     }
 
     /// The prepared job that has this name. It must be aborted before the name is settled.
@@ -198,25 +201,30 @@ impl Certifier {
         self.claims.withhold_up_to(self.position);
     }
 
-    /// A fence turns away other write sets that claim its keys. It stands until it is lifted, or
-    /// until the registration of the member that raised it ends.
-    pub fn change_fence(&mut self, id: FenceId, proposer: MemberId, change: &FenceChange) {
-        let at = self.advance();
-        self.reservations.change_fence(id, (proposer, at), change);
-        self.reservations.expire(&self.roster);
+    /// Turns away other write sets that claim `keys`, until the fence is lifted.
+    pub fn raise_fence(&mut self, id: FenceId, holder: MemberId, keys: &[Key]) {
+        self.advance();
+        self.fences.raise(id, holder, keys);
     }
 
-    /// The members' registrations, and which member is the lock manager.
+    /// Takes `keys` out from behind a fence, which goes on standing around the rest.
+    pub fn narrow_fence(&mut self, id: FenceId, keys: &[Key]) {
+        self.advance();
+        self.fences.narrow(id, keys);
+    }
+
+    pub fn lift_fence(&mut self, id: FenceId) {
+        self.advance();
+        self.fences.lift(id);
+    }
+
     pub fn roster(&self) -> &Roster {
         &self.roster
     }
 
-    /// Carries out a command about the roster, and lifts the fences of members whose registrations
-    /// it ends.
     pub fn change_roster(&mut self, proposer: MemberId, command: RosterCommand) {
         let at = self.advance();
         self.roster.decide(at, proposer, command);
-        self.reservations.expire(&self.roster);
     }
 
     /// Where a rival of `claim` last committed: exactly if that was after `since`, and otherwise a
@@ -247,7 +255,7 @@ impl Certifier {
     fn admit(&mut self, set: &WriteSet) -> Result<Position, Verdict> {
         let examined = self.examine(set);
         if let Some(fence) = set.fence {
-            self.reservations.remove(Reserver::Fence(fence));
+            self.fences.lift(fence);
         }
         examined
     }
@@ -268,9 +276,12 @@ impl Certifier {
         }
         let mut depends_on = Position::default();
         for (index, (since, claim)) in (0..).zip(set.all_claims()) {
+            if let Some(fence) = self.fences.in_the_way(claim.key(), set.fence) {
+                return Err(Verdict::Fenced { claim: index, fence });
+            }
             let last = self.check(index, claim, since)?;
-            if let Some(by) = self.reservations.in_the_way(claim, set.fence) {
-                return Err(Verdict::Reserved { claim: index, by });
+            if let Some(job) = self.reservations.in_the_way(claim) {
+                return Err(Verdict::Reserved { claim: index, job });
             }
             depends_on = depends_on.max(last);
         }
@@ -298,5 +309,5 @@ impl Certifier {
 
 /// The verdict on a job that must wait for another, with none of its write set's claims to blame.
 fn reserved_by(job: JobId) -> Verdict {
-    Verdict::Reserved { claim: u32::MAX, by: Reserver::Job(job) }
+    Verdict::Reserved { claim: u32::MAX, job }
 }

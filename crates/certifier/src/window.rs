@@ -12,7 +12,6 @@ use interlock_writeset::Position;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-/// How much a window remembers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WindowSize {
     pub generation_records: usize,
@@ -27,7 +26,6 @@ impl WindowSize {
     pub const STANDARD: Self = Self { generation_records: 7 << 14, generations: 32 };
 }
 
-/// Records that were made one after another, and are forgotten together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Generation<K: Eq + Hash, V> {
     /// No record in an older generation was made after this position.
@@ -35,7 +33,6 @@ pub struct Generation<K: Eq + Hash, V> {
     pub records: FxHashMap<K, V>,
 }
 
-/// A map that remembers only its most recent records.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Window<K: Eq + Hash, V> {
     size: WindowSize,
@@ -55,7 +52,6 @@ impl<K: Eq + Hash, V> Window<K, V> {
         self.full.back().map_or(self.newest.after, |oldest| oldest.after)
     }
 
-    /// How many records are remembered.
     pub fn len(&self) -> usize {
         self.generations().map(|generation| generation.records.len()).sum()
     }

@@ -5,7 +5,7 @@
 use std::error::Error;
 
 use goldenscript::{Command, Context, Runner};
-use interlock_certifier::{Bulk, Certified, Certifier, FenceChange, RosterCommand, WindowSize};
+use interlock_certifier::{Bulk, Certified, Certifier, WindowSize};
 use interlock_writeset::{
     Claim, FenceId, JobId, Key, MemberId, Position, Timeline, TransactionId, Verdict, WriteSet,
 };
@@ -102,20 +102,11 @@ impl Runner for Script {
             }
             "raise" => {
                 let keys: Vec<_> = keys(args.take_key("keys")).collect();
-                self.0.change_fence(
-                    fence.ok_or("no fence")?,
-                    MemberId(1),
-                    &FenceChange::Extend(keys),
-                );
+                self.0.raise_fence(fence.ok_or("no fence")?, MemberId(1), &keys);
                 "raised".into()
             }
-            "register" => {
-                let start_id = args.take_key("life").ok_or("no life")?.parse()?;
-                self.0.change_roster(MemberId(1), RosterCommand::Register { start_id });
-                "registered".into()
-            }
             "lift" => {
-                self.0.change_fence(fence.ok_or("no fence")?, MemberId(1), &FenceChange::Lift);
+                self.0.lift_fence(fence.ok_or("no fence")?);
                 "lifted".into()
             }
             other => return Err(format!("unknown command {other}").into()),

@@ -18,8 +18,7 @@ const NAME_BYTES_MAX: usize = 63;
 const STEM_BYTES: usize = 20;
 
 /// The endings of the names that PostgreSQL makes up.
-const LABELS: [&str; 9] =
-    ["_check", "_excl", "_fkey", "_idx", "_key", "_not_null", "_pkey", "_seq", "_stat"];
+const LABELS: [&str; 8] = ["_check", "_excl", "_fkey", "_idx", "_key", "_pkey", "_seq", "_stat"];
 
 /// A part of the catalogs, known by names that mean the same on every member.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

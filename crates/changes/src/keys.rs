@@ -18,8 +18,7 @@ pub(crate) const DDL: Key = Key::from_hash(0xc2b2_ae3d_27d4_eb4e);
 /// The scope of advisory locks. A write set claims each that its transaction held, and shares this.
 pub const ADVISORY: Key = Key::from_hash(0x85eb_ca77_c2b2_ae60);
 
-/// The key of a table or sequence. Every writer shares it, and a change to its definition claims it
-/// exclusively.
+/// Shared by every writer of a table or sequence; exclusive for a change to its definition.
 pub fn table(schema: &str, name: &str) -> Key {
     within(within(Key::from_hash(0), schema.as_bytes()), name.as_bytes())
 }
@@ -57,11 +56,6 @@ pub fn maintenance(table: Key) -> Key {
     within(table, b"maintenance")
 }
 
-/// Only locked, and never claimed. The jobs that have used a table share it until their verdicts.
-pub fn jobs(table: Key) -> Key {
-    within(table, b"jobs")
-}
-
 /// Shared by a statement that sets a role's password or settings; exclusive for one that may change
 /// which roles there are, or who may alter them. The second kind never loses to the first.
 pub const ROLES: Key = Key::from_hash(0x27d4_eb2f_1656_67c4);
@@ -91,17 +85,10 @@ pub fn within(scope: Key, bytes: &[u8]) -> Key {
     Key::from_hash(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
 }
 
-/// The key of one of several equal rows in a table without a primary key. `set` is the key of them
-/// all.
-pub fn twin(set: Key, number: usize) -> Key {
-    within(set, &(number as u64).to_le_bytes())
-}
-
 /// What a foreign key depends on in a row: that it stays, with the same key. Other updates of
-/// the row leave this key alone, so they do not conflict with new children. A row's key is a hash
-/// already, and a second one would be a tenth of the cost of a large `DELETE`.
+/// the row leave this key alone, so they do not conflict with new children.
 pub fn reference(row: Key) -> Key {
-    Key::from_hash(row.bits() ^ 0x94d0_49bb_1331_11ea)
+    within(row, b"reference")
 }
 
 #[cfg(test)]

@@ -22,7 +22,7 @@ const REMAINDER_PARTS: u64 = 16;
 
 /// A sequence's definition.
 #[derive(Clone, Copy, Debug)]
-pub struct SequenceLimits {
+pub struct Limits {
     pub increment: i64,
     pub min: i64,
     pub max: i64,
@@ -31,7 +31,7 @@ pub struct SequenceLimits {
 
 /// Values that one member alone may hand out. Times are on any one monotonic clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SequenceLease {
+pub struct Lease {
     next: i64,
     last: i64,
     increment: i64,
@@ -40,11 +40,11 @@ pub struct SequenceLease {
     granted_at: Duration,
 }
 
-impl SequenceLease {
+impl Lease {
     /// Up to `wanted` values after the mark `last_value`; none if the sequence has ended.
     pub fn after(
         (last_value, is_called): (i64, bool),
-        limits: SequenceLimits,
+        limits: Limits,
         wanted: u64,
         now: Duration,
     ) -> Option<Self> {
@@ -71,12 +71,10 @@ impl SequenceLease {
         self.granted_at
     }
 
-    /// Whether it is old enough to be given up, if another member has leased later values.
     pub fn is_stale(&self, now: Duration) -> bool {
         now.saturating_sub(self.granted_at) > STALE_AGE
     }
 
-    /// Takes the next value, if any is left.
     pub fn draw(&mut self) -> Option<i64> {
         self.left = self.left.checked_sub(1)?;
         let value = self.next;
@@ -85,7 +83,7 @@ impl SequenceLease {
     }
 
     /// How many values to ask for after this lease: what the member would use in a
-    /// `BUSY_LIFETIME` at the rate it used these, but no more than twice as many.
+    /// [`BUSY_LIFETIME`] at the rate it used these, but no more than twice as many.
     pub fn wanted_next(&self, now: Duration) -> u64 {
         let lifetime = now.saturating_sub(self.granted_at).as_micros().max(1);
         let used = u128::from(self.size - self.left);
@@ -102,7 +100,7 @@ mod tests {
     const NOW: Duration = Duration::ZERO;
 
     /// What `nextval` does on one server.
-    fn nextval(state: &mut (i64, bool), limits: SequenceLimits) -> Option<i64> {
+    fn nextval(state: &mut (i64, bool), limits: Limits) -> Option<i64> {
         if state.1 {
             let next = state.0.checked_add(limits.increment);
             let restart = if limits.increment > 0 { limits.min } else { limits.max };
@@ -126,10 +124,10 @@ mod tests {
             sizes in prop::collection::vec(0u64..50, 1..40),
         ) {
             bounds.sort_unstable();
-            let limits = SequenceLimits { increment, min: bounds[0], max: bounds[2], cycle };
+            let limits = Limits { increment, min: bounds[0], max: bounds[2], cycle };
             let (mut mark, mut model) = ((bounds[1], false), (bounds[1], false));
             for wanted in sizes {
-                let Some(mut lease) = SequenceLease::after(mark, limits, wanted, NOW) else {
+                let Some(mut lease) = Lease::after(mark, limits, wanted, NOW) else {
                     prop_assert_eq!(nextval(&mut model, limits), None);
                     break;
                 };
@@ -144,8 +142,8 @@ mod tests {
 
     #[test]
     fn leases_grow_with_demand_and_shrink_without_it() {
-        let limits = SequenceLimits { increment: 1, min: 1, max: i64::MAX, cycle: false };
-        let mut lease = SequenceLease::after((1, false), limits, 100, NOW).unwrap();
+        let limits = Limits { increment: 1, min: 1, max: i64::MAX, cycle: false };
+        let mut lease = Lease::after((1, false), limits, 100, NOW).unwrap();
         while lease.draw().is_some() {}
         assert_eq!(lease.wanted_next(Duration::from_millis(1)), 200);
         assert_eq!(lease.wanted_next(Duration::from_millis(500)), 50);

@@ -41,10 +41,6 @@ pub enum Change<'a> {
         at: Position,
         commits: u64,
     },
-    /// Brings the extension's objects up to a new format version. Only the member makes these.
-    Upgrade {
-        sql: &'a str,
-    },
 }
 
 /// An order to end a role's sessions on every member.
@@ -86,40 +82,5 @@ impl<'a> Change<'a> {
     /// Reads the `changes` of a write set. Nothing follows an error.
     pub fn read_all(changes: &'a [u8]) -> impl Iterator<Item = Result<Self, Malformed>> {
         stream::read(changes)
-    }
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        interlock_golden::binary::<Change>("change");
-        interlock_golden::binary::<Row>("row");
-        interlock_golden::binary::<Field>("field");
-        interlock_golden::binary::<Vec<(schema::Name, u32)>>("gate-locks");
-
-        let table = keys::table("public", "seat");
-        let keys = [
-            ("table", table),
-            ("row_lockers", keys::row_lockers(table)),
-            ("readers", keys::readers(table)),
-            ("values", keys::values(table)),
-            ("unchecked", keys::unchecked(table)),
-            ("maintenance", keys::maintenance(table)),
-            ("jobs", keys::jobs(table)),
-            ("within", keys::within(table, b"key")),
-            ("twin", keys::twin(table, 2)),
-            ("reference", keys::reference(table)),
-            ("login", keys::login("ann")),
-            ("role", keys::role("ann")),
-            ("SCHEMA_EPOCH", keys::SCHEMA_EPOCH),
-            ("CATALOG", keys::CATALOG),
-            ("ADVISORY", keys::ADVISORY),
-            ("ROLES", keys::ROLES),
-            ("ROLE_ORDER", keys::ROLE_ORDER),
-        ];
-        interlock_golden::values("keys", keys.map(|(name, key)| (name, key.bits().to_be_bytes())));
     }
 }

@@ -1,21 +1,20 @@
 //! Each row's net effect, worked out from where its versions lie.
 //!
 //! Triggers report writes out of order once they nest, and keys may repeat or change on the way.
-//! But PostgreSQL never overwrites a version, so an update is an edge from one TID to another,
+//! But PostgreSQL never overwrites a version, so an update is an edge from one place to another,
 //! and a row's history is a path, in whatever order its edges were reported.
 
 use std::num::NonZeroU64;
 
 /// Where a version of a row lies in this member's copy of its table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Tid(pub NonZeroU64);
+pub struct Place(pub NonZeroU64);
 
-/// One write to a row, from its old version to its new. An insert has no `old`, and a delete has no
-/// `new`.
+/// An insert has no `old`, and a delete has no `new`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Write {
-    pub old: Option<Tid>,
-    pub new: Option<Tid>,
+    pub old: Option<Place>,
+    pub new: Option<Place>,
 }
 
 /// The writes to one table whose new version a later write replaced or deleted. Sorts `writes`.
@@ -29,7 +28,7 @@ pub fn superseded(writes: &mut [Write]) -> impl Iterator<Item = Write> {
 }
 
 /// Joins the writes to one table into at most one for each row, in the order of their last
-/// TIDs, so that applied rows lie as PostgreSQL would have left them. A row that was inserted and
+/// places, so that applied rows lie as PostgreSQL would have left them. A row that was inserted and
 /// deleted again leaves nothing.
 pub fn net_effects(writes: &mut Vec<Write>) {
     writes.sort_unstable();
@@ -57,15 +56,15 @@ pub fn net_effects(writes: &mut Vec<Write>) {
     writes.sort_unstable_by_key(|write| (write.new, write.old));
 }
 
-impl Tid {
-    /// The TID this many slots further on the same page.
+impl Place {
+    /// The place this many slots further on the same page.
     #[must_use]
     pub fn plus(self, slots: u32) -> Self {
         Self(self.0.saturating_add(slots.into()))
     }
 }
 
-/// Writes whose TIDs follow one another, as those of a bulk statement do within a page.
+/// Writes whose places follow one another, as those of a bulk statement do within a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Run {
     pub first: Write,
@@ -75,11 +74,10 @@ pub struct Run {
 impl Run {
     /// The write at this distance from the first.
     pub fn nth(self, distance: u32) -> Write {
-        let step = |tid: Option<Tid>| tid.map(|it| it.plus(distance));
+        let step = |place: Option<Place>| place.map(|it| it.plus(distance));
         Write { old: step(self.first.old), new: step(self.first.new) }
     }
 
-    /// Each write of the run, in order.
     pub fn writes(self) -> impl Iterator<Item = Write> {
         (0..self.count).map(move |distance| self.nth(distance))
     }
@@ -89,14 +87,14 @@ impl Run {
 /// `writes`. Each write in the runs that remain is its row's net effect already.
 pub fn untangle(runs: &mut Vec<Run>, writes: &mut Vec<Write>) {
     // Each version is made once and replaced once, so the spans of one list do not overlap.
-    let spans = |side: fn(&Run) -> Option<Tid>| {
+    let spans = |side: fn(&Run) -> Option<Place>| {
         let mut spans: Vec<_> =
             runs.iter().filter_map(|run| side(run).map(|it| (it, it.plus(run.count)))).collect();
         spans.sort_unstable();
         spans
     };
     let (made, replaced) = (spans(|run| run.first.new), spans(|run| run.first.old));
-    let meets = |spans: &[(Tid, Tid)], start: Option<Tid>, count| {
+    let meets = |spans: &[(Place, Place)], start: Option<Place>, count| {
         start.is_some_and(|start| {
             let next = spans.get(spans.partition_point(|&(_, end)| end <= start));
             next.is_some_and(|&(other, _)| other < start.plus(count))
@@ -127,21 +125,21 @@ mod tests {
 
     use super::*;
 
-    fn tid(number: u64) -> Option<Tid> {
-        NonZeroU64::new(number).map(Tid)
+    fn place(number: u64) -> Option<Place> {
+        NonZeroU64::new(number).map(Place)
     }
 
     /// Gives each row a history: whether it existed, how often it was updated, whether it is gone.
     fn histories(rows: &[(bool, u8, bool)]) -> (Vec<Write>, Vec<Write>) {
         let (mut writes, mut expected) = (Vec::new(), Vec::new());
         // Scattered, since a new version may lie before the old one.
-        let mut tids = (1..).map(|count: u64| tid(count.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+        let mut places = (1..).map(|count: u64| place(count.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
         for &(existed, updates, deleted) in rows {
             let before = writes.len();
-            let mut at = tids.next().unwrap();
+            let mut at = places.next().unwrap();
             let old = at.filter(|_| existed);
             writes.extend((!existed).then_some(Write { old: None, new: at }));
-            for new in tids.by_ref().take(updates.into()).chain(deleted.then_some(None)) {
+            for new in places.by_ref().take(updates.into()).chain(deleted.then_some(None)) {
                 writes.push(Write { old: at, new });
                 at = new;
             }
@@ -165,7 +163,7 @@ mod tests {
                 for old in olds {
                     let new = if kind == 2 { 0 } else { free.next().unwrap() };
                     live.extend((new > 0).then_some(new));
-                    let write = Write { old: tid(old), new: tid(new) };
+                    let write = Write { old: place(old), new: place(new) };
                     match runs.last_mut().filter(|run| run.nth(run.count) == write) {
                         Some(run) => run.count += 1,
                         None => runs.push(Run { first: write, count: 1 }),

@@ -35,8 +35,7 @@ struct Zone {
 }
 
 impl Grid {
-    /// The grid for integers. Small ones, such as the stops of a train, have few levels and so make
-    /// few claims.
+    /// Small numbers, such as the stops of a train, have few levels and so make few claims.
     pub const INTEGERS: Self = {
         const WIDTHS: &[i64] = &[1 << 32, 1 << 24, 1 << 18, 1 << 12, 1 << 8, 1 << 4, 1];
         Self(&[
@@ -46,11 +45,9 @@ impl Grid {
         ])
     };
 
-    /// The grid for dates.
     pub const DAYS: Self = Self(&[Zone { points: i64::MIN..=i64::MAX, widths: &[256, 16, 1] }]);
 
-    /// The grid for timestamps. Its cells begin where appointments do, so that those that merely
-    /// touch do not conflict.
+    /// Its cells begin where appointments do, so that those that merely touch do not conflict.
     pub const MICROSECONDS: Self = Self(&[Zone {
         points: i64::MIN..=i64::MAX,
         widths: &[
@@ -73,7 +70,7 @@ impl Grid {
             let first = *range.start().max(zone.points.start());
             let last = *range.end().min(zone.points.end());
             if first <= last {
-                let whole = RangePart { cell: root, first: first.into(), last: last.into() };
+                let whole = Piece { cell: root, first: first.into(), last: last.into() };
                 cover(whole, zone.widths, claims);
             }
         }
@@ -82,13 +79,13 @@ impl Grid {
 
 /// The points of a range that lie within one cell.
 #[derive(Clone, Copy)]
-struct RangePart {
+struct Piece {
     cell: Key,
     first: i128,
     last: i128,
 }
 
-impl RangePart {
+impl Piece {
     /// The numbers of the cells of this width that hold its points.
     fn cells(self, width: i128) -> RangeInclusive<i128> {
         self.first.div_euclid(width)..=self.last.div_euclid(width)
@@ -105,7 +102,7 @@ impl RangePart {
 }
 
 /// Divides the cells that a range fills only in part, a level at a time, while claims are left.
-fn cover(whole: RangePart, widths: &[i64], claims: &mut Vec<Claim>) {
+fn cover(whole: Piece, widths: &[i64], claims: &mut Vec<Claim>) {
     // These are the cells at the range's two ends, or the one that holds it all.
     let mut partly_filled = vec![whole];
     let mut claims_left = CLAIMS_MAX - 1;

@@ -18,7 +18,7 @@ pub struct Rows<'a> {
     pub rows: &'a [u8],
 }
 
-/// One changed row. Every slice here is a [`stream`](crate::stream) of [`Field`]s in column order.
+/// Every slice here is a [`stream`](crate::stream) of [`Field`]s in column order.
 ///
 /// An `identity` holds the row's primary key or, without one, all its columns that are not null.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,7 +17,6 @@ pub struct Name {
 }
 
 impl Name {
-    /// The key that every writer of it shares.
     pub fn key(&self) -> Key {
         keys::table(&self.schema, &self.relation)
     }
@@ -29,7 +28,7 @@ impl fmt::Display for Name {
     }
 }
 
-/// One step of a schema change. A write set that holds one is applied in a batch of its own.
+/// A write set that holds one of these is applied in a batch of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Schema {
     /// Run this statement again.
@@ -98,18 +97,16 @@ pub struct Statement {
     /// emptied, and their rows follow it.
     pub skips_calls: bool,
     /// What a replay must find in the tables that it has rewritten or created.
-    pub digests: Vec<TableDigest>,
+    pub digests: Vec<Digest>,
     /// The extensions that it created or updated, each with the version that it left.
     pub extensions: Vec<(String, String)>,
-    /// If it created an index: the locales in use at its origin, each with its fingerprint.
-    pub locales: Vec<(String, String)>,
     /// What it did to the catalogs. A statement that only sets a role's login has none.
-    pub catalog_effects: Option<CatalogEffects>,
+    pub outline: Option<Outline>,
 }
 
 /// What a statement did to the catalogs at its origin, as far as a replay needs to know.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CatalogEffects {
+pub struct Outline {
     /// A hash of the names that it took and freed, and of what it made anything depend on.
     pub digest: u64,
     /// The names that it took and that PostgreSQL may have made up.
@@ -118,9 +115,7 @@ pub struct CatalogEffects {
     pub changed: Vec<Key>,
 }
 
-impl CatalogEffects {
-    /// Sums up the names that a statement took and freed, and the subjects that it made anything
-    /// depend on.
+impl Outline {
     pub fn new(taken: &BTreeSet<Name>, freed: &BTreeSet<Name>, needed: &BTreeSet<Subject>) -> Self {
         let taken_keys = taken.iter().map(|it| keys::within(it.key(), b"taken"));
         let freed_keys = freed.iter().map(|it| keys::within(it.key(), b"freed"));
@@ -148,7 +143,6 @@ pub struct Settings {
     pub default_path: String,
 }
 
-/// One of PostgreSQL's settings, with the value that it had at the origin.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Setting {
     pub name: String,
@@ -159,7 +153,7 @@ pub struct Setting {
 
 /// A hash of a table's rows and partition bounds, which depends on no OID and on no order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TableDigest {
+pub struct Digest {
     pub table: Name,
     /// If given, the hash is only of the value that this new column has in the existing rows.
     pub column: Option<i16>,
@@ -173,5 +167,5 @@ pub struct Sequence {
     pub last_value: i64,
     pub is_called: bool,
     /// Members must give up the values they have leased. False for a lease itself.
-    pub revokes_leases: bool,
+    pub voids_leases: bool,
 }

@@ -3,7 +3,6 @@
 use interlock_writeset::codec::{self, Malformed};
 use serde::{Deserialize, Serialize};
 
-/// Appends one value to a stream.
 pub fn write<T: Serialize>(item: &T, stream: &mut Vec<u8>) {
     codec::encode_into(item, stream);
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::schema::Schema;
 use crate::{Change, Row, stream};
 
 /// Further kinds of change are only counted.
@@ -16,7 +15,7 @@ pub struct Summary(BTreeMap<Item, u64>);
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Item {
     /// Empty, or the words that name the table.
-    in_table: String,
+    place: String,
     what: &'static str,
 }
 
@@ -26,13 +25,9 @@ impl Summary {
         for change in Change::read_all(changes) {
             let what = match change {
                 Ok(Change::Rows(rows)) => {
-                    let in_table = format!(" in {}.{}", rows.schema, rows.table);
+                    let place = format!(" in {}.{}", rows.schema, rows.table);
                     let kinds = stream::read(rows.rows).flatten().filter_map(kind);
-                    kinds.for_each(|what| self.count(&in_table, what));
-                    continue;
-                }
-                Ok(Change::Schema(Schema::Truncate(table))) => {
-                    self.count(&format!(" in {table}"), "truncation");
+                    kinds.for_each(|what| self.count(&place, what));
                     continue;
                 }
                 Ok(Change::Schema(_)) => "schema change",
@@ -45,15 +40,15 @@ impl Summary {
         }
     }
 
-    fn count(&mut self, in_table: &str, what: &'static str) {
-        *self.0.entry(Item { in_table: in_table.to_owned(), what }).or_default() += 1;
+    fn count(&mut self, place: &str, what: &'static str) {
+        *self.0.entry(Item { place: place.to_owned(), what }).or_default() += 1;
     }
 }
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let describe = |(Item { in_table, what }, &count): (&Item, &u64)| {
-            format!("{count} {what}{}{in_table}", if count == 1 { "" } else { "s" })
+        let describe = |(Item { place, what }, &count): (&Item, &u64)| {
+            format!("{count} {what}{}{place}", if count == 1 { "" } else { "s" })
         };
         let mut items: Vec<_> = self.0.iter().take(ITEMS_MAX).map(describe).collect();
         if self.0.len() > ITEMS_MAX {

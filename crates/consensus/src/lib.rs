@@ -9,23 +9,22 @@
 
 #![forbid(unsafe_code)]
 
-mod deduplicator;
-mod format;
 mod membership;
 mod message;
 mod node;
 mod proposal;
 mod proposer;
 mod quorum;
+mod repeats;
 mod store;
 mod timing;
 pub mod transfer;
 
-pub use deduplicator::Deduplicator;
 pub use interlock_logstore::{Index, Term};
-pub use membership::{LogBase, MEMBERS_MAX, Membership, MembershipChange};
-pub use message::{Heartbeat, Lane, MessageBody, PeerMessage, WireEntry};
-pub use node::{InstallError, Node, NodeOutput, NodeStatus, QuorumWait};
+pub use membership::{Change, LogBase, MEMBERS_MAX, Membership};
+pub use message::{Body, Heartbeat, Lane, Message, Parcel};
+pub use node::{InstallError, Node, Output, Status, Waiting};
 pub use proposal::{COMMAND_BYTES_MAX, Committed, MalformedEntry, Proposal};
 pub use quorum::{Trust, is_quorum};
+pub use repeats::Repeats;
 pub use timing::Timing;

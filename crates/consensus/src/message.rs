@@ -6,36 +6,32 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use interlock_writeset::{FormatVersion, MemberId, codec};
+use interlock_writeset::{MemberId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::proposal::EntryHead;
-use crate::{Index, MEMBERS_MAX, MembershipChange, Term, Trust};
+use crate::proposal::Head;
+use crate::{Change, Index, MEMBERS_MAX, Term, Trust};
 
 /// No real index or term comes near this, and below it no arithmetic overflows.
 const COUNTER_MAX: u64 = 1 << 60;
 
-/// A message from one member's consensus core to another's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeerMessage {
+pub struct Message {
     /// The sender's, drawn at random when it started.
     pub incarnation: u64,
     pub trust: Trust,
-    /// The newest format that the sender's build supports.
-    pub newest_format: FormatVersion,
-    pub body: MessageBody,
+    pub body: Body,
 }
 
-/// A log entry inside a message. Its index follows from its place there.
+/// A log entry in transit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WireEntry {
+pub struct Parcel {
     pub term: Term,
     pub head: Bytes,
     #[serde(skip)]
     pub body: Bytes,
 }
 
-/// The leader's periodic message, which also serves to confirm reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub term: Term,
@@ -43,30 +39,29 @@ pub struct Heartbeat {
     /// The index and term after which the leader's log begins.
     pub base: (Index, Term),
     /// Echoed, to confirm the reads that were asked for before it was sent.
-    pub read_seq: u64,
+    pub pulse: u64,
     /// The leader is able to commit, and hears the receiver.
     pub working: bool,
 }
 
-/// The kinds of message. A pair of an index and a term names one entry.
+/// A pair of an index and a term names one entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MessageBody {
-    /// Raft's AppendEntries: `entries` follow the entry `after`.
+pub enum Body {
     Append {
         term: Term,
         after: (Index, Term),
         commit: Index,
-        entries: Vec<WireEntry>,
+        entries: Vec<Parcel>,
     },
     /// The sender's log is flushed, and matches the leader's, up to `index`.
-    AppendAccepted {
+    Appended {
         term: Term,
         index: Index,
         /// It also has a database that this log goes on from.
         holds_state: bool,
     },
     /// The sender lacks the entry `index`. Its log may match up to `hint`.
-    AppendRejected {
+    Mismatch {
         term: Term,
         index: Index,
         hint: (Index, Term),
@@ -77,72 +72,53 @@ pub enum MessageBody {
         commit: Index,
     },
     Heartbeat(Heartbeat),
-    /// A follower's answer to a heartbeat, whose `read_seq` it echoes.
-    HeartbeatResponse {
+    Alive {
         term: Term,
-        read_seq: u64,
+        pulse: u64,
         needs_state: bool,
-        /// How far it could answer with `AppendAccepted`, if it holds state.
+        /// How far it could answer with `Appended`, if it holds state.
         held: Option<Index>,
     },
-    /// A `pre_vote` changes nobody's term. A `transfer` follows `TimeoutNow`, and is heeded even by
-    /// members that have a leader.
-    RequestVote {
+    /// A `trial` is Raft's pre-vote: it changes nobody's term.
+    Canvass {
         term: Term,
-        pre_vote: bool,
-        transfer: bool,
+        trial: bool,
+        invited: bool,
         last: (Index, Term),
         commit: (Index, Term),
     },
     /// `candidate` is the incarnation that asked.
-    VoteGranted {
+    Grant {
         term: Term,
-        pre_vote: bool,
+        trial: bool,
         candidate: u64,
     },
-    VoteRejected {
+    Deny {
         term: Term,
-        pre_vote: bool,
+        trial: bool,
         commit: (Index, Term),
     },
-    /// The leader transfers its leadership: the receiver is to campaign at once.
-    TimeoutNow {
+    /// The leader invites the receiver to succeed it.
+    Invite {
         term: Term,
     },
-    /// The sender does not lead in this term. A leader says so when it steps down, and so does a
-    /// voter that may not campaign, to show that it is there.
-    SteppedDown {
+    /// The leader has stepped down.
+    Resign {
         term: Term,
     },
-    /// A follower's proposals, for the leader to append.
     Propose {
-        entries: Vec<WireEntry>,
+        entries: Vec<Parcel>,
     },
-    /// Asks for the receiver's term, to confirm a read.
-    TermRequest {
+    Read {
         ticket: u64,
     },
-    /// Answers `TermRequest` from the incarnation `asker`. A leader that has committed in its term
-    /// adds its commit index and its voters.
-    TermResponse {
-        asker: u64,
-        ticket: u64,
-        term: Term,
-        lead: Option<(Index, BTreeSet<MemberId>)>,
-    },
-    /// Asks the leader to confirm a read by a round of heartbeats.
-    ReadIndex {
-        ticket: u64,
-    },
-    ReadIndexResponse {
+    ReadAt {
         asker: u64,
         ticket: u64,
         index: Index,
     },
-    /// Asks the leader to log this change.
-    ChangeMembership(MembershipChange),
-    /// Asks the leader to transfer its leadership to `to`, or to any voter that keeps up.
-    TransferLeadership {
+    Change(Change),
+    HandOver {
         term: Term,
         to: Option<MemberId>,
     },
@@ -156,32 +132,28 @@ pub enum MessageBody {
     },
 }
 
-/// One of the connections from a member to another. Messages in different lanes do not wait for one
-/// another.
+/// Messages in different lanes must not wait for one another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Always small.
     Control,
     /// Entries, and what should stay in order with them.
     Bulk,
-    /// Short notes between threads other than the core's. No [`PeerMessage`] takes it.
-    Direct,
 }
 
-impl MessageBody {
-    fn entries_mut(&mut self) -> &mut [WireEntry] {
+impl Body {
+    fn parcels_mut(&mut self) -> &mut [Parcel] {
         match self {
             Self::Append { entries, .. } | Self::Propose { entries } => entries,
             _ => &mut [],
         }
     }
 
-    /// Whether a member could have sent this. It rules out what raft-rs might panic on.
+    /// Rules out what no member would send and raft-rs might panic on.
     pub(crate) fn is_well_formed(&self) -> bool {
         let is_term = |term: &Term| (1..COUNTER_MAX).contains(term);
         let is_entry = |(index, term): &(Index, Term)| *index < COUNTER_MAX && is_term(term);
-        let is_readable =
-            |wire_entry: &WireEntry| EntryHead::is_well_formed(&wire_entry.head, &wire_entry.body);
+        let is_readable = |parcel: &Parcel| Head::is_well_formed(&parcel.head, &parcel.body);
         match self {
             Self::Append { term, after, entries, .. } => {
                 let terms = entries.iter().map(|entry| entry.term);
@@ -190,85 +162,65 @@ impl MessageBody {
                     && [after.1].into_iter().chain(terms).chain([*term]).is_sorted()
                     && entries.iter().all(is_readable)
             }
-            Self::Propose { entries } => (entries.iter()).all(|wire_entry| {
-                is_readable(wire_entry) && EntryHead::peek_proposal(&wire_entry.head).is_some()
-            }),
-            Self::AppendRejected { term, index, hint } => {
+            Self::Propose { entries } => (entries.iter())
+                .all(|parcel| is_readable(parcel) && Head::peek_proposal(&parcel.head).is_some()),
+            Self::Mismatch { term, index, hint } => {
                 is_term(term) && *index < COUNTER_MAX && hint.0 <= *index
             }
-            Self::RequestVote { term, last, .. } => is_term(term) && is_entry(last),
-            Self::AppendAccepted { term, .. }
+            Self::Canvass { term, last, .. } => is_term(term) && is_entry(last),
+            Self::Appended { term, .. }
             | Self::Commit { term, .. }
             | Self::Heartbeat(Heartbeat { term, .. })
-            | Self::HeartbeatResponse { term, .. }
-            | Self::VoteGranted { term, .. }
-            | Self::VoteRejected { term, .. }
-            | Self::TimeoutNow { term } => is_term(term),
+            | Self::Alive { term, .. }
+            | Self::Grant { term, .. }
+            | Self::Deny { term, .. }
+            | Self::Invite { term } => is_term(term),
             Self::Recover { survivors } => {
                 survivors.len() <= MEMBERS_MAX && !survivors.contains(&MemberId(0))
             }
-            Self::TermResponse { term, lead, .. } => lead.is_none() || is_term(term),
-            Self::SteppedDown { .. }
-            | Self::TermRequest { .. }
-            | Self::ReadIndex { .. }
-            | Self::ReadIndexResponse { .. }
-            | Self::ChangeMembership(_)
-            | Self::TransferLeadership { .. }
+            Self::Resign { .. }
+            | Self::Read { .. }
+            | Self::ReadAt { .. }
+            | Self::Change(_)
+            | Self::HandOver { .. }
             | Self::Vouch { .. } => true,
         }
     }
 }
 
-impl PeerMessage {
-    /// The lane on which this message is sent.
+impl Message {
     pub fn lane(&self) -> Lane {
         match self.body {
-            MessageBody::Append { .. }
-            | MessageBody::AppendAccepted { .. }
-            | MessageBody::AppendRejected { .. }
-            | MessageBody::Commit { .. }
-            | MessageBody::Propose { .. } => Lane::Bulk,
+            Body::Append { .. }
+            | Body::Appended { .. }
+            | Body::Mismatch { .. }
+            | Body::Commit { .. }
+            | Body::Propose { .. } => Lane::Bulk,
             _ => Lane::Control,
         }
     }
 
-    /// Encodes the message as several parts, to be sent end to end, so that no entry's body is
-    /// copied.
+    /// The encoding is these parts, end to end.
     pub fn encode(mut self) -> Vec<Bytes> {
-        let wire_entries = self.body.entries_mut();
-        let lengths: Vec<usize> =
-            wire_entries.iter().map(|wire_entry| wire_entry.body.len()).collect();
+        let parcels = self.body.parcels_mut();
+        let lengths: Vec<usize> = parcels.iter().map(|parcel| parcel.body.len()).collect();
         let mut parts = vec![Bytes::new()];
-        parts
-            .extend(wire_entries.iter_mut().map(|wire_entry| std::mem::take(&mut wire_entry.body)));
+        parts.extend(parcels.iter_mut().map(|parcel| std::mem::take(&mut parcel.body)));
         parts[0] = codec::encode(&(self, lengths)).into();
         parts
     }
 
-    /// Decodes a message without copying its entries' bodies. `None` if `bytes` are malformed.
     pub fn decode(bytes: &Bytes) -> Option<Self> {
         let ((mut message, lengths), rest): ((Self, Vec<usize>), _) =
             postcard::take_from_bytes(bytes).ok()?;
         let mut rest = bytes.slice(bytes.len() - rest.len()..);
-        let wire_entries = message.body.entries_mut();
-        if wire_entries.len() != lengths.len() {
+        let parcels = message.body.parcels_mut();
+        if parcels.len() != lengths.len() {
             return None;
         }
-        for (wire_entry, length) in wire_entries.iter_mut().zip(lengths) {
-            wire_entry.body = (length <= rest.len()).then(|| rest.split_to(length))?;
+        for (parcel, length) in parcels.iter_mut().zip(lengths) {
+            parcel.body = (length <= rest.len()).then(|| rest.split_to(length))?;
         }
         rest.is_empty().then_some(message)
-    }
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        interlock_golden::binary::<PeerMessage>("consensus-message");
-        interlock_golden::binary::<EntryHead>("log-entry-head");
-        interlock_golden::binary::<crate::Membership>("membership");
     }
 }

@@ -1,5 +1,4 @@
-//! The quorum rule. It is stricter than a majority, because a restarted member may have forgotten
-//! what it promised.
+//! Whose word is enough, given that a restarted member may have forgotten what it promised.
 
 use serde::{Deserialize, Serialize};
 
@@ -23,9 +22,7 @@ pub enum Trust {
 /// They must include a majority that has forgotten nothing. Any suspects may have, up to the
 /// largest minority, so that leaves two cases: a trusted majority, or everyone.
 pub fn is_quorum(voters: usize, present: impl IntoIterator<Item = Trust>) -> bool {
-    let mut all = 0;
-    let mut trusted = 0;
-    let mut blank = 0;
+    let (mut all, mut trusted, mut blank) = (0, 0, 0);
     for trust in present {
         all += 1;
         trusted += usize::from(trust == Trust::Trusted);

@@ -1,13 +1,13 @@
-//! The log as raft-rs sees it: its metadata, and the few entries that are in memory.
+//! The log as raft-rs sees it: an outline, and the few entries that are in memory.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 
-use interlock_logstore::{LogEntry, LogMetadata};
+use interlock_logstore::{Entry, Outline};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError, eraftpb};
 
 use crate::Index;
-use crate::proposal::EntryHead;
+use crate::proposal::Head;
 
 /// Recent entries kept for followers: about a second at peak load. One that is further behind is
 /// served from disk.
@@ -16,34 +16,27 @@ const RECENT_BYTES_MAX: usize = 16 << 20;
 /// Runs read from disk that are kept: one for each follower that may be catching up at once.
 const FETCHED_RUNS_MAX: usize = 4;
 
-/// The implementation of raft-rs's `Storage`. It never touches the disk.
-pub struct RaftStorage {
-    pub metadata: LogMetadata,
+pub struct Store {
+    pub outline: Outline,
     /// The end of the log, without gaps.
-    recent: VecDeque<LogEntry>,
+    recent: VecDeque<Entry>,
     recent_bytes: usize,
-    fetched: VecDeque<Vec<LogEntry>>,
+    fetched: VecDeque<Vec<Entry>>,
     /// An entry that raft-rs asked for and that is only on disk.
     pub missed: Cell<Option<Index>>,
 }
 
-impl RaftStorage {
-    pub fn new(metadata: LogMetadata) -> Self {
-        Self {
-            metadata,
-            recent: VecDeque::new(),
-            recent_bytes: 0,
-            fetched: VecDeque::new(),
-            missed: Cell::new(None),
-        }
+impl Store {
+    pub fn new(outline: Outline) -> Self {
+        let (recent, fetched) = (VecDeque::new(), VecDeque::new());
+        Self { outline, recent, recent_bytes: 0, fetched, missed: Cell::new(None) }
     }
 
-    /// Adds `entry`, in place of everything from its index on.
-    pub fn append(&mut self, entry: LogEntry) {
+    pub fn append(&mut self, entry: Entry) {
         while let Some(replaced) = self.recent.pop_back_if(|last| last.index >= entry.index) {
             self.recent_bytes -= replaced.weight_bytes();
         }
-        self.metadata.append(&entry);
+        self.outline.append(&entry);
         self.recent_bytes += entry.weight_bytes();
         self.recent.push_back(entry);
     }
@@ -58,14 +51,13 @@ impl RaftStorage {
     }
 
     /// Those entries after `after` that are in memory.
-    pub fn recent_after(&self, after: Index) -> impl Iterator<Item = &LogEntry> {
+    pub fn recent_after(&self, after: Index) -> impl Iterator<Item = &Entry> {
         self.recent.range(self.recent.partition_point(|entry| entry.index <= after)..)
     }
 
-    /// Caches entries that were read from disk for a follower, as far as they are still the log's.
-    pub fn keep_fetched(&mut self, mut run: Vec<LogEntry>) {
+    pub fn keep_fetched(&mut self, mut run: Vec<Entry>) {
         run.truncate(
-            run.partition_point(|entry| self.metadata.term(entry.index) == Some(entry.term)),
+            run.partition_point(|entry| self.outline.term(entry.index) == Some(entry.term)),
         );
         if self.fetched.len() == FETCHED_RUNS_MAX {
             self.fetched.pop_front();
@@ -79,7 +71,7 @@ impl RaftStorage {
             .retain(|run| run.last().is_some_and(|last| is_wanted(run[0].index, last.index)));
     }
 
-    fn in_memory(&self, low: Index) -> Option<Box<dyn Iterator<Item = &LogEntry> + '_>> {
+    fn in_memory(&self, low: Index) -> Option<Box<dyn Iterator<Item = &Entry> + '_>> {
         if self.recent.front().is_some_and(|first| first.index <= low) {
             return Some(Box::new(self.recent_after(low - 1)));
         }
@@ -90,12 +82,12 @@ impl RaftStorage {
     }
 }
 
-impl Storage for RaftStorage {
+impl Storage for Store {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let mut state = RaftState::default();
-        state.hard_state.term = self.metadata.hard_state.term;
-        state.hard_state.vote = self.metadata.hard_state.vote;
-        state.hard_state.commit = self.metadata.commit;
+        state.hard_state.term = self.outline.ballot.term;
+        state.hard_state.vote = self.outline.ballot.vote;
+        state.hard_state.commit = self.outline.commit;
         Ok(state)
     }
 
@@ -115,9 +107,8 @@ impl Storage for RaftStorage {
             self.missed.set(Some(low));
             return Err(StorageError::LogTemporarilyUnavailable.into());
         };
-        let bytes_max = max_size.into().unwrap_or(u64::MAX);
-        let mut bytes = 0;
-        let fits = |entry: &&LogEntry| {
+        let (bytes_max, mut bytes) = (max_size.into().unwrap_or(u64::MAX), 0);
+        let fits = |entry: &&Entry| {
             bytes += entry.weight_bytes() as u64;
             entry.index < high && (entry.index == low || bytes <= bytes_max)
         };
@@ -125,15 +116,15 @@ impl Storage for RaftStorage {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        self.metadata.term(index).ok_or(StorageError::Compacted.into())
+        self.outline.term(index).ok_or(StorageError::Compacted.into())
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.metadata.base() + 1)
+        Ok(self.outline.base() + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.metadata.last())
+        Ok(self.outline.last())
     }
 
     /// State travels outside Raft: a follower sees from the heartbeats that it needs some.
@@ -142,20 +133,12 @@ impl Storage for RaftStorage {
     }
 }
 
-/// Converts an entry to raft-rs's form. The head goes in its `context`.
-pub fn to_raft(entry: LogEntry) -> eraftpb::Entry {
-    let LogEntry { index, term, head, body, .. } = entry;
+pub fn to_raft(entry: Entry) -> eraftpb::Entry {
+    let Entry { index, term, head, body, .. } = entry;
     eraftpb::Entry { index, term, context: head, data: body, ..Default::default() }
 }
 
-/// The reverse of [`to_raft`].
-pub fn from_raft(entry: &eraftpb::Entry) -> LogEntry {
+pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
     let (head, body) = (entry.context.clone(), entry.data.clone());
-    LogEntry {
-        index: entry.index,
-        term: entry.term,
-        pinned: EntryHead::is_membership(&head),
-        head,
-        body,
-    }
+    Entry { index: entry.index, term: entry.term, pinned: Head::is_membership(&head), head, body }
 }

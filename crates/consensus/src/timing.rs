@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-/// The intervals and timeouts of the consensus core.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
     /// How often the leader shows that it is alive, and every member looks at its timers.
     pub heartbeat: Duration,
-    /// A leader that is silent this long is replaced. One that hears no quorum steps down. It is
+    /// A leader that is silent this long is replaced. One that hears no quorum resigns. It is
     /// stretched for a while after an election whose votes were slow.
-    pub leader_timeout: Duration,
+    pub silence: Duration,
     /// A member reports no quorum after this long without a working leader. It outlasts an
     /// election, so that a failover delays writes instead of refusing them.
     pub quorum_grace: Duration,
@@ -22,7 +21,7 @@ impl Default for Timing {
     fn default() -> Self {
         Self {
             heartbeat: Duration::from_millis(100),
-            leader_timeout: Duration::from_millis(500),
+            silence: Duration::from_millis(500),
             quorum_grace: Duration::from_millis(1500),
             read_gap: Duration::from_millis(1),
         }

@@ -31,11 +31,11 @@ const RESUME_FAILURES_MAX: u32 = 3;
 
 /// The least time over which a donor's rate is measured. It is no less than the silence after which
 /// the shell gives up, so a link that is cut fails before it has been slow twice.
-const RATE_WINDOW_MIN: Duration = Duration::from_secs(10);
+const PACE_WINDOW_MIN: Duration = Duration::from_secs(10);
 
 /// What a member finds in its data directory.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct DatabaseFiles {
+pub struct Files {
     pub has_database: bool,
     /// The database was copied or restored here, file by file, since this member last ran on it.
     pub is_copy: bool,
@@ -45,7 +45,7 @@ pub struct DatabaseFiles {
     pub checkpoint: Option<Index>,
 }
 
-impl DatabaseFiles {
+impl Files {
     /// The checkpoint, unless it came with a copy. A transfer stores its donor's at the start, so
     /// a member that restarts in the middle of one can still show that its log is current.
     pub fn own_checkpoint(&self) -> Option<Index> {
@@ -55,7 +55,7 @@ impl DatabaseFiles {
 
 /// Why a member cannot go on with its own database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TransferReason {
+pub enum Need {
     Missing,
     /// The leader's log does not reach back to this member's.
     Behind,
@@ -69,7 +69,7 @@ pub enum TransferReason {
 
 /// What a member's database is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DatabaseActivity {
+pub enum Activity {
     /// It takes writes.
     Online,
     /// It applies the log and has got to this index, but takes no writes.
@@ -94,9 +94,9 @@ pub enum Willingness {
     Unable,
 }
 
-/// What the consensus core knows at this moment, as far as state transfer needs it.
+/// What the consensus layer knows at this moment.
 #[derive(Clone, Debug)]
-pub struct TransferView {
+pub struct View {
     pub id: MemberId,
     pub leader: Option<MemberId>,
     /// By this member's log, which may be old.
@@ -104,7 +104,7 @@ pub struct TransferView {
     /// The members by this log, and all that are connected to this one: after a long absence,
     /// those in its log may all have been replaced.
     pub others: BTreeSet<MemberId>,
-    /// As in [`crate::NodeStatus`].
+    /// As in [`crate::Status`].
     pub needs_state: bool,
     /// This member's log begins after `base`, and is committed and flushed up to `readable`.
     pub base: Index,
@@ -114,15 +114,15 @@ pub struct TransferView {
 }
 
 impl Willingness {
-    /// This member's answer. Being online is not required, since the group may be unable to commit
-    /// until the recipient has a database again. It is enough to have applied all that the leader
-    /// calls committed: the leader's log then goes on from the offer.
-    pub fn of(activity: DatabaseActivity, is_giving: bool, view: &TransferView) -> Self {
+    /// Being online is not required, since the group may be unable to commit until the recipient
+    /// has a database again. It is enough to have applied all that the leader calls committed: the
+    /// leader's log then goes on from the offer.
+    pub fn of(activity: Activity, is_giving: bool, view: &View) -> Self {
         let is_current = match activity {
-            DatabaseActivity::Down => return Self::Unable,
-            DatabaseActivity::Changing => false,
-            DatabaseActivity::Applying(index) => view.leader.is_some() && index >= view.commit,
-            DatabaseActivity::Online => true,
+            Activity::Down => return Self::Unable,
+            Activity::Changing => false,
+            Activity::Applying(index) => view.leader.is_some() && index >= view.commit,
+            Activity::Online => true,
         };
         if is_giving {
             Self::Busy
@@ -135,7 +135,6 @@ impl Willingness {
         }
     }
 
-    /// Whether the member would make an offer now.
     pub fn gives(self) -> bool {
         matches!(self, Self::Willing | Self::LastResort)
     }
@@ -143,7 +142,7 @@ impl Willingness {
 
 /// What the shell must do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RecipientStep {
+pub enum Step {
     /// Start PostgreSQL on the database that is here. Questions under way are dropped.
     Use,
     /// Ask for this member's [`Willingness`], and call [`Recipient::answered`] within a bounded time.
@@ -156,7 +155,7 @@ pub enum RecipientStep {
 }
 
 #[derive(Clone, Copy, Default)]
-struct DonorCandidate {
+struct Candidate {
     /// `None` while a question is under way.
     ask_at: Option<Duration>,
     has_replied: bool,
@@ -166,60 +165,56 @@ struct DonorCandidate {
 
 /// How many bytes of the donor's files a copy has got through. Zero of zero until they are listed.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct CopyExtent {
+pub struct Extent {
     pub done: u64,
     pub total: u64,
 }
 
 /// Measures how fast a copy advances. Rates are in bytes a second.
-pub struct CopyRate {
+pub struct Pace {
     rate_max: u64,
     rate: u64,
     was_slow: bool,
     /// Where the present window began.
     since: Duration,
-    extent: CopyExtent,
+    extent: Extent,
 }
 
-impl CopyRate {
-    /// Starts a measurement for a transfer that is limited to `rate_max`.
+impl Pace {
     pub fn new(rate_max: u64) -> Self {
         Self {
             rate_max,
             rate: rate_max,
             was_slow: false,
             since: Duration::ZERO,
-            extent: CopyExtent::default(),
+            extent: Extent::default(),
         }
     }
 
     /// Whether the second window in a row has just ended in which a donor at the full rate would
     /// have been better. Windows grow with the copy, so that a passing stall does not cost hours.
-    pub fn is_slow(&mut self, now: Duration, extent: CopyExtent) -> bool {
-        let window = RATE_WINDOW_MIN.max(Duration::from_secs(extent.done / self.rate_max / 8));
+    pub fn is_slow(&mut self, now: Duration, extent: Extent) -> bool {
+        let window = PACE_WINDOW_MIN.max(Duration::from_secs(extent.done / self.rate_max / 8));
         if self.extent.total == 0 {
-            self.since = now;
-            self.extent = extent;
+            (self.since, self.extent) = (now, extent);
         }
         if now < self.since + window {
             return false;
         }
         let gained = extent.done - self.extent.done;
         self.rate = (gained as f64 / (now - self.since).as_secs_f64()) as u64;
-        self.since = now;
-        self.extent = extent;
+        (self.since, self.extent) = (now, extent);
         let is_slow = self.is_beaten_by(self.rate_max);
         std::mem::replace(&mut self.was_slow, is_slow) && is_slow
     }
 
-    /// The rate in the last whole window.
     pub fn rate(&self) -> u64 {
         self.rate
     }
 
     /// Whether a whole copy at `rate` would take under half the time that this one has left.
     fn is_beaten_by(&self, rate: u64) -> bool {
-        let CopyExtent { done, total } = self.extent;
+        let Extent { done, total } = self.extent;
         u128::from(total - done) * u128::from(rate) > 2 * u128::from(total) * u128::from(self.rate)
     }
 }
@@ -229,11 +224,11 @@ impl CopyRate {
 pub struct Recipient {
     /// Makes recipients prefer different donors.
     seed: u64,
-    files: DatabaseFiles,
+    files: Files,
     fits_log: bool,
     has_failed: bool,
     searching_since: Option<Duration>,
-    candidates: BTreeMap<MemberId, DonorCandidate>,
+    candidates: BTreeMap<MemberId, Candidate>,
     /// How often each donor has let this member down since it last had a database.
     donor_failures: BTreeMap<MemberId, u32>,
     /// The rates of those that it has left for being slow.
@@ -243,34 +238,30 @@ pub struct Recipient {
 }
 
 impl Recipient {
-    /// Makes a recipient that has not yet examined its files. `seed` should be random.
     pub fn new(seed: u64) -> Self {
         Self { seed, ..Self::default() }
     }
 
-    /// Records what is in the data directory, and that this member's log begins after `base`. Call
-    /// it before each search.
-    pub fn examine(&mut self, files: DatabaseFiles, base: Index) {
+    /// Call before each search. This member's log begins after `base`.
+    pub fn examine(&mut self, files: Files, base: Index) {
         self.files = files;
         self.fits_log = files.checkpoint.is_some_and(|checkpoint| checkpoint >= base);
         self.end_search();
     }
 
-    /// Records that PostgreSQL or the replicator has failed in a way that blames the database.
+    /// PostgreSQL or the replicator has failed in a way that blames the database.
     pub fn database_failed(&mut self) {
         self.has_failed = true;
     }
 
-    /// Why this member needs another's database, if it does. `needs_state` is as in
-    /// [`crate::NodeStatus`].
-    pub fn need(&self, needs_state: bool) -> Option<TransferReason> {
-        let DatabaseFiles { has_database, is_copy, is_sealed, .. } = self.files;
+    pub fn need(&self, needs_state: bool) -> Option<Need> {
+        let Files { has_database, is_copy, is_sealed, .. } = self.files;
         let needs = [
-            (!has_database, TransferReason::Missing),
-            (needs_state, TransferReason::Behind),
-            (is_copy && !is_sealed, TransferReason::MayBeTorn),
-            (!self.fits_log, TransferReason::BadCheckpoint),
-            (self.has_failed, TransferReason::Failed),
+            (!has_database, Need::Missing),
+            (needs_state, Need::Behind),
+            (is_copy && !is_sealed, Need::MayBeTorn),
+            (!self.fits_log, Need::BadCheckpoint),
+            (self.has_failed, Need::Failed),
         ];
         needs.into_iter().find_map(|(applies, need)| applies.then_some(need))
     }
@@ -280,61 +271,49 @@ impl Recipient {
         self.need(false).is_none()
     }
 
-    /// Trusts a copy that may be torn, on an operator's word. Nothing else makes a member use one.
-    /// Returns whether there was such a copy.
+    /// An operator says that the copy here is whole. Nothing else makes a member use it. Returns
+    /// whether there was such a copy.
     pub fn accept_copy(&mut self) -> bool {
-        let applies = self.need(false) == Some(TransferReason::MayBeTorn);
-        if applies {
-            self.files.is_copy = false;
-        }
+        let applies = self.need(false) == Some(Need::MayBeTorn);
+        self.files.is_copy &= !applies;
         applies
     }
 
-    /// Decides what the shell does next.
-    pub fn step(&mut self, now: Duration, view: &TransferView) -> RecipientStep {
+    pub fn step(&mut self, now: Duration, view: &View) -> Step {
         let Some(need) = self.need(view.needs_state) else {
-            self.donor_failures.clear();
-            self.slow_donors.clear();
-            self.partial = None;
+            (self.donor_failures, self.slow_donors, self.partial) = Default::default();
             self.end_search();
-            return RecipientStep::Use;
+            return Step::Use;
         };
         let waited = now - *self.searching_since.get_or_insert(now);
         let has_waited = waited >= CHOICE_WAIT;
         self.candidates.retain(|member, _| view.others.contains(member));
         for &member in &view.others {
-            let fresh = DonorCandidate { ask_at: Some(now), ..DonorCandidate::default() };
+            let fresh = Candidate { ask_at: Some(now), ..Candidate::default() };
             let candidate = self.candidates.entry(member).or_insert(fresh);
             if candidate.ask_at.take_if(|at| *at <= now).is_some() {
-                return RecipientStep::Ask(member);
+                return Step::Ask(member);
             }
         }
         if let Some(donor) = self.choose(waited) {
             self.slow_donors.remove(&donor);
             self.end_search();
             let doublings = self.failures_of(donor).min(OFFER_WAIT_DOUBLINGS_MAX);
-            return RecipientStep::Fetch {
-                donor,
-                offer_wait_max: OFFER_WAIT_MIN * (1 << doublings),
-            };
+            return Step::Fetch { donor, offer_wait_max: OFFER_WAIT_MIN * (1 << doublings) };
         }
         // These two faults are found again if they are still there, so another try risks nothing.
-        if matches!(need, TransferReason::Failed | TransferReason::BadCheckpoint)
-            && has_waited
-            && self.all_fail(view)
-        {
+        if matches!(need, Need::Failed | Need::BadCheckpoint) && has_waited && self.all_fail(view) {
             self.has_failed = false;
             self.end_search();
-            return RecipientStep::Use;
+            return Step::Use;
         }
-        RecipientStep::Wait
+        Step::Wait
     }
 
-    /// Records what `member` answered to [`RecipientStep::Ask`]. `None` stands for no answer.
+    /// `None` stands for no answer.
     pub fn answered(&mut self, now: Duration, member: MemberId, answer: Option<Willingness>) {
         if let Some(candidate) = self.candidates.get_mut(&member) {
-            *candidate =
-                DonorCandidate { ask_at: Some(now + ASK_AGAIN), has_replied: true, answer };
+            *candidate = Candidate { ask_at: Some(now + ASK_AGAIN), has_replied: true, answer };
         }
     }
 
@@ -346,18 +325,16 @@ impl Recipient {
 
     /// Whether to give up the database here for one that needs the log after `index`. If so, this
     /// member has none from now on.
-    pub fn accept_offer(&mut self, index: Index, view: &TransferView) -> bool {
+    pub fn accept_offer(&mut self, index: Index, view: &View) -> bool {
         let helps = index >= view.base && (!view.needs_state || index > view.readable);
         let accepts = helps && self.need(view.needs_state).is_some();
         if accepts {
-            self.files = DatabaseFiles::default();
-            self.has_failed = false;
+            (self.files, self.has_failed) = (Files::default(), false);
         }
         accepts
     }
 
-    /// Records that `donor` made no offer in time, or one that did not help, or that the copy
-    /// failed.
+    /// `donor` made no offer in time, or one that did not help, or the copy failed.
     pub fn donor_failed(&mut self, donor: MemberId) {
         *self.donor_failures.entry(donor).or_default() += 1;
     }
@@ -376,17 +353,15 @@ impl Recipient {
     pub fn leaves(
         &mut self,
         donor: MemberId,
-        copy_rate: &CopyRate,
+        pace: &Pace,
         answers: &[(MemberId, Option<Willingness>)],
     ) -> bool {
         let leaves = answers.iter().any(|&(other, answer)| {
             answer.is_some_and(Willingness::gives)
                 && self.failures_of(other) <= self.failures_of(donor)
-                && copy_rate.is_beaten_by(
-                    self.slow_donors.get(&other).copied().unwrap_or(copy_rate.rate_max),
-                )
+                && pace.is_beaten_by(self.slow_donors.get(&other).copied().unwrap_or(pace.rate_max))
         });
-        self.slow_donors.extend(leaves.then_some((donor, copy_rate.rate)));
+        self.slow_donors.extend(leaves.then_some((donor, pace.rate)));
         leaves
     }
 
@@ -417,9 +392,9 @@ impl Recipient {
             && self.answers().any(|(_, answer)| answer == Some(Willingness::Busy));
         let ranked = self.answers().filter_map(|(member, answer)| {
             let leads = answer.filter(|answer| answer.gives())? == Willingness::LastResort;
-            let known_rate = self.slow_donors.get(&member).map(Reverse);
+            let slowness = self.slow_donors.get(&member).map(Reverse);
             let lot = (member.0 ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let rank = (self.failures_of(member), known_rate, leads);
+            let rank = (self.failures_of(member), slowness, leads);
             (!(leads && spares_leader)).then_some((rank, lot, member))
         });
         let (rank, _, best) = ranked.min()?;
@@ -428,7 +403,7 @@ impl Recipient {
     }
 
     /// Whether a majority has said that its databases do not work, and nobody has said otherwise.
-    fn all_fail(&self, view: &TransferView) -> bool {
+    fn all_fail(&self, view: &View) -> bool {
         let heard = || self.answers().filter_map(|(member, answer)| Some((member, answer?)));
         let failing = heard().map(|(member, _)| member).chain([view.id]);
         heard().all(|(_, answer)| answer == Willingness::Unable)
@@ -447,36 +422,25 @@ mod tests {
     fn choice(recipient: &mut Recipient, absent: &[u64]) -> (u64, u64) {
         let (id, others) = (MemberId(1), [2, 3, 4].map(MemberId).into());
         let (leader, voters) = Default::default();
-        let view = TransferView {
-            id,
-            leader,
-            voters,
-            others,
-            needs_state: true,
-            base: 0,
-            readable: 0,
-            commit: 0,
-        };
+        let view =
+            View { id, leader, voters, others, needs_state: true, base: 0, readable: 0, commit: 0 };
         let mut now = Duration::ZERO;
         loop {
             match recipient.step(now, &view) {
-                RecipientStep::Ask(it) => {
+                Step::Ask(it) => {
                     recipient.answered(now, it, WILLING.filter(|_| !absent.contains(&it.0)))
                 }
-                RecipientStep::Fetch { donor, .. } => return (donor.0, now.as_secs()),
+                Step::Fetch { donor, .. } => return (donor.0, now.as_secs()),
                 _ => now += ASK_AGAIN,
             }
         }
     }
 
     /// A copy of 1,000 seconds at the full rate of 1,000 that has got to `done`, and goes on at `rate`.
-    fn slow_rate(done: u64, rate: u64) -> Option<CopyRate> {
-        let mut copy_rate = CopyRate::new(1000);
-        let extent =
-            |second| CopyExtent { done: done + rate * u64::from(second), total: 1_000_000 };
-        (0..=60)
-            .any(|second| copy_rate.is_slow(second * SECOND, extent(second)))
-            .then_some(copy_rate)
+    fn slow_pace(done: u64, rate: u64) -> Option<Pace> {
+        let mut pace = Pace::new(1000);
+        let extent = |second| Extent { done: done + rate * u64::from(second), total: 1_000_000 };
+        (0..=60).any(|second| pace.is_slow(second * SECOND, extent(second))).then_some(pace)
     }
 
     #[test]
@@ -493,25 +457,22 @@ mod tests {
 
     #[test]
     fn a_donor_is_slow_only_if_starting_over_would_pay() {
-        assert!(slow_rate(0, 400).is_some());
-        assert!(slow_rate(0, 600).is_none());
-        assert!(slow_rate(900_000, 0).is_none(), "a minute's stall is short for so long a copy");
+        assert!(slow_pace(0, 400).is_some());
+        assert!(slow_pace(0, 600).is_none());
+        assert!(slow_pace(900_000, 0).is_none(), "a minute's stall is short for so long a copy");
     }
 
     #[test]
     fn a_recipient_that_is_slow_itself_tries_each_donor_once() {
-        let (mut recipient, copy_rate) = (Recipient::new(0), slow_rate(0, 100).unwrap());
+        let (mut recipient, pace) = (Recipient::new(0), slow_pace(0, 100).unwrap());
         let mut tried = BTreeSet::new();
         loop {
             let donor = MemberId(choice(&mut recipient, &[]).0);
             assert!(tried.insert(donor));
             recipient.resume_from(donor, SECOND);
             let others = [2, 3, 4].map(MemberId).into_iter().filter(|&other| other != donor);
-            if !recipient.leaves(
-                donor,
-                &copy_rate,
-                &others.map(|it| (it, WILLING)).collect::<Vec<_>>(),
-            ) {
+            if !recipient.leaves(donor, &pace, &others.map(|it| (it, WILLING)).collect::<Vec<_>>())
+            {
                 break;
             }
         }

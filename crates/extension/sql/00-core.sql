@@ -1,14 +1,6 @@
 -- The scripts in this directory run once, in name order, under `postgres --single -j`. That mode
 -- ends a command at a semicolon followed by an empty line, so no function body may hold one.
 
--- Our objects get OIDs below those of users' objects, and above those that any initdb gives out,
--- because pg_upgrade keeps the OIDs of tables and types.
-DO $$
-BEGIN
-    WHILE pg_nextoid('pg_class', 'oid', 'pg_class_oid_index') < 15500 LOOP END LOOP;
-END
-$$;
-
 CREATE SCHEMA interlock;
 
 GRANT USAGE ON SCHEMA interlock TO PUBLIC;
@@ -19,12 +11,9 @@ CREATE TABLE interlock.applied (position int8 NOT NULL) WITH (vacuum_truncate = 
 
 INSERT INTO interlock.applied VALUES (0);
 
--- The trigger on every replicated table.
 CREATE FUNCTION interlock.capture() RETURNS trigger
 AS 'interlock', 'interlock_capture' LANGUAGE c;
 
--- The member calls the functions from here to digest() on its own connections. Each is described
--- where src/ exports its symbol.
 CREATE FUNCTION interlock.recover() RETURNS int8
 AS 'interlock', 'interlock_recover' LANGUAGE c;
 
@@ -39,24 +28,10 @@ REVOKE ALL ON FUNCTION interlock.replay FROM PUBLIC;
 CREATE FUNCTION interlock.flush() RETURNS int8
 AS 'interlock', 'interlock_flush' LANGUAGE c;
 
-CREATE FUNCTION interlock.take_over_locks(pid bytea) RETURNS void
+CREATE FUNCTION interlock.take_over_locks(held bytea) RETURNS void
 AS 'interlock', 'interlock_take_over_locks' LANGUAGE c STRICT;
 
 REVOKE ALL ON FUNCTION interlock.take_over_locks FROM PUBLIC;
-
-CREATE FUNCTION interlock.close_gate(locks bytea) RETURNS void
-AS 'interlock', 'interlock_close_gate' LANGUAGE c STRICT;
-
-CREATE FUNCTION interlock.release_locks(keys bytea) RETURNS void
-AS 'interlock', 'interlock_release_locks' LANGUAGE c STRICT;
-
-CREATE FUNCTION interlock.admit(pid int4, idle int4[], client int4) RETURNS bool
-AS 'interlock', 'interlock_admit' LANGUAGE c STRICT;
-
-CREATE FUNCTION interlock.hand_offs() RETURNS int8[]
-AS 'interlock', 'interlock_hand_offs' LANGUAGE c;
-
-REVOKE ALL ON FUNCTION interlock.close_gate, interlock.release_locks, interlock.admit, interlock.hand_offs FROM PUBLIC;
 
 CREATE FUNCTION interlock.rivals(pid int4) RETURNS int4[]
 AS 'interlock', 'interlock_rivals' LANGUAGE c STRICT;

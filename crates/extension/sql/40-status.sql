@@ -8,7 +8,6 @@ CREATE VIEW interlock.this_member AS
 SELECT (s->>'id')::int8 AS id,
     s->>'group' AS group_id,
     s->>'version' AS version,
-    (s->>'format')::int AS format_version,
     CASE WHEN s->>'state' = 'online' AND s->>'stall' IS NOT NULL THEN 'stalled' ELSE s->>'state' END AS state,
     s->>'reason' AS reason,
     s->'stall'->>'cause' AS stall_cause,
@@ -27,8 +26,6 @@ SELECT (s->>'id')::int8 AS id,
     (s->'gateway'->>'retries')::int8 AS retries,
     (s->>'disk_free_bytes')::int8 AS disk_free_bytes,
     s->>'warning' AS warning,
-    ARRAY(SELECT it->>'detail' FROM json_array_elements(s->'injected_faults') it) AS injected_faults,
-    json_array_length(s->'comparison'->'differences') AS data_differences,
     to_timestamp((s->'certificates_expire'->>'member')::int8) AS certificate_expires,
     to_timestamp((s->'certificates_expire'->>'clients')::int8) AS clients_certificate_expires
 FROM interlock.status() s;
@@ -39,7 +36,7 @@ SELECT member.key::int8 AS id,
     member.value AS address,
     coalesce(member.key = s->>'leader_id', false) AS is_leader,
     (s->'voters')::jsonb @> member.key::jsonb AS is_voter,
-    heard.service_state AS state,
+    heard.standing AS state,
     heard.applied,
     heard.silent_for
 FROM interlock.status() s
@@ -47,10 +44,10 @@ CROSS JOIN json_each_text(s->'addresses') member
 LEFT JOIN LATERAL (
     SELECT s->>'id', s->>'state', (s->>'applied')::int8, interval '0'
     UNION ALL
-    SELECT o->>'member', lower(o->>'service_state'), (o->>'applied')::int8,
+    SELECT o->>'member', lower(o->>'standing'), (o->>'applied')::int8,
         make_interval(secs => (o->'silent_for'->>'secs')::int8 + (o->'silent_for'->>'nanos')::int8 / 1e9)
     FROM json_array_elements(s->'replication'->'others') o
-) heard (id, service_state, applied, silent_for) ON heard.id = member.key;
+) heard (id, standing, applied, silent_for) ON heard.id = member.key;
 
 -- A row for each open job and each member that takes part in it.
 CREATE VIEW interlock.jobs AS

@@ -6,15 +6,10 @@ use std::time::Duration;
 
 use interlock_writeset::MemberId;
 
-/// Where a gateway listens, how it reaches PostgreSQL, and what it may use.
 #[derive(Clone, Debug)]
 pub struct GatewayConfig {
     pub member: MemberId,
     pub listen: SocketAddr,
-    /// Connections from these ranges begin with a PROXY header.
-    pub proxies: Vec<ipnet::IpNet>,
-    /// Whether to let clients in whatever `interlock.hba` says.
-    pub ignore_hba: bool,
     /// PostgreSQL's private socket directory, and the port in its socket's name.
     pub socket_dir: PathBuf,
     pub port: u16,
@@ -26,13 +21,12 @@ pub struct GatewayConfig {
     pub cores: Vec<usize>,
     /// Whether to close sessions and refuse logins so that clients go to other members.
     pub load_balance: bool,
-    pub limits: GatewayLimits,
-    pub tls: Option<ClientTls>,
+    pub limits: Limits,
+    pub tls: Option<Tls>,
 }
 
-/// The certificate that clients are shown, and whether they must use TLS.
 #[derive(Clone, Debug)]
-pub struct ClientTls {
+pub struct Tls {
     /// PEM files.
     pub certificate: PathBuf,
     pub key: PathBuf,
@@ -40,9 +34,8 @@ pub struct ClientTls {
     pub required: bool,
 }
 
-/// Bounds on what the clients of one member may use.
 #[derive(Clone, Copy, Debug)]
-pub struct GatewayLimits {
+pub struct Limits {
     /// Backends of all loops together. One role may have eight ninths of them. At the limit
     /// transactions queue, and then slow ones are rolled back.
     pub backends_max: usize,
@@ -71,12 +64,12 @@ pub struct GatewayLimits {
     /// The longest message a client may send, since each is held whole. A longer one ends the
     /// connection.
     pub message_bytes_max: usize,
-    /// Long messages, either way, and prepared statements of all clients together. A client that
-    /// adds to them past this is closed.
+    /// Long messages, either way, and prepared statements of all clients together. A client that adds to them
+    /// past this is closed.
     pub held_bytes_max: usize,
 }
 
-impl Default for GatewayLimits {
+impl Default for Limits {
     fn default() -> Self {
         Self {
             backends_max: 192,

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use interlock_replicator::{CommitError, ServiceState};
+use interlock_replicator::{CommitError, Standing};
 use interlock_wire::{Diagnostic, Violation};
 
 const RETRY: &str = "Retry the transaction.";
@@ -19,45 +19,38 @@ fn describe(table: Option<&str>) -> String {
     table.map_or("an object".to_owned(), |table| format!("table \"{table}\""))
 }
 
-/// The certifier found that another transaction wrote the same row first.
 pub fn conflict(table: Option<&str>) -> Diagnostic {
     let what = describe(table);
     let detail = format!("Another transaction committed a conflicting change to {what} first.");
     serialization_failure("concurrent update", detail, table)
 }
 
-/// An applier needed one of the transaction's locks.
 pub fn preempted(table: Option<&str>) -> Diagnostic {
     let what = describe(table);
     let detail = format!("A change to {what} committed first, and needed this transaction's lock.");
     serialization_failure("concurrent update", detail, table)
 }
 
-/// A reservation turned the write set away.
 pub fn fenced(table: Option<&str>) -> Diagnostic {
     let detail = format!("A schema change or a batch update of {} is under way.", describe(table));
     serialization_failure("concurrent schema change or batch", detail, table)
 }
 
-/// The certifier has forgotten commits that the snapshot does not include.
 pub fn snapshot_too_old() -> Diagnostic {
     let detail = "The group no longer remembers all that committed since this transaction began.";
     serialization_failure("an old snapshot", detail.to_owned(), None)
 }
 
-/// `interlock.outcome()` has already said that the transaction did not commit.
 pub fn disowned() -> Diagnostic {
     let detail = "Someone asked for this transaction's outcome, and was told that it had aborted.";
     serialization_failure("an earlier outcome", detail.to_owned(), None)
 }
 
-/// The member was evicted from the lock table while the transaction held locks.
 pub fn locks_lost() -> Diagnostic {
     let detail = "This member was out of touch with its group, which took its locks away.";
     serialization_failure("lost locks", detail.to_owned(), None)
 }
 
-/// The pool took the transaction's backend for someone else.
 pub fn evicted() -> Diagnostic {
     Diagnostic::new("40001", "transaction was rolled back to free its backend")
         .detail("It had held the backend for long, and no other was left for waiting clients.")
@@ -73,7 +66,6 @@ pub fn running_again(error: &Diagnostic, after: Duration) -> Diagnostic {
         .hint("Set interlock.retries to 0 to get an error instead.")
 }
 
-/// The transaction or login was shed before anything of it ran.
 pub fn overloaded() -> Diagnostic {
     Diagnostic::new("53000", "could not start the transaction because this member is overloaded")
         .detail("Too many are waiting already. Nothing of it has run.")
@@ -86,18 +78,16 @@ pub fn too_busy_to_retry() -> Diagnostic {
         .hint("Retry the transaction after a pause.")
 }
 
-/// The member is not online. Nothing has committed, so a statement that may write is refused as a
-/// write.
-pub fn unavailable(service_state: ServiceState, only_reads: bool) -> Diagnostic {
+/// Nothing has committed, so a statement that may write is refused as a write.
+pub fn unavailable(standing: Standing, only_reads: bool) -> Diagnostic {
     if only_reads {
-        Diagnostic::new("57P03", format!("could not read on a member that is {service_state}"))
+        Diagnostic::new("57P03", format!("could not read on a member that is {standing}"))
             .hint("Connect to another member, or set interlock.consistency to local.")
     } else {
-        no_verdict(CommitError::Refused(service_state))
+        no_verdict(CommitError::Refused(standing))
     }
 }
 
-/// The replicator returned this error instead of a verdict.
 pub fn no_verdict(error: CommitError) -> Diagnostic {
     let diagnostic = Diagnostic::new(error.sqlstate(), error.to_string());
     match error {
@@ -120,18 +110,15 @@ pub fn after_procedure_committed(error: Diagnostic) -> Diagnostic {
     Diagnostic { sqlstate, ..error }.detail(detail)
 }
 
-/// Replaces an error that would deny a commit which the client has not been told of.
 pub fn interrupted_after_commit() -> Diagnostic {
     Diagnostic::new("08007", "statement was interrupted after it had committed a transaction")
         .detail("Some or all of its work has committed.")
 }
 
-/// The client canceled a statement that had not reached a backend.
 pub fn canceled() -> Diagnostic {
     Diagnostic::new("57014", "canceling statement due to user request")
 }
 
-/// A CONCURRENTLY statement was rolled back after its index had been created.
 pub fn index_left_building() -> Diagnostic {
     Diagnostic::new("57014", "canceling the wait for the index, to let another transaction go on")
         .hint(
@@ -141,26 +128,23 @@ pub fn index_left_building() -> Diagnostic {
         )
 }
 
-/// The entries of an index, which only the client's session could compute, did not commit.
+/// Only the client's session could compute its entries, and they did not get through.
 pub fn index_left_invalid() -> Diagnostic {
     Diagnostic::new("57014", "could not send the index's entries to the other members")
         .detail("The index exists, but may stay invalid there.")
         .hint("Drop it, and create it again.")
 }
 
-/// A statement was sent in a transaction block that has been rolled back.
 pub fn in_failed_block() -> Diagnostic {
     let message = "current transaction is aborted, commands ignored until end of transaction block";
     Diagnostic::new("25P02", message)
 }
 
-/// A Parse used a name that is taken.
 pub fn duplicate_statement(name: &[u8]) -> Diagnostic {
     let name = String::from_utf8_lossy(name);
     Diagnostic::new("42P05", format!("prepared statement \"{name}\" already exists"))
 }
 
-/// A message named a statement that the client has not prepared.
 pub fn unknown_statement(name: &[u8]) -> Diagnostic {
     let message = match String::from_utf8_lossy(name) {
         name if name.is_empty() => "unnamed prepared statement does not exist".to_owned(),
@@ -169,7 +153,6 @@ pub fn unknown_statement(name: &[u8]) -> Diagnostic {
     Diagnostic::new("26000", message)
 }
 
-/// The client's prepared statements take all the memory that one client may have.
 pub fn too_many_statements() -> Diagnostic {
     Diagnostic::new("54000", "cannot keep any more prepared statements for this session")
         .hint("Deallocate those that are no longer needed.")
@@ -178,66 +161,55 @@ pub fn too_many_statements() -> Diagnostic {
 /// JDBC and asyncpg look for this routine's name, and then prepare the statement again.
 pub const REVALIDATING_ROUTINE: &str = "RevalidateCachedQuery";
 
-/// A schema change has altered the result of a prepared statement.
 pub fn result_type_changed() -> Diagnostic {
     let error = Diagnostic::new("0A000", "cached plan must not change result type");
     Diagnostic { routine: Some(REVALIDATING_ROUTINE), ..error }
 }
 
-/// The client tried to call `interlock.adopt` or `interlock.open_session`.
 pub fn forbidden_function() -> Diagnostic {
     Diagnostic::new("42501", "cannot call a function that is reserved for the gateway")
 }
 
-/// The client broke the protocol.
 pub fn violation(violation: Violation) -> Diagnostic {
     let sqlstate = if matches!(violation, Violation::TooLong { .. }) { "54000" } else { "08P01" };
     Diagnostic::new(sqlstate, violation.to_string())
 }
 
-/// The member is draining, or its PostgreSQL has stopped.
 pub fn shutting_down() -> Diagnostic {
     Diagnostic::new("57P01", "terminating connection because this member is shutting down")
         .hint(ELSEWHERE)
 }
 
-/// The session is closed to balance the load.
 pub fn moved() -> Diagnostic {
     Diagnostic::new("57P01", "terminating connection to balance the load among the members")
         .detail("This member is overloaded, and others have room. The statement has not run.")
         .hint("Connect again, listing every member. Or connect with interlock.load_balance=off.")
 }
 
-/// A login is refused to balance the load. Drivers with several hosts go on to the next after this
-/// code.
+/// Drivers with several hosts go on to the next after this code.
 pub fn redirected() -> Diagnostic {
     Diagnostic::new("57P03", "this member leaves the connection to another, to balance the load")
         .hint("List every member. Or connect with interlock.load_balance=off.")
 }
 
-/// An operator has terminated the session.
 pub fn terminated() -> Diagnostic {
     Diagnostic::new("57P01", "terminating connection due to administrator command")
 }
 
-/// The backend has exited, or has broken the protocol.
 pub fn backend_lost() -> Diagnostic {
     Diagnostic::new("08006", "terminating connection because contact with its backend was lost")
 }
 
-/// The conversation has exceeded its step limit.
 pub fn no_progress() -> Diagnostic {
     Diagnostic::new("XX000", "terminating connection because its messages cannot be served")
         .detail("The gateway made no progress with them, which is a defect of Interlock.")
 }
 
-/// The client holds more than its role's share of the gateway's memory.
 pub fn out_of_memory() -> Diagnostic {
     Diagnostic::new("53200", "terminating connection because this member is out of memory")
         .detail("Its clients' long messages and prepared statements take all that is set aside.")
 }
 
-/// The session would keep its backend, and too many do already.
 pub fn too_many_pinned() -> Diagnostic {
     Diagnostic::new("53300", "terminating connection because too many sessions keep a backend")
         .detail("Temporary tables, held cursors, PREPARE and LISTEN each keep one.")

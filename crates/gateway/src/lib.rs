@@ -1,28 +1,25 @@
-//! The gateway speaks PostgreSQL's protocol to clients, runs their transactions on pooled
+//! The front door: speaks PostgreSQL's protocol to clients, runs their transactions on pooled
 //! backends, and takes each hand-off to the replicator.
 //!
 //! A client sees what a backend of its own would have shown it, or an error from `errors`. It is
 //! told that a write committed only after the verdict, and a transaction is run again only if the
 //! client has seen nothing of it.
 //!
-//! The decisions are in `conversation`, `pool`, `balance` and `hot`, which do no I/O; `shell` feeds
-//! them. `README.md` has the argument.
-
-#![forbid(unsafe_code)]
+//! The decisions are in `conversation`, `pool`, `balance` and `hot`, which do no I/O; `shell` feeds them.
+//! `README.md` has the argument.
 
 mod balance;
 mod config;
 mod conversation;
 mod errors;
 mod hot;
-mod log_limit;
 mod pool;
 mod shell;
 mod sql;
 mod stats;
 mod terminations;
 
-pub use config::{ClientTls, GatewayConfig, GatewayLimits};
+pub use config::{GatewayConfig, Limits, Tls};
 pub use pool::RESERVED_BACKENDS;
 pub use shell::{Freeze, Gateway, SAMPLE_PERIOD, StartError, Watchdog};
-pub use stats::{AbortCause, GatewayStats, Histogram, LatencyStage, PoolStats};
+pub use stats::{Cause, Histogram, PoolStats, Stage, Stats};

@@ -3,10 +3,9 @@
 //! Only what matches a grammar below in full is answered without PostgreSQL. For the rest, the
 //! kind is a hint that chooses an error code or a precaution, never what gets replicated.
 
-/// What sort of statement a text begins with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SqlKind {
-    Control(TransactionControl),
+pub enum Kind {
+    Control(Control),
     /// A BEGIN that only PostgreSQL can judge.
     OtherBegin,
     RollbackToSavepoint,
@@ -20,10 +19,8 @@ pub enum SqlKind {
     Other,
 }
 
-/// A statement that begins or ends a transaction block, in a form that the gateway can answer
-/// itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TransactionControl {
+pub enum Control {
     /// `plain` if it has no modes, so that any spelling of it will do.
     Begin {
         tag: &'static str,
@@ -37,23 +34,19 @@ pub enum TransactionControl {
     },
 }
 
-impl SqlKind {
-    /// Whether it is a BEGIN of any sort.
+impl Kind {
     pub fn begins_block(self) -> bool {
-        matches!(self, Self::OtherBegin | Self::Control(TransactionControl::Begin { .. }))
+        matches!(self, Self::OtherBegin | Self::Control(Control::Begin { .. }))
     }
 
-    /// Whether it is a COMMIT or a ROLLBACK of the whole transaction.
     pub fn ends_block(self) -> bool {
         self.ending().is_some()
     }
 
     /// The COMMIT or ROLLBACK that this is, if it is one.
-    pub fn ending(self) -> Option<TransactionControl> {
+    pub fn ending(self) -> Option<Control> {
         match self {
-            Self::Control(
-                it @ (TransactionControl::Commit { .. } | TransactionControl::Rollback { .. }),
-            ) => Some(it),
+            Self::Control(it @ (Control::Commit { .. } | Control::Rollback { .. })) => Some(it),
             _ => None,
         }
     }
@@ -61,29 +54,28 @@ impl SqlKind {
 
 /// How a query string starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SqlHead {
-    pub kind: SqlKind,
-    /// Where the statements after a [`SqlKind::Control`] begin, if there are any.
+pub struct Head {
+    pub kind: Kind,
+    /// Where the statements after a [`Kind::Control`] begin, if there are any.
     pub rest_at: Option<usize>,
 }
 
-impl SqlHead {
-    /// Reads the first statement of a query string.
+impl Head {
     pub fn of(text: &[u8]) -> Self {
         let mut words = Words(text);
         words.skip_empty_statements();
         let kind = words.kind();
         words.skip_empty_statements();
-        let more = matches!(kind, SqlKind::Control(_)) && !words.0.is_empty();
+        let more = matches!(kind, Kind::Control(_)) && !words.0.is_empty();
         Self { kind, rest_at: more.then(|| text.len() - words.0.len()) }
     }
 
     /// The kind of the string as a whole.
-    pub fn alone(self) -> SqlKind {
+    pub fn alone(self) -> Kind {
         match self.rest_at {
             None => self.kind,
-            Some(_) if self.kind.begins_block() => SqlKind::OtherBegin,
-            Some(_) => SqlKind::Other,
+            Some(_) if self.kind.begins_block() => Kind::OtherBegin,
+            Some(_) => Kind::Other,
         }
     }
 }
@@ -96,22 +88,15 @@ pub fn may_read_the_clock(text: &[u8]) -> bool {
     })
 }
 
-/// Whether a `SELECT` looks like one that locks a row which it finds by its key.
-pub fn may_lock_one_row(text: &[u8]) -> bool {
-    let mut words =
-        text.rsplit(|it| it.is_ascii_whitespace() || *it == b';').filter(|it| !it.is_empty());
-    let is_among =
-        |word: &[u8], all: &[&str]| all.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes()));
-    words.next().is_some_and(|last| is_among(last, &["update", "share"]))
-        && !words.any(|word| is_among(word, &["join", "order", "in", "any"]))
-}
-
-/// Whether the text surely holds no more than one statement.
 pub fn is_one_statement(text: &[u8]) -> bool {
     Words(text).is_last()
 }
 
-/// Whether the text is just `SHOW transaction_read_only`.
+/// Whether a query string may end a transaction and go on with another.
+pub fn may_hold_several(text: &[u8]) -> bool {
+    !Words(text).is_last()
+}
+
 pub fn asks_if_read_only(text: &[u8]) -> bool {
     let mut words = Words(text);
     words.take("show transaction_read_only") && words.at_end() && words.is_last()
@@ -126,8 +111,7 @@ pub fn deallocated_name(text: &[u8]) -> Option<Vec<u8>> {
     let mut name = words.word().to_ascii_lowercase();
     if let ([], [b'"', quoted @ ..]) = (&*name, words.0) {
         let end = quoted.iter().position(|&byte| byte == b'"')?;
-        name = quoted[..end].to_vec();
-        words.0 = &quoted[end + 1..];
+        (name, words.0) = (quoted[..end].to_vec(), &quoted[end + 1..]);
     }
     (!name.is_empty() && words.at_end()).then_some(name)
 }
@@ -137,44 +121,42 @@ pub fn deallocated_name(text: &[u8]) -> Option<Vec<u8>> {
 struct Words<'a>(&'a [u8]);
 
 impl<'a> Words<'a> {
-    fn kind(&mut self) -> SqlKind {
+    fn kind(&mut self) -> Kind {
         match self.0.first() {
-            None => return SqlKind::Empty,
-            Some(b'(') => return SqlKind::Select,
+            None => return Kind::Empty,
+            Some(b'(') => return Kind::Select,
             Some(_) => {}
         }
         let first = self.word();
         let is = |words: &[&str]| words.iter().any(|it| first.eq_ignore_ascii_case(it.as_bytes()));
         if is(&["select", "values", "table"]) {
-            SqlKind::Select
+            Kind::Select
         } else if is(&["insert", "update", "delete", "merge", "with"]) {
-            SqlKind::Modify
+            Kind::Modify
         } else if is(&["begin"]) {
             self.skip_noise();
             self.begin("BEGIN")
         } else if is(&["start"]) && self.take("transaction") {
             self.begin("START TRANSACTION")
         } else if is(&["commit", "end"]) {
-            self.ending().map_or(SqlKind::Other, |chain| {
-                SqlKind::Control(TransactionControl::Commit { chain })
-            })
+            self.ending().map_or(Kind::Other, |chain| Kind::Control(Control::Commit { chain }))
         } else if is(&["rollback", "abort"]) {
             match self.ending() {
-                Some(chain) => SqlKind::Control(TransactionControl::Rollback { chain }),
-                None if self.take("to") => SqlKind::RollbackToSavepoint,
-                None => SqlKind::Other,
+                Some(chain) => Kind::Control(Control::Rollback { chain }),
+                None if self.take("to") => Kind::RollbackToSavepoint,
+                None => Kind::Other,
             }
         } else if is(&["copy"]) {
-            SqlKind::Copy
+            Kind::Copy
         } else if is(&["set", "reset", "show", "discard", "deallocate"]) && self.is_last() {
-            SqlKind::Setting
+            Kind::Setting
         } else {
-            SqlKind::Other
+            Kind::Other
         }
     }
 
     /// SERIALIZABLE is left to the extension, which may refuse it.
-    fn begin(&mut self, tag: &'static str) -> SqlKind {
+    fn begin(&mut self, tag: &'static str) -> Kind {
         const MODES: [&str; 4] = [
             "isolation level repeatable read",
             "isolation level read committed",
@@ -187,11 +169,11 @@ impl<'a> Words<'a> {
                 self.0 = &self.0[1..];
             }
             if !MODES.iter().any(|mode| self.take(mode)) {
-                return SqlKind::OtherBegin;
+                return Kind::OtherBegin;
             }
             plain = false;
         }
-        SqlKind::Control(TransactionControl::Begin { tag, plain })
+        Kind::Control(Control::Begin { tag, plain })
     }
 
     /// Reads what may follow COMMIT or ROLLBACK, and says whether it chains.
@@ -229,8 +211,7 @@ impl<'a> Words<'a> {
         matches!(self.0, [] | [b';', ..])
     }
 
-    /// Whether no statement follows this one. A semicolon inside a literal counts too, which errs
-    /// on the safe side.
+    /// A semicolon inside a literal counts too, which errs on the safe side.
     fn is_last(&self) -> bool {
         let mut rest = Self(&self.0[self.0.iter().take_while(|&&byte| byte != b';').count()..]);
         rest.skip_empty_statements();
@@ -275,33 +256,33 @@ mod tests {
 
     #[test]
     fn first_words_decide_the_kind() {
-        let begin = |tag, plain| SqlKind::Control(TransactionControl::Begin { tag, plain });
-        let commit = |chain| SqlKind::Control(TransactionControl::Commit { chain });
+        let begin = |tag, plain| Kind::Control(Control::Begin { tag, plain });
+        let commit = |chain| Kind::Control(Control::Commit { chain });
         let cases = [
             ("BEGIN", begin("BEGIN", true)),
             (" /* a /* b */ */ begin -- c\n work;; ", begin("BEGIN", true)),
             ("start transaction read only, read write", begin("START TRANSACTION", false)),
-            ("BEGIN ISOLATION LEVEL SERIALIZABLE", SqlKind::OtherBegin),
-            ("BEGIN READ ONLY,", SqlKind::OtherBegin),
-            ("BEGIN , READ ONLY", SqlKind::OtherBegin),
-            ("BEGIN /* open", SqlKind::OtherBegin),
-            ("BEGIN; SELECT 1", SqlKind::OtherBegin),
-            ("beginning", SqlKind::Other),
+            ("BEGIN ISOLATION LEVEL SERIALIZABLE", Kind::OtherBegin),
+            ("BEGIN READ ONLY,", Kind::OtherBegin),
+            ("BEGIN , READ ONLY", Kind::OtherBegin),
+            ("BEGIN /* open", Kind::OtherBegin),
+            ("BEGIN; SELECT 1", Kind::OtherBegin),
+            ("beginning", Kind::Other),
             ("END TRANSACTION AND CHAIN", commit(true)),
             ("commit and no chain;", commit(false)),
-            ("COMMIT PREPARED 'a'", SqlKind::Other),
-            ("COMMIT; SELECT 1", SqlKind::Other),
-            ("ROLLBACK WORK TO a", SqlKind::RollbackToSavepoint),
-            ("SET a = 1; -- b", SqlKind::Setting),
-            ("SET a = 1; SELECT 1", SqlKind::Other),
-            (";COPY t FROM STDIN", SqlKind::Copy),
-            ("(select 1)", SqlKind::Select),
-            ("; -- nothing", SqlKind::Empty),
+            ("COMMIT PREPARED 'a'", Kind::Other),
+            ("COMMIT; SELECT 1", Kind::Other),
+            ("ROLLBACK WORK TO a", Kind::RollbackToSavepoint),
+            ("SET a = 1; -- b", Kind::Setting),
+            ("SET a = 1; SELECT 1", Kind::Other),
+            (";COPY t FROM STDIN", Kind::Copy),
+            ("(select 1)", Kind::Select),
+            ("; -- nothing", Kind::Empty),
         ];
         for (text, kind) in cases {
-            assert_eq!(SqlHead::of(text.as_bytes()).alone(), kind, "{text}");
+            assert_eq!(Head::of(text.as_bytes()).alone(), kind, "{text}");
         }
-        assert_eq!(SqlHead::of(b"ROLLBACK; BEGIN").rest_at, Some(10));
+        assert_eq!(Head::of(b"ROLLBACK; BEGIN").rest_at, Some(10));
     }
 
     #[test]

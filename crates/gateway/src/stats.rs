@@ -8,10 +8,9 @@ use serde::{Deserialize, Serialize};
 /// Tables counted by name in one loop. Conflicts on further ones count only by cause.
 const TABLES_MAX: usize = 256;
 
-/// The gateway's statistics. Counters run from the start of the process; `clients` and `pool` are
-/// as of now.
+/// Counters run from the start of the process; `clients` and `pool` are as of now.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct GatewayStats {
+pub struct Stats {
     pub clients: u64,
     pub logins: u64,
     pub logins_refused: u64,
@@ -20,22 +19,21 @@ pub struct GatewayStats {
     pub sessions_moved: u64,
     /// Write sets from this member's clients that committed.
     pub commits: u64,
-    /// Convoys that committed, and how many of the commits were made in them.
+    /// Convoys that committed, and how many of the commits rode in them.
     pub convoys: u64,
     pub convoyed: u64,
     /// Every attempt that failed, whether or not its client was told.
-    pub aborts: BTreeMap<AbortCause, u64>,
+    pub aborts: BTreeMap<Cause, u64>,
     pub conflicts_by_table: BTreeMap<String, u64>,
     /// Aborts that the gateway ran again, unseen by the client.
     pub retries: u64,
-    pub latency: BTreeMap<LatencyStage, Histogram>,
+    pub latency: BTreeMap<Stage, Histogram>,
     pub pool: PoolStats,
 }
 
-/// Why an attempt at a transaction failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum AbortCause {
+pub enum Cause {
     /// The certifier found an earlier commit to the same key.
     Conflict,
     /// PostgreSQL itself found that a row had changed since the snapshot.
@@ -61,8 +59,7 @@ pub enum AbortCause {
     Unknown,
 }
 
-impl AbortCause {
-    /// Its label in the metrics.
+impl Cause {
     pub fn name(self) -> &'static str {
         match self {
             Self::Conflict => "conflict",
@@ -84,23 +81,20 @@ impl AbortCause {
 
     /// Whether the same work is likely to succeed if it is run again at once.
     pub(crate) fn invites_retry(self) -> bool {
-        use AbortCause::*;
-        matches!(
-            self,
-            Conflict | LocalConflict | Preempted | Fenced | SnapshotTooOld | Displaced | LocksLost
-        )
+        use Cause::*;
+        matches!(self, Conflict | LocalConflict | Preempted | Fenced | SnapshotTooOld | Displaced)
     }
 }
 
 /// Where a transaction spends its time, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum LatencyStage {
+pub enum Stage {
     /// Waiting for this member to catch up before a synchronized read.
     Barrier,
     /// Waiting for a turn at a hot row.
     Turn,
-    /// From joining the queue for a convoy until its verdict.
+    /// From getting in line for a convoy until its verdict.
     Convoy,
     /// Waiting for a backend.
     Queue,
@@ -110,8 +104,7 @@ pub enum LatencyStage {
     Commit,
 }
 
-impl LatencyStage {
-    /// Its label in the metrics.
+impl Stage {
     pub fn name(self) -> &'static str {
         match self {
             Self::Barrier => "barrier",
@@ -124,7 +117,6 @@ impl LatencyStage {
     }
 }
 
-/// A distribution of latencies, in fixed buckets.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Histogram {
     /// How many fell at or under each of [`Self::BOUNDS_MICROS`] and above the one before. The
@@ -139,7 +131,6 @@ impl Histogram {
         200_000, 500_000, 1_000_000, 5_000_000,
     ];
 
-    /// Counts one latency.
     pub(crate) fn record(&mut self, time: Duration) {
         let micros = time.as_micros() as u64;
         self.counts[Self::BOUNDS_MICROS.partition_point(|&bound| bound < micros)] += 1;
@@ -147,7 +138,6 @@ impl Histogram {
     }
 }
 
-/// How many backends there are, and how many transactions wait.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PoolStats {
     pub backends: u64,
@@ -165,13 +155,12 @@ pub struct PoolStats {
 /// An attempt that did not commit.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Loss {
-    pub cause: AbortCause,
+    pub cause: Cause,
     pub table: Option<String>,
     pub retried: bool,
 }
 
-impl GatewayStats {
-    /// Counts an attempt that did not commit.
+impl Stats {
     pub(crate) fn record_loss(&mut self, loss: Loss) {
         *self.aborts.entry(loss.cause).or_default() += 1;
         self.retries += u64::from(loss.retried);
@@ -183,7 +172,6 @@ impl GatewayStats {
         }
     }
 
-    /// Adds another loop's figures to these.
     pub(crate) fn add(&mut self, other: &Self) {
         self.logins += other.logins;
         self.logins_refused += other.logins_refused;

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 /// How long `pg_stat_activity` has a row for the sessions of a role that was altered.
 const LISTED_FOR: Duration = Duration::from_secs(3600);
 
-/// The record of terminated and altered roles. It holds at most two entries for each role.
+/// Holds at most two entries for each role.
 #[derive(Default)]
 pub struct Terminations {
     /// How many there have been. Each is known by the count that it led to.
@@ -31,12 +31,10 @@ struct Latest {
 }
 
 impl Terminations {
-    /// How many terminations there have been.
     pub fn count(&self) -> u64 {
         self.count
     }
 
-    /// Takes in a committed change to a role.
     pub fn record(&mut self, event: RoleEvent, now: Duration) {
         match event {
             RoleEvent::Altered { role } => _ = self.altered_at.insert(role, now),
@@ -96,6 +94,6 @@ mod tests {
         [1, 2].into_iter().for_each(|role| record.record(RoleEvent::Altered { role }, NOW));
         record.record(RoleEvent::Terminated { role: 1, spared: None }, NOW);
         assert_eq!(record.altered(NOW), [2]);
-        assert!(record.altered(NOW + LISTED_FOR).is_empty());
+        assert_eq!(record.altered(NOW + LISTED_FOR), []);
     }
 }

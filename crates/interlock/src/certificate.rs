@@ -20,7 +20,6 @@ pub struct Signing {
 }
 
 impl Signing {
-    /// Loads the authority's key, from where the arguments say.
     pub fn signer(&self, config: &Config) -> Result<Signer> {
         let key = match &self.authority_key {
             Some(path) if path == Path::new("-") => {
@@ -83,8 +82,7 @@ impl CertificateCommand {
 }
 
 fn renew(file: &ConfigFile, renewal: &Path) -> Result<()> {
-    let contents = Renewal::load(renewal)?;
-    let config = file.load_as_owner()?;
+    let (contents, config) = (Renewal::load(renewal)?, file.load_as_owner()?);
     let client = file.client()?;
     contents.install(&config)?;
     if client.status().is_ok() {

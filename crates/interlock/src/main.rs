@@ -1,13 +1,9 @@
 //! The command line. It parses arguments and prints results; the work is done in libraries.
 
-mod archive;
 mod certificate;
-mod eject;
-mod generate;
 mod logging;
 mod operator;
 mod status;
-mod upgrade;
 mod void;
 
 use std::path::PathBuf;
@@ -20,14 +16,14 @@ const CONFIG_FILE: &str = "/etc/interlock/interlock.toml";
 
 /// Five to nine PostgreSQL servers as one database, in which every member accepts writes.
 #[derive(Parser)]
-#[command(version = interlock_member::RELEASE)]
+#[command(version)]
 struct Cli {
     #[command(subcommand)]
-    command: CliCommand,
+    command: Command,
 }
 
 #[derive(Subcommand)]
-enum CliCommand {
+enum Command {
     /// Create a group, with this machine as its first member
     Init(operator::Init),
     /// Set up this machine as a member that was invited
@@ -44,18 +40,10 @@ enum CliCommand {
     /// Renew the members' certificates while the group runs
     #[command(subcommand)]
     Certificate(certificate::CertificateCommand),
-    /// Finish an upgrade of the group
-    #[command(subcommand)]
-    Upgrade(upgrade::UpgradeCommand),
     /// Compare all members' schema and rows at one position, while writes go on
     Check(operator::Check),
     /// Copy the database of the member on this machine, while writes go on
-    Backup(operator::BackupArgs),
-    /// Turn the stopped member on this machine, or a backup, into a plain PostgreSQL
-    Eject(eject::Eject),
-    /// Look into the archive that `init --from-archive` restores from
-    #[command(subcommand)]
-    Archive(archive::ArchiveCommand),
+    Backup(operator::Backup),
     /// Fail, and say why, if the group would stop without the member on this machine
     CanStop(ConfigFile),
     /// Declare that no running member's disk is an old copy, so that they may vote again
@@ -65,7 +53,7 @@ enum CliCommand {
     /// Go on from the survivors, when a majority is gone for good
     Recover(operator::Recover),
     /// Give up a commit that no member can apply
-    Void(void::VoidArgs),
+    Void(void::Void),
     /// Run groups on this machine, and inflict faults on them
     Dev(interlock_dev::cli::DevArgs),
     /// Put a group through random faults under load, and check that it keeps its promises
@@ -74,9 +62,6 @@ enum CliCommand {
     Fuzz(interlock_fuzz::cli::Fuzz),
     /// Sell seats through a group, under load and faults, and audit the result
     Bench(interlock_bench::cli::BenchArgs),
-    /// Write shell completions or manual pages
-    #[command(subcommand)]
-    Generate(generate::Generate),
 }
 
 #[derive(Args)]
@@ -104,7 +89,8 @@ impl ConfigFile {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    match logging::start().and_then(|()| execute(cli.command)) {
+    logging::start();
+    match execute(cli.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -113,29 +99,25 @@ fn main() -> ExitCode {
     }
 }
 
-fn execute(command: CliCommand) -> anyhow::Result<()> {
+fn execute(command: Command) -> anyhow::Result<()> {
     match command {
-        CliCommand::Init(init) => init.run(),
-        CliCommand::Join(join) => join.run(),
-        CliCommand::Run(file) => Ok(interlock_member::run(file.load_as_owner()?)?),
-        CliCommand::Status(status) => status.run(),
-        CliCommand::Inspect(inspect) => inspect.run(),
-        CliCommand::Member(command) => command.run(),
-        CliCommand::Certificate(command) => command.run(),
-        CliCommand::Upgrade(command) => command.run(),
-        CliCommand::Check(check) => check.run(),
-        CliCommand::Backup(backup) => backup.run(),
-        CliCommand::Eject(eject) => eject.run(),
-        CliCommand::Archive(command) => command.run(),
-        CliCommand::CanStop(file) => status::can_stop(&file),
-        CliCommand::AcceptCopy(file) => operator::accept_copy(&file),
-        CliCommand::Vouch(file) => operator::vouch(&file),
-        CliCommand::Recover(recover) => recover.run(),
-        CliCommand::Void(void) => void.run(),
-        CliCommand::Dev(args) => interlock_dev::cli::run(args),
-        CliCommand::Verify(verify) => verify.run(),
-        CliCommand::Fuzz(fuzz) => fuzz.run(),
-        CliCommand::Bench(args) => interlock_bench::cli::run(args),
-        CliCommand::Generate(generate) => generate.run(),
+        Command::Init(init) => init.run(),
+        Command::Join(join) => join.run(),
+        Command::Run(file) => Ok(interlock_member::run(file.load_as_owner()?)?),
+        Command::Status(status) => status.run(),
+        Command::Inspect(inspect) => inspect.run(),
+        Command::Member(command) => command.run(),
+        Command::Certificate(command) => command.run(),
+        Command::Check(check) => check.run(),
+        Command::Backup(backup) => backup.run(),
+        Command::CanStop(file) => status::can_stop(&file),
+        Command::AcceptCopy(file) => operator::accept_copy(&file),
+        Command::Vouch(file) => operator::vouch(&file),
+        Command::Recover(recover) => recover.run(),
+        Command::Void(void) => void.run(),
+        Command::Dev(args) => interlock_dev::cli::run(args),
+        Command::Verify(verify) => verify.run(),
+        Command::Fuzz(fuzz) => fuzz.run(),
+        Command::Bench(args) => interlock_bench::cli::run(args),
     }
 }

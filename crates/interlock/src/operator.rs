@@ -5,10 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use interlock_member::setup::{
-    self, DatabaseSource, Founding, Invitation, Login, MemberLocation, Recovery,
-};
-use interlock_member::{Locale, Owner, secret};
+use interlock_member::setup::{self, Founding, Invitation, Login, Origin, Place, Recovery};
+use interlock_member::{Owner, secret};
 use interlock_writeset::MemberId;
 
 use crate::certificate::Signing;
@@ -17,7 +15,7 @@ use crate::{CONFIG_FILE, ConfigFile};
 const PACKAGED_UNIT: &str = "/lib/systemd/system/interlock.service";
 
 #[derive(Args)]
-pub struct LocationArgs {
+pub struct PlaceArgs {
     #[command(flatten)]
     file: ConfigFile,
     /// Where the member keeps its database and its log
@@ -31,15 +29,15 @@ pub struct LocationArgs {
     http: SocketAddr,
 }
 
-impl LocationArgs {
-    fn location(self) -> MemberLocation {
+impl PlaceArgs {
+    fn place(self) -> Place {
         let Self { file, data_dir, port, http } = self;
-        MemberLocation { config_file: file.config, data_dir, client_port: port, http }
+        Place { config_file: file.config, data_dir, client_port: port, http }
     }
 }
 
-fn say_how_to_start(location: &MemberLocation) {
-    let file = &location.config_file;
+fn say_how_to_start(place: &Place) {
+    let file = &place.config_file;
     match file == Path::new(CONFIG_FILE) && Path::new(PACKAGED_UNIT).exists() {
         true => println!("Start it with: systemctl enable --now interlock"),
         false => println!("Start it with: interlock run --config {}", file.display()),
@@ -58,47 +56,39 @@ pub struct Init {
     #[arg(long, conflicts_with = "from")]
     owner: Option<String>,
     /// Start from a copy of a backup, or of the data directory of a PostgreSQL that is shut down
-    #[arg(long, value_name = "DIR", conflicts_with = "locale_options")]
+    #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
-    /// The major version of PostgreSQL [default: the one that was built or installed]
-    #[arg(long, value_name = "MAJOR", conflicts_with = "from")]
-    postgres_version: Option<u32>,
     #[command(flatten)]
-    locale: Locale,
-    #[command(flatten)]
-    restore: crate::archive::RestoreArgs,
-    #[command(flatten)]
-    location: LocationArgs,
+    place: PlaceArgs,
 }
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let location = self.location.location();
+        let place = self.place.place();
         let login = |role: String| Login { role, password: secret::draw() };
-        let existing =
-            self.restore.source(&location.config_file)?.or(self.from.map(DatabaseSource::Existing));
-        let origin = existing.unwrap_or_else(|| {
-            let owner = login(self.owner.unwrap_or_else(|| self.database.clone()));
-            let superuser = (owner.role != "postgres").then(|| login("postgres".into()));
-            let founding = Box::new(Founding { owner, superuser, locale: self.locale });
-            DatabaseSource::Empty { founding, major: self.postgres_version }
-        });
-        for finding in setup::init(&location, &self.address, &self.database, &origin)? {
+        let origin = self.from.map_or_else(
+            || {
+                let owner = login(self.owner.unwrap_or_else(|| self.database.clone()));
+                let superuser = (owner.role != "postgres").then(|| login("postgres".into()));
+                Origin::Empty(Founding { owner, superuser })
+            },
+            Origin::Existing,
+        );
+        for finding in setup::init(&place, &self.address, &self.database, &origin)? {
             println!("note: {finding}");
         }
         println!("Member 1 of a new group is set up.");
-        if let DatabaseSource::Empty { founding, .. } = &origin {
-            let Founding { owner, superuser, .. } = &**founding;
+        if let Origin::Empty(Founding { owner, superuser }) = &origin {
             println!("These passwords are not shown again:");
             let logins = [("owner", Some(owner)), ("superuser", superuser.as_ref())];
             for (kind, login) in logins.iter().filter_map(|&(kind, it)| Some((kind, it?))) {
                 println!("  {kind} {}: {}", login.role, login.password);
             }
         }
-        let key = location.config_file.with_file_name("authority.key");
+        let key = place.config_file.with_file_name("authority.key");
         println!("Keep {} somewhere safe. No other member gets it,", key.display());
         println!("and it takes that key to add members and to renew their certificates.");
-        say_how_to_start(&location);
+        say_how_to_start(&place);
         Ok(())
     }
 }
@@ -108,15 +98,15 @@ pub struct Join {
     /// The file that `interlock member add` wrote
     invitation: PathBuf,
     #[command(flatten)]
-    location: LocationArgs,
+    place: PlaceArgs,
 }
 
 impl Join {
     pub fn run(self) -> Result<()> {
-        let location = self.location.location();
-        setup::join(&location, &Invitation::load(&self.invitation)?)?;
+        let place = self.place.place();
+        setup::join(&place, &Invitation::load(&self.invitation)?)?;
         println!("The member is set up. Delete every copy of {}.", self.invitation.display());
-        say_how_to_start(&location);
+        say_how_to_start(&place);
         Ok(())
     }
 }
@@ -167,9 +157,7 @@ impl MemberCommand {
             Self::Add(newcomer) => newcomer.admit(None),
             Self::Replace { old_id, newcomer } => newcomer.admit(Some(MemberId(old_id))),
             Self::Remove { id, file } => remove(&file, MemberId(id)),
-            Self::Lead { id, file } => {
-                Ok(file.client()?.transfer_leadership(Some(MemberId(id)))?)
-            }
+            Self::Lead { id, file } => Ok(file.client()?.hand_over(Some(MemberId(id)))?),
         }
     }
 }
@@ -204,9 +192,6 @@ impl Newcomer {
 
 #[derive(Args)]
 pub struct Check {
-    /// Compare nothing, and show what the background comparison has found, with the keys
-    #[arg(long)]
-    found: bool,
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -215,9 +200,6 @@ pub struct Check {
 
 impl Check {
     pub fn run(self) -> Result<()> {
-        if self.found {
-            return self.show_found();
-        }
         let report = self.file.client()?.check()?;
         match self.json {
             true => println!("{}", serde_json::to_string_pretty(&report)?),
@@ -227,31 +209,17 @@ impl Check {
         ensure!(report.passed(), "not every member was checked");
         Ok(())
     }
-
-    fn show_found(&self) -> Result<()> {
-        let found = self.file.client()?.differences()?;
-        if self.json {
-            println!("{}", serde_json::to_string_pretty(&found)?);
-        } else if found.is_empty() {
-            println!("The background comparison knows of no difference.");
-        }
-        for (difference, details) in found.iter().filter(|_| !self.json) {
-            println!("{difference}\n  {}", details.join("\n").replace('\n', "\n  "));
-        }
-        ensure!(found.is_empty(), "the members differ");
-        Ok(())
-    }
 }
 
 #[derive(Args)]
-pub struct BackupArgs {
+pub struct Backup {
     /// A directory that is empty or does not exist
     target: PathBuf,
     #[command(flatten)]
     file: ConfigFile,
 }
 
-impl BackupArgs {
+impl Backup {
     pub fn run(self) -> Result<()> {
         if let Some(owner) = Owner::of(&self.file.config).filter(|_| !self.target.exists()) {
             let context = || format!("could not create \"{}\"", self.target.display());
@@ -316,14 +284,12 @@ impl Recover {
     }
 }
 
-/// `interlock accept-copy`.
 pub fn accept_copy(file: &ConfigFile) -> Result<()> {
     file.client()?.accept_copy()?;
     println!("This member goes on with its copy. Members that need a database may take it.");
     Ok(())
 }
 
-/// `interlock vouch`.
 pub fn vouch(file: &ConfigFile) -> Result<()> {
     file.client()?.vouch()?;
     println!("Vouched for this member and those in touch with it.");

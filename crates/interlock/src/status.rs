@@ -6,9 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use clap::Args;
 use interlock_member::admin::Client;
-use interlock_member::archive::Timestamp;
 use interlock_member::config::Size;
-use interlock_member::{FormatRaise, MemberListing, Status, stop_hazard};
+use interlock_member::{Listing, Status, stop_hazard};
 
 use crate::ConfigFile;
 
@@ -55,7 +54,7 @@ impl StatusArgs {
         }
     }
 
-    fn render(&self, group: &[MemberListing]) -> Result<String> {
+    fn render(&self, group: &[Listing]) -> Result<String> {
         Ok(match (self.json, self.watch) {
             (true, true) => serde_json::to_string(group)?,
             (true, false) => serde_json::to_string_pretty(group)?,
@@ -74,7 +73,7 @@ pub fn can_stop(file: &ConfigFile) -> Result<()> {
 }
 
 /// A last line for the table, if the group works but cannot do without some of its members.
-fn stop_warning(group: &[MemberListing]) -> Option<String> {
+fn margin(group: &[Listing]) -> Option<String> {
     let statuses = || group.iter().filter_map(|listing| listing.status.as_ref());
     statuses().find(|status| status.leader && status.voters.len() > 2)?;
     let needed = statuses().filter(|status| stop_hazard(status.id, group).is_some());
@@ -83,79 +82,20 @@ fn stop_warning(group: &[MemberListing]) -> Option<String> {
     (!needed.is_empty()).then(|| format!("warning: stopping any of {list} would stop the group"))
 }
 
-/// A last line for the table, while an upgrade is under way.
-fn upgrade_note(group: &[MemberListing]) -> Option<String> {
-    match FormatRaise::allowed_by(group) {
-        Ok(FormatRaise { from, to }) => (to > from).then(|| {
-            format!("note: all members support format {to}; `interlock upgrade finalize` starts using it")
-        }),
-        Err(obstacle) => Some(format!("note: {obstacle}")),
-    }
-}
-
-/// A last line for the table, while the members run different major versions of PostgreSQL.
-fn postgres_note(group: &[MemberListing]) -> Option<String> {
-    let known = group.iter().filter_map(|listing| listing.status.as_ref()?.replication.as_ref());
-    let versions = &known.max_by_key(|it| it.applied)?.postgres_versions;
-    versions
-        .are_mixed()
-        .then(|| format!("note: schema changes are refused, since PostgreSQL is {versions}"))
-}
-
-/// Last lines for the table, if the background comparison has found that members differ.
-fn differences(group: &[MemberListing]) -> Vec<String> {
-    let statuses = group.iter().filter_map(|listing| listing.status.as_ref());
-    let newest = statuses.max_by_key(|status| (status.leader, status.term));
-    let found = newest.iter().flat_map(|status| &status.comparison.differences);
-    found.map(|it| format!("warning: {it} (see `interlock check --found`)")).collect()
-}
-
-fn table(group: &[MemberListing]) -> String {
-    let line = |[id, state, role, applied, lag, release, format, note]: [&str; 8]| {
-        format!(
-            "{id:>6}  {state:<12}  {role:<8}  {applied:>12}  {lag:>8}  {release:<10}  {format:>6}  {note}"
-        )
+fn table(group: &[Listing]) -> String {
+    let line = |[id, state, role, applied, lag, note]: [&str; 6]| {
+        format!("{id:>6}  {state:<12}  {role:<8}  {applied:>12}  {lag:>8}  {note}")
     };
-    let row = |MemberListing { id, status }: &MemberListing| match status {
+    let row = |Listing { id, status }: &Listing| match status {
         Some(it) => {
             let (state, applied) = (it.condition(), it.applied.to_string());
-            let (lag, format) = (it.lag.to_string(), it.format.to_string());
-            line([
-                &id.to_string(),
-                &state,
-                role(it),
-                &applied,
-                &lag,
-                &it.version,
-                &format,
-                &note(it),
-            ])
+            line([&id.to_string(), &state, role(it), &applied, &it.lag.to_string(), &note(it)])
         }
-        None => line([&id.to_string(), "unreachable", "", "", "", "", "", ""]),
+        None => line([&id.to_string(), "unreachable", "", "", "", ""]),
     };
-    let head = line(["MEMBER", "STATE", "ROLE", "APPLIED", "LAG", "RELEASE", "FORMAT", ""]);
-    let lines = [head]
-        .into_iter()
-        .chain(group.iter().map(row))
-        .chain(group.iter().filter_map(|listing| archive_line(listing.status.as_ref()?)))
-        .chain(differences(group))
-        .chain(upgrade_note(group))
-        .chain(postgres_note(group))
-        .chain(stop_warning(group));
+    let head = line(["MEMBER", "STATE", "ROLE", "APPLIED", "LAG", ""]);
+    let lines = [head].into_iter().chain(group.iter().map(row)).chain(margin(group));
     lines.map(|line| line.trim_end().to_owned()).collect::<Vec<_>>().join("\n")
-}
-
-/// A line under the table, for a member that archives.
-fn archive_line(status: &Status) -> Option<String> {
-    let archive = status.archive.as_ref()?;
-    let age = |time: i64| match (time, Timestamp::now().as_second() - time) {
-        (0, _) => "not yet".to_owned(),
-        (_, seconds @ ..600) => format!("{seconds} s ago"),
-        (_, seconds) => format!("{} h {} min ago", seconds / 3600, seconds / 60 % 60),
-    };
-    let (wal, backup) = (age(archive.archived_until), age(archive.last_backup));
-    let queued = Size(archive.queued_bytes).rounded();
-    Some(format!("archive of member {}: WAL {wal}, backup {backup}, {queued} waiting", status.id))
 }
 
 fn role(status: &Status) -> &'static str {
@@ -180,6 +120,5 @@ fn note(status: &Status) -> String {
     let donating = status.donating_to.map(|id| format!("sending the database to member {id}"));
     let notes = [status.reason.clone().or(donating), status.warning.clone()];
     let jobs = status.replication.iter().flat_map(|it| &it.jobs).map(|job| job.describe(status.id));
-    let faults = status.injected_faults.iter().map(|it| format!("injected fault: {}", it.detail));
-    faults.chain(notes.into_iter().flatten()).chain(jobs).collect::<Vec<_>>().join("; ")
+    notes.into_iter().flatten().chain(jobs).collect::<Vec<_>>().join("; ")
 }

@@ -8,7 +8,7 @@ use interlock_writeset::{MemberId, Position};
 use crate::ConfigFile;
 
 #[derive(Args)]
-pub struct VoidArgs {
+pub struct Void {
     /// The position of the commit, as `interlock status` shows it
     position: Option<u64>,
     /// Go ahead, though an acknowledged commit may be lost
@@ -18,7 +18,7 @@ pub struct VoidArgs {
     file: ConfigFile,
 }
 
-impl VoidArgs {
+impl Void {
     pub fn run(self) -> Result<()> {
         let client = self.file.client()?;
         let stuck = client.status()?.replication.and_then(|stats| stats.stuck);

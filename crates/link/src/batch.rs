@@ -3,9 +3,6 @@
 use interlock_writeset::{Position, codec};
 use serde::{Deserialize, Serialize};
 
-/// Marks the messages in the WAL that hold the record of a batch, and names their format.
-pub const BATCH_RECORD_PREFIX: &str = "interlock.batch.1";
-
 /// Certified changes that become visible together, in one PostgreSQL transaction.
 ///
 /// Several appliers work side by side. Each applies `early`, waits until `after` is visible,
@@ -21,10 +18,6 @@ pub struct Batch<'a> {
     /// The others, in order.
     #[serde(borrow)]
     pub late: Vec<Changes<'a>>,
-    /// Unless it is empty, this goes into the WAL as a message with [`BATCH_RECORD_PREFIX`], at a
-    /// point where the data stands at `after`.
-    #[serde(serialize_with = "codec::as_bytes")]
-    pub record: &'a [u8],
 }
 
 /// The `changes` of one write set.

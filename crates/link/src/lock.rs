@@ -1,6 +1,6 @@
 //! How a backend asks its member for locks in the group's lock table.
 //!
-//! A backend keeps one connection for this, framed like that for [`BackendRpc`](crate::BackendRpc). When it
+//! A backend keeps one connection for this, framed like that for [`Ask`](crate::Ask). When it
 //! closes, all of the backend's locks end, but for those that a write set has taken over.
 
 use std::ops::RangeInclusive;
@@ -12,21 +12,10 @@ use serde::{Deserialize, Serialize};
 /// The socket's name within PostgreSQL's `unix_socket_directories`.
 pub const LOCK_SOCKET_NAME: &str = "locks";
 
-/// By `SIGWINCH`, which PostgreSQL does not use, the gateway tells a backend that it has passed no
-/// read barrier for the next statement. PostgreSQL's protocol has no message that a hook would see
-/// and that is nearly free. The signal stays blocked, so it wakes nobody.
-pub const BARRIER_SIGNAL: i32 = 28;
-
-/// How long after a barrier began a member may leave out those of writes. It has not missed a whole
-/// job in that time, since one waits seconds for its vote. Nor has it been silent for long enough to
-/// lose its locks. No verdict depends on this.
-pub const BARRIER_LEASE: std::time::Duration = std::time::Duration::from_millis(100);
-
 /// The most locks in one request.
 pub const LOCKS_PER_REQUEST_MAX: usize = 1024;
 
-/// How a lock is held. Modes of different kinds (row, table, advisory, turn) never conflict, even
-/// on one key.
+/// Modes of different kinds (row, table, advisory, turn, completion) never conflict, even on one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockMode {
     // PostgreSQL's row modes, weakest first. The key is the row's, which its writers claim.
@@ -34,11 +23,6 @@ pub enum LockMode {
     Share,
     NoKeyUpdate,
     Update,
-    // The last two again, for one who writes the row and does not only lock it.
-    WriteNoKey,
-    WriteKey,
-    /// On a unique value. It conflicts with those who write it or its row, and not with mere lockers.
-    UniqueValue,
     /// Goes with a row's lock, on the key of its table.
     TableShared,
     /// Stands in for the locks of all of a table's rows, for a statement that changes very many.
@@ -47,27 +31,18 @@ pub enum LockMode {
     AdvisoryExclusive,
     /// The right to be the next to try for a hot row. It is taken before the snapshot.
     Turn,
-    /// Held by a transaction that has workers, as one of PostgreSQL holds a lock on its own id. By it
-    /// the search for deadlocks knows whose they are.
+    /// Held by the transaction of a job, as one of PostgreSQL holds a lock on its own id. By it the
+    /// search for deadlocks knows who waits for that job's workers.
     Running,
+    /// Waits until nobody holds the key as [`Running`](Self::Running).
+    Completion,
     /// Orders the transactions that lock a table against writers, in whichever of PostgreSQL's modes.
     StrongTable,
-    /// Conflicts only with [`StrongTable`](Self::StrongTable). `nextval` waits by it, and a job is waited for.
-    WeakTable,
 }
 
 impl LockMode {
     pub fn is_advisory(self) -> bool {
         matches!(self, Self::AdvisoryShared | Self::AdvisoryExclusive)
-    }
-
-    /// The mode of `SELECT ... FOR` that is as strong as a writer's. Any other is returned as it is.
-    pub fn without_write(self) -> Self {
-        match self {
-            Self::WriteNoKey | Self::UniqueValue => Self::NoKeyUpdate,
-            Self::WriteKey => Self::Update,
-            mode => mode,
-        }
     }
 
     /// What messages and the view `interlock.locks` call it.
@@ -77,22 +52,18 @@ impl LockMode {
             Self::Share => "FOR SHARE",
             Self::NoKeyUpdate => "FOR NO KEY UPDATE",
             Self::Update => "FOR UPDATE",
-            Self::WriteNoKey => "update",
-            Self::WriteKey => "key update or delete",
-            Self::UniqueValue => "unique value",
             Self::TableShared => "some rows",
             Self::TableExclusive => "all rows",
             Self::AdvisoryShared => "advisory shared",
             Self::AdvisoryExclusive => "advisory exclusive",
             Self::Turn => "turn",
             Self::Running => "running",
+            Self::Completion => "completion",
             Self::StrongTable => "table lock",
-            Self::WeakTable => "table use",
         }
     }
 }
 
-/// One lock in the group's table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lock {
     pub key: Key,
@@ -113,18 +84,10 @@ pub enum WaitPolicy {
     Block,
     /// Pass over it, and stop once this many have been granted. It serves `SKIP LOCKED`, `NOWAIT`
     /// and `pg_try_advisory_lock`.
-    Skip {
-        granted_max: u32,
-        /// The owner may have seen the commits up to here, so their locks must have fallen.
-        seen: Position,
-        /// Rows that were written after this are passed over too, if enough others are free. The
-        /// owner would only wait for those commits, and then find the rows changed.
-        snapshot: Position,
-    },
+    Skip { granted_max: u32 },
 }
 
 /// Asks for some locks, which are taken in order. An owner has one request open at a time.
-/// One for no locks is granted once all commits that the manager knows of are visible.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockRequest {
     pub owner: LockOwner,
@@ -141,19 +104,19 @@ pub struct LockRelease {
     pub owner: LockOwner,
     pub scope: LockScope,
     pub requests: RangeInclusive<u64>,
-    /// Their next holder must see all that was acknowledged before now. Not so if a commit has
-    /// claimed them, or if no client can have acted on them.
+    /// The next holder of an advisory lock among these must see all that was acknowledged before
+    /// now. Not so if a write set has claimed them, or if their transaction came too late to use them.
     pub is_barrier: bool,
 }
 
 impl LockRelease {
     /// Ends the locks that last as long as a write set.
-    pub fn of_write_set(held: &HeldLocks, has_committed: bool) -> Self {
+    pub fn of_write_set(held: &HeldLocks) -> Self {
         Self {
             owner: held.owner,
             scope: LockScope::Transaction,
             requests: 0..=held.last_request,
-            is_barrier: !has_committed,
+            is_barrier: false,
         }
     }
 
@@ -163,37 +126,34 @@ impl LockRelease {
     }
 }
 
-/// A request about locks, from a backend to its member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LockRpc {
+pub enum LockAsk {
     Acquire {
         request: LockRequest,
         timeout: Option<Duration>,
-        /// A read barrier runs beside the request, and the answer waits for both.
-        with_barrier: bool,
     },
-    /// Adds [`LockMode::WriteNoKey`] to a lock that keeps other writers out already, under this call's
-    /// number. It is not answered.
-    NoteWrite { owner: LockOwner, key: Key },
-    /// Answered with [`LockReply::Released`] once the lock manager has done it.
+    /// Answered with [`LockAnswer::Released`] once the lock manager has done it.
     Release(LockRelease),
-    /// Answered with [`LockReply::Registration`].
+    /// Answered with [`LockAnswer::Registration`].
     Registration,
-    /// Answered with [`LockReply::Listing`].
+    /// Answered with [`LockAnswer::Listing`].
     List,
     /// Answered once the verdict on the hand-off of this transaction of PostgreSQL's is visible.
-    AwaitVerdict { xid: u32, timeout: Option<Duration> },
-    /// Answered at once. Both answers are [`LockReply::Decided`], and say whether it was already.
-    IsDecided { xid: u32 },
+    AwaitVerdict {
+        xid: u32,
+        timeout: Option<Duration>,
+    },
+    /// Answered at once. Both answers are [`LockAnswer::Decided`], and say whether it was already.
+    IsDecided {
+        xid: u32,
+    },
 }
 
-/// The reply to a [`LockRpc`].
-///
-/// Each request is framed with a number, which its reply repeats. A further request ends the wait
-/// for that reply, so a backend that is canceled need only release what it had asked for.
+/// Each ask is framed with a number, which its answer repeats. A further ask ends the wait for
+/// that answer, so a backend that is canceled need only release what it had asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LockReply {
-    Granted(LockGrant),
+pub enum LockAnswer {
+    Granted(Grant),
     /// The request must be released, since it may keep some locks or still be in a queue.
     Refused(LockRefusal),
     Released,
@@ -213,17 +173,17 @@ pub struct LockListing {
     pub blocked_by: Vec<(MemberId, i32)>,
 }
 
-/// What a [`LockRequest`] has got, and which commits its owner can now see.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LockGrant {
+pub struct Grant {
     /// The locks that were granted, by their indexes in the request, in order.
     pub granted: Vec<u32>,
     /// Every commit up to here is visible on this member. That includes the last commit that
-    /// conflicts with a granted row lock, and all that was acknowledged before a lock's last
-    /// release. With a barrier it includes every commit that was acknowledged before the request.
+    /// conflicts with a granted row lock, and the commit of any holder that it waited for. For an
+    /// advisory lock it includes every commit that was acknowledged before.
     pub visible: Position,
     /// None of those commits lies after this position, which may be much earlier. For an advisory
-    /// lock they are those acknowledged before its last release.
+    /// lock they are those acknowledged before its last release, and [`Position::FUTURE`] if that
+    /// was a moment ago.
     pub last_conflict: Position,
     /// Whether another owner was in the way.
     pub has_waited: bool,
@@ -231,7 +191,6 @@ pub struct LockGrant {
     pub registration: Registration,
 }
 
-/// Why a [`LockRequest`] was not granted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockRefusal {
     TimedOut,

@@ -10,7 +10,6 @@ pub const REPORT_MESSAGE_TYPE: u8 = b'i';
 /// means something only straight after a [`Report::HandOff`].
 pub const HAND_OFF_SQLSTATE: &str = "IL000";
 
-/// A message from a backend to the gateway or, from an applier or a worker, to the replicator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report<'a> {
     /// The transaction reached its commit, and is rolled back in this backend.
@@ -36,7 +35,7 @@ pub enum Report<'a> {
     Contended(Key),
     /// A batch was rolled back before its commit.
     Abandoned(Abandoned),
-    /// The statement of a [`VerdictWaiter`] has been canceled, or has timed out. It goes on waiting.
+    /// The statement of a [`Waiter`] has been canceled, or has timed out. It goes on waiting.
     Canceled,
 }
 
@@ -49,7 +48,6 @@ pub struct Abandoned {
     pub tables: Vec<(u32, Key)>,
 }
 
-/// A transaction's write set, and what the gateway needs to finish its commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HandOff<'a> {
     /// An encoded [`WriteSet`](interlock_writeset::WriteSet).
@@ -74,12 +72,12 @@ pub struct HandOff<'a> {
     pub session: Option<Session>,
     /// If there is one, the backend itself goes on after the verdict, and `resume` does not apply.
     #[serde(borrow)]
-    pub waiter: Option<VerdictWaiter<'a>>,
+    pub waiter: Option<Waiter<'a>>,
 }
 
 /// A backend that has rolled back already, and waits for the verdict in the middle of its commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VerdictWaiter<'a> {
+pub struct Waiter<'a> {
     /// The path of its datagram socket, which takes one SQLSTATE: [`Self::COMMITTED`], or the
     /// error to raise. Its connection will not do, as pipelined messages may be queued there.
     pub socket: &'a str,
@@ -87,8 +85,7 @@ pub struct VerdictWaiter<'a> {
     pub is_procedure: bool,
 }
 
-impl VerdictWaiter<'_> {
-    /// The SQLSTATE that says that the transaction has committed.
+impl Waiter<'_> {
     pub const COMMITTED: &'static str = "00000";
 }
 
@@ -131,8 +128,6 @@ pub struct Session {
     pub consistency: Option<Consistency>,
     /// `interlock.locking`. Each statement may then take a snapshot of its own.
     pub locking: bool,
-    /// It does, in a transaction that names no level.
-    pub read_committed: bool,
     /// `interlock.retries`.
     pub retries: u32,
     /// The backend holds something that cannot move, such as a temporary table.
@@ -140,24 +135,19 @@ pub struct Session {
 }
 
 impl Session {
-    /// The part of `state` that holds the settings and the role.
     pub fn settings(&self) -> &[u8] {
         &self.state[..self.settings_bytes]
     }
 
-    /// The part of `state` that `currval` and `lastval` answer from.
     pub fn sequence_memory(&self) -> &[u8] {
         &self.state[self.settings_bytes..]
     }
 
-    /// A copy of this session, with that part replaced.
     pub fn with_sequence_memory(&self, memory: &[u8]) -> Self {
         Self { state: [self.settings(), memory].concat(), ..*self }
     }
 }
 
-/// The values of `interlock.consistency`: whether a transaction first waits for the commits of
-/// other members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Consistency {
     Local,

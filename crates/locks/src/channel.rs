@@ -16,13 +16,11 @@ const WINDOW_BYTES: usize = 256 << 10;
 /// Ticks without progress before sending again. An acknowledgement may wait for one.
 const RESEND_TICKS: u32 = 3;
 
-/// What a [`ReliableChannel`] can carry.
-pub trait ChannelMessage: Clone {
+pub trait Message: Clone {
     /// An estimate of its encoded size.
     fn bytes(&self) -> usize;
 }
 
-/// Some consecutive messages, and an acknowledgement of those that came the other way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet<M> {
     /// The number of the first message, counting from zero.
@@ -33,7 +31,7 @@ pub struct Packet<M> {
 }
 
 /// One end of a channel.
-pub struct ReliableChannel<M> {
+pub struct Channel<M> {
     /// Messages that are not acknowledged. The first `sent` have left, and have `sent_bytes`.
     outgoing: VecDeque<M>,
     sent: usize,
@@ -46,7 +44,7 @@ pub struct ReliableChannel<M> {
     owes_acknowledgement: bool,
 }
 
-impl<M> Default for ReliableChannel<M> {
+impl<M> Default for Channel<M> {
     fn default() -> Self {
         Self {
             outgoing: VecDeque::new(),
@@ -61,8 +59,7 @@ impl<M> Default for ReliableChannel<M> {
     }
 }
 
-impl<M: ChannelMessage> ReliableChannel<M> {
-    /// Queues a message for [`next_packet`](Self::next_packet).
+impl<M: Message> Channel<M> {
     pub fn send(&mut self, message: M) {
         self.outgoing.push_back(message);
     }
@@ -73,15 +70,13 @@ impl<M: ChannelMessage> ReliableChannel<M> {
     }
 
     /// Returns the packet's messages that are next in order.
-    pub fn receive<N: ChannelMessage>(&mut self, packet: Packet<N>) -> Vec<N> {
+    pub fn receive<N: Message>(&mut self, packet: Packet<N>) -> Vec<N> {
         while self.acknowledged < packet.received
             && let Some(message) = self.outgoing.pop_front()
         {
-            self.acknowledged += 1;
-            self.stalled_ticks = 0;
+            (self.acknowledged, self.stalled_ticks) = (self.acknowledged + 1, 0);
             if self.sent > 0 {
-                self.sent -= 1;
-                self.sent_bytes -= message.bytes();
+                (self.sent, self.sent_bytes) = (self.sent - 1, self.sent_bytes - message.bytes());
             }
         }
         let mut messages = packet.messages;
@@ -93,33 +88,28 @@ impl<M: ChannelMessage> ReliableChannel<M> {
         messages
     }
 
-    /// Lets one tick pass, which may make an acknowledgement or a retransmission due.
     pub fn tick(&mut self) {
         self.owes_acknowledgement |= self.unacknowledged_bytes > 0;
         if !self.outgoing.is_empty() {
             self.stalled_ticks += 1;
             if self.stalled_ticks.is_multiple_of(RESEND_TICKS) {
-                self.sent = 0;
-                self.sent_bytes = 0;
+                (self.sent, self.sent_bytes) = (0, 0);
             }
         }
     }
 
     /// The next packet to send, if there is reason to send one.
     pub fn next_packet(&mut self) -> Option<Packet<M>> {
-        let first = self.acknowledged + self.sent as u64;
-        let mut messages = Vec::new();
+        let (first, mut messages) = (self.acknowledged + self.sent as u64, Vec::new());
         let limit = WINDOW_BYTES.min(self.sent_bytes + PACKET_BYTES);
         while let Some(message) = self.outgoing.get(self.sent).filter(|_| self.sent_bytes < limit) {
-            self.sent += 1;
-            self.sent_bytes += message.bytes();
+            (self.sent, self.sent_bytes) = (self.sent + 1, self.sent_bytes + message.bytes());
             messages.push(message.clone());
         }
         if messages.is_empty() && !self.owes_acknowledgement {
             return None;
         }
-        self.unacknowledged_bytes = 0;
-        self.owes_acknowledgement = false;
+        (self.unacknowledged_bytes, self.owes_acknowledgement) = (0, false);
         Some(Packet { first, messages, received: self.received })
     }
 }

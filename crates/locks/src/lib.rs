@@ -19,8 +19,8 @@ use std::time::Duration;
 
 pub use manager::Manager;
 pub use modes::conflicts;
-pub use protocol::{CycleBreak, LocalWait, Note};
-pub use proxy::{Proxy, ProxyObservation};
+pub use protocol::{LocalWait, Note};
+pub use proxy::{Proxy, Surroundings};
 
 /// How often [`Manager::tick`] and [`Proxy::tick`] must be called. Time is counted in ticks, so a
 /// member that was frozen does not blame others for it.

@@ -2,37 +2,30 @@
 
 use interlock_link::LockMode::{self, *};
 
-/// A family of modes. Each has a queue of its own on a key.
+/// Modes of different kinds have queues of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum LockKind {
+pub enum Kind {
     Row,
     Table,
     Advisory,
     Turn,
-    Running,
+    Completion,
     StrongTable,
 }
 
-/// The family that a mode belongs to.
-pub fn kind(mode: LockMode) -> LockKind {
+pub fn kind(mode: LockMode) -> Kind {
     match mode {
-        KeyShare | Share | NoKeyUpdate | Update | WriteNoKey | WriteKey | UniqueValue => {
-            LockKind::Row
-        }
-        TableShared | TableExclusive => LockKind::Table,
-        AdvisoryShared | AdvisoryExclusive => LockKind::Advisory,
-        Turn => LockKind::Turn,
-        Running => LockKind::Running,
-        StrongTable | WeakTable => LockKind::StrongTable,
+        KeyShare | Share | NoKeyUpdate | Update => Kind::Row,
+        TableShared | TableExclusive => Kind::Table,
+        AdvisoryShared | AdvisoryExclusive => Kind::Advisory,
+        Turn => Kind::Turn,
+        Running | Completion => Kind::Completion,
+        StrongTable => Kind::StrongTable,
     }
 }
 
 /// Whether two owners cannot hold these modes on one key. The row modes follow PostgreSQL's table.
 pub fn conflicts(one: LockMode, other: LockMode) -> bool {
-    if one == UniqueValue || other == UniqueValue {
-        return [one, other].iter().all(|mode| matches!(mode, WriteNoKey | WriteKey | UniqueValue));
-    }
-    let (one, other) = (one.without_write(), other.without_write());
     match (one.min(other), one.max(other)) {
         (KeyShare, Share | NoKeyUpdate) => false,
         (Share, NoKeyUpdate) => true,
@@ -55,11 +48,9 @@ mod tests {
 
     #[test]
     fn the_row_modes_conflict_as_in_postgres() {
-        let modes = [KeyShare, Share, NoKeyUpdate, Update, WriteNoKey, WriteKey, UniqueValue];
+        let modes = [KeyShare, Share, NoKeyUpdate, Update];
         let row = |one| modes.map(|other| if conflicts(one, other) { "X" } else { "." }).concat();
-        let expected =
-            ["...X.X.", "..XXXX.", ".XXXXX.", "XXXXXX.", ".XXXXXX", "XXXXXXX", "....XXX"];
-        assert_eq!(modes.map(row), expected);
+        assert_eq!(modes.map(row), ["...X", "..XX", ".XXX", "XXXX"]);
         assert!(!conflicts(Update, Turn) && !conflicts(Update, AdvisoryExclusive));
     }
 }

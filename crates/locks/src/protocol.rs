@@ -1,10 +1,10 @@
 //! What a member's proxy and the lock manager say to each other.
 
 use interlock_link::{Lock, LockListing, LockRelease, LockRequest, LockScope};
-use interlock_writeset::{Key, LockOwner, MemberId, Position, Registration};
+use interlock_writeset::{Key, LockOwner, Position, Registration};
 use serde::{Deserialize, Serialize};
 
-use crate::channel::{ChannelMessage, Packet};
+use crate::channel::{Message, Packet};
 
 /// A packet of the channel between one registration and the manager of one epoch. It is dropped
 /// if the receiver knows of no such channel.
@@ -12,28 +12,23 @@ use crate::channel::{ChannelMessage, Packet};
 pub struct Note {
     pub(crate) epoch: Position,
     pub(crate) registration: Registration,
-    pub(crate) body: NoteBody,
+    pub(crate) body: Body,
 }
 
 impl Note {
-    /// Whether it goes to the manager, and not to a proxy.
     pub fn is_for_manager(&self) -> bool {
-        matches!(self.body, NoteBody::ToManager { .. })
+        matches!(self.body, Body::ToManager { .. })
     }
 }
 
-/// What a [`Note`] carries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum NoteBody {
+pub enum Body {
     ToManager {
         /// How much of the log is visible on the sender.
         applied: Position,
         packet: Packet<ToManager>,
     },
     ToProxy(Packet<ToProxy>),
-    /// Tells a member that has not declared its locks who manages this epoch. It may be too far
-    /// behind to read that in the log.
-    NewManager(MemberId),
 }
 
 /// What one request holds.
@@ -44,10 +39,9 @@ pub struct Holding {
     pub locks: Vec<Lock>,
 }
 
-/// A message from a proxy to the manager.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToManager {
-    /// An earlier manager granted this, or it follows from what the owner holds.
+    /// An earlier manager granted this.
     Declare(LockOwner, Holding),
     /// All holdings have been declared.
     Declared,
@@ -61,7 +55,6 @@ pub enum ToManager {
     Waits(u64, Vec<LocalWait<LockOwner>>),
 }
 
-/// A message from the manager to a proxy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToProxy {
     Granted {
@@ -82,16 +75,6 @@ pub enum ToProxy {
     Listed(Vec<LockListing>),
     /// Asks who waits for whom within the member.
     Probe(u64),
-    Break(CycleBreak),
-}
-
-/// What a member must do about a cycle of waits that no refusal of a request can break.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CycleBreak {
-    /// Let this backend pass the gate of the transaction that holds `key` as `Running`.
-    Admit { key: Key, pid: i32 },
-    /// End that transaction's wait for its workers, with this description of the deadlock.
-    Fail { key: Key, cycle: String },
 }
 
 /// A wait that the lock table does not know of. `B` names a backend.
@@ -100,13 +83,10 @@ pub enum LocalWait<B> {
     /// One backend waits for another in PostgreSQL's own lock manager.
     Backend { waiter: B, blocker: B },
     /// Whoever holds `key` as `Running`, on any member, and this backend end together.
-    /// It must be reported before any wait of that backend's, or for it.
-    Worker { key: Key, worker: B, is_gate: bool },
-    /// The job of whoever holds `key` has been turned away, and waits for that of `other`.
-    Job { key: Key, other: Key },
+    Worker { key: Key, worker: B },
 }
 
-impl ChannelMessage for ToManager {
+impl Message for ToManager {
     fn bytes(&self) -> usize {
         32 + match self {
             Self::Declare(_, Holding { locks, .. }) | Self::Acquire(LockRequest { locks, .. }) => {
@@ -118,25 +98,13 @@ impl ChannelMessage for ToManager {
     }
 }
 
-impl ChannelMessage for ToProxy {
+impl Message for ToProxy {
     fn bytes(&self) -> usize {
         32 + match self {
             Self::Granted { granted, .. } => 2 * granted.len(),
-            Self::Deadlock { cycle, .. } | Self::Break(CycleBreak::Fail { cycle, .. }) => {
-                cycle.len()
-            }
+            Self::Deadlock { cycle, .. } => cycle.len(),
             Self::Listed(rows) => rows.iter().map(|row| 20 + 6 * row.blocked_by.len()).sum(),
             _ => 0,
         }
-    }
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        interlock_golden::binary::<Note>("lock-note");
     }
 }

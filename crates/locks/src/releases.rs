@@ -1,4 +1,4 @@
-//! When each lock was last released, other than by a commit that claims it.
+//! When each advisory lock was last released.
 //!
 //! A client may hold a lock on one connection and write through another. No write set then claims
 //! the lock, yet its next holder must see all that was acknowledged before the release. To find out
@@ -6,44 +6,29 @@
 
 use std::collections::VecDeque;
 
-use interlock_link::Lock;
-use interlock_link::LockMode::{self, *};
+use interlock_link::{Lock, LockMode};
 use interlock_writeset::Position;
 use rustc_hash::FxHashMap;
 
 use crate::modes::conflicts;
-use crate::table::GlobalOwner;
+use crate::table::Party;
 
 /// Locks in each of two generations, and rounds, that are remembered. Whatever is forgotten counts
 /// as later than it was.
 const LOCKS_MAX: usize = 1 << 16;
 const ROUNDS_MAX: usize = 1 << 18;
 
-/// The modes under which a client can do work. Turns and waits for a job guard nothing.
-const GUARDS: [LockMode; 9] = [
-    KeyShare,
-    Share,
-    NoKeyUpdate,
-    Update,
-    TableShared,
-    TableExclusive,
-    AdvisoryShared,
-    AdvisoryExclusive,
-    StrongTable,
-];
-
 /// Rounds count from 1. Zero stands for never.
 type Round = u64;
 
 #[derive(Clone, Copy)]
 struct Release {
-    by: GlobalOwner,
+    by: Party,
     round: Round,
     /// That of the last release by anybody else.
     other_round: Round,
 }
 
-/// The recent releases of locks, and the position that each round of them was dated with.
 #[derive(Default)]
 pub struct Releases {
     newer: FxHashMap<Lock, Release>,
@@ -61,12 +46,7 @@ pub struct Releases {
 }
 
 impl Releases {
-    /// Notes that `by` has released a lock in the open round.
-    pub fn record(&mut self, by: GlobalOwner, lock: Lock) {
-        let lock = Lock { mode: lock.mode.without_write(), ..lock };
-        if !GUARDS.contains(&lock.mode) {
-            return;
-        }
+    pub fn record(&mut self, by: Party, lock: Lock) {
         let last = self.find(lock);
         let other_round = last.map_or(0, |it| if it.by == by { it.other_round } else { it.round });
         self.newer.insert(lock, Release { by, round: self.closed + 1, other_round });
@@ -79,8 +59,7 @@ impl Releases {
 
     /// Any lock may have been released up to now, as under an earlier manager.
     pub fn record_all(&mut self) {
-        self.floor = self.closed + 1;
-        self.is_wanted = true;
+        (self.floor, self.is_wanted) = (self.closed + 1, true);
     }
 
     /// Closes the open round, if it has releases and all before it are dated. [`date`](Self::date)
@@ -101,20 +80,18 @@ impl Releases {
     }
 
     /// A position that covers every commit that was acknowledged before another party released a
-    /// lock that conflicts with this one. There is none until that release is dated.
-    pub fn last_conflict(&self, party: GlobalOwner, wanted: Lock) -> Option<Position> {
-        let wanted = Lock { mode: wanted.mode.without_write(), ..wanted };
-        if !GUARDS.contains(&wanted.mode) {
-            return Some(Position::default());
-        }
-        let rivals = GUARDS.into_iter().filter(|&mode| conflicts(mode, wanted.mode));
+    /// lock that conflicts with this one.
+    pub fn last_conflict(&self, party: Party, wanted: Lock) -> Position {
+        let modes = [LockMode::AdvisoryShared, LockMode::AdvisoryExclusive].into_iter();
+        let rivals = modes.filter(|&mode| conflicts(mode, wanted.mode));
         let releases = rivals.filter_map(|mode| self.find(Lock { mode, ..wanted }));
         let rounds = releases.map(|it| if it.by == party { it.other_round } else { it.round });
         match rounds.fold(self.floor, Round::max) {
-            0 => Some(Position::default()),
+            0 => Position::default(),
+            round if round > self.dated => Position::FUTURE,
             round => {
-                let age = self.dated.checked_sub(round)? as usize;
-                Some(self.positions[(self.positions.len() - 1).saturating_sub(age)])
+                let age = (self.dated - round) as usize;
+                self.positions[(self.positions.len() - 1).saturating_sub(age)]
             }
         }
     }
@@ -130,12 +107,12 @@ mod tests {
 
     use super::*;
 
-    fn party(pid: i32) -> GlobalOwner {
-        GlobalOwner { member: MemberId(1), owner: LockOwner { pid, serial: 0 } }
+    fn party(pid: i32) -> Party {
+        Party { member: MemberId(1), owner: LockOwner { pid, serial: 0 } }
     }
 
     fn lock(key: usize) -> Lock {
-        Lock { key: Key::from_hash(2 * key as u64), mode: AdvisoryExclusive }
+        Lock { key: Key::from_hash(2 * key as u64), mode: LockMode::AdvisoryExclusive }
     }
 
     #[test]
@@ -146,13 +123,13 @@ mod tests {
         releases.record(party(2), lock(0));
         assert!(!releases.close_round());
         releases.date(Position(7));
-        assert_eq!(releases.last_conflict(party(2), lock(0)), Some(Position(7)));
-        assert_eq!(releases.last_conflict(party(3), lock(0)), None);
-        assert_eq!(releases.last_conflict(party(3), lock(1)), Some(Position(0)));
+        assert_eq!(releases.last_conflict(party(2), lock(0)), Position(7));
+        assert_eq!(releases.last_conflict(party(3), lock(0)), Position::FUTURE);
+        assert_eq!(releases.last_conflict(party(3), lock(1)), Position(0));
 
         (1..=2 * LOCKS_MAX).for_each(|key| releases.record(party(1), lock(key)));
         assert!(releases.close_round());
         releases.date(Position(9));
-        assert_eq!(releases.last_conflict(party(3), lock(0)), Some(Position(9)));
+        assert_eq!(releases.last_conflict(party(3), lock(0)), Position(9));
     }
 }

@@ -1,6 +1,6 @@
 //! The table of locks: who holds what, and who is next.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::fmt;
 
 use interlock_link::{
@@ -9,7 +9,7 @@ use interlock_link::{
 use interlock_writeset::{Key, LockOwner, MemberId};
 use rustc_hash::FxHashMap;
 
-use crate::modes::{LockKind, conflicts, kind};
+use crate::modes::{Kind, conflicts, kind};
 use crate::protocol::Holding;
 use crate::releases::Releases;
 
@@ -18,12 +18,12 @@ const BLOCKERS_LISTED_MAX: usize = 16;
 
 /// An owner anywhere in the group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct GlobalOwner {
+pub struct Party {
     pub member: MemberId,
     pub owner: LockOwner,
 }
 
-impl fmt::Display for GlobalOwner {
+impl fmt::Display for Party {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "process {} on member {}", self.owner.pid, self.member)
     }
@@ -31,15 +31,15 @@ impl fmt::Display for GlobalOwner {
 
 /// How a request has ended.
 #[derive(Debug)]
-pub struct RequestResult {
-    pub party: GlobalOwner,
+pub struct Decision {
+    pub party: Party,
     pub request: LockRequest,
     pub has_waited: bool,
     /// The indexes of the granted locks, or a description of the deadlock.
     pub outcome: Result<Vec<u32>, String>,
 }
 
-type Resource = (LockKind, Key);
+type Resource = (Kind, Key);
 
 fn resource(lock: Lock) -> Resource {
     (kind(lock.mode), lock.key)
@@ -47,32 +47,25 @@ fn resource(lock: Lock) -> Resource {
 
 /// Exists while anybody holds or wants its resource.
 #[derive(Default)]
-struct LockEntry {
+struct Entry {
     /// For each mode that is held, its holders, and by how many requests each got it. Every writer
     /// of a table may share one lock, so nothing here looks at all holders of a harmless mode.
-    holders: Vec<(LockMode, FxHashMap<GlobalOwner, u32>)>,
-    queue: VecDeque<(GlobalOwner, LockMode)>,
+    holders: Vec<(LockMode, FxHashMap<Party, u32>)>,
+    queue: VecDeque<(Party, LockMode)>,
     /// The holder of a turn at the last look.
-    seen: Option<GlobalOwner>,
+    seen: Option<Party>,
 }
 
-impl LockEntry {
-    fn holders_in(
-        &self,
-        is_chosen: impl Fn(LockMode) -> bool,
-    ) -> impl Iterator<Item = GlobalOwner> {
+impl Entry {
+    fn holders_in(&self, is_chosen: impl Fn(LockMode) -> bool) -> impl Iterator<Item = Party> {
         self.holders.iter().filter(move |it| is_chosen(it.0)).flat_map(|it| it.1.keys().copied())
     }
 
-    fn conflicting_holders(
-        &self,
-        party: GlobalOwner,
-        mode: LockMode,
-    ) -> impl Iterator<Item = GlobalOwner> {
+    fn conflicting_holders(&self, party: Party, mode: LockMode) -> impl Iterator<Item = Party> {
         self.holders_in(move |held| conflicts(mode, held)).filter(move |&holder| holder != party)
     }
 
-    fn add_holder(&mut self, party: GlobalOwner, mode: LockMode) {
+    fn add_holder(&mut self, party: Party, mode: LockMode) {
         let at = self.holders.iter().position(|it| it.0 == mode).unwrap_or_else(|| {
             self.holders.push((mode, FxHashMap::default()));
             self.holders.len() - 1
@@ -80,7 +73,7 @@ impl LockEntry {
         *self.holders[at].1.entry(party).or_default() += 1;
     }
 
-    fn remove_holder(&mut self, party: GlobalOwner, mode: LockMode) {
+    fn remove_holder(&mut self, party: Party, mode: LockMode) {
         self.holders.retain_mut(|(held, parties)| {
             if let Some(count) = parties.get_mut(&party).filter(|_| *held == mode) {
                 *count -= 1;
@@ -92,52 +85,52 @@ impl LockEntry {
         });
     }
 
-    /// The waiters among the first `queue_index` that a request must let go first. As in PostgreSQL, a
+    /// The waiters among the first `place` that a request must let go first. As in PostgreSQL, a
     /// row lock that no holder is in the way of passes the queue, and so does a holder's upgrade.
     fn conflicting_waiters(
         &self,
-        party: GlobalOwner,
+        party: Party,
         mode: LockMode,
-        queue_index: usize,
-    ) -> impl Iterator<Item = GlobalOwner> {
-        let passes = kind(mode) == LockKind::Row || self.is_held_by(party);
-        let ahead = self.queue.iter().take(if passes { 0 } else { queue_index });
-        ahead.filter(move |&&(_, wanted)| conflicts(mode, wanted)).map(|&(waiter, _)| waiter)
+        place: usize,
+    ) -> impl Iterator<Item = Party> {
+        let passes = kind(mode) == Kind::Row || self.is_held_by(party);
+        let ahead = self.queue.iter().take(if passes { 0 } else { place });
+        ahead.filter(move |it| conflicts(mode, it.1)).map(|it| it.0)
     }
 
     /// Where a new waiter joins the queue. Those of one member take their turns in a run, which
     /// finds that member's threads awake. A run that has begun takes no more.
-    fn queue_index_for(&self, party: GlobalOwner, mode: LockMode) -> usize {
+    fn place_for(&self, party: Party, mode: LockMode) -> usize {
         if self.is_held_by(party) {
             return 0;
         }
-        let is_same_member = |other: GlobalOwner| other.member == party.member;
-        let run = (mode == LockMode::Turn)
-            .then(|| self.queue.iter().rposition(|it| is_same_member(it.0)));
+        let is_colleague = |other: Party| other.member == party.member;
+        let run =
+            (mode == LockMode::Turn).then(|| self.queue.iter().rposition(|it| is_colleague(it.0)));
         let has_begun = |&last: &usize| {
-            self.holders_in(|_| true).any(is_same_member)
-                && self.queue.iter().take(last).all(|it| is_same_member(it.0))
+            self.holders_in(|_| true).any(is_colleague)
+                && self.queue.iter().take(last).all(|it| is_colleague(it.0))
         };
         run.flatten().filter(|last| !has_begun(last)).map_or(self.queue.len(), |last| last + 1)
     }
 
-    fn is_held_by(&self, party: GlobalOwner) -> bool {
+    fn is_held_by(&self, party: Party) -> bool {
         self.holders.iter().any(|it| it.1.contains_key(&party))
     }
 
-    fn admits(&self, party: GlobalOwner, mode: LockMode, queue_index: usize) -> bool {
+    fn admits(&self, party: Party, mode: LockMode, place: usize) -> bool {
         self.conflicting_holders(party, mode).next().is_none()
-            && self.conflicting_waiters(party, mode, queue_index).next().is_none()
+            && self.conflicting_waiters(party, mode, place).next().is_none()
     }
 }
 
-struct GrantedLock {
+struct Held {
     number: u64,
     scope: LockScope,
     lock: Lock,
 }
 
-struct WaitingRequest {
+struct Waiting {
     request: LockRequest,
     /// The index of the lock that it waits for. It holds those before.
     next: usize,
@@ -146,86 +139,53 @@ struct WaitingRequest {
 }
 
 /// Whom a party waits for.
-pub enum WaitsFor {
-    Holders(Vec<GlobalOwner>),
+pub enum Blockers {
+    Holders(Vec<Party>),
     /// No holder is in its way, only the order of the queue.
-    Queue(Vec<GlobalOwner>),
+    Queue(Vec<Party>),
 }
 
-/// The holders and the queue of every lock. Requests that end are left in `decisions`.
 #[derive(Default)]
-pub struct LockTable {
-    entries: FxHashMap<Resource, LockEntry>,
-    held: FxHashMap<GlobalOwner, Vec<GrantedLock>>,
-    waiting: FxHashMap<GlobalOwner, WaitingRequest>,
+pub struct Table {
+    entries: FxHashMap<Resource, Entry>,
+    held: FxHashMap<Party, Vec<Held>>,
+    waiting: FxHashMap<Party, Waiting>,
     waits: u64,
-    /// The keys that are held as `Running`.
-    running: BTreeSet<Key>,
     /// Resources whose queues may be able to move.
     changed: Vec<Resource>,
     /// Parties that have begun to wait while they hold locks, and so may have closed a cycle.
-    pub unchecked: Vec<GlobalOwner>,
-    pub decisions: Vec<RequestResult>,
+    pub unchecked: Vec<Party>,
+    pub decisions: Vec<Decision>,
     pub releases: Releases,
 }
 
-impl LockTable {
+impl Table {
     /// Enters what an earlier manager granted.
-    pub fn declare(&mut self, party: GlobalOwner, holding: Holding) {
+    pub fn declare(&mut self, party: Party, holding: Holding) {
         for lock in holding.locks {
-            self.hold(party, GrantedLock { number: holding.number, scope: holding.scope, lock });
+            self.hold(party, Held { number: holding.number, scope: holding.scope, lock });
         }
     }
 
-    /// Starts a request, which replaces any that its owner has open.
     pub fn acquire(&mut self, member: MemberId, request: LockRequest) {
-        self.acquire_preferring(member, request, |_| true);
-    }
-
-    /// Like [`acquire`](Self::acquire). A request that skips gets only locks that are preferred, if
-    /// enough of those are free.
-    pub fn acquire_preferring(
-        &mut self,
-        member: MemberId,
-        request: LockRequest,
-        is_preferred: impl Fn(Lock) -> bool,
-    ) {
-        let party = GlobalOwner { member, owner: request.owner };
+        let party = Party { member, owner: request.owner };
         self.withdraw(party);
         self.settle();
-        let WaitPolicy::Skip { granted_max, .. } = request.policy else {
+        let WaitPolicy::Skip { granted_max } = request.policy else {
             return self.advance(party, request, 0, false);
         };
-        let granted_max = granted_max as usize;
-        let mut free = Vec::new();
         let mut granted = Vec::new();
         for (index, &lock) in (0..).zip(&request.locks) {
-            if granted.len() == granted_max {
-                break;
-            }
-            if self.admits(party, lock) {
-                free.push(index);
-                granted.extend(is_preferred(lock).then_some(index));
+            if granted.len() < granted_max as usize && self.admits(party, lock) {
+                self.hold(party, Held { number: request.number, scope: request.scope, lock });
+                granted.push(index);
             }
         }
-        if granted.len() < granted_max {
-            free.truncate(granted_max);
-            granted = free;
-        }
-        for lock in granted.iter().map(|&index| request.locks[index as usize]) {
-            self.hold(party, GrantedLock { number: request.number, scope: request.scope, lock });
-        }
-        self.decisions.push(RequestResult {
-            party,
-            request,
-            has_waited: false,
-            outcome: Ok(granted),
-        });
+        self.decisions.push(Decision { party, request, has_waited: false, outcome: Ok(granted) });
     }
 
-    /// Releases locks, withdraws a request that waits, and grants what that allows.
     pub fn release(&mut self, member: MemberId, release: &LockRelease) {
-        let party = GlobalOwner { member, owner: release.owner };
+        let party = Party { member, owner: release.owner };
         if self
             .waiting
             .get(&party)
@@ -252,7 +212,7 @@ impl LockTable {
     /// ahead without one, rather than hold up the queue once each.
     pub fn expire_turns(&mut self) {
         let wanted = self.waiting.values().map(|it| resource(it.request.locks[it.next]));
-        let wanted: rustc_hash::FxHashSet<_> = wanted.filter(|it| it.0 == LockKind::Turn).collect();
+        let wanted: rustc_hash::FxHashSet<_> = wanted.filter(|it| it.0 == Kind::Turn).collect();
         for turn in wanted {
             let Some(entry) = self.entries.get_mut(&turn) else { continue };
             let Some(holder) = entry.holders_in(|_| true).next() else { continue };
@@ -270,13 +230,13 @@ impl LockTable {
     }
 
     /// Ends a party's wait with a deadlock. It keeps its locks until it releases them.
-    pub fn refuse(&mut self, party: GlobalOwner, cycle: String) {
+    pub fn refuse(&mut self, party: Party, cycle: String) {
         self.end_wait(party, |_| Err(cycle));
         self.settle();
     }
 
     /// Grants a party the lock that it waits for, ahead of the queue. No holder may be in its way.
-    pub fn promote(&mut self, party: GlobalOwner) {
+    pub fn promote(&mut self, party: Party) {
         if let Some(waiting) = self.withdraw(party) {
             self.grant(party, waiting);
             self.settle();
@@ -289,42 +249,37 @@ impl LockTable {
     }
 
     /// The parties that have been waiting for one lock, other than a turn, since that count of waits.
-    pub fn waiters_since(&self, waits: u64) -> impl Iterator<Item = GlobalOwner> {
+    pub fn waiters_since(&self, waits: u64) -> impl Iterator<Item = Party> {
         self.waiting.keys().copied().filter(move |&party| self.wanted(party, waits).is_some())
     }
 
     /// The lock that a party waits for, if it is among [`waiters_since`](Self::waiters_since).
-    pub fn wanted(&self, party: GlobalOwner, waits: u64) -> Option<Lock> {
+    pub fn wanted(&self, party: Party, waits: u64) -> Option<Lock> {
         let waiting = self.waiting.get(&party).filter(|it| it.since < waits)?;
         Some(waiting.request.locks[waiting.next]).filter(|lock| lock.mode != LockMode::Turn)
     }
 
     /// Whom a party waits for that wants this lock.
-    pub fn blockers(&self, party: GlobalOwner, lock: Lock) -> WaitsFor {
+    pub fn blockers(&self, party: Party, lock: Lock) -> Blockers {
         let entry = &self.entries[&resource(lock)];
         let mut holders: Vec<_> = entry.conflicting_holders(party, lock.mode).collect();
         holders.sort_unstable();
         holders.dedup();
         if !holders.is_empty() {
-            return WaitsFor::Holders(holders);
+            return Blockers::Holders(holders);
         }
-        let queue_index = entry.queue.iter().take_while(|it| it.0 != party).count();
-        WaitsFor::Queue(entry.conflicting_waiters(party, lock.mode, queue_index).collect())
+        let place = entry.queue.iter().take_while(|it| it.0 != party).count();
+        Blockers::Queue(entry.conflicting_waiters(party, lock.mode, place).collect())
     }
 
-    /// The keys that are held as `Running`.
-    pub fn running(&self) -> &BTreeSet<Key> {
-        &self.running
-    }
-
-    /// Who holds a key as `Running`.
-    pub fn runner(&self, key: Key) -> Option<GlobalOwner> {
-        self.entries.get(&(LockKind::Running, key))?.holders_in(|_| true).next()
+    pub fn holders(&self, lock: Lock) -> impl Iterator<Item = Party> {
+        let entry = self.entries.get(&resource(lock));
+        entry.into_iter().flat_map(move |it| it.holders_in(move |mode| mode == lock.mode))
     }
 
     /// Every lock that is wanted, and then every lock that is held.
     pub fn list(&self) -> impl Iterator<Item = LockListing> {
-        let row = |party: GlobalOwner, lock, blockers: Vec<GlobalOwner>| LockListing {
+        let row = |party: Party, lock, blockers: Vec<Party>| LockListing {
             member: party.member,
             pid: party.owner.pid,
             lock,
@@ -336,7 +291,7 @@ impl LockTable {
         };
         let wanted = self.waiting.iter().map(move |(&party, waiting)| {
             let lock = waiting.request.locks[waiting.next];
-            let (WaitsFor::Holders(blockers) | WaitsFor::Queue(blockers)) =
+            let (Blockers::Holders(blockers) | Blockers::Queue(blockers)) =
                 self.blockers(party, lock);
             row(party, lock, blockers)
         });
@@ -346,45 +301,41 @@ impl LockTable {
         wanted.chain(held)
     }
 
-    fn admits(&self, party: GlobalOwner, lock: Lock) -> bool {
+    fn admits(&self, party: Party, lock: Lock) -> bool {
         self.entries.get(&resource(lock)).is_none_or(|it| it.admits(party, lock.mode, usize::MAX))
     }
 
-    fn hold(&mut self, party: GlobalOwner, held: GrantedLock) {
-        self.running.extend((held.lock.mode == LockMode::Running).then_some(held.lock.key));
+    fn hold(&mut self, party: Party, held: Held) {
         self.entries.entry(resource(held.lock)).or_default().add_holder(party, held.lock.mode);
         self.held.entry(party).or_default().push(held);
     }
 
     /// Takes a request's locks from index `from` on, until one must be waited for.
-    fn advance(&mut self, party: GlobalOwner, request: LockRequest, from: usize, has_waited: bool) {
+    fn advance(&mut self, party: Party, request: LockRequest, from: usize, has_waited: bool) {
         for (next, &lock) in request.locks.iter().enumerate().skip(from) {
             if self.admits(party, lock) {
-                self.hold(
-                    party,
-                    GrantedLock { number: request.number, scope: request.scope, lock },
-                );
+                self.hold(party, Held { number: request.number, scope: request.scope, lock });
                 continue;
             }
             let entry = self.entries.entry(resource(lock)).or_default();
-            let queue_index = entry.queue_index_for(party, lock.mode);
-            entry.queue.insert(queue_index, (party, lock.mode));
-            self.waiting.insert(party, WaitingRequest { request, next, since: self.waits });
+            let place = entry.place_for(party, lock.mode);
+            entry.queue.insert(place, (party, lock.mode));
+            self.waiting.insert(party, Waiting { request, next, since: self.waits });
             self.waits += 1;
             return self.unchecked.extend(self.held.contains_key(&party).then_some(party));
         }
         let outcome = Ok((0..request.locks.len() as u32).collect());
-        self.decisions.push(RequestResult { party, request, has_waited, outcome });
+        self.decisions.push(Decision { party, request, has_waited, outcome });
     }
 
     /// Gives a party that has left the queue the lock that it waited for.
-    fn grant(&mut self, party: GlobalOwner, WaitingRequest { request, next, .. }: WaitingRequest) {
+    fn grant(&mut self, party: Party, Waiting { request, next, .. }: Waiting) {
         let lock = request.locks[next];
-        self.hold(party, GrantedLock { number: request.number, scope: request.scope, lock });
+        self.hold(party, Held { number: request.number, scope: request.scope, lock });
         self.advance(party, request, next + 1, true);
     }
 
-    fn withdraw(&mut self, party: GlobalOwner) -> Option<WaitingRequest> {
+    fn withdraw(&mut self, party: Party) -> Option<Waiting> {
         let waiting = self.waiting.remove(&party)?;
         let wanted = resource(waiting.request.locks[waiting.next]);
         self.entries.entry(wanted).or_default().queue.retain(|it| it.0 != party);
@@ -393,27 +344,18 @@ impl LockTable {
     }
 
     /// `outcome` is given the number of locks that the request has got.
-    fn end_wait(
-        &mut self,
-        party: GlobalOwner,
-        outcome: impl FnOnce(u32) -> Result<Vec<u32>, String>,
-    ) {
-        if let Some(WaitingRequest { request, next, .. }) = self.withdraw(party) {
+    fn end_wait(&mut self, party: Party, outcome: impl FnOnce(u32) -> Result<Vec<u32>, String>) {
+        if let Some(Waiting { request, next, .. }) = self.withdraw(party) {
             let outcome = outcome(next as u32);
-            self.decisions.push(RequestResult { party, request, has_waited: true, outcome });
+            self.decisions.push(Decision { party, request, has_waited: true, outcome });
         }
     }
 
-    fn drop_held(
-        &mut self,
-        party: GlobalOwner,
-        is_barrier: bool,
-        goes: impl Fn(&GrantedLock) -> bool,
-    ) {
+    fn drop_held(&mut self, party: Party, is_barrier: bool, goes: impl Fn(&Held) -> bool) {
         let Some(held) = self.held.get_mut(&party) else { return };
-        for GrantedLock { lock, .. } in held.extract_if(.., |held| goes(held)) {
+        for Held { lock, .. } in held.extract_if(.., |held| goes(held)) {
             self.entries.entry(resource(lock)).or_default().remove_holder(party, lock.mode);
-            if is_barrier {
+            if is_barrier && lock.mode.is_advisory() {
                 self.releases.record(party, lock);
             }
             self.changed.push(resource(lock));
@@ -426,23 +368,20 @@ impl LockTable {
     /// Grants what the changes so far allow, in the order of each queue.
     fn settle(&mut self) {
         while let Some(changed) = self.changed.pop() {
-            let mut queue_index = 0;
+            let mut place = 0;
             while let Some(entry) = self.entries.get_mut(&changed) {
-                let mut waiters = entry.queue.iter().enumerate().skip(queue_index);
+                let mut waiters = entry.queue.iter().enumerate().skip(place);
                 let found = waiters.find(|&(at, &(party, mode))| entry.admits(party, mode, at));
                 let Some((at, &(party, _))) = found else {
                     if entry.holders.is_empty() && entry.queue.is_empty() {
                         self.entries.remove(&changed);
-                        if let (LockKind::Running, key) = changed {
-                            self.running.remove(&key);
-                        }
                     }
                     break;
                 };
                 entry.queue.remove(at);
                 let waiting = self.waiting.remove(&party).expect("a party in a queue waits");
                 self.grant(party, waiting);
-                queue_index = at;
+                place = at;
             }
         }
     }
@@ -453,20 +392,20 @@ mod tests {
     use super::*;
 
     /// Owner 21 is the first of member 2.
-    fn ask(table: &mut LockTable, serial: u64) {
+    fn ask(table: &mut Table, serial: u64) {
         let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Turn }];
         let (owner, scope) = (LockOwner { pid: 0, serial }, LockScope::Transaction);
         let request = LockRequest { owner, number: 0, scope, policy: WaitPolicy::Block, locks };
         table.acquire(MemberId(serial / 10), request);
     }
 
-    fn answered(table: &mut LockTable) -> Vec<u64> {
+    fn answered(table: &mut Table) -> Vec<u64> {
         table.decisions.drain(..).map(|it| it.party.owner.serial).collect()
     }
 
     #[test]
     fn a_members_turns_come_in_runs_that_cannot_starve_the_others() {
-        let (mut table, mut order) = (LockTable::default(), Vec::new());
+        let (mut table, mut order) = (Table::default(), Vec::new());
         [11, 21, 12, 31, 22, 13].into_iter().for_each(|serial| ask(&mut table, serial));
         while let [serial] = answered(&mut table)[..] {
             order.push(serial);
@@ -483,13 +422,13 @@ mod tests {
 
     #[test]
     fn a_turn_that_is_held_at_two_looks_takes_its_member_out_of_the_queue() {
-        let mut table = LockTable::default();
+        let mut table = Table::default();
         [11, 12, 21, 22].into_iter().for_each(|serial| ask(&mut table, serial));
         table.expire_turns();
         assert_eq!(answered(&mut table), [11]);
         table.expire_turns();
         assert_eq!(answered(&mut table), [12, 21]);
         (0..3).for_each(|_| table.expire_turns());
-        assert!(answered(&mut table).is_empty(), "no other member waits");
+        assert_eq!(answered(&mut table), [], "no other member waits");
     }
 }

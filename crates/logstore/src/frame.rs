@@ -13,33 +13,30 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes};
 use crc32c::{crc32c, crc32c_append};
 
-use crate::{File, HardState, Index, LogEntry};
+use crate::{Ballot, Entry, File, Index};
 
 pub const HEADER_BYTES: usize = 32;
 
 /// A body longer than this is written from where it lies instead of being copied first.
 const COPIED_BODY_BYTES_MAX: usize = 1 << 20;
 
-/// The content of one frame.
 #[derive(Debug, Default)]
-pub struct LogFrame {
-    pub hard_state: HardState,
+pub struct Frame {
+    pub ballot: Ballot,
     pub commit: Index,
     /// Consecutive. They replace whatever the log held from the first of them on.
-    pub entries: Vec<LogEntry>,
+    pub entries: Vec<Entry>,
 }
 
-/// The fixed part of a frame, which has a checksum of its own.
 #[derive(Clone, Copy)]
-pub struct FrameHeader {
+pub struct Header {
     pub first: Index,
     pub entries: u32,
     pub payload_bytes: u32,
     payload_crc: u32,
 }
 
-impl FrameHeader {
-    /// Reads a header from the start of `bytes`. `None` if it is damaged or has another salt.
+impl Header {
     pub fn decode(bytes: &[u8], salt: u64) -> Option<Self> {
         let mut rest = bytes.get(..HEADER_BYTES)?;
         if rest.get_u64_le() != salt {
@@ -65,20 +62,19 @@ impl FrameHeader {
         out
     }
 
-    /// The size of the whole frame.
     pub fn frame_bytes(self) -> u64 {
         HEADER_BYTES as u64 + u64::from(self.payload_bytes)
     }
 }
 
-impl LogFrame {
-    /// Writes the frame at `offset`, without flushing it, and returns the offset at which it ends.
+impl Frame {
+    /// Returns the offset at which the frame ends.
     pub fn write(&self, file: &dyn File, offset: u64, salt: u64) -> io::Result<u64> {
-        let copied = |entry: &LogEntry| entry.weight_bytes().min(COPIED_BODY_BYTES_MAX);
+        let copied = |entry: &Entry| entry.weight_bytes().min(COPIED_BODY_BYTES_MAX);
         let mut small = Vec::with_capacity(64 + self.entries.iter().map(copied).sum::<usize>());
         small.put_bytes(0, HEADER_BYTES);
-        small.put_u64_le(self.hard_state.term);
-        small.put_u64_le(self.hard_state.vote);
+        small.put_u64_le(self.ballot.term);
+        small.put_u64_le(self.ballot.vote);
         small.put_u64_le(self.commit);
         // Each large body, with the place in `small` where it belongs.
         let mut large = Vec::new();
@@ -96,7 +92,7 @@ impl LogFrame {
         }
 
         let payload = interleave(&small, HEADER_BYTES, &large);
-        let header = FrameHeader {
+        let header = Header {
             first: self.entries.first().map_or(0, |entry| entry.index),
             entries: length(self.entries.len())?,
             payload_bytes: length(payload.iter().map(|part| part.len()).sum())?,
@@ -109,15 +105,12 @@ impl LogFrame {
         })
     }
 
-    /// Reads the payload that follows `header`. `None` if it is damaged.
-    pub fn decode(header: FrameHeader, mut payload: Bytes) -> Option<Self> {
+    pub fn decode(header: Header, mut payload: Bytes) -> Option<Self> {
         if crc32c(&payload) != header.payload_crc {
             return None;
         }
-        let hard_state = HardState {
-            term: payload.try_get_u64_le().ok()?,
-            vote: payload.try_get_u64_le().ok()?,
-        };
+        let ballot =
+            Ballot { term: payload.try_get_u64_le().ok()?, vote: payload.try_get_u64_le().ok()? };
         let commit = payload.try_get_u64_le().ok()?;
         let mut entries = Vec::new();
         for index in header.first..header.first.checked_add(header.entries.into())? {
@@ -128,11 +121,10 @@ impl LogFrame {
             if payload.len() < head_bytes + body_bytes {
                 return None;
             }
-            let head = payload.split_to(head_bytes);
-            let body = payload.split_to(body_bytes);
-            entries.push(LogEntry { index, term, pinned, head, body });
+            let (head, body) = (payload.split_to(head_bytes), payload.split_to(body_bytes));
+            entries.push(Entry { index, term, pinned, head, body });
         }
-        payload.is_empty().then_some(Self { hard_state, commit, entries })
+        payload.is_empty().then_some(Self { ballot, commit, entries })
     }
 }
 

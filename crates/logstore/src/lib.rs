@@ -3,29 +3,29 @@
 //! Invariant: once [`Log::write`] returns, what it wrote survives a power cut, and no read ever
 //! returns an entry other than the one last written at that index. Damage is reported, not served.
 //!
-//! A segment opens with the [`LogMetadata`] of the whole log before it, so starting up reads only
-//! the last segment, however much is retained. (To pass for current, a log must also show that the
-//! entries which its member still needs are readable.) One frame follows for each flush. Bytes that
-//! were once flushed are never written over while their segment is part of the log.
+//! A segment opens with an [`Outline`] of the whole log before it, so starting up reads only the
+//! last segment, however much is retained. (To pass for current, a log must also show that the
+//! entries which its member still needs are readable.) One frame follows for each flush. Bytes that were once
+//! flushed are never written over while their segment is part of the log.
 
 #![forbid(unsafe_code)]
 
 mod disk;
 mod frame;
 mod log;
-mod metadata;
+mod outline;
 mod segment;
-mod segment_set;
+mod shelf;
 mod witness;
 
 use std::io;
 
 use bytes::Bytes;
 pub use disk::{Directory, Disk, File};
-pub use log::{Log, LogWrite, OpenedLog, Repair};
-pub use metadata::{HardState, LogMetadata};
-pub use segment_set::{LogLimits, SegmentSet};
-pub use witness::{Continuity, DiskEvidence};
+pub use log::{Log, Opened, Repair, Write};
+pub use outline::{Ballot, Outline};
+pub use shelf::{Limits, Shelf};
+pub use witness::{Continuity, Evidence};
 
 /// Counts log entries from 1. An entry packs many commands, so this is not a position.
 pub type Index = u64;
@@ -36,23 +36,22 @@ pub type Term = u64;
 /// One entry of the log. Its content comes in two parts so that a large body is never copied just
 /// to put a few bytes in front of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct LogEntry {
+pub struct Entry {
     pub index: Index,
     pub term: Term,
-    /// The body of a pinned entry stays in the [`LogMetadata`] until a later one is trimmed too.
+    /// The body of a pinned entry stays in the [`Outline`] until a later one is trimmed too.
     pub pinned: bool,
     pub head: Bytes,
     pub body: Bytes,
 }
 
-impl LogEntry {
+impl Entry {
     /// Roughly the memory this entry holds, bookkeeping included.
     pub fn weight_bytes(&self) -> usize {
         256 + self.head.len() + self.body.len()
     }
 }
 
-/// Why the log could not be opened, read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum LogError {
     #[error("could not access the log: {0}")]

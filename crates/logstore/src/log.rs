@@ -6,25 +6,23 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::frame::LogFrame;
-use crate::segment::{SegmentName, SegmentReader, preamble};
-use crate::segment_set::{LogSegment, SPARE, SegmentCatalog, SpareFile};
-use crate::witness::{PromisedState, Witness, remove_marker};
+use crate::frame::Frame;
+use crate::segment::{Name, SegmentReader, preamble};
+use crate::shelf::{Catalog, SPARE, Segment, Spare};
+use crate::witness::{Mark, Witness, remove_marker};
 use crate::{
-    Continuity, Disk, DiskEvidence, File, HardState, Index, LogEntry, LogError, LogLimits,
-    LogMetadata, SegmentSet,
+    Ballot, Continuity, Disk, Entry, Evidence, File, Index, Limits, LogError, Outline, Shelf,
 };
 
 /// Writes stop being merged into a frame at this size, because a frame is read whole.
 const MERGED_FRAME_BYTES_MAX: usize = 4 << 20;
 
-/// One change to the log, for [`Log::write`].
 #[derive(Clone, Debug)]
-pub enum LogWrite {
+pub enum Write {
     /// The entries are consecutive, and replace whatever the log held from the first of them on.
-    Append { hard_state: HardState, commit: Index, entries: Vec<LogEntry> },
-    /// Drops every entry and starts afresh from this metadata, which must be of an empty log.
-    Restart(LogMetadata),
+    Append { ballot: Ballot, commit: Index, entries: Vec<Entry> },
+    /// Drops every entry and starts afresh from this empty outline.
+    Restart(Outline),
     /// Records that the member is no longer a suspect, for its next start to find.
     Trusted,
 }
@@ -41,15 +39,15 @@ pub enum Repair {
 /// The one writer of a log. After any error it must be dropped.
 pub struct Log {
     group: u128,
-    segments: Arc<SegmentSet>,
-    name: SegmentName,
+    shelf: Arc<Shelf>,
+    name: Name,
     file: Box<dyn File>,
     offset: u64,
     capacity_bytes: u64,
 }
 
 /// A log that has just been opened, and what was found out on the way.
-pub struct OpenedLog {
+pub struct Opened {
     pub log: Log,
     pub repair: Option<Repair>,
     pub continuity: Continuity,
@@ -60,10 +58,10 @@ impl Log {
     pub fn open(
         disk: Arc<dyn Disk>,
         group: u128,
-        limits: LogLimits,
-        may_lose: impl FnOnce(&LogMetadata) -> bool,
+        limits: Limits,
+        may_lose: impl FnOnce(&Outline) -> bool,
     ) -> Result<(Self, Option<Repair>), LogError> {
-        let opened = Self::open_with(disk, group, limits, DiskEvidence::none(), may_lose)?;
+        let opened = Self::open_with(disk, group, limits, Evidence::none(), may_lose)?;
         Ok((opened.log, opened.repair))
     }
 
@@ -72,15 +70,15 @@ impl Log {
     pub fn open_with(
         disk: Arc<dyn Disk>,
         group: u128,
-        limits: LogLimits,
-        evidence: DiskEvidence,
-        may_lose: impl FnOnce(&LogMetadata) -> bool,
-    ) -> Result<OpenedLog, LogError> {
+        limits: Limits,
+        evidence: Evidence,
+        may_lose: impl FnOnce(&Outline) -> bool,
+    ) -> Result<Opened, LogError> {
         let mut found = list(&*disk)?;
         let serial = found.last().map_or(1, |last| last.name.serial + 1);
         let mut unreadable = Vec::new();
-        let (mut metadata, mut repair) = loop {
-            let Some(last) = found.last() else { break (LogMetadata::default(), None) };
+        let (mut outline, mut repair) = loop {
+            let Some(last) = found.last() else { break (Outline::default(), None) };
             match replay(&*disk, last.name, Some(group)) {
                 Err(LogError::Corrupt { .. }) => unreadable.extend(found.pop()),
                 result => break result?,
@@ -90,7 +88,7 @@ impl Log {
             repair = Some(Repair::Corruption { segment: segment.name.to_string() });
         }
         if let Some(Repair::Corruption { segment }) = &repair
-            && !may_lose(&metadata)
+            && !may_lose(&outline)
         {
             return Err(LogError::Corrupt { segment: segment.clone() });
         }
@@ -99,138 +97,103 @@ impl Log {
         let mut segments = VecDeque::new();
         let mut replaced = Vec::new();
         for segment in found {
-            replaced.extend(take_replaced(&mut segments, segment.name.after, metadata.base()));
+            replaced.extend(take_replaced(&mut segments, segment.name.after, outline.base()));
             segments.push_back(segment);
         }
         if let Some(first) = segments.front() {
-            metadata.trim(first.name.after);
+            outline.trim(first.name.after);
         }
 
         let is_corrupt = matches!(repair, Some(Repair::Corruption { .. }));
-        let is_readable = |index| is_readable_after(&*disk, &segments, &metadata, index);
+        let is_readable = |index| is_readable_after(&*disk, &segments, &outline, index);
         let (witness, continuity) =
-            Witness::open(&*disk, group, &metadata, is_corrupt, evidence, is_readable)?;
+            Witness::open(&*disk, group, &outline, is_corrupt, evidence, is_readable)?;
         unreadable.iter().try_for_each(|segment| segment.name.set_aside(&*disk))?;
         replaced.iter().try_for_each(|segment| disk.remove(&segment.name.to_string()))?;
 
-        let catalog = Mutex::new(SegmentCatalog { segments, ..SegmentCatalog::default() });
-        let spare = Mutex::new(None);
-        let witness = Mutex::new(witness);
-        let segments = Arc::new(SegmentSet { disk, limits, catalog, spare, witness });
+        let catalog = Mutex::new(Catalog { segments, ..Catalog::default() });
+        let (spare, witness) = (Mutex::new(None), Mutex::new(witness));
+        let shelf = Arc::new(Shelf { disk, limits, catalog, spare, witness });
         // Never write on in the old segment: what lies beyond a tear could come back to life.
-        Ok(OpenedLog {
-            log: Self::start_segment(segments, group, serial, metadata)?,
-            repair,
-            continuity,
-        })
+        Ok(Opened { log: Self::start_segment(shelf, group, serial, outline)?, repair, continuity })
     }
 
-    /// Reads the metadata of a log that nobody is writing, whatever its group, and changes nothing.
-    pub fn inspect(disk: &dyn Disk) -> Result<LogMetadata, LogError> {
+    /// Reads the outline of a log that nobody is writing, whatever its group, and changes nothing.
+    pub fn inspect(disk: &dyn Disk) -> Result<Outline, LogError> {
         match list(disk)?.last() {
             Some(last) => Ok(replay(disk, last.name, None)?.0),
-            None => Ok(LogMetadata::default()),
+            None => Ok(Outline::default()),
         }
     }
 
-    /// Visits the entries after `after` of a log that nobody is writing, committed or not, and
-    /// changes nothing. Returns false if some of them are trimmed or unreadable.
-    pub fn scan(
-        disk: &dyn Disk,
-        mut after: Index,
-        mut visit: impl FnMut(&LogEntry),
-    ) -> Result<bool, LogError> {
-        let (metadata, segments) = (Self::inspect(disk)?, list(disk)?);
-        let first = segments.iter().rposition(|it| it.name.after <= after).unwrap_or(0);
-        for &LogSegment { name, .. } in &segments[first..] {
-            let mut reader = SegmentReader::new(name, disk.open(&name.to_string())?)?;
-            let (_, _, mut offset) = reader.preamble()?;
-            while let Some((frame, next)) = reader.frame(offset)? {
-                for entry in &frame.entries {
-                    if entry.index == after + 1 && metadata.term(entry.index) == Some(entry.term) {
-                        visit(entry);
-                        after += 1;
-                    }
-                }
-                offset = next;
-            }
-        }
-        Ok(after >= metadata.last())
-    }
-
-    /// The handle through which other threads read and trim this log.
-    pub fn segments(&self) -> &Arc<SegmentSet> {
-        &self.segments
+    pub fn shelf(&self) -> &Arc<Shelf> {
+        &self.shelf
     }
 
     /// Makes the writes durable, in order, with as few flushes as their size allows.
-    pub fn write(&mut self, writes: impl IntoIterator<Item = LogWrite>) -> Result<(), LogError> {
+    pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), LogError> {
         self.write_in_frames(writes).inspect_err(|_| {
             // After a failed write or flush, what the disk shows may not be what it holds.
-            let _ = self.segments.witness.lock().set_trusted(false);
+            let _ = self.shelf.witness.lock().set_trusted(false);
         })
     }
 
-    fn write_in_frames(
-        &mut self,
-        writes: impl IntoIterator<Item = LogWrite>,
-    ) -> Result<(), LogError> {
-        let mut merged: Option<LogFrame> = None;
+    fn write_in_frames(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<(), LogError> {
+        let mut merged: Option<Frame> = None;
         let mut merged_bytes = 0;
         for write in writes {
             match write {
-                LogWrite::Append { hard_state, commit, entries } => {
+                Write::Append { ballot, commit, entries } => {
                     let frame = merged.get_or_insert_default();
                     if let Some(first) = entries.first() {
                         let kept = frame.entries.partition_point(|old| old.index < first.index);
                         frame.entries.truncate(kept);
                     }
-                    merged_bytes += entries.iter().map(LogEntry::weight_bytes).sum::<usize>();
+                    merged_bytes += entries.iter().map(Entry::weight_bytes).sum::<usize>();
                     frame.entries.extend(entries);
-                    frame.hard_state = hard_state;
-                    frame.commit = commit;
+                    (frame.ballot, frame.commit) = (ballot, commit);
                     if merged_bytes >= MERGED_FRAME_BYTES_MAX {
                         merged_bytes = 0;
                         self.flush(merged.take())?;
                     }
                 }
-                LogWrite::Restart(metadata) => {
+                Write::Restart(outline) => {
                     self.flush(merged.take())?;
-                    self.roll(metadata)?;
+                    self.roll(outline)?;
                 }
-                LogWrite::Trusted => {
+                Write::Trusted => {
                     self.flush(merged.take())?;
-                    if self.segments.witness.lock().take_marker() {
-                        remove_marker(&*self.segments.disk)?;
+                    if self.shelf.witness.lock().take_marker() {
+                        remove_marker(&*self.shelf.disk)?;
                     }
-                    self.segments.witness.lock().set_trusted(true)?;
+                    self.shelf.witness.lock().set_trusted(true)?;
                 }
             }
         }
         self.flush(merged)
     }
 
-    fn flush(&mut self, frame: Option<LogFrame>) -> Result<(), LogError> {
+    fn flush(&mut self, frame: Option<Frame>) -> Result<(), LogError> {
         let Some(frame) = frame else { return Ok(()) };
         let first = frame.entries.first().map(|entry| entry.index);
         if let Some(first) = first
             && (first <= self.name.after || self.offset >= self.capacity_bytes)
         {
             // Keeps the rule that a segment holds only entries after the one in its name.
-            let mut metadata = self.segments.metadata();
-            metadata.hard_state = frame.hard_state;
-            metadata.truncate(first - 1);
-            self.roll(metadata)?;
+            let mut outline = self.shelf.outline();
+            outline.ballot = frame.ballot;
+            outline.truncate(first - 1);
+            self.roll(outline)?;
         }
-        let next = self.segments.witness.lock().flushed().after(&frame);
-        self.segments.witness.lock().begin(next)?;
+        let next = self.shelf.witness.lock().flushed().after(&frame);
+        self.shelf.witness.lock().begin(next)?;
         let end = frame.write(&*self.file, self.offset, self.name.salt())?;
         self.file.sync()?;
-        self.segments.witness.lock().finish()?;
+        self.shelf.witness.lock().finish()?;
 
-        let mut catalog = self.segments.catalog.lock();
-        absorb(&mut catalog.metadata, &frame);
-        debug_assert_eq!(PromisedState::of(&catalog.metadata), next);
+        let mut catalog = self.shelf.catalog.lock();
+        absorb(&mut catalog.outline, &frame);
+        debug_assert_eq!(Mark::of(&catalog.outline), next);
         if let Some(first) = first {
             catalog.frames.push(first, self.offset);
         }
@@ -241,87 +204,79 @@ impl Log {
         Ok(())
     }
 
-    fn roll(&mut self, metadata: LogMetadata) -> Result<(), LogError> {
-        self.segments.witness.lock().trim(metadata.base())?;
-        self.segments.witness.lock().begin(PromisedState::of(&metadata))?;
-        *self =
-            Self::start_segment(self.segments.clone(), self.group, self.name.serial + 1, metadata)?;
-        Ok(self.segments.witness.lock().finish()?)
+    fn roll(&mut self, outline: Outline) -> Result<(), LogError> {
+        self.shelf.witness.lock().trim(outline.base())?;
+        self.shelf.witness.lock().begin(Mark::of(&outline))?;
+        *self = Self::start_segment(self.shelf.clone(), self.group, self.name.serial + 1, outline)?;
+        Ok(self.shelf.witness.lock().finish()?)
     }
 
     fn start_segment(
-        segments: Arc<SegmentSet>,
+        shelf: Arc<Shelf>,
         group: u128,
         serial: u64,
-        mut metadata: LogMetadata,
+        mut outline: Outline,
     ) -> Result<Self, LogError> {
-        let disk = &*segments.disk;
-        let name = SegmentName { serial, after: metadata.last() };
-        let mut spare = segments.spare.lock();
-        let SpareFile { file, size_bytes } = match spare.take() {
+        let disk = &*shelf.disk;
+        let name = Name { serial, after: outline.last() };
+        let mut spare = shelf.spare.lock();
+        let Spare { file, size_bytes } = match spare.take() {
             Some(spare) => spare,
-            None => SpareFile { file: disk.create(SPARE)?, size_bytes: 0 },
+            None => Spare { file: disk.create(SPARE)?, size_bytes: 0 },
         };
         // Named only once its preamble is flushed, so a bad preamble is always corruption.
-        let preamble = preamble(group, &metadata);
+        let preamble = preamble(group, &outline);
         file.write_at(&preamble, 0)?;
         file.sync()?;
         disk.rename(SPARE, &name.to_string())?;
         disk.sync()?;
 
         let offset = preamble.len() as u64;
-        let mut catalog = segments.catalog.lock();
-        metadata.trim(catalog.metadata.base());
+        let mut catalog = shelf.catalog.lock();
+        outline.trim(catalog.outline.base());
         let frames = mem::take(&mut catalog.frames);
         if let Some(finished) = catalog.segments.back().map(|last| last.name)
             && catalog.written_bytes > 0
         {
             catalog.remember(finished, frames);
         }
-        let replaced = take_replaced(&mut catalog.segments, name.after, metadata.base());
-        catalog.segments.push_back(LogSegment { name, size_bytes: size_bytes.max(offset) });
-        catalog.metadata = metadata;
-        catalog.written_bytes = offset;
+        let replaced = take_replaced(&mut catalog.segments, name.after, outline.base());
+        catalog.segments.push_back(Segment { name, size_bytes: size_bytes.max(offset) });
+        (catalog.outline, catalog.written_bytes) = (outline, offset);
         drop((catalog, spare));
         replaced.iter().try_for_each(|segment| disk.remove(&segment.name.to_string()))?;
 
         // The frame that crosses this line should still fit in the prepared part of the file.
-        let capacity_bytes = size_bytes.max(segments.limits.segment_bytes_min) / 64 * 63;
-        Ok(Self { group, segments, name, file, offset, capacity_bytes })
+        let capacity_bytes = size_bytes.max(shelf.limits.segment_bytes_min) / 64 * 63;
+        Ok(Self { group, shelf, name, file, offset, capacity_bytes })
     }
 }
 
-fn list(disk: &dyn Disk) -> Result<Vec<LogSegment>, LogError> {
-    let mut segments: Vec<LogSegment> = (disk.list()?.into_iter())
-        .filter_map(|(name, size_bytes)| {
-            Some(LogSegment { name: SegmentName::parse(&name)?, size_bytes })
-        })
+fn list(disk: &dyn Disk) -> Result<Vec<Segment>, LogError> {
+    let mut segments: Vec<Segment> = (disk.list()?.into_iter())
+        .filter_map(|(name, size_bytes)| Some(Segment { name: Name::parse(&name)?, size_bytes }))
         .collect();
     segments.sort_by_key(|segment| segment.name);
     Ok(segments)
 }
 
 /// Takes out the segments that hold nothing of use once one that starts after `after` follows.
-fn take_replaced(
-    segments: &mut VecDeque<LogSegment>,
-    after: Index,
-    base: Index,
-) -> Vec<LogSegment> {
-    let is_kept = |segment: &LogSegment| after > base && segment.name.after < after;
+fn take_replaced(segments: &mut VecDeque<Segment>, after: Index, base: Index) -> Vec<Segment> {
+    let is_kept = |segment: &Segment| after > base && segment.name.after < after;
     segments.drain(segments.partition_point(is_kept)..).collect()
 }
 
 /// Whether the finished segments that hold entries after `index` are intact.
 fn is_readable_after(
     disk: &dyn Disk,
-    segments: &VecDeque<LogSegment>,
-    metadata: &LogMetadata,
+    segments: &VecDeque<Segment>,
+    outline: &Outline,
     index: Index,
 ) -> Result<bool, LogError> {
     let ends = segments.iter().skip(1).map(|next| next.name.after);
     for (segment, end) in segments.iter().zip(ends).filter(|&(_, end)| end > index) {
         match replay(disk, segment.name, None) {
-            Ok((found, _)) if found.term(end) == metadata.term(end) => {}
+            Ok((found, _)) if found.term(end) == outline.term(end) => {}
             Ok(_) | Err(LogError::Corrupt { .. }) => return Ok(false),
             Err(error) => return Err(error),
         }
@@ -329,32 +284,32 @@ fn is_readable_after(
     Ok(true)
 }
 
-fn absorb(metadata: &mut LogMetadata, frame: &LogFrame) {
-    frame.entries.iter().for_each(|entry| metadata.append(entry));
-    metadata.hard_state = frame.hard_state;
-    metadata.commit = metadata.commit.max(frame.commit.min(metadata.last()));
+fn absorb(outline: &mut Outline, frame: &Frame) {
+    frame.entries.iter().for_each(|entry| outline.append(entry));
+    outline.ballot = frame.ballot;
+    outline.commit = outline.commit.max(frame.commit.min(outline.last()));
 }
 
 /// The log as it stands after the intact frames of one segment.
 fn replay(
     disk: &dyn Disk,
-    name: SegmentName,
+    name: Name,
     group: Option<u128>,
-) -> Result<(LogMetadata, Option<Repair>), LogError> {
+) -> Result<(Outline, Option<Repair>), LogError> {
     let file = disk.open(&name.to_string())?;
     // If only the process died, the last frame may be readable and yet not flushed.
     file.sync()?;
     file.drop_cache()?;
     let mut reader = SegmentReader::new(name, file)?;
-    let (found, mut metadata, mut offset) = reader.preamble()?;
+    let (found, mut outline, mut offset) = reader.preamble()?;
     if let Some(expected) = group.filter(|&expected| expected != found) {
         return Err(LogError::OtherGroup { found, expected });
     }
     while let Some((frame, end)) = reader.frame(offset)? {
-        if frame.entries.first().is_some_and(|first| !metadata.accepts(first.index)) {
+        if frame.entries.first().is_some_and(|first| !outline.accepts(first.index)) {
             return Err(name.corrupt());
         }
-        absorb(&mut metadata, &frame);
+        absorb(&mut outline, &frame);
         offset = end;
     }
     let repair = if reader.any_frame_after(offset)? {
@@ -362,5 +317,5 @@ fn replay(
     } else {
         reader.header(offset)?.map(|_| Repair::TornTail)
     };
-    Ok((metadata, repair))
+    Ok((outline, repair))
 }

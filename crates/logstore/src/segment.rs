@@ -1,7 +1,7 @@
 //! One file of the log: its name, its preamble, and walking its frames.
 //!
 //! ```text
-//! preamble  magic, version u32, payload bytes u32, crc u32, then the group and the metadata
+//! preamble  magic, version u32, payload bytes u32, crc u32, then the group and the outline
 //! frames    up to the first bytes that are not a frame of this segment
 //! ```
 
@@ -11,8 +11,8 @@ use bytes::{Buf, BufMut, Bytes};
 use crc32c::{crc32c, crc32c_append};
 use interlock_writeset::codec;
 
-use crate::frame::{FrameHeader, HEADER_BYTES, LogFrame};
-use crate::{Disk, File, Index, LogError, LogMetadata};
+use crate::frame::{Frame, HEADER_BYTES, Header};
+use crate::{Disk, File, Index, LogError, Outline};
 
 const MAGIC: &[u8; 8] = b"ILOCKLOG";
 const VERSION: u32 = 1;
@@ -21,29 +21,26 @@ const PREAMBLE_FIXED_BYTES: usize = 20;
 /// How much is read at once. Frames can be tiny, and a system call for each would be slow.
 const WINDOW_BYTES: u64 = 256 << 10;
 
-/// A segment's file name. Segments are ordered by `serial`. One holds the entries after `after`, up
-/// to where a later segment takes over.
+/// Segments are ordered by `serial`. One holds the entries after `after`, up to where a later
+/// segment takes over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SegmentName {
+pub struct Name {
     pub serial: u64,
     pub after: Index,
 }
 
-impl SegmentName {
-    /// The reverse of `Display`. `None` for a file that is not a segment.
+impl Name {
     pub fn parse(text: &str) -> Option<Self> {
         let (serial, after) = text.strip_suffix(".log")?.split_once('-')?;
         let name = Self { serial: serial.parse().ok()?, after: after.parse().ok()? };
         (name.to_string() == text).then_some(name)
     }
 
-    /// The value with which each frame of this segment begins.
     pub fn salt(self) -> u64 {
         // Spread out, so that it is neither zeros nor likely to occur in an entry.
         (self.serial ^ self.after.rotate_left(32)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 
-    /// The error that reports this segment as corrupt.
     pub fn corrupt(self) -> LogError {
         LogError::Corrupt { segment: self.to_string() }
     }
@@ -55,15 +52,14 @@ impl SegmentName {
     }
 }
 
-impl fmt::Display for SegmentName {
+impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:010}-{:016}.log", self.serial, self.after)
     }
 }
 
-/// Encodes the start of a segment that follows the log described by `metadata`.
-pub fn preamble(group: u128, metadata: &LogMetadata) -> Vec<u8> {
-    let payload = codec::encode(&(group, metadata));
+pub fn preamble(group: u128, outline: &Outline) -> Vec<u8> {
+    let payload = codec::encode(&(group, outline));
     let mut out = MAGIC.to_vec();
     out.put_u32_le(VERSION);
     out.put_u32_le(payload.len() as u32);
@@ -72,9 +68,8 @@ pub fn preamble(group: u128, metadata: &LogMetadata) -> Vec<u8> {
     out
 }
 
-/// Reads one segment through a buffer.
 pub struct SegmentReader {
-    name: SegmentName,
+    name: Name,
     file: Box<dyn File>,
     size_bytes: u64,
     window: Bytes,
@@ -82,7 +77,7 @@ pub struct SegmentReader {
 }
 
 impl SegmentReader {
-    pub fn new(name: SegmentName, file: Box<dyn File>) -> Result<Self, LogError> {
+    pub fn new(name: Name, file: Box<dyn File>) -> Result<Self, LogError> {
         let size_bytes = file.size_bytes()?;
         Ok(Self { name, file, size_bytes, window: Bytes::new(), window_offset: 0 })
     }
@@ -97,21 +92,19 @@ impl SegmentReader {
             let mut buffer =
                 vec![0; count.max(WINDOW_BYTES).min(self.size_bytes - offset) as usize];
             self.file.read_at(&mut buffer, offset)?;
-            self.window = buffer.into();
-            self.window_offset = offset;
+            (self.window, self.window_offset) = (buffer.into(), offset);
         }
         let start = (offset - self.window_offset) as usize;
         Ok(Some(self.window.slice(start..start + count as usize)))
     }
 
     /// The group, the log before this segment, and the offset of the first frame.
-    pub fn preamble(&mut self) -> Result<(u128, LogMetadata, u64), LogError> {
+    pub fn preamble(&mut self) -> Result<(u128, Outline, u64), LogError> {
         let name = self.name;
         let fixed = self.bytes(0, PREAMBLE_FIXED_BYTES as u64)?.ok_or_else(|| name.corrupt())?;
         let mut rest = fixed.strip_prefix(MAGIC).ok_or_else(|| name.corrupt())?;
-        let version = rest.get_u32_le();
-        let payload_bytes = rest.get_u32_le();
-        let crc = rest.get_u32_le();
+        let (version, payload_bytes, crc) =
+            (rest.get_u32_le(), rest.get_u32_le(), rest.get_u32_le());
         let payload = self
             .bytes(PREAMBLE_FIXED_BYTES as u64, payload_bytes.into())?
             .filter(|payload| crc32c_append(crc32c(&fixed[..fixed.len() - 4]), payload) == crc)
@@ -119,25 +112,24 @@ impl SegmentReader {
         if version != VERSION {
             return Err(LogError::Version { found: version, expected: VERSION });
         }
-        match codec::decode::<(u128, LogMetadata)>(&payload) {
-            Ok((group, metadata)) if metadata.last() == name.after && metadata.is_consistent() => {
-                Ok((group, metadata, (fixed.len() + payload.len()) as u64))
+        match codec::decode::<(u128, Outline)>(&payload) {
+            Ok((group, outline)) if outline.last() == name.after => {
+                Ok((group, outline, (fixed.len() + payload.len()) as u64))
             }
             _ => Err(name.corrupt()),
         }
     }
 
-    /// The intact frame header at `offset`, if there is one.
-    pub fn header(&mut self, offset: u64) -> Result<Option<FrameHeader>, LogError> {
+    pub fn header(&mut self, offset: u64) -> Result<Option<Header>, LogError> {
         let bytes = self.bytes(offset, HEADER_BYTES as u64)?;
-        Ok(bytes.and_then(|bytes| FrameHeader::decode(&bytes, self.name.salt())))
+        Ok(bytes.and_then(|bytes| Header::decode(&bytes, self.name.salt())))
     }
 
     /// The intact frame at `offset`, and where it ends.
-    pub fn frame(&mut self, offset: u64) -> Result<Option<(LogFrame, u64)>, LogError> {
+    pub fn frame(&mut self, offset: u64) -> Result<Option<(Frame, u64)>, LogError> {
         let Some(header) = self.header(offset)? else { return Ok(None) };
         let payload = self.bytes(offset + HEADER_BYTES as u64, header.payload_bytes.into())?;
-        let frame = payload.and_then(|payload| LogFrame::decode(header, payload));
+        let frame = payload.and_then(|payload| Frame::decode(header, payload));
         Ok(frame.map(|frame| (frame, offset + header.frame_bytes())))
     }
 
@@ -149,8 +141,7 @@ impl SegmentReader {
         while offset + HEADER_BYTES as u64 <= self.size_bytes {
             let count = WINDOW_BYTES.min(self.size_bytes - offset);
             let bytes = self.bytes(offset, count)?.unwrap_or_default();
-            let is_header =
-                |at: &[u8]| at[0] == salt as u8 && FrameHeader::decode(at, salt).is_some();
+            let is_header = |at: &[u8]| at[0] == salt as u8 && Header::decode(at, salt).is_some();
             if bytes.windows(HEADER_BYTES).any(is_header) {
                 return Ok(true);
             }
@@ -165,7 +156,6 @@ impl SegmentReader {
 pub struct FrameMap(Vec<(Index, u64)>);
 
 impl FrameMap {
-    /// Builds the map of a segment by reading its frame headers.
     pub fn scan(reader: &mut SegmentReader) -> Result<Self, LogError> {
         let (_, _, mut offset) = reader.preamble()?;
         let mut map = Self::default();
@@ -185,13 +175,12 @@ impl FrameMap {
         Ok(map)
     }
 
-    fn note(&mut self, header: FrameHeader, offset: u64) {
+    fn note(&mut self, header: Header, offset: u64) {
         if header.entries > 0 {
             self.push(header.first, offset);
         }
     }
 
-    /// Records a frame at `offset`, whose entries replace all from `first` on.
     pub fn push(&mut self, first: Index, offset: u64) {
         self.0.truncate(self.0.partition_point(|&(other, _)| other < first));
         self.0.push((first, offset));

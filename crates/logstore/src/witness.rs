@@ -13,8 +13,8 @@ use crc32c::crc32c;
 use interlock_writeset::{MemberId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::frame::LogFrame;
-use crate::{Disk, File, HardState, Index, LogError, LogMetadata, Term};
+use crate::frame::Frame;
+use crate::{Ballot, Disk, File, Index, LogError, Outline, Term};
 
 const MARKER: &str = "incomplete";
 
@@ -32,8 +32,8 @@ pub enum Continuity {
     Incomplete,
 }
 
-/// What a member knows about its log from outside that log, by which to judge its [`Continuity`].
-pub struct DiskEvidence {
+/// What a member knows about its log from outside that log.
+pub struct Evidence {
     /// `None` if no member runs on the log. An empty one is then being founded, and has lost nothing.
     pub member: Option<MemberId>,
     /// Where the witness is kept. It must be empty after a reboot, must never be copied or restored
@@ -46,7 +46,7 @@ pub struct DiskEvidence {
     pub never_rolled_back: bool,
 }
 
-impl DiskEvidence {
+impl Evidence {
     /// For a log that no running member owns.
     pub fn none() -> Self {
         Self { member: None, witness: None, state: Some(Index::MAX), never_rolled_back: false }
@@ -56,44 +56,42 @@ impl DiskEvidence {
 /// All that a member may have promised: Raft's hard state, and the entry that ends its log. An index
 /// and a term name one entry, and with it all the entries before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PromisedState {
-    hard_state: HardState,
+pub(crate) struct Mark {
+    ballot: Ballot,
     commit: Index,
     last: Index,
     last_term: Term,
 }
 
-impl PromisedState {
-    /// The state of the log that `metadata` describes.
-    pub fn of(metadata: &LogMetadata) -> Self {
-        let last = metadata.last();
-        let last_term = metadata.term(metadata.last()).unwrap_or(0);
-        Self { hard_state: metadata.hard_state, commit: metadata.commit, last, last_term }
+impl Mark {
+    pub fn of(outline: &Outline) -> Self {
+        let (last, last_term) = (outline.last(), outline.term(outline.last()).unwrap_or(0));
+        Self { ballot: outline.ballot, commit: outline.commit, last, last_term }
     }
 
     /// Where the log stands once `frame` is written.
-    pub fn after(self, frame: &LogFrame) -> Self {
+    pub fn after(self, frame: &Frame) -> Self {
         let end = frame.entries.last().map(|entry| (entry.index, entry.term));
         let (last, last_term) = end.unwrap_or((self.last, self.last_term));
         let commit = self.commit.max(frame.commit.min(last));
-        Self { hard_state: frame.hard_state, commit, last, last_term }
+        Self { ballot: frame.ballot, commit, last, last_term }
     }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct WitnessRecord {
+struct Record {
     group: u128,
     member: Option<MemberId>,
     /// The member is no suspect, and has no reason to doubt its disk.
     is_trusted: bool,
     /// No entry after this one has been trimmed.
     base_max: Index,
-    flushed: PromisedState,
+    flushed: Mark,
     /// Where a write that is under way leads. Nobody has been told of it, so a crash may leave either.
-    pending: Option<PromisedState>,
+    pending: Option<Mark>,
 }
 
-impl WitnessRecord {
+impl Record {
     /// Whether `found`, the record of a log just opened, is of the log that this one describes.
     fn describes(&self, found: &Self) -> bool {
         (self.group, self.member) == (found.group, found.member)
@@ -123,7 +121,7 @@ impl WitnessRecord {
 /// Keeps the witness and the marker of one open log.
 pub(crate) struct Witness {
     file: Option<Box<dyn File>>,
-    record: WitnessRecord,
+    record: Record,
     is_marked: bool,
 }
 
@@ -136,22 +134,21 @@ impl Witness {
     pub fn open(
         disk: &dyn Disk,
         group: u128,
-        metadata: &LogMetadata,
+        outline: &Outline,
         is_corrupt: bool,
-        evidence: DiskEvidence,
+        evidence: Evidence,
         is_readable_after: impl FnOnce(Index) -> Result<bool, LogError>,
     ) -> Result<(Self, Continuity), LogError> {
-        let DiskEvidence { member, witness: file, state, never_rolled_back } = evidence;
-        let base_max = metadata.base();
-        let flushed = PromisedState::of(metadata);
+        let Evidence { member, witness: file, state, never_rolled_back } = evidence;
+        let (base_max, flushed) = (outline.base(), Mark::of(outline));
         let mut record =
-            WitnessRecord { group, member, is_trusted: false, base_max, flushed, pending: None };
+            Record { group, member, is_trusted: false, base_max, flushed, pending: None };
         let is_marked = disk.list()?.iter().any(|(name, _)| name == MARKER);
-        let lacks_state = state.is_none_or(|index| index < metadata.base());
-        let is_wiped = member.is_some() && metadata.last() == 0;
+        let lacks_state = state.is_none_or(|index| index < outline.base());
+        let is_wiped = member.is_some() && outline.last() == 0;
         let written = file.as_deref().filter(|file| !file.size_bytes().is_ok_and(|size| size == 0));
 
-        let mut continuity = match written.map(WitnessRecord::read) {
+        let mut continuity = match written.map(Record::read) {
             _ if is_marked || is_corrupt || lacks_state || is_wiped => Continuity::Incomplete,
             Some(Some(last)) if !last.describes(&record) => Continuity::Incomplete,
             Some(Some(last)) if last.is_trusted => Continuity::Current,
@@ -171,24 +168,23 @@ impl Witness {
         Ok((witness, continuity))
     }
 
-    /// Where the log stood after the last write that was flushed.
-    pub fn flushed(&self) -> PromisedState {
+    pub fn flushed(&self) -> Mark {
         self.record.flushed
     }
 
-    /// Records that a write is about to take the log to `next`.
-    pub fn begin(&mut self, next: PromisedState) -> io::Result<()> {
+    /// Call before a write that takes the log to `next`.
+    pub fn begin(&mut self, next: Mark) -> io::Result<()> {
         self.record.pending = Some(next);
         self.save()
     }
 
-    /// Records that this write is flushed. Call it before anyone is told of the write.
+    /// Call once that write is flushed, and before anyone is told of it.
     pub fn finish(&mut self) -> io::Result<()> {
         self.record.flushed = self.record.pending.take().unwrap_or(self.record.flushed);
         self.save()
     }
 
-    /// Records that the entries up to `base` are about to leave the disk.
+    /// Call before the entries up to `base` leave the disk.
     pub fn trim(&mut self, base: Index) -> io::Result<()> {
         if base <= self.record.base_max {
             return Ok(());
@@ -197,7 +193,6 @@ impl Witness {
         self.save()
     }
 
-    /// Records whether the next start may trust this log.
     pub fn set_trusted(&mut self, is_trusted: bool) -> io::Result<()> {
         self.record.is_trusted = is_trusted;
         self.save()
@@ -213,24 +208,12 @@ impl Witness {
     }
 }
 
-/// Durably marks the log as incomplete.
 pub(crate) fn write_marker(disk: &dyn Disk) -> io::Result<()> {
     disk.create(MARKER)?;
     disk.sync()
 }
 
-/// Durably removes the mark of [`write_marker`].
 pub(crate) fn remove_marker(disk: &dyn Disk) -> io::Result<()> {
     disk.remove(MARKER)?;
     disk.sync()
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        interlock_golden::binary::<WitnessRecord>("witness");
-    }
 }

@@ -5,13 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use interlock_logstore::{
-    Directory, HardState, Index, Log, LogEntry, LogError, LogLimits, LogMetadata, LogWrite, Repair,
-    Term,
+    Ballot, Directory, Entry, Index, Limits, Log, LogError, Outline, Repair, Term, Write,
 };
 use tempfile::TempDir;
 
-const LIMITS: LogLimits =
-    LogLimits { segment_bytes_min: 4096, segment_bytes_max: 16 << 10, retention_bytes: 64 << 10 };
+const LIMITS: Limits =
+    Limits { segment_bytes_min: 4096, segment_bytes_max: 16 << 10, retention_bytes: 64 << 10 };
 
 fn try_open(dir: &Path, may_lose: bool) -> Result<(Log, Option<Repair>), LogError> {
     Log::open(Arc::new(Directory::lock(dir)?), 7, LIMITS, |_| may_lose)
@@ -21,26 +20,26 @@ fn open(dir: &Path) -> (Log, Option<Repair>) {
     try_open(dir, true).unwrap()
 }
 
-fn entry(index: Index, term: Term) -> LogEntry {
+fn entry(index: Index, term: Term) -> Entry {
     let body = format!("<entry {index} of term {term}>{}", " ".repeat(200)).into();
-    LogEntry { index, term, pinned: false, head: "head".into(), body }
+    Entry { index, term, pinned: false, head: "head".into(), body }
 }
 
-fn append(log: &mut Log, commit: Index, entries: impl IntoIterator<Item = LogEntry>) {
+fn append(log: &mut Log, commit: Index, entries: impl IntoIterator<Item = Entry>) {
     for entry in entries {
-        let hard_state = HardState { term: entry.term, vote: 1 };
-        log.write([LogWrite::Append { hard_state, commit, entries: vec![entry] }]).unwrap();
+        let ballot = Ballot { term: entry.term, vote: 1 };
+        log.write([Write::Append { ballot, commit, entries: vec![entry] }]).unwrap();
     }
 }
 
-fn entries(indexes: impl IntoIterator<Item = Index>, term: Term) -> Vec<LogEntry> {
+fn entries(indexes: impl IntoIterator<Item = Index>, term: Term) -> Vec<Entry> {
     indexes.into_iter().map(|index| entry(index, term)).collect()
 }
 
-fn read_all(log: &Log) -> Result<Vec<LogEntry>, LogError> {
-    let (metadata, mut all) = (log.segments().metadata(), Vec::new());
-    while metadata.base() + (all.len() as Index) < metadata.last() {
-        all.extend(log.segments().read(metadata.base() + all.len() as Index + 1, 1000)?);
+fn read_all(log: &Log) -> Result<Vec<Entry>, LogError> {
+    let (outline, mut all) = (log.shelf().outline(), Vec::new());
+    while outline.base() + (all.len() as Index) < outline.last() {
+        all.extend(log.shelf().read(outline.base() + all.len() as Index + 1, 1000)?);
     }
     Ok(all)
 }
@@ -78,7 +77,7 @@ fn entries_replaced_across_segments_stay_replaced() {
     drop(log);
     let (log, _) = open(dir.path());
     assert_eq!(read_all(&log).unwrap(), expected);
-    assert_eq!(log.segments().metadata().hard_state, HardState { term: 2, vote: 1 });
+    assert_eq!(log.shelf().outline().ballot, Ballot { term: 2, vote: 1 });
 }
 
 #[test]
@@ -108,8 +107,8 @@ fn damage_in_an_older_segment_is_found_by_reading_and_can_be_abandoned() {
     let (log, repair) = open(dir.path());
     assert_eq!(repair, None);
     assert!(matches!(read_all(&log), Err(LogError::Corrupt { .. })));
-    assert!(!log.segments().trim_damage(20, 0).unwrap());
-    log.segments().abandon_from(20).unwrap();
+    assert!(!log.shelf().trim_damage(20, 0).unwrap());
+    log.shelf().abandon_from(20).unwrap();
     drop(log);
     assert_eq!(read_all(&open(dir.path()).0).unwrap(), entries(1..=19, 1));
 }
@@ -121,26 +120,25 @@ fn only_released_entries_are_trimmed_and_their_files_are_used_again() {
     for index in 1..=1000 {
         append(&mut log, index, [entry(index, 1)]);
         let released = if index < 400 { 0 } else { index };
-        while log.segments().maintain(released).unwrap() {}
-        assert!(log.segments().base() <= released);
-        assert!(released == 0 || log.segments().size_bytes() <= LIMITS.retention_bytes);
+        while log.shelf().tend(released).unwrap() {}
+        assert!(log.shelf().base() <= released);
+        assert!(released == 0 || log.shelf().size_bytes() <= LIMITS.retention_bytes);
     }
-    assert!(matches!(log.segments().read(1, 1), Err(LogError::Trimmed(1))));
+    assert!(matches!(log.shelf().read(1, 1), Err(LogError::Trimmed(1))));
     drop(log);
     // The last segment is a recycled file, full of frames from its earlier use.
     let (log, repair) = open(dir.path());
     assert_eq!(repair, None);
-    assert_eq!(read_all(&log).unwrap(), entries(log.segments().base() + 1..=1000, 1));
+    assert_eq!(read_all(&log).unwrap(), entries(log.shelf().base() + 1..=1000, 1));
 }
 
 #[test]
 fn a_restart_leaves_only_the_new_base() {
     let dir = written(60);
-    let metadata =
-        LogMetadata::after(500, 3, (400, "members".into()), HardState { term: 3, vote: 0 });
-    open(dir.path()).0.write([LogWrite::Restart(metadata.clone())]).unwrap();
+    let outline = Outline::after(500, 3, (400, "members".into()), Ballot { term: 3, vote: 0 });
+    open(dir.path()).0.write([Write::Restart(outline.clone())]).unwrap();
     assert_eq!(files(dir.path()).len(), 1);
-    assert_eq!(open(dir.path()).0.segments().metadata(), metadata);
+    assert_eq!(open(dir.path()).0.shelf().outline(), outline);
 }
 
 #[test]
@@ -150,21 +148,4 @@ fn a_log_is_refused_to_another_group_and_to_a_second_process() {
     assert!(Directory::lock(dir.path()).is_err());
     let opened = Log::open(disk, 8, LIMITS, |_| true);
     assert!(matches!(opened, Err(LogError::OtherGroup { found: 7, expected: 8 })));
-}
-
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        let dir = TempDir::new().unwrap();
-        let entry = LogEntry { body: "body".into(), pinned: true, ..entry(1, 1) };
-        append(&mut open(dir.path()).0, 1, [entry]);
-        let files = fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().path());
-        let segment = files.filter(|it| it.extension() == Some("log".as_ref())).min().unwrap();
-        let mut bytes = fs::read(&segment).unwrap();
-        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).unwrap() + 1);
-        interlock_golden::values("log-segment", [(segment.file_name().unwrap().display(), bytes)]);
-        interlock_golden::binary::<LogMetadata>("log-metadata");
-    }
 }

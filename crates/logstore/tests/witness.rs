@@ -5,25 +5,25 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use interlock_logstore::{
-    Continuity, Directory, DiskEvidence, HardState, Index, Log, LogEntry, LogLimits, LogWrite, Term,
+    Ballot, Continuity, Directory, Entry, Evidence, Index, Limits, Log, Term, Write,
 };
 use interlock_writeset::MemberId;
 use tempfile::TempDir;
 
-const LIMITS: LogLimits =
-    LogLimits { segment_bytes_min: 4096, segment_bytes_max: 4096, retention_bytes: 0 };
+const LIMITS: Limits =
+    Limits { segment_bytes_min: 4096, segment_bytes_max: 4096, retention_bytes: 0 };
 
 /// The name and the bytes of each file of a log.
-type LogFiles = Vec<(PathBuf, Vec<u8>)>;
+type Files = Vec<(PathBuf, Vec<u8>)>;
 
-struct TestMachine {
+struct Machine {
     dir: TempDir,
     member: u64,
     state: Option<Index>,
     never_rolled_back: bool,
 }
 
-impl TestMachine {
+impl Machine {
     /// A machine whose member is trusted, with a log of several segments.
     fn start() -> (Self, Log) {
         let dir = TempDir::new().unwrap();
@@ -31,14 +31,14 @@ impl TestMachine {
         let (mut log, continuity) = machine.open();
         assert_eq!(continuity, Continuity::Incomplete);
         (1..=40).for_each(|index| log.write([append(index, 1)]).unwrap());
-        log.write([LogWrite::Trusted]).unwrap();
+        log.write([Write::Trusted]).unwrap();
         (machine, log)
     }
 
     fn open(&self) -> (Log, Continuity) {
         let mut options = fs::File::options();
         let witness = options.read(true).write(true).create(true).open(self.path("witness"));
-        let evidence = DiskEvidence {
+        let evidence = Evidence {
             member: Some(MemberId(self.member)),
             witness: Some(Box::new(witness.unwrap())),
             state: self.state,
@@ -62,35 +62,30 @@ impl TestMachine {
         self.dir.path().join(name)
     }
 
-    fn copy(&self) -> LogFiles {
+    fn copy(&self) -> Files {
         let paths = fs::read_dir(self.path("log")).unwrap().map(|file| file.unwrap().path());
-        let mut files: LogFiles =
-            paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect();
+        let mut files: Files = paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect();
         files.sort();
         files
     }
 
-    fn put_back(&self, files: &LogFiles) {
+    fn put_back(&self, files: &Files) {
         fs::remove_dir_all(self.path("log")).unwrap();
         fs::create_dir(self.path("log")).unwrap();
         files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     }
 }
 
-fn append(index: Index, term: Term) -> LogWrite {
-    let entry = LogEntry { index, term, body: vec![b'x'; 300].into(), ..LogEntry::default() };
-    LogWrite::Append {
-        hard_state: HardState { term: 2, vote: 0 },
-        commit: 30,
-        entries: vec![entry],
-    }
+fn append(index: Index, term: Term) -> Write {
+    let entry = Entry { index, term, body: vec![b'x'; 300].into(), ..Entry::default() };
+    Write::Append { ballot: Ballot { term: 2, vote: 0 }, commit: 30, entries: vec![entry] }
 }
 
 #[test]
 fn the_log_that_was_left_is_current_until_the_machine_reboots() {
-    let (machine, log) = TestMachine::start();
-    while log.segments().maintain(30).unwrap() {}
-    assert!(log.segments().base() > 0);
+    let (machine, log) = Machine::start();
+    while log.shelf().tend(30).unwrap() {}
+    assert!(log.shelf().base() > 0);
     drop(log);
     assert_eq!([machine.restart(), machine.restart()], [Continuity::Current; 2]);
     assert_eq!([machine.reboot(), machine.restart()], [Continuity::Unknown; 2]);
@@ -98,8 +93,8 @@ fn the_log_that_was_left_is_current_until_the_machine_reboots() {
 
 #[test]
 fn a_copy_that_lacks_any_one_write_is_not_current_however_often_it_is_opened() {
-    let hard_state = |term, vote, commit| LogWrite::Append {
-        hard_state: HardState { term, vote },
+    let hard_state = |term, vote, commit| Write::Append {
+        ballot: Ballot { term, vote },
         commit,
         entries: vec![],
     };
@@ -111,7 +106,7 @@ fn a_copy_that_lacks_any_one_write_is_not_current_however_often_it_is_opened() {
         hard_state(2, 0, 31),
     ];
     for write in writes {
-        let (mut machine, mut log) = TestMachine::start();
+        let (mut machine, mut log) = Machine::start();
         let copy = machine.copy();
         log.write([write.clone()]).unwrap();
         drop(log);
@@ -124,7 +119,7 @@ fn a_copy_that_lacks_any_one_write_is_not_current_however_often_it_is_opened() {
 
 #[test]
 fn a_copy_that_is_put_back_twice_is_not_current() {
-    let (machine, mut log) = TestMachine::start();
+    let (machine, mut log) = Machine::start();
     let copy = machine.copy();
     log.write([append(41, 1)]).unwrap();
     drop(log);
@@ -136,26 +131,26 @@ fn a_copy_that_is_put_back_twice_is_not_current() {
 
 #[test]
 fn the_true_disk_is_not_current_once_the_member_has_run_on_another() {
-    let (machine, mut log) = TestMachine::start();
+    let (machine, mut log) = Machine::start();
     let old = machine.copy();
     log.write([append(41, 1)]).unwrap();
     drop(log);
     let latest = machine.copy();
     machine.put_back(&old);
-    machine.open().0.write([append(41, 2), LogWrite::Trusted]).unwrap();
+    machine.open().0.write([append(41, 2), Write::Trusted]).unwrap();
     machine.put_back(&latest);
     assert_eq!(machine.restart(), Continuity::Incomplete);
 }
 
 #[test]
 fn a_log_that_is_cut_short_at_either_end_is_not_current() {
-    let cuts: [fn(&mut LogFiles); 3] = [
+    let cuts: [fn(&mut Files); 3] = [
         |files| drop(files.remove(0)),
         |files| drop(files.pop()),
         |files| _ = files.last_mut().unwrap().1.pop(),
     ];
     for cut in cuts {
-        let (machine, _) = TestMachine::start();
+        let (machine, _) = Machine::start();
         let mut files = machine.copy();
         cut(&mut files);
         machine.put_back(&files);
@@ -165,10 +160,10 @@ fn a_log_that_is_cut_short_at_either_end_is_not_current() {
 
 #[test]
 fn a_log_is_not_current_if_an_entry_that_is_still_needed_is_damaged_or_missing() {
-    let injuries: [fn(&mut LogFiles); 2] =
+    let injuries: [fn(&mut Files); 2] =
         [|files| files[1].1[1000] ^= 1, |files| drop(files.remove(1))];
     for injure in injuries {
-        let (mut machine, _) = TestMachine::start();
+        let (mut machine, _) = Machine::start();
         machine.state = Some(1);
         assert_eq!(machine.restart(), Continuity::Current);
         let mut files = machine.copy();
@@ -180,13 +175,13 @@ fn a_log_is_not_current_if_an_entry_that_is_still_needed_is_damaged_or_missing()
 
 #[test]
 fn another_member_a_missing_database_or_a_damaged_witness_is_not_current() {
-    let changes: [fn(&mut TestMachine); 3] = [
+    let changes: [fn(&mut Machine); 3] = [
         |machine| machine.member = 2,
         |machine| machine.state = None,
         |machine| fs::write(machine.path("witness"), [1; 256]).unwrap(),
     ];
     for change in changes {
-        let (mut machine, _) = TestMachine::start();
+        let (mut machine, _) = Machine::start();
         machine.never_rolled_back = true;
         change(&mut machine);
         assert_ne!(machine.restart(), Continuity::Current);
@@ -195,7 +190,7 @@ fn another_member_a_missing_database_or_a_damaged_witness_is_not_current() {
 
 #[test]
 fn a_disk_that_is_never_rolled_back_is_current_after_a_reboot_unless_it_was_repaired() {
-    let (mut machine, _) = TestMachine::start();
+    let (mut machine, _) = Machine::start();
     machine.never_rolled_back = true;
     assert_eq!(machine.reboot(), Continuity::Current);
 
@@ -203,6 +198,6 @@ fn a_disk_that_is_never_rolled_back_is_current_after_a_reboot_unless_it_was_repa
     files.last_mut().unwrap().1[20] ^= 1;
     machine.put_back(&files);
     assert_eq!([machine.reboot(), machine.reboot()], [Continuity::Incomplete; 2]);
-    machine.open().0.write([LogWrite::Trusted]).unwrap();
+    machine.open().0.write([Write::Trusted]).unwrap();
     assert_eq!(machine.reboot(), Continuity::Current);
 }

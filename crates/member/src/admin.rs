@@ -11,7 +11,7 @@ use ureq::http::Response;
 use ureq::{Agent, Body};
 
 use crate::error::{Error, Result, failed};
-use crate::{CheckReport, Config, Difference, FormatRaise, MemberListing, Status};
+use crate::{CheckReport, Config, Listing, Status};
 
 /// A frozen member still accepts connections, so only a deadline tells that it is gone.
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -22,45 +22,23 @@ const CALL_WAIT_MAX: Duration = Duration::from_secs(30);
 /// The body of `POST /admin`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "call", rename_all = "snake_case", deny_unknown_fields)]
-pub(crate) enum AdminCall {
-    Slow {
-        apply_rate: u64,
-    },
-    Block {
-        members: Vec<MemberId>,
-    },
-    Freeze {
-        how: Freeze,
-    },
-    #[serde(rename = "hand_over")]
-    TransferLeadership {
-        to: Option<MemberId>,
-    },
-    AddMember {
-        id: MemberId,
-        address: String,
-    },
-    RemoveMember {
-        id: MemberId,
-    },
+pub(crate) enum Call {
+    Slow { apply_rate: u64 },
+    Block { members: Vec<MemberId> },
+    Freeze { how: Freeze },
+    HandOver { to: Option<MemberId> },
+    AddMember { id: MemberId, address: String },
+    RemoveMember { id: MemberId },
     Vouch,
     AcceptCopy,
-    Void {
-        position: Position,
-    },
+    Void { position: Position },
     StopHazard,
     Check,
-    Differences,
     Synchronize,
     ReloadCertificates,
-    FinalizeUpgrade,
-    AnnouncePostgresVersion {
-        major: u32,
-    },
 }
 
-impl AdminCall {
-    /// How long the member may take over this call.
+impl Call {
     pub(crate) fn wait_max(&self) -> Duration {
         match self {
             Self::Slow { .. } | Self::Block { .. } => Duration::from_secs(1),
@@ -72,7 +50,6 @@ impl AdminCall {
     }
 }
 
-/// A blocking client for one member's HTTP address.
 #[derive(Clone)]
 pub struct Client {
     address: String,
@@ -102,14 +79,13 @@ impl Client {
         Self::new(address.to_string(), None)
     }
 
-    /// The status of the member itself.
     pub fn status(&self) -> Result<Status> {
         let body = self.get("/status")?;
         serde_json::from_str(&body).map_err(failed("read the member's status"))
     }
 
     /// Every member's status, as this one gathers them.
-    pub fn group(&self) -> Result<Vec<MemberListing>> {
+    pub fn group(&self) -> Result<Vec<Listing>> {
         serde_json::from_str(&self.get("/group")?).map_err(failed("read the group's status"))
     }
 
@@ -118,88 +94,70 @@ impl Client {
         self.finish(agent(STATUS_WAIT_MAX).get(format!("http://{}{path}", self.address)).call())
     }
 
-    /// Tells the group that the member is about to run this major version, which stops schema changes.
-    pub fn announce_postgres_version(&self, major: u32) -> Result<()> {
-        self.call(&AdminCall::AnnouncePostgresVersion { major })
-    }
-
     /// Caps the transactions applied each second; 0 lifts the cap.
     pub fn slow(&self, apply_rate: u64) -> Result<()> {
-        self.call(&AdminCall::Slow { apply_rate })
+        self.call(&Call::Slow { apply_rate })
     }
 
     /// Drops all traffic with exactly these members, until the next call or a restart.
     pub fn block(&self, members: &[MemberId]) -> Result<()> {
-        self.call(&AdminCall::Block { members: members.to_vec() })
+        self.call(&Call::Block { members: members.to_vec() })
     }
 
     /// Freezes one of the gateway's event loops, which makes the member restart itself.
     pub fn freeze(&self, how: Freeze) -> Result<()> {
-        self.call(&AdminCall::Freeze { how })
+        self.call(&Call::Freeze { how })
     }
 
-    /// Makes `to` the leader, or with `None` any member but this one.
-    pub fn transfer_leadership(&self, to: Option<MemberId>) -> Result<()> {
-        self.call(&AdminCall::TransferLeadership { to })
+    pub fn hand_over(&self, to: Option<MemberId>) -> Result<()> {
+        self.call(&Call::HandOver { to })
     }
 
-    /// Adds a learner, or moves a member to a new address.
     pub fn add_member(&self, id: MemberId, address: &str) -> Result<()> {
-        self.call(&AdminCall::AddMember { id, address: address.to_owned() })
+        self.call(&Call::AddMember { id, address: address.to_owned() })
     }
 
-    /// Removes a member for good.
     pub fn remove_member(&self, id: MemberId) -> Result<()> {
-        self.call(&AdminCall::RemoveMember { id })
+        self.call(&Call::RemoveMember { id })
     }
 
     /// Declares that neither this member's disk nor that of any in touch with it is an old copy.
     pub fn vouch(&self) -> Result<()> {
-        self.call(&AdminCall::Vouch)
+        self.call(&Call::Vouch)
     }
 
     /// Declares that the copied database which this member will not use is whole.
     pub fn accept_copy(&self) -> Result<()> {
-        self.call(&AdminCall::AcceptCopy)
+        self.call(&Call::AcceptCopy)
     }
 
     /// Voids the commit that this member is stuck at, and returns how many commits went with it,
     /// itself included.
     pub fn void(&self, position: Position) -> Result<usize> {
-        self.call(&AdminCall::Void { position })
+        self.call(&Call::Void { position })
     }
 
     /// Asks the members now whether the group could go on without this one, and if not says why.
     pub fn stop_hazard(&self) -> Result<Option<String>> {
-        self.call(&AdminCall::StopHazard)
+        self.call(&Call::StopHazard)
     }
 
     /// Compares all members' schema and rows at one position.
     pub fn check(&self) -> Result<CheckReport> {
-        self.call(&AdminCall::Check)
-    }
-
-    /// What the background comparison has found, each with its details. Those include keys.
-    pub fn differences(&self) -> Result<Vec<(Difference, Vec<String>)>> {
-        self.call(&AdminCall::Differences)
+        self.call(&Call::Check)
     }
 
     /// Waits until this member holds every commit that was acknowledged before now.
     pub fn synchronize(&self) -> Result<()> {
-        self.call(&AdminCall::Synchronize)
+        self.call(&Call::Synchronize)
     }
 
     /// Has the member read its certificates and their keys again.
     pub fn reload_certificates(&self) -> Result<()> {
-        self.call(&AdminCall::ReloadCertificates)
+        self.call(&Call::ReloadCertificates)
     }
 
-    /// Raises the group to the newest format that all its members support.
-    pub fn finalize_upgrade(&self) -> Result<FormatRaise> {
-        self.call(&AdminCall::FinalizeUpgrade)
-    }
-
-    fn call<T: DeserializeOwned>(&self, call: &AdminCall) -> Result<T> {
+    fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
         let body = serde_json::to_vec(call).expect("a call is plain data");
         let request = agent(call.wait_max() + STATUS_WAIT_MAX)
             .post(format!("http://{}/admin", self.address))

@@ -7,10 +7,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use interlock_peer::CertificateInfo;
+use interlock_peer::Facts;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{IoContext, Result, failed};
+use crate::error::{Context, Result, failed};
 use crate::member::Member;
 use crate::{Config, secret};
 
@@ -24,7 +24,7 @@ const MEMBER_NOTICE_DAYS: u64 = 60;
 
 const LOOK_EVERY: Duration = Duration::from_secs(60);
 
-/// When the certificates in use expire, in seconds since 1970.
+/// Of the certificates in use, in seconds since 1970.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expiries {
     /// The one that other members are shown.
@@ -36,18 +36,16 @@ fn seconds(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
-/// Reads the first certificate in the PEM file at `path`.
-pub fn certificate_info(path: &Path) -> Result<CertificateInfo> {
+pub fn facts(path: &Path) -> Result<Facts> {
     let pem = std::fs::read_to_string(path).on("read", path)?;
-    CertificateInfo::of(&pem).map_err(failed(&format!("read \"{}\"", path.display())))
+    Facts::of(&pem).map_err(failed(&format!("read \"{}\"", path.display())))
 }
 
 fn expiry(certificate: Option<&Path>) -> Result<Option<u64>> {
-    certificate.map(|path| Ok(seconds(certificate_info(path)?.expires))).transpose()
+    certificate.map(|path| Ok(seconds(facts(path)?.expires))).transpose()
 }
 
 impl Expiries {
-    /// Reads the expiry times from the files that `config` names.
     pub(crate) fn read(config: &Config) -> Result<Self> {
         Ok(Self {
             member: expiry(config.peers.certificate.as_deref())?,
@@ -105,7 +103,7 @@ pub async fn keep_warning(member: Arc<Member>) {
     loop {
         let warning = member.expiries.lock().warning(SystemTime::now());
         if let Some(warning) = warning.as_ref().filter(|_| warning != last) {
-            tracing::warn!(member = member.config.id.0, %warning, "a certificate needs renewing");
+            tracing::warn!("member {}: {warning}", member.config.id);
         }
         last = warning;
         tokio::time::sleep(LOOK_EVERY).await;

@@ -4,12 +4,10 @@
 //! member.toml   whose directory this is, and in which format
 //! pg/           the database; whole whenever it exists
 //! incoming/     a database on its way to becoming pg/
-//! upgrade/      exists while `interlock upgrade postgres` is unfinished
 //! log/          the group's log, or a link to it if `log_dir` is set
 //! certifier/    the replicator's checkpoint
 //! lib/ etc/     the extension and PostgreSQL's settings, written at each start
 //! run/          private sockets
-//! comparison.json   how far the background comparison has come
 //! ```
 
 use std::fs::{self, File, TryLockError};
@@ -18,19 +16,20 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use interlock_replicator::FORMATS;
-use interlock_writeset::{FormatVersion, MemberId};
+use interlock_writeset::MemberId;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Error, IoContext, Result};
-use crate::postgres::PostgresUser;
+use crate::error::{Context, Error, Result};
+use crate::postgres::Account;
 use crate::provenance::{self, Provenance};
 use crate::{Config, files};
 
-pub const LABEL: &str = "member.toml";
+/// Raised whenever a build could misread what an earlier one stored.
+const FORMAT: u32 = 4;
+
+const LABEL: &str = "member.toml";
 pub const PG: &str = "pg";
 pub const INCOMING: &str = "incoming";
-pub const UPGRADE: &str = "upgrade";
 pub const LOG: &str = "log";
 pub const CERTIFIER: &str = "certifier";
 pub const LIB: &str = "lib";
@@ -48,31 +47,23 @@ const FREE_BYTES_MIN: u64 = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Label {
-    /// The newest format of anything in the directory. Every release looks for this key first.
-    format: FormatVersion,
+    format: u32,
     group: String,
     id: MemberId,
     /// The digest of the files of `pg` when it was last made, or its PostgreSQL shut down.
     seal: Option<String>,
     /// Tells the directory `pg` that this member ran on from a copy of it.
     provenance: Option<Provenance>,
-    /// PostgreSQL has not run since `seal` was taken, so `pg` must still match it.
-    #[serde(default)]
-    is_at_rest: bool,
-    /// `interlock eject` has begun to make `pg` a plain database, so no member may run here again.
-    #[serde(default)]
-    is_ejected: bool,
 }
 
-/// An open data directory, which is locked unless it came from [`DataDir::open_unlocked`].
 pub struct DataDir {
     root: PathBuf,
     log_dir: Option<PathBuf>,
     group: String,
     id: MemberId,
-    account: PostgresUser,
+    account: Account,
     /// The open root, if PostgreSQL must reach it through this descriptor.
-    root_fd: Option<File>,
+    doorway: Option<File>,
     _lock: Option<File>,
 }
 
@@ -88,29 +79,18 @@ impl DataDir {
         let path = &config.data_dir;
         fs::create_dir_all(path).on("create the data directory", path)?;
         let lock = lock(path)?;
-        Ok(Self { _lock: Some(lock), ..Self::open_unlocked(config)? })
+        Ok(Self { _lock: Some(lock), ..Self::visit(config)? })
     }
 
     /// Checks that the directory is this member's or empty, and makes whatever it lacks.
     pub fn prepare(&self) -> Result<()> {
-        self.require_no_upgrade()?;
-        if self.is_ejected()? {
-            return Err(self.unusable(
-                "its database was ejected, and cannot rejoin; give this member an empty directory",
-            ));
-        }
         if self.label()?.is_none() {
             self.require_empty()?;
-            self.write_label(self.blank_label()?)?;
+            self.write_label(None, None)?;
             // Best effort: the directory above may be closed to this user.
             let _ = self.root.parent().map(files::sync);
         }
-        interlock_replicator::check_checkpoint_format(&self.path(CERTIFIER))
-            .map_err(|unsupported| self.unusable(&format!("its checkpoint is in {unsupported}")))?;
-        files::make_dir(
-            &self.root,
-            if self.account == PostgresUser::Same { 0o700 } else { 0o711 },
-        )?;
+        files::make_dir(&self.root, if self.account == Account::Same { 0o700 } else { 0o711 })?;
         self.link_log()?;
         for (name, mode) in [(LOG, 0o700), (CERTIFIER, 0o700), (LIB, 0o755), (ETC, 0o755)] {
             files::make_dir(&self.path(name), mode)?;
@@ -123,8 +103,7 @@ impl DataDir {
     fn link_log(&self) -> Result<()> {
         let Some(volume) = &self.log_dir else { return Ok(()) };
         let volume = fs::canonicalize(volume).on("open the directory for the log", volume)?;
-        let link = self.path(LOG);
-        let place = volume.join(format!("{}-{}", self.group, self.id));
+        let (link, place) = (self.path(LOG), volume.join(format!("{}-{}", self.group, self.id)));
         let present = fs::canonicalize(&link).ok();
         if present.as_ref() == Some(&place) {
             return Ok(());
@@ -143,8 +122,8 @@ impl DataDir {
     }
 
     /// Looks at the directory of a member that may be running.
-    pub fn open_unlocked(config: &Config) -> Result<Self> {
-        let account = PostgresUser::find(config.postgres.user.as_deref())?;
+    pub fn visit(config: &Config) -> Result<Self> {
+        let account = Account::find(config.postgres.user.as_deref())?;
         let root = fs::canonicalize(&config.data_dir).on("open", &config.data_dir)?;
         // Others would need quoting in each of PostgreSQL's several kinds of list.
         let plain = |letter: char| letter.is_ascii_alphanumeric() || "/._-".contains(letter);
@@ -152,12 +131,11 @@ impl DataDir {
             && root
                 .to_str()
                 .is_some_and(|text| text.len() <= DIRECT_PATH_BYTES_MAX && text.chars().all(plain));
-        let root_fd = (!direct).then(|| File::open(&root)).transpose().on("open", &root)?;
+        let doorway = (!direct).then(|| File::open(&root)).transpose().on("open", &root)?;
         let (group, log_dir) = (config.group.clone(), config.log_dir.clone());
-        Ok(Self { root, log_dir, group, id: config.id, account, root_fd, _lock: None })
+        Ok(Self { root, log_dir, group, id: config.id, account, doorway, _lock: None })
     }
 
-    /// The path of `name` in the directory.
     pub fn path(&self, name: &str) -> PathBuf {
         self.root.join(name)
     }
@@ -166,19 +144,17 @@ impl DataDir {
     /// we start. It may lead through an inherited descriptor, which gets PostgreSQL's user into
     /// this one directory without opening up any of those above it.
     pub fn shared_path(&self, name: &str) -> PathBuf {
-        match self.root_fd() {
+        match self.doorway() {
             Some(descriptor) => format!("/proc/self/fd/{descriptor}/{name}").into(),
             None => self.path(name),
         }
     }
 
-    /// The descriptor that PostgreSQL's programs must inherit for [`Self::shared_path`] to work, if
-    /// any.
-    pub fn root_fd(&self) -> Option<RawFd> {
-        self.root_fd.as_ref().map(File::as_raw_fd)
+    pub fn doorway(&self) -> Option<RawFd> {
+        self.doorway.as_ref().map(File::as_raw_fd)
     }
 
-    pub fn account(&self) -> PostgresUser {
+    pub fn account(&self) -> Account {
         self.account
     }
 
@@ -188,17 +164,15 @@ impl DataDir {
         self.account.give(&self.path(name))
     }
 
-    /// Whether `pg` exists.
     pub fn has_database(&self) -> bool {
         self.path(PG).exists()
     }
 
     /// Whether `pg`, or any file in it, was copied or restored here since this member last ran on it.
     pub fn database_is_a_copy(&self) -> Result<bool> {
-        match self.label()? {
-            Some(Label { provenance: Some(then), is_at_rest, .. }) if self.has_database() => {
-                let was_changed_at_rest = is_at_rest && !self.database_is_sealed()?;
-                Ok(was_changed_at_rest || !Provenance::of(&self.path(PG))?.continues(&then))
+        match self.label()?.and_then(|label| label.provenance) {
+            Some(then) if self.has_database() => {
+                Ok(!Provenance::of(&self.path(PG))?.continues(&then))
             }
             _ => Ok(self.has_database()),
         }
@@ -209,61 +183,22 @@ impl DataDir {
         Ok(self.label()?.and_then(|label| label.seal) == Some(provenance::seal(&self.path(PG))?))
     }
 
-    /// Records that `pg`, as it is now, is the database that this member runs on, and not a copy.
     pub fn accept_database(&self) -> Result<()> {
         let seal = self.label()?.and_then(|label| label.seal);
-        let provenance = Some(Provenance::mark(&self.path(PG))?);
-        self.write_label(Label { seal, provenance, ..self.blank_label()? })
+        self.write_label(seal, Some(Provenance::mark(&self.path(PG))?))
     }
 
-    /// Records a digest of the files of `pg`, by which a copy taken from now on is known to be
-    /// whole. Call it once PostgreSQL has shut down.
+    /// Call it once PostgreSQL has shut down. A copy that is taken from now on will be used.
     pub fn seal_database(&self) -> Result<()> {
-        // Or a power cut could take back a size or a time that the seal has in it.
-        files::sync_tree(&self.path(PG).join(""))?;
         let provenance = self.label()?.and_then(|label| label.provenance);
-        let seal = Some(provenance::seal(&self.path(PG))?);
-        self.write_label(Label { seal, provenance, is_at_rest: true, ..self.blank_label()? })
-    }
-
-    /// Durably records that something in `format` is about to be stored here, so that a release
-    /// which lacks that format leaves the directory alone.
-    pub fn raise_format(&self, format: FormatVersion) -> Result<()> {
-        match self.label()? {
-            Some(label) if label.format < format => self.write_label(Label { format, ..label }),
-            _ => Ok(()),
-        }
-    }
-
-    /// Renews the stamp by which any earlier copy of `pg` is recognized. Call it every few seconds
-    /// while PostgreSQL runs.
-    pub fn stamp_database(&self) -> Result<()> {
-        provenance::renew_stamp(&self.path(PG))
-    }
-
-    /// Refuses a directory whose database is between two versions of PostgreSQL.
-    pub fn require_no_upgrade(&self) -> Result<()> {
-        let advice =
-            "an upgrade of its PostgreSQL was interrupted; run `interlock upgrade postgres` again";
-        if self.path(UPGRADE).exists() { Err(self.unusable(advice)) } else { Ok(()) }
-    }
-
-    /// Whether [`Self::mark_ejected`] has been called on this directory.
-    pub fn is_ejected(&self) -> Result<bool> {
-        Ok(self.label()?.is_some_and(|label| label.is_ejected))
-    }
-
-    /// Records for good that no member may run here.
-    pub fn mark_ejected(&self) -> Result<()> {
-        self.write_label(Label { is_ejected: true, ..self.blank_label()? })
+        self.write_label(Some(provenance::seal(&self.path(PG))?), provenance)
     }
 
     /// Makes the flushed directory `incoming` the database.
     pub fn promote_incoming(&self) -> Result<()> {
         let incoming = self.path(INCOMING);
-        let provenance = Some(Provenance::mark(&incoming)?);
-        let seal = Some(provenance::seal(&incoming)?);
-        self.write_label(Label { seal, provenance, ..self.blank_label()? })?;
+        let provenance = Provenance::mark(&incoming)?;
+        self.write_label(Some(provenance::seal(&incoming)?), Some(provenance))?;
         files::rename(&incoming, &self.path(PG))
     }
 
@@ -276,7 +211,7 @@ impl DataDir {
         files::rename(&self.path(PG), &self.path(INCOMING))
     }
 
-    /// The free space on the fuller of the database's volume and the log's.
+    /// On the fuller of the database's volume and the log's.
     pub fn free_bytes(&self) -> u64 {
         let free = |path: &Path| {
             let disk = nix::sys::statvfs::statvfs(path);
@@ -285,7 +220,6 @@ impl DataDir {
         free(&self.root).min(free(&self.path(LOG)))
     }
 
-    /// Whether either volume has too little room to start PostgreSQL.
     pub fn is_full(&self) -> bool {
         self.free_bytes() < FREE_BYTES_MIN
     }
@@ -297,9 +231,10 @@ impl DataDir {
             text => text.on("read", &path)?,
         };
         let format = text.parse::<toml::Table>().ok().and_then(|it| it.get("format")?.as_integer());
-        let format = format.and_then(|it| Some(FORMATS.check(FormatVersion(it.try_into().ok()?))));
         let objection = match (format, toml::from_str::<Label>(&text)) {
-            (Some(Err(unsupported)), _) => format!("it is in {unsupported}"),
+            (Some(format), _) if format != i64::from(FORMAT) => {
+                format!("it is in format {format}, and this build reads format {FORMAT}")
+            }
             (_, Err(_)) => format!("its {LABEL} is damaged"),
             (_, Ok(label)) if label.group != self.group => {
                 format!("it belongs to group {}, not to group {}", label.group, self.group)
@@ -312,26 +247,14 @@ impl DataDir {
         Err(self.unusable(&objection))
     }
 
-    /// This member's label, with nothing in it about the database.
-    fn blank_label(&self) -> Result<Label> {
-        Ok(Label {
-            format: self.label()?.map_or(FORMATS.oldest, |label| label.format),
-            group: self.group.clone(),
-            id: self.id,
-            seal: None,
-            provenance: None,
-            is_at_rest: false,
-            is_ejected: false,
-        })
-    }
-
-    fn write_label(&self, label: Label) -> Result<()> {
+    fn write_label(&self, seal: Option<String>, provenance: Option<Provenance>) -> Result<()> {
+        let label =
+            Label { format: FORMAT, group: self.group.clone(), id: self.id, seal, provenance };
         let text = toml::to_string(&label).expect("a label is plain data");
         files::replace(&self.path(LABEL), text.as_bytes())
     }
 
-    /// Refuses a directory with files in it, since a mistyped path must not cost someone their
-    /// files.
+    /// A mistyped path must not cost someone their files.
     fn require_empty(&self) -> Result<()> {
         let mut entries = fs::read_dir(&self.root).on("read", &self.root)?.flatten();
         match entries.find(|it| it.file_name() != "lost+found" && it.file_name() != "member.new") {
@@ -349,8 +272,7 @@ impl DataDir {
     }
 }
 
-/// Opens a directory and locks it.
-pub fn lock(path: &Path) -> Result<File> {
+fn lock(path: &Path) -> Result<File> {
     let file = File::open(path).on("open the data directory", path)?;
     let started = Instant::now();
     loop {
@@ -410,18 +332,13 @@ mod tests {
         }
     }
 
-    fn with_database(place: &Path) -> DataDir {
-        let dir = DataDir::claim(&member(1, "a", place)).unwrap();
-        dir.make_private(INCOMING).unwrap();
-        fs::write(dir.path(INCOMING).join("PG_VERSION"), "15").unwrap();
-        dir.promote_incoming().unwrap();
-        dir
-    }
-
     #[test]
     fn a_copy_of_the_database_is_told_from_the_original() {
         let place = tempfile::tempdir().unwrap();
-        let dir = with_database(place.path());
+        let dir = DataDir::claim(&member(1, "a", place.path())).unwrap();
+        dir.make_private(INCOMING).unwrap();
+        fs::write(dir.path(INCOMING).join("PG_VERSION"), "15").unwrap();
+        dir.promote_incoming().unwrap();
         assert!(!dir.database_is_a_copy().unwrap());
 
         // The file system's clock is coarse, so write until it has moved.
@@ -430,36 +347,5 @@ mod tests {
             fs::write(dir.path(PG).join("PG_VERSION"), "15").unwrap();
         }
         assert!(dir.database_is_a_copy().unwrap());
-    }
-
-    #[test]
-    fn one_file_that_is_put_back_after_a_shutdown_is_noticed() {
-        let place = tempfile::tempdir().unwrap();
-        let dir = with_database(place.path());
-        let table = dir.path(PG).join("16384");
-        fs::write(&table, "two rows").unwrap();
-        dir.seal_database().unwrap();
-        assert!(!dir.database_is_a_copy().unwrap());
-
-        fs::write(&table, "one row").unwrap();
-        assert!(dir.database_is_a_copy().unwrap() && !dir.database_is_sealed().unwrap());
-    }
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        let sample = toml::to_string(&interlock_golden::sample::<Label>()).unwrap();
-        interlock_golden::text("member-label", &sample, |text| {
-            toml::from_str::<Label>(text).map(drop)
-        });
-        let sample =
-            toml::to_string(&Config::new(MemberId(1), "group", "app", "data".into())).unwrap();
-        interlock_golden::text("settings", &sample, |text| {
-            toml::from_str::<Config>(text).map(drop)
-        });
     }
 }

@@ -5,7 +5,6 @@ use std::path::Path;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// An error of this crate. The kind says whether trying again may help.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("invalid settings: {0}")]
@@ -28,7 +27,7 @@ pub(crate) fn is_out_of_space(reason: &str) -> bool {
 }
 
 /// Says what was being done when a call failed.
-pub(crate) trait IoContext<T>: Sized {
+pub(crate) trait Context<T>: Sized {
     /// `action` completes "could not ...".
     fn doing(self, action: impl Into<String>) -> Result<T>;
 
@@ -37,14 +36,13 @@ pub(crate) trait IoContext<T>: Sized {
     }
 }
 
-impl<T> IoContext<T> for io::Result<T> {
+impl<T> Context<T> for io::Result<T> {
     fn doing(self, action: impl Into<String>) -> Result<T> {
         self.map_err(|cause| Error::Io { action: action.into(), cause })
     }
 }
 
-/// Makes an [`Error::Failed`] of a library's or another part's error, with its whole chain of
-/// causes. `action` completes "could not ...".
+/// For the errors of libraries and of the other parts, which the member only reports.
 pub(crate) fn failed<E: std::error::Error>(action: &str) -> impl FnOnce(E) -> Error {
     move |error| {
         let mut text = format!("could not {action}: {error}");

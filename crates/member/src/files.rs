@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use crate::error::{Error, IoContext, Result};
+use crate::error::{Context, Error, Result};
 
 const FLUSHES_AT_ONCE: usize = 16;
 
@@ -38,7 +38,6 @@ pub fn rename(from: &Path, to: &Path) -> Result<()> {
     sync(to.parent().unwrap_or(to))
 }
 
-/// Flushes a file or a directory.
 pub fn sync(path: &Path) -> Result<()> {
     File::open(path).and_then(|file| file.sync_all()).on("flush", path)
 }

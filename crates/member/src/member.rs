@@ -1,42 +1,31 @@
-//! A running member's parts, and its status. The supervisor replaces the parts, and other tasks
-//! look them up here.
+//! The parts of a running member as they stand now. The supervisor changes them; others look.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
-use interlock_gateway::{Freeze, Gateway};
+use interlock_gateway::Gateway;
 use interlock_peer::transfer::Recipient;
 use interlock_peer::{Peer, PeerStatus};
-use interlock_replicator::{Crashes, Replicator, ServiceState};
+use interlock_replicator::{Crashes, Replicator, Standing};
 use interlock_writeset::{MemberId, Position};
 use parking_lot::Mutex;
 
-use crate::archive::ArchiveStatus;
 use crate::check::Marks;
-use crate::check::background::{self, Comparison};
-use crate::config::Sizing;
-use crate::data_dir::{DataDir, PG};
+use crate::data_dir::DataDir;
 use crate::error::{Error, Result, failed};
-use crate::faults::{self, Faults};
-use crate::history::{Event, EventKind, History};
-use crate::peer_rpc::{self, PeerRequest};
-use crate::postgres::{Postgres, major_of_database};
+use crate::postgres::Postgres;
 use crate::transfer::Donations;
-use crate::{
-    Config, Expiries, Listeners, MemberListing, Stall, StallCause, State, Status, Transfer,
-};
+use crate::visit::{self, Request};
+use crate::{Config, Expiries, Listing, Stall, StallCause, State, Status, Transfer};
 
 /// Within the time that a client gives its own member.
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(1);
 
 const GATEWAY_FROZEN: &str = "a thread of the gateway has frozen";
 
-/// A running member, shared by its supervisor, its HTTP server and its answers to other members.
 pub struct Member {
     pub config: Config,
-    /// Worked out once, so that all parts are sized from the same view of the machine.
-    pub sizing: Sizing,
     pub dir: Arc<DataDir>,
     pub postgres: Postgres,
     pub gateway: Gateway,
@@ -45,11 +34,8 @@ pub struct Member {
     /// Held by whoever writes in the directory `incoming`.
     pub incoming: Arc<tokio::sync::Mutex<()>>,
     pub marks: Marks,
-    pub history: History,
-    pub comparison: Comparison,
     pub crashes: Arc<Mutex<Crashes>>,
     pub expiries: Mutex<Expiries>,
-    pub archive: Mutex<ArchiveStatus>,
     parts: Mutex<Parts>,
 }
 
@@ -67,14 +53,14 @@ struct Parts {
     failures: u64,
     stall: Option<Stall>,
     stalls: u64,
-    faults: Faults,
+    /// Rehearsed faults, which outlast the part that they were given to.
+    apply_rate: u64,
+    blocked: Vec<MemberId>,
 }
 
 impl Member {
-    /// Makes a member whose log is not yet open.
     pub fn new(
         config: Config,
-        sizing: Sizing,
         dir: Arc<DataDir>,
         postgres: Postgres,
         gateway: Gateway,
@@ -82,35 +68,32 @@ impl Member {
     ) -> Self {
         let parts = Parts {
             phase: Some((State::Starting, "opening the log".into())),
-            faults: Faults { blocked: config.peers.blocked.clone(), ..Faults::default() },
+            blocked: config.peers.blocked.clone(),
             ..Parts::default()
         };
+        let (donations, incoming, marks, crashes) = Default::default();
+        let (expiries, parts) = (Mutex::new(expiries), Mutex::new(parts));
+        let recipient = Mutex::new(Recipient::new(rand::random()));
         Self {
-            comparison: Comparison::load(&dir),
             config,
-            sizing,
             dir,
             postgres,
             gateway,
-            donations: Donations::default(),
-            recipient: Mutex::new(Recipient::new(rand::random())),
-            incoming: Arc::default(),
-            marks: Marks::default(),
-            history: History::default(),
-            crashes: Arc::default(),
-            expiries: Mutex::new(expiries),
-            archive: Mutex::default(),
-            parts: Mutex::new(parts),
+            donations,
+            recipient,
+            incoming,
+            marks,
+            crashes,
+            expiries,
+            parts,
         }
     }
 
-    /// The peer, or an error while the log is closed.
     pub fn peer(&self) -> Result<Peer> {
         let peer = self.parts.lock().peer.clone();
         peer.ok_or_else(|| self.not_now())
     }
 
-    /// The replicator, or an error while there is none.
     pub fn replicator(&self) -> Result<Replicator> {
         let replicator = self.parts.lock().replicator.clone();
         replicator.ok_or_else(|| self.not_now())
@@ -120,17 +103,15 @@ impl Member {
         Error::Failed(format!("member {} is {}", self.config.id, self.state()))
     }
 
-    /// Installs or removes the peer, and returns the one before.
     pub fn replace_peer(&self, peer: Option<Peer>) -> Option<Peer> {
         let mut parts = self.parts.lock();
-        peer.iter().for_each(|peer| peer.block(&parts.faults.blocked));
+        peer.iter().for_each(|peer| peer.block(&parts.blocked));
         std::mem::replace(&mut parts.peer, peer)
     }
 
-    /// Installs or removes the replicator, and returns the one before.
     pub fn replace_replicator(&self, replicator: Option<Replicator>) -> Option<Replicator> {
         let mut parts = self.parts.lock();
-        replicator.iter().for_each(|replicator| replicator.set_apply_rate(parts.faults.apply_rate));
+        replicator.iter().for_each(|replicator| replicator.set_apply_rate(parts.apply_rate));
         let last = std::mem::replace(&mut parts.replicator, replicator)?;
         parts.applied = last.stats().applied;
         Some(last)
@@ -140,38 +121,24 @@ impl Member {
         self.parts.lock().postgres_pid = pid;
     }
 
-    /// The major version of its database, unless it has none.
-    pub fn postgres_major(&self) -> Option<u32> {
-        major_of_database(&self.dir.path(PG))
-    }
-
     pub fn count_failure(&self) {
         self.parts.lock().failures += 1;
     }
 
-    /// Injects a fault: caps the transactions applied each second. Zero lifts the cap.
     pub fn slow(&self, apply_rate: u64) {
         let mut parts = self.parts.lock();
-        parts.faults.apply_rate = apply_rate;
+        parts.apply_rate = apply_rate;
         parts.replicator.iter().for_each(|replicator| replicator.set_apply_rate(apply_rate));
     }
 
-    /// Injects a fault: freezes one of the gateway's event loops.
-    pub async fn freeze(&self, how: Freeze) {
-        self.parts.lock().faults.has_frozen_loop = true;
-        self.gateway.freeze(how).await;
-    }
-
-    /// The members whose traffic is dropped.
     pub fn blocked(&self) -> Vec<MemberId> {
-        self.parts.lock().faults.blocked.clone()
+        self.parts.lock().blocked.clone()
     }
 
-    /// Injects a fault: drops all traffic from exactly these members.
     pub fn block(&self, members: Vec<MemberId>) {
         let mut parts = self.parts.lock();
         parts.peer.iter().for_each(|peer| peer.block(&members));
-        parts.faults.blocked = members;
+        parts.blocked = members;
     }
 
     /// Says what the supervisor is busy with, in the status and, if it is news, in the log.
@@ -183,13 +150,9 @@ impl Member {
             return;
         }
         drop(parts);
-        if state == State::Stopped {
-            let text = format!("Member {} has stopped: {reason}", self.config.id);
-            self.history.record(Event { kind: EventKind::Failure, text });
-        }
         match state {
-            State::Stopped => tracing::error!(%state, "{state}: {reason}"),
-            _ => tracing::info!(%state, "{state}: {reason}"),
+            State::Stopped => tracing::error!("{state}: {reason}"),
+            _ => tracing::info!("{state}: {reason}"),
         }
     }
 
@@ -202,24 +165,20 @@ impl Member {
     pub fn set_gateway_frozen(&self, is_frozen: bool) {
         let was_frozen = std::mem::replace(&mut self.parts.lock().is_gateway_frozen, is_frozen);
         if is_frozen && !was_frozen {
-            tracing::error!(state = %State::Stopped, "{}: {GATEWAY_FROZEN}", State::Stopped);
+            tracing::error!("{}: {GATEWAY_FROZEN}", State::Stopped);
         }
     }
 
-    /// Puts `stall` in the status, and counts it if it is new.
     pub fn show_stall(&self, stall: Option<Stall>) {
         let mut parts = self.parts.lock();
         parts.stalls += u64::from(parts.stall.is_none() && stall.is_some());
         parts.stall = stall;
     }
 
-    /// Puts the progress of a state transfer in the status.
     pub fn show_transfer(&self, transfer: Transfer) {
         self.parts.lock().transfer = Some(transfer);
     }
 
-    /// The member's state: the supervisor's phase if it has one, and otherwise the replicator's
-    /// state.
     pub fn state(&self) -> State {
         self.parts.lock().state()
     }
@@ -231,31 +190,23 @@ impl Member {
         group.addresses.into_keys().filter(|&id| id != self.config.id).collect()
     }
 
-    /// Gathers the status of all parts.
     pub fn status(&self) -> Status {
         let parts = self.parts.lock().clone();
         let group = parts.peer.as_ref().map(|peer| peer.status().borrow().clone());
         let group = group.unwrap_or_default();
         let replication = parts.replicator.as_ref().map(Replicator::stats);
         let expiries = *self.expiries.lock();
-        let archive = self.config.archive.as_ref().map(|_| self.archive.lock().clone());
         Status {
             id: self.config.id,
             group: self.config.group.clone(),
-            version: crate::RELEASE.to_owned(),
-            format: group.format,
-            supported_formats: crate::FORMATS,
-            newest_formats: group.newest_formats.clone(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
             pid: std::process::id(),
             postgres_pid: parts.postgres_pid,
-            postgres_version: self.postgres_major(),
             state: parts.state(),
             reason: parts.reason(&group),
             stall: parts.stall.clone(),
             stalls: parts.stalls,
-            injected_faults: faults::in_force(&self.config, &parts.faults),
-            comparison: background::status(self),
-            warning: expiries.warning(SystemTime::now()).or_else(|| archive.as_ref()?.warning()),
+            warning: expiries.warning(SystemTime::now()),
             leader: group.leader == Some(self.config.id),
             leader_id: group.leader,
             term: group.term,
@@ -263,10 +214,6 @@ impl Member {
             voters: group.voters,
             learners: group.learners,
             addresses: group.addresses,
-            listen: Some(Listeners {
-                clients: self.config.clients.listen,
-                http: self.config.http.listen,
-            }),
             applied: replication.as_ref().map_or(parts.applied, |stats| stats.applied),
             lag: replication.as_ref().map_or(0, |stats| stats.lag),
             transfer: parts.transfer,
@@ -274,31 +221,27 @@ impl Member {
             failures: parts.failures,
             disk_free_bytes: self.dir.free_bytes(),
             certificates_expire: expiries,
-            log: parts.peer.as_ref().map(Peer::log_stats).unwrap_or_default(),
+            log: parts.peer.as_ref().map(Peer::log_figures).unwrap_or_default(),
             replication,
-            archive,
             gateway: self.gateway.stats(),
         }
     }
 
-    /// The body of `GET /status`.
     pub fn status_json(&self) -> String {
         serde_json::to_string(&self.status()).expect("a status is plain data")
     }
 
     /// Asks every member for its status.
-    pub async fn group(&self) -> Vec<MemberListing> {
+    pub async fn group(&self) -> Vec<Listing> {
         let ask = async |id| {
-            let mut stream = peer_rpc::request(&self.peer()?, id, PeerRequest::Status).await?;
-            let json: String = peer_rpc::receive(&mut stream).await?;
+            let mut stream = visit::begin(&self.peer()?, id, Request::Status).await?;
+            let json: String = visit::receive(&mut stream).await?;
             serde_json::from_str(&json).map_err(failed("understand it"))
         };
-        let listing = async |id| MemberListing {
-            id,
-            status: peer_rpc::within(STATUS_WAIT_MAX, ask(id)).await.ok(),
-        };
+        let listing =
+            async |id| Listing { id, status: visit::within(STATUS_WAIT_MAX, ask(id)).await.ok() };
         let mut group = join_all(self.others().into_iter().map(listing)).await;
-        group.push(MemberListing { id: self.config.id, status: Some(self.status()) });
+        group.push(Listing { id: self.config.id, status: Some(self.status()) });
         group.sort_by_key(|listing| listing.id);
         group
     }
@@ -306,15 +249,15 @@ impl Member {
 
 impl Parts {
     fn state(&self) -> State {
-        match (&self.phase, self.replicator.as_ref().map(Replicator::service_state)) {
+        match (&self.phase, self.replicator.as_ref().map(Replicator::standing)) {
             _ if self.is_gateway_frozen => State::Stopped,
             (Some((state, _)), _) => *state,
-            (None, Some(ServiceState::Recovering)) => State::Recovering,
-            (None, Some(ServiceState::Online)) => State::Online,
-            (None, Some(ServiceState::Lagging)) => State::Lagging,
-            (None, Some(ServiceState::Minority)) => State::Minority,
-            (None, Some(ServiceState::Stuck)) => State::Stuck,
-            (None, Some(ServiceState::Stopped) | None) => State::Stopped,
+            (None, Some(Standing::Recovering)) => State::Recovering,
+            (None, Some(Standing::Online)) => State::Online,
+            (None, Some(Standing::Lagging)) => State::Lagging,
+            (None, Some(Standing::Minority)) => State::Minority,
+            (None, Some(Standing::Stuck)) => State::Stuck,
+            (None, Some(Standing::Stopped) | None) => State::Stopped,
         }
     }
 

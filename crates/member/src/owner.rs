@@ -9,10 +9,9 @@ use std::path::Path;
 
 use nix::unistd::{Gid, Uid, geteuid, setgid, setgroups, setuid};
 
-use crate::error::{IoContext, Result, failed};
+use crate::error::{Context, Result, failed};
 use crate::files;
 
-/// The user and group that own a member's files.
 #[derive(Clone, Copy)]
 pub struct Owner(Uid, Gid);
 

@@ -7,12 +7,11 @@ use interlock_gateway::Gateway;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::config::Sizing;
 use crate::data_dir::DataDir;
-use crate::error::{IoContext, Result, failed};
+use crate::error::{Context, Result, failed};
 use crate::member::Member;
 use crate::postgres::Postgres;
-use crate::restart::SelfRestart;
+use crate::restart::Restart;
 use crate::supervisor::Supervisor;
 use crate::{Config, Expiries, certificates, http, secret, wiring};
 
@@ -34,17 +33,17 @@ pub fn run(config: Config) -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(THREADS).thread_name("member").enable_all();
     let runtime = runtime.build().doing("start threads")?;
-    let restart = SelfRestart::prepare()?;
+    let restart = Restart::prepare()?;
     let ended = runtime.block_on(run_until_signalled(config, &restart));
     runtime.shutdown_background();
     match ended? {
-        ShutdownCause::Signalled => Ok(()),
-        ShutdownCause::Frozen => Err(restart.execute()),
+        Ended::Signalled => Ok(()),
+        Ended::Frozen => Err(restart.execute()),
     }
 }
 
 /// Why the member has shut down.
-enum ShutdownCause {
+enum Ended {
     Signalled,
     Frozen,
 }
@@ -62,7 +61,7 @@ fn give_back_large_blocks() {
     }
 }
 
-async fn run_until_signalled(config: Config, restart: &SelfRestart) -> Result<ShutdownCause> {
+async fn run_until_signalled(config: Config, restart: &Restart) -> Result<Ended> {
     let mut terminate = signal(SignalKind::terminate()).doing("catch SIGTERM")?;
     let mut interrupt = signal(SignalKind::interrupt()).doing("catch SIGINT")?;
     let hang_up = signal(SignalKind::hangup()).doing("catch SIGHUP")?;
@@ -73,27 +72,21 @@ async fn run_until_signalled(config: Config, restart: &SelfRestart) -> Result<Sh
     let listener = http::listen(config.http.listen);
     let listener = listener.doing(format!("listen for HTTP on {}", config.http.listen))?;
     let expiries = Expiries::read(&config)?;
-    let sizing = Sizing::of(&config);
-    let gateway = Gateway::start(wiring::gateway(&config, &sizing, &postgres)?);
+    let gateway = Gateway::start(wiring::gateway(&config, &postgres)?);
     let (gateway, watchdog) = gateway.map_err(failed("start the gateway"))?;
 
     tracing::info!(
-        member = config.id.0,
-        group = config.group,
-        version = crate::RELEASE,
-        clients = %config.clients.listen,
-        peers = %config.peers.listen,
-        http = %config.http.listen,
-        "this member is starting"
+        "member {} of group {} is starting: version {}, clients on {}, peers on {}, HTTP on {}",
+        config.id,
+        config.group,
+        env!("CARGO_PKG_VERSION"),
+        config.clients.listen,
+        config.peers.listen,
+        config.http.listen,
     );
-    if config.clients.ignore_hba {
-        tracing::warn!("clients.ignore_hba is on, so this member takes logins from any address");
-    }
-    let member = Arc::new(Member::new(config, sizing, dir, postgres, gateway, expiries));
+    let member = Arc::new(Member::new(config, dir, postgres, gateway, expiries));
     tokio::spawn(http::serve(member.clone(), listener, token));
     tokio::spawn(crate::stall::watch(member.clone()));
-    tokio::spawn(crate::check::background::keep_comparing(member.clone()));
-    tokio::spawn(crate::history::keep(member.clone()));
     tokio::spawn(certificates::keep_warning(member.clone()));
     tokio::spawn(reload_on(hang_up, member.clone()));
 
@@ -101,31 +94,31 @@ async fn run_until_signalled(config: Config, restart: &SelfRestart) -> Result<Sh
     let mut supervisor = Supervisor::new(member);
     let ended = tokio::select! {
         error = supervisor.keep_running() => Err(error),
-        _ = terminate.recv() => Ok(ShutdownCause::Signalled),
-        _ = interrupt.recv() => Ok(ShutdownCause::Signalled),
+        _ = terminate.recv() => Ok(Ended::Signalled),
+        _ = interrupt.recv() => Ok(Ended::Signalled),
         _ = frozen => {
             tracing::error!("restarting, because a thread of the gateway has frozen");
-            Ok(ShutdownCause::Frozen)
+            Ok(Ended::Frozen)
         }
     };
     supervisor.shut_down().await;
     // An operator who stops the member meanwhile does not want it back.
     let is_signalled =
         terminate.recv().now_or_never().or(interrupt.recv().now_or_never()).is_some();
-    ended.map(|ended| if is_signalled { ShutdownCause::Signalled } else { ended })
+    ended.map(|ended| if is_signalled { Ended::Signalled } else { ended })
 }
 
 async fn reload_on(mut hang_up: Signal, member: Arc<Member>) {
     while hang_up.recv().await.is_some() {
         tracing::info!("SIGHUP reloads only certificates; other settings take a restart");
         if let Err(error) = certificates::reload(&member) {
-            tracing::error!(%error, "keeps its old certificates");
+            tracing::error!("{error}");
         }
     }
 }
 
-/// Makes any panic end the process, because a member that has lost one thread is worse than one
-/// that is down. The profile cannot say this, since the extension needs unwinding.
+/// A member that has lost one thread is worse than one that is down. The workspace must unwind,
+/// for the extension's sake, so the profile cannot say this.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -6,24 +6,19 @@
 //! system keeps them all, and is as good as a crash.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, Metadata, Permissions};
-use std::io::Write;
+use std::fs::{self, Metadata};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::{IoContext, Result};
+use crate::error::{Context, Result};
 use crate::files;
 
 /// A symbolic link, which no tool can write over, only replace. Its name keeps it out of base backups.
 const LINK: &str = "pgsql_tmp_interlock_link";
-
-/// A file that holds its own time of birth, and is replaced every few seconds while PostgreSQL runs.
-/// Any tool that puts an older copy back must write it, and cannot make the two agree.
-const STAMP: &str = "pgsql_tmp_interlock_stamp";
 
 /// A write sets `mtime` and `ctime` together, though perhaps not from one reading of the clock.
 const SLACK_NANOS: i64 = 100_000_000;
@@ -40,9 +35,6 @@ pub struct Provenance {
     last_replacement: i64,
     /// The time of birth and the `ctime` of [`LINK`].
     link: Option<(i64, i64)>,
-    /// Whether [`STAMP`] holds another time than that of its birth.
-    #[serde(skip)]
-    has_foreign_stamp: bool,
 }
 
 impl Provenance {
@@ -50,15 +42,10 @@ impl Provenance {
     pub fn of(database: &Path) -> Result<Self> {
         let mut found = Self::default();
         for (path, file) in list(database)? {
-            let mtime = mtime(&file);
-            let ctime = ctime(&file);
-            let birth = birth(&file);
+            let (mtime, ctime, birth) = (mtime(&file), ctime(&file), birth(&file));
             let is_late = |time: &i64| *time > mtime.saturating_add(SLACK_NANOS);
             if path == Path::new(LINK) && file.is_symlink() {
                 found.link = birth.map(|birth| (birth, ctime));
-            } else if path == Path::new(STAMP) {
-                let text = fs::read(database.join(STAMP)).on("read", &database.join(STAMP))?;
-                found.has_foreign_stamp = text != stamp_text(&file).as_bytes();
             } else if path == Path::new("PG_VERSION") {
                 found.version_file = (mtime, ctime);
             } else if file.is_file() {
@@ -77,12 +64,8 @@ impl Provenance {
         if !link.is_symlink() {
             // Without it, a change of owner only passes for a copy.
             let _ = files::remove(&link).map(|()| symlink("PG_VERSION", &link));
+            files::sync(database)?;
         }
-        // A stamp that came with a copy must go, even if the disk has no room for another.
-        if renew_stamp(database).is_err() {
-            files::remove(&database.join(STAMP))?;
-        }
-        files::sync(database)?;
         Self::of(database)
     }
 
@@ -96,39 +79,15 @@ impl Provenance {
                 .link
                 .zip(then.link)
                 .is_some_and(|(now, then)| now.0 == then.0 && now.1 != then.1);
-        (is_untouched || has_new_owner)
-            && self.last_replacement <= then.last_replacement
-            && !self.has_foreign_stamp
+        (is_untouched || has_new_owner) && self.last_replacement <= then.last_replacement
     }
-}
-
-/// Replaces [`STAMP`], so that every copy made until now differs from the database in that file.
-pub fn renew_stamp(database: &Path) -> Result<()> {
-    let stamp = database.join(STAMP);
-    let draft = stamp.with_extension("new");
-    let write = || {
-        let mut file = File::create(&draft)?;
-        // Whoever copies the database as PostgreSQL's user must be able to read it.
-        file.set_permissions(Permissions::from_mode(0o644))?;
-        file.write_all(stamp_text(&file.metadata()?).as_bytes())?;
-        // Either stamp may outlast a power cut, but an empty one must not.
-        file.sync_data()?;
-        fs::rename(&draft, &stamp)
-    };
-    write().on("write", &stamp)
-}
-
-fn stamp_text(stamp: &Metadata) -> String {
-    format!("{}\n", birth(stamp).unwrap_or(0))
 }
 
 /// A digest of the names, sizes and `mtime`s of all files. If it is taken while PostgreSQL is down, a
 /// copy that has the same one holds every file as it was at that moment.
 pub fn seal(database: &Path) -> Result<String> {
     let mut digest = blake3::Hasher::new();
-    let is_postgres = |path: &Path| !path.as_os_str().as_bytes().starts_with(STAMP.as_bytes());
-    let all = list(database)?;
-    for (path, file) in all.iter().filter(|(path, file)| file.is_file() && is_postgres(path)) {
+    for (path, file) in list(database)?.iter().filter(|(_, file)| file.is_file()) {
         digest.update(path.as_os_str().as_bytes()).update(&[0]);
         digest.update(&file.len().to_le_bytes()).update(&mtime(file).to_le_bytes());
     }
@@ -189,10 +148,6 @@ mod tests {
     fn files_that_a_tool_put_back_are_told_from_those_that_postgres_wrote() {
         // `rsync` skips what is unchanged, and renames the rest into place, unless told `--inplace`.
         let rsync = |file| format!("cp -p copy/{file} new; mv new pg/{file}");
-        let over_what_differs = |cp| {
-            let each = "for file in $(cd copy; find . -type f)";
-            format!("{each}; do cmp -s copy/$file pg/$file || {cp} copy/$file pg/$file; done")
-        };
         let cases = [
             ("mv pg/pg_wal/01 pg/pg_wal/02; echo > pg/base/2".to_owned(), true),
             (CHOWN.into(), true),
@@ -204,16 +159,12 @@ mod tests {
             (format!("{}; {CHOWN}", rsync("base/1")), false),
             (format!("cp -aT copy pg; {CHOWN}"), false),
             (format!("rm -r pg; mv copy pg; {CHOWN}"), false),
-            (format!("{}; {CHOWN}", over_what_differs("cp -p")), false),
-            (over_what_differs("cp"), false),
         ];
         for (script, continues) in cases {
             let place = database();
             let pg = place.path().join("pg");
             let then = Provenance::mark(&pg).unwrap();
-            run(place.path(), "cp -a pg copy; sleep 0.15; echo > pg/base/1");
-            renew_stamp(&pg).unwrap();
-            run(place.path(), &script);
+            run(place.path(), &format!("cp -a pg copy; sleep 0.15; echo > pg/base/1; {script}"));
             // Without times of birth, less can be told.
             if then.link.is_some() {
                 assert_eq!(Provenance::of(&pg).unwrap().continues(&then), continues, "{script}");

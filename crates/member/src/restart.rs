@@ -14,7 +14,7 @@ use std::time::Duration;
 use interlock_gateway::{SAMPLE_PERIOD, Watchdog};
 use tokio::sync::oneshot;
 
-use crate::error::{Error, IoContext, Result};
+use crate::error::{Context, Error, Result};
 use crate::member::Member;
 
 /// How long a thread must be frozen for the member to say that it is not ready, and to restart.
@@ -25,15 +25,13 @@ const RESTART_AFTER: Duration = Duration::from_secs(8);
 /// replaced without it, which is like a crash.
 const SHUTDOWN_TIME_MAX: Duration = Duration::from_secs(90);
 
-/// The means for this process to execute itself again.
 #[derive(Clone)]
-pub struct SelfRestart {
+pub struct Restart {
     /// Found at the start, since an upgrade unlinks the file that is running.
     executable: PathBuf,
 }
 
-impl SelfRestart {
-    /// Finds this executable. Call it at the start.
+impl Restart {
     pub fn prepare() -> Result<Self> {
         Ok(Self { executable: std::env::current_exe().doing("find this executable")? })
     }

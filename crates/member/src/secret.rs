@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use crate::error::{Error, IoContext, Result};
+use crate::error::{Context, Error, Result};
 
 /// Shorter tokens could be guessed over loopback.
 const TOKEN_CHARS_MIN: usize = 16;
@@ -22,7 +22,6 @@ pub fn write(path: &Path, text: &str) -> Result<()> {
     file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).on("write", path)
 }
 
-/// Reads a secret, and refuses a file that is open to all users.
 pub fn read(path: &Path) -> Result<String> {
     if fs::metadata(path).on("read", path)?.permissions().mode() & 0o007 != 0 {
         let path = path.display();
@@ -34,7 +33,6 @@ pub fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path).on("read", path)
 }
 
-/// Reads an administrative token, and refuses one that is too short.
 pub(crate) fn read_token(path: &Path) -> Result<String> {
     let token = read(path)?.trim().to_owned();
     if token.len() < TOKEN_CHARS_MIN {

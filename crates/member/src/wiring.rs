@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_gateway::{GatewayConfig, GatewayLimits};
-use interlock_peer::transfer::DatabaseFiles;
-use interlock_peer::{DiskTrust, GroupId, PeerConfig, PeerTls, Timing};
+use interlock_gateway::{GatewayConfig, Limits};
+use interlock_peer::transfer::Files;
+use interlock_peer::{DiskTrust, GroupId, PeerConfig, Timing, Tls};
 use interlock_replicator::{Hooks, ReplicatorConfig};
 use interlock_writeset::Spool;
 use nix::sys::resource::{Resource, getrlimit};
-use nix::sys::statvfs::statvfs;
 
 use crate::config::{Config, Sizing};
 use crate::data_dir::{CERTIFIER, LOG, PG};
@@ -28,29 +27,18 @@ const OWN_DESCRIPTORS: usize = 2048;
 /// Its socket, a copy while that is full, and the socket on which it asks the member.
 const DESCRIPTORS_PER_BACKEND: usize = 3;
 
-/// The group's id, from settings that have been validated.
 pub fn group_id(config: &Config) -> GroupId {
     GroupId(config.group_id().expect("the settings were validated"))
 }
 
-/// `log_retention`, but at most half of the log's own volume. All members write the same log, so
-/// volumes that it outgrew would be full at the same moment.
-fn log_retention_bytes(Member { config, dir, .. }: &Member) -> u64 {
-    let volume = config.log_dir.as_ref().and_then(|_| statvfs(&dir.path(LOG)).ok());
-    let half = volume.map(|it| it.blocks() * it.fragment_size() / 2).filter(|&bytes| bytes > 0);
-    config.replication.log_retention.0.min(half.unwrap_or(u64::MAX))
-}
-
-/// The peer's configuration. `files` is what was found in the data directory.
-pub fn peer(member: &Member, files: DatabaseFiles) -> Result<PeerConfig> {
-    let Member { config, sizing, dir, .. } = member;
+pub fn peer(member: &Member, files: Files) -> Result<PeerConfig> {
+    let Member { config, dir, .. } = member;
     let peers = &config.peers;
     peers.key.as_deref().map(secret::read).transpose()?;
     let tls = peers.authority.clone().zip(peers.certificate.clone()).zip(peers.key.clone());
     Ok(PeerConfig {
         id: config.id,
         group: group_id(config),
-        formats: crate::FORMATS,
         log_dir: dir.path(LOG),
         // Until the supervisor has seen that the files fit the log.
         holds_state: false,
@@ -62,18 +50,17 @@ pub fn peer(member: &Member, files: DatabaseFiles) -> Result<PeerConfig> {
         },
         listen: peers.listen,
         seeds: peers.seeds.clone(),
-        tls: tls.map(|((authority, certificate), key)| PeerTls { authority, certificate, key }),
-        retention_bytes: log_retention_bytes(member),
+        tls: tls.map(|((authority, certificate), key)| Tls { authority, certificate, key }),
+        retention_bytes: config.replication.log_retention.0,
         timing: Timing::default(),
-        real_time_cores: sizing.real_time_cores.clone(),
+        real_time_cores: Sizing::of(config).real_time_cores,
         blocked: member.blocked(),
     })
 }
 
-/// The replicator's configuration.
 pub fn replicator(member: &Member) -> ReplicatorConfig {
     let Config { replication, .. } = &member.config;
-    let sizing = &member.sizing;
+    let sizing = Sizing::of(&member.config);
     ReplicatorConfig {
         member: member.config.id,
         group: group_id(&member.config).0,
@@ -82,40 +69,31 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
         socket_dir: member.postgres.socket_dir(),
         port: PORT,
         database: member.config.database.clone(),
-        postgres_major: member.postgres_major().unwrap_or_default(),
         appliers: sizing.appliers,
-        real_time_cores: sizing.real_time_cores.clone(),
-        checkpoint_bytes: (log_retention_bytes(member) / 4).clamp(1, CHECKPOINT_BYTES_MAX),
+        real_time_cores: sizing.real_time_cores,
+        checkpoint_bytes: (replication.log_retention.0 / 4).clamp(1, CHECKPOINT_BYTES_MAX),
         spool_dir: member.dir.path(PG).join(Spool::DIRECTORY),
-        log_retention_bytes: log_retention_bytes(member),
+        log_retention_bytes: replication.log_retention.0,
         staleness_max: Duration::from_millis(replication.staleness_max_ms),
-        has_failed_before: member.status().failures > 0,
-        records_batches: member.config.archive.is_some(),
+        fence_age_max: match replication.fence_max_ms {
+            0 => Duration::MAX,
+            limit_ms => Duration::from_millis(limit_ms),
+        },
     }
 }
 
-/// The callbacks by which the replicator reaches the rest of the member. The member holds the
-/// replicator and these hold the member, until the supervisor lets go.
+/// The member holds the replicator and these hold the member, until the supervisor lets go.
 pub fn hooks(member: &Arc<Member>) -> Hooks {
-    let gateway = member.gateway.clone();
-    let asked = member.clone();
-    let marked = member.clone();
+    let (gateway, asked, marked) = (member.gateway.clone(), member.clone(), member.clone());
     let asker = member.clone();
-    let lister = member.clone();
-    let dir = member.dir.clone();
     let sessions = member.gateway.clone();
     Hooks {
         preempt: Box::new(move |pid, seen_at, table| gateway.preempt(pid, seen_at, table)),
         sessions: Box::new(move |ask| sessions.answer(ask)),
         status: Box::new(move || asked.status_json()),
         mark: Box::new(move |token, position| Box::pin(marked.marks.reached(token, position))),
-        format: Box::new(move |format| dir.raise_format(format).map_err(|error| error.to_string())),
         crashes: member.crashes.clone(),
-        clients: Box::new(move |(only, request)| {
-            let member = lister.clone();
-            Box::pin(async move { crate::clients::ask(&member, only, request).await })
-        }),
-        extensions: Box::new(move |()| {
+        extensions: Box::new(move || {
             let member = asker.clone();
             Box::pin(async move { extensions::ask_others(&member).await })
         }),
@@ -130,26 +108,22 @@ fn client_sockets_max(sizing: &Sizing) -> usize {
     limit.saturating_sub(own).max(limit / 2)
 }
 
-/// The gateway's configuration.
-pub fn gateway(config: &Config, sizing: &Sizing, postgres: &Postgres) -> Result<GatewayConfig> {
-    let clients = &config.clients;
-    let defaults = GatewayLimits::default();
+pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
+    let (clients, sizing, defaults) = (&config.clients, Sizing::of(config), Limits::default());
     let tls = clients.certificate.clone().zip(clients.key.clone());
     clients.key.as_deref().map(secret::read).transpose()?;
     let clients_max = clients.connections_max.unwrap_or(defaults.clients_max);
-    let sockets_max = client_sockets_max(sizing);
+    let sockets_max = client_sockets_max(&sizing);
     Ok(GatewayConfig {
         member: config.id,
         load_balance: clients.load_balance,
         listen: clients.listen,
-        proxies: clients.proxies.clone(),
-        ignore_hba: clients.ignore_hba,
         socket_dir: postgres.socket_dir(),
         port: PORT,
         database: config.database.clone(),
         loops: sizing.loops,
         cores: sizing.loop_cores.clone(),
-        limits: GatewayLimits {
+        limits: Limits {
             backends_max: sizing.backends_max,
             held_bytes_max: sizing.memory.0 as usize / 4,
             running_max: clients.running_max.unwrap_or(defaults.running_max),
@@ -160,7 +134,7 @@ pub fn gateway(config: &Config, sizing: &Sizing, postgres: &Postgres) -> Result<
                 .map_or(defaults.queue_wait_max, Duration::from_millis),
             ..defaults
         },
-        tls: tls.map(|(certificate, key)| interlock_gateway::ClientTls {
+        tls: tls.map(|(certificate, key)| interlock_gateway::Tls {
             certificate,
             key,
             required: clients.require_tls,

@@ -11,18 +11,18 @@ use std::fs;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use interlock_peer::{Authority, Deduplicator, GroupId, Peer, PeerConfig, PeerTls, Timing};
+use interlock_peer::{Authority, GroupId, Peer, PeerConfig, Repeats, Timing, Tls};
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
 
-type Fallible<T> = Result<T, Box<dyn Error>>;
+type Outcome<T> = Result<T, Box<dyn Error>>;
 
 fn setting(name: &str, default: u64) -> u64 {
     let value = |argument: String| argument.strip_prefix(name)?.strip_prefix('=')?.parse().ok();
     std::env::args().find_map(value).unwrap_or(default)
 }
 
-fn found(dir: &std::path::Path) -> Fallible<Vec<PeerConfig>> {
+fn found(dir: &std::path::Path) -> Outcome<Vec<PeerConfig>> {
     let (group, host) = (GroupId(rand::random()), rand::random_range(1..255));
     let member = |id| (MemberId(id), format!("127.{host}.0.2:{}", 16000 + id));
     let members: Vec<_> = (1..=setting("members", 5)).map(member).collect();
@@ -31,15 +31,14 @@ fn found(dir: &std::path::Path) -> Fallible<Vec<PeerConfig>> {
     let save = |name: String, pem: &str| fs::write(dir.join(&name), pem).map(|()| dir.join(name));
     let configure = |(id, address): &(MemberId, String)| {
         let own = authority.member(*id, expires)?;
-        let tls = PeerTls {
+        let tls = Tls {
             authority: save("authority".into(), &authority.credentials.certificate)?,
             certificate: save(format!("{id}.certificate"), &own.certificate)?,
             key: save(format!("{id}.key"), &own.key)?,
         };
         let log_dir = dir.join(id.to_string());
-        interlock_peer::found(&log_dir, group, Default::default(), &members)?;
+        interlock_peer::found(&log_dir, group, &members)?;
         Ok(PeerConfig {
-            formats: Default::default(),
             id: *id,
             group,
             log_dir,
@@ -59,19 +58,18 @@ fn found(dir: &std::path::Path) -> Fallible<Vec<PeerConfig>> {
 
 /// Reads the log, and notes how long this peer's own commands took. Each opens with its time.
 async fn follow(peer: Peer, start: Instant, latencies: Arc<Mutex<Vec<Duration>>>) {
-    let (mut reader, mut deduplicator) = (peer.reader(0), Deduplicator::default());
+    let (mut reader, mut repeats) = (peer.reader(0), Repeats::default());
     while let Ok(entries) = reader.next(1 << 20).await {
         let now = start.elapsed();
         let proposals = entries.into_iter().filter_map(|entry| entry.proposal);
-        let own =
-            proposals.filter(|it| deduplicator.admit(it) && it.incarnation == peer.incarnation());
+        let own = proposals.filter(|it| repeats.admit(it) && it.incarnation == peer.incarnation());
         let sent = own.flat_map(|it| it.commands).filter_map(|it| it.first_chunk().copied());
         latencies.lock().extend(sent.map(|at| now - Duration::from_nanos(u64::from_le_bytes(at))));
     }
 }
 
 /// Each thread's time on a core and the times it was put on one, summed by name.
-fn usage() -> Fallible<HashMap<String, (i64, i64)>> {
+fn usage() -> Outcome<HashMap<String, (i64, i64)>> {
     let mut sums = HashMap::<String, (i64, i64)>::new();
     for task in fs::read_dir("/proc/self/task")? {
         let path = task?.path();
@@ -86,14 +84,14 @@ fn usage() -> Fallible<HashMap<String, (i64, i64)>> {
 }
 
 #[tokio::main(flavor = "multi_thread", worker_threads = 2)]
-async fn main() -> Fallible<()> {
+async fn main() -> Outcome<()> {
     let dir = tempfile::tempdir()?;
     let configs = found(dir.path())?;
     let mut peers = configs.iter().cloned().map(Peer::start).collect::<Result<Vec<_>, _>>()?;
     for peer in &peers {
         peer.status().wait_for(|status| status.has_quorum && !status.suspect).await?;
     }
-    peers[0].transfer_leadership(Some(MemberId(1))).await?;
+    peers[0].hand_over(Some(MemberId(1))).await?;
     let absent = (setting("absent", 0) == 1).then(|| peers.pop()).flatten();
     absent.iter().for_each(Peer::shutdown);
     let (start, latencies) = (Instant::now(), Arc::default());
@@ -132,7 +130,7 @@ async fn main() -> Fallible<()> {
         std::thread::sleep(Duration::from_micros((1_000_000 / (rate + 10)).max(100)));
     }
 
-    let (after, figures) = (usage()?, peers[1].log_stats());
+    let (after, figures) = (usage()?, peers[1].log_figures());
     let mut latencies = std::mem::take(&mut *latencies.lock());
     latencies.sort();
     let at = |permille: usize| latencies.get(latencies.len().saturating_sub(1) * permille / 1000);
@@ -141,7 +139,7 @@ async fn main() -> Fallible<()> {
     print!("{}/s p50 {median:.2?} p99 {p99:.2?} max {max:.1?}", latencies.len() as u64 / seconds);
     print!(", {elections} elections; a follower flushes {}/s", figures.flushes / seconds);
     print!(" in {} us; in all:", figures.flush_micros / figures.flushes.max(1));
-    for name in ["consensus", "log-write", "log-maintain"] {
+    for name in ["consensus", "log-write", "log-tend"] {
         let (nanos, runs) = (after[name].0 - before[name].0, after[name].1 - before[name].1);
         let percent = nanos as f64 / seconds as f64 / 1e7;
         print!(" {name} {percent:.1}% {} wakes/s", runs / seconds as i64);
@@ -155,6 +153,10 @@ async fn rejoin(config: PeerConfig) {
     let started = Instant::now();
     let peer = Peer::start(config).expect("it ran before");
     let _ = peer.status().wait_for(|status| !status.suspect).await;
-    println!("caught up on {} MB in {:.2?}", peer.log_stats().size_bytes >> 20, started.elapsed());
+    println!(
+        "caught up on {} MB in {:.2?}",
+        peer.log_figures().size_bytes >> 20,
+        started.elapsed()
+    );
     std::future::pending::<()>().await;
 }

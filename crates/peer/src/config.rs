@@ -4,13 +4,12 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use interlock_writeset::{FormatRange, MemberId};
+use interlock_writeset::MemberId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Index, PeerTls, Timing};
+use crate::{Index, Timing, Tls};
 
-/// A group's identity. It is drawn at random when the group is founded, so that members of two
-/// groups never mix.
+/// Drawn at random when a group is founded, so that members of two groups never mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u128);
 
@@ -38,13 +37,10 @@ impl Default for DiskTrust {
     }
 }
 
-/// What [`crate::Peer::start`] needs.
 #[derive(Clone, Debug)]
 pub struct PeerConfig {
     pub id: MemberId,
     pub group: GroupId,
-    /// What this build supports. The peer stops if it finds the group beyond that.
-    pub formats: FormatRange,
     /// If missing or empty, this is a new or wiped member, which needs state.
     pub log_dir: PathBuf,
     /// As for [`crate::Peer::set_holds_state`], from the first moment.
@@ -54,7 +50,7 @@ pub struct PeerConfig {
     /// Other members' `host:port`. While it has no quorum, a member asks them who is in the group.
     pub seeds: Vec<String>,
     /// May be left out only if all members are on loopback.
-    pub tls: Option<PeerTls>,
+    pub tls: Option<Tls>,
     /// Released entries are kept, for members that are behind, while the log is no larger.
     pub retention_bytes: u64,
     pub timing: Timing,

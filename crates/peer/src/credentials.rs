@@ -20,33 +20,30 @@ const AUTHORITY_NAME: &str = "Interlock group";
 /// A certificate and its secret key, as PEM. Deliberately not `Debug`.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct PemCredentials {
+pub struct Credentials {
     pub certificate: String,
     pub key: String,
 }
 
-/// A group's certificate authority. Its own certificate does not expire, because clients keep
-/// copies that we could not renew.
+/// Its own certificate does not expire, because clients keep copies that we could not renew.
 pub struct Authority {
-    pub credentials: PemCredentials,
+    pub credentials: Credentials,
     issuer: Issuer<'static, KeyPair>,
 }
 
 /// What a certificate says of itself. Nothing here is verified.
-pub struct CertificateInfo {
+pub struct Facts {
     pub expires: SystemTime,
     /// As opposed to one that the operator obtained elsewhere.
     pub is_from_a_group: bool,
     public_key: Vec<u8>,
 }
 
-/// Wraps an error about certificates or keys.
 pub(crate) fn invalid(error: impl Display) -> PeerError {
     PeerError::Tls(error.to_string())
 }
 
-/// The DNS name in the certificate of `member`. Every certificate also bears the name for `None`,
-/// for callers who do not know whom they call.
+/// Every certificate bears the name for `None` too, for callers who do not know whom they call.
 pub(crate) fn name(member: Option<MemberId>) -> String {
     member.map_or("member.interlock".into(), |id| format!("member-{id}.interlock"))
 }
@@ -62,29 +59,22 @@ fn authority_params(group: GroupId, key: &KeyPair) -> CertificateParams {
 }
 
 impl Authority {
-    /// Makes an authority with a new key.
     pub fn new(group: GroupId) -> Result<Self, PeerError> {
         let key = KeyPair::generate().map_err(invalid)?;
         let certificate = authority_params(group, &key).self_signed(&key).map_err(invalid)?.pem();
-        Self::from_credentials(group, PemCredentials { certificate, key: key.serialize_pem() })
+        Self::from_credentials(group, Credentials { certificate, key: key.serialize_pem() })
     }
 
-    /// Loads an existing authority, and checks that the key belongs to the certificate.
-    pub fn from_credentials(
-        group: GroupId,
-        credentials: PemCredentials,
-    ) -> Result<Self, PeerError> {
+    pub fn from_credentials(group: GroupId, credentials: Credentials) -> Result<Self, PeerError> {
         let key = KeyPair::from_pem(&credentials.key).map_err(invalid)?;
-        if CertificateInfo::of(&credentials.certificate)?.public_key
-            != key.subject_public_key_info()
-        {
+        if Facts::of(&credentials.certificate)?.public_key != key.subject_public_key_info() {
             return Err(invalid("the key is not that of this group's authority"));
         }
         Ok(Self { credentials, issuer: Issuer::new(authority_params(group, &key), key) })
     }
 
     /// Makes what member `id` shows to the others.
-    pub fn member(&self, id: MemberId, expires: SystemTime) -> Result<PemCredentials, PeerError> {
+    pub fn member(&self, id: MemberId, expires: SystemTime) -> Result<Credentials, PeerError> {
         let mut params = CertificateParams::new([name(Some(id)), name(None)]).map_err(invalid)?;
         params.distinguished_name.push(DnType::CommonName, format!("Interlock member {id}"));
         params.extended_key_usages =
@@ -93,11 +83,7 @@ impl Authority {
     }
 
     /// Makes what the member on `host` shows to PostgreSQL clients. It admits nobody to the group.
-    pub fn for_clients(
-        &self,
-        host: &str,
-        expires: SystemTime,
-    ) -> Result<PemCredentials, PeerError> {
+    pub fn for_clients(&self, host: &str, expires: SystemTime) -> Result<Credentials, PeerError> {
         let names = [host, "localhost", "127.0.0.1"].map(String::from);
         let mut params = CertificateParams::new(names).map_err(invalid)?;
         params.distinguished_name.push(DnType::CommonName, host);
@@ -111,17 +97,17 @@ impl Authority {
         &self,
         mut params: CertificateParams,
         expires: SystemTime,
-    ) -> Result<PemCredentials, PeerError> {
+    ) -> Result<Credentials, PeerError> {
         params.not_before = (SystemTime::now() - CLOCK_ERROR_MAX).into();
         params.not_after = expires.into();
         let key = KeyPair::generate().map_err(invalid)?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(invalid)?;
-        Ok(PemCredentials { certificate: certificate.pem(), key: key.serialize_pem() })
+        Ok(Credentials { certificate: certificate.pem(), key: key.serialize_pem() })
     }
 }
 
-impl CertificateInfo {
-    /// Parses the first certificate in `pem`.
+impl Facts {
+    /// Of the first certificate in `pem`.
     pub fn of(pem: &str) -> Result<Self, PeerError> {
         let mut blocks = x509_parser::pem::Pem::iter_from_buffer(pem.as_bytes()).flatten();
         let block = blocks.find(|block| block.label == "CERTIFICATE");

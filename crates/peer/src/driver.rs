@@ -6,64 +6,58 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use interlock_consensus::{Membership, Node, NodeOutput, NodeStatus, PeerMessage};
-use interlock_logstore::LogEntry;
-use interlock_writeset::{MemberId, UnsupportedFormat};
+use interlock_consensus::{Membership, Message, Node, Output, Status};
+use interlock_logstore::Entry;
+use interlock_writeset::MemberId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::catch_up::{CatchUpPace, FETCH_BYTES};
-use crate::shared::{PeerShared, Requests};
+use crate::shared::{Requests, Shared};
 use crate::storage::read_log;
 use crate::{Index, PeerStatus};
 
 /// Events that may wait for the core. Past it, sockets are not read.
 pub const EVENTS_MAX: usize = 256;
 
+/// How much is read from disk at once for a follower that is catching up. Sending it occupies
+/// the core's thread for a millisecond or two.
+const FETCH_BYTES: usize = 2 << 20;
+
 /// How often the driver looks for callers who gave up, and for news from the network.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
-/// Something that has happened on the network or the disk, for the core to hear of.
-pub enum DriverEvent {
-    Message(MemberId, PeerMessage),
+pub enum Event {
+    Message(MemberId, Message),
     Disconnected(MemberId),
     Flushed(usize),
-    Fetched(Vec<LogEntry>),
+    Fetched(Vec<Entry>),
     Failed(String),
-    /// Another member says that the group's format is beyond this build.
-    Outdated(UnsupportedFormat),
 }
 
-/// Owns the consensus core, and connects it to the network, the disk and the peer's callers.
 pub struct Driver {
     node: Node,
-    shared: Arc<PeerShared>,
-    events: mpsc::Sender<DriverEvent>,
+    shared: Arc<Shared>,
+    events: mpsc::Sender<Event>,
     /// In order of ticket.
     reads: VecDeque<(u64, oneshot::Sender<Index>)>,
-    status: NodeStatus,
+    status: Status,
     membership: Membership,
     review_at: Instant,
-    catch_up: CatchUpPace,
 }
 
 impl Driver {
-    /// Wraps `node`, and publishes its first status.
-    pub fn new(node: Node, shared: Arc<PeerShared>, events: mpsc::Sender<DriverEvent>) -> Self {
+    pub fn new(node: Node, shared: Arc<Shared>, events: mpsc::Sender<Event>) -> Self {
         let (status, membership) = (node.status(), node.membership().clone());
         shared.network.set_membership(&membership);
-        let reads = VecDeque::new();
-        let review_at = Instant::now();
-        let catch_up = CatchUpPace::new(review_at);
-        let mut driver =
-            Self { node, shared, events, reads, status, membership, review_at, catch_up };
+        let (reads, review_at) = (VecDeque::new(), Instant::now());
+        let mut driver = Self { node, shared, events, reads, status, membership, review_at };
         driver.publish_progress();
         driver.publish_status();
         driver
     }
 
     /// Runs until it is dropped.
-    pub async fn run(mut self, mut events: mpsc::Receiver<DriverEvent>) {
+    pub async fn run(mut self, mut events: mpsc::Receiver<Event>) {
         let started = Instant::now();
         let mut timer = std::pin::pin!(sleep_until(started));
         let mut batch = Vec::new();
@@ -95,14 +89,13 @@ impl Driver {
         }
     }
 
-    fn handle(&mut self, event: DriverEvent) {
+    fn handle(&mut self, event: Event) {
         match event {
-            DriverEvent::Message(from, message) => self.node.receive(from, message),
-            DriverEvent::Disconnected(member) => self.node.disconnected(member),
-            DriverEvent::Flushed(count) => self.node.flushed(count),
-            DriverEvent::Fetched(entries) => self.node.fetched(entries),
-            DriverEvent::Failed(reason) => self.shared.fail(reason),
-            DriverEvent::Outdated(unsupported) => self.shared.fail_on_format(unsupported),
+            Event::Message(from, message) => self.node.receive(from, message),
+            Event::Disconnected(member) => self.node.disconnected(member),
+            Event::Flushed(count) => self.node.flushed(count),
+            Event::Fetched(entries) => self.node.fetched(entries),
+            Event::Failed(reason) => self.shared.fail(reason),
         }
     }
 
@@ -117,8 +110,8 @@ impl Driver {
         calls.into_iter().for_each(|call| call(&mut self.node));
     }
 
-    fn carry_out(&mut self, output: NodeOutput) {
-        let NodeOutput { messages, writes, fetch, committed, read } = output;
+    fn carry_out(&mut self, output: Output) {
+        let Output { messages, writes, fetch, committed, read } = output;
         if !writes.is_empty() {
             self.shared.storage.write(writes);
         }
@@ -126,7 +119,6 @@ impl Driver {
             self.shared.network.send(to, message);
         }
         if !committed.is_empty() {
-            self.catch_up.committed(committed.iter().map(LogEntry::weight_bytes).sum());
             self.shared.tail.lock().extend(committed);
         }
         if let Some((ticket, index)) = read {
@@ -136,11 +128,9 @@ impl Driver {
         }
         if let Some(from) = fetch {
             let (shared, events) = (self.shared.clone(), self.events.clone());
-            let due = self.catch_up.next_read(Instant::now());
             tokio::task::spawn_blocking(move || {
-                std::thread::sleep(due - Instant::now());
                 let entries = read_log(&shared, from, FETCH_BYTES).unwrap_or_default();
-                let _ = events.blocking_send(DriverEvent::Fetched(entries));
+                let _ = events.blocking_send(Event::Fetched(entries));
             });
         }
     }
@@ -172,18 +162,13 @@ impl Driver {
         }
 
         self.status = status;
-        self.shared.network.update_links();
+        self.shared.network.tend_links();
         self.publish_status();
     }
 
     fn publish_status(&self) {
         let network = &self.shared.network;
-        let next = PeerStatus::new(
-            network.id,
-            &self.status,
-            &network.known_membership(),
-            network.dial_error(),
-        );
+        let next = PeerStatus::new(network.id, &self.status, &network.roster(), &network.trouble());
         self.shared.status.send_if_modified(|status| {
             let is_news = status.failure.is_none() && *status != next;
             if is_news {
@@ -192,31 +177,19 @@ impl Driver {
             }
             is_news
         });
-        if let Err(unsupported) = network.formats.check(self.membership.format)
-            && unsupported.needs_newer_build()
-        {
-            self.shared.fail_on_format(unsupported);
-        }
     }
 }
 
 fn log_changes(before: &PeerStatus, after: &PeerStatus) {
-    if !before.voters.is_empty() && before.format != after.format {
-        tracing::info!(format = %after.format, "the group has gone on to a new format");
-    }
     if (before.leader, before.term) != (after.leader, after.term) {
         match (before.leader, after.leader) {
-            (_, Some(leader)) => {
-                tracing::info!(leader = leader.0, term = after.term, "a member leads in this term")
-            }
-            (Some(leader), None) => {
-                tracing::info!(leader = leader.0, "the leader is no longer known to lead")
-            }
+            (_, Some(leader)) => tracing::info!("member {leader} leads in term {}", after.term),
+            (Some(leader), None) => tracing::info!("member {leader} is no longer known to lead"),
             (None, None) => {}
         }
     }
     if let Some(reason) = after.waiting_for.as_ref().filter(|_| before.has_quorum) {
-        tracing::warn!(waiting_for = %reason, "lost the quorum");
+        tracing::warn!("lost the quorum; waiting for {reason}");
     }
     if before.suspect && !after.suspect {
         tracing::info!("counted in elections and commits again");
@@ -225,6 +198,6 @@ fn log_changes(before: &PeerStatus, after: &PeerStatus) {
         && (&before.voters, &before.learners) != (&after.voters, &after.learners)
     {
         let ids = |members: &[MemberId]| members.iter().map(|id| id.0).collect::<Vec<_>>();
-        tracing::info!(voters = ?ids(&after.voters), learners = ?ids(&after.learners), "the membership has changed");
+        tracing::info!("voters are {:?}, learners {:?}", ids(&after.voters), ids(&after.learners));
     }
 }

@@ -7,7 +7,6 @@ use interlock_consensus::{InstallError, MalformedEntry};
 use interlock_logstore::LogError;
 use interlock_writeset::MemberId;
 
-/// Why a call on a [`crate::Peer`] failed.
 #[derive(Debug, thiserror::Error)]
 pub enum PeerError {
     #[error(transparent)]

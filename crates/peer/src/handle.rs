@@ -7,46 +7,46 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_consensus::transfer::TransferView;
-use interlock_consensus::{MEMBERS_MAX, MembershipChange, Node};
+use interlock_consensus::transfer::View;
+use interlock_consensus::{Change, MEMBERS_MAX, Node};
 use interlock_logstore::{Log, LogError};
-use interlock_writeset::{FormatVersion, MemberId};
+use interlock_writeset::MemberId;
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::driver::{Driver, DriverEvent, EVENTS_MAX};
+use crate::driver::{Driver, EVENTS_MAX, Event};
 use crate::net::{self, Network};
 use crate::scheduling::{Priority, make_real_time};
-use crate::shared::{DriverInbox, PeerShared};
+use crate::shared::{Inbox, Shared};
 use crate::storage::{self, Storage};
 use crate::{
-    BusyPoll, COMMAND_BYTES_MAX, Index, LogBase, LogStats, PeerConfig, PeerError, PeerStatus,
-    PeerStream, Reader, offline,
+    COMMAND_BYTES_MAX, Index, LogBase, LogFigures, PeerConfig, PeerError, PeerStatus, Reader,
+    Stream, Vigil, offline,
 };
 
 /// A request to the leader is repeated this often until it shows its effect.
 const REPEAT_EVERY: Duration = Duration::from_millis(50);
 
 /// After these the caller is told that its request failed, though it may yet take effect.
-const LEADERSHIP_TRANSFER_WAIT_MAX: Duration = Duration::from_secs(3);
+const HAND_OVER_WAIT_MAX: Duration = Duration::from_secs(3);
 const CHANGE_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// A running peer. Its futures work on any tokio runtime. It stops once every clone is dropped.
 #[derive(Clone)]
 pub struct Peer {
-    shared: Arc<PeerShared>,
-    running: Arc<PeerThread>,
-    busy_poll: BusyPoll,
+    shared: Arc<Shared>,
+    running: Arc<Running>,
+    vigil: Vigil,
 }
 
-struct PeerThread {
-    shared: Arc<PeerShared>,
+struct Running {
+    shared: Arc<Shared>,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
 
-impl Drop for PeerThread {
+impl Drop for Running {
     fn drop(&mut self) {
         self.shared.stop.notify_one();
     }
@@ -63,11 +63,10 @@ impl Peer {
         let (storage, log) = Storage::open(&config)?;
         let survivors = offline::read_survivors(&*storage.directory).map_err(LogError::Io)?;
         let incarnation = rand::random();
-        let metadata = storage.segments.metadata();
+        let outline = storage.shelf.outline();
         let mut node =
-            Node::new(config.id, incarnation, metadata, storage.continuity, config.timing);
+            Node::new(config.id, incarnation, outline, storage.continuity, config.timing);
         node.set_holds_state(config.holds_state);
-        node.set_newest_format(config.formats.newest);
         survivors.iter().for_each(|survivors| node.recover(survivors.clone()));
 
         let runtime = runtime::Builder::new_current_thread()
@@ -77,7 +76,7 @@ impl Peer {
             .map_err(PeerError::Thread)?;
         let (events, inbound) = mpsc::channel(EVENTS_MAX);
         let network = Network::new(&config, incarnation, tls, runtime.handle(), events.clone());
-        let shared = Arc::new(PeerShared {
+        let shared = Arc::new(Shared {
             inbox: Mutex::default(),
             wake: Notify::new(),
             stop: Notify::new(),
@@ -92,9 +91,9 @@ impl Peer {
         let driver = Driver::new(node, shared.clone(), events.clone());
         let driver = runtime.spawn(driver.run(inbound));
         runtime.spawn(network.clone().accept(listener));
-        runtime.spawn(network.poll_seeds(config.seeds, shared.status.subscribe()));
-        let busy_poll = BusyPoll::default();
-        runtime.spawn(busy_poll.run());
+        runtime.spawn(network.consult(config.seeds, shared.status.subscribe()));
+        let vigil = Vigil::default();
+        runtime.spawn(vigil.keep());
 
         let parts = shared.clone();
         let thread = thread::Builder::new()
@@ -103,11 +102,11 @@ impl Peer {
                 run(&parts, runtime, driver, log, survivors, events, &config.real_time_cores)
             })
             .map_err(PeerError::Thread)?;
-        let running = PeerThread { shared: shared.clone(), thread: Mutex::new(Some(thread)) };
-        Ok(Self { shared, running: Arc::new(running), busy_poll })
+        let running = Running { shared: shared.clone(), thread: Mutex::new(Some(thread)) };
+        Ok(Self { shared, running: Arc::new(running), vigil })
     }
 
-    /// The number that tells this start of the member from all others. It is random.
+    /// Drawn at random at each start.
     pub fn incarnation(&self) -> u64 {
         self.shared.network.incarnation
     }
@@ -118,7 +117,7 @@ impl Peer {
         self.propose_together([command]);
     }
 
-    /// Like [`propose`](Self::propose), and keeps the commands in one batch.
+    /// Like [`propose`](Self::propose), and lets no round start between two of them.
     pub fn propose_together(&self, commands: impl IntoIterator<Item = Bytes>) {
         let mut inbox = self.shared.inbox.lock();
         for command in commands {
@@ -133,9 +132,9 @@ impl Peer {
         }
     }
 
-    /// The busy polling of the consensus thread.
-    pub fn busy_poll(&self) -> &BusyPoll {
-        &self.busy_poll
+    /// The one that the core's thread keeps.
+    pub fn vigil(&self) -> &Vigil {
+        &self.vigil
     }
 
     /// An index that covers every commit acknowledged before the call. Pending without a quorum.
@@ -157,12 +156,10 @@ impl Peer {
         }
     }
 
-    /// A reader of the committed entries after `after`.
     pub fn reader(&self, after: Index) -> Reader {
         Reader::new(self.shared.clone(), after)
     }
 
-    /// Subscribes to this peer's status.
     pub fn status(&self) -> watch::Receiver<PeerStatus> {
         self.shared.status.subscribe()
     }
@@ -172,27 +169,26 @@ impl Peer {
         self.shared.commit_index.load(Relaxed)
     }
 
-    /// The extent of the log, and counts of flushes and bytes sent.
-    pub fn log_stats(&self) -> LogStats {
-        let PeerShared { storage, network, progress, last_index, .. } = &*self.shared;
-        LogStats {
-            base: storage.segments.base(),
+    pub fn log_figures(&self) -> LogFigures {
+        let Shared { storage, network, progress, last_index, .. } = &*self.shared;
+        LogFigures {
+            base: storage.shelf.base(),
             last: last_index.load(Relaxed),
             readable: progress.borrow().readable,
-            size_bytes: storage.segments.size_bytes(),
+            size_bytes: storage.shelf.size_bytes(),
             flushes: storage.flushes.load(Relaxed),
             flush_micros: storage.flush_micros.load(Relaxed),
             sent_bytes: network.sent_bytes.load(Relaxed),
         }
     }
 
-    /// The facts that the decisions of state transfer need.
-    pub async fn transfer_view(&self) -> Result<TransferView, PeerError> {
+    /// What the decisions of state transfer go by.
+    pub async fn transfer_view(&self) -> Result<View, PeerError> {
         let linked = self.shared.network.linked();
         self.call(|node| node.transfer_view(linked)).await
     }
 
-    /// Allows the entries up to `index` to be trimmed. This member will never read them again.
+    /// This member will never read the entries up to `index` again, so they may be trimmed.
     pub fn release(&self, index: Index) {
         self.shared.storage.release(index);
     }
@@ -200,17 +196,6 @@ impl Peer {
     /// Sends a note outside the log, to one member or to all others. It may be lost.
     pub fn tell(&self, to: Option<MemberId>, channel: u8, note: Bytes) {
         self.shared.network.tell(to, channel, &note);
-    }
-
-    /// Like [`tell`](Self::tell), on the direct lane if that is up. Notes may overtake one another.
-    pub fn tell_directly(&self, to: MemberId, channel: u8, note: Bytes) {
-        self.shared.network.tell_directly(to, channel, note);
-    }
-
-    /// Has the caller's runtime write and read the direct lane, for as long as it lasts. A note
-    /// between two such runtimes wakes no other thread.
-    pub fn serve_direct_lane(&self) {
-        self.shared.network.serve_direct_lane(runtime::Handle::current());
     }
 
     /// Whether `member` has a connection to this one. Those of a process close when it dies.
@@ -224,24 +209,23 @@ impl Peer {
     }
 
     /// An authenticated byte stream to another member, on a connection of its own.
-    pub async fn open_stream(&self, to: MemberId) -> Result<PeerStream, PeerError> {
+    pub async fn open_stream(&self, to: MemberId) -> Result<Stream, PeerError> {
         self.shared.network.open_stream(to).await
     }
 
     /// The streams that others open from now on. It replaces any earlier receiver.
-    pub fn streams(&self) -> mpsc::Receiver<(MemberId, PeerStream)> {
+    pub fn streams(&self) -> mpsc::Receiver<(MemberId, Stream)> {
         self.shared.network.streams()
     }
 
-    /// Describes the log at the committed entry `index`, for a member that will go on from a copy
-    /// of the database as of that entry.
+    /// What a member needs to go on from a copy of the state as of the committed entry `index`.
     pub async fn base_at(&self, index: Index) -> Result<LogBase, PeerError> {
         let base = self.call(move |node| node.base_at(index)).await?;
         Ok(base.ok_or(LogError::Trimmed(index))?)
     }
 
-    /// Says whether this member has a database that its log goes on from. Until it has, it does not
-    /// count towards commits, and a suspect stays one.
+    /// Says whether the disk holds what the entries before the log came to. Until it does, this
+    /// member does not count towards commits, and a suspect stays one.
     pub fn set_holds_state(&self, holds_state: bool) {
         self.shared.submit(move |node| node.set_holds_state(holds_state));
     }
@@ -255,23 +239,20 @@ impl Peer {
         if is_done.is_ok_and(|now| !now.stopped) { Ok(()) } else { Err(self.shared.stopped()) }
     }
 
-    /// Moves the leadership to `to`, or with `None` away from this member, and waits until it has.
-    pub async fn transfer_leadership(&self, to: Option<MemberId>) -> Result<(), PeerError> {
+    /// Moves the lead to `to`, or with `None` away from this member, and waits until it has.
+    pub async fn hand_over(&self, to: Option<MemberId>) -> Result<(), PeerError> {
         let id = self.shared.network.id;
         let is_eligible = |&voter: &MemberId| to.map_or(voter != id, |to| voter == to);
         if !self.shared.status.borrow().voters.iter().any(is_eligible) {
-            return Err(PeerError::Invalid(
-                "there is no such voter to transfer the leadership to".into(),
-            ));
+            return Err(PeerError::Invalid("there is no such voter to hand over to".into()));
         }
         let is_done = |status: &PeerStatus| status.leader.as_ref().is_some_and(is_eligible);
         let request = move |node: &mut Node| {
             if to.is_some() || node.status().leader == Some(id) {
-                node.transfer_leadership(to);
+                node.hand_over(to);
             }
         };
-        self.repeat_until("transfer the leadership", LEADERSHIP_TRANSFER_WAIT_MAX, request, is_done)
-            .await
+        self.insist("hand over", HAND_OVER_WAIT_MAX, request, is_done).await
     }
 
     /// Returns once `id` is a member at `address`. A new one is a learner, and becomes a voter by
@@ -282,48 +263,38 @@ impl Peer {
             let reason = format!("a group has at most {MEMBERS_MAX} members, with ids from 1 up");
             return Err(PeerError::Invalid(reason));
         }
-        if self.shared.network.known_membership().removed.contains(&id) {
+        if self.shared.network.roster().removed.contains(&id) {
             let reason = format!("member {id} was removed, and its id cannot be used again");
             return Err(PeerError::Invalid(reason));
         }
-        let change = MembershipChange::Add(id, address.clone());
+        let change = Change::Add(id, address.clone());
         let is_done = |status: &PeerStatus| status.addresses.get(&id) == Some(&address);
         let request = move |node: &mut Node| node.change(change);
-        self.repeat_until("add the member", CHANGE_WAIT_MAX, request, is_done).await
+        self.insist("add the member", CHANGE_WAIT_MAX, request, is_done).await
     }
 
-    /// Removes member `id`, and returns once that is committed. A leader first transfers its
-    /// leadership. A removal that would leave no working majority is not made.
+    /// A leader first hands over. A removal that would leave no working majority is not made.
     pub async fn remove_member(&self, id: MemberId) -> Result<(), PeerError> {
         if self.shared.status.borrow().voters == [id] {
             return Err(PeerError::Invalid("cannot remove the last voter".into()));
         }
         let is_done = |status: &PeerStatus| !status.addresses.contains_key(&id);
-        let request = move |node: &mut Node| node.change(MembershipChange::Remove(id));
-        self.repeat_until("remove the member", CHANGE_WAIT_MAX, request, is_done).await
+        let request = move |node: &mut Node| node.change(Change::Remove(id));
+        self.insist("remove the member", CHANGE_WAIT_MAX, request, is_done).await
     }
 
-    /// Returns once the group uses `format`. The leader logs that only while it is in touch with
-    /// every member, and each runs a build that supports it.
-    pub async fn raise_format(&self, format: FormatVersion) -> Result<(), PeerError> {
-        let is_done = |status: &PeerStatus| status.format >= format;
-        let request = move |node: &mut Node| node.change(MembershipChange::RaiseFormat(format));
-        self.repeat_until("raise the format version", CHANGE_WAIT_MAX, request, is_done).await
-    }
-
-    /// Reads the files of [`crate::PeerTls`] again, for the connections that are made from now on.
+    /// Reads the files of [`crate::Tls`] again, for the connections that are made from now on.
     pub fn reload_certificates(&self) -> Result<(), PeerError> {
         self.shared.network.reload_certificates()
     }
 
-    /// Ends the suspicion of this member and of those in touch with it, on an operator's word that
-    /// none of their disks is an old copy. Fails if the group cannot resume on that word.
+    /// An operator says that neither this disk nor that of any member in touch is an old copy.
     pub async fn vouch(&self) -> Result<(), PeerError> {
-        self.call(crate::status::vouch).await?.map_err(PeerError::Invalid)
+        self.call(Node::vouch).await
     }
 
     /// Silently drops whatever arrives from `members`, in place of those blocked before. For
-    /// testing partitions: a full one is blocked at both ends.
+    /// rehearsing partitions: a full one is blocked at both ends.
     pub fn block(&self, members: &[MemberId]) {
         self.shared.network.block(members);
     }
@@ -345,7 +316,7 @@ impl Peer {
         answer.await.map_err(|_| self.shared.stopped())
     }
 
-    async fn repeat_until(
+    async fn insist(
         &self,
         purpose: &'static str,
         wait_max: Duration,
@@ -366,12 +337,12 @@ impl Peer {
 
 /// The core's thread, which also owns the other two.
 fn run(
-    shared: &PeerShared,
+    shared: &Shared,
     runtime: Runtime,
     driver: tokio::task::JoinHandle<()>,
     log: Log,
     survivors: Option<BTreeSet<MemberId>>,
-    events: mpsc::Sender<DriverEvent>,
+    events: mpsc::Sender<Event>,
     real_time_cores: &[usize],
 ) {
     thread::scope(|scope| {
@@ -381,7 +352,7 @@ fn run(
                 make_real_time(real_time_cores, Priority::Log);
                 storage::write_log(shared, log, survivors, &events)
             }),
-            named("log-maintain").spawn_scoped(scope, || storage::maintain_log(shared)),
+            named("log-tend").spawn_scoped(scope, || storage::tend_log(shared)),
         ];
         if let Some(Err(error)) = threads.into_iter().find(Result::is_err) {
             shared.fail(PeerError::Thread(error).to_string());
@@ -394,7 +365,7 @@ fn run(
                 Err(panic) = driver => shared.fail(panic.to_string()),
             }
         });
-        *shared.inbox.lock() = DriverInbox { closed: true, ..DriverInbox::default() };
+        *shared.inbox.lock() = Inbox { closed: true, ..Inbox::default() };
         shared.status.send_modify(|status| (status.has_quorum, status.leader) = (false, None));
         shared.progress.send_modify(|progress| progress.stopped = true);
         // Closes every socket before waiting for the disk, so that the others move on at once.

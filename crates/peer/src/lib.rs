@@ -7,14 +7,11 @@
 
 #![deny(unsafe_code)]
 
-mod busy_poll;
-mod catch_up;
 mod config;
 mod credentials;
 mod driver;
 mod error;
 mod handle;
-mod local_socket;
 mod net;
 mod offline;
 mod reader;
@@ -22,20 +19,20 @@ mod scheduling;
 mod shared;
 mod status;
 mod storage;
+mod vigil;
 mod witness;
 
-pub use busy_poll::BusyPoll;
 pub use config::{DiskTrust, GroupId, PeerConfig};
-pub use credentials::{Authority, CertificateInfo, PemCredentials};
+pub use credentials::{Authority, Credentials, Facts};
 pub use error::PeerError;
 pub use handle::Peer;
 pub use interlock_consensus::{
-    COMMAND_BYTES_MAX, Committed, Deduplicator, Index, LogBase, Proposal, Timing, transfer,
+    COMMAND_BYTES_MAX, Committed, Index, LogBase, Proposal, Repeats, Timing, transfer,
 };
-pub use local_socket::LocalSocket;
-pub use net::tls::PeerTls;
-pub use net::{PeerStream, caller_in};
-pub use offline::{Recovery, force_recover, found, scan_log};
+pub use net::tls::Tls;
+pub use net::{Stream, caller_in};
+pub use offline::{Recovery, force_recover, found};
 pub use reader::Reader;
 pub use scheduling::{Priority, make_real_time};
-pub use status::{LogStats, PeerStatus};
+pub use status::{LogFigures, PeerStatus};
+pub use vigil::Vigil;

@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use interlock_consensus::{MEMBERS_MAX, Membership};
-use interlock_logstore::{Directory, Disk, Log, LogError, LogLimits};
-use interlock_writeset::{FormatVersion, MemberId, codec};
+use interlock_logstore::{Directory, Disk, Limits, Log, LogError};
+use interlock_writeset::{MemberId, codec};
 
-use crate::{Committed, GroupId, Index, PeerError};
+use crate::{GroupId, Index, PeerError};
 
 /// Holds the survivors of a forced recovery, until the log itself says that they are the group.
 const SURVIVORS: &str = "survivors";
@@ -18,37 +18,20 @@ const SURVIVORS: &str = "survivors";
 pub fn found(
     log_dir: &Path,
     group: GroupId,
-    format: FormatVersion,
     members: &[(MemberId, String)],
 ) -> Result<(), PeerError> {
-    let membership = Membership { format, ..Membership::of_voters(members) };
+    let membership = Membership::of_voters(members);
     if !membership.is_valid() || membership.voters.len() != members.len() {
         let reason =
             format!("a group needs 1 to {MEMBERS_MAX} members, with distinct ids from 1 up");
         return Err(PeerError::Invalid(reason));
     }
     let disk = Arc::new(Directory::lock(log_dir).map_err(LogError::Io)?);
-    let (mut log, _) = Log::open(disk, group.0, LogLimits::retaining(u64::MAX), |_| false)?;
-    if log.segments().metadata().last() > 0 {
+    let (mut log, _) = Log::open(disk, group.0, Limits::retaining(u64::MAX), |_| false)?;
+    if log.shelf().outline().last() > 0 {
         return Err(PeerError::Invalid(format!("\"{}\" already holds a log", log_dir.display())));
     }
     Ok(log.write([membership.founding_write()])?)
-}
-
-/// Visits the entries after `after`, and changes nothing. The last ones may not be committed.
-/// Returns false if some of them cannot be read.
-pub fn scan_log(
-    log_dir: &Path,
-    after: Index,
-    mut visit: impl FnMut(&Committed),
-) -> Result<bool, PeerError> {
-    let disk = Directory::lock(log_dir).map_err(LogError::Io)?;
-    let mut is_sound = true;
-    let is_whole = Log::scan(&disk, after, |entry| match Committed::try_from(entry) {
-        Ok(entry) => visit(&entry),
-        Err(_) => is_sound = false,
-    })?;
-    Ok(is_whole && is_sound)
 }
 
 /// What a forced recovery gives up.
@@ -65,8 +48,8 @@ pub struct Recovery {
 /// once it is started and all the survivors are up, they go on from the longest log among them.
 pub fn force_recover(log_dir: &Path, survivors: &[MemberId]) -> Result<Recovery, PeerError> {
     let disk = Directory::lock(log_dir).map_err(LogError::Io)?;
-    let metadata = Log::inspect(&disk)?;
-    let membership = Membership::committed_in(&metadata);
+    let outline = Log::inspect(&disk)?;
+    let membership = Membership::committed_in(&outline);
     let survivors: BTreeSet<MemberId> = survivors.iter().copied().collect();
     let invalid = |reason: String| Err(PeerError::Invalid(reason));
     if let Some(unknown) = survivors.iter().find(|id| !membership.addresses.contains_key(id)) {
@@ -77,7 +60,7 @@ pub fn force_recover(log_dir: &Path, survivors: &[MemberId]) -> Result<Recovery,
     }
     write_survivors(&disk, &survivors).map_err(LogError::Io)?;
     let expelled = membership.addresses.into_keys().filter(|id| !survivors.contains(id)).collect();
-    Ok(Recovery { last: metadata.last(), expelled })
+    Ok(Recovery { last: outline.last(), expelled })
 }
 
 fn write_survivors(disk: &dyn Disk, survivors: &BTreeSet<MemberId>) -> io::Result<()> {
@@ -88,7 +71,6 @@ fn write_survivors(disk: &dyn Disk, survivors: &BTreeSet<MemberId>) -> io::Resul
     disk.sync()
 }
 
-/// Reads the order for a forced recovery, if there is one.
 pub(crate) fn read_survivors(disk: &dyn Disk) -> io::Result<Option<BTreeSet<MemberId>>> {
     let file = match disk.open(SURVIVORS) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -99,7 +81,6 @@ pub(crate) fn read_survivors(disk: &dyn Disk) -> io::Result<Option<BTreeSet<Memb
     codec::decode(&bytes).map(Some).map_err(io::Error::other)
 }
 
-/// Durably removes the order for a forced recovery.
 pub(crate) fn remove_survivors(disk: &dyn Disk) -> io::Result<()> {
     disk.remove(SURVIVORS)?;
     disk.sync()

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use interlock_logstore::{LogEntry, LogError};
+use interlock_logstore::{Entry, LogError};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
-use crate::shared::{LogProgress, PeerShared};
+use crate::shared::{Progress, Shared};
 use crate::storage::read_log;
 use crate::{Committed, Index, PeerError};
 
@@ -20,15 +20,14 @@ const READ_AHEAD_BYTES: usize = 1 << 20;
 /// The latest committed entries, without gaps.
 #[derive(Default)]
 pub struct Tail {
-    entries: VecDeque<LogEntry>,
+    entries: VecDeque<Entry>,
     bytes: usize,
 }
 
 impl Tail {
-    /// Adds newly committed entries, and drops the oldest. After a gap it starts afresh.
-    pub fn extend(&mut self, fresh: Vec<LogEntry>) {
+    pub fn extend(&mut self, fresh: Vec<Entry>) {
         let follows =
-            |first: &LogEntry| self.entries.back().is_some_and(|e| e.index + 1 == first.index);
+            |first: &Entry| self.entries.back().is_some_and(|e| e.index + 1 == first.index);
         if !fresh.first().is_none_or(follows) {
             *self = Self::default();
         }
@@ -38,11 +37,11 @@ impl Tail {
         {
             self.bytes -= oldest.weight_bytes();
         }
-        self.bytes += fresh.iter().map(LogEntry::weight_bytes).sum::<usize>();
+        self.bytes += fresh.iter().map(Entry::weight_bytes).sum::<usize>();
         self.entries.extend(fresh);
     }
 
-    fn copy(&self, from: Index, bytes_max: usize) -> Option<VecDeque<LogEntry>> {
+    fn copy(&self, from: Index, bytes_max: usize) -> Option<VecDeque<Entry>> {
         let skipped = from.checked_sub(self.entries.front()?.index)? as usize;
         self.entries.get(skipped)?;
         let count = fitting(self.entries.range(skipped..), bytes_max);
@@ -51,9 +50,9 @@ impl Tail {
 }
 
 /// How many of `entries` make up about `bytes_max`: at least one, if there is any.
-fn fitting<'a>(entries: impl Iterator<Item = &'a LogEntry>, bytes_max: usize) -> usize {
+fn fitting<'a>(entries: impl Iterator<Item = &'a Entry>, bytes_max: usize) -> usize {
     let mut bytes = 0;
-    let fits = |entry: &&LogEntry| {
+    let fits = |entry: &&Entry| {
         let is_first = bytes == 0;
         bytes += entry.weight_bytes();
         is_first || bytes <= bytes_max
@@ -63,17 +62,17 @@ fn fitting<'a>(entries: impl Iterator<Item = &'a LogEntry>, bytes_max: usize) ->
 
 /// Yields every entry that is committed and flushed on this member, once and in order.
 pub struct Reader {
-    shared: Arc<PeerShared>,
-    progress: watch::Receiver<LogProgress>,
+    shared: Arc<Shared>,
+    progress: watch::Receiver<Progress>,
     /// The first entry that is not yet in `ready`.
     next: Index,
-    ready: VecDeque<LogEntry>,
+    ready: VecDeque<Entry>,
     /// Outlives a cancelled call, so that a caller who often cancels still gets somewhere.
-    loading: Option<JoinHandle<Result<Vec<LogEntry>, LogError>>>,
+    loading: Option<JoinHandle<Result<Vec<Entry>, LogError>>>,
 }
 
 impl Reader {
-    pub(crate) fn new(shared: Arc<PeerShared>, after: Index) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, after: Index) -> Self {
         let progress = shared.progress.subscribe();
         Self { shared, progress, next: after + 1, ready: VecDeque::new(), loading: None }
     }
@@ -85,27 +84,15 @@ impl Reader {
             self.next += self.ready.len() as Index;
         }
         let count = fitting(self.ready.iter(), bytes_max);
-        // Entries are compressed, so their commands may take far more than they do.
-        let mut read = Vec::with_capacity(count);
-        let mut bytes = 0;
-        while read.len() < count
-            && bytes <= bytes_max
-            && let Some(entry) = self.ready.pop_front()
-        {
-            let committed = Committed::try_from(&entry)?;
-            let commands = committed.proposal.iter().flat_map(|proposal| &proposal.commands);
-            bytes += commands.map(|command| command.len()).sum::<usize>();
-            read.push(committed);
-        }
-        Ok(read)
+        self.ready.drain(..count).map(|entry| Ok(Committed::try_from(&entry)?)).collect()
     }
 
-    async fn load(&mut self, bytes_max: usize) -> Result<VecDeque<LogEntry>, PeerError> {
+    async fn load(&mut self, bytes_max: usize) -> Result<VecDeque<Entry>, PeerError> {
         let from = self.next;
         if self.loading.is_none() {
             let progress = self.progress.wait_for(|now| now.stopped || now.readable >= from).await;
             let readable = match progress.as_deref().copied() {
-                Ok(LogProgress { readable, stopped: false }) => readable,
+                Ok(Progress { readable, stopped: false }) => readable,
                 _ => return Err(self.shared.stopped()),
             };
             drop(progress);

@@ -38,7 +38,7 @@ pub fn make_real_time(cores: &[usize], priority: Priority) {
         Err(error) => {
             let _ = set_priority(None);
             REPORTED.call_once(|| {
-                tracing::info!(%error, "going on without real-time priority (LimitRTPRIO=2)");
+                tracing::info!("going on without real-time priority (LimitRTPRIO=2): {error}");
             });
         }
     }
@@ -49,7 +49,6 @@ pub fn make_real_time(cores: &[usize], priority: Priority) {
 pub struct NormalPriority(Option<Priority>);
 
 impl NormalPriority {
-    /// Drops the calling thread's real-time priority, if it has one.
     pub fn enter() -> Self {
         Self(GRANTED.get().filter(|_| set_priority(None).is_ok()))
     }

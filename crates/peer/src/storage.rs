@@ -8,28 +8,27 @@ use std::{fs, io};
 
 use interlock_consensus::Membership;
 use interlock_logstore::{
-    Continuity, Directory, DiskEvidence, Log, LogEntry, LogError, LogLimits, LogWrite, OpenedLog,
-    Repair, SegmentSet,
+    Continuity, Directory, Entry, Evidence, Limits, Log, LogError, Opened, Repair, Shelf, Write,
 };
 use interlock_writeset::MemberId;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::mpsc;
 
-use crate::driver::DriverEvent;
-use crate::shared::PeerShared;
+use crate::driver::Event;
+use crate::shared::Shared;
 use crate::{Index, PeerConfig, offline, witness};
 
-/// The maintenance thread is woken each time this much has been written.
-const MAINTENANCE_EVERY_BYTES: usize = 256 << 10;
+/// The upkeep thread is woken each time this much has been written.
+const UPKEEP_EVERY_BYTES: usize = 256 << 10;
 
 /// Hands whatever has gathered to one thread, all at once.
-pub struct BatchQueue<T> {
+pub struct Mailbox<T> {
     /// `None` once closed.
     items: Mutex<Option<Vec<T>>>,
     filled: Condvar,
 }
 
-impl<T> BatchQueue<T> {
+impl<T> Mailbox<T> {
     fn new() -> Self {
         Self { items: Mutex::new(Some(Vec::new())), filled: Condvar::new() }
     }
@@ -51,16 +50,15 @@ impl<T> BatchQueue<T> {
     }
 }
 
-/// The log on disk, and the queues of the threads that write and maintain it.
 pub struct Storage {
     pub directory: Arc<Directory>,
-    pub segments: Arc<SegmentSet>,
+    pub shelf: Arc<Shelf>,
     pub continuity: Continuity,
     /// Only for its lock.
     witness: Option<fs::File>,
     /// The core bounds these.
-    writes: BatchQueue<LogWrite>,
-    maintenance: BatchQueue<()>,
+    writes: Mailbox<Write>,
+    upkeep: Mailbox<()>,
     released: AtomicU64,
     /// An entry that is still needed and cannot be read.
     damaged: Mutex<Option<Index>>,
@@ -69,14 +67,13 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// Locks and opens the log, and finds out from the witness whether it is current.
     pub fn open(config: &PeerConfig) -> Result<(Self, Log), LogError> {
         let directory = Arc::new(Directory::lock(&config.log_dir)?);
-        let limits = LogLimits::retaining(config.retention_bytes);
+        let limits = Limits::retaining(config.retention_bytes);
         // What a sole voter loses, nobody can give back.
         let has_others = |left: &_| Membership::committed_in(left).voters.len() != 1;
         let witness = open_witness(config)?;
-        let evidence = DiskEvidence {
+        let evidence = Evidence {
             member: Some(config.id),
             witness: witness
                 .as_ref()
@@ -86,30 +83,27 @@ impl Storage {
             state: config.disk_trust.state,
             never_rolled_back: config.disk_trust.never_rolled_back,
         };
-        let OpenedLog { log, repair, continuity } =
+        let Opened { log, repair, continuity } =
             Log::open_with(directory.clone(), config.group.0, limits, evidence, has_others)?;
         if continuity == Continuity::Current {
             tracing::info!("the disk is current, so this member counts in elections and commits");
         }
-        let last = log.segments().metadata().last();
+        let last = log.shelf().outline().last();
         match repair {
-            Some(Repair::TornTail) => {
-                tracing::info!(last_entry = %last, "dropped a torn write from the log")
-            }
+            Some(Repair::TornTail) => tracing::info!("dropped a torn write after log entry {last}"),
             Some(Repair::Corruption { segment }) => tracing::warn!(
-                %segment,
-                last_entry = %last,
-                "a log segment is corrupt; what follows will be fetched from the other members"
+                "log segment \"{segment}\" is corrupt; what follows entry {last} will be fetched \
+                 from the other members"
             ),
             None => {}
         }
         let storage = Self {
             directory,
-            segments: log.segments().clone(),
+            shelf: log.shelf().clone(),
             continuity,
             witness,
-            writes: BatchQueue::new(),
-            maintenance: BatchQueue::new(),
+            writes: Mailbox::new(),
+            upkeep: Mailbox::new(),
             released: AtomicU64::new(0),
             damaged: Mutex::new(None),
             flushes: AtomicU64::new(0),
@@ -118,44 +112,41 @@ impl Storage {
         Ok((storage, log))
     }
 
-    /// Queues `writes` for [`write_log`].
-    pub fn write(&self, writes: Vec<LogWrite>) {
+    pub fn write(&self, writes: Vec<Write>) {
         self.writes.put(|queued| queued.extend(writes));
     }
 
-    /// Allows the entries up to `index` to be trimmed.
     pub fn release(&self, index: Index) {
         self.released.fetch_max(index, Relaxed);
-        self.wake_maintenance();
+        self.wake_upkeep();
     }
 
-    fn wake_maintenance(&self) {
-        self.maintenance.put(|calls| calls.resize(1, ()));
+    fn wake_upkeep(&self) {
+        self.upkeep.put(|calls| calls.resize(1, ()));
     }
 
     /// Drops the order for a forced recovery once the flushed log shows it carried out. Left
     /// lying, it would strike again after the group has grown.
     fn end_recovery(&self, survivors: &mut Option<BTreeSet<MemberId>>) -> Result<(), LogError> {
-        let voters = || Membership::committed_in(&self.segments.metadata()).voters;
+        let voters = || Membership::committed_in(&self.shelf.outline()).voters;
         if survivors.take_if(|survivors| voters().is_subset(survivors)).is_some() {
             offline::remove_survivors(&*self.directory)?;
         }
         Ok(())
     }
 
-    /// Makes both threads end. Writes that are still queued are dropped.
     pub fn close(&self) {
         self.writes.close();
-        self.maintenance.close();
+        self.upkeep.close();
     }
 
     /// Once nothing writes any more: leaves a log that the next start can heal, and unlocks it.
     pub fn finish(&self) {
-        let has_others = Membership::committed_in(&self.segments.metadata()).voters.len() > 1;
+        let has_others = Membership::committed_in(&self.shelf.outline()).voters.len() > 1;
         if let Some(index) = self.damaged.lock().filter(|_| has_others)
-            && let Err(error) = self.segments.abandon_from(index)
+            && let Err(error) = self.shelf.abandon_from(index)
         {
-            tracing::error!(%error, "could not set the damaged part of the log aside");
+            tracing::error!("could not set the damaged part of the log aside: {error}");
         }
         let _ = self.witness.as_ref().map(fs::File::unlock);
         self.directory.unlock();
@@ -168,20 +159,20 @@ fn open_witness(config: &PeerConfig) -> io::Result<Option<fs::File>> {
     witness::open(path).map_err(explain)
 }
 
-/// The thread that writes and flushes the log. A failed flush is never tried again: the kernel may
-/// have dropped the data and would report success the second time.
+/// The flushing thread. A failed flush is never tried again: the kernel may have dropped the data
+/// and would report success the second time.
 pub fn write_log(
-    shared: &PeerShared,
+    shared: &Shared,
     mut log: Log,
     mut survivors: Option<BTreeSet<MemberId>>,
-    events: &mpsc::Sender<DriverEvent>,
+    events: &mpsc::Sender<Event>,
 ) {
     let storage = &shared.storage;
     let mut bytes = 0;
     while let Some(writes) = storage.writes.take() {
         for write in &writes {
-            if let LogWrite::Append { entries, .. } = write {
-                bytes += entries.iter().map(LogEntry::weight_bytes).sum::<usize>();
+            if let Write::Append { entries, .. } = write {
+                bytes += entries.iter().map(Entry::weight_bytes).sum::<usize>();
             }
         }
         let (count, started) = (writes.len(), Instant::now());
@@ -190,37 +181,37 @@ pub fn write_log(
         }
         storage.flushes.fetch_add(1, Relaxed);
         storage.flush_micros.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
-        if events.blocking_send(DriverEvent::Flushed(count)).is_err() {
+        if events.blocking_send(Event::Flushed(count)).is_err() {
             return;
         }
-        if bytes >= MAINTENANCE_EVERY_BYTES {
+        if bytes >= UPKEEP_EVERY_BYTES {
             bytes = 0;
-            storage.wake_maintenance();
+            storage.wake_upkeep();
         }
     }
 }
 
-/// The thread that trims old segments and prepares the next.
-pub fn maintain_log(shared: &PeerShared) {
+/// The upkeep thread.
+pub fn tend_log(shared: &Shared) {
     let storage = &shared.storage;
-    let maintain = || -> Result<(), LogError> {
-        let base = storage.segments.base();
-        if storage.segments.maintain(storage.released.load(Relaxed))? {
-            storage.wake_maintenance();
+    let tend = || -> Result<(), LogError> {
+        let base = storage.shelf.base();
+        if storage.shelf.tend(storage.released.load(Relaxed))? {
+            storage.wake_upkeep();
         }
         note_trimming(shared, base);
 
         Ok(())
     };
-    while storage.maintenance.take().is_some() {
-        if let Err(error) = maintain() {
+    while storage.upkeep.take().is_some() {
+        if let Err(error) = tend() {
             return shared.fail(error.to_string());
         }
     }
 }
 
-fn note_trimming(shared: &PeerShared, base_before: Index) {
-    let base = shared.storage.segments.base();
+fn note_trimming(shared: &Shared, base_before: Index) {
+    let base = shared.storage.shelf.base();
     if base > base_before {
         shared.submit(move |node| node.trimmed(base));
     }
@@ -228,13 +219,9 @@ fn note_trimming(shared: &PeerShared, base_before: Index) {
 
 /// Reads from disk, blocking. Damage among released entries is trimmed away; any other stops the
 /// peer, whose next start fetches the entries from the other members.
-pub fn read_log(
-    shared: &PeerShared,
-    from: Index,
-    bytes_max: usize,
-) -> Result<Vec<LogEntry>, LogError> {
+pub fn read_log(shared: &Shared, from: Index, bytes_max: usize) -> Result<Vec<Entry>, LogError> {
     let storage = &shared.storage;
-    let error = match storage.segments.read(from, bytes_max) {
+    let error = match storage.shelf.read(from, bytes_max) {
         Err(error) if !matches!(error, LogError::Trimmed(_)) => error,
         other => return other,
     };
@@ -242,11 +229,11 @@ pub fn read_log(
         return Err(error);
     }
     if matches!(error, LogError::Corrupt { .. }) {
-        let base = storage.segments.base();
-        let is_gone = storage.segments.trim_damage(from, storage.released.load(Relaxed));
+        let base = storage.shelf.base();
+        let is_gone = storage.shelf.trim_damage(from, storage.released.load(Relaxed));
         note_trimming(shared, base);
         if is_gone.is_ok_and(|is_gone| is_gone) {
-            tracing::warn!(%error, "trimmed a damaged part of the log that was no longer needed");
+            tracing::warn!("{error}; it was no longer needed here, and has been trimmed");
             return Err(LogError::Trimmed(from));
         }
         *storage.damaged.lock() = Some(from);

@@ -16,7 +16,7 @@ use nix::unistd::geteuid;
 pub fn open(path: &Path) -> io::Result<Option<File>> {
     let go_without = |why: &str| {
         let path = path.display();
-        tracing::warn!(%path, error = why, "cannot keep a witness, so each restart makes this member a suspect");
+        tracing::warn!("cannot keep \"{path}\": {why}; each restart makes this member a suspect");
         Ok(None)
     };
     let mut options = OpenOptions::new();

@@ -1,4 +1,4 @@
-//! Saves the state machine, so that the log before it can be trimmed.
+//! Saves the ledger, so that the log before it can be trimmed.
 //!
 //! A checkpoint is written only once PostgreSQL has flushed everything before it. So whatever
 //! PostgreSQL forgets in a crash lies after the checkpoint, and is still in the log.
@@ -10,18 +10,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_peer::Index;
-use interlock_writeset::{FormatVersion, UnsupportedFormat, codec};
+use interlock_writeset::codec;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::postgres::SystemConnection;
-use crate::state::ReplicatorState;
-use crate::state_machine::StateMachine;
-use crate::{FORMATS, Failure};
+use crate::Failure;
+use crate::ledger::Ledger;
+use crate::postgres::Connection;
+use crate::shared::Shared;
 
 const FILE_NAME: &str = "checkpoint";
 
-/// The format version follows in two bytes, and the last four are a checksum, in every format.
-const MAGIC: [u8; 6] = *b"ILCERT";
+/// The last byte is the format's version.
+const MAGIC: [u8; 8] = *b"ILCERT\0\x02";
 
 /// How often to look whether enough log has been read for another checkpoint.
 const POLL: Duration = Duration::from_millis(500);
@@ -29,29 +29,23 @@ const POLL: Duration = Duration::from_millis(500);
 /// The file is flushed in pieces of this size, so that no flush of the log queues behind it all.
 const FLUSH_BYTES: usize = 2 << 20;
 
-/// Asks for a checkpoint now. The reply is the index after which it needs the log, and its bytes.
-pub type CheckpointRequest = oneshot::Sender<(Index, Vec<u8>)>;
+pub type Request = oneshot::Sender<(Index, Vec<u8>)>;
 
-/// Takes checkpoints as the log grows, and when asked. It also takes one after a raise of the
-/// format, so that this member no longer needs a release that reads the older one.
+/// Takes checkpoints as the log grows, and when asked.
 pub async fn keep(
-    shared: Arc<ReplicatorState>,
-    loaded_format: FormatVersion,
-    mut requests: mpsc::Receiver<CheckpointRequest>,
+    shared: Arc<Shared>,
+    mut requests: mpsc::Receiver<Request>,
 ) -> Result<(), Failure> {
     // Every member reads the same log, and should not stop to save it at the same moment.
     let every_bytes = shared.config.checkpoint_bytes / 16 * (16 - shared.config.member.0 % 5);
     let mut read_at_last = 0;
-    let mut format_at_last = loaded_format;
     loop {
         let request = tokio::time::timeout(POLL, requests.recv()).await.ok().flatten();
         let read = shared.tally.lock().log_bytes;
-        let format = shared.format();
-        if request.is_none() && read - read_at_last < every_bytes && format == format_at_last {
+        if request.is_none() && read - read_at_last < every_bytes {
             continue;
         }
         read_at_last = read;
-        format_at_last = format;
         let taken = take(&shared).await?;
         shared.peer.release(taken.0);
         if let Some(request) = request {
@@ -60,20 +54,20 @@ pub async fn keep(
     }
 }
 
-async fn take(shared: &Arc<ReplicatorState>) -> Result<(Index, Vec<u8>), Failure> {
-    let Some(machine) = shared.state_machine().await else { return Err(shared.failed().await) };
-    shared.applied_through(machine.index).await;
-    let mut connection = SystemConnection::open(&shared.config).await?;
+async fn take(shared: &Arc<Shared>) -> Result<(Index, Vec<u8>), Failure> {
+    let Some(ledger) = shared.ledger().await else { return Err(shared.failed().await) };
+    shared.applied_through(ledger.index).await;
+    let mut connection = Connection::open(&shared.config).await?;
     let durable = connection.position("SELECT interlock.flush()").await?;
-    assert!(durable >= machine.stored, "flushed {durable}, but had applied {}", machine.stored);
+    assert!(durable >= ledger.stored, "flushed {durable}, but had applied {}", ledger.stored);
 
     let dir = shared.config.dir.clone();
     // Whoever stops the replicator may replace the directory next, so it waits for this write.
     let running = shared.running();
     let save = tokio::task::spawn_blocking(move || {
         let _running = running;
-        let bytes = encode(&machine);
-        install_checkpoint(&dir, &bytes).map(|()| (machine.log_needed_after(), bytes))
+        let bytes = encode(&ledger);
+        install_checkpoint(&dir, &bytes).map(|()| (ledger.log_needed_after(), bytes))
     });
     let saved = save.await.map_err(|_| Failure::Stopped)?;
     saved.map_err(|error| Failure::Disk(format!("could not write a checkpoint: {error}")))
@@ -101,51 +95,34 @@ pub fn checkpoint_index(dir: &Path) -> Option<Index> {
     }
 }
 
-/// Fails if the checkpoint in `dir` is sound, but in a format that this build does not support.
-pub fn check_checkpoint_format(dir: &Path) -> Result<(), UnsupportedFormat> {
-    let bytes = fs::read(dir.join(FILE_NAME)).unwrap_or_default();
-    split(&bytes).map_or(Ok(()), |(format, _)| FORMATS.check(format))
-}
-
-/// The last checkpoint, or the state machine of an empty log if none was ever taken.
-pub async fn load(dir: &Path, group: u128) -> Result<StateMachine, Failure> {
+/// The last checkpoint, or the ledger of an empty log if none was ever taken.
+pub async fn load(dir: &Path, group: u128) -> Result<Ledger, Failure> {
     let path = dir.join(FILE_NAME);
     let load = tokio::task::spawn_blocking(move || match fs::read(&path) {
         Ok(bytes) => decode(&bytes),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(StateMachine::of_group(group)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Ledger::of_group(group)),
         Err(error) => Err(Failure::Disk(format!("could not read {}: {error}", path.display()))),
     });
     load.await.map_err(|_| Failure::Stopped)?
 }
 
-fn encode(machine: &StateMachine) -> Vec<u8> {
+fn encode(ledger: &Ledger) -> Vec<u8> {
     let mut bytes = MAGIC.to_vec();
-    bytes.extend(machine.format.0.to_le_bytes());
-    codec::encode_into(machine, &mut bytes);
-    #[cfg(feature = "next-release")]
-    crate::next_release::save_count(machine.format, machine.checked, &mut bytes);
+    codec::encode_into(ledger, &mut bytes);
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     bytes
 }
 
-fn decode(bytes: &[u8]) -> Result<StateMachine, Failure> {
+fn decode(bytes: &[u8]) -> Result<Ledger, Failure> {
     let damaged = || Failure::Damaged("the certifier's checkpoint is corrupt".into());
-    let (format, body) = split(bytes).ok_or_else(damaged)?;
-    FORMATS.check(format).map_err(Failure::Format)?;
-    #[cfg(feature = "next-release")]
-    let (body, checked) = crate::next_release::load_count(format, body);
-    let machine = codec::decode(body).map_err(|_| damaged())?;
-    #[cfg(feature = "next-release")]
-    let machine = StateMachine::with_checked(machine, checked);
-    Ok(machine)
-}
-
-/// The format and the body of a checkpoint, unless it is corrupt.
-fn split(bytes: &[u8]) -> Option<(FormatVersion, &[u8])> {
-    let (content, checksum) = bytes.split_last_chunk()?;
-    let (format, body) = content.strip_prefix(&MAGIC)?.split_first_chunk()?;
-    let is_sound = crc32c::crc32c(content) == u32::from_le_bytes(*checksum);
-    is_sound.then_some((FormatVersion(u16::from_le_bytes(*format)), body))
+    let (content, checksum) = bytes.split_last_chunk().ok_or_else(damaged)?;
+    if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) {
+        return Err(damaged());
+    }
+    let body = content.strip_prefix(&MAGIC).ok_or_else(|| {
+        Failure::Disk("the certifier's checkpoint was written by another version".into())
+    })?;
+    codec::decode(body).map_err(|_| damaged())
 }
 
 #[cfg(test)]
@@ -155,11 +132,11 @@ mod tests {
     #[tokio::test]
     async fn a_checkpoint_comes_back_whole_or_not_at_all() {
         let dir = tempfile::tempdir().unwrap();
-        let mut machine = load(dir.path(), 1).await.unwrap();
-        machine.stored = machine.certifier.advance();
-        let bytes = encode(&machine);
+        let mut ledger = load(dir.path(), 1).await.unwrap();
+        ledger.stored = ledger.certifier.advance();
+        let bytes = encode(&ledger);
         install_checkpoint(dir.path(), &bytes).unwrap();
-        assert_eq!(load(dir.path(), 1).await.unwrap().stored, machine.stored);
+        assert_eq!(load(dir.path(), 1).await.unwrap().stored, ledger.stored);
 
         for at in 0..bytes.len() {
             let mut flipped = bytes.clone();

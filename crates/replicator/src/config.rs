@@ -5,13 +5,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_link::{BackendReply, ClientRequest, SessionRpc};
-use interlock_writeset::{FormatVersion, MemberId, Position};
+use interlock_link::{Answer, SessionAsk};
+use interlock_writeset::{MemberId, Position};
 use parking_lot::Mutex;
 
 use crate::Crashes;
 
-/// The settings of a replicator.
 #[derive(Clone, Debug)]
 pub struct ReplicatorConfig {
     pub member: MemberId,
@@ -25,8 +24,6 @@ pub struct ReplicatorConfig {
     pub socket_dir: PathBuf,
     pub port: u16,
     pub database: String,
-    /// The major version of that PostgreSQL.
-    pub postgres_major: u32,
     /// Backends that apply batches side by side.
     pub appliers: usize,
     /// Where the thread that certifies runs with real-time priority. Empty means not at all.
@@ -42,25 +39,16 @@ pub struct ReplicatorConfig {
     /// How stale a read may be, unless its client asked for local reads. A member that is
     /// further behind than this refuses writes.
     pub staleness_max: Duration,
-    /// Whether the member has had to restart its PostgreSQL or its replicator since it began.
-    pub has_failed_before: bool,
-    /// Whether each batch leaves its [record](crate::BatchRecord) in the WAL.
-    pub records_batches: bool,
+    /// How long a schema change may keep writers off its tables.
+    pub fence_age_max: Duration,
 }
 
-/// See [`Hooks::preempt`].
 pub type PreemptHook = Box<dyn Fn(i32, u64, Option<&str>) -> bool + Send + Sync>;
 
-/// See [`Hooks::mark`].
 pub type MarkHook =
     Box<dyn Fn(u64, Position) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
 
-/// See [`Hooks::format`].
-pub type FormatHook = Box<dyn Fn(FormatVersion) -> Result<(), String> + Send + Sync>;
-
-/// Answers a backend's request, which has the arguments `A`.
-pub type RpcHook<A = ()> =
-    Box<dyn Fn(A) -> Pin<Box<dyn Future<Output = BackendReply> + Send>> + Send + Sync>;
+pub type AskHook = Box<dyn Fn() -> Pin<Box<dyn Future<Output = Answer> + Send>> + Send + Sync>;
 
 /// How the replicator reaches the rest of the member.
 pub struct Hooks {
@@ -73,14 +61,10 @@ pub struct Hooks {
     /// Called with a mark's token and position while exactly the commits before it are visible.
     /// Nothing is applied until the future ends, so it should take a snapshot and no more.
     pub mark: MarkHook,
-    /// Durably records that the data directory is in this format, before anything is stored in it.
-    pub format: FormatHook,
-    /// Answers [`BackendRpc::Extensions`](interlock_link::BackendRpc::Extensions).
-    pub extensions: RpcHook,
-    /// Answers [`BackendRpc::Clients`](interlock_link::BackendRpc::Clients).
-    pub clients: RpcHook<(Option<MemberId>, ClientRequest)>,
-    /// Answers [`BackendRpc::Sessions`](interlock_link::BackendRpc::Sessions).
-    pub sessions: Box<dyn Fn(SessionRpc) -> BackendReply + Send + Sync>,
+    /// Answers [`Ask::Extensions`](interlock_link::Ask::Extensions).
+    pub extensions: AskHook,
+    /// Answers [`Ask::Sessions`](interlock_link::Ask::Sessions).
+    pub sessions: Box<dyn Fn(SessionAsk) -> Answer + Send + Sync>,
     /// The same for each replicator of a member.
     pub crashes: Arc<Mutex<Crashes>>,
 }

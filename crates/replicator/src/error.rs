@@ -1,10 +1,8 @@
-//! The replicator's errors.
+//! The ways in which the replicator says no.
 
 use std::sync::Arc;
 
-use interlock_writeset::UnsupportedFormat;
-
-use crate::{JobError, ServiceState};
+use crate::{JobError, Standing};
 
 /// Why a replicator stopped.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,15 +22,8 @@ pub enum Failure {
     /// The machine lacks a file that a certified change needs. No other member's state would help.
     #[error("could not apply a commit: {0}; install it on this machine, and the member will go on")]
     Missing(String),
-    /// Only another release of Interlock can go on. The data here is sound.
-    #[error("the log is in {0}")]
-    Format(UnsupportedFormat),
-    /// A file or a socket could not be read, written or made.
     #[error("{0}")]
     Disk(String),
-    /// The system had no thread or file descriptor to spare.
-    #[error("could not start the replicator's thread: {0}")]
-    Start(String),
     #[error("the replicator was stopped")]
     Stopped,
 }
@@ -55,13 +46,13 @@ impl Failure {
 /// The member cannot vouch for how fresh its data is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this member is {0}")]
-pub struct Unavailable(pub ServiceState);
+pub struct Unavailable(pub Standing);
 
 /// A commit that got no verdict. After all but `Unknown`, it certainly did not commit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommitError {
     #[error("cannot write on a member that is {0}")]
-    Refused(ServiceState),
+    Refused(Standing),
     #[error("transaction is too large to replicate")]
     TooLarge,
     #[error("write set is malformed")]
@@ -74,7 +65,6 @@ pub enum CommitError {
 }
 
 impl CommitError {
-    /// The SQLSTATE that the client gets.
     pub fn sqlstate(&self) -> &str {
         match self {
             Self::Aborted(error) => &error.sqlstate,

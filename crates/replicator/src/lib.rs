@@ -7,74 +7,69 @@
 //! One [`Replicator`] serves one life of PostgreSQL. A restarted PostgreSQL may have forgotten its
 //! last commits, so nothing that was known about the previous life is carried over.
 //!
-//! Start reading at `commit.rs`. The decisions are in `state_machine`, `apply::schedule`,
-//! `jobs::{open_jobs, coordinator, throttle}`, `voiding::rule` and `flow::{monitor, pace, quorum_rtt}`,
-//! which do no I/O. `README.md` lists the files, and has the argument.
+//! The decisions are in `ledger`, `jobs::{board, coordinator, throttle}`,
+//! `apply::schedule` and `flow::{monitor, pace, reach, fences}`, which do no I/O. `README.md` has the argument.
 
 #![forbid(unsafe_code)]
 
 mod apply;
-mod backend_rpc;
+mod asks;
 mod checkpoint;
 mod command;
-mod commit;
 mod config;
 mod error;
-mod fences;
 mod flow;
-mod format;
-mod freshness;
+mod guards;
+mod hand_offs;
 mod history;
-mod in_flight;
 mod jobs;
+mod ledger;
+mod lineage;
 mod locks;
-#[cfg(feature = "next-release")]
-mod next_release;
 mod postgres;
-mod postgres_versions;
-mod state;
-mod state_machine;
+mod shared;
 mod stats;
-mod tasks;
-mod timeline;
-mod unapplied;
 mod voiding;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
-pub use apply::{BatchRecord, CommitContent, RecordedCommit};
 use bytes::Bytes;
-pub use checkpoint::{check_checkpoint_format, checkpoint_index, install_checkpoint};
-pub use commit::CommitGuards;
-pub use config::{FormatHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig, RpcHook};
+pub use checkpoint::{checkpoint_index, install_checkpoint};
+pub use config::{AskHook, Hooks, MarkHook, PreemptHook, ReplicatorConfig};
 pub use error::{CommitError, Failure, Unavailable};
-pub use fences::Fence;
-pub use flow::ServiceState;
-pub use format::{FORMATS, upgrade_sql};
-use interlock_link::RPC_SOCKET_NAME;
-pub use interlock_peer::BusyPoll;
+pub use flow::Standing;
+pub use guards::Fence;
+pub use hand_offs::Undecided;
+use interlock_link::ASK_SOCKET_NAME;
+pub use interlock_peer::Vigil;
 use interlock_peer::{Index, Peer};
 use interlock_writeset::{
-    FenceId, FormatVersion, HeldLocks, Key, MemberId, Outcome, Position, Reserver, TransactionId,
+    FenceId, HeldLocks, Key, MemberId, Outcome, Position, TransactionId, Verdict, WriteSet, codec,
 };
 pub use jobs::{JobError, JobStatus, Vote};
-pub use locks::{KeptLocks, Turn, Undecided};
-pub use postgres_versions::{PostgresVersion, PostgresVersions};
-pub use stats::{MemberProgress, ReplicatorCounters, SlowApplier, Stats};
+pub use locks::{KeptLocks, Turn};
+pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
-pub use unapplied::count_unapplied;
 pub use voiding::{Crashes, StuckCommit, VoidError};
 
-use crate::command::{CommandReply, LogCommand};
-use crate::locks::GroupLocks;
-use crate::state::ReplicatorState;
+use crate::command::{Command, Reply};
+use crate::history::Listings;
+use crate::locks::Locks;
+use crate::shared::{Shared, next_ticket};
 
-/// A handle on a member's replicator. Its clones share all state. See `commit.rs` for its commits.
+/// How long the news of losing to a fence is held back while that fence stands. A client that
+/// retries at once would otherwise fill the log with losers.
+const FENCE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What one command may hold. A large transaction's rows and their claims travel apart from it.
+const WRITE_SET_BYTES_MAX: usize = 64 << 20;
+
 #[derive(Clone)]
 pub struct Replicator {
-    shared: Arc<ReplicatorState>,
-    checkpoints: mpsc::Sender<checkpoint::CheckpointRequest>,
+    shared: Arc<Shared>,
+    checkpoints: mpsc::Sender<checkpoint::Request>,
 }
 
 impl Replicator {
@@ -85,35 +80,31 @@ impl Replicator {
         peer: Peer,
         hooks: Hooks,
     ) -> Result<Self, Failure> {
-        let machine = checkpoint::load(&config.dir, config.group).await?;
-        let rpcs = backend_rpc::listen(&config.socket_dir, RPC_SOCKET_NAME)?;
-        let (locks, lock_notes) = GroupLocks::new(config.member, peer.clone());
-        let (machine_requests, machine_receiver) = mpsc::channel(1);
-        let shared = Arc::new(ReplicatorState::new(config, peer, hooks, locks, machine_requests));
-        let format = machine.format;
-        shared.adopt_format(format)?;
+        let ledger = checkpoint::load(&config.dir, config.group).await?;
+        let asks = asks::listen(&config.socket_dir, ASK_SOCKET_NAME)?;
+        let (locks, lock_notes) = Locks::new(config.member, peer.clone());
+        let (ledgers, ledger_requests) = mpsc::channel(1);
+        let shared = Arc::new(Shared::new(config, peer, hooks, locks, ledgers));
         let (checkpoints, requests) = mpsc::channel(1);
         let replicator = Self { shared: shared.clone(), checkpoints };
-        apply::start(shared.clone(), machine, machine_receiver, lock_notes).await?;
-        shared.spawn(checkpoint::keep(shared.clone(), format, requests));
-        shared.spawn(postgres_versions::keep_announced(shared.clone()));
+        apply::start(shared.clone(), ledger, ledger_requests, lock_notes).await?;
+        shared.spawn(checkpoint::keep(shared.clone(), requests));
         shared.spawn(history::keep(shared.clone()));
         shared.spawn(flow::control(shared.clone()));
-        shared.spawn(flow::watch_quorum_rtt(shared.clone()));
-        shared.spawn(backend_rpc::serve(replicator.clone(), rpcs));
+        shared.spawn(flow::watch_reach(shared.clone()));
+        shared.spawn(asks::serve(replicator.clone(), asks));
         shared.spawn(locks::report_waits(shared.clone()));
         Ok(replicator)
     }
 
-    /// Whether this member serves clients.
-    pub fn service_state(&self) -> ServiceState {
-        self.shared.service_state()
+    pub fn standing(&self) -> Standing {
+        self.shared.standing()
     }
 
     /// Whether clients that asked for local reads may read here: this PostgreSQL has passed
     /// everything that the member could have shown in an earlier life.
     pub fn readable(&self) -> bool {
-        !matches!(self.service_state(), ServiceState::Recovering | ServiceState::Stopped)
+        !matches!(self.standing(), Standing::Recovering | Standing::Stopped)
     }
 
     /// Whether a snapshot taken now is within the staleness bound. If not, a transaction that did
@@ -122,19 +113,116 @@ impl Replicator {
         self.shared.fresh()
     }
 
-    /// Whether every schema change that has been acknowledged is visible here, as far as can be known
-    /// without a barrier.
-    pub fn has_current_schema(&self) -> bool {
-        self.shared.has_current_schema()
-    }
-
     /// Waits until every commit acknowledged anywhere before this call is visible here.
     pub async fn synchronize(&self) -> Result<(), Unavailable> {
         tokio::select! {
             biased;
-            service_state = self.shared.out_of_service() => Err(Unavailable(service_state)),
+            standing = self.shared.out_of_service() => Err(Unavailable(standing)),
             () = self.shared.barrier() => Ok(()),
         }
+    }
+
+    /// Puts an encoded write set through the log, and returns its verdict once that position is
+    /// visible here. A loser waits too, so that its retry sees the winner.
+    pub async fn commit(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
+        self.commit_in_turn(write_set, None, None).await
+    }
+
+    /// Like [`commit`](Self::commit), and passes `turn` on right behind the write set. `rows` ends
+    /// with the verdict, even if that is then held back.
+    pub async fn commit_in_turn(
+        &self,
+        write_set: Bytes,
+        turn: Option<Turn>,
+        rows: Option<Undecided>,
+    ) -> Result<Verdict, CommitError> {
+        let set = decode(&write_set)?;
+        if set.job.is_some() {
+            drop(turn);
+            return Box::pin(self.commit_job(&write_set, std::future::pending())).await;
+        }
+        let held = set.locks;
+        let locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
+        let verdict = if history::is_too_old(&self.shared, &set) {
+            drop(turn);
+            Box::pin(self.commit_old(set, locks)).await?
+        } else {
+            drop(set);
+            self.propose(write_set, turn, locks).await?
+        };
+        drop(rows);
+        self.shared.locks.release_decided(held).await;
+        if matches!(verdict, Verdict::Fenced { .. } | Verdict::Reserved { .. }) {
+            self.hold_back(verdict).await;
+        }
+        Ok(verdict)
+    }
+
+    async fn propose(
+        &self,
+        write_set: Bytes,
+        turn: Option<Turn>,
+        locks: Option<KeptLocks>,
+    ) -> Result<Verdict, CommitError> {
+        let (command, reply) =
+            self.shared.enroll(next_ticket(), Command::Write(&write_set), locks).await?;
+        drop(write_set);
+        let end_of_turn = turn.as_ref().and_then(Turn::end_in_log);
+        self.shared.peer.propose_together([command].into_iter().chain(end_of_turn));
+        let proposed_at = Instant::now();
+        let reply = reply.await.map_err(|_| CommitError::Unknown)?;
+        self.shared.pacing.note_commit(proposed_at.elapsed());
+        match reply {
+            Reply::Verdict(verdict) => Ok(verdict),
+            Reply::Aborted(error) => Err(CommitError::Aborted(error)),
+            _ => unreachable!("a write set is answered with a verdict, unless it is voided"),
+        }
+    }
+
+    /// For a write set whose snapshot is older than the certifier's history.
+    async fn commit_old(
+        &self,
+        mut set: WriteSet<'_>,
+        locks: Option<KeptLocks>,
+    ) -> Result<Verdict, CommitError> {
+        match history::revalidate(&self.shared, &mut set, Listings::GiveUp).await? {
+            Some(loss) => Ok(loss),
+            None => self.propose(codec::encode(&set).into(), None, locks).await,
+        }
+    }
+
+    /// Like [`commit`](Self::commit), for a write set that is marked as a job. That can take hours,
+    /// so `cancel` may ask for an abort meanwhile. Dropping the future does the same.
+    pub async fn commit_job(
+        &self,
+        write_set: &[u8],
+        cancel: impl Future<Output = ()>,
+    ) -> Result<Verdict, CommitError> {
+        let set = decode(write_set)?;
+        let held = set.locks;
+        let _locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
+        let verdict = jobs::run(&self.shared, set, cancel).await;
+        if verdict != Err(CommitError::Unknown) {
+            self.shared.locks.release_decided(held).await;
+        }
+        let verdict = verdict?;
+        self.hold_back(verdict).await;
+        Ok(verdict)
+    }
+
+    /// Waits a while for the end of the fence or the job that a write set was turned away by.
+    async fn hold_back(&self, verdict: Verdict) {
+        let cleared = async {
+            match verdict {
+                Verdict::Fenced { fence, .. } => {
+                    let mut fences = self.shared.fences.subscribe();
+                    let _ = fences.wait_for(|active| active.iter().all(|it| it.0 != fence)).await;
+                }
+                Verdict::Reserved { job, .. } => self.shared.job_ended(job).await,
+                _ => {}
+            }
+        };
+        let _ = tokio::time::timeout(FENCE_PATIENCE, cleared).await;
     }
 
     /// Waits for a turn at the rows with these keys, one after the other. A snapshot taken then
@@ -149,27 +237,9 @@ impl Replicator {
         self.shared.locks.keep(held).ok()
     }
 
-    /// The process ids of this member's backends that wait for a lock in the group's lock table.
-    pub fn lock_waiters(&self) -> Vec<i32> {
-        self.shared.locks.waiting_pids()
-    }
-
     /// Has other writers of a transaction's rows on this member wait until the result is dropped.
     pub fn keep_rows(&self, xid: u32) -> Undecided {
         self.shared.locks.hand_offs.begin(xid)
-    }
-
-    /// Lifts all the fences that this member has raised, and so opens their gates, and lets other
-    /// strong lockers of those tables go. Their transactions go on under their claims alone.
-    pub fn lift_fences(&self) {
-        self.shared.locks.give_up_table_locks();
-        for &(by, holder) in self.shared.reservations.borrow().iter() {
-            if let Reserver::Fence(id) = by
-                && holder == Some(self.shared.config.member)
-            {
-                drop(self.fence(id));
-            }
-        }
     }
 
     /// A fence around nothing yet. `id` must be drawn at random.
@@ -179,9 +249,7 @@ impl Replicator {
 
     /// Settles what became of a transaction. One that has not committed now never will.
     pub async fn outcome(&self, name: TransactionId) -> Result<Outcome, CommitError> {
-        let CommandReply::Outcome(_, outcome) =
-            self.shared.submit(LogCommand::Settle(name)).await?
-        else {
+        let Reply::Outcome(_, outcome) = self.shared.submit(Command::Settle(name)).await? else {
             unreachable!("a question is answered with an outcome");
         };
         Ok(outcome)
@@ -193,15 +261,9 @@ impl Replicator {
         voiding::force(&self.shared, position).await
     }
 
-    /// Commits nothing, and waits until that is applied here. Its [record](BatchRecord) follows those
-    /// of all commits that were acknowledged before this call.
-    pub async fn heartbeat(&self) -> Result<(), CommitError> {
-        self.shared.submit(LogCommand::Heartbeat).await.map(drop)
-    }
-
     /// Logs a mark, at which every member calls [`Hooks::mark`].
     pub async fn mark(&self, token: u64) -> Result<(), CommitError> {
-        self.shared.submit(LogCommand::Mark(token)).await.map(drop)
+        self.shared.submit(Command::Mark(token)).await.map(drop)
     }
 
     /// Sends the gateway's report of its load to all other members. It may be lost.
@@ -219,14 +281,8 @@ impl Replicator {
         self.shared.apply_rate.store(per_second, Relaxed);
     }
 
-    /// What status and the metrics show of the replicator.
     pub fn stats(&self) -> Stats {
         Stats::gather(&self.shared)
-    }
-
-    /// The format that the log has reached, as far as it has been read. It may be used in messages.
-    pub fn format(&self) -> FormatVersion {
-        self.shared.format()
     }
 
     /// The last log entry that is wholly applied.
@@ -239,7 +295,7 @@ impl Replicator {
     pub async fn checkpoint(&self) -> Result<(Index, Vec<u8>), Unavailable> {
         let (request, answer) = oneshot::channel();
         let _ = self.checkpoints.send(request).await;
-        answer.await.map_err(|_| Unavailable(ServiceState::Stopped))
+        answer.await.map_err(|_| Unavailable(Standing::Stopped))
     }
 
     /// Waits until the replicator stops, and says why.
@@ -252,4 +308,12 @@ impl Replicator {
         self.shared.fail(Failure::Stopped);
         self.shared.finished().await;
     }
+}
+
+/// Makes sure that every member can read a write set. One that none can would stop them all.
+fn decode(write_set: &[u8]) -> Result<WriteSet<'_>, CommitError> {
+    if write_set.len() > WRITE_SET_BYTES_MAX {
+        return Err(CommitError::TooLarge);
+    }
+    codec::decode(write_set).map_err(|_| CommitError::Malformed)
 }

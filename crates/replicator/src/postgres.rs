@@ -2,13 +2,13 @@
 //!
 //! A stock driver will not do, because appliers send a message type of our own.
 
+use std::fmt;
+use std::io;
 use std::str::FromStr;
-use std::{fmt, io};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use fallible_iterator::FallibleIterator;
 use interlock_link::{MISSING_FILE_SQLSTATE, REPORT_MESSAGE_TYPE, SYSTEM_ROLE};
-use interlock_peer::LocalSocket;
 use interlock_writeset::Position;
 use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{ErrorResponseBody, Header, Message};
@@ -34,9 +34,8 @@ const SETTINGS: [(&str, &str); 11] = [
     ("statement_timeout", "0"),
 ];
 
-/// A connection to this member's PostgreSQL as the system role.
-pub struct SystemConnection {
-    socket: LocalSocket,
+pub struct Connection {
+    socket: UnixStream,
     received: BytesMut,
     pid: i32,
     /// The answer to a query of [`column`](Self::column) has yet to be read.
@@ -44,7 +43,7 @@ pub struct SystemConnection {
 }
 
 /// The messages that matter to the replicator.
-pub enum BackendEvent {
+pub enum Event {
     Report(Bytes),
     /// The first column of a row.
     Value(Bytes),
@@ -52,7 +51,6 @@ pub enum BackendEvent {
     Ready,
 }
 
-/// An error that PostgreSQL has reported.
 #[derive(Debug, Default)]
 pub struct SqlError {
     pub code: String,
@@ -80,12 +78,12 @@ impl SqlError {
         Ok(error)
     }
 
-    /// Whether it may pass: a deadlock, a cancel, a lock or a shortage of memory.
+    /// A deadlock, a cancel, a lock or a shortage of memory.
     pub fn is_transient(&self) -> bool {
         ["40", "53200", "55006", "55P03", "57014"].iter().any(|code| self.code.starts_with(code))
     }
 
-    /// Whether PostgreSQL's lock table is full. Any other lack of memory has the same SQLSTATE.
+    /// Any other lack of memory has the same SQLSTATE.
     pub fn is_lock_table_full(&self) -> bool {
         self.code == "53200" && self.routine.contains("Lock")
     }
@@ -94,12 +92,7 @@ impl SqlError {
         self.code == "55P03"
     }
 
-    pub fn is_cancel(&self) -> bool {
-        self.code == "57014"
-    }
-
-    /// Whether a library or a dictionary is missing. A library has the same SQLSTATE as a table's
-    /// file.
+    /// A library that is missing has the same SQLSTATE as a table's file that is.
     pub fn is_missing_file(&self) -> bool {
         self.code == MISSING_FILE_SQLSTATE
             || matches!(self.routine.as_str(), "internal_load_library" | "load_external_function")
@@ -135,11 +128,10 @@ fn put_execution(statement: &str, argument: &[u8], out: &mut BytesMut) -> io::Re
     frontend::execute("", 0, out).map(|()| frontend::sync(out))
 }
 
-impl SystemConnection {
-    /// Connects and logs in.
+impl Connection {
     pub async fn open(config: &ReplicatorConfig) -> Result<Self, Failure> {
         let path = config.socket_dir.join(format!(".s.PGSQL.{}", config.port));
-        let socket = UnixStream::connect(path).await.and_then(LocalSocket::new).map_err(lost)?;
+        let socket = UnixStream::connect(path).await.map_err(lost)?;
         let mut connection =
             Self { socket, received: BytesMut::new(), pid: 0, is_owed_answer: false };
         let login = [("user", SYSTEM_ROLE), ("database", config.database.as_str())];
@@ -180,7 +172,6 @@ impl SystemConnection {
         self.send(|out| frontend::query(statements, out)).await
     }
 
-    /// Runs a query that returns a position.
     pub async fn position(&mut self, query: &str) -> Result<Position, Failure> {
         let position = self.column(query).await?.pop().map(Position);
         position.ok_or_else(|| lost(format_args!("no answer to {query}")))
@@ -207,10 +198,10 @@ impl SystemConnection {
     }
 
     /// Waits for the next event. Nothing is lost if the wait is cancelled.
-    pub async fn next(&mut self) -> Result<BackendEvent, Failure> {
+    pub async fn next(&mut self) -> Result<Event, Failure> {
         loop {
             match self.take_event().map_err(lost)? {
-                Some(BackendEvent::Error(error)) if error.ends_session => return Err(lost(error)),
+                Some(Event::Error(error)) if error.ends_session => return Err(lost(error)),
                 Some(event) => return Ok(event),
                 None => self.received.reserve(1024),
             }
@@ -233,15 +224,15 @@ impl SystemConnection {
         let mut values = Vec::new();
         loop {
             match self.next().await? {
-                BackendEvent::Value(value) => values.push(value),
-                BackendEvent::Error(error) => return Err(lost(error)),
-                BackendEvent::Ready => return Ok(values),
-                BackendEvent::Report(_) => {}
+                Event::Value(value) => values.push(value),
+                Event::Error(error) => return Err(lost(error)),
+                Event::Ready => return Ok(values),
+                Event::Report(_) => {}
             }
         }
     }
 
-    fn take_event(&mut self) -> io::Result<Option<BackendEvent>> {
+    fn take_event(&mut self) -> io::Result<Option<Event>> {
         while let Some(header) = Header::parse(&self.received)? {
             let length = 1 + header.len() as usize;
             if self.received.len() < length {
@@ -250,16 +241,16 @@ impl SystemConnection {
             if header.tag() == REPORT_MESSAGE_TYPE {
                 let mut frame = self.received.split_to(length).freeze();
                 frame.advance(5);
-                return Ok(Some(BackendEvent::Report(frame)));
+                return Ok(Some(Event::Report(frame)));
             }
             match Message::parse(&mut self.received)? {
-                Some(Message::ReadyForQuery(_)) => return Ok(Some(BackendEvent::Ready)),
+                Some(Message::ReadyForQuery(_)) => return Ok(Some(Event::Ready)),
                 Some(Message::ErrorResponse(body)) => {
-                    return Ok(Some(BackendEvent::Error(SqlError::read(&body)?)));
+                    return Ok(Some(Event::Error(SqlError::read(&body)?)));
                 }
                 Some(Message::DataRow(row)) => {
                     let first = row.ranges().next()?.flatten().unwrap_or_default();
-                    return Ok(Some(BackendEvent::Value(row.buffer_bytes().slice(first))));
+                    return Ok(Some(Event::Value(row.buffer_bytes().slice(first))));
                 }
                 Some(Message::BackendKeyData(key)) => self.pid = key.process_id(),
                 _ => {}
@@ -277,8 +268,7 @@ mod tests {
     async fn the_answer_to_an_abandoned_query_is_not_taken_for_the_next() {
         let (socket, mut server) = UnixStream::pair().unwrap();
         let received = BytesMut::new();
-        let socket = LocalSocket::new(socket).unwrap();
-        let mut connection = SystemConnection { socket, received, pid: 0, is_owed_answer: false };
+        let mut connection = Connection { socket, received, pid: 0, is_owed_answer: false };
         tokio::select! {
             _ = connection.column::<i32>("SELECT 1") => unreachable!("nothing was answered"),
             _ = server.read_u8() => {}

@@ -5,15 +5,14 @@ use std::time::Duration;
 use interlock_writeset::{MemberId, Position, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::command::CommandReply;
+use crate::command::Reply;
 use crate::jobs::{self, JobStatus};
-use crate::state::ReplicatorState;
-use crate::{ServiceState, StuckCommit};
+use crate::shared::Shared;
+use crate::{Standing, StuckCommit};
 
-/// The replicator's part of a member's status.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stats {
-    pub service_state: ServiceState,
+    pub standing: Standing,
     pub applied: Position,
     /// Transactions that another member has applied and this one has not.
     pub lag: u64,
@@ -28,16 +27,15 @@ pub struct Stats {
     pub fence_holders: Vec<MemberId>,
     pub slow_appliers: Vec<SlowApplier>,
     pub jobs: Vec<JobStatus>,
-    pub postgres_versions: crate::PostgresVersions,
     /// The commit that this member cannot apply, while the group has not decided about it.
     pub stuck: Option<StuckCommit>,
-    pub tally: ReplicatorCounters,
+    pub tally: Tally,
     pub others: Vec<MemberProgress>,
 }
 
 /// The whole group's log as this replicator has read it, since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReplicatorCounters {
+pub struct Tally {
     pub commits: u64,
     pub conflicts: u64,
     pub fenced: u64,
@@ -56,9 +54,6 @@ pub struct ReplicatorCounters {
     pub certified: Position,
     /// The end of the last batch that was applied, unless it only leased sequence values.
     pub last_commit: Position,
-    #[cfg(feature = "next-release")]
-    #[serde(default)]
-    pub checked: u64,
 }
 
 /// A backend whose batch has been under way for long enough to be looked at.
@@ -77,7 +72,6 @@ impl SlowAppliers {
     /// Several times the pause between two looks.
     const MEMORY: Duration = Duration::from_millis(500);
 
-    /// Records that an applier was found waiting.
     pub fn note(&mut self, now: Duration, applier: SlowApplier) {
         self.0.retain(|(at, old)| old.pid != applier.pid && now < *at + Self::MEMORY);
         self.0.push((now, applier));
@@ -92,19 +86,18 @@ impl SlowAppliers {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberProgress {
     pub member: MemberId,
-    pub service_state: ServiceState,
+    pub standing: Standing,
     pub applied: Position,
     pub silent_for: Duration,
 }
 
-impl ReplicatorCounters {
-    /// Counts a reply, if it is a verdict.
-    pub(crate) fn count(&mut self, reply: &CommandReply) {
-        let CommandReply::Verdict(verdict) = reply else { return };
+impl Tally {
+    pub(crate) fn count(&mut self, reply: &Reply) {
+        let Reply::Verdict(verdict) = reply else { return };
         *match verdict {
             Verdict::Commit => &mut self.commits,
             Verdict::Conflict { .. } => &mut self.conflicts,
-            Verdict::Reserved { .. } => &mut self.fenced,
+            Verdict::Fenced { .. } | Verdict::Reserved { .. } => &mut self.fenced,
             Verdict::SnapshotTooOld => &mut self.too_old,
             Verdict::Disowned => &mut self.disowned,
             Verdict::LocksLost => &mut self.locks_lost,
@@ -113,28 +106,25 @@ impl ReplicatorCounters {
 }
 
 impl Stats {
-    /// Reads the present figures.
-    pub(crate) fn gather(shared: &ReplicatorState) -> Self {
+    pub(crate) fn gather(shared: &Shared) -> Self {
         let applied = shared.applied.borrow().position;
         let now = shared.now();
         let (others, staleness) = {
             let monitor = shared.monitor.lock();
             (monitor.others(now), monitor.staleness(now))
         };
-        let fence_holders: Vec<_> =
-            shared.reservations.borrow().iter().filter_map(|it| it.1).collect();
+        let fence_holders: Vec<_> = shared.fences.borrow().iter().map(|it| it.1).collect();
         Self {
-            service_state: shared.service_state(),
+            standing: shared.standing(),
             applied,
             lag: others.iter().map(|other| other.applied.since(applied)).max().unwrap_or(0),
             staleness,
             paced: *shared.pace.borrow() < applied,
-            in_flight: shared.in_flight_count(),
+            in_flight: shared.in_flight(),
             fences: fence_holders.len(),
             fence_holders,
             slow_appliers: shared.slow_appliers.lock().current(now),
             jobs: jobs::describe(shared),
-            postgres_versions: shared.postgres_versions.borrow().clone(),
             stuck: shared.voiding.stuck_commit(),
             tally: *shared.tally.lock(),
             others,

@@ -25,14 +25,13 @@ pub const ROW_DESCRIPTION: u8 = b'T';
 /// What ReadyForQuery says about the session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
-pub enum TransactionStatus {
+pub enum Status {
     Idle = b'I',
     InBlock = b'T',
     FailedBlock = b'E',
 }
 
-impl TransactionStatus {
-    /// Reads the body of a ReadyForQuery.
+impl Status {
     pub fn decode(body: &[u8]) -> Option<Self> {
         [Self::Idle, Self::InBlock, Self::FailedBlock].into_iter().find(|&it| body == [it as u8])
     }
@@ -48,7 +47,6 @@ pub enum Authentication<'a> {
 }
 
 impl Authentication<'_> {
-    /// Appends this step to `out` as a message.
     pub fn put(self, out: &mut Vec<u8>) {
         let list;
         let (code, data, end): (u32, &str, &[u8]) = match self {
@@ -64,22 +62,18 @@ impl Authentication<'_> {
     }
 }
 
-/// Appends a ReadyForQuery.
-pub fn put_ready_for_query(out: &mut Vec<u8>, status: TransactionStatus) {
+pub fn put_ready_for_query(out: &mut Vec<u8>, status: Status) {
     out.extend_from_slice(&[READY_FOR_QUERY, 0, 0, 0, 5, status as u8]);
 }
 
-/// Appends a CommandComplete with this command tag.
 pub fn put_command_complete(out: &mut Vec<u8>, tag: &str) {
     put_message(out, COMMAND_COMPLETE, &[tag.as_bytes(), b"\0"]);
 }
 
-/// Appends a ParameterStatus, which reports the value of one setting.
 pub fn put_parameter_status(out: &mut Vec<u8>, name: &[u8], value: &[u8]) {
     put_message(out, PARAMETER_STATUS, &[name, b"\0", value, b"\0"]);
 }
 
-/// Appends a BackendKeyData, which gives the client its key for cancel requests.
 pub fn put_backend_key_data(out: &mut Vec<u8>, key: crate::startup::CancelKey) {
-    put_message(out, BACKEND_KEY_DATA, &[&key.pid.to_be_bytes(), key.secret.bytes()]);
+    put_message(out, BACKEND_KEY_DATA, &[&key.pid.to_be_bytes(), &key.secret.to_be_bytes()]);
 }

@@ -2,7 +2,6 @@
 
 use crate::{Fields, backend, put_message};
 
-/// How grave a [`Diagnostic`] is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Severity {
     /// Ends nothing.
@@ -28,7 +27,6 @@ pub struct Diagnostic {
 }
 
 impl Diagnostic {
-    /// An error with only a code and a message.
     pub fn new(sqlstate: &str, message: impl Into<String>) -> Self {
         let (sqlstate, message) = (sqlstate.into(), message.into());
         Self { sqlstate, message, detail: None, hint: None, table: None, routine: None }
@@ -41,19 +39,16 @@ impl Diagnostic {
         Self { detail: text(b'D'), ..Self::new(&sqlstate, text(b'M').unwrap_or_default()) }
     }
 
-    /// Sets the DETAIL field.
     #[must_use]
     pub fn detail(self, detail: impl Into<String>) -> Self {
         Self { detail: Some(detail.into()), ..self }
     }
 
-    /// Sets the HINT field.
     #[must_use]
     pub fn hint(self, hint: &'static str) -> Self {
         Self { hint: Some(hint), ..self }
     }
 
-    /// Appends it to `out` as an ErrorResponse, or as a NoticeResponse.
     pub fn put(&self, out: &mut Vec<u8>, severity: Severity) {
         let (tag, severity) = match severity {
             Severity::Notice => (backend::NOTICE_RESPONSE, "NOTICE"),

@@ -33,22 +33,18 @@ impl<'a> Frame<'a> {
         Ok(stream.get(..HEADER_BYTES + length).map(Self))
     }
 
-    /// The byte that gives the message's type.
     pub fn tag(self) -> u8 {
         self.0[0]
     }
 
-    /// What follows the header.
     pub fn body(self) -> &'a [u8] {
         &self.0[HEADER_BYTES..]
     }
 
-    /// The whole message, as it was sent.
     pub fn bytes(self) -> &'a [u8] {
         self.0
     }
 
-    /// A reader at the start of the body.
     pub fn fields(self) -> Fields<'a> {
         Fields(self.body())
     }
@@ -65,7 +61,6 @@ impl<'a> Fields<'a> {
         Ok(&self.take(end + 1)?[..end])
     }
 
-    /// Reads the next `count` bytes.
     pub fn take(&mut self, count: usize) -> Result<&'a [u8], Violation> {
         self.0.split_off(..count).ok_or(Violation::Format)
     }
@@ -74,12 +69,10 @@ impl<'a> Fields<'a> {
         self.array().map(u8::from_be_bytes)
     }
 
-    /// Reads a big-endian integer.
     pub fn u16(&mut self) -> Result<u16, Violation> {
         self.array().map(u16::from_be_bytes)
     }
 
-    /// Reads a big-endian integer.
     pub fn u32(&mut self) -> Result<u32, Violation> {
         self.array().map(u32::from_be_bytes)
     }

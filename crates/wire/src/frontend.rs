@@ -102,7 +102,6 @@ impl<'a> Request<'a> {
         fields.end().map(|()| request)
     }
 
-    /// Appends it to `out` as a message.
     pub fn put(self, out: &mut Vec<u8>) {
         match self {
             Self::Query { text } => put_message(out, b'Q', &[text, b"\0"]),

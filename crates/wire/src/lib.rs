@@ -9,7 +9,6 @@ pub mod backend;
 mod diagnostic;
 mod frame;
 pub mod frontend;
-pub mod proxy;
 pub mod scram;
 pub mod startup;
 

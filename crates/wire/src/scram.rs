@@ -18,11 +18,10 @@ const BOUND_HEADER: &str = "p=tls-server-end-point,,";
 const DECOY_ITERATIONS: u32 = 4096;
 const DECOY_SALT_BYTES: usize = 16;
 
-type ScramKey = [u8; 32];
+type Key = [u8; 32];
 
-/// Why an exchange has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ScramError {
+pub enum Failure {
     #[error("malformed SCRAM message")]
     Malformed,
     #[error("client selected an invalid SASL authentication mechanism")]
@@ -38,30 +37,30 @@ pub enum ScramError {
 
 /// The connection that an exchange runs over.
 #[derive(Clone, Copy, Debug)]
-pub struct ChannelBinding<'a> {
+pub struct Channel<'a> {
     /// The hash of the server's certificate, if there is one to bind to.
     pub end_point: Option<&'a [u8]>,
 }
 
-impl ChannelBinding<'_> {
-    /// The SASL mechanisms to offer, the best first.
+impl Channel<'_> {
+    /// What to offer, the best first.
     pub fn mechanisms(self) -> &'static [&'static str] {
         if self.end_point.is_some() { &[BOUND_MECHANISM, MECHANISM] } else { &[MECHANISM] }
     }
 
     /// Takes the header off the client's first message. Returns what its last message must quote,
     /// and the rest.
-    fn bind<'m>(self, mechanism: &[u8], first: &'m str) -> Result<(Vec<u8>, &'m str), ScramError> {
+    fn bind<'m>(self, mechanism: &[u8], first: &'m str) -> Result<(Vec<u8>, &'m str), Failure> {
         let (header, data): (&str, &[u8]) = match (str::from_utf8(mechanism), self.end_point) {
             (Ok(BOUND_MECHANISM), Some(end_point)) => (BOUND_HEADER, end_point),
             (Ok(MECHANISM), Some(_)) if first.starts_with("y,,") => {
-                return Err(ScramError::Downgraded);
+                return Err(Failure::Downgraded);
             }
             (Ok(MECHANISM), None) if first.starts_with("y,,") => ("y,,", b""),
             (Ok(MECHANISM), _) => ("n,,", b""),
-            _ => return Err(ScramError::Mechanism),
+            _ => return Err(Failure::Mechanism),
         };
-        let bare = first.strip_prefix(header).ok_or(ScramError::Malformed)?;
+        let bare = first.strip_prefix(header).ok_or(Failure::Malformed)?;
         Ok(([header.as_bytes(), data].concat(), bare))
     }
 }
@@ -72,8 +71,8 @@ pub struct Verifier {
     iterations: u32,
     /// In base64.
     salt: String,
-    stored_key: ScramKey,
-    server_key: ScramKey,
+    stored_key: Key,
+    server_key: Key,
 }
 
 impl Verifier {
@@ -111,19 +110,19 @@ impl Exchange {
     /// Takes the client's first message, and returns the challenge to send.
     pub fn begin(
         verifier: Verifier,
-        channel: ChannelBinding,
+        channel: Channel,
         mechanism: &[u8],
         client_first: &[u8],
         random: [u8; 18],
-    ) -> Result<(Self, String), ScramError> {
-        let text = str::from_utf8(client_first).map_err(|_| ScramError::Malformed)?;
+    ) -> Result<(Self, String), Failure> {
+        let text = str::from_utf8(client_first).map_err(|_| Failure::Malformed)?;
         let (binding, bare) = channel.bind(mechanism, text)?;
         let mut attributes = bare.split(',');
         // The name is that of the startup packet, so the one given here is ignored.
         let named = attributes.next().is_some_and(|name| name.starts_with("n="));
         let nonce = attributes.next().and_then(|nonce| nonce.strip_prefix("r="));
         let nonce = nonce.filter(|nonce| nonce.bytes().all(|byte| byte.is_ascii_graphic()));
-        let nonce = nonce.filter(|_| named).ok_or(ScramError::Malformed)?;
+        let nonce = nonce.filter(|_| named).ok_or(Failure::Malformed)?;
 
         let nonce = format!("r={nonce}{}", BASE64.encode(random));
         let challenge = format!("{nonce},s={},i={}", verifier.salt, verifier.iterations);
@@ -133,36 +132,36 @@ impl Exchange {
     }
 
     /// Checks the client's proof, and returns the server's.
-    pub fn finish(self, client_final: &[u8]) -> Result<String, ScramError> {
-        let text = str::from_utf8(client_final).map_err(|_| ScramError::Malformed)?;
-        let (signed, proof) = text.rsplit_once(",p=").ok_or(ScramError::Malformed)?;
-        let proof = decode_key(proof).ok_or(ScramError::Malformed)?;
+    pub fn finish(self, client_final: &[u8]) -> Result<String, Failure> {
+        let text = str::from_utf8(client_final).map_err(|_| Failure::Malformed)?;
+        let (signed, proof) = text.rsplit_once(",p=").ok_or(Failure::Malformed)?;
+        let proof = decode_key(proof).ok_or(Failure::Malformed)?;
         let mut attributes = signed.split(',');
         let (binding, nonce) = (attributes.next(), attributes.next());
         if nonce != Some(&self.nonce) {
-            return Err(ScramError::Malformed);
+            return Err(Failure::Malformed);
         }
         if binding != Some(&self.binding) {
-            return Err(ScramError::OtherChannel);
+            return Err(Failure::OtherChannel);
         }
 
         let transcript = self.transcript + signed;
         let signature = sign(&self.verifier.stored_key, transcript.as_bytes());
-        let client_key: ScramKey = std::array::from_fn(|i| proof[i] ^ signature[i]);
+        let client_key: Key = std::array::from_fn(|i| proof[i] ^ signature[i]);
         let stored_key = digest::digest(&digest::SHA256, &client_key);
         if !bool::from(stored_key.as_ref().ct_eq(&self.verifier.stored_key)) {
-            return Err(ScramError::WrongPassword);
+            return Err(Failure::WrongPassword);
         }
         Ok(format!("v={}", BASE64.encode(sign(&self.verifier.server_key, transcript.as_bytes()))))
     }
 }
 
-fn sign(key: &[u8], data: &[u8]) -> ScramKey {
+fn sign(key: &[u8], data: &[u8]) -> Key {
     let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), data);
     tag.as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }
 
-fn decode_key(text: &str) -> Option<ScramKey> {
+fn decode_key(text: &str) -> Option<Key> {
     BASE64.decode(text).ok()?.try_into().ok()
 }
 
@@ -174,18 +173,14 @@ mod tests {
     use super::*;
 
     const FIRST: &str = "n,,n=,r=abc";
-    const CLEAR: ChannelBinding = ChannelBinding { end_point: None };
-    const TLS: ChannelBinding = ChannelBinding { end_point: Some(b"ours") };
+    const CLEAR: Channel = Channel { end_point: None };
+    const TLS: Channel = Channel { end_point: Some(b"ours") };
 
-    fn begin(
-        verifier: Verifier,
-        first: &[u8],
-        random: u8,
-    ) -> Result<(Exchange, String), ScramError> {
+    fn begin(verifier: Verifier, first: &[u8], random: u8) -> Result<(Exchange, String), Failure> {
         Exchange::begin(verifier, CLEAR, MECHANISM.as_bytes(), first, [random; 18])
     }
 
-    fn keys(password: &str) -> (ScramKey, ScramKey) {
+    fn keys(password: &str) -> (Key, Key) {
         let (mut salted, rounds) = ([0; 32], 2.try_into().unwrap());
         let password = password.as_bytes();
         pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, rounds, b"salt", password, &mut salted);
@@ -209,11 +204,11 @@ mod tests {
         let transcript = format!("{},{challenge},{signed}", &FIRST[3..]);
         let stored = digest::digest(&digest::SHA256, &client);
         let signature = sign(stored.as_ref(), transcript.as_bytes());
-        let proof: ScramKey = std::array::from_fn(|i| client[i] ^ signature[i]);
+        let proof: Key = std::array::from_fn(|i| client[i] ^ signature[i]);
         format!("{signed},p={}", BASE64.encode(proof))
     }
 
-    fn log_in(verifier: Verifier, password: &str) -> Result<String, ScramError> {
+    fn log_in(verifier: Verifier, password: &str) -> Result<String, Failure> {
         let (exchange, challenge) = begin(verifier, FIRST.as_bytes(), 7)?;
         exchange.finish(last_message(password, &challenge).as_bytes())
     }
@@ -221,33 +216,30 @@ mod tests {
     #[test]
     fn only_the_right_password_gets_in() {
         assert!(log_in(verifier("pencil"), "pencil").is_ok());
-        assert_eq!(log_in(verifier("pencil"), "pen"), Err(ScramError::WrongPassword));
-        assert_eq!(
-            log_in(Verifier::decoy(b"secret", b"nobody"), ""),
-            Err(ScramError::WrongPassword)
-        );
+        assert_eq!(log_in(verifier("pencil"), "pen"), Err(Failure::WrongPassword));
+        assert_eq!(log_in(Verifier::decoy(b"secret", b"nobody"), ""), Err(Failure::WrongPassword));
     }
 
     #[test]
     fn a_recorded_proof_cannot_be_played_again() {
         let begin = |random| begin(verifier("pencil"), FIRST.as_bytes(), random).unwrap();
         let recorded = last_message("pencil", &begin(1).1);
-        assert_eq!(begin(2).0.finish(recorded.as_bytes()), Err(ScramError::Malformed));
+        assert_eq!(begin(2).0.finish(recorded.as_bytes()), Err(Failure::Malformed));
     }
 
     #[test]
     fn a_bound_proof_is_good_only_on_the_channel_that_the_client_saw() {
         let cases = [
             (TLS, BOUND_MECHANISM, BOUND_HEADER, "ours", None),
-            (TLS, BOUND_MECHANISM, BOUND_HEADER, "theirs", Some(ScramError::OtherChannel)),
-            (TLS, BOUND_MECHANISM, BOUND_HEADER, "", Some(ScramError::OtherChannel)),
-            (TLS, BOUND_MECHANISM, "p=tls-unique,,", "ours", Some(ScramError::Malformed)),
-            (TLS, BOUND_MECHANISM, "n,,", "", Some(ScramError::Malformed)),
-            (TLS, MECHANISM, BOUND_HEADER, "ours", Some(ScramError::Malformed)),
+            (TLS, BOUND_MECHANISM, BOUND_HEADER, "theirs", Some(Failure::OtherChannel)),
+            (TLS, BOUND_MECHANISM, BOUND_HEADER, "", Some(Failure::OtherChannel)),
+            (TLS, BOUND_MECHANISM, "p=tls-unique,,", "ours", Some(Failure::Malformed)),
+            (TLS, BOUND_MECHANISM, "n,,", "", Some(Failure::Malformed)),
+            (TLS, MECHANISM, BOUND_HEADER, "ours", Some(Failure::Malformed)),
             (TLS, MECHANISM, "n,,", "", None),
-            (TLS, MECHANISM, "y,,", "", Some(ScramError::Downgraded)),
+            (TLS, MECHANISM, "y,,", "", Some(Failure::Downgraded)),
             (CLEAR, MECHANISM, "y,,", "", None),
-            (CLEAR, BOUND_MECHANISM, BOUND_HEADER, "", Some(ScramError::Mechanism)),
+            (CLEAR, BOUND_MECHANISM, BOUND_HEADER, "", Some(Failure::Mechanism)),
         ];
         for (channel, mechanism, header, seen, expected) in cases {
             let (name, first) = (mechanism.as_bytes(), FIRST.replace("n,,", header));

@@ -1,15 +1,11 @@
 //! The first packet of a connection, which has a length but no type byte.
 
-use subtle::ConstantTimeEq;
-
 use crate::{Fields, Violation, backend, put_message};
 
 /// PostgreSQL's own bound.
 const PACKET_BYTES_MAX: usize = 10_000;
 
 const VERSION_3_0: u32 = 3 << 16;
-/// Version 3.2, of PostgreSQL 18, differs from 3.0 only in its longer cancel keys. 3.1 is unused.
-const MINOR_MAX: u16 = 2;
 const CANCEL_CODE: u32 = 1234 << 16 | 5678;
 const TLS_CODE: u32 = 1234 << 16 | 5679;
 const GSS_CODE: u32 = 1234 << 16 | 5680;
@@ -17,42 +13,12 @@ const GSS_CODE: u32 = 1234 << 16 | 5680;
 /// Names that start so are protocol extensions, not settings.
 const EXTENSION_PREFIX: &[u8] = b"_pq_.";
 
-/// What a client quotes to cancel its running statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CancelKey {
     pub pid: u32,
-    pub secret: CancelSecret,
+    pub secret: u32,
 }
 
-#[derive(Clone, Copy, Debug, Eq)]
-pub enum CancelSecret {
-    /// All that version 3.0 has room for.
-    Short([u8; 4]),
-    Long([u8; 32]),
-}
-
-impl CancelSecret {
-    fn decode(bytes: &[u8]) -> Result<Self, Violation> {
-        let short = bytes.try_into().map(Self::Short);
-        short.or(bytes.try_into().map(Self::Long)).map_err(|_| Violation::Length)
-    }
-
-    pub fn bytes(&self) -> &[u8] {
-        match self {
-            Self::Short(bytes) => bytes,
-            Self::Long(bytes) => bytes,
-        }
-    }
-}
-
-/// Takes the same time wherever two secrets differ.
-impl PartialEq for CancelSecret {
-    fn eq(&self, other: &Self) -> bool {
-        self.bytes().ct_eq(other.bytes()).into()
-    }
-}
-
-/// What a client may send first: a request for encryption, a cancel request, or a startup packet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Opening {
     Tls,
@@ -62,7 +28,6 @@ pub enum Opening {
     Unsupported { major: u16, minor: u16 },
 }
 
-/// A startup packet, which names the user, the database and the session's first settings.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Startup {
     minor: u16,
@@ -79,17 +44,12 @@ impl Opening {
         }
     }
 
-    /// Reads a packet from the bytes that follow its length.
     pub fn decode(body: &[u8]) -> Result<Self, Violation> {
         let mut fields = Fields(body);
         let opening = match fields.u32()? {
             TLS_CODE => Self::Tls,
             GSS_CODE => Self::Gss,
-            CANCEL_CODE => {
-                let pid = fields.u32()?;
-                let secret = CancelSecret::decode(std::mem::take(&mut fields.0))?;
-                Self::Cancel(CancelKey { pid, secret })
-            }
+            CANCEL_CODE => Self::Cancel(CancelKey { pid: fields.u32()?, secret: fields.u32()? }),
             version if version >> 16 == 3 => {
                 let pairs = fields.0;
                 while !fields.string()?.is_empty() {
@@ -116,7 +76,6 @@ impl Startup {
         Self { minor: 0, pairs: strings.flat_map(|string| string.bytes().chain([0])).collect() }
     }
 
-    /// Appends the packet to `out`.
     pub fn put(&self, out: &mut Vec<u8>) {
         out.extend((self.pairs.len() as u32 + 9).to_be_bytes());
         out.extend((VERSION_3_0 | u32::from(self.minor)).to_be_bytes());
@@ -129,28 +88,23 @@ impl Startup {
         &self.pairs
     }
 
-    /// Each name with its value, in the order in which they were sent.
     pub fn pairs(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         let mut fields = Fields(&self.pairs);
         std::iter::from_fn(move || Some((fields.string().ok()?, fields.string().ok()?)))
     }
 
-    /// The value given for `name`. As in PostgreSQL, the last of several wins.
+    /// As in PostgreSQL, the last of several values wins.
     pub fn get(&self, name: &str) -> Option<&[u8]> {
         self.pairs().filter(|pair| pair.0 == name.as_bytes()).last().map(|pair| pair.1)
     }
 
-    pub fn takes_long_secret(&self) -> bool {
-        self.minor >= 2
-    }
-
-    /// Tells a client that asked for a later version than 3.2, or for extensions, what it gets.
+    /// Tells a client that asked for more than plain 3.0 that this is all it gets.
     pub fn negotiate(&self, out: &mut Vec<u8>) {
         let names = self.pairs().map(|pair| pair.0);
         let unknown: Vec<_> = names.filter(|name| name.starts_with(EXTENSION_PREFIX)).collect();
-        if self.minor > MINOR_MAX || !unknown.is_empty() {
-            let version = (VERSION_3_0 | u32::from(self.minor.min(MINOR_MAX))).to_be_bytes();
-            let count = (unknown.len() as u32).to_be_bytes();
+        if self.minor > 0 || !unknown.is_empty() {
+            let (version, count) =
+                (VERSION_3_0.to_be_bytes(), (unknown.len() as u32).to_be_bytes());
             let mut parts = vec![&version[..], &count[..]];
             parts.extend(unknown.into_iter().flat_map(|name| [name, b"\0"]));
             put_message(out, backend::NEGOTIATE_PROTOCOL_VERSION, &parts);
@@ -171,17 +125,6 @@ mod tests {
         assert_eq!(Opening::body_length(*packet.first_chunk().unwrap()), Ok(packet.len() - 4));
         assert_eq!(startup.get("user"), Some(&b"b"[..]));
         assert_eq!(Opening::decode(&packet[4..]), Ok(Opening::Startup(startup)));
-    }
-
-    #[test]
-    fn a_client_is_told_of_a_version_only_if_it_asked_for_a_later_one() {
-        let told = |minor| {
-            let mut out = Vec::new();
-            Startup { minor, ..Startup::new(&[]) }.negotiate(&mut out);
-            out
-        };
-        assert_eq!([told(0), told(2)], [[], []]);
-        assert_eq!(told(3), b"v\0\0\0\x0c\0\x03\0\x02\0\0\0\0");
     }
 
     proptest! {

@@ -27,7 +27,7 @@ impl fmt::Debug for Key {
     }
 }
 
-/// How a key is claimed. Two concurrent claims on one key conflict unless both are shared.
+/// Two concurrent claims on one key conflict unless both are shared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
     Shared,
@@ -69,7 +69,6 @@ impl Claim {
         std::iter::once(Self::exclusive(self.key())).chain(shared)
     }
 
-    /// Whether two concurrent transactions with these claims cannot both commit.
     pub fn conflicts_with(self, other: Self) -> bool {
         self.rivals().any(|rival| rival == other)
     }

@@ -18,8 +18,7 @@ impl fmt::Display for MemberId {
 }
 
 /// A place in the total order: how many commands the log holds up to and including this one.
-/// A log entry packs many commands, so this is not Raft's index. A raise of the format version
-/// counts as a command.
+/// A log entry packs many commands, so this is not Raft's index.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -35,7 +34,6 @@ impl Position {
     /// Like [`FUTURE`](Self::FUTURE), but a job reserves the claim.
     pub const FUTURE_RESERVED: Self = Self(u64::MAX - 1);
 
-    /// The position after this one.
     #[must_use]
     pub const fn next(self) -> Self {
         Self(self.0 + 1)
@@ -56,13 +54,6 @@ impl fmt::Display for Position {
 /// Names a fence. Drawn at random by the transaction that raises it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FenceId(pub u64);
-
-impl FenceId {
-    /// The key by which the lock table knows its transaction.
-    pub fn key(self) -> crate::Key {
-        crate::Key::from_hash(self.0)
-    }
-}
 
 /// Names a job: a transaction that commits in two phases. Drawn at random by its origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -122,7 +113,6 @@ impl fmt::Display for TransactionId {
     }
 }
 
-/// A text that is no [`TransactionId`].
 #[derive(Debug, thiserror::Error)]
 #[error("invalid transaction id")]
 pub struct InvalidTransactionId;

@@ -18,22 +18,8 @@ pub struct JobSpec {
     pub is_administrator: bool,
     /// The key that its transaction holds in the lock table while it waits for the workers.
     pub running: Option<Key>,
-    /// How long the transaction ran, if it did the work that the members will repeat.
-    pub took_ms: Option<u64>,
-    /// The origin's major version of PostgreSQL, if the job could come out differently on another.
-    pub postgres_major: Option<u32>,
     /// Set if it was too large for memory. Only its origin sees this.
     pub spool: Option<Spool>,
-}
-
-impl JobSpec {
-    /// The label of a job that changes only rows.
-    pub const LARGE_TRANSACTION: &str = "large transaction";
-
-    /// Whether it is a job only for its size, and changes no schema.
-    pub fn is_large_transaction(&self) -> bool {
-        self.label == Self::LARGE_TRANSACTION
-    }
 }
 
 /// A file on the origin that holds all of a write set's changes, and the claims that it lacks.
@@ -41,7 +27,7 @@ impl JobSpec {
 pub struct Spool {
     pub id: u64,
     /// The changes in order, in pieces that can each be applied by themselves.
-    pub pieces: Vec<SpoolExtent>,
+    pub pieces: Vec<Extent>,
     /// These are checked from the write set's snapshot.
     pub claims: Vec<ClaimRun>,
     /// The tables in which its rollback leaves a large share of dead rows, by the origin's OIDs.
@@ -55,15 +41,13 @@ impl Spool {
     /// How the name of a file begins that a backend has handed off. Its member then removes it.
     pub const PREFIX: &str = "pgsql_tmp_interlock_done_";
 
-    /// The name of its file within [`DIRECTORY`](Self::DIRECTORY).
     pub fn file_name(&self) -> String {
         format!("{}{:016x}", Self::PREFIX, self.id)
     }
 }
 
-/// A range of bytes in a spool's file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SpoolExtent {
+pub struct Extent {
     pub offset: u64,
     pub bytes: u64,
 }
@@ -71,7 +55,7 @@ pub struct SpoolExtent {
 /// Claims on rows of one table, stored as [`Claim::to_bytes`](crate::Claim::to_bytes) gives them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClaimRun {
-    pub extent: SpoolExtent,
+    pub extent: Extent,
     /// The key that every writer of the table shares.
     pub table: Key,
     /// For error messages.

@@ -7,19 +7,17 @@
 
 mod claim;
 pub mod codec;
-mod format;
 mod ids;
 mod job;
 mod lock;
 mod verdict;
 
 pub use claim::{Claim, Key, Mode, consolidate};
-pub use format::{FormatRange, FormatVersion, UnsupportedFormat};
 pub use ids::{FenceId, JobId, MemberId, Position, Timeline, TransactionId};
-pub use job::{ClaimRun, JobSpec, Spool, SpoolExtent};
+pub use job::{ClaimRun, Extent, JobSpec, Spool};
 pub use lock::{HeldLocks, LockOwner, Registration};
 use serde::{Deserialize, Serialize};
-pub use verdict::{Outcome, Reserver, Verdict};
+pub use verdict::{Outcome, Verdict};
 
 /// What one transaction did, as handed off at commit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +32,7 @@ pub struct WriteSet<'a> {
     /// Claims that are each checked from a position of their own. A schema change validates a
     /// table as it stands once locked, which may be long after the transaction's snapshot.
     pub late_claims: Vec<(Position, Claim)>,
-    /// Checked like `claims`, but not recorded: what the later riders of a convoy read.
+    /// Checked like `claims`, but not recorded: what the followers in a convoy read.
     pub checks: Vec<Claim>,
     /// Set if the client asked for the transaction's name, so that its outcome is remembered.
     pub name: Option<TransactionId>,

@@ -20,13 +20,6 @@ pub struct LockOwner {
     pub serial: u64,
 }
 
-impl LockOwner {
-    /// Whether it is a backend of PostgreSQL. The only other owners are turns.
-    pub fn is_backend(self) -> bool {
-        self.pid != 0
-    }
-}
-
 /// The locks that a transaction held when it was handed off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldLocks {

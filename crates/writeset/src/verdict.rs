@@ -15,26 +15,22 @@ pub enum Verdict {
         key: Key,
         winner: Position,
     },
+    /// A schema change or a large batch has fenced off the key of this claim.
+    Fenced {
+        claim: u32,
+        fence: FenceId,
+    },
     /// Commits since the snapshot have been forgotten, so a conflict could be hidden.
     SnapshotTooOld,
     /// Someone had already asked for this transaction's outcome, and was told "aborted".
     Disowned,
-    /// Another transaction has reserved the key of this claim.
+    /// An open job has reserved the key of this claim.
     Reserved {
         claim: u32,
-        by: Reserver,
+        job: JobId,
     },
     /// Its member was evicted from the lock table, so others may have been granted its locks.
     LocksLost,
-}
-
-/// Whose a reservation is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reserver {
-    /// A transaction that is still running: a schema change, a table lock or a large batch.
-    Fence(FenceId),
-    /// One that has been certified, and awaits its votes.
-    Job(JobId),
 }
 
 /// The answer to "what became of this transaction?". The first two are final.

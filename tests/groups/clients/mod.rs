@@ -1,12 +1,9 @@
 //! What clients see of the gateway, with stock drivers and with raw messages.
 
-mod addresses;
 mod applications;
 mod balance;
 mod fairness;
-mod listing;
 mod logins;
-mod maintenance_databases;
 mod notifications;
 mod pgbench;
 mod pipelines;

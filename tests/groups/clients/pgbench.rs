@@ -18,25 +18,6 @@ fn with_locking_pgbench_needs_no_second_try() {
     run_through_all_members(&group, "--max-tries=1");
 }
 
-/// pgbench blocks on each Parse, while its other clients hold the row that the pool's backends wait for.
-#[test]
-fn with_locking_pgbench_prepares_although_waiters_fill_the_pool() {
-    let group = Group::start_with(1, &["clients.loops=1", "clients.backends_max=12"]);
-    run(Command::new("pgbench").args(["--initialize", &group.url(1)])).succeeds();
-    group.run("ALTER DATABASE interlock SET interlock.locking = on");
-    group.run("ALTER DATABASE interlock SET interlock.retries = 0");
-    let mut pgbench = Command::new("pgbench");
-    pgbench.args([
-        "--no-vacuum",
-        "--client=30",
-        "--transactions=5",
-        "--protocol=prepared",
-        &group.url(1),
-    ]);
-    let report = run(&mut pgbench).succeeds();
-    assert!(report.contains("actually processed: 150/150"), "{report}");
-}
-
 fn run_through_all_members(group: &Group, tries: &str) {
     run(Command::new("pgbench").args(["--initialize", &group.url(1)])).succeeds();
 

@@ -43,7 +43,6 @@ fn sessions_that_sit_on_backends_cannot_keep_others_out() {
         sitters = clients(&group, 4);
     }
     assert_eq!(other.query("SELECT count(*) FROM t"), "T:count, D:3, C:SELECT 1, Z:I");
-    assert!(group.log(1).contains("event=evicted role=app address=127.0.0.1"));
 }
 
 #[test]
@@ -54,7 +53,6 @@ fn only_half_of_the_backends_can_be_kept_between_transactions() {
     assert_eq!(clients[1].query("PREPARE p AS SELECT 1"), "C:PREPARE, Z:I");
     clients[2].send(&[query("PREPARE p AS SELECT 1")]);
     assert!(clients[2].replies_through("closed").ends_with("E:53300, closed"));
-    assert!(group.log(1).contains("event=session_closed role=app"));
 }
 
 #[test]
@@ -77,7 +75,6 @@ fn a_crowd_is_shed_before_it_runs_and_a_few_hundred_wait() {
     let done = count("C:INSERT 0 1, Z:I");
     assert_eq!((count("E:53000, Z:I"), done + count("E:57014, Z:I")), (40, SPARED));
     assert_eq!(group.session(1).number("SELECT count(*) FROM t"), done as i64);
-    assert!(group.log(1).contains("event=shed role=app"));
 }
 
 /// How many of forty logins that begin together are refused before they are asked for a password.

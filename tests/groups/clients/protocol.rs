@@ -207,35 +207,6 @@ fn a_cancel_hits_only_the_client_that_asked() {
 }
 
 #[test]
-fn a_client_of_protocol_3_2_gets_a_long_cancel_key_and_only_all_of_it_works() {
-    let group = group_with_a_row(1);
-    let mut sleeper = Raw::try_connect_as(2, &group.url(1), &[]).unwrap();
-    assert_eq!(sleeper.cancel_key.len(), 4 + 32);
-    let (watcher, forged, cancel) =
-        (group.session(1), sleeper.canceller(true), sleeper.canceller(false));
-    sleeper.cancel_key.truncate(4 + 4);
-    sleeper.send(&[query("SELECT pg_sleep(1000)")]);
-    wait_for(&watcher, "PgSleep");
-    forged();
-    sleeper.canceller(false)();
-    wait_for(&watcher, "PgSleep");
-    cancel();
-    assert_eq!(sleeper.replies_through("Z"), "T:pg_sleep, E:57014, Z:I");
-}
-
-/// On plain PostgreSQL 18 that Sync commits nothing, and the next statement gets an internal error.
-#[test]
-fn a_pipeline_that_ends_in_a_query_and_then_a_sync_commits() {
-    let group = group_with_a_row(1);
-    let (mut client, other) = (Raw::connect(&group.url(1)), group.session(1));
-    for (round, last) in (1..).zip(["", "SELECT 1"]) {
-        client.exchange(&[pipeline(&["UPDATE t SET n = n + 1"]), vec![query(last)]].concat());
-        assert_eq!(client.exchange(&[Sync]), "Z:I");
-        assert_eq!(other.number("SELECT n FROM t"), round);
-    }
-}
-
-#[test]
 fn large_messages_and_long_pipelines_pass_both_ways() {
     let group = group_with_a_row(1);
     let mut client = Raw::connect(&group.url(1));

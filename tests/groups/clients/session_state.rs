@@ -388,21 +388,10 @@ fn a_procedure_that_commits_can_be_called_with_parameters() {
 
 #[test]
 fn the_statement_timeout_of_one_client_does_not_end_the_next_however_slow_the_change() {
-    timeout_spares_the_next_client("statement_timeout");
-}
-
-#[test]
-fn nor_does_its_transaction_timeout() {
-    if interlock_tests::postgres_major() >= 17 {
-        timeout_spares_the_next_client("transaction_timeout");
-    }
-}
-
-fn timeout_spares_the_next_client(setting: &str) {
     let group = start();
     let (ann, bob, operator) = (group.session(1), group.session(1), group.superuser(1));
     let backend =
-        ann.value(&format!("SELECT pg_backend_pid(), set_config('{setting}', '50', false)"));
+        ann.value("SELECT pg_backend_pid(), set_config('statement_timeout', '50', false)");
     let backend = backend.split('|').next().unwrap();
     // Her backend must now look up the function that adopts his session, and waits for that.
     operator.run("VACUUM FULL pg_proc");

@@ -2,8 +2,6 @@
 
 use interlock_tests::{Group, Session};
 
-const ON: &str = "postgres.settings.interlock.busy_row_hints=on";
-
 /// Each update moves a row, since it changes an indexed column.
 const SEATS: &str = "
     CREATE TABLE seat (service int8, name text, code uuid UNIQUE, version int, note int,
@@ -35,7 +33,7 @@ fn version(session: &Session, of: &str) -> Vec<String> {
 
 #[test]
 fn a_busy_row_is_read_and_updated_without_visiting_its_old_versions() {
-    let group = Group::start_with(3, &[ON]);
+    let group = Group::start(3);
     let (_holder, client) = (with_old_versions(&group), by_index(&group, 2));
     let visited = "SELECT pg_stat_get_xact_tuples_returned('seat_pkey'::regclass)
                         + pg_stat_get_xact_tuples_returned('seat_code_key'::regclass)
@@ -61,7 +59,7 @@ fn a_busy_row_is_read_and_updated_without_visiting_its_old_versions() {
 
 #[test]
 fn a_hint_changes_no_answer() {
-    let group = Group::start_with(3, &[ON]);
+    let group = Group::start(3);
     let holder = with_old_versions(&group);
     let [writer, client, earlier] = [1, 2, 2].map(|member| by_index(&group, member));
     earlier.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT");
@@ -102,18 +100,4 @@ fn a_hint_changes_no_answer() {
     writer.run(&format!("UPDATE seat SET version = 1000 WHERE {A}"));
     assert_eq!(version(&client, A), ["1000"]);
     group.assert_identical();
-}
-
-#[test]
-fn a_lookup_stays_an_index_scan_in_a_table_with_more_pages_than_rows() {
-    let group = Group::start_with(1, &["postgres.settings.interlock.prefer_index_scans=on"]);
-    let session = group.session(1);
-    session.run(
-        "CREATE TABLE seat (id int PRIMARY KEY, padding text) WITH (fillfactor = 10, autovacuum_enabled = false);
-         INSERT INTO seat SELECT g, repeat('x', 500) FROM generate_series(1, 1000) g",
-    );
-    session.run("DELETE FROM seat WHERE id % 10 <> 0");
-    session.run("ANALYZE seat");
-    let plan = session.run("EXPLAIN SELECT * FROM seat WHERE id = 500");
-    assert!(plan[0].starts_with("Index Scan"), "{plan:?}");
 }

@@ -81,7 +81,7 @@ fn a_concurrent_index_build_that_is_pre_empted_is_not_run_again() {
          CREATE FUNCTION stalls(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
          DECLARE gate regclass := 'public.gate'::varchar::name;
          BEGIN
-             WHILE public.setting('interlock.member_id') = '1' AND public.drawn(gate) IS NULL
+             WHILE setting('interlock.member_id') = '1' AND drawn(gate) IS NULL
              LOOP PERFORM pg_sleep(0.01); END LOOP;
              RETURN n;
          END $$",

@@ -3,10 +3,8 @@
 use std::process::Command;
 
 use interlock_tests::requests::{EXECUTE, Request, bind, parse};
-use interlock_tests::{Group, Plain, Raw, Session, postgres_major, run, wait_until};
+use interlock_tests::{Group, Plain, Raw, Session, run, wait_until};
 use interlock_wire::frontend::NO_VALUES;
-
-const ON: &str = "postgres.settings.interlock.keep_executors=on";
 
 const SCHEMA: &str = "
     CREATE DOMAIN price AS int CHECK (VALUE >= 0);
@@ -100,16 +98,14 @@ fn outcome(session: &Session, sql: &str, in_block: bool) -> Result<Vec<String>, 
 
 #[test]
 fn prepared_statements_answer_as_in_plain_postgres_through_errors_and_schema_changes() {
-    compare_with_plain_postgres(&Group::start_with(2, &[ON]));
+    compare_with_plain_postgres(&Group::start(2));
 }
 
 /// A pool of this size also has PostgreSQL's code moved, before any backend is forked.
 #[test]
 fn so_they_do_on_huge_pages_and_beside_libraries_that_watch_executors() {
     let libraries = "postgres.settings.shared_preload_libraries=pg_stat_statements,auto_explain";
-    let (pool, remap) =
-        ("postgres.settings.shared_buffers=512MB", "postgres.settings.interlock.remap_code=on");
-    let group = Group::start_with(1, &[ON, pool, remap, libraries]);
+    let group = Group::start_with(1, &["postgres.settings.shared_buffers=512MB", libraries]);
     let watcher = group.superuser(1);
     watcher.run("CREATE EXTENSION pg_stat_statements");
     compare_with_plain_postgres(&group);
@@ -153,20 +149,16 @@ fn compare_with_plain_postgres(group: &Group) {
     group.assert_identical();
 }
 
-pub(super) fn kept_executors(session: &Session) -> i64 {
-    let parent = match postgres_major() {
-        ..18 => "parent",
-        _ => "(SELECT p.name FROM context p WHERE p.path[p.level] = c.path[c.level - 1])",
-    };
-    session.number(&format!(
-        "WITH context AS MATERIALIZED (TABLE pg_backend_memory_contexts)
-         SELECT count(*) FROM context c WHERE name = 'ExecutorState' AND {parent} = 'CachedPlan'"
-    ))
+fn kept_executors(session: &Session) -> i64 {
+    session.number(
+        "SELECT count(*) FROM pg_backend_memory_contexts
+         WHERE name = 'ExecutorState' AND parent = 'CachedPlan'",
+    )
 }
 
 #[test]
 fn executors_are_kept_within_a_bound_and_check_the_rights_of_whoever_runs_them() {
-    let group = Group::start_with(1, &[ON]);
+    let group = Group::start(1);
     let session = group.superuser(1);
     session.run(
         "CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE clerk; GRANT SELECT ON t TO clerk;
@@ -204,7 +196,7 @@ fn executors_are_kept_within_a_bound_and_check_the_rights_of_whoever_runs_them()
 /// rules of its own, and must be asked about every run.
 #[test]
 fn a_library_that_checks_access_to_tables_is_asked_before_each_run() {
-    let group = Group::start_with(1, &[ON]);
+    let group = Group::start(1);
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/groups/data/access_check.c");
     let headers = run(Command::new("pg_config").arg("--includedir-server")).succeeds();
     let library = group.dir().join("access_check.so");
@@ -226,7 +218,7 @@ fn a_library_that_checks_access_to_tables_is_asked_before_each_run() {
 /// description of the index that its executor had open is freed.
 #[test]
 fn a_change_to_an_index_alone_makes_an_executor_stale() {
-    let group = Group::start_with(1, &[ON]);
+    let group = Group::start(1);
     let session = group.superuser(1);
     session.run("CREATE TABLE t (id int); CREATE UNIQUE INDEX old_name ON t (id)");
     session.run("PREPARE put (int) AS INSERT INTO t VALUES ($1)");
@@ -241,7 +233,7 @@ fn a_change_to_an_index_alone_makes_an_executor_stale() {
 /// PostgreSQL reads the body of such a function each time that it compiles the constraint.
 #[test]
 fn a_function_that_is_inlined_in_a_constraint_is_read_anew_for_each_run() {
-    let group = Group::start_with(1, &[ON]);
+    let group = Group::start(1);
     let session = group.session(1);
     session.run(
         "CREATE FUNCTION is_past(timestamptz) RETURNS bool STABLE LANGUAGE sql
@@ -254,7 +246,7 @@ fn a_function_that_is_inlined_in_a_constraint_is_read_anew_for_each_run() {
 
 #[test]
 fn clients_that_share_a_statement_keep_their_own_rows_portals_and_settings() {
-    let group = Group::start_with(1, &[ON, "clients.loops=1", "clients.backends_max=1"]);
+    let group = Group::start_with(1, &["clients.loops=1", "clients.backends_max=1"]);
     group.superuser(1).run(
         "CREATE TABLE t AS SELECT generate_series(1, 6) id; GRANT SELECT ON t TO PUBLIC;
          ALTER TABLE t ENABLE ROW LEVEL SECURITY;
@@ -289,7 +281,7 @@ fn clients_that_share_a_statement_keep_their_own_rows_portals_and_settings() {
 
 #[test]
 fn a_temporary_table_is_emptied_at_each_commit_of_a_prepared_insert() {
-    let group = Group::start_with(1, &[ON]);
+    let group = Group::start(1);
     let session = group.session(1);
     session.run("CREATE TEMP TABLE t (n int) ON COMMIT DELETE ROWS");
     session.run("PREPARE put AS INSERT INTO t VALUES (1)");

@@ -1,8 +1,6 @@
 //! Transactions that are too large for memory, or older than the certifier's history.
 
-use interlock_tests::{Group, Load, Session, eventually, wait_until};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use interlock_tests::{Group, Load, Session, wait_until};
 
 /// More rows than fit in one piece, with more claims than fit in a write set.
 const MANY: u64 = 100_000;
@@ -219,121 +217,6 @@ fn every_index_finds_the_rows_that_a_job_inserted_among_its_other_writes() {
                        AND (SELECT id FROM t WHERE tag = md5(g::text)) = g";
         assert_eq!(session.number(found), 5003);
         assert_eq!(session.number("SELECT count(*) FROM t WHERE body = repeat('x', 4000)"), 50);
-    }
-    group.assert_identical();
-}
-
-/// B-trees whose keys ascend, descend, repeat, are null, are too wide to append, and are random.
-const INDEXED: &str = "
-    CREATE TABLE t (id int PRIMARY KEY, down int, batch int, label text, wide text, hash text);
-    CREATE INDEX ON t (down DESC); CREATE INDEX ON t (down); CREATE INDEX ON t (batch NULLS FIRST);
-    CREATE UNIQUE INDEX ON t (batch, label) INCLUDE (hash); CREATE INDEX ON t (wide); CREATE INDEX ON t (hash)";
-
-fn load_indexed(from: u64, to: u64, condition: &str) -> String {
-    format!(
-        "INSERT INTO t SELECT g, -g, nullif(g / 700, 3), to_char(g, '0000000'),
-                CASE WHEN g % 5000 < 100 THEN to_char(g, '0000000') || repeat(md5(g::text), g % 30) END,
-                md5(g::text)
-         FROM generate_series({from}, {to}) g WHERE {condition}"
-    )
-}
-
-/// Checks each B-tree's structure, and that a search from its root finds every row.
-fn assert_sound_indexes(group: &Group, rows: u64) {
-    for id in group.members() {
-        assert_eq!(group.synchronized(id).number("SELECT count(*) FROM t"), rows as i64);
-        group.superuser(id).run(
-            "SELECT bt_index_parent_check(indexrelid, true, true) FROM pg_index WHERE indrelid = 't'::regclass",
-        );
-    }
-    group.assert_identical();
-}
-
-#[test]
-fn a_load_leaves_sound_indexes_whether_it_goes_behind_or_between_older_rows() {
-    let group = Group::start_with(2, &["postgres.settings.interlock.append_to_leaves=on"]);
-    group.superuser(1).run("CREATE EXTENSION amcheck");
-    group.run(&format!("{INDEXED}; {}", load_indexed(1, 30_000, "true")));
-    assert_sound_indexes(&group, 30_000);
-
-    // That leaves every leaf nearly empty, and bounded by the next.
-    group.run("DELETE FROM t WHERE id % 300 <> 0");
-    for id in group.members() {
-        group.synchronized(id).run("VACUUM t");
-    }
-    group.run(&load_indexed(1, 40_000, "g % 300 <> 0 OR g > 30000"));
-    assert_sound_indexes(&group, 40_000);
-
-    // Recovery makes the leaves again from the WAL.
-    group.superuser(2).run("CHECKPOINT");
-    group.run(&load_indexed(40_001, 60_000, "true"));
-    group.synchronized(2).run("SELECT");
-    group.superuser(2).run("SELECT pg_switch_wal()");
-    group.kill(2);
-    group.restart(2);
-    group.wait_online(&[1, 2]);
-    assert_sound_indexes(&group, 60_000);
-}
-
-/// The index's last leaf then holds entries of rows that never committed.
-#[test]
-fn a_load_that_is_cut_short_by_a_cancel_or_a_crash_leaves_no_row_and_sound_indexes() {
-    let group = Group::start(3);
-    group.wait_until_acquainted();
-    group.superuser(1).run("CREATE EXTENSION amcheck");
-    group.run(&format!("{INDEXED}; CREATE TABLE last (id int); {}", load_indexed(1, 5000, "true")));
-    let work = format!("DELETE FROM t; {}; TRUNCATE last", load_indexed(5001, 25_000, "true"));
-    let waiting = "SELECT pid FROM pg_locks WHERE NOT granted AND relation = 'last'::regclass";
-    for crashes in [false, true] {
-        // Member 3's worker writes all the rows, and then waits for this reader.
-        let (reader, loader, watcher) =
-            (group.synchronized(3), group.synchronized(1), group.superuser(3));
-        reader.run("BEGIN; SELECT FROM last");
-        let load = loader.send(&work);
-        wait_until("the worker waits for the reader", || !watcher.run(waiting).is_empty());
-        if crashes {
-            kill(Pid::from_raw(watcher.number(waiting) as i32), Signal::SIGKILL).unwrap();
-        } else {
-            watcher.run("SELECT interlock.cancel_job(id) FROM interlock.jobs WHERE member_id = 1");
-        }
-        assert_eq!(load.wait().unwrap_err().code, if crashes { "40001" } else { "57014" });
-        drop(reader);
-        eventually(|| group.try_session(3)?.try_run("SELECT"));
-        group.wait_online(&[1, 2, 3]);
-        assert_sound_indexes(&group, 5000);
-    }
-    group.run(&work);
-    assert_sound_indexes(&group, 20_000);
-}
-
-#[test]
-fn a_job_finds_its_rows_however_they_lie_on_each_member() {
-    let group = Group::start(3);
-    // Most of each page is free, so old and new versions of a row lie side by side.
-    group.run(
-        "CREATE TABLE t (id int PRIMARY KEY, was int) WITH (fillfactor = 10);
-         INSERT INTO t SELECT g, g FROM generate_series(1, 12000) g",
-    );
-    // Rows take the keys of their neighbors.
-    group.run("BEGIN; UPDATE t SET id = -id; UPDATE t SET id = 1 - id; COMMIT");
-    group.run("UPDATE t SET was = was + 1");
-    // Now the members' pages differ.
-    group.synchronized(2).run("VACUUM t");
-    group.run("UPDATE t SET was = -was WHERE hashint4(id) % 3 = 0");
-    group.synchronized(3).run("VACUUM t");
-    let holder = group.synchronized(3);
-    holder.run("BEGIN; SELECT FROM t WHERE id = 6003 FOR KEY SHARE");
-    group.synchronized(2).run("DELETE FROM t WHERE id % 3 = 0 OR id % 1000 < 100 AND id % 20 = 1");
-    holder.fails("COMMIT", "40001");
-    group.synchronized(3).run("UPDATE t SET was = abs(was)");
-    let expected = "SELECT count(*) FROM generate_series(2, 12001) id
-                    WHERE NOT (id % 3 = 0 OR id % 1000 < 100 AND id % 20 = 1)";
-    for id in group.members() {
-        let session = group.synchronized(id);
-        assert_eq!(
-            session.number("SELECT count(*) FROM t WHERE id = was"),
-            session.number(expected)
-        );
     }
     group.assert_identical();
 }

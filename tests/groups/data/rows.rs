@@ -408,10 +408,7 @@ fn constraints_hold_under_random_writes_on_all_members() {
 /// Each row of `queue` is deleted by a batch that overlaps the one that inserts it.
 #[test]
 fn a_backlog_is_applied_to_data_that_is_not_in_memory() {
-    let group = Group::start_with(
-        3,
-        &["postgres.settings.interlock.prefetch=on", "replication.appliers=3"],
-    );
+    let group = Group::start_with(3, &["replication.appliers=3"]);
     let session = group.session(1);
     session.run(
         "CREATE TABLE keyed (id int PRIMARY KEY, v text); CREATE INDEX ON keyed (v DESC NULLS LAST, id);
@@ -427,8 +424,6 @@ fn a_backlog_is_applied_to_data_that_is_not_in_memory() {
             "UPDATE keyed SET v = NULL WHERE id = {id}; DELETE FROM keyed WHERE id = {id} + 1;
              INSERT INTO keyed VALUES (-{id}, md5('{id}')); INSERT INTO loose VALUES ({id}, NULL);
              INSERT INTO queue VALUES ({round}); DELETE FROM queue WHERE round = {round} - 300;
-             UPDATE keyed SET id = id + 20000 WHERE id = {id} + 2;
-             UPDATE keyed SET v = 'again' WHERE id = -{id} + 19;
              UPDATE loose SET id = 0 WHERE v = repeat(md5('{id}'), 8)"
         ));
     }
@@ -461,7 +456,7 @@ fn a_member_that_lacks_a_row_stops_and_says_so() {
     Session::connect(&behind_its_back).unwrap().run("DELETE FROM public.t");
     group.session(1).run("UPDATE t SET v = 1");
     wait_until("member 3 says why it stopped", || {
-        group.log(3).replace('\\', "").contains("a row of table \"public.t\" is missing (XX001)")
+        group.log(3).contains("a row of table \"public.t\" is missing (XX001)")
     });
     assert_eq!(group.session(2).number("SELECT v FROM t"), 1);
 }

@@ -137,10 +137,9 @@ fn a_member_that_lacks_a_file_names_it_and_resumes_once_it_is_there() {
     group.wait_online(&[1, 2]);
     client.run("CREATE EXTENSION hstore; CREATE TABLE t AS SELECT 'a => b'::hstore h");
     group.restart(3);
-    for (file, complaint) in [
-        (control_file("hstore"), "extension \"hstore\" version 1.8"),
-        (library, "hstore\": No such file"),
-    ] {
+    for (file, complaint) in
+        [(control_file("hstore"), "extension \"hstore\" version 1.8"), (library, "$libdir/hstore")]
+    {
         // More often than any other failure may come before the database is replaced.
         let failures = group.status(3).failures + 4;
         wait_until("it has tried again and again, and says why", || {

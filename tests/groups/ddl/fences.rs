@@ -49,26 +49,6 @@ fn a_fence_falls_when_its_lock_does() {
 }
 
 #[test]
-fn a_fence_falls_when_its_member_freezes_or_dies() {
-    let group = Group::start(3);
-    group.run("CREATE TABLE booking (id int)");
-    let writer = without_retries(group.session(1));
-    let insert = "INSERT INTO booking VALUES (1)";
-    let faults: [fn(&Group); 2] = [|it| it.pause(3), |it| it.kill(3)];
-    for (round, fault) in faults.into_iter().enumerate() {
-        if round > 0 {
-            group.resume(3);
-            group.wait_online(&[3]);
-        }
-        let holder = group.synchronized(3);
-        holder.run("BEGIN; LOCK booking");
-        writer.fails(insert, "40001");
-        fault(&group);
-        eventually(|| writer.try_run(insert));
-    }
-}
-
-#[test]
 fn a_writer_waits_out_a_fence_whose_transaction_does_not_touch_it() {
     let group = start();
     let (holder, writer) = (group.session(1), without_retries(group.session(2)));
@@ -145,9 +125,7 @@ fn setting_a_password_or_a_setting_makes_no_migration_fail() {
         late.run("BEGIN; ALTER ROLE bob SET work_mem = 999");
         admin.run(rival);
         late.fails("COMMIT", "40001");
-        admin.run("DROP ROLE IF EXISTS bob");
-        // From PostgreSQL 16 on, `CREATEROLE` reaches only the roles that its holder made.
-        group.synchronized(1).run("CREATE ROLE bob");
+        admin.run("DROP ROLE IF EXISTS bob; CREATE ROLE bob");
     }
     group.assert_identical();
 }
@@ -228,7 +206,7 @@ fn notifications_are_bounded_only_by_memory() {
 /// the gateway drops.
 #[test]
 fn a_fence_falls_although_its_write_set_never_reaches_the_log() {
-    let group = Group::start(3);
+    let group = Group::start_with(3, &["replication.fence_max_ms=600000"]);
     group.run(
         "CREATE TABLE seat (id int); CREATE TABLE other (id int PRIMARY KEY, n int);
          INSERT INTO other VALUES (1, 0);

@@ -258,7 +258,7 @@ fn a_schema_change_that_waits_does_not_keep_the_log_from_being_trimmed() {
     let (_changer, change, reader) = open_job(&group);
     let (seller, opened_by) = (group.session(2), group.status(2).log.last);
     wait_until("the log is trimmed", || {
-        seller.run("INSERT INTO sale SELECT md5(random()::text) FROM generate_series(1, 1000)");
+        seller.run("INSERT INTO sale VALUES (repeat('x', 200000))");
         group.status(2).log.base > opened_by
     });
     group.kill(2);

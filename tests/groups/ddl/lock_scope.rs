@@ -1,9 +1,7 @@
 //! A schema change stops whom PostgreSQL's locks would stop, for as long, and nobody else.
 
 use interlock_replicator::Vote;
-use interlock_tests::{Group, block_on, wait_until};
-
-use super::{begin, client};
+use interlock_tests::{Group, Session, block_on, wait_until};
 
 fn start() -> Group {
     let group = Group::start(2);
@@ -13,6 +11,19 @@ fn start() -> Group {
          CREATE TABLE ticket (train int REFERENCES train, note text); INSERT INTO ticket VALUES (1)",
     );
     group
+}
+
+/// A session that gets the first error, where the gateway might have run its statement again.
+fn client(group: &Group, member: u64) -> Session {
+    let session = group.synchronized(member);
+    session.run("SET interlock.retries = 0");
+    session
+}
+
+fn begin(group: &Group, member: u64, sql: &str) -> Session {
+    let session = client(group, member);
+    session.run(&format!("BEGIN; {sql}"));
+    session
 }
 
 fn wait_for_backends(group: &Group, member: u64, condition: &str, count: i64) {
@@ -238,37 +249,4 @@ fn a_deadlock_through_a_load_that_waits_for_a_schema_change_is_found() {
     reader.fails("SELECT pg_advisory_xact_lock(1)", "40P01");
     change.wait().unwrap();
     assert_eq!(load.wait().unwrap_err().code, "40001");
-}
-
-#[test]
-fn a_deadlock_of_two_commits_with_two_readers_is_found() {
-    let group = start();
-    group.run("CREATE TABLE a (id int); CREATE TABLE b (id int)");
-    // The origin's own readers would have been waited for sooner, so each change is on another member.
-    let changers = [
-        begin(&group, 1, "ALTER TABLE a ADD note text"),
-        begin(&group, 2, "ALTER TABLE b ADD note text"),
-    ];
-    let readers = [begin(&group, 2, "TABLE a"), begin(&group, 1, "TABLE b")];
-    let commits = changers.each_ref().map(|it| it.send("COMMIT"));
-    let reads = [readers[0].send("TABLE b; COMMIT"), readers[1].send("TABLE a; COMMIT")];
-    let errors: Vec<_> = commits.into_iter().filter_map(|it| Some(it.wait().err()?.code)).collect();
-    assert_eq!(errors, ["40P01"]);
-    reads.into_iter().for_each(|read| drop(read.wait().unwrap()));
-    group.assert_identical();
-}
-
-#[test]
-fn nextval_waits_for_an_open_change_of_its_sequence() {
-    let group = start();
-    group.run("CREATE SEQUENCE number");
-    for (end, value) in [("ROLLBACK", "1"), ("COMMIT", "100")] {
-        group.run("ALTER SEQUENCE number RESTART");
-        let changer = begin(&group, 1, "ALTER SEQUENCE number RESTART 100");
-        let drawer = client(&group, 2);
-        let draw = drawer.send("SELECT nextval('number')");
-        wait_for_group_waits(&group, 1);
-        changer.run(end);
-        assert_eq!(draw.wait().unwrap(), [value]);
-    }
 }

@@ -184,17 +184,3 @@ fn settings_stored_with_the_database_do_not_reach_the_appliers() {
     session.run("BEGIN READ WRITE; INSERT INTO t VALUES (1); ALTER TABLE t ADD m int; COMMIT");
     assert_eq!(group.session(2).value("TABLE t"), "1|NULL");
 }
-
-#[test]
-fn a_role_named_interlock_makes_its_tables_where_any_other_would() {
-    let group = Group::start(3);
-    group.superuser(1).run(
-        "CREATE ROLE interlock LOGIN PASSWORD 'x'; GRANT CREATE ON SCHEMA public TO interlock",
-    );
-    let session = interlock_tests::Session::connect(&group.url_as(2, "interlock", "x")).unwrap();
-    session.run("CREATE TABLE seat (id serial); INSERT INTO seat DEFAULT VALUES");
-    assert_eq!(session.value("SELECT current_schemas(false)"), "{public}");
-    session.run("SELECT interlock.transaction_id()");
-    session.run("SET search_path = public, interlock; SELECT transaction_id()");
-    group.assert_identical();
-}

@@ -114,9 +114,9 @@ fn what_would_differ_between_members_is_refused() {
 fn no_right_lets_a_client_move_a_members_position() {
     let group = Group::start(3);
     let (all, client) = (witnesses(&group), group.session(1));
-    group.superuser(1).run(&format!("GRANT pg_write_all_data TO {}", client.value("SELECT user")));
     client.run(
-        "CREATE FUNCTION rewind() RETURNS int LANGUAGE sql
+        "GRANT pg_write_all_data TO CURRENT_USER;
+         CREATE FUNCTION rewind() RETURNS int LANGUAGE sql
              AS 'UPDATE interlock.applied SET position = 0; SELECT 1'",
     );
     client.fails("CREATE TEMPORARY TABLE t AS SELECT rewind()", "0A000");
@@ -167,7 +167,7 @@ fn an_index_function_that_reads_a_table_is_evaluated_once() {
     let (all, client) = (witnesses(&group), group.session(1));
     client.run(
         "CREATE TABLE rate AS SELECT 1 r; CREATE TABLE t AS SELECT 1 n;
-         CREATE FUNCTION divided(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 / r FROM public.rate'",
+         CREATE FUNCTION divided(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 / r FROM rate'",
     );
     client.run("BEGIN; CREATE INDEX ON t (divided(n))");
     group.session(2).run("UPDATE rate SET r = 0");
@@ -263,26 +263,6 @@ fn a_batch_that_is_cancelled_halfway_is_applied_again_and_once() {
     migration.wait().expect("the migration commits");
     group.wait_online(&[1, 2, 3]);
     assert_eq!(eventually(|| all[1].try_run("SELECT count(*) FROM t")), ["1"]);
-    group.assert_identical();
-}
-
-/// Other errors get another trial only if they come within a tenth of a second.
-#[test]
-fn a_trial_that_is_cancelled_late_is_run_again_too() {
-    let group = Group::start(2);
-    let client = group.session(1);
-    client.run(
-        "CREATE TABLE t AS SELECT 1 n;
-         CREATE FUNCTION slow(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
-             AS 'BEGIN FOR i IN 1..300000000 LOOP END LOOP; RETURN n; END'",
-    );
-    let operator = group.superuser(2);
-    let migration = client.send("CREATE INDEX ON t (slow(n))");
-    let cancel = "SELECT pg_cancel_backend(pid)
-                  FROM pg_stat_progress_create_index JOIN pg_stat_activity USING (pid)
-                  WHERE clock_timestamp() - query_start > '150 ms'";
-    wait_until("the worker is cancelled", || operator.run(cancel) == ["t"]);
-    migration.wait().expect("the migration commits");
     group.assert_identical();
 }
 
@@ -516,12 +496,6 @@ fn no_spelling_names_what_only_one_member_has() {
     let schema = other.value("SELECT pg_my_temp_schema()::regnamespace");
     let (escaped, number) = (&schema[1..], client.value("SELECT 's'::regclass::oid"));
     let trigger = client.value("SELECT tgname FROM pg_trigger WHERE tgrelid = 't'::regclass");
-    // From 16 on, a leading zero makes it octal.
-    let padded = if interlock_tests::postgres_major() < 16 {
-        number.clone()
-    } else {
-        format!("{:o}", number.parse::<u32>().unwrap())
-    };
     let accepted: Vec<_> = [
         format!(
             r#"ALTER DEFAULT PRIVILEGES IN SCHEMA U&"\0070{escaped}" GRANT ALL ON TABLES TO PUBLIC"#
@@ -532,7 +506,7 @@ fn no_spelling_names_what_only_one_member_has() {
         format!("CREATE MATERIALIZED VIEW v AS SELECT '{number}'::regclass"),
         format!("ALTER TABLE t ALTER n SET DEFAULT nextval(E'\\x3{number}')"),
         format!("CREATE INDEX ON t (n) WHERE n::regclass <> '{number}'::regclass"),
-        format!("CREATE FUNCTION f() RETURNS int8 RETURN nextval('0{padded}')"),
+        format!("CREATE FUNCTION f() RETURNS int8 RETURN nextval('0{number}')"),
         format!(r#"COMMENT ON TRIGGER "{trigger}" ON t IS 'mine'"#),
         "CREATE TABLE listed (c regclass) PARTITION BY LIST (c)".into(),
     ]

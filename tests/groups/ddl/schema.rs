@@ -1,6 +1,6 @@
 //! Schema changes of every kind, through any member, leave all members the same.
 
-use interlock_tests::{Group, Session, block_on, eventually, postgres_major, wait_until};
+use interlock_tests::{Group, Session, block_on, eventually, wait_until};
 
 /// Runs each statement through the next member in turn.
 fn run_in_turn(group: &Group, statements: &[&str]) {
@@ -194,13 +194,11 @@ fn triggers_on_truncation_and_on_schema_changes_run_once() {
 #[test]
 fn index_functions_find_their_helpers_on_every_member() {
     let group = Group::start(3);
-    // From 17 on, PostgreSQL builds an index with only pg_catalog on the search path.
-    let path = if postgres_major() < 17 { "" } else { "SET search_path = public" };
     run_in_turn(
         &group,
         &[
-            &format!("CREATE FUNCTION helper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
-             CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql {path} AS 'SELECT helper($1)'"),
+            "CREATE FUNCTION helper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+             CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT helper($1)'",
             "CREATE TABLE t AS SELECT 1 n; CREATE INDEX ON t (f(n))",
             "TRUNCATE t; INSERT INTO t VALUES (2)",
         ],
@@ -347,9 +345,6 @@ fn what_cannot_be_replicated_is_refused() {
         "DROP DATABASE template1",
         "ALTER DATABASE template1 RENAME TO other",
         "ALTER DATABASE template1 CONNECTION LIMIT 1",
-        "ALTER ROLE interlock_system NOLOGIN",
-        "ALTER ROLE interlock_system NOREPLICATION",
-        "ALTER ROLE interlock_system RENAME TO other",
         "ALTER SYSTEM SET work_mem = '1MB'",
         "CREATE TABLESPACE fast LOCATION '/nowhere'",
         "CREATE FOREIGN DATA WRAPPER w",
@@ -360,6 +355,10 @@ fn what_cannot_be_replicated_is_refused() {
         "CREATE PUBLICATION p",
         "CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p",
         "SECURITY LABEL ON TABLE t IS 'x'",
+        "CREATE UNLOGGED TABLE u ()",
+        "CREATE UNLOGGED TABLE u AS SELECT 1",
+        "CREATE UNLOGGED SEQUENCE u",
+        "ALTER TABLE counted SET UNLOGGED",
         "EXPLAIN ANALYZE CREATE TABLE u AS SELECT 1",
         "CLUSTER",
         "SELECT lo_create(0)",

@@ -1,6 +1,6 @@
 //! A replay runs under its author's settings, and stores the ones that PostgreSQL would.
 
-use interlock_tests::{Group, postgres_major};
+use interlock_tests::Group;
 
 #[test]
 fn any_setting_that_the_session_changed_is_in_force_in_a_replay() {
@@ -22,7 +22,7 @@ fn a_setting_gains_no_rights_by_travelling() {
         "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
              AS 'show_config_by_name';
          CREATE FUNCTION is_unchanged(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
-             AS $$ BEGIN RETURN public.setting('plpgsql.variable_conflict') = 'error'; END $$",
+             AS $$ BEGIN RETURN setting('plpgsql.variable_conflict') = 'error'; END $$",
     );
     // Only a superuser may change this setting, but anybody may until its library is loaded.
     // Only the replay calls the function, and so loads it.
@@ -38,29 +38,21 @@ fn settings_are_stored_as_postgresql_would_store_them() {
     let group = Group::start(3);
     let client = group.session(1);
     let database = client.value("SELECT current_database()");
-    // From 16 on, PostgreSQL lets a function set only the default.
-    let level = if postgres_major() < 16 {
-        "transaction_isolation"
-    } else {
-        "default_transaction_isolation"
-    };
     for statement in [
         "ALTER ROLE CURRENT_USER RESET sepgsql.permissive",
         "ALTER ROLE CURRENT_USER SET transaction_isolation = 'read committed'",
         &format!("ALTER DATABASE {database} SET transaction_isolation = 'repeatable read'"),
-        &format!("CREATE FUNCTION f() RETURNS int SET {level} = 'read committed' RETURN 1"),
+        "CREATE FUNCTION f() RETURNS int SET transaction_isolation = 'read committed' RETURN 1",
         "DO $$ BEGIN END $$; ALTER ROLE CURRENT_USER SET plpgsql.check_asserts = off",
-        &format!(
-            "SET LOCAL lock_timeout = '7s'; SET LOCAL search_path = public, \"A b\";
+        "SET LOCAL lock_timeout = '7s'; SET LOCAL search_path = public, \"A b\";
          CREATE FUNCTION g() RETURNS int SET lock_timeout FROM CURRENT SET search_path FROM CURRENT
-             SET {level} FROM CURRENT RETURN 1"
-        ),
+             SET transaction_isolation FROM CURRENT RETURN 1",
     ] {
         client.run(statement);
     }
     assert_eq!(
         group.synchronized(2).run("SELECT unnest(proconfig) FROM pg_proc WHERE proname = 'g'"),
-        ["lock_timeout=7s", "search_path=public, \"A b\"", &format!("{level}=read committed")]
+        ["lock_timeout=7s", "search_path=public, \"A b\"", "transaction_isolation=read committed"]
     );
     group.stop(3);
     group.restart(3);

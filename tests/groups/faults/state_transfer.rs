@@ -43,7 +43,7 @@ fn a_wiped_member_takes_the_database_from_a_follower(die: Death) {
     // The donor's sequences came along, and must not repeat what it draws next.
     group.members().into_iter().for_each(|id| drop(sell(id)));
     let donor = group.others(&[wiped, group.leader()])[0];
-    assert!(group.log(wiped).contains(&format!("received the database donor={donor} ")));
+    assert!(group.log(wiped).contains(&format!("from member {donor} in")));
 
     // It counts again: the group needs it once another is gone.
     wait_until("it votes", || !group.status(wiped).suspect);
@@ -131,32 +131,6 @@ fn a_copy_taken_file_by_file_from_a_busy_member_can_be_put_back(die: Death) {
 }
 with_and_without_a_reboot!(a_copy_taken_file_by_file_from_a_busy_member_can_be_put_back);
 
-/// As `rsync --inplace` does it: only what differs is written, and no file is replaced.
-#[test]
-fn a_copy_that_is_put_back_in_place_is_recognized_although_its_owner_is_then_set() {
-    let group = Group::start(3);
-    let load = Load::start(&group);
-    let id = group.follower();
-    let shell = |script| {
-        run(Command::new("sh").args(["-c", script]).current_dir(group.data_dir(id))).succeeds();
-    };
-    load.wait_for_commits(100);
-    shell("cp -a pg ../copy; test -d ../copy");
-    let stamp = |pg| fs::read(group.data_dir(id).join(pg).join("pgsql_tmp_interlock_stamp")).ok();
-    wait_until("the copy is a few seconds old", || stamp("pg") != stamp("../copy"));
-
-    group.kill(id);
-    shell(
-        "for file in $(cd ../copy; find . -type f); do
-             cmp -s ../copy/$file pg/$file || test ! -e pg/$file || cp -p ../copy/$file pg/$file
-         done; chown -R --reference=pg pg",
-    );
-    group.restart(id);
-    load.wait_for_commits_on(&[id], 20);
-    assert!(group.log(id).contains("a copy that was taken without a shutdown"));
-    load.finish(&group);
-}
-
 /// Cuts the power, and moves the files to another disk. The member cannot know that they are whole.
 fn move_disk_after_a_crash(group: &Group, id: u64) {
     group.cut_power(id);
@@ -223,8 +197,9 @@ fn outrun_the_log(group: &Group, members: &[u64]) {
     let passed = group.status(members[0]).log.last;
     let session = group.session(members[0]);
     wait_until("the logs are trimmed", || {
-        session
-            .run("INSERT INTO bulk SELECT repeat(md5(n::text), 30) FROM generate_series(1, 500) n");
+        let _ = session.try_run(
+            "INSERT INTO bulk SELECT repeat(md5(n::text), 30) FROM generate_series(1, 500) n",
+        );
         members.iter().all(|&id| group.status(id).log.base > passed)
     });
 }
@@ -283,7 +258,7 @@ fn a_donor_that_makes_no_offer_is_left_for_another() {
     group.session(leader).run("INSERT INTO ticket VALUES (1)");
     group.restart(wiped);
     group.wait_online(&[wiped]);
-    assert!(group.log(wiped).contains(&format!("received the database donor={leader} ")));
+    assert!(group.log(wiped).contains(&format!("from member {leader} in")));
 }
 
 fn damaged_files_are_healed_from_another_member(die: Death) {
@@ -360,8 +335,8 @@ fn archive(group: &Group, name: &str, id: u64) -> String {
 /// The megabytes of files that had to be sent in the attempt that succeeded.
 fn megabytes_sent(group: &Group, id: u64) -> f64 {
     let log = group.log(id);
-    let bytes = log.rsplit_once("sent_bytes=").unwrap().1.split_once(' ').unwrap().0;
-    bytes.parse::<f64>().unwrap() / f64::from(1 << 20)
+    let size = log.rsplit_once("of which ").unwrap().1.split_once(" had to be sent").unwrap().0;
+    size.strip_suffix(" MB").map_or(0.0, |megabytes| megabytes.parse().unwrap())
 }
 
 fn overwrite_a_page(path: std::path::PathBuf) {
@@ -406,7 +381,7 @@ fn a_transfer_resumes_after_either_side_restarts_and_misses_no_change_on_either(
     group.restart(wiped);
 
     load.wait_for_commits_on(&[wiped], 20);
-    assert!(group.log(wiped).contains(&format!("received the database donor={donor} ")));
+    assert!(group.log(wiped).contains(&format!("from member {donor} in")));
     // The whole is 78 MB, of which the tables are 55.
     assert!(megabytes_sent(&group, wiped) < 55.0, "{}", group.log(wiped));
     load.finish(&group);
@@ -444,7 +419,7 @@ fn a_slow_donor_is_left_for_a_faster_one() {
     group.dev().set_link(MemberId(slow), link).unwrap();
     group.restart(wiped);
     group.wait_online(&[wiped]);
-    assert!(group.log(wiped).contains(&format!("received the database donor={leader} ")));
+    assert!(group.log(wiped).contains(&format!("from member {leader} in")));
 }
 
 #[test]

@@ -43,23 +43,6 @@ fn a_crashed_postgres_is_restarted_and_what_it_forgot_is_replayed() {
     load.finish(&group);
 }
 
-/// Any role can forge a line, because the long messages of several backends interleave in the pipe.
-#[test]
-fn a_forged_line_does_not_make_a_member_give_up_its_database() {
-    let group = Group::start(1);
-    let forge = "COPY (SELECT) TO PROGRAM 'cat >/dev/null; echo PANIC:\\ \\ control file >&2'";
-    // It depends on chance whether the replicator or the supervisor notices a crash first.
-    for death in [Signal::SIGQUIT, Signal::SIGKILL, Signal::SIGQUIT] {
-        let before = postmaster(&group, 1);
-        group.superuser(1).run(forge);
-        signal(before, death);
-        wait_until("it has a new PostgreSQL", || postmaster(&group, 1) != before);
-        group.wait_online(&[1]);
-    }
-    let log = group.log(1);
-    assert!(log.contains("crashed: control file") && !log.contains("transferring"), "{log}");
-}
-
 #[test]
 fn a_hung_postgres_is_reported_and_then_replaced() {
     let group = Group::start(3);
@@ -163,27 +146,6 @@ impl SmallDisk {
 impl Drop for SmallDisk {
     fn drop(&mut self) {
         run(Command::new("umount").arg("--lazy").arg(&self.0));
-    }
-}
-
-#[test]
-fn the_log_does_not_outgrow_a_volume_that_is_smaller_than_its_retention() {
-    let volume = interlock_tests::scratch_dir();
-    let Some(_disk) = SmallDisk::mount(volume.path()) else {
-        return eprintln!("skipped: this user may not mount a file system to fill");
-    };
-    let log_dir = format!("log_dir={}", volume.path().display());
-    let group = Group::start_with(1, &[&log_dir, "replication.log_retention=4GB"]);
-    // Half a megabyte that cannot be compressed.
-    group.run(
-        "CREATE TABLE noise AS
-             SELECT string_agg(sha256(n::text::bytea), '') bytes FROM generate_series(1, 16000) n;
-         CREATE TABLE bulk (bytes bytea); ALTER TABLE bulk ALTER bytes SET STORAGE external",
-    );
-    let session = group.session(1);
-    for _ in 0..9 {
-        (0..100).for_each(|_| drop(session.run("INSERT INTO bulk SELECT bytes FROM noise")));
-        session.run("TRUNCATE bulk");
     }
 }
 

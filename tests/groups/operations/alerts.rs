@@ -1,13 +1,11 @@
-//! The alert rules and the Grafana dashboard in `deploy/`, judged by Prometheus's own tool.
+//! The alert rules in `deploy/`, judged by Prometheus's own tool.
 
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use interlock_tests::{Group, Machine, State, run, scratch_dir, wait_until};
-use serde_json::{Value, json};
+use interlock_tests::{Group, Machine, State, run, wait_until};
 
 const RULES: &str = include_str!("../../../deploy/alerts.yml");
-const DASHBOARD: &str = include_str!("../../../deploy/grafana-dashboard.json");
 const STORIES: &str = include_str!("alerts.yml");
 
 /// The words of `text` that start with `prefix`.
@@ -23,51 +21,15 @@ fn each_rule_fires_in_its_story_and_in_no_other() {
     run(Command::new("promtool").args(["test", "rules", stories])).succeeds();
 }
 
-/// Each query becomes a recording rule, with Grafana's variables filled in.
-#[test]
-fn every_query_of_the_dashboard_is_valid_promql() {
-    let dashboard: Value = serde_json::from_str(DASHBOARD).unwrap();
-    let panels = dashboard["panels"].as_array().unwrap();
-    let charts = panels.iter().filter(|panel| panel["type"] != "row");
-    let rule = |(number, target): (usize, &Value)| {
-        let query = target["expr"].as_str().unwrap();
-        // One that forgot the group would mix all groups.
-        let metrics = query.matches("interlock_").count() + query.matches("up{").count();
-        assert_eq!(query.matches(r#"{job="$job""#).count(), metrics, "{query}");
-        json!({"record": format!("query_{number}"), "expr": query.replace("$__rate_interval", "1m")})
-    };
-    let targets = charts.flat_map(|panel| panel["targets"].as_array().unwrap());
-    let rules: Vec<_> = targets.enumerate().map(rule).collect();
-    let dir = scratch_dir();
-    let file = dir.path().join("rules.yml");
-    std::fs::write(&file, json!({"groups": [{"name": "all", "rules": rules}]}).to_string())
-        .unwrap();
-    let said = run(Command::new("promtool").args(["check", "rules"]).arg(file)).succeeds();
-    assert!(
-        said.contains(&format!("{} rules found", DASHBOARD.matches("\"expr\"").count())),
-        "{said}"
-    );
-}
-
 /// The stories' series are made up, so a metric that was renamed would not show in them.
 #[test]
-fn members_serve_every_series_that_the_rules_and_the_dashboard_read() {
-    let group = Group::start_with(
-        3,
-        &[
-            "replication.transfer_rate=32kB",
-            "comparison.interval_s=1",
-            "archive.pgbackrest_config=/nonexistent",
-        ],
-    );
+fn members_serve_every_series_that_the_rules_read() {
+    let group = Group::start_with(3, &["replication.transfer_rate=32kB"]);
     group.run("CREATE TABLE seat (id int PRIMARY KEY)");
     let (ann, bob) = (group.session(1), group.session(2));
     ann.run("BEGIN; INSERT INTO seat VALUES (1)");
     bob.run("INSERT INTO seat VALUES (1)");
     ann.fails("COMMIT", "40001");
-    group.tamper(1, "INSERT INTO public.seat VALUES (2)");
-    wait_until("the difference is found", || !group.status(1).comparison.differences.is_empty());
-    group.slow(1, 1_000_000);
     group.wipe(3);
     group.restart(3);
     group.wait_for_state(3, State::Transferring);
@@ -82,8 +44,7 @@ fn members_serve_every_series_that_the_rules_and_the_dashboard_read() {
     let samples: Vec<_> = pages.lines().filter(|line| !line.starts_with('#')).collect();
     let samples = samples.join("\n");
     let served = words(&samples, "interlock_");
-    let read = &words(RULES, "interlock_") | &words(DASHBOARD, "interlock_");
-    let missing: Vec<_> = read.difference(&served).copied().collect();
+    let missing: Vec<_> = words(RULES, "interlock_").difference(&served).copied().collect();
     assert_eq!(missing, [""; 0]);
     for label in ["{state=", "{stage=\"commit\",le=", "{kind=\"member\"}", "{table=", "{cause="] {
         assert!(samples.contains(label), "{label}");

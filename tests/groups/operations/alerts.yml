@@ -213,7 +213,7 @@ tests:
   - name: Writers are paced for a minute, and then all the time
     interval: 1m
     input_series:
-      - { series: 'interlock_flow_control_active{job="interlock",instance="a"}', values: '0x4 1 0x9 1x14' }
+      - { series: 'interlock_paced{job="interlock",instance="a"}', values: '0x4 1 0x9 1x14' }
     promql_expr_test:
       - expr: *firing
         eval_time: 15m
@@ -287,64 +287,3 @@ tests:
         exp_samples:
           - { labels: '{alertname="InterlockCertificateExpiresSoon"}', value: 1 }
           - { labels: '{alertname="InterlockCertificateExpires"}', value: 1 }
-
-  - name: A member's data differs for a while, and then a fault is left on
-    interval: 1m
-    input_series:
-      - { series: 'interlock_data_differences_in_minority{job="interlock",instance="a",object="table t"}', values: '_x2 1x3 stale' }
-      - { series: 'interlock_injected_fault{job="interlock",instance="a",kind="apply_cap"}', values: '1x40' }
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 3m
-        exp_samples:
-          - { labels: '{alertname="InterlockMembersDiffer"}', value: 1 }
-      - expr: *firing
-        eval_time: 29m
-      - expr: *firing
-        eval_time: 31m
-        exp_samples:
-          - { labels: '{alertname="InterlockFaultLeftInjected"}', value: 1 }
-
-  - name: The last pass of the comparison ended almost a week ago
-    interval: 1m
-    input_series:
-      - { series: 'interlock_comparison_last_pass_timestamp_seconds{job="interlock",instance="a"}', values: '-604200x20' }
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 9m
-      - expr: *firing
-        eval_time: 11m
-        exp_samples:
-          - { labels: '{alertname="InterlockComparisonOverdue"}', value: 1 }
-
-  - name: One member stops archiving, and an hour later so does the other
-    interval: 1m
-    input_series:
-      - { series: 'interlock_archive_wal_timestamp_seconds{job="interlock",instance="a"}', values: '0+60x10 600x100' }
-      - { series: 'interlock_archive_wal_timestamp_seconds{job="interlock",instance="b"}', values: '0+60x70 4200x40' }
-      - { series: 'interlock_archive_backup_timestamp_seconds{job="interlock",instance="a"}', values: '1x110' }
-      - { series: 'interlock_archive_backup_timestamp_seconds{job="interlock",instance="b"}', values: '1x110' }
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 29m
-      - expr: *firing
-        eval_time: 90m
-        exp_samples:
-          - { labels: '{alertname="InterlockArchiveBehind"}', value: 1 }
-      - expr: *firing
-        eval_time: 100m
-        exp_samples:
-          - { labels: '{alertname="InterlockArchiveBehind"}', value: 1 }
-          - { labels: '{alertname="InterlockCannotBeRestored"}', value: 1 }
-
-  - name: A backup that is 30 hours old is not followed by another
-    interval: 4m
-    input_series:
-      - { series: 'interlock_archive_backup_timestamp_seconds{job="interlock",instance="a"}', values: '-108000x110' }
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 5h50m
-      - expr: *firing
-        eval_time: 6h10m
-        exp_samples:
-          - { labels: '{alertname="InterlockBackupOverdue"}', value: 1 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use interlock_peer::{Authority, GroupId, PemCredentials};
+use interlock_peer::{Authority, Credentials, GroupId};
 use interlock_tests::{Machine, MemberId, Output, State, run, wait_until};
 use nix::sys::signal::Signal;
 
@@ -101,7 +101,7 @@ fn a_forgotten_renewal_is_named_and_is_mended_without_a_quorum() {
     let read = |name| fs::read_to_string(machines[0].path(name)).unwrap();
     let group = u128::from_str_radix(&machines[0].admin().status().unwrap().group, 16).unwrap();
     let credentials =
-        PemCredentials { certificate: read("authority.crt"), key: read("authority.key") };
+        Credentials { certificate: read("authority.crt"), key: read("authority.key") };
     let authority = Authority::from_credentials(GroupId(group), credentials).unwrap();
     for (machine, id) in machines.iter().zip(1..) {
         let an_hour_ago = SystemTime::now() - Duration::from_secs(3600);

@@ -6,10 +6,10 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
-use interlock_member::Installation;
 use interlock_member::admin;
 use interlock_tests::{
-    Group, Load, Machine, MemberId, Session, State, interlock, run, scratch_dir, wait_until,
+    Group, Load, Machine, MemberId, Session, State, executable, interlock, run, scratch_dir,
+    wait_until,
 };
 use nix::sys::signal::Signal;
 
@@ -102,19 +102,6 @@ fn restarted_members_wait_for_the_missing_one_until_they_are_vouched_for() {
 }
 
 #[test]
-fn vouching_is_refused_where_it_takes_a_forced_recovery() {
-    let group = Group::start(3);
-    group.members().into_iter().for_each(|id| group.cut_power(id));
-    [2, 3].into_iter().for_each(|id| group.wipe(id));
-    group.members().into_iter().for_each(|id| group.restart(id));
-    wait_until("it names the command", || {
-        group.status(1).reason.is_some_and(|reason| reason.contains("interlock recover"))
-    });
-    interlock(&["vouch", "--config", &config_of(&group, 1)]).fails_with("interlock recover");
-    interlock(&["vouch", "--config", &config_of(&group, 2)]).fails_with("disk is empty");
-}
-
-#[test]
 fn check_passes_under_load_and_names_a_table_that_was_tampered_with() {
     let group = Group::start(3);
     group.run(
@@ -192,8 +179,7 @@ fn what_root_does_for_a_member_belongs_to_the_owner_of_its_settings() {
     machine.init(&[]).succeeds();
     // The build directory may be closed to that user.
     let extension = operators.path().join("extension.so");
-    let built = Installation::for_new_database(&Default::default()).unwrap().extension;
-    fs::copy(built, &extension).unwrap();
+    fs::copy(executable().with_file_name("libinterlock_extension.so"), &extension).unwrap();
     machine.edit("[postgres]", &format!("[postgres]\nextension = {extension:?}"));
     machine.start();
     machine.wait_for_state(State::Online);
@@ -244,30 +230,20 @@ fn a_plain_postgres_becomes_the_first_member_once_its_obstacles_are_gone() {
     plain_postgres(&plain, "initdb", &["--no-sync", "--encoding=UTF8", "--locale=C"], "");
     sql(
         "postgres",
-        "CREATE ROLE app LOGIN PASSWORD 'secret';\n\nCREATE DATABASE interlock OWNER app;\n
-         CREATE DATABASE other;\n\nCREATE TABLE stray ()",
+        "CREATE ROLE app LOGIN PASSWORD 'secret';\n\nCREATE DATABASE interlock OWNER app",
     );
     sql(
         "interlock",
-        "SET ROLE app; SELECT lo_create(0);
-         CREATE UNLOGGED TABLE cache (id serial PRIMARY KEY, peer int);
-         CREATE UNLOGGED TABLE peer (id int PRIMARY KEY REFERENCES cache);
-         ALTER TABLE cache ADD FOREIGN KEY (peer) REFERENCES peer; INSERT INTO cache DEFAULT VALUES;
-         CREATE UNLOGGED SEQUENCE tickets; CREATE UNLOGGED TABLE \"two\nlines\" (id serial);
+        "SET ROLE app; SELECT lo_create(0); CREATE UNLOGGED TABLE cache (id int);
          CREATE TABLE seat (id serial PRIMARY KEY, buyer text);
          INSERT INTO seat (buyer) SELECT 'old' FROM generate_series(1, 100)",
     );
 
     let [mut first, mut second] = [(); 2].map(|()| Machine::bare());
     let from = ["--from", plain.to_str().unwrap()];
-    sql("postgres", "ALTER ROLE app NOLOGIN");
-    first.init(&from).fails_with("no role can log in");
-    sql("postgres", "ALTER ROLE app LOGIN");
-    let notes = first.init(&from).succeeds();
-    assert!(notes.contains("public.\"two lines\" was unlogged"), "{notes}");
-    for note in ["1 large objects can be read", "public.cache was unlogged", "other is left out"] {
-        assert!(notes.contains(note), "{notes}");
-    }
+    first.init(&from).fails_with("table public.cache is unlogged");
+    sql("interlock", "ALTER TABLE cache SET LOGGED");
+    assert!(first.init(&from).succeeds().contains("1 large objects can be read"));
     first.start();
     first.wait_for_state(State::Online);
     second.join(&first, &["add", "2"]);
@@ -278,13 +254,6 @@ fn a_plain_postgres_becomes_the_first_member_once_its_obstacles_are_gone() {
         second.session("secret").value("SELECT count(*), count(buyer) FROM seat"),
         "102|101"
     );
-    let app = second.session("secret");
-    assert_eq!(app.number("SELECT count(*) FROM pg_class WHERE relpersistence = 'u'"), 0);
-    app.run("INSERT INTO cache DEFAULT VALUES; INSERT INTO peer VALUES (1)");
-    app.fails("UPDATE cache SET peer = 9", "23503");
-    assert_eq!(app.number("SELECT count(*) FROM pg_constraint WHERE contype = 'f'"), 2);
-    let maintenance = second.url("secret").rsplit_once('/').unwrap().0.to_owned() + "/postgres";
-    interlock_tests::Session::connect(&maintenance).unwrap().fails("TABLE stray", "42P01");
     first.interlock(&["check"]).succeeds();
 }
 

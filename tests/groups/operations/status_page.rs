@@ -3,9 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
-use interlock_tests::{
-    Group, Load, MemberId, State, Stopped, eventually, run, scratch_dir, wait_until,
-};
+use interlock_tests::{Group, Load, MemberId, State, Stopped, eventually, run, scratch_dir};
 
 /// The page's document after it has asked the group a few times.
 fn render(group: &Group, id: u64) -> String {
@@ -72,61 +70,4 @@ fn the_page_shows_how_far_a_rejoin_has_come() {
     group.restart(wiped);
     group.wait_for_state(wiped, State::Transferring);
     wait_for_page(&group, leader, &[">transferring<", "MB from member"]);
-}
-
-/// The page is opened only afterwards, and for too short a time to have seen any of it.
-#[test]
-fn the_page_opens_with_what_has_happened() {
-    let group = Group::start_with(3, &["comparison.interval_s=1"]);
-    group.run("CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1)");
-    let (old, other) = (group.leader(), group.follower());
-    group.kill(old);
-    wait_until("another member leads", || {
-        group.status(other).leader_id.is_some_and(|it| it.0 != old)
-    });
-    let (leader, term) = (group.leader(), group.status(other).term);
-    group.restart(old);
-    group.kill_postgres(other);
-    group.wait_online(&group.members());
-    group.tamper(other, "INSERT INTO public.seat VALUES (424242)");
-    group.slow(other, 98765);
-    wait_until("the members have 20 samples", || {
-        let history = group.admin(other).get("/history").unwrap();
-        let history: serde_json::Value = serde_json::from_str(&history).unwrap();
-        history[other.to_string()]["samples"].as_array().unwrap().len() >= 20
-    });
-
-    let config = group.dev().config(MemberId(leader)).unwrap();
-    let election = format!("Member {leader} leads, in term {term}<");
-    let expected = [
-        &election,
-        &format!("Member {other} has stopped: "),
-        &format!("Member {old} is online"),
-        &format!("The data differs: table public.seat differs on member {other}"),
-        "The members differ on table public.seat",
-        "Injected fault: it applies at most 98765",
-        &config.clients.listen.to_string(),
-        &config.peers.listen.to_string(),
-        "B</dd>",
-    ];
-    let page = wait_for_page(&group, old, &expected);
-    assert_eq!(page.matches(&election).count(), 1, "{page}");
-    let line = page.split("<path d=\"").nth(1).unwrap().split('"').next().unwrap();
-    assert!(line.matches('L').count() >= 15, "{line}");
-    assert!(!page.contains("424242"), "{page}");
-}
-
-#[test]
-fn the_page_shows_a_job_and_a_new_member() {
-    let group = Group::start(2);
-    group.run("CREATE TABLE seat (id int PRIMARY KEY)");
-    let (reader, migration) = (group.session(2), group.session(1));
-    reader.run("BEGIN; SELECT FROM seat");
-    let change = migration.send("ALTER TABLE seat ADD buyer text");
-    wait_for_page(&group, 1, &["#2 waiting for lock", "(ALTER TABLE) has begun, from member 1"]);
-    reader.run("COMMIT");
-    change.wait().unwrap();
-    group.dev().add_member().unwrap();
-    let expected = ["(ALTER TABLE) has ended", "Member 3 was added", "Member 3 has become a voter"];
-    wait_for_page(&group, 1, &expected);
 }

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use interlock_dev::Rig;
 use interlock_tests::{
@@ -94,32 +94,6 @@ fn the_audit_misses_no_lost_payment() {
     output.fails_with("did not pass");
 }
 
-#[test]
-fn several_drivers_are_audited_together() {
-    let (group, dir) = (Group::start(1), scratch_dir());
-    let bench = |arguments: &str| {
-        let mut command = Command::new(executable());
-        command.args(["bench", "--services=4", "--json", "--urls", &group.url(1)]);
-        run(command.args(arguments.split(' ')).current_dir(dir.path()))
-    };
-    bench("--load").succeeds();
-    let at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
-    thread::scope(|scope| {
-        for driver in 1..=2 {
-            let sell =
-                format!("--driver={driver} --start-at={at} --seconds=3 --rate=50 --clients=3");
-            scope.spawn(move || bench(&sell).succeeds());
-        }
-    });
-    let report = bench("--audit 1.recording 2.recording").succeeds();
-    let sales = &serde_json::from_str::<Value>(&report).unwrap()["streams"][0];
-    let sold = group.session(1).number("SELECT count(*) FROM tollgate.payment");
-    assert_eq!((&sales["total"]["commits"], &sales["clients"]), (&sold.into(), &6.into()));
-    assert!(sales["total"]["p99_ms"].as_f64() > Some(0.0));
-    // The other driver's sales are then not accounted for.
-    bench("--audit 1.recording").fails_with("did not pass");
-}
-
 const WORKLOADS: [&str; 7] =
     ["seat", "two-round-trips", "first-free", "legs", "accounts", "quota", "advisory"];
 
@@ -160,23 +134,27 @@ fn every_workload_passes_its_audit_at_read_committed_unless_its_tables_are_damag
     let (plain, dir) = (Plain::start(), scratch_dir());
     let session = Session::connect(&plain.url).unwrap();
     session.run("ALTER ROLE plain SET default_transaction_isolation = 'read committed'");
-    let bench = |workload: &str, arguments: &[&str]| {
+    let bench = |workload: &str| {
+        session.run("DROP SCHEMA IF EXISTS tollgate CASCADE");
         let mut command = Command::new(executable());
         command.args(["bench", "--urls", &plain.url, "--workload", workload, "--json"]);
         command.args(["--services=1", "--clients=6", "--seconds=3", "--rate=1000"]);
-        run(command.args(arguments).current_dir(dir.path()))
+        command.current_dir(dir.path());
+        command
     };
     for workload in WORKLOADS {
-        bench(workload, &[]).succeeds();
+        run(&mut bench(workload)).succeeds();
     }
     for (workload, damage, claim) in damages {
-        bench(workload, &["--load"]).succeeds();
-        let at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
-        bench(workload, &["--driver=1", &format!("--start-at={at}")]).succeeds();
-        bench(workload, &["--audit", "1.recording"]).succeeds();
-        let damaged = session.run(&format!("SET search_path = tollgate; {damage}"));
-        assert!(!damaged.is_empty(), "{workload}");
-        let output = bench(workload, &["--audit", "1.recording"]);
+        let mut command = bench(workload);
+        let output = thread::scope(|scope| {
+            let bench = scope.spawn(|| run(&mut command));
+            let has_rows = |sql: &str| session.try_run(sql).is_ok_and(|rows| !rows.is_empty());
+            wait_until("sales have begun", || has_rows("TABLE tollgate.payment LIMIT 1"));
+            let damage = format!("SET search_path = tollgate; {damage}");
+            wait_until("the damage is done", || has_rows(&damage));
+            bench.join().unwrap()
+        });
         let report: Value = serde_json::from_str(&output.stdout).unwrap();
         let mut findings = report["audit"].as_array().unwrap().iter();
         let finding = findings.find(|it| it["claim"].as_str().unwrap().starts_with(claim)).unwrap();

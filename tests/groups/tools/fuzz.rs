@@ -67,7 +67,7 @@ fn the_oracle_finds_a_violation_of_each_kind_of_constraint() {
          INSERT INTO booking VALUES (NULL, 'ann', '[1,5)', NULL, -1, NULL, 3);
          INSERT INTO day VALUES (1);
          ALTER DOMAIN pence ADD CONSTRAINT positive CHECK (VALUE > 0) NOT VALID;
-         ALTER TABLE booking ADD CONSTRAINT is_paid CHECK (coalesce(paid, 0) > 0) NOT VALID",
+         ALTER TABLE booking ADD CONSTRAINT is_paid CHECK (paid IS NOT NULL) NOT VALID",
     );
     let verdict = inspect(&target).unwrap();
     assert!(verdict.findings.is_empty() && verdict.not_checked == 0, "{verdict:#?}");

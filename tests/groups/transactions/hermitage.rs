@@ -3,7 +3,7 @@
 //! The results are snapshot isolation's. One thing differs from a single PostgreSQL: a writer does
 //! not wait for another on another member, and learns later that it lost.
 
-use interlock_tests::{Group, Session, postgres_major};
+use interlock_tests::{Group, Session};
 
 const ROWS: &str = "SELECT string_agg(id || '=' || value, ' ' ORDER BY id) FROM test";
 
@@ -223,12 +223,8 @@ fn no_route_leads_to_another_isolation_level() {
         group.session(1).fails(&(route.replace("{}", "SERIALIZABLE") + "; SELECT"), "0A000");
     }
     let session = group.session(1);
-    if postgres_major() < 16 {
-        session.run("BEGIN; RESET transaction_isolation");
-        assert_eq!(level(&session), "repeatable read");
-    } else {
-        session.fails("BEGIN; RESET transaction_isolation", "0A000");
-    }
+    session.run("BEGIN; RESET transaction_isolation");
+    assert_eq!(level(&session), "repeatable read");
 
     let url =
         |level| format!("{}?options=-c%20default_transaction_isolation%3D{level}", group.url(1));

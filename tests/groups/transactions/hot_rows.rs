@@ -238,7 +238,7 @@ fn a_follower_sees_a_prefix_of_the_log_however_it_reads() {
 
 #[test]
 fn the_only_row_of_a_table_is_updated_through_its_index() {
-    let group = Group::start_with(1, &["postgres.settings.interlock.prefer_index_scans=on"]);
+    let group = Group::start(1);
     group.run("CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0)");
     group.run("ANALYZE train");
     let plan = |sql| group.run(&format!("EXPLAIN {sql} WHERE id = 1")).concat();

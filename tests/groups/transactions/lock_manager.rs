@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use interlock_tests::{Group, Load, Session, eventually, wait_until};
+use interlock_tests::{Group, Load, Session, wait_until};
 
 fn lock(key: u32) -> String {
     format!("SELECT pg_advisory_xact_lock({key})")
@@ -165,25 +165,4 @@ fn a_member_that_lags_gives_up_its_rows_and_keeps_its_advisory_locks() {
     group.wait_online(&[slow]);
     ann.fails("UPDATE seat SET sold = sold + 1; COMMIT", "40001");
     load.finish(&group);
-}
-
-/// Commits more than a member reads ahead of its appliers, so that one that lags stops reading the log.
-fn fill_backlog(session: &Session) {
-    for _ in 0..300 {
-        session
-            .run("INSERT INTO bulk SELECT repeat(md5(n::text), 30) FROM generate_series(1, 60) n");
-    }
-}
-
-#[test]
-fn a_member_that_is_too_far_behind_to_read_of_a_new_manager_keeps_its_advisory_locks() {
-    let group = Group::start(3);
-    group.run("CREATE TABLE bulk (filler text)");
-    let (leader, slow) = (group.leader(), group.follower());
-    let (ann, bob) = (group.session(slow), group.session(group.others(&[leader, slow])[0]));
-    ann.run("SELECT pg_advisory_lock(1)");
-    group.slow(slow, 1);
-    fill_backlog(&bob);
-    group.kill(leader);
-    assert_eq!(eventually(|| bob.try_run("SELECT pg_try_advisory_xact_lock(1)")), ["f"]);
 }

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use interlock_tests::{Group, Session, postgres_major, wait_until};
+use interlock_tests::{Group, Session};
 
 use super::row_locks::blocked;
 
@@ -70,9 +70,7 @@ fn parallel_workers_of_clients_and_of_appliers_take_the_setting() {
     let ann = session(&group, 1);
     ann.run("SET max_parallel_maintenance_workers = 2; SET max_parallel_workers_per_gather = 2");
     ann.run("CREATE UNIQUE INDEX ON wide (n)");
-    let parallel =
-        if postgres_major() < 16 { "force_parallel_mode" } else { "debug_parallel_query" };
-    assert_eq!(ann.number(&format!("SET {parallel} = on; SELECT count(*) FROM wide")), 1000);
+    assert_eq!(ann.number("SET force_parallel_mode = on; SELECT count(*) FROM wide"), 1000);
 }
 
 /// Each case is what Ann does first, what Bob must then wait with, and what PostgreSQL answers him
@@ -231,249 +229,6 @@ fn a_deferred_check_sees_what_was_acknowledged_before_the_commit() {
     }
 }
 
-/// Has Bob send a statement after `opening`, on a member that has yet to apply Ann's.
-fn behind(
-    group: &Group,
-    [ann, bob]: [&Session; 2],
-    opening: &str,
-    change: &str,
-    statement: &str,
-) -> String {
-    // A cap lets an idle applier save up. Spending that leaves it a while to wait.
-    group.slow(2, 1000);
-    bob.run("INSERT INTO keyless VALUES (1); SELECT 1");
-    group.slow(2, 4);
-    bob.run(opening);
-    ann.run(change);
-    let outcome = bob.send(statement).wait();
-    group.slow(2, 0);
-    outcome.map_or_else(|error| error.code, |rows| rows.concat())
-}
-
-/// Such a write may leave its barrier out, or pass it beside its request for locks. Each case is
-/// what Ann has committed, what Bob sends then, and what he gets, followed by the trains' counters.
-#[test]
-fn a_write_by_key_goes_by_all_that_was_acknowledged_before_it() {
-    const ADD: &str = "UPDATE train SET n = n + 1 WHERE id = 1";
-    const NEW: &str = "INSERT INTO train VALUES (3, 'c')";
-    const DELETE: &str = "DELETE FROM train WHERE id = 1";
-    const BOOK: &str = "INSERT INTO booking (train) VALUES (3)";
-    let cases = [
-        (ADD, "UPDATE train SET n = 6 / n WHERE id = 1", "6,0"),
-        (ADD, "UPDATE train SET n = n + 1 WHERE id = 1 AND n = 1", "2,0"),
-        (ADD, "UPDATE train SET n = (SELECT sum(n) FROM train) WHERE id = 2", "1,1"),
-        (ADD, "UPDATE train SET n = total() WHERE id = 2", "1,1"),
-        (ADD, "INSERT INTO train VALUES (3, 'c', total())", "1,0,1"),
-        (ADD, "SELECT n FROM train WHERE id = 1 LIMIT 21 FOR UPDATE", "1"),
-        (ADD, "SELECT n FROM train WHERE id = 1 FOR KEY SHARE", "1"),
-        (NEW, "SELECT id FROM train WHERE id = 3 FOR UPDATE", "3"),
-        (NEW, "UPDATE train SET n = 1 WHERE id = 3", "0,0,1"),
-        (NEW, "UPDATE train SET n = 1 WHERE id >= 2", "0,1,1"),
-        (NEW, "UPDATE train SET n = 1 WHERE id = ANY ('{2, 3}')", "0,1,1"),
-        (NEW, "INSERT INTO train VALUES (3, 'd')", "23505"),
-        (NEW, BOOK, "0,0,0"),
-        ("DELETE FROM train WHERE id = 1; INSERT INTO train VALUES (1, 'z', 5)", ADD, "6,0"),
-        (DELETE, "INSERT INTO train VALUES (3, 'a', 3)", "0,3"),
-        (DELETE, "INSERT INTO train VALUES (3, 'a', 3) ON CONFLICT DO NOTHING", "0,3"),
-        (DELETE, "UPDATE train SET name = 'a' WHERE id = 2", "0"),
-        (DELETE, "INSERT INTO booking (train) VALUES (1)", "23503"),
-        ("INSERT INTO booking (train) VALUES (1)", DELETE, "23503"),
-    ];
-    let group = start();
-    let (ann, bob) = (session(&group, 1), session(&group, 2));
-    ann.run(
-        "CREATE FUNCTION total() RETURNS int STABLE LANGUAGE sql AS 'SELECT sum(n) FROM train'",
-    );
-    bob.run("SET enable_seqscan = off; SET enable_bitmapscan = off");
-    let openings =
-        ["BEGIN; SELECT 1", "BEGIN", "SELECT 1", "BEGIN ISOLATION LEVEL REPEATABLE READ"];
-    for ((change, statement, expected), opening) in
-        cases.into_iter().flat_map(|it| openings.map(|opening| (it, opening))).step_by(3)
-    {
-        ann.run(ROWS);
-        let mut outcome = behind(&group, [&ann, &bob], opening, change, statement);
-        bob.run("COMMIT");
-        if outcome.is_empty() {
-            outcome = bob.value("SELECT string_agg(n::text, ',' ORDER BY id) FROM train");
-        }
-        assert_eq!(outcome, expected, "{opening}; {change}; {statement}");
-    }
-}
-
-#[test]
-fn an_insert_draws_from_where_setval_has_put_the_sequence() {
-    let group = start();
-    let (ann, bob) = (session(&group, 1), session(&group, 2));
-    ann.run("CREATE TABLE seat (id serial PRIMARY KEY); CREATE TABLE other (n int)");
-    let insert = "INSERT INTO seat DEFAULT VALUES RETURNING id";
-    let lock = "BEGIN; LOCK TABLE other;";
-    for (mark, before) in [(100_000, ""), (200_000, ""), (300_000, lock), (400_000, lock)] {
-        // Leases grow with use, and this leaves one with values to spare.
-        (0..10).for_each(|_| drop(bob.run(insert)));
-        let setval = format!("{before} SELECT setval('seat_id_seq', {mark}); COMMIT");
-        behind(&group, [&ann, &bob], "BEGIN; SELECT 1", &setval, insert);
-        assert_eq!(bob.number("COMMIT; SELECT max(id) FROM seat"), mark + 1);
-    }
-}
-
-/// No grant brings the delete of a key that is not locked: one that seems drawn from a sequence, or one
-/// late in a long list.
-#[test]
-fn an_insert_that_goes_without_a_lock_sees_that_its_key_was_deleted() {
-    let group = start();
-    let (ann, bob) = (session(&group, 1), session(&group, 2));
-    ann.run("CREATE TABLE seat (id serial PRIMARY KEY)");
-    let values = |count| (1..=count).map(|id| format!("({id})")).collect::<Vec<_>>().join(",");
-    let cases = [
-        ("VALUES (DEFAULT)", 1, ""),
-        ("SELECT generate_series(1, 1100)", 1100, "ON CONFLICT DO NOTHING"),
-        ("VALUES (9000)", 9000, ""),
-    ];
-    for (before, last, on_conflict) in cases {
-        bob.run(&format!("DELETE FROM seat; INSERT INTO seat {before}"));
-        let delete = format!("DELETE FROM seat WHERE id = {last}");
-        let insert = format!("INSERT INTO seat VALUES {} {on_conflict}", values(last));
-        assert_eq!(behind(&group, [&ann, &bob], "BEGIN; SELECT 1", &delete, &insert), "", "{last}");
-        assert_eq!(bob.number("COMMIT; SELECT count(*) FROM seat"), last);
-    }
-}
-
-/// A query waits for the manager to hear of updates to held rows, or for its statement's barrier. It
-/// must then move no snapshot that another is reading with.
-#[test]
-fn a_stable_function_keeps_the_snapshot_of_its_statement_or_cursor() {
-    let group = start();
-    let (ann, bob) = (session(&group, 1), session(&group, 2));
-    ann.run(
-        "CREATE FUNCTION total() RETURNS int STABLE LANGUAGE sql AS 'SELECT sum(n) FROM keyless';
-         CREATE FUNCTION next_of(rows refcursor, OUT n int) LANGUAGE plpgsql
-             AS 'BEGIN FETCH rows INTO n; END';
-         INSERT INTO train VALUES (3, 'c')",
-    );
-    bob.run("BEGIN; INSERT INTO keyless VALUES (5); SELECT FROM train WHERE id = 1 FOR UPDATE");
-    ann.run("BEGIN; SELECT FROM train WHERE id > 1 FOR UPDATE");
-    ann.run("DECLARE totals CURSOR FOR SELECT total() FROM generate_series(1, 9)");
-    let waiting = blocked(&group, &ann, "UPDATE train SET n = total() RETURNING n");
-    bob.run("COMMIT");
-    assert_eq!(waiting.wait().unwrap(), ["0", "0", "0"]);
-    assert_eq!(ann.number("FETCH totals"), 0);
-    assert_eq!(ann.number("INSERT INTO parted VALUES (2, next_of('totals')) RETURNING n"), 0);
-}
-
-/// The row arrives only with the upsert's locks, and clashes in the other unique index too.
-#[test]
-fn an_upsert_finds_a_row_that_comes_after_its_first_look() {
-    const NEW: &str = "INSERT INTO train VALUES (3, 'c')";
-    let group = start();
-    let (ann, bob) = (session(&group, 1), session(&group, 2));
-    for (action, expected) in [
-        ("(id) DO UPDATE SET n = 1", "0,0,1,0"),
-        ("(name) DO UPDATE SET n = 1", "0,0,1,0"),
-        ("(id) DO NOTHING", "0,0,0,0"),
-    ] {
-        let upsert = format!("{NEW}, (4, 'd') ON CONFLICT {action}");
-        for is_concurrent in [true, false] {
-            ann.run(ROWS);
-            if is_concurrent {
-                ann.run(&format!("BEGIN; {NEW}"));
-                bob.run("BEGIN");
-                let waiting = blocked(&group, &bob, &upsert);
-                ann.run("COMMIT");
-                waiting.wait().unwrap();
-            } else {
-                assert_eq!(behind(&group, [&ann, &bob], "BEGIN; SELECT 1", NEW, &upsert), "");
-            }
-            assert_eq!(
-                bob.value("SELECT string_agg(n::text, ',' ORDER BY id) FROM train"),
-                expected
-            );
-            // The next row has got all its index entries.
-            for duplicate in ["(4, 'e')", "(5, 'd')"] {
-                bob.run("SAVEPOINT s");
-                bob.fails(&format!("INSERT INTO train VALUES {duplicate}"), "23505");
-                bob.run("ROLLBACK TO s");
-            }
-            bob.run("COMMIT");
-        }
-    }
-}
-
-#[test]
-fn skip_locked_raises_no_error_for_a_row_beyond_its_limit() {
-    let group = start();
-    let ann = session(&group, 1);
-    ann.run("UPDATE train SET name = '7' WHERE id = 1; SET enable_sort = off");
-    for query in ["SELECT name::int FROM train", "SELECT 7 FROM train WHERE name::int > 0"] {
-        assert_eq!(ann.number(&format!("{query} ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")), 7);
-    }
-}
-
-#[test]
-fn a_write_by_key_does_not_wait_for_commits_on_other_rows() {
-    let group = start();
-    let (ann, bob) = (session(&group, 1), session(&group, 2));
-    let counter = group.session(2);
-    counter.run("SET interlock.consistency = local");
-    // It does pass a barrier if the last one is not recent, so a busy machine may need several tries.
-    for statement in ["UPDATE train SET n = 1 WHERE id = 2", "INSERT INTO parted VALUES (7)"] {
-        wait_until("it has overtaken a commit", || {
-            group.slow(2, 1000);
-            let before = bob.number("INSERT INTO keyless VALUES (1); SELECT count(*) FROM keyless");
-            group.slow(2, 4);
-            bob.run("BEGIN; SELECT 1");
-            ann.run("INSERT INTO keyless VALUES (1)");
-            bob.run(statement);
-            let has_overtaken = counter.number("SELECT count(*) FROM keyless") == before;
-            group.slow(2, 0);
-            bob.run("ROLLBACK");
-            has_overtaken
-        });
-    }
-}
-
-#[test]
-fn a_duplicate_waits_for_one_who_has_locked_the_row_and_then_updated_it() {
-    let group = start();
-    let (ann, bob) = (session(&group, 1), session(&group, 2));
-    ann.run(
-        "BEGIN; SELECT FROM train WHERE id = 1 FOR UPDATE; UPDATE train SET n = 1 WHERE id = 1",
-    );
-    let is_noted = "SELECT count(*) FROM interlock.locks WHERE mode = 'update'";
-    wait_until("the manager has heard of the update", || bob.number(is_noted) == 1);
-    let waiting = blocked(&group, &bob, "INSERT INTO train VALUES (1, 'z') RETURNING id");
-    ann.run("DELETE FROM train WHERE id = 1; COMMIT");
-    assert_eq!(waiting.wait().unwrap(), ["1"]);
-}
-
-/// Statements within a function pass no barrier, so only the lock can bring that work.
-#[test]
-fn a_function_sees_what_was_done_through_another_connection_under_a_lock_that_it_takes() {
-    let group = start();
-    let (holder, work, bob) = (session(&group, 1), session(&group, 1), session(&group, 2));
-    work.run(
-        "CREATE FUNCTION count_under_lock() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN
-            PERFORM FROM train WHERE id = 1 FOR SHARE;
-            RETURN (SELECT count(*) FROM booking); END$$",
-    );
-    let endings = ["ROLLBACK", "ROLLBACK TO s", "SELECT 1 / 0", "COMMIT"];
-    for (ending, bookings) in endings.into_iter().zip(1..) {
-        holder.run("BEGIN; SAVEPOINT s; SELECT FROM train WHERE id = 1 FOR UPDATE");
-        let observer = group.session(2);
-        group.slow(2, 1000);
-        observer.run("INSERT INTO keyless VALUES (1)");
-        let counted = bob.send("SELECT pg_sleep(0.5), count_under_lock()");
-        let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
-        wait_until("it has begun", || counted.is_answered() || observer.number(sleepers) > 0);
-        group.slow(2, 4);
-        (0..3).for_each(|_| _ = work.run("INSERT INTO keyless VALUES (1)"));
-        work.run("INSERT INTO booking DEFAULT VALUES");
-        let _ = holder.send(ending).wait();
-        assert_eq!(counted.wait().unwrap(), [format!("|{bookings}")], "{ending}");
-        group.slow(2, 0);
-        holder.run("ROLLBACK");
-    }
-}
-
 #[test]
 fn an_insert_that_waits_for_its_primary_key_holds_no_other_value_yet() {
     let group = start();
@@ -487,37 +242,6 @@ fn an_insert_that_waits_for_its_primary_key_holds_no_other_value_yet() {
         ann.run(&format!("DELETE FROM train WHERE id = {id}; COMMIT"));
         waiting.wait().unwrap();
     }
-}
-
-#[test]
-fn a_duplicate_waits_for_a_writer_of_its_row_and_not_for_a_mere_locker() {
-    let group = start();
-    let (ann, bob) = (session(&group, 1), session(&group, 2));
-    bob.run("SET lock_timeout = '10s'");
-    let insert = "INSERT INTO train VALUES (1, 'a')";
-    let skip = format!("{insert} ON CONFLICT DO NOTHING RETURNING id");
-    for mode in ["UPDATE", "NO KEY UPDATE", "SHARE"] {
-        for sql in [insert, &skip] {
-            ann.run(&format!("BEGIN; SELECT FROM train FOR {mode}"));
-            bob.fails(insert, "23505");
-            bob.fails("INSERT INTO train VALUES (3), (4), (1)", "23505");
-            assert!(bob.run(&skip).is_empty());
-
-            ann.run("UPDATE train SET n = 1 WHERE id = 1");
-            let waiting = blocked(&group, &bob, sql);
-            ann.run("DELETE FROM train WHERE id = 1; COMMIT");
-            waiting.wait().unwrap();
-            assert_eq!(bob.value("SELECT n FROM train WHERE id = 1"), "0");
-        }
-    }
-
-    // An upsert does wait for a locker, and holds nothing meanwhile that the locker needs.
-    ann.run("INSERT INTO parted VALUES (7)");
-    ann.run("BEGIN; SELECT FROM part_2 FOR UPDATE");
-    let upsert = "INSERT INTO part_2 VALUES (5), (6), (7) ON CONFLICT (id) DO UPDATE SET n = 2";
-    let waiting = blocked(&group, &bob, upsert);
-    ann.run("UPDATE part_2 SET n = 1; COMMIT");
-    waiting.wait().unwrap();
 }
 
 #[test]
@@ -632,22 +356,4 @@ fn an_update_of_a_whole_busy_table_loses_nothing_and_never_fails() {
     });
     assert_eq!(ann.number("SELECT sum(n) FROM train"), ROWS + sold);
     group.assert_identical();
-}
-
-/// Its key's lock falls with its member's registration, though nobody else wants that key.
-#[test]
-fn an_insert_whose_member_was_frozen_is_run_again_if_its_client_has_seen_nothing() {
-    let group = start();
-    let frozen = group.follower();
-    let (ann, observer) = (group.session(frozen), group.session(group.leader()));
-    let insert = ann.send("INSERT INTO train VALUES (3, 'c'); SELECT pg_sleep(2)");
-    let is_locked = || observer.number("SELECT count(*) FROM interlock.locks") > 0;
-    wait_until("it holds its key", || is_locked() || insert.is_answered());
-    group.pause(frozen);
-    wait_until("its locks have fallen", || !is_locked());
-    group.resume(frozen);
-    match insert.wait() {
-        Ok(_) => assert_eq!(ann.number("SELECT count(*) FROM train"), 3),
-        Err(error) => assert_eq!(error.code, "25006", "only a member that is behind may refuse"),
-    }
 }

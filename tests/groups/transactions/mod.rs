@@ -15,4 +15,3 @@ mod outcomes;
 mod procedures;
 mod reads;
 mod row_locks;
-mod twins;

@@ -1,16 +1,16 @@
 //! A constraint check and an applier meet at each point where one could miss the other.
 //!
 //! One of the two is stopped inside a function that an index calls, while the other goes on.
-//! `crates/extension/src/data/keys/README.md` explains why each interleaving is safe.
+//! `crates/extension/src/keys/README.md` explains why each interleaving is safe.
 
-use interlock_tests::{Group, Pending, Session, eventually, postgres_major, wait_until};
+use interlock_tests::{Group, Pending, Session, eventually, wait_until};
 
 /// `pass_gate()` waits while its member's data directory has a file named `gate`. The operator class
 /// holds 10 to 19 equal, and so on. It stops at the gate when it compares two that end in 1 and 2.
 const GATE: &str = "
     CREATE EXTENSION btree_gist;
     CREATE FUNCTION read_file(text, int8, int8, bool) RETURNS text
-    LANGUAGE internal IMMUTABLE STRICT AS '$read_file';
+    LANGUAGE internal IMMUTABLE STRICT AS 'pg_read_file_v2';
     CREATE FUNCTION pass_gate(file text = 'gate') RETURNS void LANGUAGE plpgsql AS
     'BEGIN WHILE public.read_file(file, 0, 0, true) IS NOT NULL LOOP PERFORM pg_sleep(0.005); END LOOP; END';
     CREATE FUNCTION by_tens(a int, b int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS
@@ -30,9 +30,7 @@ struct Stage {
 impl Stage {
     fn new() -> Self {
         let group = Group::start_with(3, &["replication.appliers=2"]);
-        let read_file =
-            if postgres_major() < 16 { "pg_read_file_v2" } else { "pg_read_file_off_len_missing" };
-        group.superuser(1).run(&GATE.replace("$read_file", read_file));
+        group.superuser(1).run(GATE);
         let [writer, buyer] = [1, 2].map(|id| group.synchronized(id));
         // Or any check that finds more or less than the snapshot would end in `40001` at once, and
         // the claims would go untested.

@@ -85,8 +85,7 @@ async fn reach(railway: &Railway, member: usize) -> Result<Client> {
     loop {
         let attempt = async {
             let client = railway.connect(member, true).await?;
-            client.batch_execute("SELECT FROM seat_map").await?;
-            anyhow::Ok(client)
+            client.batch_execute("SELECT FROM seat_map").await.map(|()| client)
         };
         match attempt.await {
             Err(_) if waited_seconds < CATCH_UP_SECONDS_MAX => waited_seconds += 1,

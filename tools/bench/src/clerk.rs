@@ -160,7 +160,7 @@ impl<'a> Clerk<'a> {
         Ok(outcome?)
     }
 
-    async fn connect(&mut self) -> Result<&mut Till, Failure> {
+    async fn connect(&mut self) -> Result<&mut Till, Error> {
         let till = match self.till.take() {
             Some(till) => till,
             None => self.open_till(self.member).await?,
@@ -168,12 +168,9 @@ impl<'a> Clerk<'a> {
         Ok(self.till.insert(till))
     }
 
-    async fn open_till(&self, member: usize) -> Result<Till, Failure> {
+    async fn open_till(&self, member: usize) -> Result<Till, Error> {
         let is_synchronized = self.workload == Workload::SynchronizedEnquiry;
-        let client = self.railway.connect(member, is_synchronized).await;
-        // Any other error is that of a TLS handshake.
-        let client =
-            client.map_err(|it| it.downcast::<Error>().map_or(Failure::LostContact, From::from))?;
+        let client = self.railway.connect(member, is_synchronized).await?;
         Ok(Till::new(client, self.railway.is_read_committed()))
     }
 

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
@@ -14,10 +14,8 @@ use crate::audit::{Finding, audit, audit_logs};
 use crate::password::set_stretching;
 use crate::railway::{Options, Railway, SEATS_PER_SERVICE};
 use crate::report::{Figures, Report, grouped};
-use crate::run::{CONNECT_LEAD, Recording, StreamRecording};
 use crate::scenario::{Pace, Scenario, Shape};
-use crate::share::Share;
-use crate::{chart, long_work, run, tls};
+use crate::{chart, long_work, run};
 
 /// The closed loop that finds the peak. Its first second is left out, while pools and caches fill.
 const PEAK_SECONDS: u64 = 4;
@@ -39,21 +37,6 @@ pub struct BenchArgs {
     /// Use the group at these URLs. Its schema "tollgate" is replaced
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["dir", "members", "groups", "settings"])]
     urls: Vec<String>,
-    /// Encrypt, and verify the members at --urls against this certificate: their authority.crt
-    #[arg(long, value_name = "FILE", requires = "urls")]
-    authority: Option<PathBuf>,
-    /// Only load the tables, for several drivers to sell from
-    #[arg(long, requires = "urls", group = "step")]
-    load: bool,
-    /// Only sell, as the driver with this number, and write DRIVER.recording
-    #[arg(long, requires_all = ["urls", "start_at"], group = "step")]
-    driver: Option<u16>,
-    /// When all drivers begin, in seconds since 1970. Their clients log in before that
-    #[arg(long, value_name = "TIME", requires = "driver")]
-    start_at: Option<u64>,
-    /// Only audit, and report on these recordings together
-    #[arg(long, value_name = "FILE", num_args = 1.., requires = "urls", group = "step")]
-    audit: Vec<PathBuf>,
     /// Use the groups that "interlock dev up" started here [default: start a group for this run]
     #[arg(long, conflicts_with_all = ["members", "groups", "settings"])]
     dir: Option<PathBuf>,
@@ -95,12 +78,7 @@ pub fn run(args: BenchArgs) -> Result<()> {
         args.urls.is_empty() || !scenario.has_faults(),
         "cannot inflict faults on a group that is given by --urls; use --dir, or neither"
     );
-    let is_step = args.load || args.driver.is_some() || !args.audit.is_empty();
     let report = match &args.dir {
-        _ if is_step => match take_step(&args)? {
-            Some(report) => report,
-            None => return Ok(()),
-        },
         Some(dir) => measure(&args, &Site::open(dir)?.groups())?,
         None if args.urls.is_empty() => {
             let site = start_groups(&args)?;
@@ -131,71 +109,31 @@ pub fn run(args: BenchArgs) -> Result<()> {
 
 fn start_groups(args: &BenchArgs) -> Result<Site> {
     let groups = args.groups.unwrap_or(args.scenario.groups());
+    eprintln!(
+        "Starting {} members, each with its own PostgreSQL",
+        groups.saturating_mul(args.members)
+    );
     let dir = std::env::temp_dir().join(format!("interlock-bench-{}", std::process::id()));
     let (settings, rigs) = (args.settings.clone(), args.scenario.rigs());
-    let plan = Plan { groups, settings, rigs, ..Plan::new(dir, args.members) };
-    let (members, major) = (groups.saturating_mul(args.members), plan.postgres()?.major);
-    eprintln!("Starting {members} members, each with its own PostgreSQL {major}");
-    Site::up(&plan)
-}
-
-impl BenchArgs {
-    fn railway(&self, urls: &[String]) -> Result<Railway> {
-        let services = self.services.unwrap_or(self.scenario.services());
-        let mut railway = Railway::new(urls, services, self.options)?;
-        railway.tls = self.authority.as_deref().map(tls::connector).transpose()?;
-        Ok(railway)
-    }
-
-    fn shape(&self, members: usize) -> Result<Shape> {
-        Ok(Shape {
-            seconds: self.seconds.unwrap_or(self.scenario.seconds()),
-            members,
-            clients: self.clients.map_or(self.scenario.clients(members), |it| it as usize),
-            rate: self.rate.map(f64::from),
-            connections_max: allow_most_files()?.saturating_sub(SPARE_FILES) as usize,
-        })
-    }
-}
-
-/// One of the three steps of a run that has several drivers. Only the last has a report.
-fn take_step(args: &BenchArgs) -> Result<Option<Report>> {
-    ensure!(args.scenario == Scenario::Sale, "several drivers can run only the scenario \"sale\"");
-    let (railway, shape) = (args.railway(&args.urls)?, args.shape(args.urls.len())?);
-    let railways = std::slice::from_ref(&railway);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    if args.load {
-        return runtime.block_on(railway.load()).map(|()| None);
-    }
-    if let Some((driver, start_at)) = args.driver.zip(args.start_at) {
-        runtime.block_on(railway.join_as(driver))?;
-        let lead = Duration::from_secs(start_at)
-            .checked_sub(SystemTime::now().duration_since(UNIX_EPOCH)?)
-            .context("the time of --start-at has passed")?;
-        let mut recording =
-            run::run(railways, &[], args.scenario.streams(shape), lead, |_| Ok(()))?;
-        let StreamRecording { tallies, readings, .. } = recording.streams.remove(0);
-        let (clients, rate, ledger) = (shape.clients, shape.rate, railway.ledger.into_inner());
-        let share = Share { start_at, clients, rate, tallies, readings, ledger };
-        return share.write(format!("{driver}.recording").as_ref()).map(|()| None);
-    }
-    let Share { clients, rate, tallies, readings, ledger, .. } = Share::sum(&args.audit)?;
-    *railway.ledger.lock() = ledger;
-    let shape = Shape { seconds: tallies.len() as u64, clients, rate, ..shape };
-    let stream = args.scenario.streams(shape).remove(0);
-    let streams = vec![StreamRecording { stream, tallies, readings }];
-    let recording = Recording { streams, events: Vec::new(), observations: Vec::new() };
-    Ok(Some(Report::new(args.scenario.name(), None, recording, runtime.block_on(audit(railways))?)))
+    Site::up(&Plan { groups, settings, rigs, ..Plan::new(dir, args.members) })
 }
 
 fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
     let scenario = args.scenario;
+    let services = args.services.unwrap_or(scenario.services());
+    let railway = |urls: &[String]| Railway::new(urls, services, args.options);
     let railways = match groups {
-        [] => vec![args.railway(&args.urls)?],
-        _ => groups.iter().map(|g| args.railway(&g.urls()?)).collect::<Result<_>>()?,
+        [] => vec![railway(&args.urls)?],
+        _ => groups.iter().map(|g| railway(&g.urls()?)).collect::<Result<_>>()?,
     };
-    let (members, services) = (railways[0].members.len(), railways[0].services);
-    let mut shape = args.shape(members)?;
+    let members = railways[0].members.len();
+    let mut shape = Shape {
+        seconds: args.seconds.unwrap_or(scenario.seconds()),
+        members,
+        clients: args.clients.map_or(scenario.clients(members), |clients| clients as usize),
+        rate: args.rate.map(f64::from),
+        connections_max: allow_most_files()?.saturating_sub(SPARE_FILES) as usize,
+    };
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let since = Instant::now();
@@ -230,7 +168,7 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
     };
     stretch(false)?;
     let mut failed_steps = None;
-    let recording = run::run(&railways, groups, streams, CONNECT_LEAD, |stage| {
+    let recording = run::run(&railways, groups, streams, |stage| {
         if scenario == Scenario::OldSnapshot {
             return long_work::hold_snapshots(stage, &railways[0]);
         }
@@ -256,7 +194,7 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
 fn find_peak(railways: &[Railway], shape: Shape) -> Result<f64> {
     eprintln!("Finding the peak");
     let streams = Scenario::Sale.streams(Shape { seconds: PEAK_SECONDS, ..shape });
-    let recording = run::run(railways, &[], streams, CONNECT_LEAD, |_| Ok(()))?;
+    let recording = run::run(railways, &[], streams, |_| Ok(()))?;
     let figures = Figures::of(&recording.streams[0], &(1..PEAK_SECONDS));
     let figures = figures.filter(|figures| figures.commits > 0).context("nothing was sold")?;
     Ok(figures.commits_per_s / railways.len() as f64)

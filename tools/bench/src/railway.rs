@@ -8,16 +8,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinSet;
-use tokio_postgres::config::SslMode;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, NoTls};
-use tokio_rustls::TlsConnector;
 
 use crate::selling::Selling;
-use crate::tls;
 
 pub const SEATS_PER_SERVICE: i32 = 500;
 
@@ -52,21 +48,20 @@ pub struct Railway {
     /// Known once the tables are loaded.
     is_read_committed: AtomicBool,
     pub members: Vec<Config>,
-    pub tls: Option<TlsConnector>,
     pub services: i32,
     pub ledger: Mutex<Ledger>,
     last_id: AtomicI64,
 }
 
 /// What clients were told, to be held against the tables at the end.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Ledger {
     pub acknowledged: Entries,
     /// Commits that were sent and never answered. Each may have happened or not.
     pub unknown: Entries,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Entries {
     pub payments: Vec<i64>,
     pub hot_increments: i64,
@@ -84,11 +79,6 @@ impl Entries {
         self.payments.extend(effect.payment);
         self.hot_increments += i64::from(effect.increments_hot_row);
     }
-
-    pub fn absorb(&mut self, other: Self) {
-        self.payments.extend(other.payments);
-        self.hot_increments += other.hot_increments;
-    }
 }
 
 impl Railway {
@@ -100,7 +90,7 @@ impl Railway {
         };
         let members = urls.iter().enumerate().map(parse).collect::<Result<_>>()?;
         let (ledger, last_id, is_read_committed) = Default::default();
-        Ok(Self { options, is_read_committed, members, tls: None, services, ledger, last_id })
+        Ok(Self { options, is_read_committed, members, services, ledger, last_id })
     }
 
     pub fn is_read_committed(&self) -> bool {
@@ -112,19 +102,11 @@ impl Railway {
         self.last_id.fetch_add(1, Ordering::Relaxed) + 1
     }
 
-    /// Prepares to sell from tables that are loaded already, with ids that no other driver takes.
-    pub async fn join_as(&self, driver: u16) -> Result<()> {
-        self.last_id.store(i64::from(driver) << 40, Ordering::Relaxed);
-        self.learn_isolation(&self.connect(0, true).await?).await
-    }
-
-    async fn learn_isolation(&self, client: &Client) -> Result<()> {
-        let is_read_committed = client.query_one(IS_READ_COMMITTED, &[]).await?.get(0);
-        self.is_read_committed.store(is_read_committed, Ordering::Relaxed);
-        Ok(())
-    }
-
-    pub async fn connect(&self, member: usize, is_synchronized: bool) -> Result<Client> {
+    pub async fn connect(
+        &self,
+        member: usize,
+        is_synchronized: bool,
+    ) -> Result<Client, tokio_postgres::Error> {
         let mut config = self.members[member].clone();
         let consistency =
             if is_synchronized { "-c interlock.consistency=synchronized" } else { "" };
@@ -133,16 +115,7 @@ impl Railway {
         let level = r"-c default_transaction_isolation=repeatable\ read";
         let level = if self.options.repeatable_read { level } else { "" };
         config.options(format!("{given} -c search_path=tollgate {quiet} {consistency} {level}"));
-        let Some(connector) = self.tls.clone() else {
-            let (client, connection) = aside(async move { config.connect(NoTls).await }).await?;
-            tokio::spawn(connection);
-            return Ok(client);
-        };
-        let login = async move {
-            let stream = tls::open(&connector, &config).await?;
-            anyhow::Ok(config.ssl_mode(SslMode::Disable).connect_raw(stream, NoTls).await?)
-        };
-        let (client, connection) = aside(login).await?;
+        let (client, connection) = aside(async move { config.connect(NoTls).await }).await?;
         tokio::spawn(connection);
         Ok(client)
     }
@@ -163,7 +136,8 @@ impl Railway {
         // Each member plans its own queries, from statistics of its own.
         try_join_all((0..self.members.len()).map(async |member| {
             let client = self.connect(member, true).await?;
-            self.learn_isolation(&client).await?;
+            let is_read_committed = client.query_one(IS_READ_COMMITTED, &[]).await?.get(0);
+            self.is_read_committed.store(is_read_committed, Ordering::Relaxed);
             execute(&client, "VACUUM ANALYZE fare, seat, seat_map").await
         }))
         .await?;

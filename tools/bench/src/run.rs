@@ -18,7 +18,7 @@ use crate::stream::{Arrivals, Meter, Readings, Stream};
 use crate::tally::Tally;
 
 /// Time for clients to log in before their first buyer comes.
-pub const CONNECT_LEAD: Duration = Duration::from_secs(2);
+const CONNECT_LEAD: Duration = Duration::from_secs(2);
 
 /// Fewer, busier threads wake one another less. One can serve this many busy clients.
 const CLIENTS_PER_THREAD: usize = 40;
@@ -36,23 +36,21 @@ pub struct StreamRecording {
     pub readings: Readings,
 }
 
-/// Sends `streams` to each of `railways`, while `act` does its worst. Clients have `lead` to log in.
+/// Sends `streams` to each of `railways`, while `act` does its worst.
 pub fn run(
     railways: &[Railway],
     groups: &[DevGroup],
     streams: Vec<Stream>,
-    lead: Duration,
     act: impl FnOnce(&Stage) -> Result<()> + Send,
 ) -> Result<Recording> {
     let seconds = streams.iter().map(|stream| stream.seconds.end).max().unwrap_or(0);
-    let stage = Stage::new(Instant::now() + lead, seconds);
+    let stage = Stage::new(Instant::now() + CONNECT_LEAD, seconds);
     let crowds: Vec<_> = streams.into_iter().map(|s| Crowd::new(s, railways, &stage)).collect();
     let is_over = AtomicBool::new(false);
     let mut tallies = vec![Vec::new(); crowds.len()];
 
     let observations = thread::scope(|scope| {
-        let mut drivers: Vec<_> =
-            crowds.iter().flat_map(|c| c.spawn(scope, stage.start, lead)).collect();
+        let mut drivers: Vec<_> = crowds.iter().flat_map(|c| c.spawn(scope, stage.start)).collect();
         let actor = scope.spawn(|| act(&stage));
         let observer = scope.spawn(|| observe(groups, &stage, &is_over));
         let mut driven = Ok(());
@@ -105,13 +103,12 @@ impl<'a> Crowd<'a> {
         &'scope self,
         scope: &'scope Scope<'scope, '_>,
         start: Instant,
-        lead: Duration,
     ) -> Vec<ScopedJoinHandle<'scope, Result<()>>> {
         let clients = self.stream.clients * self.targets.len();
         let threads_max =
             thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
         let threads = clients.div_ceil(CLIENTS_PER_THREAD).min(threads_max);
-        let lead = if self.stream.is_stampede { Duration::ZERO } else { lead };
+        let lead = if self.stream.is_stampede { Duration::ZERO } else { CONNECT_LEAD };
         let drive = move |first: usize| {
             let clerks = (first..clients).step_by(threads).map(|number| {
                 let (railway, arrivals) = &self.targets[number / self.stream.clients];

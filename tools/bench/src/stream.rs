@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use crate::tally::Tally;
 use crate::workload::Workload;
@@ -94,11 +93,10 @@ impl Arrivals {
 #[derive(Default)]
 pub struct Meter(pub Mutex<Readings>);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Readings {
     /// Taken, and so emptied, once a second.
     pub tally: Tally,
-    #[serde(skip)]
     last_commit: Option<Instant>,
     /// Shows stop-and-go that a whole second would hide.
     pub commits_by_tenth: Vec<u64>,
@@ -128,20 +126,6 @@ impl Readings {
         }
         let gap = period.end - self.last_commit.unwrap_or(period.start);
         self.tally.gap_max = self.tally.gap_max.max(gap);
-    }
-
-    /// Adds what another driver read in the same seconds.
-    pub fn absorb(&mut self, other: Self) {
-        let tenths = &mut self.commits_by_tenth;
-        tenths.resize(tenths.len().max(other.commits_by_tenth.len()), 0);
-        tenths.iter_mut().zip(other.commits_by_tenth).for_each(|(own, other)| *own += other);
-        for (member, commits) in other.commits_by_member {
-            *self.commits_by_member.entry(member).or_default() += commits;
-        }
-        self.commits_by_client.extend(other.commits_by_client);
-        for (message, count) in other.errors {
-            *self.errors.entry(message).or_default() += count;
-        }
     }
 
     pub fn record_error(&mut self, message: String) {

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Tally {
     pub commits: u64,
     /// Tries that lost a conflict.
@@ -22,23 +21,8 @@ pub struct Tally {
     /// The longest time without a commit that ended in this stretch.
     pub gap_max: Duration,
     /// From arrival to the end of the last try. Those that were shed are left out.
-    #[serde(serialize_with = "write_counts", deserialize_with = "read_counts")]
     latency_micros: Histogram<u64>,
     shed_micros_max: u64,
-}
-
-fn write_counts<S: Serializer>(histogram: &Histogram<u64>, to: S) -> Result<S::Ok, S::Error> {
-    to.collect_seq(
-        histogram.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value())),
-    )
-}
-
-fn read_counts<'de, D: Deserializer<'de>>(from: D) -> Result<Histogram<u64>, D::Error> {
-    let mut histogram = Tally::default().latency_micros;
-    for (value, count) in Vec::<(u64, u64)>::deserialize(from)? {
-        histogram.record_n(value, count).map_err(serde::de::Error::custom)?;
-    }
-    Ok(histogram)
 }
 
 impl Default for Tally {

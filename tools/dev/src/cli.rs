@@ -7,7 +7,6 @@ use std::time::Instant;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 
-use crate::site::START_TIME_MAX;
 use crate::{
     DevGroup, Disk, Link, MemberId, MemberStatus, Plan, Rig, Setting, Site, map_in_parallel,
 };
@@ -54,17 +53,7 @@ enum Verb {
     /// Stop a member as an operator would, with SIGTERM
     Stop(Member),
     /// Start a member again, and return once its process runs
-    Start(Start),
-    /// Stop a member with SIGTERM, start it again, and return once it accepts writes
-    Restart(Start),
-    /// Stop a member, upgrade its PostgreSQL, start it, and return once it accepts writes
-    UpgradePostgres {
-        #[command(flatten)]
-        member: Member,
-        /// The new major version
-        #[arg(long, value_name = "MAJOR")]
-        to: u32,
-    },
+    Start(Member),
     /// Freeze a member and its PostgreSQL
     Pause(Member),
     /// Wake a frozen member
@@ -124,11 +113,6 @@ struct Up {
     /// Give each member the least that works, instead of its share of this machine
     #[arg(long)]
     small: bool,
-    /// The major version of PostgreSQL [default: the one that was built or installed]
-    #[arg(long, value_name = "MAJOR")]
-    postgres_version: Option<u32>,
-    #[command(flatten)]
-    locale: interlock_member::Locale,
     /// Override a setting, such as clients.loops=4 or postgres.settings.work_mem=8MB
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<Setting>,
@@ -142,22 +126,6 @@ struct Member {
     /// Members count from 1
     #[arg(value_parser = member_id)]
     id: MemberId,
-}
-
-#[derive(Args)]
-struct Start {
-    #[command(flatten)]
-    member: Member,
-    /// Run this build of Interlock from now on. Its extension must lie beside it
-    #[arg(long, value_name = "FILE")]
-    executable: Option<PathBuf>,
-}
-
-impl Start {
-    fn install(&self, group: &DevGroup) -> Result<MemberId> {
-        let id = self.member.id;
-        self.executable.iter().try_for_each(|it| group.install(id, it)).map(|()| id)
-    }
 }
 
 fn member_id(text: &str) -> Result<MemberId> {
@@ -185,18 +153,7 @@ pub fn run(DevArgs { dir, group: number, verb }: DevArgs) -> Result<()> {
         Verb::Kill { member, reboot: false } => group()?.kill(member.id),
         Verb::Kill { member, reboot: true } => group()?.cut_power(member.id),
         Verb::Stop(Member { id }) => stop(&group()?, id),
-        Verb::Start(start) => group()?.start(start.install(&group()?)?),
-        Verb::Restart(start) => {
-            let group = group()?;
-            let id = start.install(&group)?;
-            group.restart(id)?;
-            group.wait_online(&[id], START_TIME_MAX)
-        }
-        Verb::UpgradePostgres { member: Member { id }, to } => {
-            let group = group()?;
-            group.upgrade_postgres(id, to).and(group.start(id))?;
-            group.wait_online(&[id], START_TIME_MAX)
-        }
+        Verb::Start(Member { id }) => group()?.start(id),
         Verb::Pause(Member { id }) => group()?.pause(id),
         Verb::Resume(Member { id }) => group()?.resume(id),
         Verb::Wipe(Member { id }) => group()?.wipe(id),
@@ -220,11 +177,7 @@ fn stop(group: &DevGroup, id: MemberId) -> Result<()> {
     group.stop(id)
 }
 
-fn up(dir: PathBuf, options: Up) -> Result<()> {
-    let Up { members, groups, port, small, postgres_version, locale, mut settings, rigs } = options;
-    if let Some(major) = postgres_version {
-        settings.push(format!("postgres.version={major}").parse()?);
-    }
+fn up(dir: PathBuf, Up { members, groups, port, small, settings, rigs }: Up) -> Result<()> {
     let start = Instant::now();
     let plan = Plan {
         groups,
@@ -232,7 +185,6 @@ fn up(dir: PathBuf, options: Up) -> Result<()> {
         is_small: small,
         is_temporary: false,
         settings,
-        locale,
         rigs,
         ..Plan::new(dir, members)
     };
@@ -240,7 +192,7 @@ fn up(dir: PathBuf, options: Up) -> Result<()> {
     let (count, seconds) = (members * groups, start.elapsed().as_secs_f64());
     let what =
         if count == 1 { "1 member accepts".into() } else { format!("{count} members accept") };
-    eprintln!("{what} writes on PostgreSQL {}, after {seconds:.1} s.", plan.postgres()?.major);
+    eprintln!("{what} writes, after {seconds:.1} s.");
     eprintln!("  Connect:  psql {}", first.url);
     eprintln!("  Watch:    {}", first.http);
     eprintln!("  Remove:   interlock dev down --dir {}", plan.dir.display());
@@ -258,9 +210,6 @@ fn table(members: &[MemberStatus]) -> String {
             &format!("\n{group:>5} {id:>3}  {state:<13} {role:<8} {applied:>11} {lag:>9}  {http}");
         if let Some(reason) = member.answer.as_ref().and_then(|status| status.reason.as_ref()) {
             table += &format!("  {reason}");
-        }
-        for fault in member.answer.iter().flat_map(|status| &status.injected_faults) {
-            table += &format!("  (injected fault: {})", fault.detail);
         }
     }
     table

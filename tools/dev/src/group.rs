@@ -1,13 +1,12 @@
 //! One group: who its members are, where they listen, and how they are.
 
 use std::fs;
-use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use interlock_member::{Config, Installation, State, Status, admin, secret, setup};
+use interlock_member::{Config, State, Status, admin, secret, setup};
 use serde::Serialize;
 
 use crate::ports::check_free;
@@ -139,12 +138,6 @@ impl DevGroup {
         self.members().into_iter().map(|id| self.url(id)).collect()
     }
 
-    /// The PostgreSQL that a member runs, which must have a database.
-    pub fn postgres(&self, id: MemberId) -> Result<Installation> {
-        let major = self.admin(id)?.status()?.postgres_version.context("it has no database")?;
-        Ok(Installation::find(&self.config(id)?.postgres, major)?)
-    }
-
     pub fn admin(&self, id: MemberId) -> Result<admin::Client> {
         Ok(admin::Client::for_member(&self.config(id)?)?)
     }
@@ -219,55 +212,11 @@ impl DevGroup {
     pub fn start(&self, id: MemberId) -> Result<()> {
         self.config(id)?;
         if self.process(id).is_none() {
-            let mut command = Command::new(self.executable(id));
+            let mut command = Command::new(&self.site.manifest.executable);
             command.args(["run", "--config"]).arg(self.config_path(id)).current_dir("/");
             command.envs(self.disk_library(id).map(|library| ("LD_PRELOAD", library)));
-            command.env(interlock_member::FAULTS_FILE_VARIABLE, self.faults_path(id));
             Process::start(&mut command, &self.log_path(id), &self.member_dir(id).join("pid"))?;
         }
-        Ok(())
-    }
-
-    /// The `interlock` executable that the member runs from its next start.
-    pub fn executable(&self, id: MemberId) -> PathBuf {
-        let link = self.member_dir(id).join("executable");
-        fs::read_link(link).unwrap_or_else(|_| self.site.manifest.executable.clone())
-    }
-
-    /// Has the member run another executable from its next start, as installing a package does.
-    pub fn install(&self, id: MemberId, executable: &Path) -> Result<()> {
-        self.config(id)?;
-        let context = || format!("could not install \"{}\"", executable.display());
-        let link = self.member_dir(id).join("executable");
-        let draft = link.with_extension("new");
-        let _ = fs::remove_file(&draft);
-        symlink(executable.canonicalize().with_context(context)?, &draft)?;
-        fs::rename(draft, link).with_context(context)
-    }
-
-    /// Stops the member as an operator would, if it runs, and starts it again.
-    pub fn restart(&self, id: MemberId) -> Result<()> {
-        if self.process(id).is_some() {
-            self.stop(id)?;
-        }
-        self.start(id)
-    }
-
-    /// Stops the member if it runs, and takes it to this major version of PostgreSQL. It stays stopped.
-    pub fn upgrade_postgres(&self, id: MemberId, major: u32) -> Result<()> {
-        if self.process(id).is_some() {
-            self.stop(id)?;
-        }
-        let log = fs::File::options().append(true).open(self.log_path(id))?;
-        let mut command = Command::new(self.executable(id));
-        command.args(["upgrade", "postgres", "--to", &major.to_string(), "--config"]);
-        let status =
-            command.arg(self.config_path(id)).stdout(log.try_clone()?).stderr(log).status()?;
-        anyhow::ensure!(
-            status.success(),
-            "could not upgrade member {id}:\n{}",
-            self.log_tail(id, 30)
-        );
         Ok(())
     }
 
@@ -293,7 +242,6 @@ impl DevGroup {
             self.save(&other)?;
         }
         self.enrol(&config)?;
-        self.install(id, &self.executable(sponsor))?;
         self.start(id).map(|()| id)
     }
 

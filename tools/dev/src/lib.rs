@@ -7,7 +7,6 @@
 //! ```text
 //! DIR/interlock-dev.json      the executable, the passwords and the ports
 //! DIR/g1/m1/                  member 1 of group 1: interlock.toml, admin.token, log, pid
-//! DIR/g1/m1/executable        a link to what this member runs, if it is not the site's
 //! DIR/g1/m1/data/             all that the member stores
 //! ```
 

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow};
-use interlock_member::{Config, Installation, Locale};
+use interlock_member::Config;
 
-use crate::{MemberId, Rig};
+use crate::Rig;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -21,7 +21,6 @@ pub struct Plan {
     /// Take everything down when this process ends, however it ends.
     pub is_temporary: bool,
     pub settings: Vec<Setting>,
-    pub locale: Locale,
     pub rigs: Vec<Rig>,
     /// The `interlock` executable. None means the one that is running.
     pub executable: Option<PathBuf>,
@@ -38,7 +37,6 @@ impl Plan {
             is_small: false,
             is_temporary: true,
             settings: Vec::new(),
-            locale: Locale::default(),
             rigs: Vec::new(),
             executable: None,
         }
@@ -47,13 +45,6 @@ impl Plan {
     /// One temporary group that leaves room for many others.
     pub fn small(dir: impl Into<PathBuf>, members: u64) -> Self {
         Self { is_small: true, ..Self::new(dir, members) }
-    }
-
-    /// The PostgreSQL that its groups start on.
-    pub fn postgres(&self) -> Result<Installation> {
-        let mut config = Config::new(MemberId(1), "", "", PathBuf::new());
-        self.settings.iter().try_for_each(|setting| setting.apply_to(&mut config))?;
-        Ok(Installation::for_new_database(&config.postgres)?)
     }
 }
 
@@ -95,6 +86,7 @@ impl Setting {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::MemberId;
 
     fn set(text: &str) -> Result<Config> {
         let mut config = Config::new(MemberId(1), "group", "database", "data".into());

@@ -85,6 +85,8 @@ impl Share {
         config.clients.pin_to_cores = self.pinned;
         config.replication.log_retention = Size(self.log_bytes);
         let wal = [("max_wal_size", self.log_bytes), ("min_wal_size", 32 * MIB)];
+        // With room for the most that a member would choose, it is left to choose.
+        let wal = wal.into_iter().skip(usize::from(self.log_bytes >= 2 * GIB));
         let wal = wal.map(|(name, bytes)| (name.to_owned(), Size(bytes).to_string().into()));
         config.postgres.settings.extend(wal);
     }

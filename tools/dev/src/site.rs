@@ -29,7 +29,7 @@ const MEMBERS_MAX: u64 = 9;
 const SPARE_PORTS: usize = 3 * 7;
 
 /// Generous, because a hundred members may be starting on two cores.
-pub(crate) const START_TIME_MAX: Duration = Duration::from_secs(300);
+const START_TIME_MAX: Duration = Duration::from_secs(300);
 
 /// The groups under one directory.
 #[derive(Clone)]
@@ -162,7 +162,6 @@ impl Site {
         let founding = Founding {
             owner: login(OWNER, &self.manifest.owner_password),
             superuser: Some(login(SUPERUSER, &self.manifest.superuser_password)),
-            locale: plan.locale.clone(),
         };
         let started = map_in_parallel(&groups, cores(), |group| {
             let configs = configure(group, plan, &machine, first_port)?;
@@ -206,10 +205,6 @@ fn configure(
         }
         let share = if plan.is_small { Share::small() } else { Share::of(machine, index, total) };
         share.apply_to(&mut config);
-        // This is how `make test TUNING=off` reaches every group, whichever tool creates it.
-        if let Ok(tuning) = std::env::var("INTERLOCK_TUNING") {
-            config.postgres.settings.insert("interlock.tuning".into(), tuning.into());
-        }
         plan.settings.iter().try_for_each(|setting| setting.apply_to(&mut config))?;
         configs.push(config);
     }

@@ -26,7 +26,7 @@ const INSPECTOR_OPTIONS: &str = "-c interlock.consistency=synchronized -c search
     -c quote_all_identifiers=off -c transform_null_equals=off -c xmloption=content -c row_security=off \
     -c client_encoding=UTF8 -c client_min_messages=error -c constraint_exclusion=off -c lc_monetary=C \
     -c default_transaction_read_only=off -c statement_timeout=0 -c lock_timeout=0 -c role=none \
-    -c max_parallel_workers_per_gather=0 -c jit=off -c work_mem=4MB \
+    -c force_parallel_mode=off -c max_parallel_workers_per_gather=0 -c jit=off -c work_mem=4MB \
     -c enable_seqscan=on -c enable_indexscan=on -c enable_bitmapscan=on -c enable_hashjoin=on \
     -c enable_nestloop=on -c enable_sort=on -c exit_on_error=off";
 
@@ -54,7 +54,7 @@ impl Target {
                 number: id.0,
                 owner_url: group.url(id)?,
                 superuser_url: group.superuser_url(id)?,
-                bin_dir: group.postgres(id)?.bin_dir,
+                bin_dir: installed_bin_dir()?,
             })
         };
         let members = group.members().into_iter().map(member).collect::<Result<_>>()?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use interlock_logstore::{Disk, File};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::Rng;
+use crate::Dice;
 
 #[derive(Clone, Default)]
 struct Content {
@@ -32,14 +32,10 @@ struct State {
     tampered_with: bool,
 }
 
-/// A handle to a simulated disk. Clones share the disk.
 #[derive(Clone, Default)]
 pub struct MemoryDisk(Arc<Mutex<State>>);
 
-struct MemoryFile {
-    disk: MemoryDisk,
-    number: usize,
-}
+struct MemoryFile(MemoryDisk, usize);
 
 impl MemoryDisk {
     /// A disk that reports flushes it has not made.
@@ -47,7 +43,6 @@ impl MemoryDisk {
         Self(Arc::new(Mutex::new(State { ignores_flushes: true, ..State::default() })))
     }
 
-    /// A separate disk with the same content.
     pub fn copy(&self) -> Self {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))
     }
@@ -57,7 +52,6 @@ impl MemoryDisk {
         self.0.lock().operations_left = operations;
     }
 
-    /// Whether it has failed, or is set to.
     pub fn is_failing(&self) -> bool {
         self.0.lock().operations_left.is_some()
     }
@@ -72,21 +66,20 @@ impl MemoryDisk {
         state.tampered_with || state.ignores_flushes
     }
 
-    /// Undoes a random part of all that was not flushed.
-    pub fn cut_power(&self, rng: &mut Rng) {
+    pub fn cut_power(&self, dice: &mut Dice) {
         let mut state = self.0.lock();
         let earlier = std::mem::take(&mut state.earlier_names);
-        if let Some(names) = earlier.get(rng.below(earlier.len() + 1)) {
+        if let Some(names) = earlier.get(dice.below(earlier.len() + 1)) {
             state.names = names.clone();
         }
         for content in state.contents.iter_mut().filter(|content| !content.unflushed.is_empty()) {
             while let Some((offset, old)) = content.unflushed.pop() {
-                let cut = rng.below(old.len() + 1);
-                let (from, to) = rng.pick(&[(0, 0), (0, old.len()), (0, cut), (cut, old.len())]);
+                let cut = dice.below(old.len() + 1);
+                let (from, to) = dice.pick(&[(0, 0), (0, old.len()), (0, cut), (cut, old.len())]);
                 content.visible[offset + from..offset + to].copy_from_slice(&old[from..to]);
             }
-            if rng.percent(30) {
-                let size = rng.within(content.flushed_bytes as u64..=content.visible.len() as u64);
+            if dice.percent(30) {
+                let size = dice.within(content.flushed_bytes as u64..=content.visible.len() as u64);
                 content.visible.truncate(size as usize);
             }
             content.flushed_bytes = content.visible.len();
@@ -100,8 +93,7 @@ impl MemoryDisk {
         let number = state.names[name];
         let content = &mut state.contents[number];
         change(&mut content.visible);
-        content.unflushed = Vec::new();
-        content.flushed_bytes = content.visible.len();
+        (content.unflushed, content.flushed_bytes) = (Vec::new(), content.visible.len());
     }
 
     /// The log's segments, oldest first.
@@ -137,12 +129,12 @@ impl Disk for MemoryDisk {
         let number = state.contents.len();
         state.contents.push(Content::default());
         state.names.insert(name.into(), number);
-        Ok(Box::new(MemoryFile { disk: self.clone(), number }))
+        Ok(Box::new(MemoryFile(self.clone(), number)))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
         let number = *self.0.lock().names.get(name).ok_or(io::ErrorKind::NotFound)?;
-        Ok(Box::new(MemoryFile { disk: self.clone(), number }))
+        Ok(Box::new(MemoryFile(self.clone(), number)))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -164,19 +156,19 @@ impl Disk for MemoryDisk {
 
 impl File for MemoryFile {
     fn size_bytes(&self) -> io::Result<u64> {
-        Ok(self.disk.0.lock().contents[self.number].visible.len() as u64)
+        Ok(self.0.0.lock().contents[self.1].visible.len() as u64)
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let (state, offset) = (self.disk.0.lock(), offset as usize);
-        let bytes = state.contents[self.number].visible.get(offset..offset + buffer.len());
+        let (state, offset) = (self.0.0.lock(), offset as usize);
+        let bytes = state.contents[self.1].visible.get(offset..offset + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let mut state = self.disk.operate()?;
-        let content = &mut state.contents[self.number];
+        let mut state = self.0.operate()?;
+        let content = &mut state.contents[self.1];
         let range = offset as usize..offset as usize + bytes.len();
         content.visible.resize(content.visible.len().max(range.end), 0);
         content.unflushed.push((range.start, content.visible[range.clone()].to_vec()));
@@ -185,9 +177,9 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let mut state = self.disk.operate()?;
+        let mut state = self.0.operate()?;
         if !state.ignores_flushes {
-            let content = &mut state.contents[self.number];
+            let content = &mut state.contents[self.1];
             content.unflushed.clear();
             content.flushed_bytes = content.visible.len();
         }

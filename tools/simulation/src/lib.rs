@@ -5,25 +5,25 @@
 
 #![forbid(unsafe_code)]
 
-mod conditions;
+mod dice;
 mod disk;
 pub mod fuzz;
+mod ledger;
 mod locks;
 mod memory;
 pub mod model;
 mod nemesis;
 mod oracle;
 mod process;
-mod rng;
 mod seeds;
-mod state_machine;
+mod weather;
 mod world;
 
-pub use conditions::{Bug, Conditions};
+pub use dice::Dice;
 pub use disk::MemoryDisk;
 pub use locks::LockBug;
 pub use nemesis::{simulate, simulate_locks};
 pub use oracle::Tally;
-pub use rng::Rng;
 pub use seeds::{Failure, run_seeds};
+pub use weather::{Bug, Weather};
 pub use world::{Backup, World};

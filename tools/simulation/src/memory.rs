@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 
 use crate::MemoryDisk;
 
-/// A handle to the witness file. Clones share the file.
 #[derive(Clone, Default)]
 pub struct Memory(Arc<Mutex<State>>);
 
@@ -20,13 +19,10 @@ struct State {
 }
 
 impl Memory {
-    /// A separate file with the same content.
     pub fn copy(&self) -> Self {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))
     }
 
-    /// Makes writes stop once `disk` has failed, as they do when a process is killed part of the
-    /// way through.
     pub fn die_with(&self, disk: Option<MemoryDisk>) {
         self.0.lock().dies_with = disk;
     }

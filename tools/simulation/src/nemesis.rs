@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use interlock_consensus::MembershipChange;
+use interlock_consensus::Change;
 use interlock_writeset::MemberId;
 
 use crate::locks::{LockBug, Locking};
-use crate::{Backup, Bug, Conditions, Rng, Tally, World};
+use crate::{Backup, Bug, Dice, Tally, Weather, World};
 
 const FAULTS: usize = 30;
 
@@ -16,7 +16,7 @@ const FAULTS: usize = 30;
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
 
 /// A group with slow members is given this many of their delays as well. The timeouts take a few
-/// elections to grow, and each election, all-voter check and commit takes a few round trips.
+/// elections to grow, and each election, roll call and commit takes a few round trips.
 const SLOW_RECOVERY_DELAYS_MAX: u32 = 200;
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -49,7 +49,7 @@ enum Fault {
     DiskFailure,
     SlowDisk,
     Membership,
-    TransferLeadership,
+    HandOver,
 }
 
 struct Nemesis {
@@ -70,17 +70,17 @@ struct Nemesis {
 
 /// Panics if a promise is broken.
 pub fn simulate(seed: u64, bug: Option<Bug>, trace: bool) -> Tally {
-    let mut rng = Rng::new(!seed);
-    let conditions = Conditions::draw(&mut rng);
-    let mut nemesis = Nemesis::new(seed, conditions, bug);
+    let mut dice = Dice::new(!seed);
+    let weather = Weather::draw(&mut dice);
+    let mut nemesis = Nemesis::new(seed, weather, bug);
     nemesis.world.trace = trace;
-    nemesis.inject_faults();
-    nemesis.expect_recovery();
-    if nemesis.world.rng.percent(25) {
+    nemesis.rage();
+    nemesis.relent();
+    if nemesis.world.dice.percent(25) {
         nemesis.restart_among_slow_members();
         return nemesis.into_tally();
     }
-    match nemesis.world.rng.within(0..=9) {
+    match nemesis.world.dice.within(0..=9) {
         0 | 1 => nemesis.lean_on_those_far_behind(),
         2 => nemesis.replace_all_but_one(),
         _ => {}
@@ -91,70 +91,70 @@ pub fn simulate(seed: u64, bug: Option<Bug>, trace: bool) -> Tally {
 /// The same faults, while clients take locks. In the calm after them each client must commit, also
 /// once a member has died for good, and no lock may be left over.
 pub fn simulate_locks(seed: u64, bug: Option<LockBug>) -> Tally {
-    let mut nemesis = Nemesis::new(seed, Conditions::draw(&mut Rng::new(!seed)), None);
+    let mut nemesis = Nemesis::new(seed, Weather::draw(&mut Dice::new(!seed)), None);
     nemesis.locking = Some(Locking::new(&mut nemesis.world, bug));
-    nemesis.inject_faults();
-    nemesis.expect_recovery();
+    nemesis.rage();
+    nemesis.relent();
     let mut voters = nemesis.calm_voters();
     let (mut locking, victim) = (nemesis.locking.take().expect("it was set"), nemesis.victim());
     let world = &mut nemesis.world;
     locking.expect_progress(world, &voters, RECOVERY_MAX);
     if voters.len() >= 3 && voters.contains(&victim) {
         voters.retain(|&voter| voter != victim);
-        locking.expect_eviction(world, victim, Duration::from_secs(1));
+        locking.expect_eviction(world, victim, &voters, Duration::from_secs(1));
         locking.expect_progress(world, &voters, RECOVERY_MAX);
     }
     locking.expect_no_leak(world, voters[0]);
     nemesis.world.tally
 }
 
-/// Only the faults, under the given conditions.
-pub(crate) fn faults_only(seed: u64, conditions: Conditions) -> Tally {
-    let mut nemesis = Nemesis::new(seed, conditions, None);
-    nemesis.inject_faults();
+/// Only the faults, under the given weather.
+pub(crate) fn storm(seed: u64, weather: Weather) -> Tally {
+    let mut nemesis = Nemesis::new(seed, weather, None);
+    nemesis.rage();
     nemesis.world.tally
 }
 
 impl Nemesis {
-    fn new(seed: u64, conditions: Conditions, bug: Option<Bug>) -> Self {
-        let mut rng = Rng::new(seed.rotate_left(32) ^ 1);
-        let founders = rng.pick(&[1, 2, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 7, 9]);
-        let machines: Vec<u64> = (1..=(founders + rng.pick(&[0, 0, 2, 4])).min(9)).collect();
-        let permanent = if rng.percent(70) { founders } else { rng.within(1..=founders) };
-        let mut world = World::new(seed, founders, conditions, bug);
+    fn new(seed: u64, weather: Weather, bug: Option<Bug>) -> Self {
+        let mut dice = Dice::new(seed.rotate_left(32) ^ 1);
+        let founders = dice.pick(&[1, 2, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 7, 9]);
+        let machines: Vec<u64> = (1..=(founders + dice.pick(&[0, 0, 2, 4])).min(9)).collect();
+        let permanent = if dice.percent(70) { founders } else { dice.within(1..=founders) };
+        let mut world = World::new(seed, founders, weather, bug);
         world.forgetful_max = (permanent as usize - 1) / 2;
-        world.never_rolled_back = world.rng.percent(10);
+        world.never_rolled_back = world.dice.percent(10);
         Self {
             world,
             transient: machines[permanent as usize..].to_vec(),
             machines,
             backups: BTreeMap::new(),
             sides: Default::default(),
-            request_gap: Duration::from_millis(rng.pick(&[30, 100, 400])),
-            large_percent: u64::from(rng.percent(2)),
+            request_gap: Duration::from_millis(dice.pick(&[30, 100, 400])),
+            large_percent: u64::from(dice.percent(2)),
             locking: None,
         }
     }
 
-    fn inject_faults(&mut self) {
+    fn rage(&mut self) {
         // Each run leaves some faults out, so that the others get to go deep.
-        let rng = &mut self.world.rng;
+        let dice = &mut self.world.dice;
         let mut faults: Vec<Fault> =
-            Fault::value_variants().iter().copied().filter(|_| rng.percent(50)).collect();
+            Fault::value_variants().iter().copied().filter(|_| dice.percent(50)).collect();
         faults.push(Fault::Partition);
-        let (gap, mend_percent) = (rng.pick(&[300, 1000, 2500]), rng.pick(&[20, 50]));
+        let (gap, mend_percent) = (dice.pick(&[300, 1000, 2500]), dice.pick(&[20, 50]));
         self.work_for(Duration::from_secs(1));
         for _ in 0..FAULTS {
-            let member = self.world.rng.pick(&self.machines);
-            if !self.backups.contains_key(&member) || self.world.rng.percent(50) {
+            let member = self.world.dice.pick(&self.machines);
+            if !self.backups.contains_key(&member) || self.world.dice.percent(50) {
                 self.backups.insert(member, self.world.back_up(member));
             }
-            if self.world.rng.percent(mend_percent) {
+            if self.world.dice.percent(mend_percent) {
                 self.mend();
             }
-            let fault = self.world.rng.pick(&faults);
+            let fault = self.world.dice.pick(&faults);
             self.inflict(fault);
-            let gap = self.world.rng.up_to(Duration::from_millis(gap));
+            let gap = self.world.dice.up_to(Duration::from_millis(gap));
             self.work_for(gap);
         }
     }
@@ -163,14 +163,14 @@ impl Nemesis {
         let end = self.world.now() + duration;
         while self.world.now() < end {
             let world = &mut self.world;
-            let member = world.rng.pick(&self.machines);
-            for _ in 0..world.rng.pick(&[1, 1, 1, 2, 14]) {
-                let is_large = world.rng.percent(self.large_percent) && world.rng.percent(20);
+            let member = world.dice.pick(&self.machines);
+            for _ in 0..world.dice.pick(&[1, 1, 1, 2, 14]) {
+                let is_large = world.dice.percent(self.large_percent) && world.dice.percent(20);
                 world.write(member, if is_large { 1100 << 10 } else { 0 });
             }
-            let reader = world.rng.pick(&self.machines);
+            let reader = world.dice.pick(&self.machines);
             world.read(reader);
-            let gap = world.rng.up_to(self.request_gap);
+            let gap = world.dice.up_to(self.request_gap);
             match &mut self.locking {
                 Some(locking) => locking.run_for(world, gap),
                 None => world.run_for(gap),
@@ -188,14 +188,14 @@ impl Nemesis {
 
     /// The leader more often than others.
     fn victim(&mut self) -> u64 {
-        let (anyone, leader) = (self.world.rng.pick(&self.machines), self.world.leader());
-        leader.filter(|_| self.world.rng.percent(40)).unwrap_or(anyone)
+        let (anyone, leader) = (self.world.dice.pick(&self.machines), self.world.leader());
+        leader.filter(|_| self.world.dice.percent(40)).unwrap_or(anyone)
     }
 
     fn split(&mut self, victim: u64) -> (Vec<u64>, Vec<u64>) {
         let mut others: Vec<u64> = self.machines.iter().copied().filter(|&m| m != victim).collect();
-        self.world.rng.shuffle(&mut others);
-        let size = self.world.rng.within(0..=others.len() as u64 / 2) as usize;
+        self.world.dice.shuffle(&mut others);
+        let size = self.world.dice.within(0..=others.len() as u64 / 2) as usize;
         let side = others.drain(..size).chain([victim]).collect();
         (side, others)
     }
@@ -216,12 +216,12 @@ impl Nemesis {
                 world.start(victim);
             }
             Fault::Crashes => {
-                let crashing = if world.rng.percent(30) { &self.machines } else { &side };
+                let crashing = if world.dice.percent(30) { &self.machines } else { &side };
                 crashing.iter().for_each(|&member| world.kill(member));
                 crashing.iter().for_each(|&member| world.start(member));
             }
             Fault::Pause => {
-                let duration = world.rng.up_to(Duration::from_secs(3));
+                let duration = world.dice.up_to(Duration::from_secs(3));
                 world.pause(victim, duration);
             }
             Fault::Partition => {
@@ -229,7 +229,7 @@ impl Nemesis {
                 world.partition(&side, &rest);
                 self.sides = (side, rest);
             }
-            Fault::OneWay if world.rng.percent(50) => world.cut(&side, &rest),
+            Fault::OneWay if world.dice.percent(50) => world.cut(&side, &rest),
             Fault::OneWay => world.cut(&rest, &side),
             Fault::Links => world.partition(&[victim], &side),
             Fault::Rollback | Fault::Wipe => self.roll_back(victim, fault == Fault::Wipe),
@@ -238,13 +238,13 @@ impl Nemesis {
                 world.restore(victim, self.backups.get(&victim).unwrap_or(&backup));
                 world.copy_database(victim, true);
                 world.start(victim);
-                let duration = world.rng.up_to(Duration::from_secs(8));
+                let duration = world.dice.up_to(Duration::from_secs(8));
                 world.delay_answers(victim, duration);
             }
             Fault::DatabaseFailure if world.may_forget(victim) => world.fail_database(victim),
             Fault::TornCopy | Fault::DatabaseFailure => {}
             Fault::StuckDonor => {
-                let duration = world.rng.up_to(Duration::from_secs(20));
+                let duration = world.dice.up_to(Duration::from_secs(20));
                 world.stick(victim, duration);
             }
             Fault::RollbackAcross => self.roll_back_across(),
@@ -260,7 +260,7 @@ impl Nemesis {
             Fault::SlowDisk => world.set_flush(victim, Some(Duration::from_millis(700))),
             Fault::Membership if self.transient.is_empty() => {}
             Fault::Membership => self.change_membership(victim),
-            Fault::TransferLeadership => world.order(victim, |node| node.transfer_leadership(None)),
+            Fault::HandOver => world.order(victim, |node| node.hand_over(None)),
         }
     }
 
@@ -268,13 +268,13 @@ impl Nemesis {
         if self.world.may_forget(victim) {
             let (world, empty) = (&mut self.world, Backup::default());
             let old = self.backups.get(&victim).filter(|_| !wipe && !world.never_rolled_back);
-            if world.rng.percent(50) {
+            if world.dice.percent(50) {
                 world.cut_power(victim);
             }
             world.restore(victim, old.unwrap_or(&empty));
             world.start(victim);
             // A second start must not make it any less of a suspect.
-            if world.rng.percent(30) {
+            if world.dice.percent(30) {
                 world.kill(victim);
                 world.start(victim);
             }
@@ -297,7 +297,7 @@ impl Nemesis {
         let Some(leader) = self.world.leader() else { return };
         let mut uninformed: Vec<u64> =
             members(&self.world).into_iter().filter(|&member| member != leader).collect();
-        self.world.rng.shuffle(&mut uninformed);
+        self.world.dice.shuffle(&mut uninformed);
         let mut informed = uninformed.split_off(uninformed.len() / 2);
         informed.insert(0, leader);
         for &member in &informed {
@@ -327,22 +327,21 @@ impl Nemesis {
     /// Asks for two changes in quick succession, since they are only safe one at a time.
     fn change_membership(&mut self, through: u64) {
         for _ in 0..2 {
-            let member = MemberId(self.world.rng.pick(&self.transient));
+            let member = MemberId(self.world.dice.pick(&self.transient));
             self.world.start(member.0);
             self.world.order(through, |node| {
                 match node.membership().addresses.contains_key(&member) {
-                    true => node.change(MembershipChange::Remove(member)),
-                    false => node.change(MembershipChange::Add(member, String::new())),
+                    true => node.change(Change::Remove(member)),
+                    false => node.change(Change::Add(member, String::new())),
                 }
             });
-            let gap = self.world.rng.up_to(self.request_gap);
+            let gap = self.world.dice.up_to(self.request_gap);
             self.world.run_for(gap);
         }
     }
 
-    fn expect_recovery(&mut self) {
-        self.world.conditions =
-            Conditions { limits: self.world.conditions.limits, ..Conditions::calm() };
+    fn relent(&mut self) {
+        self.world.weather = Weather { limits: self.world.weather.limits, ..Weather::calm() };
         let is_over =
             |world: &World| !members(world).is_empty() && world.is_settled(&members(world));
         let end = self.world.now() + RECOVERY_MAX;
@@ -364,20 +363,20 @@ impl Nemesis {
         self.mend();
         let world = &mut self.world;
         let (members, leader) = (members(world), world.leader());
-        let slowest = Duration::from_millis(world.rng.pick(&[300, 300, 1000, 3000, 8000]));
-        let slow_percent = world.rng.pick(&[0, 0, 30, 100]);
-        let surely_slow = world.rng.pick(&members);
+        let slowest = Duration::from_millis(world.dice.pick(&[300, 300, 1000, 3000, 8000]));
+        let slow_percent = world.dice.pick(&[0, 0, 30, 100]);
+        let surely_slow = world.dice.pick(&members);
         for &member in &members {
-            if member == surely_slow || world.rng.percent(slow_percent) {
-                let delay = if member == surely_slow { slowest } else { world.rng.up_to(slowest) };
-                match world.rng.percent(60) {
+            if member == surely_slow || world.dice.percent(slow_percent) {
+                let delay = if member == surely_slow { slowest } else { world.dice.up_to(slowest) };
+                match world.dice.percent(60) {
                     true => world.set_delay(member, delay),
                     false => world.set_flush(member, Some(delay)),
                 }
             }
         }
         for &member in &members {
-            if Some(member) == leader || world.rng.percent(50) {
+            if Some(member) == leader || world.dice.percent(50) {
                 world.cut_power(member);
                 world.start(member);
             }
@@ -397,7 +396,7 @@ impl Nemesis {
     /// stays dead. The group can commit only once those that came back have been given a database.
     fn lean_on_those_far_behind(&mut self) {
         let mut members = self.calm_voters();
-        self.world.rng.shuffle(&mut members);
+        self.world.dice.shuffle(&mut members);
         let minority = (members.len() - 1) / 2;
         let (away, dead) = (&members[..minority], &members[members.len() - minority..]);
         away.iter().for_each(|&member| self.world.kill(member));
@@ -417,8 +416,8 @@ impl Nemesis {
         for member in &mut members {
             let (old, new) = (*member, *member + 100);
             self.world.start(new);
-            self.change(MembershipChange::Add(MemberId(new), String::new()), new, true);
-            self.change(MembershipChange::Remove(MemberId(old)), old, false);
+            self.change(Change::Add(MemberId(new), String::new()), new, true);
+            self.change(Change::Remove(MemberId(old)), old, false);
             self.world.kill(old);
             *member = new;
         }
@@ -447,7 +446,7 @@ impl Nemesis {
     }
 
     /// Repeats a request until `member` does or does not vote.
-    fn change(&mut self, change: MembershipChange, member: u64, votes: bool) {
+    fn change(&mut self, change: Change, member: u64, votes: bool) {
         let end = self.world.now() + RECOVERY_MAX;
         loop {
             assert!(self.world.now() < end, "no {change:?}:{}", self.world.describe());
@@ -462,7 +461,7 @@ impl Nemesis {
         }
     }
 
-    /// Writes more than the smaller log retentions hold, and leaves time to trim.
+    /// Writes more than the smaller of the weathers' logs retain, and leaves time to trim.
     fn outrun_log(&mut self, members: &[u64]) {
         for _ in 0..12 {
             self.world.write(members[0], 4096);

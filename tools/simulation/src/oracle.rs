@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use interlock_consensus::{Index, Term};
-use interlock_logstore::LogEntry;
+use interlock_logstore::Entry;
 
 /// How often things happened, by name. It shows that a run which passed also did something.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,7 +19,6 @@ impl Tally {
         self.0.get(what).copied().unwrap_or(0)
     }
 
-    /// Adds all counts of `other`.
     pub fn absorb(&mut self, other: Self) {
         other.0.into_iter().for_each(|(what, count)| self.add(what, count));
     }
@@ -31,10 +30,9 @@ impl fmt::Display for Tally {
     }
 }
 
-/// The history that all members must agree with.
 #[derive(Default)]
 pub struct Oracle {
-    /// The term of each entry that any member has applied, and its state machine's digest after it.
+    /// The term of each entry that any member has applied, and its ledger's digest after it.
     history: Vec<(Term, u32)>,
     /// The incarnation that led each term.
     leaders: BTreeMap<Term, u64>,
@@ -51,9 +49,8 @@ impl Oracle {
         self.leaders.len() as u64
     }
 
-    /// Checks that `member` applied the same entry, with the same result, as whoever was first.
-    pub fn applied(&mut self, member: u64, entry: &LogEntry, digest: u32) {
-        let LogEntry { index, term, .. } = *entry;
+    pub fn applied(&mut self, member: u64, entry: &Entry, digest: u32) {
+        let Entry { index, term, .. } = *entry;
         match self.history.get(index as usize - 1) {
             Some(&first) => {
                 assert_eq!((term, digest), first, "member {member} diverges at entry {index}");
@@ -65,7 +62,6 @@ impl Oracle {
         }
     }
 
-    /// Checks that no other incarnation has led `term`.
     pub fn leads(&mut self, term: Term, incarnation: u64) {
         let first = *self.leaders.entry(term).or_insert(incarnation);
         assert_eq!(incarnation, first, "term {term} has two leaders");

@@ -1,24 +1,23 @@
-//! One incarnation of a member: the real core and log, and the part of the shell that serves them.
+//! One life of a member: the real core and log, and the part of the shell that serves them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use interlock_consensus::transfer::Recipient;
 use interlock_consensus::{Committed, Index, Node};
-use interlock_logstore::{Log, LogEntry, LogError, LogWrite};
+use interlock_logstore::{Entry, Log, LogError, Write};
 
+use crate::ledger::Ledger;
 use crate::oracle::Oracle;
-use crate::state_machine::StateMachine;
 
-/// A member's process, from its start until it is killed.
 pub struct Process {
     pub id: u64,
     pub incarnation: u64,
     pub node: Node,
     pub log: Log,
-    pub state_machine: StateMachine,
+    pub ledger: Ledger,
     pub recipient: Recipient,
-    /// Whether the state machine is in use. If not, the member is in search of another.
+    /// Whether the ledger is in use. If not, the member is in search of another.
     pub is_applying: bool,
     /// Numbers the searches, so that the answers to an earlier one are dropped.
     pub search: u64,
@@ -36,9 +35,9 @@ pub struct Process {
     /// When it is next woken if nothing happens.
     pub wake_at: Duration,
     /// Asked for by the core, and not yet begun.
-    pub writes: Vec<LogWrite>,
+    pub writes: Vec<Write>,
     /// On their way to the disk.
-    pub flushing: Vec<LogWrite>,
+    pub flushing: Vec<Write>,
     pub proposed: u64,
     /// Each read's ticket, and how far commits had been acknowledged when it began.
     pub reads: VecDeque<(u64, Index)>,
@@ -47,29 +46,28 @@ pub struct Process {
 impl Process {
     /// Whether all that its clients asked for has been answered.
     pub fn is_idle(&self) -> bool {
-        self.state_machine.decided(self.incarnation) == self.proposed && self.reads.is_empty()
+        self.ledger.decided(self.incarnation) == self.proposed && self.reads.is_empty()
     }
 
-    /// Ends the reads up to `ticket`, and checks that `index` covers all commits before each.
     pub fn finish_reads(&mut self, ticket: u64, index: Index) {
         while let Some((_, needed)) = self.reads.pop_front_if(|read| read.0 <= ticket) {
             assert!(index >= needed, "member {} read at {index}, before commit {needed}", self.id);
         }
     }
 
-    /// Applies all that is readable: from `fresh` where that goes on from the state machine, else from disk.
+    /// Applies all that is readable: from `fresh` where that goes on from the ledger, else from disk.
     pub fn apply(
         &mut self,
-        fresh: Vec<LogEntry>,
+        fresh: Vec<Entry>,
         oracle: &mut Oracle,
-        deduplicates: bool,
+        check_repeats: bool,
     ) -> Result<(), LogError> {
         let mut entries = fresh;
         let readable = self.node.readable();
-        while self.is_applying && self.state_machine.index < readable {
-            let next = self.state_machine.index + 1;
+        while self.is_applying && self.ledger.index < readable {
+            let next = self.ledger.index + 1;
             if entries.first().is_none_or(|first| first.index != next) {
-                entries = match self.log.segments().read(next, 4096) {
+                entries = match self.log.shelf().read(next, 4096) {
                     Err(LogError::Trimmed(_)) => return Ok(()),
                     other => other?,
                 };
@@ -77,8 +75,8 @@ impl Process {
             }
             for entry in entries.drain(..).take_while(|entry| entry.index <= readable) {
                 let committed = Committed::try_from(&entry).expect("a logged entry is well-formed");
-                self.state_machine.apply(committed, deduplicates);
-                oracle.applied(self.id, &entry, self.state_machine.digest);
+                self.ledger.apply(committed, check_repeats);
+                oracle.applied(self.id, &entry, self.ledger.digest);
             }
         }
         Ok(())

@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 
 use crate::Tally;
 
-/// A seed that panicked.
 #[derive(Clone, Debug)]
 pub struct Failure {
     pub seed: u64,

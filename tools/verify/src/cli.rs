@@ -13,7 +13,6 @@ use crate::history::History;
 use crate::nemesis::{Kind, Nemesis};
 use crate::summary::Summary;
 use crate::trial::{Trial, endpoints, turn_locking_on};
-use crate::upgrade::{PostgresUpgrade, RollingUpgrade};
 use crate::workloads::Workload;
 
 /// The calm before each fault.
@@ -46,14 +45,6 @@ pub struct Verify {
     /// Run without faults
     #[arg(long, conflicts_with = "faults")]
     no_faults: bool,
-    /// Upgrade the members to this executable between the faults, and finalize during one. Run the
-    /// older release's `verify`
-    #[arg(long, value_name = "FILE")]
-    upgrade_to: Option<PathBuf>,
-    /// Upgrade the members to this major version of PostgreSQL between the faults. Choose the old one
-    /// with `--set postgres.version=15`
-    #[arg(long, value_name = "MAJOR")]
-    upgrade_postgres: Option<u32>,
     /// A setting for every member, as for `dev up`
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<Setting>,
@@ -103,7 +94,6 @@ impl Verify {
         let history = Trial::with(self.workloads(), group, seed, self.rate).map(|mut trial| {
             if let Err(error) = self.torment(&mut trial, group, seed) {
                 println!("stopping early: {error:#}");
-                trial.fail_unless_failed(&error);
             }
             trial.finish()
         });
@@ -116,6 +106,7 @@ impl Verify {
         Ok(history)
     }
 
+    /// Any error is in the trial's history too.
     fn torment(&self, trial: &mut Trial, group: &DevGroup, seed: u64) -> Result<()> {
         let kinds = match (self.no_faults, self.faults.is_empty()) {
             (false, true) => Kind::value_variants().to_vec(),
@@ -127,11 +118,6 @@ impl Verify {
         }
         let mut nemesis = Nemesis::new(seed, members.clone(), kinds);
         let mut wants_backup = self.workloads().contains(&Workload::Restore);
-        let mut upgrade = RollingUpgrade::plan(group, &members, self.upgrade_to.as_deref());
-        let postgres = self.upgrade_postgres.map(|major| PostgresUpgrade { major });
-        if postgres.is_some() {
-            trial.expect_mixed_versions();
-        }
         let start = Instant::now();
         while start.elapsed().as_secs() < self.seconds {
             std::thread::sleep(QUIET_TIME);
@@ -139,19 +125,12 @@ impl Verify {
             if std::mem::take(&mut wants_backup) {
                 trial.back_up(group, members[seed as usize % members.len()])?;
             }
-            let progress = start.elapsed().as_secs_f64() / self.seconds as f64;
-            postgres.iter().try_for_each(|it| it.advance(trial, group, progress))?;
-            let is_finalizing = upgrade.advance(trial, group, progress)?;
-            let drawn = nemesis.draw(leader_of(group));
-            let mut endure = || {
-                let Some((fault, length)) = &drawn else { return Ok(()) };
+            if let Some((fault, length)) = nemesis.draw(leader_of(group)) {
                 println!("{:6.1} s  {fault}", start.elapsed().as_secs_f64());
-                trial.endure(group, fault, *length)
-            };
-            if is_finalizing { upgrade.finalize_during(group, endure)? } else { endure()? }
+                trial.endure(group, &fault, length)?;
+            }
         }
-        postgres.iter().try_for_each(|it| it.complete(trial, group))?;
-        upgrade.complete(trial, group)
+        Ok(())
     }
 }
 

@@ -6,8 +6,8 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 
-/// A member recognizes a file-by-file copy by these, or by times that were kept, and then fetches a new database.
-const TELLTALES: [&str; 3] = ["member.toml", "pg/PG_VERSION", "pg/pgsql_tmp_interlock_stamp"];
+/// A member recognizes a file-by-file copy by these two, or by times that were kept, and then fetches a new database.
+const TELLTALES: [&str; 2] = ["member.toml", "pg/PG_VERSION"];
 
 pub fn copy_aside(data_dir: &Path) -> Result<()> {
     restore(&copy_of(data_dir), data_dir, &[])

@@ -40,8 +40,6 @@ pub enum Fault {
     Crash(Vec<Member>),
     /// SIGTERM.
     Stop(Vec<Member>),
-    /// The member is stopped, and taken to this major version of PostgreSQL.
-    UpgradePostgres(Member, u32),
     Pause(Vec<Member>),
     /// Cuts these members from the rest, but not from each other.
     Partition(Vec<Member>),
@@ -102,9 +100,6 @@ impl Fault {
             Self::Kill(members) => each(members, |id| group.cut_power(id)),
             Self::Crash(members) => each(members, |id| group.kill(id)),
             Self::Stop(members) => each(members, |id| group.stop(id)),
-            Self::UpgradePostgres(member, major) => {
-                group.upgrade_postgres(MemberId(*member), *major)
-            }
             Self::Pause(members) => each(members, |id| group.pause(id)),
             Self::Partition(_)
             | Self::Mute(_)
@@ -178,7 +173,7 @@ impl Fault {
             | Self::OldDisk(members)
             | Self::RollBack(members)
             | Self::RollBackWithoutReboot(members) => each(members, |id| group.start(id)),
-            Self::Wipe(member) | Self::UpgradePostgres(member, _) => group.start(MemberId(*member)),
+            Self::Wipe(member) => group.start(MemberId(*member)),
             Self::Pause(members)
             | Self::CopyDisk(members)
             | Self::Amnesia { keepers: members, .. } => each(members, |id| group.resume(id)),
@@ -255,9 +250,7 @@ impl Fault {
             | Self::OldDisk(members)
             | Self::RollBack(members)
             | Self::RollBackWithoutReboot(members) => members.clone(),
-            Self::Wipe(member) | Self::Oust(member) | Self::UpgradePostgres(member, _) => {
-                vec![*member]
-            }
+            Self::Wipe(member) | Self::Oust(member) => vec![*member],
             // Until it has caught up, the forgetful one must count for nothing.
             Self::Amnesia { keepers, forgetful } => [&keepers[..], &[*forgetful]].concat(),
             Self::Both(first, second) => [first.down(), second.down()].concat(),
@@ -329,9 +322,6 @@ impl fmt::Display for Fault {
             Self::Amnesia { keepers, forgetful } => {
                 write!(f, "old disk of {forgetful} while only {} remember, frozen", list(keepers))
             }
-            Self::UpgradePostgres(member, major) => {
-                write!(f, "upgrade {member} to PostgreSQL {major}")
-            }
             Self::Migrate(member) => write!(f, "change schema through {member}"),
             Self::Storm(faults) => {
                 let names: Vec<_> = faults.iter().map(|(fault, _)| fault.to_string()).collect();
@@ -397,9 +387,6 @@ fn signal_postgres(group: &DevGroup, member: Member, signal: Signal) -> Result<(
 fn migrate(group: &DevGroup, member: Member) -> Result<()> {
     /// A schema change may lose to a writer, but must not starve.
     const ATTEMPTS_MAX: usize = 10;
-    if crate::upgrade::has_mixed_versions(group, member)? {
-        return Ok(());
-    }
     let endpoint = Endpoint::new(member, &group.url(MemberId(member))?)?;
     let mut connection = Connection::open(&endpoint, "", PATIENCE)?;
     for statement in [

@@ -40,8 +40,6 @@ pub struct History {
     pub alarms: Vec<String>,
     /// With fewer acknowledged writes than this, the run proves too little to pass.
     pub commits_min: u64,
-    /// The run upgrades PostgreSQL, so schema changes may be refused.
-    pub upgrades_postgres: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -239,12 +237,6 @@ impl Transaction {
             && error.as_ref().is_none_or(|error| error.code == "08007" || error.is_farewell())
     }
 
-    /// Whether the client gave up without having had a row, a tag or an error.
-    pub fn met_only_silence(&self) -> bool {
-        matches!(self.ending, Ending::Failed { error: None, .. })
-            && self.steps.iter().all(|step| step.seen.is_none())
-    }
-
     pub fn error(&self) -> Option<&ServerError> {
         match &self.ending {
             Ending::Failed { error, .. } => error.as_ref(),
@@ -323,12 +315,7 @@ pub struct Receipt {
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Line {
-    Run {
-        seed: u64,
-        commits_min: u64,
-        #[serde(default)]
-        upgrades_postgres: bool,
-    },
+    Run { seed: u64, commits_min: u64 },
     Episode(Episode),
     Stall(String),
     Alarm(String),
@@ -340,8 +327,7 @@ enum Line {
 
 impl History {
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        let &Self { seed, commits_min, upgrades_postgres, .. } = self;
-        let lines = [Line::Run { seed, commits_min, upgrades_postgres }]
+        let lines = [Line::Run { seed: self.seed, commits_min: self.commits_min }]
             .into_iter()
             .chain(self.episodes.iter().cloned().map(Line::Episode))
             .chain(self.stalls.iter().cloned().map(Line::Stall))
@@ -369,8 +355,7 @@ impl History {
             let line = serde_json::from_str(&line?)
                 .with_context(|| format!("invalid history at {}:{number}", path.display()))?;
             match line {
-                Line::Run { seed, commits_min, upgrades_postgres } => {
-                    history.upgrades_postgres = upgrades_postgres;
+                Line::Run { seed, commits_min } => {
                     (history.seed, history.commits_min) = (seed, commits_min);
                 }
                 Line::Episode(episode) => history.episodes.push(episode),

@@ -16,7 +16,6 @@ mod plan;
 mod sql;
 mod summary;
 mod trial;
-mod upgrade;
 pub mod workloads;
 
 pub use connection::Endpoint;

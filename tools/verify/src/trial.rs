@@ -182,11 +182,6 @@ impl Trial {
         self.note(result)
     }
 
-    /// Excuses the refusal of schema changes that comes with an upgrade of PostgreSQL.
-    pub(crate) fn expect_mixed_versions(&mut self) {
-        self.history.upgrades_postgres = true;
-    }
-
     /// Takes a backup through `member`, which [`Self::finish`] restores.
     pub fn back_up(&mut self, group: &DevGroup, member: Member) -> Result<()> {
         let backup = Backup::take(group, MemberId(member), self.stage.now());
@@ -280,13 +275,6 @@ impl Trial {
     fn enough_commits(&self) -> Result<()> {
         let needed = self.history.commits_min;
         wait(|| (self.stage.commits.load(SeqCst) < needed).then(|| "too little committed".into()))
-    }
-
-    /// Makes the run fail with `error`, unless it has failed already.
-    pub(crate) fn fail_unless_failed(&mut self, error: &anyhow::Error) {
-        if self.history.stalls.is_empty() {
-            self.history.stalls.push(format!("{error:#}"));
-        }
     }
 
     fn note<T>(&mut self, result: Result<T>) -> Result<T> {

@@ -1,15 +1,14 @@
-//! Asks the shell for writes, holds back the messages that depend on them until they are flushed,
-//! and hands out the entries that are then committed and durable.
+//! Writes under way, and what must wait for them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use interlock_logstore::{HardState, LogEntry, LogMetadata, LogWrite};
+use interlock_logstore::{Ballot, Entry, Outline, Write};
 use interlock_writeset::MemberId;
 
 use super::Node;
 use crate::store::from_raft;
-use crate::{Index, MessageBody, PeerMessage};
+use crate::{Body, Index, Message};
 
 /// Entries that may wait for a slow disk. Past it, a member takes no more until it has caught up.
 const UNFLUSHED_BYTES_MAX: usize = 64 << 20;
@@ -17,23 +16,21 @@ const UNFLUSHED_BYTES_MAX: usize = 64 << 20;
 /// Messages that may wait for one write. Only a hung disk gets there; further ones are lost.
 const HELD_MESSAGES_MAX: usize = 256;
 
-/// A write that the shell was asked for and has not reported as flushed.
 pub struct PendingWrite {
     /// Once it is done, the log is flushed up to here.
     pub last: Index,
     pub bytes: usize,
     /// When the others committed it without this member.
     pub overtaken_at: Option<Duration>,
-    changes_hard_state: bool,
-    held: Vec<(MemberId, PeerMessage)>,
+    changes_ballot: bool,
+    held: Vec<(MemberId, Message)>,
 }
 
-/// What the core has asked of the disk, and is still waiting for.
 pub struct Durability {
     pub pending: VecDeque<PendingWrite>,
     pending_bytes: usize,
     /// As of the last write that was asked for.
-    pub hard_state: HardState,
+    ballot: Ballot,
     /// Set when the commit index must be written even if nothing else has to be.
     pub commit_matters: bool,
     published: Index,
@@ -41,50 +38,47 @@ pub struct Durability {
 }
 
 impl Durability {
-    pub fn new(metadata: &LogMetadata) -> Self {
+    pub fn new(outline: &Outline) -> Self {
         Self {
             pending: VecDeque::new(),
             pending_bytes: 0,
-            hard_state: metadata.hard_state,
+            ballot: outline.ballot,
             commit_matters: false,
-            published: metadata.commit,
+            published: outline.commit,
             fetching: false,
         }
     }
 
-    /// Whether the term and the vote that were last written are on disk.
-    pub fn is_hard_state_flushed(&self) -> bool {
-        !self.pending.iter().any(|write| write.changes_hard_state)
+    pub fn is_ballot_flushed(&self) -> bool {
+        !self.pending.iter().any(|write| write.changes_ballot)
     }
 
-    /// Whether so much is unflushed that this member should take no more entries.
     pub fn is_backed_up(&self) -> bool {
         self.pending_bytes > UNFLUSHED_BYTES_MAX
     }
 
-    /// Records that the entries after `last` were replaced, so that flushing them proves nothing.
+    /// The entries after `last` that are being written are no longer the log's.
     pub fn truncated(&mut self, last: Index) {
         self.pending.iter_mut().for_each(|write| write.last = write.last.min(last));
     }
 }
 
 impl Node {
-    /// Records that the oldest `count` writes are durable, and releases the messages that waited
-    /// for them.
+    /// The oldest `count` writes are durable.
     pub fn flushed(&mut self, count: usize) {
         for _ in 0..count {
             let write = self.disk.pending.pop_front().expect("only what was asked for is flushed");
             self.disk.pending_bytes -= write.bytes;
             self.output.messages.extend(write.held);
-            if let Some(term) = self.metadata().term(write.last) {
+            if let Some(term) = self.outline().term(write.last) {
                 self.raft.on_persist_entries(write.last, term);
             }
         }
-        self.sync_with_raft();
+        self.settle();
     }
 
-    /// Answers [`super::NodeOutput::fetch`], with no entries if they could not be read.
-    pub fn fetched(&mut self, entries: Vec<LogEntry>) {
+    /// Answers [`super::Output::fetch`], with no entries if they could not be read.
+    pub fn fetched(&mut self, entries: Vec<Entry>) {
         self.disk.fetching = false;
         if self.leading.is_some() && !entries.is_empty() {
             self.raft.mut_store().keep_fetched(entries);
@@ -92,19 +86,19 @@ impl Node {
         }
     }
 
-    /// Records that the entries up to `base` are no longer on disk. They must all be committed.
+    /// The entries up to `base` are no longer on disk.
     pub fn trimmed(&mut self, base: Index) {
-        self.raft.mut_store().metadata.trim(base);
+        self.raft.mut_store().outline.trim(base);
     }
 
-    /// The last entry that is both committed and flushed on this member.
+    /// Entries up to here are committed, and flushed on this member.
     pub fn readable(&self) -> Index {
         self.commit().min(self.raft.raft_log.persisted)
     }
 
-    /// Says whether this member has a database that its log goes on from. One that has none does
-    /// not count towards commits, however much of the log it holds, and if it is a suspect it is
-    /// not cleared.
+    /// Says whether the disk holds what the entries before the log came to. A member that does
+    /// not is no copy of them, however much of the log it has. It does not count towards commits,
+    /// and if it is a suspect it is not cleared.
     pub fn set_holds_state(&mut self, holds_state: bool) {
         self.holds_state = holds_state;
     }
@@ -121,22 +115,18 @@ impl Node {
         }
     }
 
-    /// Ends this member's time as a suspect, and records that in the witness.
     pub(super) fn become_trusted(&mut self) {
         self.trusted = true;
-        // The write that follows carries no hard state, so any change of it is written first.
+        // The write that follows carries no ballot, so any change of it is written first.
         self.write(Vec::new());
-        self.start_write(LogWrite::Trusted, 0);
+        self.start_write(Write::Trusted, 0);
     }
 
-    /// Moves the entries that raft-rs has just appended into the storage, and returns them for
-    /// writing.
-    pub(super) fn take_new_entries(&mut self) -> Vec<LogEntry> {
-        let entries: Vec<LogEntry> =
+    pub(super) fn take_new_entries(&mut self) -> Vec<Entry> {
+        let entries: Vec<Entry> =
             self.raft.raft_log.unstable_entries().iter().map(from_raft).collect();
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return entries };
         if first.index <= self.last_index() {
-            assert!(self.leading.is_none(), "the leader overwrites its entry {}", first.index);
             self.proposer.truncated(first.index);
             self.disk.truncated(first.index - 1);
         }
@@ -148,40 +138,32 @@ impl Node {
         entries
     }
 
-    /// The present term and vote, flushed or not.
-    pub(super) fn hard_state(&self) -> HardState {
-        HardState { term: self.raft.term, vote: self.raft.vote }
+    pub(super) fn ballot(&self) -> Ballot {
+        Ballot { term: self.raft.term, vote: self.raft.vote }
     }
 
     /// Asks for a write if there is anything to write.
-    pub(super) fn write(&mut self, entries: Vec<LogEntry>) {
-        let hard_state = self.hard_state();
-        if !entries.is_empty() || hard_state != self.disk.hard_state || self.disk.commit_matters {
-            let bytes = entries.iter().map(LogEntry::weight_bytes).sum();
-            self.start_write(
-                LogWrite::Append { hard_state, commit: self.commit(), entries },
-                bytes,
-            );
+    pub(super) fn write(&mut self, entries: Vec<Entry>) {
+        let ballot = self.ballot();
+        if !entries.is_empty() || ballot != self.disk.ballot || self.disk.commit_matters {
+            let bytes = entries.iter().map(Entry::weight_bytes).sum();
+            self.start_write(Write::Append { ballot, commit: self.commit(), entries }, bytes);
         }
     }
 
-    /// Adds `write` to the output, and tracks it until it is flushed.
-    pub(super) fn start_write(&mut self, write: LogWrite, bytes: usize) {
-        self.assert_hard_state_advances();
-        let (hard_state, last) = (self.hard_state(), self.last_index());
-        let changes_hard_state = hard_state != self.disk.hard_state;
+    pub(super) fn start_write(&mut self, write: Write, bytes: usize) {
+        let (ballot, last) = (self.ballot(), self.last_index());
+        let changes_ballot = ballot != self.disk.ballot;
         let pending =
-            PendingWrite { last, bytes, overtaken_at: None, changes_hard_state, held: vec![] };
+            PendingWrite { last, bytes, overtaken_at: None, changes_ballot, held: vec![] };
         self.disk.pending.push_back(pending);
         self.disk.pending_bytes += bytes;
-        self.disk.hard_state = hard_state;
-        self.disk.commit_matters = false;
+        (self.disk.ballot, self.disk.commit_matters) = (ballot, false);
         self.output.writes.push(write);
     }
 
-    /// Sends a message once all writes so far are flushed. Use it for one that promises something
-    /// about the log or the hard state.
-    pub(super) fn send_when_flushed(&mut self, to: MemberId, body: MessageBody) {
+    /// For a message that promises something about the log or the ballot.
+    pub(super) fn send_when_flushed(&mut self, to: MemberId, body: Body) {
         let message = self.message(body);
         match self.disk.pending.back_mut() {
             None => self.output.messages.push((to, message)),
@@ -190,8 +172,7 @@ impl Node {
         }
     }
 
-    /// Adds newly readable entries to the output, after which they may leave memory. Also asks for
-    /// entries that a follower needs and that are only on disk.
+    /// Hands out newly readable entries, after which they may leave memory.
     pub(super) fn publish(&mut self) {
         let readable = self.readable();
         let store = self.raft.mut_store();

@@ -6,12 +6,11 @@ use std::time::Duration;
 use interlock_writeset::MemberId;
 
 use super::{APPEND_BYTES_MAX, Node};
-use crate::{Heartbeat, Index, MessageBody, Term, Trust, WireEntry};
+use crate::{Body, Heartbeat, Index, Parcel, Term, Trust};
 
 /// How long commands wait for an acknowledgement to travel with, before they go alone.
 const FORWARD_WAIT_MAX: Duration = Duration::from_millis(2);
 
-/// What this member knows of its leader, and how far their logs match.
 #[derive(Default)]
 pub struct Following {
     pub term: Term,
@@ -24,38 +23,30 @@ pub struct Following {
     pub leader_commit: (Term, Index),
     pub heard_at: Duration,
     /// Since when the leader's log has begun beyond the end of this one.
-    pub behind_base_since: Option<Duration>,
+    pub stranded_since: Option<Duration>,
     /// Since when commands have been waiting to be forwarded.
     gathering_since: Option<Duration>,
 }
 
 impl Following {
-    /// Forgets what held only for the last term's leader.
     pub fn start_term(&mut self, term: Term) {
-        self.term = term;
-        self.matched = 0;
-        self.clears_at = None;
+        (self.term, self.matched, self.clears_at) = (term, 0, None);
     }
 }
 
 impl Node {
-    /// Handles an append, a commit notice or a heartbeat, and advances the commit index.
-    pub(super) fn handle_leader_message(&mut self, from: MemberId, body: MessageBody) {
+    pub(super) fn follow(&mut self, from: MemberId, body: Body) {
         let (term, commit, heartbeat) = match body {
-            MessageBody::Append { .. }
-                if self.trust() == Trust::Blank || self.disk.is_backed_up() =>
-            {
+            Body::Append { .. } if self.trust() == Trust::Blank || self.disk.is_backed_up() => {
                 return;
             }
-            MessageBody::Append { term, commit, .. } | MessageBody::Commit { term, commit } => {
+            Body::Append { term, commit, .. } | Body::Commit { term, commit } => {
                 (term, commit, None)
             }
-            MessageBody::Heartbeat(heartbeat) => {
-                (heartbeat.term, heartbeat.commit, Some(heartbeat))
-            }
+            Body::Heartbeat(heartbeat) => (heartbeat.term, heartbeat.commit, Some(heartbeat)),
             _ => return,
         };
-        self.step_raft(from, body);
+        self.deliver(from, body);
         if term != self.term() || self.leader() != Some(from) {
             return;
         }
@@ -72,69 +63,65 @@ impl Node {
     }
 
     fn answer_heartbeat(&mut self, leader: MemberId, heartbeat: Heartbeat) {
-        let Heartbeat { term, base: (base, base_term), read_seq, working, .. } = heartbeat;
+        let Heartbeat { term, base: (base, base_term), pulse, working, .. } = heartbeat;
         if working {
             self.working_at = Some(self.now);
-            self.adaptive_timeout.leader_works(self.now);
+            self.slowness.leader_works(self.now);
         }
-        let is_behind_base = self.commit() < base && self.metadata().term(base) != Some(base_term);
-        let since = self.following.behind_base_since.unwrap_or(self.now);
-        self.following.behind_base_since = is_behind_base.then_some(since);
-        let needs_state = is_behind_base || self.trust() == Trust::Blank;
+        let stranded = self.commit() < base && self.outline().term(base) != Some(base_term);
+        let since = self.following.stranded_since.unwrap_or(self.now);
+        self.following.stranded_since = stranded.then_some(since);
+        let needs_state = stranded || self.trust() == Trust::Blank;
         let held =
             self.holds_state.then(|| self.following.matched.min(self.raft.raft_log.persisted));
-        self.send(leader, MessageBody::HeartbeatResponse { term, read_seq, needs_state, held });
+        self.send(leader, Body::Alive { term, pulse, needs_state, held });
     }
 
-    /// Sends proposals again if they have not shown up in the log in time.
     pub(super) fn tick_follower(&mut self) {
         // While this log is behind, a proposal may well be in the part that has yet to arrive.
         if self.leading.is_none()
             && self.last_index() >= self.following.leader_commit.1
-            && self.proposer.is_overdue(self.now, self.timing.leader_timeout)
+            && self.proposer.is_overdue(self.now, self.timing.silence)
         {
             self.proposer.resend();
         }
     }
 
-    /// The leader, if there are proposals to send to it. They wait until the log has reached the
-    /// leader's term, since only then does it show which need sending again.
+    /// Once the log has reached the leader's term, it shows which proposals need sending again.
     fn forward_target(&self) -> Option<MemberId> {
         let ready = self.proposer.has_unsent() && self.is_of_this_term(self.last_index());
         self.leader().filter(|&leader| ready && leader != self.id)
     }
 
-    /// When commands that are held back must be forwarded at the latest.
     pub(super) fn forward_due(&self) -> Option<Duration> {
         self.following.gathering_since.map(|since| since + FORWARD_WAIT_MAX)
     }
 
-    /// Sends this member's proposals to the leader. An idle member sends at once. A busy one sends
-    /// with its next acknowledgement, which costs the leader no extra wake-up.
+    /// An idle member sends at once. A busy one sends with its next acknowledgement, which costs
+    /// the leader no extra wake-up.
     pub(super) fn forward_proposals(&mut self) {
         let Some(leader) = self.forward_target() else {
             self.following.gathering_since = None;
             return;
         };
         let since = *self.following.gathering_since.get_or_insert(self.now);
-        let idle = !self.proposer.has_in_flight() && self.disk.pending.is_empty();
+        let idle = !self.proposer.has_travelling() && self.disk.pending.is_empty();
         let acknowledging = (self.output.messages.iter())
-            .any(|(_, message)| matches!(message.body, MessageBody::AppendAccepted { .. }));
+            .any(|(_, message)| matches!(message.body, Body::Appended { .. }));
         if !idle && !acknowledging && self.now < since + FORWARD_WAIT_MAX {
             return;
         }
         self.following.gathering_since = None;
         // In as few messages as possible: all that follow a lost or late one are wasted.
-        let mut entries = Vec::new();
-        let mut bytes = 0;
+        let (mut entries, mut bytes) = (Vec::new(), 0);
         for entry in self.proposer.take_unsent(self.now) {
             if bytes > APPEND_BYTES_MAX {
                 bytes = 0;
-                self.send(leader, MessageBody::Propose { entries: mem::take(&mut entries) });
+                self.send(leader, Body::Propose { entries: mem::take(&mut entries) });
             }
             bytes += entry.weight_bytes();
-            entries.push(WireEntry { term: 0, head: entry.head, body: entry.body });
+            entries.push(Parcel { term: 0, head: entry.head, body: entry.body });
         }
-        self.send(leader, MessageBody::Propose { entries });
+        self.send(leader, Body::Propose { entries });
     }
 }

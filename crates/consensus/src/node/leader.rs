@@ -1,5 +1,4 @@
-//! The leader's work: it tracks the followers, works out the commit index, sends heartbeats, and
-//! steps down or transfers its leadership.
+//! Leading: keeping track of the followers, and knowing when to stop.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,43 +7,42 @@ use interlock_writeset::MemberId;
 use raft::eraftpb::MessageType as Kind;
 use raft::{Progress, ProgressState};
 
-use super::all_voter_check::AllVoterCheck;
-use super::batching::Batcher;
-use super::reads::ReadConfirmations;
+use super::reads::Confirming;
+use super::roll_call::RollCall;
+use super::rounds::Rounds;
 use super::translate::raft_message;
 use super::{APPEND_BYTES_MAX, Node};
 use crate::quorum::reached;
-use crate::{Heartbeat, Index, MessageBody, Trust};
+use crate::{Body, Heartbeat, Index, Trust};
 
 /// A leader whose disk trails the group's commits by this much delays its own clients, who would
 /// be better served if it could refuse them and follow.
 const DISK_LAG_MAX: Duration = Duration::from_millis(30);
 
-/// How many more heartbeats must find the disk trailing than not, before the leader transfers
-/// its leadership.
+/// How many more heartbeats must find the disk trailing than not, before the leader hands over.
 const SLOW_DISK_STRIKES_MAX: u32 = 8;
 
 /// What the leader knows of one incarnation of a follower, from this term alone.
 #[derive(Clone, Copy)]
-pub struct FollowerState {
+pub struct Follower {
     pub trust: Trust,
     pub heard_at: Option<Duration>,
-    pub read_seq: u64,
+    pub pulse: u64,
     /// Its acknowledgements count although it may still be a suspect.
-    pub passed_all_voter_check: bool,
+    pub answered_roll: bool,
     /// Whether it last said that it has a database, and how far it has acknowledged while it had one.
     holds_state: bool,
     held: Index,
     advanced_at: Duration,
 }
 
-impl Default for FollowerState {
+impl Default for Follower {
     fn default() -> Self {
         Self {
             trust: Trust::Blank,
             heard_at: None,
-            read_seq: 0,
-            passed_all_voter_check: false,
+            pulse: 0,
+            answered_roll: false,
             holds_state: false,
             held: 0,
             advanced_at: Duration::ZERO,
@@ -52,22 +50,20 @@ impl Default for FollowerState {
     }
 }
 
-/// The state that a member has only while it leads.
 #[derive(Default)]
 pub struct Leading {
-    pub followers: BTreeMap<MemberId, FollowerState>,
-    pub batcher: Batcher,
-    pub reads: ReadConfirmations,
-    pub all_voter_check: AllVoterCheck,
+    pub followers: BTreeMap<MemberId, Follower>,
+    pub rounds: Rounds,
+    pub reads: Confirming,
+    pub roll_call: RollCall,
     since: Duration,
-    transfer_started_at: Duration,
+    handing_over_since: Duration,
     slow_disk_strikes: u32,
     /// The commit index at the last heartbeat. A follower that has reached it is keeping up.
     commit_at_tick: Index,
 }
 
 impl Node {
-    /// Sets up the leader's state, and makes the first heartbeats due at once.
     pub(super) fn start_leading(&mut self) {
         self.leading = Some(Leading { since: self.now, ..Leading::default() });
         self.election.leader_found();
@@ -75,7 +71,7 @@ impl Node {
         self.tick_at = self.now;
     }
 
-    fn follower(&self, member: MemberId) -> FollowerState {
+    fn follower(&self, member: MemberId) -> Follower {
         let known = self.leading.as_ref().and_then(|leading| leading.followers.get(&member));
         known.copied().unwrap_or_default()
     }
@@ -88,26 +84,23 @@ impl Node {
     pub(super) fn on_quorum<T: Ord + Copy>(
         &self,
         own: T,
-        of: impl Fn(MemberId, FollowerState) -> T,
+        of: impl Fn(MemberId, Follower) -> T,
     ) -> Option<T> {
-        let passed = self.leading.as_ref().is_some_and(|leading| leading.all_voter_check.passed);
-        let raised = |trust, passed_all_voter_check| {
-            if passed_all_voter_check { Trust::Trusted } else { trust }
-        };
-        let progress_of = |&voter: &MemberId| {
+        let passed = self.leading.as_ref().is_some_and(|leading| leading.roll_call.passed);
+        let raised = |trust, answered_roll| if answered_roll { Trust::Trusted } else { trust };
+        let standing = |&voter: &MemberId| {
             if voter == self.id {
                 return (own, raised(self.trust(), passed));
             }
             let follower = self.follower(voter);
-            (of(voter, follower), raised(follower.trust, follower.passed_all_voter_check))
+            (of(voter, follower), raised(follower.trust, follower.answered_roll))
         };
-        reached(self.membership.voters.iter().map(progress_of).collect())
+        reached(self.membership.voters.iter().map(standing).collect())
     }
 
-    /// The highest index that may be committed. An entry is committed once it is on a quorum, and
-    /// on a majority that have a database too. A log without a database is no copy of the data. If
-    /// it counted, the log could move on and be trimmed while one disk held the only database that
-    /// it goes on from.
+    /// An entry is committed once it is on a quorum, and on a majority that have a database too. A
+    /// log without a database is no copy of the data. If it counted, the log could move on and be
+    /// trimmed while one disk held the only database that it goes on from.
     pub(super) fn index_on_quorum(&self) -> Index {
         let own = self.raft.raft_log.persisted;
         let held = |&voter: &MemberId| match voter == self.id {
@@ -137,8 +130,7 @@ impl Node {
         self.is_of_this_term(self.commit()) && self.awaited_databases().is_empty()
     }
 
-    /// Resets what the leader knows of `member`, which has restarted and may no longer hold what it
-    /// acknowledged.
+    /// `member` has restarted, so it may no longer hold what it acknowledged.
     pub(super) fn forget_progress(&mut self, member: MemberId) {
         let Some(leading) = &mut self.leading else { return };
         leading.followers.remove(&member);
@@ -150,22 +142,17 @@ impl Node {
         }
     }
 
-    /// Handles a follower's answer to an append or a heartbeat.
-    pub(super) fn handle_follower_response(
-        &mut self,
-        from: MemberId,
-        trust: Trust,
-        body: MessageBody,
-    ) {
+    pub(super) fn hear_follower(&mut self, from: MemberId, trust: Trust, body: Body) {
         let (term, index) = match body {
-            MessageBody::AppendAccepted { term, index, .. }
-            | MessageBody::AppendRejected { term, index, .. } => (term, index),
-            MessageBody::HeartbeatResponse { term, .. } => (term, 0),
+            Body::Appended { term, index, .. } | Body::Mismatch { term, index, .. } => {
+                (term, index)
+            }
+            Body::Alive { term, .. } => (term, 0),
             _ => return,
         };
         if term > self.term() {
-            self.step_raft(from, body);
-            return self.postpone_campaign();
+            self.deliver(from, body);
+            return self.postpone_standing();
         }
         let is_current = term == self.term() && index <= self.last_index();
         let matched = self.matched(from);
@@ -174,29 +161,29 @@ impl Node {
             return;
         }
         if !leading.followers.contains_key(&from) {
-            leading.all_voter_check.read_seq = None;
+            leading.roll_call.pulse = None;
         }
         let follower = leading.followers.entry(from).or_default();
         follower.trust = follower.trust.max(trust);
         follower.heard_at = Some(self.now);
         match body {
-            MessageBody::HeartbeatResponse { read_seq, needs_state, held, .. } => {
+            Body::Alive { pulse, needs_state, held, .. } => {
                 follower.holds_state = held.is_some();
                 follower.held = follower.held.max(held.unwrap_or(0));
-                follower.read_seq = follower.read_seq.max(read_seq);
+                follower.pulse = follower.pulse.max(pulse);
                 if !needs_state && self.now >= follower.advanced_at + self.timing.heartbeat {
                     follower.advanced_at = self.now;
-                    self.probe_stalled_follower(from, body);
+                    self.nudge(from, body);
                 }
-                self.finish_all_voter_check();
+                self.finish_roll_call();
             }
-            MessageBody::AppendAccepted { holds_state, .. } => {
+            Body::Appended { holds_state, .. } => {
                 follower.holds_state = holds_state;
                 follower.held = follower.held.max(if holds_state { index } else { 0 });
                 if index > matched {
                     follower.advanced_at = self.now;
                 }
-                self.step_raft(from, body);
+                self.deliver(from, body);
                 self.finish_probe(from, index);
             }
             // An append overtook the one before it, which has arrived since. raft-rs takes that
@@ -209,13 +196,13 @@ impl Node {
                     .for_each(Progress::become_replicate);
                 self.send_backlog(from);
             }
-            _ => self.step_raft(from, body),
+            _ => self.deliver(from, body),
         }
     }
 
     /// Finds out whether appends to a follower that makes no progress were lost.
-    fn probe_stalled_follower(&mut self, member: MemberId, response: MessageBody) {
-        let base = self.metadata().base();
+    fn nudge(&mut self, member: MemberId, alive: Body) {
+        let base = self.outline().base();
         if let Some(progress) = self.raft.mut_prs().get_mut(member.0)
             && progress.next_idx <= base
         {
@@ -223,11 +210,10 @@ impl Node {
             progress.become_probe();
             progress.next_idx = base + 1;
         }
-        self.step_raft(member, response);
+        self.deliver(member, alive);
     }
 
-    /// Goes back to pipelining appends once a probe is accepted. raft-rs ends a probe only on
-    /// progress, which a probe without entries need not bring.
+    /// raft-rs ends a probe only on progress, which a probe without entries need not bring.
     fn finish_probe(&mut self, member: MemberId, index: Index) {
         if let Some(progress) = self.raft.mut_prs().get_mut(member.0)
             && progress.state == ProgressState::Probe
@@ -243,43 +229,28 @@ impl Node {
         let next = |node: &Self| node.raft.prs().get(member.0).map(|progress| progress.next_idx);
         while let Some(before) = next(self).filter(|&next| next <= self.last_index()) {
             self.raft.send_append(member.0);
-            self.sync_with_raft();
+            self.settle();
             if next(self) == Some(before) {
                 break;
             }
         }
     }
 
-    /// Whether `member` has lately answered this leader.
-    pub(super) fn hears(&self, member: MemberId) -> bool {
-        self.is_heard(self.follower(member))
+    fn is_heard(&self, follower: Follower) -> bool {
+        follower.heard_at.is_some_and(|at| self.now < at + self.silence())
     }
 
-    fn is_heard(&self, follower: FollowerState) -> bool {
-        follower.heard_at.is_some_and(|at| self.now < at + self.quorum_timeout())
-    }
-
-    /// On the leader, sends a heartbeat to every other member.
     pub(super) fn send_heartbeats(&mut self) {
-        let Some(read_seq) = self.leading.as_ref().map(|leading| leading.reads.read_seq) else {
-            return;
-        };
-        let term = self.term();
-        let commit = self.commit();
-        let base = self.metadata().base();
-        let base = (base, self.metadata().term(base).unwrap_or(0));
+        let Some(pulse) = self.leading.as_ref().map(|leading| leading.reads.pulse) else { return };
+        let (term, commit, base) = (self.term(), self.commit(), self.outline().base());
+        let base = (base, self.outline().term(base).unwrap_or(0));
         let can_commit = self.can_commit();
         for member in self.others() {
             let working = can_commit && self.is_heard(self.follower(member));
-            self.send(
-                member,
-                MessageBody::Heartbeat(Heartbeat { term, commit, base, read_seq, working }),
-            );
+            self.send(member, Body::Heartbeat(Heartbeat { term, commit, base, pulse, working }));
         }
     }
 
-    /// The leader's periodic work: it steps down if no quorum answers, sends heartbeats, checks its
-    /// own disk and promotes a learner.
     pub(super) fn tick_leader(&mut self) {
         let wanted: Vec<Index> = self.raft.prs().iter().map(|(_, peer)| peer.next_idx).collect();
         let is_leader = self.leading.is_some();
@@ -288,39 +259,35 @@ impl Node {
         let Some(leading) = &self.leading else { return };
 
         let heard_at = self.on_quorum(Some(self.now), |_, follower| follower.heard_at).flatten();
-        let silent_at = heard_at.unwrap_or(leading.since) + self.quorum_timeout();
-        if self.now >= silent_at.max(self.grace_until) {
-            return self.step_down();
+        let silent_at = heard_at.unwrap_or(leading.since) + self.silence();
+        if self.now >= silent_at.max(self.patient_until) {
+            return self.resign();
         }
-        if self.now >= leading.transfer_started_at + self.timing.leader_timeout {
+        if self.now >= leading.handing_over_since + self.timing.silence {
             self.raft.abort_leader_transfer();
         }
         if self.can_commit() {
             self.working_at = self.working_at.max(heard_at);
-            self.adaptive_timeout.leader_works(self.now);
+            self.slowness.leader_works(self.now);
         }
-        self.start_all_voter_check();
+        self.start_roll_call();
         self.send_heartbeats();
-        self.check_own_disk();
+        self.watch_own_disk();
         self.promote_learner();
-        self.record_support();
         let commit = self.commit();
         self.leading.iter_mut().for_each(|leading| leading.commit_at_tick = commit);
     }
 
-    /// Becomes a follower, and tells the others, who may still hear this member although it does
-    /// not hear them.
-    pub(super) fn step_down(&mut self) {
+    /// Tells the followers, who may still hear this member although it does not hear them.
+    pub(super) fn resign(&mut self) {
         let term = self.term();
-        self.others()
-            .into_iter()
-            .for_each(|member| self.send(member, MessageBody::SteppedDown { term }));
+        self.others().into_iter().for_each(|member| self.send(member, Body::Resign { term }));
         self.raft.become_follower(term, raft::INVALID_ID);
         self.leading = None;
-        self.postpone_campaign();
+        self.postpone_standing();
     }
 
-    fn check_own_disk(&mut self) {
+    fn watch_own_disk(&mut self) {
         let is_slow = self.disk.pending.front().is_some_and(|write| {
             // One huge entry is slow to flush on any disk.
             write.bytes <= 8 * APPEND_BYTES_MAX
@@ -330,7 +297,7 @@ impl Node {
         *strikes = if is_slow { *strikes + 1 } else { strikes.saturating_sub(1) };
         if *strikes >= SLOW_DISK_STRIKES_MAX {
             *strikes = 0;
-            self.start_leadership_transfer(None);
+            self.start_hand_over(None);
         }
     }
 
@@ -344,16 +311,14 @@ impl Node {
             && self.matched(member) >= recent
     }
 
-    /// On the leader, starts a transfer to `to`, or to the voter that is furthest along. Does
-    /// nothing unless that voter keeps up.
-    pub(super) fn start_leadership_transfer(&mut self, to: Option<MemberId>) {
+    pub(super) fn start_hand_over(&mut self, to: Option<MemberId>) {
         let successor = (self.membership.voters.iter().copied())
             .filter(|&voter| to.is_none_or(|to| to == voter) && self.keeps_up(voter))
             .max_by_key(|&voter| (self.matched(voter), self.follower(voter).heard_at));
         if let (Some(successor), Some(leading)) = (successor, &mut self.leading)
             && self.raft.lead_transferee.is_none()
         {
-            leading.transfer_started_at = self.now;
+            leading.handing_over_since = self.now;
             self.step(raft_message(Kind::MsgTransferLeader, successor, 0));
         }
     }

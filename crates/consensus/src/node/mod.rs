@@ -1,19 +1,17 @@
 //! One member's part in the agreement.
 //!
 //! raft-rs keeps terms, votes and log matching, and tracks each follower's progress. It is never
-//! ticked: the timers are ours. So is every quorum decision, because it knows nothing of suspects.
-//! README.md says which parts of Raft are whose, and where this module reaches into raft-rs.
+//! ticked: the timers are ours. So is every count of heads, because it knows nothing of suspects.
 
-mod adaptive_timeout;
 mod admin;
-mod all_voter_check;
-mod batching;
 mod durability;
 mod election;
 mod follower;
-mod invariants;
 mod leader;
 mod reads;
+mod roll_call;
+mod rounds;
+mod slowness;
 mod status;
 mod translate;
 
@@ -23,14 +21,14 @@ use std::time::Duration;
 
 pub use admin::InstallError;
 use bytes::Bytes;
-use interlock_logstore::{Continuity, LogEntry, LogMetadata, LogWrite};
-use interlock_writeset::{FormatVersion, MemberId};
+use interlock_logstore::{Continuity, Entry, Outline, Write};
+use interlock_writeset::MemberId;
 use raft::{Raft, StateRole, eraftpb};
-pub use status::{NodeStatus, QuorumWait};
+pub use status::{Status, Waiting};
 
 use crate::proposer::Proposer;
-use crate::store::RaftStorage;
-use crate::{COMMAND_BYTES_MAX, Index, Membership, MessageBody, PeerMessage, Term, Timing, Trust};
+use crate::store::Store;
+use crate::{Body, COMMAND_BYTES_MAX, Index, Membership, Message, Term, Timing, Trust};
 
 /// An append carries entries up to this size, or a single larger one.
 const APPEND_BYTES_MAX: usize = 1 << 20;
@@ -40,15 +38,15 @@ const APPENDS_IN_FLIGHT_MAX: usize = 16;
 
 /// What the shell must do.
 #[derive(Debug, Default)]
-pub struct NodeOutput {
+pub struct Output {
     /// Send these. Any may be lost, delayed or repeated.
-    pub messages: Vec<(MemberId, PeerMessage)>,
+    pub messages: Vec<(MemberId, Message)>,
     /// Make these durable in order, and call [`Node::flushed`].
-    pub writes: Vec<LogWrite>,
+    pub writes: Vec<Write>,
     /// Read entries from here on, and call [`Node::fetched`].
     pub fetch: Option<Index>,
     /// Entries newly covered by [`Node::readable`], if they are in memory. The rest are on disk.
-    pub committed: Vec<LogEntry>,
+    pub committed: Vec<Entry>,
     /// Every read with a ticket up to the first may go ahead once it has applied the second.
     pub read: Option<(u64, Index)>,
 }
@@ -56,20 +54,16 @@ pub struct NodeOutput {
 /// The last that was heard from another member.
 #[derive(Clone, Copy)]
 struct Contact {
-    newest_format: FormatVersion,
     trust: Trust,
     incarnation: u64,
     heard_at: Duration,
 }
 
-/// One member's consensus core. The shell calls [`Node::advance`], reports what has happened, and
-/// then calls [`Node::poll`].
 pub struct Node {
     id: MemberId,
     incarnation: u64,
-    newest_format: FormatVersion,
     timing: Timing,
-    raft: Raft<RaftStorage>,
+    raft: Raft<Store>,
     trusted: bool,
     /// Whether the disk was known to have lost data when this member started.
     is_incomplete: bool,
@@ -84,18 +78,18 @@ pub struct Node {
     now: Duration,
     tick_at: Duration,
     /// Nobody is taken for silent before this.
-    grace_until: Duration,
+    patient_until: Duration,
     /// When this member last knew of a leader that could commit.
     working_at: Option<Duration>,
 
     following: follower::Following,
     leading: Option<leader::Leading>,
     election: election::Election,
-    adaptive_timeout: adaptive_timeout::AdaptiveTimeout,
+    slowness: slowness::Slowness,
     proposer: Proposer,
-    reads: reads::ReadRequests,
+    reads: reads::Asking,
     disk: durability::Durability,
-    output: NodeOutput,
+    output: Output,
 }
 
 impl Node {
@@ -104,7 +98,7 @@ impl Node {
     pub fn new(
         id: MemberId,
         incarnation: u64,
-        metadata: LogMetadata,
+        outline: Outline,
         continuity: Continuity,
         timing: Timing,
     ) -> Self {
@@ -117,15 +111,14 @@ impl Node {
             skip_bcast_commit: true,
             ..raft::Config::new(id.0)
         };
-        let disk = durability::Durability::new(&metadata);
-        let is_alone = Membership::committed_in(&metadata).voters.len() == 1;
+        let disk = durability::Durability::new(&outline);
+        let is_alone = Membership::committed_in(&outline).voters.len() == 1;
         let logger = slog::Logger::root(slog::Discard, slog::o!());
-        let raft = Raft::new(&config, RaftStorage::new(metadata), &logger)
-            .expect("member ids count from 1");
+        let raft =
+            Raft::new(&config, Store::new(outline), &logger).expect("member ids count from 1");
         let mut node = Self {
             id,
             incarnation,
-            newest_format: FormatVersion::FIRST,
             timing,
             raft,
             trusted: continuity == Continuity::Current,
@@ -137,18 +130,18 @@ impl Node {
             contacts: BTreeMap::new(),
             now: Duration::ZERO,
             tick_at: Duration::ZERO,
-            grace_until: Duration::ZERO,
+            patient_until: Duration::ZERO,
             working_at: None,
             following: follower::Following::default(),
             leading: None,
             election: election::Election::new(incarnation, timing, is_alone),
-            adaptive_timeout: adaptive_timeout::AdaptiveTimeout::default(),
+            slowness: slowness::Slowness::default(),
             proposer: Proposer::new(id, incarnation),
-            reads: reads::ReadRequests::default(),
+            reads: reads::Asking::default(),
             disk,
-            output: NodeOutput::default(),
+            output: Output::default(),
         };
-        node.sync_with_raft();
+        node.settle();
         node
     }
 
@@ -156,7 +149,7 @@ impl Node {
     pub fn advance(&mut self, now: Duration) {
         // If this member was stalled, what the others said meanwhile has yet to be read.
         if now > self.tick_at + self.timing.heartbeat && now > self.now + self.timing.heartbeat {
-            self.grace_until = now + self.timing.heartbeat;
+            self.patient_until = now + self.timing.heartbeat;
         }
         self.now = self.now.max(now);
     }
@@ -167,99 +160,77 @@ impl Node {
         self.proposer.push(command);
     }
 
-    /// Handles a message from another member. One that is malformed is ignored.
-    pub fn receive(&mut self, from: MemberId, message: PeerMessage) {
-        let PeerMessage { incarnation, trust, newest_format, body } = message;
-        let is_ignored = from == self.id || from.0 == 0 || self.membership.expelled.contains(&from);
-        if is_ignored || !body.is_well_formed() {
+    pub fn receive(&mut self, from: MemberId, message: Message) {
+        let Message { incarnation, trust, body } = message;
+        let is_stranger =
+            from == self.id || from.0 == 0 || self.membership.expelled.contains(&from);
+        if is_stranger || !body.is_well_formed() {
             return;
         }
-        let contact = Contact { incarnation, trust, newest_format, heard_at: self.now };
-        let previous = self.contacts.insert(from, contact);
+        let previous =
+            self.contacts.insert(from, Contact { incarnation, trust, heard_at: self.now });
         if previous.is_some_and(|previous| previous.incarnation != incarnation) {
             self.forget_progress(from);
         }
         match body {
-            MessageBody::Append { .. } | MessageBody::Commit { .. } | MessageBody::Heartbeat(_) => {
-                self.handle_leader_message(from, body)
+            Body::Append { .. } | Body::Commit { .. } | Body::Heartbeat(_) => {
+                self.follow(from, body)
             }
-            MessageBody::AppendAccepted { .. }
-            | MessageBody::AppendRejected { .. }
-            | MessageBody::HeartbeatResponse { .. } => {
-                self.handle_follower_response(from, trust, body);
+            Body::Appended { .. } | Body::Mismatch { .. } | Body::Alive { .. } => {
+                self.hear_follower(from, trust, body);
             }
-            MessageBody::RequestVote { .. }
-            | MessageBody::VoteGranted { .. }
-            | MessageBody::VoteRejected { .. }
-            | MessageBody::TimeoutNow { .. } => {
-                self.handle_election_message(from, trust, body);
+            Body::Canvass { .. } | Body::Grant { .. } | Body::Deny { .. } | Body::Invite { .. } => {
+                self.hear_election(from, trust, body);
             }
-            MessageBody::SteppedDown { term } if term == self.raft.term => self.disconnected(from),
-            MessageBody::Propose { entries } => self.accept_proposals(from, entries),
-            MessageBody::TermRequest { ticket } => {
-                self.send(from, self.term_response(incarnation, ticket))
-            }
-            MessageBody::TermResponse { .. } => self.handle_term_response(from, trust, body),
-            MessageBody::ReadIndex { ticket } => self.accept_read(from, incarnation, ticket),
-            MessageBody::ReadIndexResponse { asker, ticket, index }
-                if asker == self.incarnation =>
-            {
+            Body::Resign { term } if term == self.raft.term => self.disconnected(from),
+            Body::Propose { entries } => self.accept_proposals(from, entries),
+            Body::Read { ticket } => self.accept_read(from, incarnation, ticket),
+            Body::ReadAt { asker, ticket, index } if asker == self.incarnation => {
                 self.finish_read(ticket, index);
             }
-            MessageBody::ChangeMembership(change) => self.log_change(&change),
-            MessageBody::TransferLeadership { term, to } if term == self.raft.term => {
-                self.start_leadership_transfer(to)
-            }
-            MessageBody::Vouch { incarnation } if incarnation == self.incarnation => {
-                self.accept_vouch()
-            }
-            // Only a survivor passes such an order on.
-            MessageBody::Recover { survivors } if survivors.contains(&from) => {
-                self.recover(survivors)
-            }
-            MessageBody::SteppedDown { .. }
-            | MessageBody::ReadIndexResponse { .. }
-            | MessageBody::TransferLeadership { .. }
-            | MessageBody::Recover { .. }
-            | MessageBody::Vouch { .. } => {}
+            Body::Change(change) => self.log_change(&change),
+            Body::HandOver { term, to } if term == self.raft.term => self.start_hand_over(to),
+            Body::Vouch { incarnation } if incarnation == self.incarnation => self.accept_vouch(),
+            Body::Recover { survivors } => self.recover(survivors),
+            Body::Resign { .. }
+            | Body::ReadAt { .. }
+            | Body::HandOver { .. }
+            | Body::Vouch { .. } => {}
         }
-        self.sync_with_raft();
+        self.settle();
     }
 
     /// Acts on all that has happened since the last call.
-    pub fn poll(&mut self) -> NodeOutput {
+    pub fn poll(&mut self) -> Output {
         if self.now >= self.tick_at {
             self.tick_at = self.now + self.timing.heartbeat;
             self.tick_leader();
             self.tick_follower();
             self.tick_recovery();
         }
-        self.check_election_timeout();
+        self.watch_leader();
         self.log_recovery();
         self.forward_proposals();
         self.ask_for_read();
-        self.append_batch();
+        self.run_round();
         self.confirm_reads();
-        self.sync_with_raft();
+        self.settle();
         self.publish();
-        self.assert_output_is_durable();
         mem::take(&mut self.output)
     }
 
     /// When to call [`Node::poll`] at the latest.
     pub fn deadline(&self) -> Duration {
-        let timers =
-            [self.election_due(), self.batch_due(), self.forward_due(), self.confirmation_due()];
-        timers.into_iter().chain([self.fallback_due()]).flatten().fold(self.tick_at, Duration::min)
+        let timers = [self.election_due(), self.round_due(), self.forward_due(), self.pulse_due()];
+        timers.into_iter().flatten().fold(self.tick_at, Duration::min)
     }
 
     /// Whether commands are being held for a moment to be sent together. If so, a further one
     /// need not wake the shell: it can wait for the next poll.
     pub fn is_gathering(&self) -> bool {
-        self.batch_due().is_some() || self.forward_due().is_some()
+        self.round_due().is_some() || self.forward_due().is_some()
     }
 
-    /// The membership in force: the last committed one, or that of a forced recovery.
     pub fn membership(&self) -> &Membership {
         &self.membership
     }
@@ -271,20 +242,19 @@ impl Node {
 
     /// The log begins after this entry.
     pub fn base(&self) -> Index {
-        self.metadata().base()
+        self.outline().base()
     }
 
-    /// The last entry of this member's log, flushed or not.
     pub fn last_index(&self) -> Index {
-        self.metadata().last()
+        self.outline().last()
     }
 
-    fn metadata(&self) -> &LogMetadata {
-        &self.raft.store().metadata
+    fn outline(&self) -> &Outline {
+        &self.raft.store().outline
     }
 
     fn commit(&self) -> Index {
-        self.metadata().commit
+        self.outline().commit
     }
 
     fn term(&self) -> Term {
@@ -296,7 +266,7 @@ impl Node {
     }
 
     fn is_of_this_term(&self, index: Index) -> bool {
-        self.metadata().term(index) == Some(self.term())
+        self.outline().term(index) == Some(self.term())
     }
 
     fn trust(&self) -> Trust {
@@ -312,12 +282,11 @@ impl Node {
         self.membership.addresses.keys().copied().filter(|&member| member != self.id).collect()
     }
 
-    fn message(&self, body: MessageBody) -> PeerMessage {
-        let Self { incarnation, newest_format, .. } = *self;
-        PeerMessage { incarnation, trust: self.trust(), newest_format, body }
+    fn message(&self, body: Body) -> Message {
+        Message { incarnation: self.incarnation, trust: self.trust(), body }
     }
 
-    fn send(&mut self, to: MemberId, body: MessageBody) {
+    fn send(&mut self, to: MemberId, body: Body) {
         let message = self.message(body);
         self.output.messages.push((to, message));
     }
@@ -325,14 +294,12 @@ impl Node {
     fn step(&mut self, message: eraftpb::Message) {
         // The only errors are for proposals, which never go this way.
         let _ = self.raft.step(message);
-        self.sync_with_raft();
+        self.settle();
     }
 
-    /// Takes in whatever raft-rs has just done: its role, new entries, the commit index and its
-    /// messages. This stands in for raft-rs's `Ready`, and must follow every call that changes
-    /// raft-rs.
-    fn sync_with_raft(&mut self) {
-        self.update_role();
+    /// Takes in whatever raft-rs has just done. Follows every call that changes it.
+    fn settle(&mut self) {
+        self.note_role();
         let entries = self.take_new_entries();
         loop {
             if self.raft.state == StateRole::Leader {
@@ -342,28 +309,26 @@ impl Node {
                 self.raft.raft_log.maybe_commit(index, term);
             }
             let commit = self.raft.raft_log.committed;
-            self.assert_may_commit(commit);
             self.raft.raft_log.applied = commit;
-            self.raft.mut_store().metadata.commit = commit;
+            self.raft.mut_store().outline.commit = commit;
             if !self.apply_membership() {
                 break;
             }
-            self.update_role();
+            self.note_role();
         }
         self.proposer.committed(self.commit());
         self.write(entries);
         for message in mem::take(&mut self.raft.msgs) {
-            self.send_for_raft(message);
+            self.dispatch(message);
         }
         self.clear_suspicion();
-        self.assert_state();
     }
 
-    fn update_role(&mut self) {
+    fn note_role(&mut self) {
         if self.following.term != self.term() {
             self.following.start_term(self.raft.term);
             self.proposer.resend();
-            self.adaptive_timeout.leader_lost();
+            self.slowness.leader_lost();
             self.leading = None;
         }
         match (self.raft.state == StateRole::Leader, &self.leading) {

@@ -7,9 +7,8 @@ use interlock_writeset::MemberId;
 use super::Node;
 use crate::{Term, Trust};
 
-/// A member's role and health, as its consensus core sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct NodeStatus {
+pub struct Status {
     pub leader: Option<MemberId>,
     pub term: Term,
     /// In touch, both ways, with a leader that can commit, or was so a moment ago.
@@ -19,12 +18,12 @@ pub struct NodeStatus {
     pub needs_state: bool,
     /// A forced recovery is under way.
     pub recovering: bool,
-    pub waiting: Option<QuorumWait>,
+    pub waiting: Option<Waiting>,
 }
 
 /// Why a voter has no quorum. The members named have not been heard from lately.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum QuorumWait {
+pub enum Waiting {
     /// Too few voters are in touch.
     Majority { absent: Vec<MemberId> },
     /// A majority is in touch, but too many of them have restarted.
@@ -44,37 +43,36 @@ pub enum QuorumWait {
 }
 
 impl Node {
-    /// This member's status at the time of the last [`Node::advance`].
-    pub fn status(&self) -> NodeStatus {
+    pub fn status(&self) -> Status {
         let is_member = self.membership.addresses.contains_key(&self.id) || self.last_index() == 0;
         let has_quorum =
             is_member && self.working_at.is_some_and(|at| self.now < at + self.timing.quorum_grace);
         // Entries that were sent just before they were trimmed may still be arriving.
-        let is_behind_base = (self.following.behind_base_since)
-            .is_some_and(|since| self.following.heard_at >= since + self.timing.leader_timeout);
-        NodeStatus {
+        let is_stranded = (self.following.stranded_since)
+            .is_some_and(|since| self.following.heard_at >= since + self.timing.silence);
+        Status {
             leader: self.leader(),
             term: self.term(),
             has_quorum,
             suspect: !self.trusted,
-            needs_state: self.trust() == Trust::Blank || is_behind_base,
+            needs_state: self.trust() == Trust::Blank || is_stranded,
             recovering: self.survivors.is_some(),
             waiting: (!has_quorum && self.membership.voters.contains(&self.id))
                 .then(|| self.waiting()),
         }
     }
 
-    fn waiting(&self) -> QuorumWait {
+    fn waiting(&self) -> Waiting {
         if self.leader().is_some_and(|leader| leader != self.id) {
-            return QuorumWait::Commit;
+            return Waiting::Commit;
         }
         if let lacking = self.awaited_databases()
             && !lacking.is_empty()
         {
-            return QuorumWait::Databases { lacking };
+            return Waiting::Databases { lacking };
         }
         // The last words of a leader do not show that it is still in touch.
-        let lost_at = self.working_at.map_or(Duration::ZERO, |at| at + self.timing.leader_timeout);
+        let lost_at = self.working_at.map_or(Duration::ZERO, |at| at + self.timing.silence);
         let is_recent = |at| lost_at <= at && self.now < at + 2 * self.timing.quorum_grace;
         let is_heard =
             |voter: &MemberId| self.contacts.get(voter).is_some_and(|it| is_recent(it.heard_at));
@@ -89,17 +87,17 @@ impl Node {
         let incomplete: Vec<MemberId> =
             present.copied().filter(|voter| trust(voter) < Trust::Suspect).collect();
         if 2 * empty.len() > voters.len() {
-            QuorumWait::Recovery { empty }
+            Waiting::Recovery { empty }
         } else if 2 * absent.len() >= voters.len() {
-            QuorumWait::Majority { absent }
+            Waiting::Majority { absent }
         } else if 2 * trusted <= voters.len() && !absent.is_empty() {
             let whole = voters.len() - absent.len() - incomplete.len();
             match 2 * whole > voters.len() && !incomplete.contains(&self.id) {
-                true => QuorumWait::Everyone { absent },
-                false => QuorumWait::Data { absent, incomplete },
+                true => Waiting::Everyone { absent },
+                false => Waiting::Data { absent, incomplete },
             }
         } else {
-            QuorumWait::Leader { absent }
+            Waiting::Leader { absent }
         }
     }
 }

@@ -1,127 +1,109 @@
-//! Translates our messages into raft-rs's, and the ones that it wants sent into ours.
+//! Between our messages and those of raft-rs.
 
-use interlock_logstore::LogEntry;
+use interlock_logstore::Entry;
 use interlock_writeset::MemberId;
 use raft::eraftpb::{self, MessageType as Kind};
 use raft::{CAMPAIGN_TRANSFER, ProgressState};
 
 use super::{APPEND_BYTES_MAX, Node};
 use crate::store::to_raft;
-use crate::{Heartbeat, MessageBody, Term, WireEntry};
+use crate::{Body, Heartbeat, Parcel, Term};
 
-/// A raft-rs message with only its kind, sender and term set.
 pub fn raft_message(kind: Kind, from: MemberId, term: Term) -> eraftpb::Message {
     eraftpb::Message { msg_type: kind, from: from.0, term, ..Default::default() }
 }
 
 impl Node {
     /// Hands raft-rs a message that it has an equivalent for.
-    pub(super) fn step_raft(&mut self, from: MemberId, body: MessageBody) {
+    pub(super) fn deliver(&mut self, from: MemberId, body: Body) {
         let new = |kind, term| raft_message(kind, from, term);
-        let vote_reply = |pre_vote, term| match pre_vote {
+        let vote_reply = |trial, term| match trial {
             true => new(Kind::MsgRequestPreVoteResponse, term),
             false => new(Kind::MsgRequestVoteResponse, term),
         };
         let message = match body {
-            MessageBody::Append { term, after: (mut index, mut log_term), commit, mut entries } => {
+            Body::Append { term, after: (mut index, mut log_term), commit, mut entries } => {
                 // raft-rs would drop the whole of an append that starts among committed entries.
                 let known = (self.commit().saturating_sub(index) as usize).min(entries.len());
                 for skipped in entries.drain(..known) {
-                    index += 1;
-                    log_term = skipped.term;
+                    (index, log_term) = (index + 1, skipped.term);
                 }
 
-                let unpack = |(WireEntry { term, head, body }, index)| {
-                    to_raft(LogEntry { index, term, head, body, pinned: false })
+                let unpack = |(Parcel { term, head, body }, index)| {
+                    to_raft(Entry { index, term, head, body, pinned: false })
                 };
                 let entries = entries.into_iter().zip(index + 1..).map(unpack).collect();
                 eraftpb::Message { index, log_term, commit, entries, ..new(Kind::MsgAppend, term) }
             }
-            MessageBody::AppendAccepted { term, index, .. } => {
+            Body::Appended { term, index, .. } => {
                 eraftpb::Message { index, ..new(Kind::MsgAppendResponse, term) }
             }
-            MessageBody::AppendRejected { term, index, hint: (reject_hint, log_term) } => {
+            Body::Mismatch { term, index, hint: (reject_hint, log_term) } => {
                 let reply = new(Kind::MsgAppendResponse, term);
                 eraftpb::Message { index, reject: true, reject_hint, log_term, ..reply }
             }
             // Without the commit index: raft-rs would believe it of whatever log it finds here.
-            MessageBody::Commit { term, .. } | MessageBody::Heartbeat(Heartbeat { term, .. }) => {
+            Body::Commit { term, .. } | Body::Heartbeat(Heartbeat { term, .. }) => {
                 new(Kind::MsgHeartbeat, term)
             }
-            MessageBody::HeartbeatResponse { term, .. } => new(Kind::MsgHeartbeatResponse, term),
-            MessageBody::RequestVote { term, pre_vote, transfer, last, commit } => {
-                eraftpb::Message {
-                    index: last.0,
-                    log_term: last.1,
-                    commit: commit.0,
-                    commit_term: commit.1,
-                    context: if transfer { CAMPAIGN_TRANSFER.into() } else { Default::default() },
-                    ..new(
-                        if pre_vote { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote },
-                        term,
-                    )
-                }
+            Body::Alive { term, .. } => new(Kind::MsgHeartbeatResponse, term),
+            Body::Canvass { term, trial, invited, last, commit } => eraftpb::Message {
+                index: last.0,
+                log_term: last.1,
+                commit: commit.0,
+                commit_term: commit.1,
+                context: if invited { CAMPAIGN_TRANSFER.into() } else { Default::default() },
+                ..new(if trial { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote }, term)
+            },
+            Body::Grant { term, trial, .. } => vote_reply(trial, term),
+            Body::Deny { term, trial, commit: (commit, commit_term) } => {
+                eraftpb::Message { reject: true, commit, commit_term, ..vote_reply(trial, term) }
             }
-            MessageBody::VoteGranted { term, pre_vote, .. } => vote_reply(pre_vote, term),
-            MessageBody::VoteRejected { term, pre_vote, commit: (commit, commit_term) } => {
-                eraftpb::Message { reject: true, commit, commit_term, ..vote_reply(pre_vote, term) }
-            }
-            MessageBody::TimeoutNow { term } => new(Kind::MsgTimeoutNow, term),
+            Body::Invite { term } => new(Kind::MsgTimeoutNow, term),
             other => unreachable!("raft-rs has no use for {other:?}"),
         };
         self.step(message);
     }
 
     /// Sends what raft-rs wants sent, as soon as the disk allows.
-    pub(super) fn send_for_raft(&mut self, message: eraftpb::Message) {
+    pub(super) fn dispatch(&mut self, message: eraftpb::Message) {
         let eraftpb::Message { msg_type: kind, term, index, log_term, reject, .. } = message;
-        let to = MemberId(message.to);
-        let commit = (message.commit, message.commit_term);
-        let pre_vote = matches!(kind, Kind::MsgRequestPreVote | Kind::MsgRequestPreVoteResponse);
+        let (to, commit) = (MemberId(message.to), (message.commit, message.commit_term));
+        let trial = matches!(kind, Kind::MsgRequestPreVote | Kind::MsgRequestPreVoteResponse);
         let body = match kind {
-            Kind::MsgAppend => return self.send_append(message),
+            Kind::MsgAppend => return self.dispatch_append(message),
             Kind::MsgAppendResponse if reject => {
-                MessageBody::AppendRejected { term, index, hint: (message.reject_hint, log_term) }
+                Body::Mismatch { term, index, hint: (message.reject_hint, log_term) }
             }
             Kind::MsgAppendResponse => {
                 self.following.matched = self.following.matched.max(index);
-                MessageBody::AppendAccepted { term, index, holds_state: self.holds_state }
+                Body::Appended { term, index, holds_state: self.holds_state }
             }
             Kind::MsgRequestVote | Kind::MsgRequestPreVote => {
-                let transfer = message.context == CAMPAIGN_TRANSFER;
-                MessageBody::RequestVote {
-                    term,
-                    pre_vote,
-                    transfer,
-                    last: (index, log_term),
-                    commit,
-                }
+                let invited = message.context == CAMPAIGN_TRANSFER;
+                Body::Canvass { term, trial, invited, last: (index, log_term), commit }
             }
             Kind::MsgRequestVoteResponse | Kind::MsgRequestPreVoteResponse if reject => {
-                MessageBody::VoteRejected { term, pre_vote, commit }
+                Body::Deny { term, trial, commit }
             }
             Kind::MsgRequestVoteResponse | Kind::MsgRequestPreVoteResponse => {
-                self.give_candidate_time(pre_vote);
-                MessageBody::VoteGranted {
-                    term,
-                    pre_vote,
-                    candidate: self.contacts[&to].incarnation,
-                }
+                self.give_candidate_time(trial);
+                Body::Grant { term, trial, candidate: self.contacts[&to].incarnation }
             }
-            Kind::MsgTimeoutNow => return self.send(to, MessageBody::TimeoutNow { term }),
+            Kind::MsgTimeoutNow => return self.send(to, Body::Invite { term }),
             // Heartbeats are answered with more than raft-rs knows.
             _ => return,
         };
         self.send_when_flushed(to, body);
     }
 
-    fn send_append(&mut self, message: eraftpb::Message) {
-        let pack = |entry: eraftpb::Entry| WireEntry {
+    fn dispatch_append(&mut self, message: eraftpb::Message) {
+        let pack = |entry: eraftpb::Entry| Parcel {
             term: entry.term,
             head: entry.context,
             body: entry.data,
         };
-        let mut entries: Vec<WireEntry> = message.entries.into_iter().map(pack).collect();
+        let mut entries: Vec<Parcel> = message.entries.into_iter().map(pack).collect();
         // A probe is repeated until it is answered, so it must not carry a huge entry.
         let progress = self.raft.prs().get(message.to);
         if progress.is_some_and(|progress| progress.state == ProgressState::Probe)
@@ -129,13 +111,11 @@ impl Node {
         {
             entries.clear();
         }
-        let to = MemberId(message.to);
-        let after = (message.index, message.log_term);
-        let body =
-            MessageBody::Append { term: message.term, after, commit: self.commit(), entries };
+        let (to, after) = (MemberId(message.to), (message.index, message.log_term));
+        let body = Body::Append { term: message.term, after, commit: self.commit(), entries };
         // The leader's entries go out while it flushes them, but not while a crash could make it
         // forget its term and use it again.
-        if self.disk.is_hard_state_flushed() {
+        if self.disk.is_ballot_flushed() {
             self.send(to, body);
         } else {
             self.send_when_flushed(to, body);

@@ -1,35 +1,30 @@
 //! Writes batches of certified changes. Several appliers work side by side, and commit in order.
-//!
-//! The member calls [`apply`] with a batch. [`BatchWriter`] passes each table's rows to `target.rs`,
-//! which finds the old versions with `finder.rs`, and writes the heap and the indexes directly.
 
-pub mod fault_injection;
+mod blockers;
 mod finder;
 mod inserts;
+mod lock_queue;
 mod prefetch;
+pub mod rehearsal;
 mod target;
-mod upgrade;
 mod voided;
 
 use std::collections::VecDeque;
 
+pub use blockers::{holders, open_relation};
 use interlock_changes::{Change, Row, Rows, stream};
-use interlock_link::{Attempt, BATCH_RECORD_PREFIX, Batch, Changes, Fragment};
+use interlock_link::{Attempt, Batch, Changes, Fragment};
 use interlock_writeset::codec;
-use pgrx::IntoDatum;
+pub use lock_queue::relation_tag;
 use pgrx::pg_sys::{self, Datum};
-use prefetch::Pass;
+use prefetch::Walk;
 use rustc_hash::FxHashMap;
-use target::TargetTable;
+use target::Target;
 
-use crate::data::position;
-use crate::data::values::{mismatch, well_formed};
-use crate::pg::backend::{Local, Scratch, argument};
-use crate::pg::error::refuse;
-use crate::pg::settings::require_applier;
-use crate::tuning::switches::PREFETCH;
-use crate::tuning::wal_writer;
-use crate::{schema, sequences, session, sql_function};
+use crate::backend::{Local, Scratch};
+use crate::settings::require_applier;
+use crate::values::{mismatch, well_formed};
+use crate::{position, schema, sequences, session, sql_function, wal_writer};
 
 sql_function!("interlock_apply", apply);
 sql_function!("interlock_replay", replay);
@@ -38,40 +33,25 @@ sql_function!("interlock_replay", replay);
 /// writes more pays for opening them again.
 const RECENT_TABLES_MAX: usize = 16;
 
-/// The two forms of `pg_logical_emit_message`. Their names in `fmgroids.h` differ between versions.
-const EMIT_MESSAGE_OIDS: [u32; 2] = [3577, 3578];
-
-/// Whether a batch is being applied. It stays set after one that failed, which the member then
-/// sends again.
+/// Stays set after a batch that failed, which the member then sends again.
 static IS_UNDER_WAY: Local<bool> = Local::new(false);
 
-/// `interlock.apply()` writes a batch, and records its position. Everything happens in the caller's
-/// transaction, so after an error nothing has.
-///
-/// # Safety
-/// The call has one `bytea` argument, which is not null.
+/// Everything happens in the caller's transaction, so after an error nothing has.
 unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
     require_applier("interlock.apply()");
-    wal_writer::suppress_wakeups();
+    wal_writer::leave_asleep();
     // SAFETY: the function is strict, and takes one `bytea`.
     let bytes = unsafe { argument(call) };
     let batch: Batch = well_formed(codec::decode(bytes));
     // The member may send a batch again if it never heard how the first try ended.
     if position::visible() < batch.upto {
         let is_retry = IS_UNDER_WAY.with(|it| std::mem::replace(it, true));
-        let mut writer = BatchWriter::new(if is_retry { Attempt::Retry } else { Attempt::Decided });
-        // Prefetching guesses at rows that may never exist, so it could be what failed.
-        if PREFETCH.is_on() && prefetch::is_worthwhile() && !is_retry {
-            for pass in [Pass::Leaves, Pass::Rows, Pass::Entries] {
-                writer.prefetch(&batch, pass);
-            }
+        let mut applier = Applier::new(if is_retry { Attempt::Retry } else { Attempt::Decided });
+        if prefetch::is_worthwhile() {
+            applier.prefetch(&batch, Walk::Leaves);
+            applier.prefetch(&batch, Walk::Rows);
         }
-        // A batch that goes alone may set a sequence, which no rollback undoes. So its record goes first.
-        let is_next = position::visible() == batch.after;
-        if is_next {
-            write_record(batch.record);
-        }
-        writer.apply_all(&batch.early);
+        applier.apply_all(&batch.early);
         position::wait_for(batch.after);
         if position::visible() != batch.after {
             mismatch(format_args!(
@@ -80,65 +60,42 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
                 position::visible()
             ));
         }
-        if !is_next {
-            write_record(batch.record);
-        }
-        writer.drop_snapshot();
-        writer.apply_all(&batch.late);
-        writer.close();
+        applier.drop_snapshot();
+        applier.apply_all(&batch.late);
+        applier.close();
         schema::before_commit(batch.upto);
         position::store(batch.upto);
-        crate::data::last_change::record_rows(batch.upto);
+        crate::last_change::record_rows(batch.upto);
         IS_UNDER_WAY.set(false);
     }
     Datum::null()
 }
 
-/// Writes a batch's record into the WAL, if it has one. Recovery passes over such messages.
-fn write_record(record: &[u8]) {
-    if !record.is_empty() {
-        let [is_transactional, flushes] = [false.into_datum(); 2];
-        let arguments =
-            [is_transactional, BATCH_RECORD_PREFIX.into_datum(), record.into_datum(), flushes];
-        // SAFETY: the arguments are of the types that it takes. Before version 17 it ignores the last.
-        unsafe {
-            pgrx::direct_function_call_as_datum(pg_sys::pg_logical_emit_message_bytea, &arguments)
-        };
-    }
-}
-
-/// Refuses to run `pg_logical_emit_message`, by which any role could forge a batch's record. A restore
-/// would apply that as a superuser.
-pub fn forbid_forged_records(function: pg_sys::Oid) {
-    if EMIT_MESSAGE_OIDS.contains(&function.to_u32()) {
-        refuse(
-            "cannot emit a logical decoding message",
-            "No client could decode it. Use NOTIFY, or a table.",
-        );
-    }
-}
-
-/// `interlock.replay()` runs some of a job's changes. The caller's transaction stays open until the
-/// vote is over.
-///
-/// # Safety
-/// The call has one `bytea` argument, which is not null.
+/// Runs some of a job's changes. The caller's transaction stays open until the vote is over.
 unsafe fn replay(call: pg_sys::FunctionCallInfo) -> Datum {
     require_applier("interlock.replay()");
     // SAFETY: the function is strict, and takes one `bytea`.
     let fragment: Fragment = well_formed(codec::decode(unsafe { argument(call) }));
-    schema::claims::lock_transfer::before_replay();
-    let mut writer = BatchWriter::new(fragment.attempt);
-    writer.is_job = true;
-    writer.apply_all(&[fragment.changes]);
-    writer.close();
+    schema::lock_transfer::before_replay();
+    let mut applier = Applier::new(fragment.attempt);
+    applier.is_job = true;
+    applier.apply_all(&[fragment.changes]);
+    applier.close();
     Datum::null()
 }
 
-/// Writes the changes of one batch, or of one fragment of a job, and keeps their tables open
-/// meanwhile.
-struct BatchWriter<'a> {
-    targets: FxHashMap<(&'a str, &'a str), TargetTable>,
+/// # Safety
+/// The call's first argument is a `bytea` that is not null, and the bytes do not outlive the call.
+pub unsafe fn argument<'a>(call: pg_sys::FunctionCallInfo) -> &'a [u8] {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let argument = (*call).args.as_slice(1)[0].value;
+        pgrx::varlena_to_byte_slice(pg_sys::pg_detoast_datum_packed(argument.cast_mut_ptr()))
+    }
+}
+
+struct Applier<'a> {
+    targets: FxHashMap<(&'a str, &'a str), Target>,
     /// The tables whose indexes may be open.
     recent: VecDeque<(&'a str, &'a str)>,
     snapshot: Option<pg_sys::Snapshot>,
@@ -149,16 +106,10 @@ struct BatchWriter<'a> {
     is_job: bool,
 }
 
-impl<'a> BatchWriter<'a> {
+impl<'a> Applier<'a> {
     fn new(attempt: Attempt) -> Self {
-        Self {
-            targets: FxHashMap::default(),
-            recent: VecDeque::new(),
-            snapshot: None,
-            memory: Scratch::new(),
-            attempt,
-            is_job: false,
-        }
+        let (targets, memory) = (FxHashMap::default(), Scratch::new());
+        Self { targets, recent: VecDeque::new(), snapshot: None, memory, attempt, is_job: false }
     }
 
     fn close(mut self) {
@@ -172,12 +123,11 @@ impl<'a> BatchWriter<'a> {
                 Change::Rows(rows) => self.apply_rows(rows),
                 Change::Schema(change) => {
                     self.prepare_for_schema_change();
-                    crate::tuning::pacing::pausable(|| schema::apply(&change, self.attempt));
+                    crate::pacing::pausable(|| schema::apply(&change, self.attempt));
                 }
                 Change::Terminate(termination) => session::terminate::apply(&termination),
                 Change::Sequence(change) => sequences::apply(&change, self.is_job),
                 Change::Notify(notification) => session::notify::apply(&notification),
-                Change::Upgrade { sql } => upgrade::run(sql),
                 Change::Void(commit) => voided::record(&commit),
                 Change::ConfirmVoid { at, commits } => voided::confirm(at, commits),
             }
@@ -188,18 +138,16 @@ impl<'a> BatchWriter<'a> {
         let is_job = self.is_job;
         let (target, snapshot, memory) = self.target(rows);
         if is_job {
-            target.expect_many_rows();
+            target.insert_in_runs();
         }
         // SAFETY: the snapshot is a copy, and is kept until the finders are closed.
         unsafe { target.apply(rows, snapshot, memory) };
     }
 
-    /// Makes one pass over a batch to ask for its pages. It stops at a schema change, as tables may
-    /// be different after it.
-    fn prefetch(&mut self, batch: &Batch<'a>, pass: Pass) {
+    /// Stops at the first change that is not to rows, as tables may be different after it.
+    fn prefetch(&mut self, batch: &Batch<'a>, walk: Walk) {
         let changes = batch.early.iter().chain(&batch.late).flat_map(|it| Change::read_all(it.0));
-        let changes = changes.take_while(|change| !matches!(change, Ok(Change::Schema(_))));
-        let tables = changes.filter_map(|change| match change {
+        let tables = changes.map_while(|change| match change {
             Ok(Change::Rows(rows)) => Some(rows),
             _ => None,
         });
@@ -208,31 +156,29 @@ impl<'a> BatchWriter<'a> {
         for (table, row) in rows.take(prefetch::ROWS_MAX) {
             let (target, snapshot, memory) = self.target(table);
             // SAFETY: as in `apply_rows`.
-            unsafe { target.prefetch(well_formed(row), pass, snapshot, memory) };
+            unsafe { target.prefetch(well_formed(row), walk, snapshot, memory) };
         }
     }
 
-    /// Opens the table of these rows, unless it is open. Also returns the snapshot and the memory
-    /// for writing them.
     fn target(
         &mut self,
         Rows { schema, table, .. }: Rows<'a>,
-    ) -> (&mut TargetTable, pg_sys::Snapshot, &Scratch) {
+    ) -> (&mut Target, pg_sys::Snapshot, &Scratch) {
         self.bound_index_locks((schema, table));
         // SAFETY: a transaction is running, and the caller's memory outlasts the batch.
         unsafe {
             let snapshot = *self
                 .snapshot
                 .get_or_insert_with(|| pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot()));
-            let target = self.targets.entry((schema, table)).or_insert_with(|| {
-                TargetTable::open(schema, table, self.attempt == Attempt::Retry)
-            });
+            let target = self
+                .targets
+                .entry((schema, table))
+                .or_insert_with(|| Target::open(schema, table, self.attempt == Attempt::Retry));
             (target, snapshot, &self.memory)
         }
     }
 
-    /// Closes the indexes of the table that was opened longest ago, if too many are open. The
-    /// origin gave up each index's lock with its statement, so it never needed room for all.
+    /// The origin gave up each index's lock with its statement, so it never needed room for all.
     fn bound_index_locks(&mut self, next: (&'a str, &'a str)) {
         if self.recent.contains(&next) {
             return;
@@ -254,7 +200,7 @@ impl<'a> BatchWriter<'a> {
 
     fn drop_snapshot(&mut self) {
         if let Some(snapshot) = self.snapshot.take() {
-            self.targets.values_mut().for_each(TargetTable::close_finder);
+            self.targets.values_mut().for_each(Target::close_finder);
             // SAFETY: it was registered, and nothing uses it any more.
             unsafe { pg_sys::UnregisterSnapshot(snapshot) };
         }

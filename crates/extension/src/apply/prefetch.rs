@@ -2,48 +2,41 @@
 //!
 //! Applying reads one page at a time: an index leaf, then the row it points to. With a disk behind
 //! each, that is a few thousand rows a second however much the disk could do side by side. So the
-//! batch is [read](Pass) three times beforehand, and each pass finds the pages arriving that the
-//! one before asked for. All are only hints, and cannot change what is applied.
+//! batch is walked twice beforehand. The first walk asks for the leaves, and the second, which
+//! finds those arriving, asks for the rows. Both are only hints, and cannot change what is applied.
 
 use std::ffi::c_int;
 
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, BlockNumber, Relation};
 
-use crate::data::table::Entry;
-use crate::pg::backend::Local;
-use crate::pg::compat;
-use crate::pg::compat::BtreePage;
-use crate::pg::sys;
+use crate::backend::Local;
+use crate::compat::{self, BtreePage};
+use crate::table::Entry;
 
 /// Rows of one batch that are prefetched. More would push the first pages out again, and a
 /// transaction that large mostly writes neighbouring rows.
 pub const ROWS_MAX: usize = 4096;
 
 /// Batches that go on prefetching after the last one that read from the disk. In memory the extra
-/// passes only cost time, but a quiet batch or two says little.
+/// walks only cost time, but a quiet batch or two says little.
 const PATIENCE_BATCHES: u32 = 4;
 
-/// What one pass over a batch asks the disk for.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Pass {
-    /// The leaves that lead to existing rows, and those where inserted rows get their entries.
+pub enum Walk {
     Leaves,
-    /// The pages of existing rows.
     Rows,
-    /// The leaves where updated rows get new entries, which depend on what those rows hold.
-    Entries,
 }
 
-/// This applier's counts of reads when it last looked, and for how many more batches it prefetches.
 #[derive(Clone, Copy)]
-struct ReadHistory {
+struct History {
     buffer_misses: i64,
     disk_reads: i64,
     batches_left: u32,
 }
 
-static HISTORY: Local<ReadHistory> =
-    Local::new(ReadHistory { buffer_misses: 0, disk_reads: 0, batches_left: 0 });
+static HISTORY: Local<History> =
+    Local::new(History { buffer_misses: 0, disk_reads: 0, batches_left: 0 });
 
 /// Whether this applier has lately had to go to the disk. Call it once for each batch.
 pub fn is_worthwhile() -> bool {
@@ -67,8 +60,6 @@ pub fn is_worthwhile() -> bool {
     })
 }
 
-/// Asks for one page of a relation.
-///
 /// # Safety
 /// `relation` is open.
 pub unsafe fn page(relation: Relation, block: BlockNumber) {
@@ -91,9 +82,9 @@ pub unsafe fn leaf(index: Relation, entry: &mut Entry) {
         );
         // A key ends in the place of its row. That is not known yet, and new rows mostly go last.
         pgrx::itemptr::item_pointer_set_all(&mut (*tuple).t_tid, BlockNumber::MAX - 1, 1);
-        let key = sys::_bt_mkscankey(index, tuple);
+        let key = pg_guard_ffi_boundary(|| compat::_bt_mkscankey(index, tuple));
         let shared = pg_sys::BUFFER_LOCK_SHARE as c_int;
-        let mut buffer = compat::read_root(index);
+        let mut buffer = pg_guard_ffi_boundary(|| compat::_bt_getroot(index, shared));
         while buffer != pg_sys::InvalidBuffer as pg_sys::Buffer {
             let inner = pg_sys::BufferGetPage(buffer);
             let step = BtreePage::inner(inner).map(|BtreePage { level, children }| {
@@ -101,7 +92,8 @@ pub unsafe fn leaf(index: Relation, entry: &mut Entry) {
                 let (mut low, mut high) = (*children.start(), *children.end());
                 while low < high {
                     let middle = high - (high - low) / 2;
-                    if sys::_bt_compare(index, key, inner, middle) >= 0 {
+                    if pg_guard_ffi_boundary(|| compat::_bt_compare(index, key, inner, middle)) >= 0
+                    {
                         low = middle;
                     } else {
                         high = middle - 1;

@@ -5,33 +5,24 @@ use std::ffi::CString;
 use std::ptr::null_mut;
 use std::rc::Rc;
 
-use interlock_changes::net::Tid;
+use interlock_changes::net::Place;
 use interlock_changes::{Row, Rows, stream};
-use pgrx::pg_sys::{self, ItemPointerData, Oid, Relation, Snapshot};
+use pgrx::pg_sys::{self, Oid, Relation, Snapshot};
 
+use super::blockers::{open_relation, report_holders};
 use super::finder::Finder;
-use super::inserts::{APPENDED_MIN, InsertRun, append_to_leaf, insert_all};
-use super::prefetch::{self, Pass};
-use crate::data::blockers::{open_relation, report_holders};
-use crate::data::table::{Entry, OpenIndexes, Table, Tuple, Version};
-use crate::data::values::{fields, mismatch, well_formed};
-use crate::pg::backend::{Local, Scratch, item_pointer_of};
-use crate::pg::compat;
-use crate::pg::compat::NewEntries;
-use crate::pg::subtransaction::Subtransaction;
-use crate::schema::invalidate_locally;
-use crate::schema::replay::widened_types;
-use crate::tuning::busy_rows;
-use crate::tuning::switches::APPEND_TO_LEAVES;
-
-/// After this many appends of only a few entries, the rest of a run goes into that index one by one.
-const SHORT_APPENDS_MAX: usize = 3;
+use super::inserts::{InsertRun, insert_all};
+use super::prefetch::{self, Walk};
+use crate::backend::{Local, Scratch};
+use crate::schema::{Subtransaction, set_aside, widened};
+use crate::table::{Entry, OpenIndexes, Table, Tuple, Version, tid_of};
+use crate::values::{fields, mismatch, well_formed};
+use crate::{busy_rows, compat};
 
 /// The command that began the rows which are being applied. Their pieces all look for rows as of then.
 static FIRST_COMMAND: Local<pg_sys::CommandId> = Local::new(0);
 
-/// A table that is open for applying, with its indexes and the buffers for one row.
-pub struct TargetTable {
+pub struct Target {
     relation: Relation,
     table: Rc<Table>,
     indexes: OpenIndexes,
@@ -41,30 +32,19 @@ pub struct TargetTable {
     tuple: Tuple,
     changed: Vec<usize>,
     /// Whether to expect that an index cannot take an entry, which costs a subtransaction for each.
-    expects_index_errors: bool,
+    is_wary: bool,
     /// The indexes that could not, each with its first error.
     incomplete: Vec<(Oid, String)>,
-    is_job: bool,
     inserts_in_runs: bool,
     /// Room for the rows of one such run.
     run_tuples: Vec<Tuple>,
 }
 
-/// How a row's new version came about.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum NewVersion {
-    Inserted,
-    Updated,
-}
-
-impl TargetTable {
-    /// Opens and locks a table by its name. A table that is missing means that this member has
-    /// diverged.
-    ///
+impl Target {
     /// # Safety
     /// The current memory context lasts until [`Self::close`].
-    pub unsafe fn open(schema: &str, name: &str, expects_index_errors: bool) -> Self {
-        super::fault_injection::before_writing(name);
+    pub unsafe fn open(schema: &str, name: &str, is_wary: bool) -> Self {
+        super::rehearsal::before_writing(name);
         let c_string = |name| CString::new(name).unwrap_or_else(|error| mismatch(error));
         // SAFETY: the lock keeps the table as it is until the transaction ends.
         unsafe {
@@ -74,7 +54,7 @@ impl TargetTable {
                 mismatch(format_args!("table \"{schema}.{name}\" does not exist"));
             }
             let relation = open_relation(oid, pg_sys::RowExclusiveLock);
-            widened_types::before_writing(oid);
+            widened::before_writing(oid);
             Self {
                 relation,
                 table: Table::of(relation),
@@ -83,19 +63,17 @@ impl TargetTable {
                 written_by: None,
                 tuple: Tuple::default(),
                 changed: Vec::new(),
-                expects_index_errors,
+                is_wary,
                 incomplete: Vec::new(),
-                is_job: false,
                 inserts_in_runs: false,
                 run_tuples: Vec::new(),
             }
         }
     }
 
-    /// Has old rows sought beside each other, and new ones written many at a time. The latter not if an
-    /// index is computed, since what its functions allocate must be freed after each row.
-    pub fn expect_many_rows(&mut self) {
-        self.is_job = true;
+    /// Has new rows written many at a time. Not if an index is computed, since what its functions
+    /// allocate must be freed after each row.
+    pub fn insert_in_runs(&mut self) {
         self.inserts_in_runs = !self.table.indexes.iter().any(|index| index.is_computed);
     }
 
@@ -122,10 +100,6 @@ impl TargetTable {
         }
     }
 
-    /// Finds and writes each row of a stream.
-    ///
-    /// # Safety
-    /// As for [`Self::apply`].
     unsafe fn apply_rows(
         &mut self,
         table: &Table,
@@ -163,8 +137,7 @@ impl TargetTable {
                 Finder::open(self.relation, table, &mut self.indexes, snapshot)
             });
             let place = if table.identity.is_some() {
-                let find = if self.is_job { Finder::find_nearby } else { Finder::find };
-                memory.run(|| find(finder, table, identity))
+                memory.run(|| finder.find(table, identity))
             } else {
                 let found = found_ahead.get_or_insert_with(|| {
                     finder.find_all(
@@ -180,14 +153,7 @@ impl TargetTable {
                     table.schema, table.name
                 ))
             };
-            match row {
-                // There is nobody to report, and so no need to read the row again.
-                // SAFETY: the snapshot sees the version at `place`.
-                Row::Delete { has_moved, .. } if finder.is_unheld => memory.run(|| unsafe {
-                    compat::delete_version(self.relation, item_pointer_of(place), has_moved);
-                }),
-                _ => memory.run(|| self.write(Some(place), row, &entries)),
-            }
+            memory.run(|| self.write(Some(place), row, &entries));
         }
         self.write_run(&mut run, memory);
     }
@@ -205,61 +171,22 @@ impl TargetTable {
                 tuple.clear(self.table.columns.len());
                 self.table.read(values, tuple);
             }
-            let tids = insert_all(self.relation, &mut tuples);
-            for at in 0..self.table.indexes.len() {
-                self.index_run(at, &mut tuples, &tids);
+            for (tid, tuple) in insert_all(self.relation, &mut tuples).into_iter().zip(&mut tuples)
+            {
+                std::mem::swap(&mut self.tuple, tuple);
+                self.add_entries(tid, false, &[]);
             }
         });
         self.run_tuples = tuples;
         run.clear();
     }
 
-    /// Adds the new rows at `tids` to one index. While their keys ascend, they go in a leaf at a time,
-    /// and only the entry that splits it goes alone.
-    ///
-    /// # Safety
-    /// `rows` are those versions, and no index is computed. The caller resets the current memory context.
-    unsafe fn index_run(&mut self, at: usize, rows: &mut [Tuple], tids: &[ItemPointerData]) {
-        let table = self.table.clone();
-        let index = &table.indexes[at];
-        let may_append = index.can_find && APPEND_TO_LEAVES.is_on();
-        let mut tries = if may_append { SHORT_APPENDS_MAX } else { 0 };
-        let mut done = 0;
-        while done < rows.len() {
-            if tries > 0 && rows.len() - done >= APPENDED_MIN {
-                let (relation, _) = self.indexes.open(&table, at);
-                let entries = rows[done..].iter().zip(&tids[done..]).map(|(row, &tid)| {
-                    let mut entry = Entry::of_columns(index, row);
-                    entry.expand(index);
-                    // SAFETY: the entry was made for this index.
-                    unsafe { entry.form(relation, tid) }
-                });
-                // SAFETY: an index that can find rows is such a B-tree.
-                let appended = unsafe { append_to_leaf(self.relation, relation, entries) };
-                if appended < APPENDED_MIN {
-                    tries -= 1;
-                }
-                done += appended;
-            }
-            if let Some(row) = rows.get_mut(done) {
-                std::mem::swap(&mut self.tuple, row);
-                // SAFETY: as the caller promises.
-                unsafe { self.add_to_index(at, tids[done], NewVersion::Inserted, &[]) };
-                std::mem::swap(&mut self.tuple, row);
-                done += 1;
-            }
-        }
-    }
-
-    /// Inserts, updates or deletes one row, and adds its index entries. `place` is where its old
-    /// version is, which the snapshot must see. `entries` are those that the origin computed.
-    fn write(&mut self, place: Option<Tid>, row: Row, entries: &[(&str, &[u8])]) {
+    fn write(&mut self, place: Option<Place>, row: Row, entries: &[(&str, &[u8])]) {
         let (relation, table) = (self.relation, &*self.table);
         // SAFETY: the snapshot sees the version at `place`, and the values read fit the table.
         unsafe {
-            let old = place.map(|place| {
-                (item_pointer_of(place), Version::read(relation, place, &mut self.tuple))
-            });
+            let old =
+                place.map(|place| (tid_of(place), Version::read(relation, place, &mut self.tuple)));
             match (row, &old) {
                 (Row::Insert(values), _) => {
                     self.tuple.clear(table.columns.len());
@@ -272,7 +199,7 @@ impl TargetTable {
                         0,
                         null_mut(),
                     );
-                    self.add_entries((*new).t_self, NewVersion::Inserted, entries);
+                    self.add_entries((*new).t_self, false, entries);
                 }
                 (Row::Update { changed, .. }, Some((tid, version))) => {
                     self.changed.clear();
@@ -289,12 +216,8 @@ impl TargetTable {
                         &table.name,
                         table.referable.iter().any(|it| self.changed.contains(it)),
                     );
-                    match compat::update_version(relation, &mut { *tid }, new) {
-                        NewEntries::None => {}
-                        NewEntries::Summaries => self.add_summaries((*new).t_self, entries),
-                        NewEntries::All => {
-                            self.add_entries((*new).t_self, NewVersion::Updated, entries)
-                        }
+                    if compat::update_version(relation, &mut { *tid }, new) {
+                        self.add_entries((*new).t_self, true, entries);
                     }
                 }
                 (Row::Delete { has_moved, .. }, Some((tid, version))) => {
@@ -311,76 +234,37 @@ impl TargetTable {
         }
     }
 
-    /// Gives every index its entry for a new version.
-    ///
-    /// # Safety
-    /// `self.tuple` holds the version at `tid`.
     unsafe fn add_entries(
         &mut self,
-        tid: ItemPointerData,
-        version: NewVersion,
+        tid: pg_sys::ItemPointerData,
+        is_update: bool,
         sent: &[(&str, &[u8])],
     ) {
-        for at in 0..self.table.indexes.len() {
+        let table = self.table.clone();
+        for (at, index) in table.indexes.iter().enumerate() {
+            let is_unchanged = is_update && !index.reads_any(&self.changed);
             // SAFETY: the caller passes the version that `self.tuple` holds.
-            unsafe { self.add_to_index(at, tid, version, sent) };
-        }
-    }
-
-    /// Tells the indexes that summarize pages of a HOT update.
-    ///
-    /// # Safety
-    /// `self.tuple` holds the version at `tid`.
-    unsafe fn add_summaries(&mut self, tid: ItemPointerData, sent: &[(&str, &[u8])]) {
-        for at in 0..self.table.indexes.len() {
-            // SAFETY: as the caller promises, and the index is open.
-            unsafe {
-                if compat::is_summary(self.indexes.open(&self.table, at).0) {
-                    self.add_to_index(at, tid, NewVersion::Updated, sent);
-                }
+            let add = |target: &mut Self| unsafe { target.add_entry(at, tid, is_unchanged, sent) };
+            // The origin may have needed no entry, for a row that an invalid index cannot hold.
+            if !(self.is_wary && index.is_dispensable() || !index.is_valid && is_unchanged) {
+                add(self);
+                continue;
+            }
+            // An entry that is made outlives the rollback.
+            self.indexes.open(&table, at);
+            if let Err(error) = Subtransaction::attempt(|_undone| add(self))
+                && self.incomplete.iter().all(|(other, _)| *other != index.oid)
+            {
+                self.incomplete.push((index.oid, error));
             }
         }
     }
 
-    /// Gives one index its entry for the new version, or notes that it could not take it.
-    ///
-    /// # Safety
-    /// `self.tuple` holds the version at `tid`.
-    unsafe fn add_to_index(
-        &mut self,
-        at: usize,
-        tid: ItemPointerData,
-        version: NewVersion,
-        sent: &[(&str, &[u8])],
-    ) {
-        let table = self.table.clone();
-        let index = &table.indexes[at];
-        let is_unchanged = version == NewVersion::Updated && !index.reads_any(&self.changed);
-        // SAFETY: as the caller promises.
-        let add = |target: &mut Self| unsafe { target.add_entry(at, tid, is_unchanged, sent) };
-        // The origin may have needed no entry, for a row that an invalid index cannot hold.
-        if !(self.expects_index_errors && index.is_dispensable() || !index.is_valid && is_unchanged)
-        {
-            return add(self);
-        }
-        // An entry that is made outlives the rollback.
-        self.indexes.open(&table, at);
-        if let Err(error) = Subtransaction::attempt(|_undone| add(self))
-            && self.incomplete.iter().all(|(other, _)| *other != index.oid)
-        {
-            self.incomplete.push((index.oid, error));
-        }
-    }
-
-    /// Inserts one entry, without checking uniqueness. `is_unchanged` is a hint that lets a B-tree
-    /// clear out old versions before it splits a page.
-    ///
-    /// # Safety
-    /// `self.tuple` holds the version at `tid`.
+    /// `is_unchanged` is a hint that lets a B-tree clear out old versions before it splits a page.
     unsafe fn add_entry(
         &mut self,
         at: usize,
-        tid: ItemPointerData,
+        mut tid: pg_sys::ItemPointerData,
         is_unchanged: bool,
         sent: &[(&str, &[u8])],
     ) {
@@ -395,12 +279,15 @@ impl TargetTable {
         let (relation, info) = self.indexes.open(&self.table, at);
         // SAFETY: the entry was made for this index, from the version at `tid`.
         unsafe {
-            compat::insert_entry(
+            pg_sys::index_insert(
+                relation,
+                entry.datums.as_mut_ptr(),
+                entry.nulls.as_mut_ptr(),
+                &mut tid,
                 self.relation,
-                (relation, info),
-                (&mut entry.datums, &mut entry.nulls),
-                tid,
+                pg_sys::IndexUniqueCheck::UNIQUE_CHECK_NO,
                 is_unchanged,
+                info,
             );
             let is_single = index.can_find && index.is_unique && index.is_immediate;
             if is_unchanged
@@ -414,74 +301,46 @@ impl TargetTable {
         }
     }
 
-    /// Asks for the pages that applying `row` will read. Indexes that must be computed are left out.
+    /// Asks for the pages that applying `row` will read. Indexes that must be computed are left
+    /// out, and so are the new entries of an update, which mostly needs none.
     ///
     /// # Safety
     /// As for [`Self::apply`].
-    pub unsafe fn prefetch(&mut self, row: Row, pass: Pass, snapshot: Snapshot, memory: &Scratch) {
-        let table = self.table.clone();
-        let by = table.finders().next();
-        // SAFETY: the finder is closed before anything that it was opened with.
-        let mut open =
-            || unsafe { Finder::open(self.relation, &table, &mut self.indexes, snapshot) };
-        match (pass, row, row.identity().filter(|_| by.is_some())) {
-            (Pass::Leaves, Row::Insert(known), _) | (Pass::Leaves, _, Some(known)) => {
-                memory.run(|| {
+    pub unsafe fn prefetch(&mut self, row: Row, walk: Walk, snapshot: Snapshot, memory: &Scratch) {
+        let table = &*self.table;
+        let (known, only) = match (row, table.finders().next()) {
+            (Row::Insert(values), _) => (values, None),
+            (Row::Update { identity, .. } | Row::Delete { identity, .. }, Some(at)) => {
+                (identity, Some(at))
+            }
+            _ => return,
+        };
+        // SAFETY: the relation and its indexes are open, and the finder is closed before them.
+        unsafe {
+            match walk {
+                Walk::Leaves => memory.run(|| {
                     self.tuple.clear(table.columns.len());
                     table.read(known, &mut self.tuple);
-                    self.prefetch_leaves(row.identity().and(by));
-                })
-            }
-            (Pass::Rows, _, Some(identity)) => {
-                let finder = self.finder.get_or_insert_with(&mut open);
-                memory.run(|| finder.prefetch(&table, identity));
-            }
-            (Pass::Entries, Row::Update { changed, .. }, Some(identity))
-                if table.identity.is_some() && table.indexes.len() > 1 =>
-            {
-                let finder = self.finder.get_or_insert_with(&mut open);
-                if let Some(place) = memory.run(|| finder.find(&table, identity)) {
-                    let has_room = finder.has_room_on_page();
-                    // SAFETY: the snapshot sees the version at `place`.
-                    memory.run(|| unsafe { self.prefetch_entries(place, changed, has_room) });
+                    for (at, index) in table.indexes.iter().enumerate() {
+                        if index.can_find
+                            && only.is_none_or(|only| only == at)
+                            && let Some(mut entry) = self.indexes.entry(table, at, &self.tuple)
+                        {
+                            prefetch::leaf(self.indexes.open(table, at).0, &mut entry);
+                        }
+                    }
+                }),
+                Walk::Rows if only.is_some() => {
+                    let finder = self.finder.get_or_insert_with(|| {
+                        Finder::open(self.relation, table, &mut self.indexes, snapshot)
+                    });
+                    memory.run(|| finder.prefetch(table, known));
                 }
-            }
-            _ => {}
-        }
-    }
-
-    /// Asks for the leaves that an update will write, unless it is likely to need no entries.
-    ///
-    /// # Safety
-    /// A live snapshot sees the version at `place`.
-    unsafe fn prefetch_entries(&mut self, place: Tid, changed: &[u8], has_room: bool) {
-        self.changed.clear();
-        self.changed.extend(fields(changed).map(|(column, _)| column));
-        if !has_room || self.table.indexes.iter().any(|index| index.reads_any(&self.changed)) {
-            // SAFETY: as the caller promises.
-            let version = unsafe { Version::read(self.relation, place, &mut self.tuple) };
-            for (column, bytes) in fields(changed) {
-                self.tuple.set(column, self.table.read_value(column, bytes));
-            }
-            self.prefetch_leaves(None);
-            version.release();
-        }
-    }
-
-    /// Asks for the leaves where `self.tuple` belongs, in all plain B-trees or in `only` one.
-    fn prefetch_leaves(&mut self, only: Option<usize>) {
-        for (at, index) in self.table.indexes.iter().enumerate() {
-            if index.can_find
-                && only.is_none_or(|only| only == at)
-                && let Some(mut entry) = self.indexes.entry(&self.table, at, &self.tuple)
-            {
-                // SAFETY: the index is an open B-tree, and the entry was made for it.
-                unsafe { prefetch::leaf(self.indexes.open(&self.table, at).0, &mut entry) };
+                Walk::Rows => {}
             }
         }
     }
 
-    /// Ends the scans, which must not outlive their snapshot.
     pub fn close_finder(&mut self) {
         if let Some(finder) = self.finder.take() {
             finder.close();
@@ -494,11 +353,10 @@ impl TargetTable {
         self.indexes.close();
     }
 
-    /// Closes the table, and sets aside the indexes that could not take an entry.
     pub fn close(mut self) {
         self.close_indexes();
         // SAFETY: `open` opened it.
         unsafe { pg_sys::relation_close(self.relation, pg_sys::NoLock as _) };
-        self.incomplete.iter().for_each(|(index, error)| invalidate_locally(*index, error));
+        self.incomplete.iter().for_each(|(index, error)| set_aside(*index, error));
     }
 }

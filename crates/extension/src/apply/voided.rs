@@ -6,14 +6,14 @@ use std::ffi::CString;
 use interlock_changes::Voided;
 use interlock_changes::schema::Name;
 use interlock_writeset::Position;
-use pgrx::{IntoDatum, PgSqlErrorCode};
+use pgrx::{IntoDatum, PgSqlErrorCode, pg_sys};
 
-use crate::pg::catalog;
-use crate::pg::error::fail;
+use crate::error::fail;
+use crate::schema::catalog;
 
-/// Adds a voided commit, or one part of a large one, to the table.
 pub fn record(voided: &Voided) {
     let name = Name { schema: "interlock".into(), relation: "voided".into() };
+    let table = catalog::open_named(&name, pg_sys::RowExclusiveLock);
     let values = [
         voided.position.0.cast_signed().into_datum(),
         voided.voided_at.0.cast_signed().into_datum(),
@@ -24,8 +24,13 @@ pub fn record(voided: &Voided) {
         voided.part.cast_signed().into_datum(),
         voided.write_set.into_datum(),
     ];
-    // SAFETY: the values are those of the table's columns, in order.
-    unsafe { catalog::insert(&name, values) };
+    let mut nulls = values.map(|value| value.is_none());
+    let mut values = values.map(|value| value.unwrap_or(pg_sys::Datum::null()));
+    // SAFETY: the values are those of the table's columns, in order, and it has no index.
+    unsafe {
+        let row = pg_sys::heap_form_tuple(table.rd_att, values.as_mut_ptr(), nulls.as_mut_ptr());
+        pg_sys::simple_heap_insert(table.as_ptr(), row);
+    }
 }
 
 /// Fails unless this member left out all the commits that were voided at position `at`.

@@ -1,5 +1,4 @@
-//! The wrappers of the heap's methods. They take the group's locks before the heap writes or locks a
-//! row (see `README.md`), and tell capture what no trigger sees.
+//! Takes the group's locks before the heap writes or locks a row. See `README.md`.
 //!
 //! Every statement reaches a row through the heap's table of methods, whatever its plan, so that
 //! is where these wrappers sit. They own nothing while they call the heap, and so its errors reach
@@ -16,25 +15,22 @@ use pgrx::pg_sys::{
 };
 
 use super::rerun::{self, Missed};
-use super::rows::{self, AcquireOutcome, Intent, LockedOperation, Operation};
-use super::{local, read_ahead, select_ahead, twins, upsert};
-use crate::capture::lock_client::held;
-use crate::capture::rows::locks::note_lock;
-use crate::capture::rows::{duplicates, is_replicated};
-use crate::capture::transaction::{self, snapshot};
-use crate::data::keys::Strength;
-use crate::pg::backend::{Local, text, tid_of};
-use crate::pg::compat;
-use crate::pg::error::fail;
-use crate::pg::{constant, isolation};
+use super::rows::{self, Attempt, Operation, Outcome};
+use super::{held, local, read_ahead, select_ahead};
+use crate::backend::{Local, text};
+use crate::error::fail;
+use crate::keys::Strength;
+use crate::rows::is_replicated;
+use crate::transaction::snapshot;
+use crate::{constant, isolation, transaction};
 
 /// The heap's methods as they were before these wrappers.
 static HEAP: Local<*const TableAmRoutine> = Local::new(std::ptr::null());
 
 /// The insert of an `ON CONFLICT` that may still be taken back.
-static SPECULATION: Local<Option<LockedOperation>> = Local::new(None);
+static SPECULATION: Local<Option<Attempt>> = Local::new(None);
 
-/// Forgets a speculative insert that an error has cut short.
+/// An error has cut a speculative insert short.
 pub fn forget_speculation() {
     SPECULATION.set(None);
 }
@@ -45,10 +41,7 @@ macro_rules! heap {
     };
 }
 
-/// Wraps the heap's methods in the postmaster, from which every backend inherits them.
-///
-/// The heap's table of methods is changed in place. A copy would not do, because PostgreSQL
-/// recognizes a heap by the address of that table, and builds indexes on nothing else.
+/// Wraps the heap's methods in place, as [`crate::rows::locks::install`] does.
 pub fn install() {
     macro_rules! wrap {
         ($methods:ident: $($method:ident),*) => {$(
@@ -66,8 +59,6 @@ pub fn install() {
     }
 }
 
-/// Whether this backend's writes to the table go into a write set.
-///
 /// # Safety
 /// `relation` is open.
 unsafe fn is_captured(relation: Relation) -> bool {
@@ -96,17 +87,13 @@ unsafe fn locked(
                 _ => write(),
             };
         }
-        let begun = guarded(|| rows::begin(relation, operation));
+        let attempt = guarded(|| rows::begin(relation, operation));
         let result = write();
-        guarded(|| begun.end(result));
+        guarded(|| attempt.end(result));
         result
     }
 }
 
-/// Inserts a row once it has its locks.
-///
-/// # Safety
-/// As for `table_tuple_insert`.
 unsafe extern "C-unwind" fn tuple_insert(
     relation: Relation,
     slot: *mut TupleTableSlot,
@@ -123,10 +110,6 @@ unsafe extern "C-unwind" fn tuple_insert(
     }
 }
 
-/// Inserts the rows of a `COPY` once they have their locks.
-///
-/// # Safety
-/// As for `table_multi_insert`.
 unsafe extern "C-unwind" fn multi_insert(
     relation: Relation,
     slots: *mut *mut TupleTableSlot,
@@ -144,10 +127,6 @@ unsafe extern "C-unwind" fn multi_insert(
     }
 }
 
-/// Inserts the row of an `ON CONFLICT` once it has its locks.
-///
-/// # Safety
-/// As for `table_tuple_insert_speculative`.
 unsafe extern "C-unwind" fn tuple_insert_speculative(
     relation: Relation,
     slot: *mut TupleTableSlot,
@@ -160,17 +139,10 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
     unsafe {
         let begin = || guarded(|| rows::begin(relation, Operation::Insert(&[slot])));
         SPECULATION.set((isolation::is_locking() && is_captured(relation)).then(begin));
-        if SPECULATION.get().is_some() {
-            guarded(|| upsert::look_again(relation, slot));
-        }
         heap!(tuple_insert_speculative)(relation, slot, command, options, bulk, token);
     }
 }
 
-/// Confirms that row, or takes it back with its locks.
-///
-/// # Safety
-/// As for `table_tuple_complete_speculative`.
 unsafe extern "C-unwind" fn tuple_complete_speculative(
     relation: Relation,
     slot: *mut TupleTableSlot,
@@ -181,23 +153,14 @@ unsafe extern "C-unwind" fn tuple_complete_speculative(
     // SAFETY: these are the caller's arguments.
     unsafe {
         heap!(tuple_complete_speculative)(relation, slot, token, has_succeeded);
-        if !has_succeeded {
-            guarded(|| transaction::guard::note_withdrawn((*relation).rd_id));
-        }
-        guarded(|| upsert::end(relation, slot, has_succeeded));
-        if let Some(begun) = SPECULATION.with(Option::take) {
-            guarded(|| begun.end(result));
+        if let Some(attempt) = SPECULATION.with(Option::take) {
+            guarded(|| attempt.end(result));
         }
     }
 }
 
-/// Follows an index entry, and lets [`duplicates`] compare a constraint's check with the snapshot.
-///
-/// It also has `ON CONFLICT DO NOTHING` wait for whoever is writing the row that it has found, which
-/// may be about to go. That statement calls no other method before it decides.
-///
-/// # Safety
-/// As for `table_index_fetch_tuple`.
+/// Has `ON CONFLICT DO NOTHING` wait for whoever is writing the row that it has found, which may
+/// be about to go. That statement calls no other method before it decides.
 unsafe extern "C-unwind" fn index_fetch_tuple(
     scan: *mut pg_sys::IndexFetchTableData,
     tid: ItemPointer,
@@ -208,20 +171,16 @@ unsafe extern "C-unwind" fn index_fetch_tuple(
 ) -> bool {
     // SAFETY: these are the caller's arguments, and this frame owns nothing.
     unsafe {
-        let entry = *tid;
-        let was_continued = *is_continued;
-        let relation = (*scan).rel;
-        let fetch = move || {
-            let original = heap!(index_fetch_tuple);
-            duplicates::fetch(original, scan, tid, snapshot, slot, is_continued, is_dead)
-        };
+        let (entry, was_continued, relation) = (*tid, *is_continued, (*scan).rel);
+        let fetch =
+            move || heap!(index_fetch_tuple)(scan, tid, snapshot, slot, is_continued, is_dead);
         let is_found = fetch();
         // A B-tree's own check has a page locked, and so holds interrupts off.
         let may_skip = (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_DIRTY
             && is_found
             && pg_sys::InterruptHoldoffCount == 0
             && SPECULATION.get().is_none()
-            && read_ahead::on_conflict() == pg_sys::OnConflictAction::ONCONFLICT_NOTHING;
+            && read_ahead::is_skipping_conflicts();
         if !(may_skip
             && !was_continued
             && is_captured(relation)
@@ -229,16 +188,11 @@ unsafe extern "C-unwind" fn index_fetch_tuple(
         {
             return is_found;
         }
-        *tid = entry;
-        *is_continued = false;
+        (*tid, *is_continued) = (entry, false);
         fetch()
     }
 }
 
-/// Updates a row once nobody else has it.
-///
-/// # Safety
-/// As for `table_tuple_update`.
 #[allow(clippy::too_many_arguments)]
 unsafe extern "C-unwind" fn tuple_update(
     relation: Relation,
@@ -250,7 +204,7 @@ unsafe extern "C-unwind" fn tuple_update(
     wait: bool,
     failure: *mut TM_FailureData,
     mode: *mut LockTupleMode::Type,
-    reindex: *mut compat::UpdateIndexes,
+    reindex: *mut bool,
 ) -> TM_Result::Type {
     // SAFETY: these are the caller's arguments.
     unsafe {
@@ -261,10 +215,6 @@ unsafe extern "C-unwind" fn tuple_update(
     }
 }
 
-/// Deletes a row once nobody else has it.
-///
-/// # Safety
-/// As for `table_tuple_delete`.
 #[allow(clippy::too_many_arguments)]
 unsafe extern "C-unwind" fn tuple_delete(
     relation: Relation,
@@ -285,11 +235,6 @@ unsafe extern "C-unwind" fn tuple_delete(
     }
 }
 
-/// Locks a row in the group, where that is needed, and then in the heap. With `SKIP LOCKED` it may
-/// lock an equal row instead.
-///
-/// # Safety
-/// As for `table_tuple_lock`.
 #[allow(clippy::too_many_arguments)]
 unsafe extern "C-unwind" fn tuple_lock(
     relation: Relation,
@@ -303,42 +248,32 @@ unsafe extern "C-unwind" fn tuple_lock(
     failure: *mut TM_FailureData,
 ) -> TM_Result::Type {
     use LockWaitPolicy::{LockWaitBlock, LockWaitError, LockWaitSkip};
-    let strength = Strength::of(mode);
-    let is_locking = isolation::is_locking();
+    let (strength, is_locking) = (Strength::of(mode), isolation::is_locking());
     // Only `SELECT ... FOR` passes this flag, and the checks of foreign keys are such queries.
     let is_selected = u32::from(flags) & pg_sys::TUPLE_LOCK_FLAG_LOCK_UPDATE_IN_PROGRESS != 0;
     // SAFETY: these are the caller's arguments, and this frame owns nothing.
     unsafe {
-        let first = *tid;
-        let lock = move |row, wait, flags| {
-            *tid = row;
-            let original = heap!(tuple_lock);
-            let result =
-                original(relation, tid, snapshot, slot, command, mode, wait, flags, failure);
-            if result == TM_Result::TM_Ok {
-                guarded(|| note_lock(relation, slot, mode));
-            }
-            result
+        let (first, blocks) = (*tid, wait == LockWaitBlock);
+        let lock = move |wait, flags| {
+            *tid = first;
+            heap!(tuple_lock)(relation, tid, snapshot, slot, command, mode, wait, flags, failure)
         };
         // A convoy shows its riders nothing before it has committed.
-        let is_optimistic =
-            || strength == Strength::KeyShare || crate::capture::convoy::is_running();
+        let is_optimistic = || strength == Strength::KeyShare || crate::convoy::is_running();
         if !is_captured(relation) || !is_locking && is_optimistic() {
-            return lock(first, wait, flags);
+            return lock(wait, flags);
         }
         if !is_locking && !is_selected {
-            return local::after_writer(relation, first, XLTW_Lock, || lock(first, wait, flags));
+            return local::after_writer(relation, first, XLTW_Lock, || lock(wait, flags));
         }
-        let intent = if is_selected { select_ahead::intent() } else { Intent::Write };
-        let blocks = wait == LockWaitBlock;
-        let lock_in_group = |row, flags, awaits_verdicts: bool| loop {
+        loop {
             let is_free =
-                !awaits_verdicts || guarded(|| local::wait_for_verdict(relation, row, blocks));
-            let operation = Operation::Lock(row, intent, strength, wait);
-            let begun = is_free.then(|| guarded(|| rows::begin(relation, operation)));
-            let Some(begun) = begun.filter(|it| it.outcome != AcquireOutcome::Refused) else {
-                guarded(|| match begun {
-                    Some(begun) => begun.end(TM_Result::TM_WouldBlock),
+                is_locking || guarded(|| local::wait_for_verdict(relation, first, blocks));
+            let operation = Operation::Lock(first, strength, wait);
+            let attempt = is_free.then(|| guarded(|| rows::begin(relation, operation)));
+            let Some(attempt) = attempt.filter(|it| it.outcome != Outcome::Refused) else {
+                guarded(|| match attempt {
+                    Some(attempt) => attempt.end(TM_Result::TM_WouldBlock),
                     None => rows::give_up(),
                 });
                 if wait == LockWaitError {
@@ -349,61 +284,35 @@ unsafe extern "C-unwind" fn tuple_lock(
             };
             // Whoever has the row here took no lock in the group, and may yet ask for it. So we do
             // not wait for it with that lock in hand.
-            let wait = if blocks && begun.outcome != AcquireOutcome::Unasked {
-                LockWaitSkip
-            } else {
-                wait
-            };
-            let result = match guarded(|| catch_up(relation, row, operation)) {
-                VersionToLock::AsSeen => lock(row, wait, flags),
-                VersionToLock::Newest => match lock(row, wait, flags | FIND_LAST_VERSION) {
+            let wait =
+                if blocks && attempt.outcome != Outcome::Unasked { LockWaitSkip } else { wait };
+            let result = match guarded(|| catch_up(relation, first, operation)) {
+                Row::AsSeen => lock(wait, flags),
+                Row::Newest => match lock(wait, flags | FIND_LAST_VERSION) {
                     TM_Result::TM_Deleted => {
-                        guarded(|| begun.end(TM_Result::TM_Deleted));
+                        guarded(|| attempt.end(TM_Result::TM_Deleted));
                         return TM_Result::TM_WouldBlock;
                     }
                     result => result,
                 },
-                VersionToLock::Skipped => TM_Result::TM_WouldBlock,
+                Row::Skipped => TM_Result::TM_WouldBlock,
             };
-            guarded(|| begun.end(result));
-            if begun.outcome != AcquireOutcome::Unasked {
+            guarded(|| attempt.end(result));
+            if attempt.outcome != Outcome::Unasked {
                 guarded(|| select_ahead::start(slot));
             }
             if result != TM_Result::TM_WouldBlock || !blocks {
                 return result;
             }
-            guarded(|| local::wait_for_holders(relation, row, strength));
-        };
-        let search = || guarded(|| twins::TwinSearch::begin(relation, first, strength));
-        let Some(mut search) = (wait == LockWaitSkip).then(search).flatten() else {
-            return lock_in_group(first, flags, !is_locking);
-        };
-        // An applier takes any twin that is free, so a change to this one says nothing of the others.
-        let is_fresh = rerun::is_snapshot_fresh();
-        let flags = if is_fresh { flags & !FIND_LAST_VERSION } else { flags };
-        while let Some(row) = guarded(|| search.next()) {
-            // A twin that has been handed off is counted by its number already.
-            match lock_in_group(row, flags, !is_locking && !search.has_met_twins) {
-                TM_Result::TM_WouldBlock | TM_Result::TM_SelfModified => {}
-                TM_Result::TM_Updated | TM_Result::TM_Deleted if is_fresh => {}
-                result => {
-                    search.end();
-                    // PostgreSQL then computes its result anew, from the row that we have locked.
-                    if tid_of(row) != tid_of(first) {
-                        (*failure).traversed = true;
-                    }
-                    return result;
-                }
-            }
+            guarded(|| local::wait_for_holders(relation, first, strength));
         }
-        TM_Result::TM_WouldBlock
     }
 }
 
 const FIND_LAST_VERSION: u8 = pg_sys::TUPLE_LOCK_FLAG_FIND_LAST_VERSION as u8;
 
 /// Which version of a row is to be locked.
-enum VersionToLock {
+enum Row {
     AsSeen,
     Newest,
     Skipped,
@@ -413,35 +322,25 @@ enum VersionToLock {
 ///
 /// # Safety
 /// `relation` is open, and the snapshot sees the version at `tid`.
-unsafe fn catch_up(
-    relation: Relation,
-    tid: pg_sys::ItemPointerData,
-    operation: Operation,
-) -> VersionToLock {
+unsafe fn catch_up(relation: Relation, tid: pg_sys::ItemPointerData, operation: Operation) -> Row {
     if !rerun::applies() {
-        return VersionToLock::AsSeen;
+        return Row::AsSeen;
     }
     // SAFETY: as the caller promises.
     if unsafe { rows::is_outdated(relation, tid) } {
         // Its writer had it locked a moment ago.
         let skips = matches!(operation, Operation::Lock(.., LockWaitPolicy::LockWaitSkip));
         if skips && rerun::is_snapshot_fresh() {
-            return VersionToLock::Skipped;
+            return Row::Skipped;
         }
-        return if rerun::request(Missed::Change) {
-            VersionToLock::Newest
-        } else {
-            VersionToLock::AsSeen
-        };
+        return if rerun::request(Missed::Change) { Row::Newest } else { Row::AsSeen };
     }
     if held::last_conflict() > snapshot::position() && !snapshot::advance() {
         rerun::request(Missed::Commit);
     }
-    VersionToLock::AsSeen
+    Row::AsSeen
 }
 
-/// Raises the error of `NOWAIT`.
-///
 /// # Safety
 /// `relation` is open.
 unsafe fn fail_to_lock(relation: Relation) {

@@ -5,13 +5,9 @@ use interlock_writeset::Key;
 use pgrx::pg_sys::{self, ItemPointerData, Relation, TransactionId, XLTW_Oper};
 
 use super::rows::newest_version;
-use crate::capture::claims::Claimant;
-use crate::capture::hand_off::undecided;
-use crate::capture::lock_client;
-use crate::data::blockers;
-use crate::data::keys::{Precision, Strength};
-use crate::data::table::{OpenIndexes, Table, Tuple, Version};
-use crate::pg::backend::tid_of;
+use crate::keys::{Claimant, Precision, Strength};
+use crate::table::{OpenIndexes, Table, Tuple, Version, place_of};
+use crate::{apply, hand_offs};
 
 /// Waits for the running transactions that keep a row from being locked so strongly.
 ///
@@ -21,8 +17,8 @@ pub unsafe fn wait_for_holders(relation: Relation, tid: ItemPointerData, strengt
     // SAFETY: as the caller promises.
     unsafe {
         let mut tid = newest_version(relation, tid);
-        let version = Version::pin(relation, tid_of(tid));
-        let holders = blockers::holders(&version, strength == Strength::Update);
+        let version = Version::pin(relation, place_of(tid));
+        let holders = apply::holders(&version, strength == Strength::Update);
         version.release();
         for xid in holders {
             pg_sys::XactLockTableWait(xid, relation, &mut tid, XLTW_Oper::XLTW_Lock);
@@ -42,8 +38,7 @@ pub unsafe fn after_writer<R>(
     write: impl FnOnce() -> R,
 ) -> R {
     const QUEUE: pg_sys::LOCKMODE = pg_sys::ExclusiveLock as _;
-    let mut awaited = None;
-    let mut is_queued = false;
+    let (mut awaited, mut is_queued) = (None, false);
     // SAFETY: as the caller promises. After an error, the abort releases the tuple's lock.
     unsafe {
         pg_sys::panic::pgrx_extern_c_guard(|| {
@@ -54,13 +49,13 @@ pub unsafe fn after_writer<R>(
                     // Waiters queue as in PostgreSQL, where an applier finds them. One that may
                     // share the row already must not wait behind those that wait for it.
                     if is_alone && !std::mem::replace(&mut is_queued, true) {
-                        lock_client::report_contention(|| row_key(relation, tid));
+                        super::report_contention(|| row_key(relation, tid));
                         pg_sys::LockTuple(relation, &mut tid, QUEUE);
                         continue;
                     }
                     pg_sys::XactLockTableWait(xid, relation, &mut tid, what);
                 }
-                undecided::wait(xid, || row_key(relation, tid));
+                hand_offs::wait(xid, || row_key(relation, tid));
                 awaited = Some(xid);
             }
         });
@@ -81,11 +76,11 @@ pub unsafe fn wait_for_verdict(relation: Relation, tid: ItemPointerData, may_wai
     // SAFETY: as the caller promises.
     unsafe {
         match last_writer(relation, tid)
-            .map(|(xid, _)| xid)
+            .map(|it| it.0)
             .filter(|&xid| !pg_sys::TransactionIdIsInProgress(xid))
         {
-            Some(xid) if may_wait => undecided::wait(xid, || row_key(relation, tid)),
-            Some(xid) => return !undecided::is_undecided(xid),
+            Some(xid) if may_wait => hand_offs::wait(xid, || row_key(relation, tid)),
+            Some(xid) => return !hand_offs::is_undecided(xid),
             None => {}
         }
     }
@@ -99,7 +94,7 @@ pub unsafe fn wait_for_verdict(relation: Relation, tid: ItemPointerData, may_wai
 unsafe fn last_writer(relation: Relation, tid: ItemPointerData) -> Option<(TransactionId, bool)> {
     // SAFETY: as the caller promises.
     unsafe {
-        let version = Version::pin(relation, tid_of(tid));
+        let version = Version::pin(relation, place_of(tid));
         let is_alone = |xid| version.last_holder().is_some_and(|(holder, _)| holder == xid);
         let writer = version.last_writer().map(|xid| (xid, is_alone(xid)));
         version.release();
@@ -107,21 +102,17 @@ unsafe fn last_writer(relation: Relation, tid: ItemPointerData) -> Option<(Trans
     }
 }
 
-/// The key by which the row at `tid` is locked and claimed.
-///
 /// # Safety
 /// As for [`after_writer`].
-pub unsafe fn row_key(relation: Relation, tid: ItemPointerData) -> Key {
+unsafe fn row_key(relation: Relation, tid: ItemPointerData) -> Key {
     // SAFETY: as the caller promises. A row key needs no index to be opened.
     unsafe {
-        let table = &*Table::of(relation);
-        let mut row = Tuple::default();
-        let version = Version::read(relation, tid_of(tid), &mut row);
+        let (table, mut row) = (&*Table::of(relation), Tuple::default());
+        let version = Version::read(relation, place_of(tid), &mut row);
         let indexes = &mut OpenIndexes::new(relation, pg_sys::AccessShareLock);
-        let (claims, scratch) = (&mut Vec::new(), &mut Vec::new());
-        let precision = Precision::ByOverlap;
-        let key = Claimant { table, precision, is_materializing: false, indexes, claims, scratch }
-            .row_key(&row);
+        let (claims, scratch, precision) = (&mut Vec::new(), &mut Vec::new(), Precision::ByOverlap);
+        let key =
+            Claimant { table, precision, is_at_cut: false, indexes, claims, scratch }.row_key(&row);
         version.release();
         key
     }

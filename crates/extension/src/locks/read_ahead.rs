@@ -11,45 +11,41 @@ use pgrx::pg_sys::{
     self, CmdType, LockWaitPolicy, NodeTag, OnConflictAction, PlanState, QueryDesc, TupleTableSlot,
 };
 
-use super::rows::{self, Intent, Operation};
+use super::rows::{self, Operation};
 use super::select_ahead::has_effects;
-use crate::capture::rows::is_replicated;
-use crate::data::keys::Strength;
-use crate::data::table::Table;
-use crate::pg::backend::{Local, pointers, walk};
-use crate::tuning::switches::LOCK_AHEAD;
+use crate::backend::{Local, pointers, walk};
+use crate::keys::Strength;
+use crate::rows::is_replicated;
+use crate::table::Table;
 
 /// The rows of one batch, and the memory that their copies may take.
 pub const ROWS_MAX: usize = 256;
 pub const BYTES_MAX: usize = 4 << 20;
 
-/// A row, as the executor passes it around.
-pub type SlotPtr = *mut TupleTableSlot;
-/// A plan node's function that returns its next row.
-pub type FetchRow = unsafe extern "C-unwind" fn(*mut PlanState) -> SlotPtr;
+pub type Slot = *mut TupleTableSlot;
+pub type Fetch = unsafe extern "C-unwind" fn(*mut PlanState) -> Slot;
 
 /// A query that is running to its end.
-struct WritingQuery {
+struct Run {
     query: *mut QueryDesc,
     subtransaction: pg_sys::SubTransactionId,
-    ahead: Option<FetchedRows>,
+    ahead: Option<Ahead>,
 }
 
-/// The rows that a query has fetched ahead.
-struct FetchedRows {
+struct Ahead {
     /// The wrapped node's own function.
-    fetch: FetchRow,
+    fetch: Fetch,
     /// How strongly the first row was locked. The others are probably updated alike.
     strength: Option<Strength>,
     /// Copies of the rows that have been fetched, and not yet passed up.
-    rows: VecDeque<SlotPtr>,
+    rows: VecDeque<Slot>,
     /// Slots whose rows have been passed up. The executor frees them.
-    spare: Vec<SlotPtr>,
+    spare: Vec<Slot>,
     has_ended: bool,
 }
 
 /// Innermost last.
-static RUNS: Local<Vec<WritingQuery>> = Local::new(Vec::new());
+static RUNS: Local<Vec<Run>> = Local::new(Vec::new());
 
 /// Runs `query` by calling `execute`. `count` is that of `ExecutorRun`. An error may jump over this
 /// frame, which owns nothing.
@@ -59,14 +55,14 @@ static RUNS: Local<Vec<WritingQuery>> = Local::new(Vec::new());
 pub unsafe fn around_run(query: *mut QueryDesc, count: u64, execute: impl FnOnce()) {
     // SAFETY: as the caller promises.
     let top = unsafe { (*(*query).planstate).type_ };
-    if top != NodeTag::T_ModifyTableState || count != 0 || !crate::pg::isolation::is_locking() {
+    if top != NodeTag::T_ModifyTableState || count != 0 || !crate::isolation::is_locking() {
         return execute();
     }
     // SAFETY: a transaction is running.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
-    RUNS.with(|runs| runs.push(WritingQuery { query, subtransaction, ahead: None }));
+    RUNS.with(|runs| runs.push(Run { query, subtransaction, ahead: None }));
     execute();
-    if let Some(WritingQuery { ahead: Some(ahead), .. }) = RUNS.with(Vec::pop) {
+    if let Some(Run { ahead: Some(ahead), .. }) = RUNS.with(Vec::pop) {
         // SAFETY: the node was wrapped, and its executor may be kept for another run.
         unsafe { pg_sys::ExecSetExecProcNode((*(*query).planstate).lefttree, Some(ahead.fetch)) };
     }
@@ -77,50 +73,33 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     RUNS.with(|runs| runs.retain(|run| run.subtransaction < subtransaction));
 }
 
-/// The innermost query that writes at its top, with locking on, or null.
-pub fn running_query() -> *mut QueryDesc {
-    RUNS.with(|runs| runs.last().map(|run| run.query).unwrap_or_default())
-}
-
-/// The `ON CONFLICT` clause of the running query, if that takes locks.
-pub fn on_conflict() -> OnConflictAction::Type {
-    let query = RUNS.with(|runs| runs.last().map(|it| it.query));
+/// Whether the running query takes locks, and is an `INSERT ... ON CONFLICT DO NOTHING`.
+pub fn is_skipping_conflicts() -> bool {
+    let Some(query) = RUNS.with(|runs| runs.last().map(|it| it.query)) else { return false };
     // SAFETY: the query is running, and a plan's tag says what it is.
     unsafe {
-        let plan = query.map(|query| (*(*query).plannedstmt).planTree);
-        let write = plan.filter(|&plan| (*plan).type_ == NodeTag::T_ModifyTable);
-        write.map_or(OnConflictAction::ONCONFLICT_NONE, |it| {
-            (*it.cast::<pg_sys::ModifyTable>()).onConflictAction
-        })
+        let plan = (*(*query).plannedstmt).planTree;
+        (*plan).type_ == NodeTag::T_ModifyTable
+            && (*plan.cast::<pg_sys::ModifyTable>()).onConflictAction
+                == OnConflictAction::ONCONFLICT_NOTHING
     }
 }
 
-/// Has the running query read ahead from now on, if it may. Call it when a lock has cost a round
-/// trip.
+/// A lock has cost a round trip, so the running query reads ahead from now on, if it may.
 pub fn start(strength: Option<Strength>) {
-    if !LOCK_AHEAD.is_on() {
-        return;
-    }
     let waiting = RUNS.with(|runs| runs.last().filter(|it| it.ahead.is_none()).map(|it| it.query));
     // SAFETY: the query is running, and its top node has one child.
     unsafe {
         let Some(query) = waiting.filter(|&query| may_read_ahead(&*query)) else { return };
         let child = (*(*query).planstate).lefttree;
         let Some(fetch) = (*child).ExecProcNodeReal else { return };
-        let ahead = FetchedRows {
-            fetch,
-            strength,
-            rows: VecDeque::new(),
-            spare: Vec::new(),
-            has_ended: false,
-        };
+        let (rows, spare) = Default::default();
+        let ahead = Ahead { fetch, strength, rows, spare, has_ended: false };
         RUNS.with(|runs| runs.last_mut().map(|run| run.ahead = Some(ahead)));
         pg_sys::ExecSetExecProcNode(child, Some(next_row));
     }
 }
 
-/// Whether nothing in the query could tell that its rows are fetched early.
-///
 /// # Safety
 /// `query` is running, and its top node is a `ModifyTable`.
 unsafe fn may_read_ahead(query: &QueryDesc) -> bool {
@@ -169,8 +148,8 @@ unsafe fn may_read_ahead(query: &QueryDesc) -> bool {
     }
 }
 
-/// Gives access to the innermost query, which is the only one that fetches rows.
-fn with_ahead<R>(use_it: impl FnOnce(&mut FetchedRows, *mut QueryDesc) -> R) -> R {
+/// Only the innermost query fetches rows.
+fn with_ahead<R>(use_it: impl FnOnce(&mut Ahead, *mut QueryDesc) -> R) -> R {
     RUNS.with(|runs| {
         let run = runs.last_mut().expect("a wrapped node is running");
         use_it(run.ahead.as_mut().expect("it has been wrapped"), run.query)
@@ -182,20 +161,19 @@ fn with_ahead<R>(use_it: impl FnOnce(&mut FetchedRows, *mut QueryDesc) -> R) -> 
 ///
 /// # Safety
 /// As for `ExecProcNode`.
-unsafe extern "C-unwind" fn next_row(node: *mut PlanState) -> SlotPtr {
+unsafe extern "C-unwind" fn next_row(node: *mut PlanState) -> Slot {
     let (fetch, is_due) = with_ahead(|it, _| (it.fetch, it.rows.is_empty() && !it.has_ended));
     // SAFETY: this is the node's own function, and this frame owns nothing.
     unsafe {
         if is_due {
             let memory = || pg_sys::MemoryContextMemAllocated((*(*node).state).es_query_cxt, false);
-            let bytes_max = memory() + BYTES_MAX;
-            let mut wants_more = true;
+            let (bytes_max, mut wants_more) = (memory() + BYTES_MAX, true);
             guarded(rows::begin_batch);
             while wants_more && memory() < bytes_max {
                 let row = fetch(node);
                 wants_more = guarded(|| keep(row));
             }
-            guarded(|| rows::lock_batch(LockWaitPolicy::LockWaitBlock));
+            guarded(|| rows::lock_batch(true));
         }
     }
     let (row, query) = with_ahead(|it, query| {
@@ -213,7 +191,7 @@ unsafe extern "C-unwind" fn next_row(node: *mut PlanState) -> SlotPtr {
 ///
 /// # Safety
 /// The wrapped node has just returned `row`.
-unsafe fn keep(row: SlotPtr) -> bool {
+unsafe fn keep(row: Slot) -> bool {
     // SAFETY: as the caller promises.
     unsafe {
         if is_end(row) {
@@ -230,11 +208,9 @@ unsafe fn keep(row: SlotPtr) -> bool {
     }
 }
 
-/// Whether a node has returned its last row.
-///
 /// # Safety
 /// A plan node has just returned `row`.
-pub unsafe fn is_end(row: SlotPtr) -> bool {
+pub unsafe fn is_end(row: Slot) -> bool {
     // SAFETY: as the caller promises.
     row.is_null() || u32::from(unsafe { (*row).tts_flags }) & pg_sys::TTS_FLAG_EMPTY != 0
 }
@@ -244,7 +220,7 @@ pub unsafe fn is_end(row: SlotPtr) -> bool {
 ///
 /// # Safety
 /// `row` is from a node of `state`, and `spare` is a copy of an earlier row of that node.
-pub unsafe fn copy_of(row: SlotPtr, spare: Option<SlotPtr>, state: *mut pg_sys::EState) -> SlotPtr {
+pub unsafe fn copy_of(row: Slot, spare: Option<Slot>, state: *mut pg_sys::EState) -> Slot {
     // SAFETY: as the caller promises.
     unsafe {
         let copy = spare.filter(|&it| (*it).tts_ops == (*row).tts_ops).unwrap_or_else(|| {
@@ -255,11 +231,9 @@ pub unsafe fn copy_of(row: SlotPtr, spare: Option<SlotPtr>, state: *mut pg_sys::
     }
 }
 
-/// The value of a column, unless it is null.
-///
 /// # Safety
 /// `row` has a column with this number.
-pub unsafe fn column(row: SlotPtr, number: i16) -> Option<pg_sys::Datum> {
+pub unsafe fn column(row: Slot, number: i16) -> Option<pg_sys::Datum> {
     let mut is_null = false;
     // SAFETY: as the caller promises.
     Some(unsafe { pg_sys::slot_getattr(row, number.into(), &mut is_null) }).filter(|_| !is_null)
@@ -269,7 +243,7 @@ pub unsafe fn column(row: SlotPtr, number: i16) -> Option<pg_sys::Datum> {
 ///
 /// # Safety
 /// `row` is from the child of `top`, which [`may_read_ahead`] has allowed.
-unsafe fn add_locks(top: *mut PlanState, row: SlotPtr, strength: Option<Strength>) {
+unsafe fn add_locks(top: *mut PlanState, row: Slot, strength: Option<Strength>) {
     // SAFETY: as the caller promises, so these columns hold a table's OID and a `ctid`.
     unsafe {
         let write = top.cast::<pg_sys::ModifyTableState>();
@@ -284,14 +258,11 @@ unsafe fn add_locks(top: *mut PlanState, row: SlotPtr, strength: Option<Strength
             return;
         };
         let tid = || column(row, target.ri_RowIdAttNo).map(|tid| *tid.cast_mut_ptr());
-        let slots = [row];
-        let strength = strength.unwrap_or(Strength::NoKeyUpdate);
+        let (slots, strength) = ([row], strength.unwrap_or(Strength::NoKeyUpdate));
         let operation = match (*write).operation {
             CmdType::CMD_INSERT => Some(Operation::Insert(&slots)),
             CmdType::CMD_DELETE => tid().map(Operation::Delete),
-            _ => tid().map(|tid| {
-                Operation::Lock(tid, Intent::Write, strength, LockWaitPolicy::LockWaitBlock)
-            }),
+            _ => tid().map(|tid| Operation::Lock(tid, strength, LockWaitPolicy::LockWaitBlock)),
         };
         operation.inspect(|&it| rows::add_to_batch(target.ri_RelationDesc, it));
     }

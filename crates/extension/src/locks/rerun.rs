@@ -12,12 +12,11 @@ use std::ptr::null_mut;
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::{self, DestReceiver, Oid, QueryDesc, RowMarkType, ScanDirection};
 
-use crate::capture::convoy;
-use crate::capture::transaction::snapshot;
-use crate::pg::backend::{Local, pointers};
-use crate::pg::error::fail;
-use crate::pg::sys::unguarded;
-use crate::pg::{catalog, isolation, rethrow};
+use crate::backend::{Local, pointers};
+use crate::error::fail;
+use crate::schema::catalog;
+use crate::transaction::snapshot;
+use crate::{convoy, isolation, passage};
 
 /// Runs of one query. Each keeps the rows that it has locked, so the second is mostly the last.
 const RUNS_MAX: u32 = 32;
@@ -46,6 +45,19 @@ static MISSED: Local<Option<Missed>> = Local::new(None);
 /// Whether a volatile function has been compiled, while that is being watched.
 static HAS_VOLATILE: Local<Option<bool>> = Local::new(None);
 
+// Declared again, because pgrx's wrappers would strip an error that passes through them.
+unsafe extern "C-unwind" {
+    fn ExecutorStart(query: *mut QueryDesc, flags: c_int);
+    fn SetTuplestoreDestReceiverParams(
+        receiver: *mut DestReceiver,
+        rows: *mut pg_sys::Tuplestorestate,
+        memory: pg_sys::MemoryContext,
+        detoasts: bool,
+        layout: pg_sys::TupleDesc,
+        mismatch: *const std::ffi::c_char,
+    );
+}
+
 /// Brings the snapshot up to date, if it can, for a query that locks rows.
 ///
 /// # Safety
@@ -59,10 +71,7 @@ pub unsafe fn before_start(query: *mut QueryDesc) {
         marks.any(|mark| (*mark).markType <= RowMarkType::ROW_MARK_SHARE)
     };
     STARTED.set(None);
-    if locks_rows {
-        super::twins::before_start(query);
-    }
-    if locks_rows && has_one_snapshot() && snapshot::advance() {
+    if locks_rows && applies() && snapshot::advance() {
         // SAFETY: it only reads a global.
         FRESH_IN.set(unsafe { pg_sys::GetCurrentStatementStartTimestamp() });
         let only_reads =
@@ -73,12 +82,9 @@ pub unsafe fn before_start(query: *mut QueryDesc) {
 
 /// Whether the transaction has one snapshot, but would rather have a newer one than an error.
 pub fn applies() -> bool {
-    has_one_snapshot() && !isolation::asked_for_repeatable_read()
-}
-
-/// Whether this is a client's transaction under snapshot isolation, outside a convoy.
-fn has_one_snapshot() -> bool {
-    crate::capture::transaction::is_capturing() && isolation::holds() && !convoy::is_running()
+    crate::transaction::is_capturing()
+        && isolation::stands_in_for_read_committed()
+        && !convoy::is_running()
 }
 
 /// Whether every commit that the snapshot lacks came during the client's statement.
@@ -99,7 +105,6 @@ pub fn request(missed: Missed) -> bool {
     MISSED.with(|worst| worst.as_mut().map(|worst| *worst = missed.max(*worst)).is_some())
 }
 
-/// Notes whether a function that is being compiled is volatile, while that is being watched.
 pub fn before_function(function: Oid) {
     let is_volatile = |it: pg_sys::FormData_pg_proc| it.provolatile as u8 == b'v';
     if HAS_VOLATILE.get() == Some(false) && catalog::function(function).is_none_or(is_volatile) {
@@ -124,7 +129,7 @@ pub unsafe fn before_run(
         // SAFETY: it only reads a global.
         FRESH_IN.set(unsafe { pg_sys::GetCurrentStatementStartTimestamp() });
     }
-    is_first && is_last && direction == FORWARD && applies()
+    is_first && is_last && direction == FORWARD
 }
 
 /// Runs a query until its snapshot has all that it met, and then sends the rows of that last run.
@@ -140,31 +145,22 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
         let outer_memory = pg_sys::MemoryContextSwitchTo(memory);
         let rows = pg_sys::tuplestore_begin_heap(false, false, pg_sys::work_mem);
         let store = pg_sys::CreateDestReceiver(pg_sys::CommandDest::DestTuplestore);
-        unguarded::SetTuplestoreDestReceiverParams(
-            store,
-            rows,
-            memory,
-            false,
-            null_mut(),
-            null_mut(),
-        );
+        SetTuplestoreDestReceiverParams(store, rows, memory, false, null_mut(), null_mut());
         let run_once = |query: *mut QueryDesc| {
             let destination = (&raw mut (*query).dest).replace(store);
             let missed = MISSED.during(Some(Missed::Nothing), || {
-                rethrow::call(|| execute(query));
+                passage::call(|| execute(query));
                 MISSED.get()
             });
             (*query).dest = destination;
             missed.unwrap_or(Missed::Nothing)
         };
 
-        let mut missed = run_once(query);
-        let mut runs = 1;
+        let (mut missed, mut runs) = (run_once(query), 1);
         while missed > Missed::Nothing && runs < RUNS_MAX {
             let Some(again) = start_again(query, used_before) else { break };
             pg_sys::tuplestore_clear(rows);
-            missed = run_once(again);
-            runs += 1;
+            (missed, runs) = (run_once(again), runs + 1);
             (*(*query).estate).es_processed = (*(*again).estate).es_processed;
             end(again);
         }
@@ -187,22 +183,19 @@ unsafe fn start_again(query: *mut QueryDesc, used_before: usize) -> Option<*mut 
     unsafe {
         let QueryDesc { plannedstmt, sourceText, params, queryEnv, dest, .. } = *query;
         let start = || {
-            let snapshot = pg_sys::GetActiveSnapshot();
-            let crosscheck = null_mut();
+            let (own, none) = (pg_sys::GetActiveSnapshot(), null_mut());
             let again = pg_sys::CreateQueryDesc(
                 plannedstmt,
                 sourceText,
-                snapshot,
-                crosscheck,
+                own,
+                none,
                 dest,
                 params,
                 queryEnv,
                 0,
             );
             // With this flag it is built anew, and so shows its functions.
-            rethrow::call(|| {
-                unguarded::ExecutorStart(again, pg_sys::EXEC_FLAG_SKIP_TRIGGERS as c_int)
-            });
+            passage::call(|| ExecutorStart(again, pg_sys::EXEC_FLAG_SKIP_TRIGGERS as c_int));
             STARTED.set(None);
             again
         };
@@ -214,8 +207,6 @@ unsafe fn start_again(query: *mut QueryDesc, used_before: usize) -> Option<*mut 
     }
 }
 
-/// Ends and frees a second executor.
-///
 /// # Safety
 /// `query` has been started.
 unsafe fn end(query: *mut QueryDesc) {
@@ -245,16 +236,15 @@ unsafe fn send(rows: *mut pg_sys::Tuplestorestate, query: *mut QueryDesc) {
             unreachable!("a receiver lacks a function")
         };
         let slot = pg_sys::MakeSingleTupleTableSlot(layout, &raw const pg_sys::TTSOpsMinimalTuple);
-        rethrow::call(|| start(dest, operation as c_int, layout));
+        passage::call(|| start(dest, operation as c_int, layout));
         while pg_sys::tuplestore_gettupleslot(rows, true, false, slot)
-            && rethrow::call(|| take(slot, dest))
+            && passage::call(|| take(slot, dest))
         {}
-        rethrow::call(|| stop(dest));
+        passage::call(|| stop(dest));
         pg_sys::ExecDropSingleTupleTableSlot(slot);
     }
 }
 
-/// Forgets a transaction that has ended.
 pub fn end_transaction() {
     STARTED.set(None);
     FRESH_IN.set(0);

@@ -1,48 +1,41 @@
 //! Does for `SELECT ... FOR` what `read_ahead.rs` does for writes.
 //!
-//! Once a query has asked for one lock, or from its start if it has `SKIP LOCKED`, the plan node
-//! below its `LockRows` is wrapped. The wrapper fetches rows ahead, and locks as many of them as are
-//! sure to be wanted. With `SKIP LOCKED` it asks for the first ones that are free, and drops those
-//! before them, so one round trip passes many.
+//! Once a query has asked for one lock, the plan node below its `LockRows` is wrapped. The wrapper
+//! fetches rows ahead, and locks as many of them as are sure to be wanted. With `SKIP LOCKED` it asks
+//! for the first ones that are free, and drops those before them, so one round trip passes many.
 
 use std::collections::VecDeque;
 use std::ffi::c_void;
 
 use interlock_link::Lock;
-use interlock_writeset::Position;
 use pgrx::pg_guard;
 use pgrx::pg_sys::panic::pgrx_extern_c_guard as guarded;
 use pgrx::pg_sys::{
     self, AggStrategy, LockRowsState, LockWaitPolicy, NodeTag, PlanState, QueryDesc,
 };
 
-use super::read_ahead::{BYTES_MAX, FetchRow, ROWS_MAX, SlotPtr, column, copy_of, is_end};
-use super::rerun;
-use super::rows::{self, Intent, Operation};
-use crate::capture::convoy;
-use crate::capture::lock_client::held;
-use crate::capture::rows::is_replicated;
-use crate::capture::transaction::{self, snapshot};
-use crate::data::keys::Strength;
-use crate::pg::backend::{Local, pointers, walk};
-use crate::tuning::switches::LOCK_AHEAD;
+use super::read_ahead::{BYTES_MAX, Fetch, ROWS_MAX, Slot, column, copy_of, is_end};
+use super::rows::{self, Operation};
+use super::{held, rerun};
+use crate::backend::{Local, pointers, walk};
+use crate::keys::Strength;
+use crate::rows::is_replicated;
 
 /// Rows that `SKIP LOCKED` fetches ahead at least. It doubles each time that all were taken.
 const ROWS_MIN: usize = 8;
 
 /// A query that locks rows.
-struct LockingQuery {
+struct Run {
     query: *mut QueryDesc,
     subtransaction: pg_sys::SubTransactionId,
     is_read_to_end: bool,
-    /// It has been decided whether it reads ahead.
     has_looked: bool,
-    ahead: Option<SelectAhead>,
+    ahead: Option<Ahead>,
 }
 
 /// A `LockRows` that is run only once.
 #[derive(Clone, Copy)]
-struct LockRowsNode {
+struct Found {
     node: *mut LockRowsState,
     /// Its parent, if that is a `Limit`.
     limit: *const pg_sys::LimitState,
@@ -50,31 +43,27 @@ struct LockRowsNode {
     is_read_to_end: bool,
 }
 
-/// The rows that a query has fetched ahead.
-struct SelectAhead {
-    found: LockRowsNode,
+struct Ahead {
+    found: Found,
     policy: LockWaitPolicy::Type,
     /// Its child's own function.
-    fetch: FetchRow,
-    rows: VecDeque<FetchedRow>,
-    spare: Vec<SlotPtr>,
+    fetch: Fetch,
+    rows: VecDeque<Candidate>,
+    spare: Vec<Slot>,
     window: usize,
     has_ended: bool,
 }
 
 /// A row that has been fetched ahead.
 #[derive(Clone, Copy)]
-struct FetchedRow {
-    copy: SlotPtr,
+struct Candidate {
+    copy: Slot,
     /// What `SKIP LOCKED` would lock. Without this it is passed up in its turn.
     target: Option<(Lock, pg_sys::Relation, pg_sys::ItemPointerData)>,
 }
 
-/// How many rows the last query has skipped. The next is likely to skip about as many.
-static SKIPPED: Local<usize> = Local::new(0);
-
 /// Innermost last.
-static RUNS: Local<Vec<LockingQuery>> = Local::new(Vec::new());
+static RUNS: Local<Vec<Run>> = Local::new(Vec::new());
 
 /// Runs `query` for `count` rows, or all if 0, by calling `execute`. An error may jump over this frame, which owns nothing.
 ///
@@ -95,24 +84,12 @@ pub unsafe fn around_run(
     // `ExecutorFinish` runs what is left of a CTE that writes, and so may fetch after this run.
     // SAFETY: as the caller promises.
     let may_fetch_later = !is_last_run || unsafe { (*(*query).plannedstmt).hasModifyingCTE };
-    let is_read_to_end = count == 0;
-    let has_looked = may_fetch_later;
-    let run = LockingQuery { query, subtransaction, is_read_to_end, has_looked, ahead: None };
+    let (is_read_to_end, has_looked) = (count == 0, may_fetch_later);
+    let run = Run { query, subtransaction, is_read_to_end, has_looked, ahead: None };
     RUNS.with(|runs| runs.push(run));
-    // SAFETY: as the caller promises, and the list is of row marks.
-    let skips = unsafe {
-        pointers::<pg_sys::PlanRowMark>((*(*query).plannedstmt).rowMarks)
-            .any(|mark| is_skipping((*mark).markType, (*mark).waitPolicy))
-    };
-    if skips && transaction::is_capturing() && !convoy::is_running() {
-        // SAFETY: this frame owns nothing.
-        unsafe { guarded(|| start(std::ptr::null_mut())) };
-    }
     execute();
-    if let Some(LockingQuery {
-        ahead: Some(SelectAhead { found: LockRowsNode { node, .. }, fetch, .. }),
-        ..
-    }) = RUNS.with(Vec::pop)
+    if let Some(Run { ahead: Some(Ahead { found: Found { node, .. }, fetch, .. }), .. }) =
+        RUNS.with(Vec::pop)
     {
         // SAFETY: the child was wrapped, and its executor may be kept for another run.
         unsafe { pg_sys::ExecSetExecProcNode((*node).ps.lefttree, Some(fetch)) };
@@ -124,46 +101,15 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     RUNS.with(|runs| runs.retain(|run| run.subtransaction < subtransaction));
 }
 
-/// The innermost query that locks rows, or null if it is being finished.
-pub fn running_query() -> *mut QueryDesc {
-    RUNS.with(|runs| runs.last().map(|run| run.query).unwrap_or_default())
-}
-
-/// Why the running query locks rows. One that writes probably writes those, which then costs no
-/// second round trip.
-pub fn intent() -> Intent {
-    // SAFETY: a query stays in `RUNS` only while it runs.
-    let planned = unsafe { running_query().as_ref().map(|query| &*query.plannedstmt) };
-    let writes = |it: &pg_sys::PlannedStmt| {
-        it.commandType != pg_sys::CmdType::CMD_SELECT || it.hasModifyingCTE
-    };
-    if crate::pg::isolation::is_locking() && planned.is_some_and(writes) {
-        Intent::Write
-    } else {
-        Intent::Hold
-    }
-}
-
-/// Whether a mark is that of a `SKIP LOCKED` which takes locks in the group whatever the settings.
-fn is_skipping(mark: pg_sys::RowMarkType::Type, policy: LockWaitPolicy::Type) -> bool {
-    policy == LockWaitPolicy::LockWaitSkip && mark <= pg_sys::RowMarkType::ROW_MARK_SHARE
-}
-
-/// Has the running query read ahead from now on, if it may. Call it when the row that is locked
-/// into `slot` has cost a round trip. A null `slot`, which is only ever compared, means that a
-/// query with `SKIP LOCKED` is about to begin.
-pub fn start(slot: SlotPtr) {
-    if !LOCK_AHEAD.is_on() {
-        return;
-    }
+/// The running query has paid a round trip for the row that it locks into `slot`.
+pub fn start(slot: Slot) {
     let first = RUNS.with(|runs| {
         let run = runs.last_mut()?;
         (!std::mem::replace(&mut run.has_looked, true)).then_some((run.query, run.is_read_to_end))
     });
     // SAFETY: the query is running, and a node's tag says what it is.
     unsafe {
-        let Some((query, is_read_to_end)) = first else { return };
-        let query = &*query;
+        let Some((query, is_read_to_end)) = first.map(|it| (&*it.0, it.1)) else { return };
         let is_run_once = |&(id, node): &(i32, *mut PlanState)| {
             node.as_ref().is_some_and(|it| (*it.plan).extParam.is_null())
                 && !pg_sys::bms_is_member(id, (*query.plannedstmt).rewindPlanIDs)
@@ -175,37 +121,21 @@ pub fn start(slot: SlotPtr) {
             return;
         };
         let mut policies = marks(found.node).map(|mark| mark.waitPolicy);
-        let policy = policies.next().unwrap_or_default();
-        let child = (*found.node).ps.lefttree;
+        let (policy, child) = (policies.next().unwrap_or_default(), (*found.node).ps.lefttree);
         if !policies.all(|other| other == policy)
             || !found.is_read_to_end && policy != LockWaitPolicy::LockWaitSkip
             || walk(has_effects, child)
         {
             return;
         }
-        // Until a lock has been asked for, PostgreSQL may need no row but the first.
-        if slot.is_null() && walk(may_fail, child) {
-            RUNS.with(|runs| runs.last_mut().map(|run| run.has_looked = false));
-            return;
-        }
         let Some(fetch) = (*child).ExecProcNodeReal else { return };
-        let window = ROWS_MAX.min(ROWS_MIN + 2 * SKIPPED.with(std::mem::take));
-        let ahead = SelectAhead {
-            found,
-            policy,
-            fetch,
-            rows: VecDeque::new(),
-            spare: Vec::new(),
-            window,
-            has_ended: false,
-        };
+        let (rows, spare, window) = (VecDeque::new(), Vec::new(), ROWS_MIN);
+        let ahead = Ahead { found, policy, fetch, rows, spare, window, has_ended: false };
         RUNS.with(|runs| runs.last_mut().map(|run| run.ahead = Some(ahead)));
         pg_sys::ExecSetExecProcNode(child, Some(next_row));
     }
 }
 
-/// The node's `FOR` clauses, one for each table.
-///
 /// # Safety
 /// The node is running.
 unsafe fn marks(node: *mut LockRowsState) -> impl Iterator<Item = pg_sys::ExecRowMark> {
@@ -218,7 +148,7 @@ unsafe fn marks(node: *mut LockRowsState) -> impl Iterator<Item = pg_sys::ExecRo
 ///
 /// # Safety
 /// `node` is null or part of a running plan.
-unsafe fn find(node: *mut PlanState, is_read_to_end: bool, slot: SlotPtr) -> Option<LockRowsNode> {
+unsafe fn find(node: *mut PlanState, is_read_to_end: bool, slot: Slot) -> Option<Found> {
     use NodeTag::*;
     // SAFETY: a node's tag says what it is. There is a slot for each entry of the range table.
     unsafe {
@@ -226,17 +156,13 @@ unsafe fn find(node: *mut PlanState, is_read_to_end: bool, slot: SlotPtr) -> Opt
         let below = |child, is_read_to_end| find(child, is_read_to_end, slot);
         match state.type_ {
             T_LockRowsState => {
-                let node = node.cast::<LockRowsState>();
+                let (node, limit) = (node.cast::<LockRowsState>(), std::ptr::null());
                 let slots = (*node).lr_epqstate.relsubs_slot;
-                let is_it = marks(node).any(|mark| match slot.is_null() {
-                    true => is_skipping(mark.markType, mark.waitPolicy),
-                    false => *slots.add(mark.rti as usize - 1) == slot,
-                });
-                is_it.then_some(LockRowsNode { node, limit: std::ptr::null(), is_read_to_end })
+                let is_it = marks(node).any(|mark| *slots.add(mark.rti as usize - 1) == slot);
+                is_it.then_some(Found { node, limit, is_read_to_end })
             }
             T_LimitState if (*state.lefttree).type_ == T_LockRowsState => {
-                below(state.lefttree, is_read_to_end)
-                    .map(|it| LockRowsNode { limit: node.cast(), ..it })
+                below(state.lefttree, is_read_to_end).map(|it| Found { limit: node.cast(), ..it })
             }
             T_SortState | T_HashState => below(state.lefttree, true),
             T_AggState => {
@@ -262,7 +188,7 @@ unsafe fn find(node: *mut PlanState, is_read_to_end: bool, slot: SlotPtr) -> Opt
     }
 }
 
-impl LockRowsNode {
+impl Found {
     /// How many more rows are sure to be wanted, while one is being fetched.
     ///
     /// # Safety
@@ -281,9 +207,6 @@ impl LockRowsNode {
 }
 
 /// Whether anybody could tell that rows were fetched from this plan and not used.
-///
-/// # Safety
-/// `node` is null or part of a started plan. Call it through [`walk`].
 #[pg_guard]
 pub unsafe extern "C-unwind" fn has_effects(node: *mut PlanState, context: *mut c_void) -> bool {
     use NodeTag::*;
@@ -314,27 +237,8 @@ pub unsafe extern "C-unwind" fn has_effects(node: *mut PlanState, context: *mut 
     }
 }
 
-/// Whether some row's values could make this plan raise an error. Leakproof functions raise none.
-///
-/// # Safety
-/// As for [`has_effects`].
-#[pg_guard]
-unsafe extern "C-unwind" fn may_fail(node: *mut PlanState, context: *mut c_void) -> bool {
-    use NodeTag::*;
-    // SAFETY: `node` is null or part of a started plan, and its tag says what it is.
-    unsafe {
-        let Some(state) = node.as_ref().filter(|it| it.type_ != T_SortState) else { return false };
-        let results = pointers::<pg_sys::TargetEntry>((*state.plan).targetlist);
-        let mut expressions =
-            results.map(|it| (*it).expr.cast()).chain([(*state.plan).qual.cast()]);
-        matches!(state.type_, T_NestLoopState | T_HashJoinState | T_MergeJoinState)
-            || expressions.any(|it| pg_sys::contain_leaked_vars(it))
-            || pg_sys::planstate_tree_walker(node, Some(may_fail), context)
-    }
-}
-
-/// Gives access to the innermost query, which is the only one that fetches rows.
-fn with_ahead<R>(use_it: impl FnOnce(&mut SelectAhead) -> R) -> R {
+/// Only the innermost query fetches rows.
+fn with_ahead<R>(use_it: impl FnOnce(&mut Ahead) -> R) -> R {
     RUNS.with(|runs| {
         use_it(runs.last_mut().and_then(|it| it.ahead.as_mut()).expect("a wrapped node is running"))
     })
@@ -345,7 +249,7 @@ fn with_ahead<R>(use_it: impl FnOnce(&mut SelectAhead) -> R) -> R {
 ///
 /// # Safety
 /// As for `ExecProcNode`.
-unsafe extern "C-unwind" fn next_row(node: *mut PlanState) -> SlotPtr {
+unsafe extern "C-unwind" fn next_row(node: *mut PlanState) -> Slot {
     let (found, policy, fetch) = with_ahead(|it| (it.found, it.policy, it.fetch));
     let skips = policy == LockWaitPolicy::LockWaitSkip;
     // SAFETY: `fetch` is the node's own function, and this frame owns nothing.
@@ -364,7 +268,7 @@ unsafe extern "C-unwind" fn next_row(node: *mut PlanState) -> SlotPtr {
                     let row = fetch(node);
                     guarded(|| keep(row, skips));
                 }
-                guarded(|| rows::lock_batch(policy));
+                guarded(|| rows::lock_batch(policy == LockWaitPolicy::LockWaitBlock));
             }
             if skips {
                 guarded(|| skip_to_free(wanted));
@@ -386,7 +290,7 @@ unsafe extern "C-unwind" fn next_row(node: *mut PlanState) -> SlotPtr {
 ///
 /// # Safety
 /// The wrapped node has just returned `row`.
-unsafe fn keep(row: SlotPtr, skips: bool) {
+unsafe fn keep(row: Slot, skips: bool) {
     // SAFETY: as the caller promises.
     unsafe {
         if is_end(row) {
@@ -404,41 +308,34 @@ unsafe fn keep(row: SlotPtr, skips: bool) {
                 None
             }
         };
-        with_ahead(|it| it.rows.push_back(FetchedRow { copy, target }));
+        with_ahead(|it| it.rows.push_back(Candidate { copy, target }));
     }
 }
 
 /// Drops the rows that are not to be kept, and leaves their slots for others.
-fn keep_if(rows: &mut VecDeque<FetchedRow>, mut is_kept: impl FnMut(&FetchedRow) -> bool) {
+fn keep_if(rows: &mut VecDeque<Candidate>, mut is_kept: impl FnMut(&Candidate) -> bool) {
     rows.retain(|row| {
         let is_kept = is_kept(row);
-        if !is_kept {
-            with_ahead(|it| it.spare.push(row.copy));
-            SKIPPED.with(|count| *count += 1);
-        }
+        with_ahead(|it| it.spare.extend((!is_kept).then_some(row.copy)));
         is_kept
     });
 }
 
 /// Locks up to `wanted` of the next rows, and drops those before them that others have.
 fn skip_to_free(wanted: usize) {
-    let missing =
-        |row: &FetchedRow| row.target.map(|(lock, ..)| lock).filter(|&it| !held::covers(it));
+    let missing = |row: &Candidate| row.target.map(|it| it.0).filter(|&it| !held::covers(it));
     if with_ahead(|it| it.rows.front().and_then(missing).is_none()) {
         return;
     }
     let mut rows = with_ahead(|it| std::mem::take(&mut it.rows));
     // The writer of a row that has changed during the statement had it locked a moment ago.
-    let mut unchanged_since = Position::FUTURE;
     if rerun::is_snapshot_fresh() {
-        unchanged_since = snapshot::position();
         // SAFETY: the query has the table open, and its snapshot sees the version.
         let is_outdated = |(_, relation, tid)| unsafe { rows::is_outdated(relation, tid) };
         keep_if(&mut rows, |row| !row.target.is_some_and(is_outdated));
     }
-    let locks: Vec<Lock> = rows.iter().map_while(missing).collect();
-    let mark = held::mark();
-    if let Some(granted) = held::acquire_free(&locks, wanted, unchanged_since) {
+    let (locks, mark): (Vec<Lock>, _) = (rows.iter().map_while(missing).collect(), held::mark());
+    if let Some(granted) = held::acquire_free(&locks, wanted) {
         rows::set_next_mark((granted.len() == 1).then_some(mark));
         let tried = granted.get(wanted - 1).map_or(locks.len() as u32, |&last| last);
         let mut at = 0..;
@@ -453,7 +350,7 @@ fn skip_to_free(wanted: usize) {
 /// `row` is from that child.
 unsafe fn locked_rows(
     node: *mut pg_sys::LockRowsState,
-    row: SlotPtr,
+    row: Slot,
 ) -> Vec<(pg_sys::Relation, Operation<'static>)> {
     // SAFETY: as the caller promises, so these columns hold a table's OID and a `ctid`.
     unsafe {
@@ -464,23 +361,18 @@ unsafe fn locked_rows(
                 || column(row, toidAttNo).map(|it| it.value() as u32) == Some(mark.relid.to_u32());
             let tid =
                 (is_source && is_replicated(mark.relation)).then(|| column(row, ctidAttNo))??;
-            let strength = strength_of(mark.markType).unwrap_or(Strength::KeyShare);
-            Some((
-                mark.relation,
-                Operation::Lock(*tid.cast_mut_ptr(), intent(), strength, mark.waitPolicy),
-            ))
+            let strength = strength_of(mark.markType);
+            Some((mark.relation, Operation::Lock(*tid.cast_mut_ptr(), strength, mark.waitPolicy)))
         };
         pointers((*node).lr_arowMarks).filter_map(locked).collect()
     }
 }
 
-/// How strongly a row mark locks its rows, if it does.
-pub fn strength_of(mark: pg_sys::RowMarkType::Type) -> Option<Strength> {
+fn strength_of(mark: pg_sys::RowMarkType::Type) -> Strength {
     match mark {
-        pg_sys::RowMarkType::ROW_MARK_EXCLUSIVE => Some(Strength::Update),
-        pg_sys::RowMarkType::ROW_MARK_NOKEYEXCLUSIVE => Some(Strength::NoKeyUpdate),
-        pg_sys::RowMarkType::ROW_MARK_SHARE => Some(Strength::Share),
-        pg_sys::RowMarkType::ROW_MARK_KEYSHARE => Some(Strength::KeyShare),
-        _ => None,
+        pg_sys::RowMarkType::ROW_MARK_EXCLUSIVE => Strength::Update,
+        pg_sys::RowMarkType::ROW_MARK_NOKEYEXCLUSIVE => Strength::NoKeyUpdate,
+        pg_sys::RowMarkType::ROW_MARK_SHARE => Strength::Share,
+        _ => Strength::KeyShare,
     }
 }

@@ -1,14 +1,12 @@
-//! Sorts utility statements by how they are replicated. One that is not listed here is refused.
+//! How each utility statement is treated. One that is not listed here is refused.
 
-use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, NodeTag, ObjectType};
 
-use crate::pg::catalog::{Class, resolve};
-use crate::pg::error::{fail, refuse};
-use crate::pg::tree::{Tree, option_is_on, str_of};
+use super::catalog::{Class, resolve};
+use super::tree::{Tree, option_is_on, word};
+use crate::error::refuse;
 
-/// How a utility statement is replicated. [`super::run`] has the code for each.
-pub enum StatementKind {
+pub enum Kind {
     /// It changes only the session, or only through statements that pass here themselves.
     Local,
     Copy,
@@ -25,8 +23,7 @@ pub enum StatementKind {
     Definition,
 }
 
-impl StatementKind {
-    /// The kind of a statement. Raises an error if it cannot be replicated.
+impl Kind {
     pub fn of(tree: Tree) -> Self {
         use NodeTag::*;
         match tree.tag() {
@@ -44,9 +41,7 @@ impl StatementKind {
             T_TruncateStmt => Self::Truncate,
             T_CreateTableAsStmt => Self::CreateAs,
             T_RefreshMatViewStmt => Self::Refresh,
-            T_IndexStmt if super::online::index::is_built_in_background(tree) => {
-                Self::ConcurrentIndex
-            }
+            T_IndexStmt if super::index::is_built_in_background(tree) => Self::ConcurrentIndex,
             T_DropStmt if super::online::is_concurrent_drop(tree) => Self::ConcurrentDrop,
             T_AlterTableStmt if super::online::detach::is_concurrent(tree) => {
                 Self::ConcurrentDetach
@@ -118,57 +113,19 @@ impl StatementKind {
             _ => unsupported(tree, "Its effects would not be the same on every member."),
         }
     }
-
-    /// Whether the statement may run in a [maintenance database](crate::pg::databases).
-    pub fn suits_any_database(&self, tree: Tree) -> bool {
-        match self {
-            Self::Local | Self::Copy | Self::Lock | Self::Vacuum | Self::Reindex => true,
-            Self::Definition => changes_only_shared_catalogs(tree),
-            _ => false,
-        }
-    }
-}
-
-/// Whether the statement does the same in every database. `DROP OWNED` and `REASSIGN OWNED` do not.
-fn changes_only_shared_catalogs(tree: Tree) -> bool {
-    use NodeTag::*;
-    use ObjectType::{OBJECT_DATABASE, OBJECT_PARAMETER_ACL, OBJECT_ROLE, OBJECT_TABLESPACE};
-    let object = (tree.get::<pg_sys::CommentStmt>().map(|it| it.objtype))
-        .or(tree.get::<pg_sys::GrantStmt>().map(|it| it.objtype))
-        .or(tree.get::<pg_sys::RenameStmt>().map(|it| it.renameType))
-        .or(tree.get::<pg_sys::AlterOwnerStmt>().map(|it| it.objectType));
-    matches!(object, Some(OBJECT_DATABASE | OBJECT_PARAMETER_ACL | OBJECT_ROLE | OBJECT_TABLESPACE))
-        || matches!(
-            tree.tag(),
-            T_CreateRoleStmt
-                | T_AlterRoleStmt
-                | T_AlterRoleSetStmt
-                | T_DropRoleStmt
-                | T_GrantRoleStmt
-                | T_AlterDatabaseSetStmt
-        )
 }
 
 /// The statement's tag, such as `ALTER TABLE`.
 pub fn command(tree: Tree) -> &'static str {
     // SAFETY: every statement has a tag, and its name is static.
-    unsafe { str_of(pg_sys::GetCommandTagName(pg_sys::CreateCommandTag(tree.as_ptr()))) }
+    word(unsafe { pg_sys::GetCommandTagName(pg_sys::CreateCommandTag(tree.0)) })
 }
 
 fn unsupported(tree: Tree, hint: &str) -> ! {
     refuse(format!("cannot replicate {}", command(tree)), hint)
 }
 
-/// Refuses a statement that creates, drops or renames a database. Programs that create theirs unless
-/// it exists go by PostgreSQL's error for that case.
 fn refuse_database(tree: Tree) -> ! {
-    if let Some(create) = tree.get::<pg_sys::CreatedbStmt>()
-        // SAFETY: a transaction is running, and the name is a C string.
-        && unsafe { pg_sys::get_database_oid(create.dbname, true) } != pg_sys::Oid::INVALID
-    {
-        let message = format!("database \"{}\" already exists", create.dbname());
-        fail(PgSqlErrorCode::ERRCODE_DUPLICATE_DATABASE, message);
-    }
     unsupported(tree, "A group holds one database. Use a schema, or another group.")
 }
 
@@ -176,27 +133,26 @@ fn renames_database(tree: Tree) -> bool {
     tree.get::<pg_sys::RenameStmt>().is_some_and(|it| it.renameType == ObjectType::OBJECT_DATABASE)
 }
 
-/// Refuses `EXPLAIN ANALYZE` of a `CREATE ... AS`, which would create the table without passing
-/// through our hook. Any other `EXPLAIN` is local.
-fn explain(tree: Tree) -> StatementKind {
+/// `EXPLAIN ANALYZE` creates the table without passing through here.
+fn explain(tree: Tree) -> Kind {
     if let Some(explain) = tree.get::<pg_sys::ExplainStmt>()
-        && let Some(query) = explain.query().get::<pg_sys::Query>()
-        && query.utilityStmt().tag() == NodeTag::T_CreateTableAsStmt
-        && option_is_on(explain.options(), "analyze")
+        && let Some(query) = Tree(explain.query).get::<pg_sys::Query>()
+        && Tree(query.utilityStmt).tag() == NodeTag::T_CreateTableAsStmt
+        && option_is_on(explain.options, "analyze")
     {
         refuse(
-            format!("cannot replicate EXPLAIN ANALYZE of {}", command(query.utilityStmt())),
+            format!("cannot replicate EXPLAIN ANALYZE of {}", command(Tree(query.utilityStmt))),
             "Explain the query by itself.",
         );
     }
-    StatementKind::Local
+    Kind::Local
 }
 
-/// Accepts `CLUSTER` of one plain table. The other forms commit after each table.
-fn cluster(tree: Tree) -> StatementKind {
-    let name = tree.get::<pg_sys::ClusterStmt>().map(|it| it.relation());
+/// The other forms commit after each table.
+fn cluster(tree: Tree) -> Kind {
+    let name = tree.get::<pg_sys::ClusterStmt>().map(|it| Tree::of(it.relation));
     let table = name.and_then(resolve).and_then(Class::of);
-    if name.is_some_and(|name| name.tag() == NodeTag::T_Invalid)
+    if name.is_some_and(|name| name.0.is_null())
         || table.is_some_and(|table| table.is(pg_sys::RELKIND_PARTITIONED_TABLE))
     {
         refuse(
@@ -204,5 +160,5 @@ fn cluster(tree: Tree) -> StatementKind {
             "Cluster one table or partition at a time.",
         );
     }
-    StatementKind::Definition
+    Kind::Definition
 }

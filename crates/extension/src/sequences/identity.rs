@@ -6,42 +6,40 @@ use std::ffi::c_void;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CoercionForm, Node, Oid};
 
-use crate::pg::backend::walk;
-use crate::pg::catalog::{self, null};
-use crate::pg::error::refuse;
-use crate::pg::sys::unguarded;
-use crate::pg::tree::{self, Tree, TreeNode};
-use crate::pg::utility::Utility;
-use crate::pg::{compat, rethrow};
+use crate::backend::walk;
+use crate::error::refuse;
+use crate::hooks::Utility;
+use crate::schema::catalog::{self, null};
+use crate::schema::tree::{self, Tree};
+use crate::{compat, passage};
 
-/// The OID of our `nextval`, as sql/90-attach.sql installs it.
+unsafe extern "C-unwind" {
+    fn CopyFrom(state: pg_sys::CopyFromState) -> u64;
+}
+
+/// As sql/20-sequences.sql installs it.
 const NEXTVAL: Oid = Oid::from_u32(9901);
 
-/// Marks a call of `nextval` as an identity column's, which takes no right on the sequence. The
-/// parser never gives this form to a call of `nextval`, so nobody can forge it.
+/// Inserting into an identity column takes no right on its sequence. The parser never gives this
+/// form to a call of `nextval`, so nobody can forge the mark.
 const IDENTITY_MARK: CoercionForm::Type = CoercionForm::COERCE_SQL_SYNTAX;
 
-/// Whether a call of `nextval` is one that this module made for an identity column.
 pub fn is_for_identity(call: Tree) -> bool {
     call.get::<pg_sys::FuncExpr>().is_some_and(|call| call.funcformat == IDENTITY_MARK)
 }
 
-/// The call of our `nextval` that replaces an identity column's draw.
-fn call_for(draw: TreeNode<pg_sys::NextValueExpr>) -> *mut Node {
+fn call_for(draw: &pg_sys::NextValueExpr) -> Tree {
     let call = |function, result, form, argument| {
         tree::make::<pg_sys::FuncExpr>(|it| {
-            it.funcid = function;
-            it.funcresulttype = result;
-            it.funcformat = form;
-            it.args = tree::list_of(argument);
-            it.location = -1;
+            (it.funcid, it.funcresulttype, it.funcformat) = (function, result, form);
+            (it.args, it.location) = (tree::append(null(), argument), -1);
         })
     };
     // SAFETY: a `regclass` is four bytes, passed by value.
-    let sequence = unsafe {
+    let sequence = Tree::of(unsafe {
         pg_sys::makeConst(pg_sys::REGCLASSOID, -1, Oid::INVALID, 4, draw.seqid.into(), false, true)
-    };
-    let value = call(NEXTVAL, pg_sys::INT8OID, IDENTITY_MARK, sequence.cast());
+    });
+    let value = call(NEXTVAL, pg_sys::INT8OID, IDENTITY_MARK, sequence);
     let cast = match draw.typeId {
         pg_sys::INT4OID => pg_sys::F_INT4_INT8,
         pg_sys::INT2OID => pg_sys::F_INT2_INT8,
@@ -50,15 +48,11 @@ fn call_for(draw: TreeNode<pg_sys::NextValueExpr>) -> *mut Node {
     call(cast.into(), draw.typeId, CoercionForm::COERCE_IMPLICIT_CAST, value)
 }
 
-/// Walks a query, and says whether it draws a value for an identity column.
-///
-/// # Safety
-/// `node` is null, or part of a rewritten query.
 #[pg_guard]
 unsafe extern "C-unwind" fn draws(node: *mut Node, context: *mut c_void) -> bool {
     // SAFETY: the node is part of a rewritten query.
     unsafe {
-        match Tree::from_raw(node).tag() {
+        match Tree(node).tag() {
             pg_sys::NodeTag::T_NextValueExpr => true,
             pg_sys::NodeTag::T_Query => {
                 pg_sys::query_tree_walker(node.cast(), Some(draws), context, 0)
@@ -68,17 +62,11 @@ unsafe extern "C-unwind" fn draws(node: *mut Node, context: *mut c_void) -> bool
     }
 }
 
-/// Copies a query, with each such draw replaced by a call.
-///
-/// # Safety
-/// `node` is null, or part of a rewritten query.
 #[pg_guard]
 unsafe extern "C-unwind" fn with_calls(node: *mut Node, _context: *mut c_void) -> *mut Node {
-    // SAFETY: the node is part of a rewritten query.
-    unsafe {
-        Tree::from_raw(node)
-            .get()
-            .map_or_else(|| compat::mutate_children(node, with_calls), call_for)
+    match Tree(node).get() {
+        Some(draw) => call_for(draw).0,
+        None => compat::mutate_children(node, with_calls),
     }
 }
 
@@ -100,13 +88,11 @@ pub unsafe fn redirect(query: *mut pg_sys::Query) -> *mut pg_sys::Query {
     }
 }
 
-/// Runs a `COPY`. That evaluates defaults without the planner, so when it leaves out an identity
-/// column we drive it ourselves, to get at the defaults before the first row.
+/// `COPY` evaluates defaults without the planner. When it leaves out an identity column we drive
+/// it ourselves, to get at the defaults before the first row.
 pub fn copy(utility: &Utility) {
-    let copy = utility.tree().get::<pg_sys::CopyStmt>().expect("chosen by its tag");
-    // From 16 on, a marker in the data can ask for the default of a column that is listed.
-    let has_marker = copy.options().all::<pg_sys::DefElem>().any(|it| it.defname() == "default");
-    if !copy.is_from || copy.attlist.is_null() && !has_marker {
+    let copy = Tree(utility.node()).get::<pg_sys::CopyStmt>().expect("chosen by its tag");
+    if !copy.is_from || copy.attlist.is_null() {
         return utility.run();
     }
     // SAFETY: these are the steps of `DoCopy`, with its checks, on its statement.
@@ -115,8 +101,7 @@ pub fn copy(utility: &Utility) {
         let table = pgrx::PgRelation::from_pg_owned(table);
         let listed = pg_sys::CopyGetAttnums(table.rd_att, table.as_ptr(), copy.attlist);
         let is_drawn = |column: &pg_sys::FormData_pg_attribute| {
-            column.attidentity != 0
-                && (has_marker || !pg_sys::list_member_int(listed, column.attnum.into()))
+            column.attidentity != 0 && !pg_sys::list_member_int(listed, column.attnum.into())
         };
         let draws = table.tuple_desc().iter().any(is_drawn);
         if !draws || has_row_security(table.oid()) {
@@ -147,22 +132,21 @@ pub fn copy(utility: &Utility) {
             options,
         );
         for default in compat::copy_defaults(state) {
-            if let Some(draw) = Tree::from_raw((**default).expr).get() {
-                *default = pg_sys::ExecInitExpr(call_for(draw).cast(), null());
+            if let Some(draw) = Tree::of((**default).expr).get() {
+                *default = pg_sys::ExecInitExpr(call_for(draw).0.cast(), null());
             }
         }
-        let rows = rethrow::call(|| unguarded::CopyFrom(state));
+        let rows = passage::call(|| CopyFrom(state));
         pg_sys::EndCopyFrom(state);
         if let Some(completion) = utility.completion.as_mut() {
-            completion.commandTag = pg_sys::CommandTag::CMDTAG_COPY;
-            completion.nprocessed = rows;
+            (completion.commandTag, completion.nprocessed) =
+                (pg_sys::CommandTag::CMDTAG_COPY, rows);
         }
         pg_sys::CommandCounterIncrement();
     }
 }
 
-/// Whether row security applies to the table. PostgreSQL refuses `COPY FROM` then, and may do so
-/// itself.
+/// PostgreSQL refuses `COPY FROM` then, and may do so itself.
 fn has_row_security(table: Oid) -> bool {
     // SAFETY: the table is open.
     let state = unsafe { pg_sys::check_enable_rls(table, Oid::INVALID, true) };

@@ -1,29 +1,22 @@
-//! Our `nextval`, `setval`, `currval` and `lastval`, which never repeat a committed value,
-//! whichever member draws it. Each member leases ranges of values through the log. README.md says
-//! why that is safe.
+//! Sequences that never repeat a committed value, whichever member draws it.
+//! README.md has the argument.
 
-pub mod currval;
 pub mod identity;
 mod leases;
+pub mod memory;
 pub mod private;
 
-use std::time::Duration;
-
-use interlock_changes::lease::SequenceLimits;
+use interlock_changes::lease::Limits;
 use interlock_changes::schema::Sequence;
-use interlock_link::{Lock, LockMode};
-use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid};
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
-use self::leases::Reserved;
 pub use self::leases::{attach_memory, on_transaction_end, request_memory};
-use crate::capture::lock_client;
-use crate::pg::catalog::{self, Class};
-use crate::pg::error::fail;
-use crate::pg::settings::{is_client, refuse_in_background};
-use crate::pg::sys;
-use crate::pg::tree::Tree;
-use crate::schema::claims::snapshots;
+use crate::error::fail;
+use crate::schema::catalog::{self, Class};
+use crate::schema::snapshots;
+use crate::schema::tree::Tree;
+use crate::settings::{is_client, refuse_in_background};
 use crate::sql_function;
 
 sql_function!("interlock_nextval", nextval);
@@ -31,28 +24,16 @@ sql_function!("interlock_setval", setval);
 sql_function!("interlock_currval", currval);
 sql_function!("interlock_lastval", lastval);
 
-/// How long to wait before trying again a sequence that another transaction has reserved.
-const RESERVATION_POLL: Duration = Duration::from_millis(20);
-
-/// The value of a call's argument, if it has that many.
-///
-/// # Safety
-/// PostgreSQL made `call`, for a function that is strict.
-unsafe fn argument_at(call: FunctionCallInfo, at: usize) -> Option<usize> {
-    // SAFETY: as the caller promises.
-    unsafe { (*call).args.as_slice((*call).nargs as _) }.get(at).map(|it| it.value.value())
+fn arguments<'a>(call: FunctionCallInfo) -> &'a [pg_sys::NullableDatum] {
+    // SAFETY: PostgreSQL made the call record. The functions are strict.
+    unsafe { (*call).args.as_slice((*call).nargs as _) }
 }
 
-/// The sequence that a call names.
-///
-/// # Safety
-/// As for [`argument_at`].
-unsafe fn sequence_argument(call: FunctionCallInfo) -> Oid {
-    // SAFETY: as the caller promises.
-    Oid::from(unsafe { argument_at(call, 0) }.expect("it takes a sequence") as u32)
+fn sequence_argument(call: FunctionCallInfo) -> PgRelation {
+    open(Oid::from(arguments(call)[0].value.value() as u32))
 }
 
-/// Opens a sequence. Like PostgreSQL, it keeps `ALTER SEQUENCE` out until the transaction ends.
+/// Like PostgreSQL, keeps `ALTER SEQUENCE` out until the transaction ends.
 fn open(sequence: Oid) -> PgRelation {
     // SAFETY: any OID may be tried. A `regclass` holds no lock, so it may have been dropped.
     let sequence = unsafe {
@@ -70,39 +51,14 @@ fn open(sequence: Oid) -> PgRelation {
     sequence
 }
 
-/// Opens a sequence and runs `use_it` on it. While another transaction is altering that, it waits
-/// without the sequence's lock, which that transaction's worker needs.
-fn with_sequence(oid: Oid, use_it: impl Fn(&PgRelation) -> Result<Datum, Reserved>) -> Datum {
-    let mut waited = Duration::ZERO;
-    loop {
-        let sequence = open(oid);
-        if let Ok(result) = use_it(&sequence) {
-            return result;
-        }
-        if waited > leases::RETRY_TIME_MAX {
-            leases::give_up(&sequence);
-        }
-        let key = class_of(&sequence).name().key();
-        drop(sequence);
-        // SAFETY: `open` took this lock.
-        unsafe { pg_sys::UnlockRelationOid(oid, pg_sys::RowExclusiveLock as _) };
-        lock_client::wait_until_free(&[Lock { key, mode: LockMode::WeakTable }]);
-        // A job may have reserved it without that lock, as one does that renames its schema.
-        std::thread::sleep(RESERVATION_POLL);
-        waited += RESERVATION_POLL;
-    }
-}
-
 fn class_of(sequence: &PgRelation) -> Class {
     // SAFETY: an open relation has its row.
     Class(unsafe { *sequence.rd_rel })
 }
 
-/// Raises `42501` unless the user has one of these rights on the sequence.
 fn require(sequence: &PgRelation, any_of: u32) {
     // SAFETY: the sequence is open.
-    let verdict =
-        unsafe { pg_sys::pg_class_aclcheck(sequence.oid(), pg_sys::GetUserId(), any_of as _) };
+    let verdict = unsafe { pg_sys::pg_class_aclcheck(sequence.oid(), pg_sys::GetUserId(), any_of) };
     if verdict != pg_sys::AclResult::ACLCHECK_OK {
         let message = format!("permission denied for sequence {}", sequence.name());
         fail(PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE, message);
@@ -123,53 +79,33 @@ fn is_shared(sequence: &PgRelation, function: &std::ffi::CStr) -> bool {
     is_shared
 }
 
-/// Our `nextval(regclass)`.
-///
-/// # Safety
-/// As for [`argument_at`].
-unsafe fn nextval(call: FunctionCallInfo) -> Datum {
-    // SAFETY: as the caller promises.
-    let oid = unsafe { sequence_argument(call) };
-    // SAFETY: the call's expression, if it has one, outlasts the call.
-    let expression = unsafe { (*call).flinfo.as_ref().map(|it| Tree::from_raw(it.fn_expr)) };
-    let is_for_identity = expression.is_some_and(identity::is_for_identity);
-    with_sequence(oid, |sequence| try_nextval(sequence, is_for_identity))
-}
-
-fn try_nextval(sequence: &PgRelation, is_for_identity: bool) -> Result<Datum, Reserved> {
-    if !is_for_identity {
-        require(sequence, pg_sys::ACL_USAGE | pg_sys::ACL_UPDATE);
+fn nextval(call: FunctionCallInfo) -> Datum {
+    let sequence = sequence_argument(call);
+    // SAFETY: PostgreSQL made the call record.
+    let expression = unsafe { (*call).flinfo.as_ref() }.map(|function| Tree(function.fn_expr));
+    if !expression.is_some_and(identity::is_for_identity) {
+        require(&sequence, pg_sys::ACL_USAGE | pg_sys::ACL_UPDATE);
     }
-    let leased = is_shared(sequence, c"nextval()").then(|| {
-        snapshots::check_sequence(&class_of(sequence));
-        leases::draw(sequence)
+    let leased = is_shared(&sequence, c"nextval()").then(|| {
+        snapshots::check_sequence(&class_of(&sequence));
+        leases::draw(&sequence)
     });
-    let leased = leased.transpose()?.flatten();
+    let leased = leased.flatten();
     let value = leased.unwrap_or_else(|| {
         private::note_changed(&[sequence.oid()]);
-        crate::pg::compat::next_value(sequence.oid())
+        crate::compat::next_value(sequence.oid())
     });
-    currval::note_drawn(sequence.oid(), value);
-    Ok(value.into())
+    memory::remember(sequence.oid(), value, true);
+    value.into()
 }
 
-/// Our `setval(regclass, bigint [, boolean])`.
-///
-/// # Safety
-/// As for [`argument_at`].
-unsafe fn setval(call: FunctionCallInfo) -> Datum {
-    // SAFETY: as the caller promises.
-    unsafe {
-        let value = argument_at(call, 1).expect("it takes a value") as i64;
-        let is_called = argument_at(call, 2).is_none_or(|flag| flag != 0);
-        with_sequence(sequence_argument(call), |sequence| try_setval(sequence, value, is_called))
-    }
-}
-
-fn try_setval(sequence: &PgRelation, value: i64, is_called: bool) -> Result<Datum, Reserved> {
-    require(sequence, pg_sys::ACL_UPDATE);
-    let is_shared = is_shared(sequence, c"setval()");
-    let SequenceLimits { min, max, .. } = limits(sequence);
+fn setval(call: FunctionCallInfo) -> Datum {
+    let sequence = sequence_argument(call);
+    let value = arguments(call)[1].value.value() as i64;
+    let is_called = arguments(call).get(2).is_none_or(|flag| flag.value.value() != 0);
+    require(&sequence, pg_sys::ACL_UPDATE);
+    let is_shared = is_shared(&sequence, c"setval()");
+    let Limits { min, max, .. } = limits(&sequence);
     if !(min..=max).contains(&value) {
         let name = sequence.name();
         fail(
@@ -180,27 +116,22 @@ fn try_setval(sequence: &PgRelation, value: i64, is_called: bool) -> Result<Datu
         );
     }
     if is_shared {
-        crate::capture::transaction::before_immediate_effect();
+        crate::transaction::before_immediate_effect();
     }
-    if !(is_shared && leases::set(sequence, value, is_called)?) {
+    if !(is_shared && leases::set(&sequence, value, is_called)) {
         private::note_changed(&[sequence.oid()]);
-        store(sequence, value, is_called);
+        store(&sequence, value, is_called);
     }
     if is_called {
-        currval::set_current(sequence.oid(), value);
+        memory::remember(sequence.oid(), value, false);
     }
-    Ok(value.into())
+    value.into()
 }
 
-/// Our `currval(regclass)`.
-///
-/// # Safety
-/// As for [`argument_at`].
-unsafe fn currval(call: FunctionCallInfo) -> Datum {
-    // SAFETY: as the caller promises.
-    let sequence = open(unsafe { sequence_argument(call) });
+fn currval(call: FunctionCallInfo) -> Datum {
+    let sequence = sequence_argument(call);
     require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
-    currval::current(sequence.oid()).map(Datum::from).unwrap_or_else(|| {
+    memory::current(sequence.oid()).map(Datum::from).unwrap_or_else(|| {
         fail(
             PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
             format!(
@@ -211,9 +142,8 @@ unsafe fn currval(call: FunctionCallInfo) -> Datum {
     })
 }
 
-/// Our `lastval()`.
 fn lastval(_: FunctionCallInfo) -> Datum {
-    let Some((sequence, value)) = currval::last().filter(|&(it, _)| Class::of(it).is_some()) else {
+    let Some((sequence, value)) = memory::last().filter(|&(it, _)| Class::of(it).is_some()) else {
         let code = PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE;
         fail(code, "lastval is not yet defined in this session")
     };
@@ -221,19 +151,33 @@ fn lastval(_: FunctionCallInfo) -> Datum {
     value.into()
 }
 
-fn limits(sequence: &PgRelation) -> SequenceLimits {
-    let row: sys::FormData_pg_sequence =
-        catalog::row(sequence.oid()).expect("the sequence is open");
-    SequenceLimits {
-        increment: row.seqincrement,
-        min: row.seqmin,
-        max: row.seqmax,
-        cycle: row.seqcycle,
+fn limits(sequence: &PgRelation) -> Limits {
+    /// `FormData_pg_sequence`, which pgrx does not bind.
+    #[repr(C)]
+    struct Definition {
+        relation: Oid,
+        kind: Oid,
+        start: i64,
+        increment: i64,
+        max: i64,
+        min: i64,
+        cache: i64,
+        cycle: bool,
     }
+    let Definition { increment, max, min, cycle, .. } =
+        catalog::row(SysCacheIdentifier::SEQRELID, sequence.oid()).expect("the sequence is open");
+    Limits { increment, min, max, cycle }
 }
 
 /// `last_value` and `is_called`, as the sequence's one page has them.
 fn stored(sequence: &PgRelation) -> (i64, bool) {
+    /// `FormData_pg_sequence_data`, which pgrx does not bind.
+    #[repr(C)]
+    struct State {
+        last_value: i64,
+        log_count: i64,
+        is_called: bool,
+    }
     // SAFETY: a sequence has one page with one tuple, which we read under the page's lock.
     unsafe {
         let buffer = pg_sys::ReadBuffer(sequence.as_ptr(), 0);
@@ -241,7 +185,7 @@ fn stored(sequence: &PgRelation) -> (i64, bool) {
         let page = pg_sys::BufferGetPage(buffer);
         let tuple = pg_sys::PageGetItem(page, pg_sys::PageGetItemId(page, 1));
         let header = (*tuple.cast::<pg_sys::HeapTupleHeaderData>()).t_hoff;
-        let state = tuple.add(header.into()).cast::<sys::FormData_pg_sequence_data>().read();
+        let state = tuple.add(header.into()).cast::<State>().read();
         pg_sys::UnlockReleaseBuffer(buffer);
         (state.last_value, state.is_called)
     }
@@ -259,12 +203,12 @@ fn store(sequence: &PgRelation, last_value: i64, is_called: bool) {
 pub fn apply(change: &Sequence, is_job: bool) {
     let sequence = catalog::open_named(&change.name, pg_sys::RowExclusiveLock);
     if is_job && !private::is_private(&sequence) {
-        crate::pg::compat::copy_to_new_file(sequence.oid());
+        crate::compat::copy_to_new_file(sequence.oid());
         // SAFETY: a transaction is running.
         unsafe { pg_sys::CommandCounterIncrement() };
     }
     store(&sequence, change.last_value, change.is_called);
-    if change.revokes_leases {
-        leases::revoke(sequence.oid());
+    if change.voids_leases {
+        leases::void(sequence.oid());
     }
 }

@@ -6,54 +6,46 @@
 use std::collections::BTreeMap;
 
 use interlock_changes::keys;
-use interlock_link::{Lock, LockMode, WaitPolicy};
-use interlock_link::{LockGrant, LockScope};
+use interlock_link::{LockMode, WaitPolicy};
 use interlock_writeset::Claim;
 use pgrx::pg_getarg;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, LOCKMODE, LOCKTAG, LockAcquireResult};
 
-use crate::capture::lock_client::barrier::statement_start;
-use crate::capture::lock_client::{self, WithBarrier};
-use crate::capture::transaction;
-use crate::pg::backend::Local;
-use crate::pg::error::refuse;
-use crate::pg::settings::is_client;
-use crate::sql_function;
+use crate::backend::Local;
+use crate::error::refuse;
+use crate::settings::is_client;
+use crate::{locks, sql_function, transaction};
 
-/// An advisory lock as PostgreSQL names it.
 #[derive(Clone, Copy)]
-struct AdvisoryLock {
+struct Lock {
     tag: LOCKTAG,
     mode: LOCKMODE,
 }
 
 /// A lock that is held for the session.
-struct SessionLock {
+struct Hold {
     /// The request that got it from the group.
     request: u64,
-    lock: AdvisoryLock,
+    lock: Lock,
     count: u64,
-    /// The count before the statement in [`LOCKING_STATEMENT`].
+    /// What that was before the statement in [`LOCKING_STATEMENT`].
     count_before: u64,
 }
 
-/// The start of the client's message, if its running statement has taken a lock.
+/// When the client's message began whose running statement has taken a lock.
 static LOCKING_STATEMENT: Local<Option<pg_sys::TimestampTz>> = Local::new(None);
 
-/// The value of [`LOCKING_STATEMENT`] when the client's last statement ended.
+/// What that was when the client's last statement ended.
 static LAST_STATEMENT: Local<Option<pg_sys::TimestampTz>> = Local::new(None);
 
 /// Whether the transaction has reached its commit.
 static IS_COMMITTING: Local<bool> = Local::new(false);
 
-static SESSION_LOCKS: Local<BTreeMap<Claim, SessionLock>> = Local::new(BTreeMap::new());
+static SESSION_LOCKS: Local<BTreeMap<Claim, Hold>> = Local::new(BTreeMap::new());
 
 /// The locks that the group has granted the transaction, each with the subtransaction that asked.
 static TRANSACTION_LOCKS: Local<BTreeMap<Claim, pg_sys::SubTransactionId>> =
     Local::new(BTreeMap::new());
-
-/// The lock by which pgBackRest keeps two backups apart.
-const PGBACKREST_KEY: u64 = 12_340_078_987_004_321;
 
 const EXCLUSIVE: LOCKMODE = pg_sys::ExclusiveLock as _;
 const SHARED: LOCKMODE = pg_sys::ShareLock as _;
@@ -65,7 +57,7 @@ enum Scope {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum WaitMode {
+enum Manner {
     Wait,
     Try,
 }
@@ -73,18 +65,16 @@ enum WaitMode {
 macro_rules! functions {
     ($($symbol:literal $name:ident: $mode:ident, |$lock:ident| $body:expr;)*) => {$(
         sql_function!($symbol, $name);
-        /// # Safety
-        /// The call has the arguments of PostgreSQL's function, and none is null.
         unsafe fn $name(call: FunctionCallInfo) -> Datum {
             // SAFETY: PostgreSQL made the call record.
-            let $lock = unsafe { AdvisoryLock::named_by(call, $mode) };
+            let $lock = unsafe { Lock::named_by(call, $mode) };
             $body.into()
         }
     )*};
 }
 
+use Manner::{Try, Wait};
 use Scope::{Session, Transaction};
-use WaitMode::{Try, Wait};
 functions! {
     "interlock_advisory_lock" lock: EXCLUSIVE, |it| it.take(Session, Wait);
     "interlock_advisory_lock_shared" lock_shared: SHARED, |it| it.take(Session, Wait);
@@ -107,9 +97,7 @@ fn unlock_all(_: FunctionCallInfo) -> Datum {
     Datum::null()
 }
 
-impl AdvisoryLock {
-    /// The lock that a call's arguments name.
-    ///
+impl Lock {
     /// # Safety
     /// The function is strict, and takes one `int8` or two `int4`.
     unsafe fn named_by(call: FunctionCallInfo, mode: LOCKMODE) -> Self {
@@ -133,7 +121,6 @@ impl AdvisoryLock {
         Self { tag, mode }
     }
 
-    /// The claim that a holder's write set makes.
     fn claim(&self) -> Claim {
         let tag = &self.tag;
         let name = [tag.locktag_field2, tag.locktag_field3, tag.locktag_field4.into()];
@@ -141,45 +128,33 @@ impl AdvisoryLock {
         if self.mode == SHARED { Claim::shared(key) } else { Claim::exclusive(key) }
     }
 
-    /// Takes the lock on this member and then in the group. Returns false if a try has failed.
-    fn take(self, scope: Scope, wait_mode: WaitMode) -> bool {
+    fn take(self, scope: Scope, manner: Manner) -> bool {
         /// Gives the local lock back unless the group grants its part, even on an error.
-        struct Tentative {
-            lock: AdvisoryLock,
-            scope: Scope,
-        }
+        struct Tentative(Lock, Scope);
         impl Drop for Tentative {
             fn drop(&mut self) {
                 // SAFETY: we hold this lock.
-                unsafe {
-                    pg_sys::LockRelease(&self.lock.tag, self.lock.mode, self.scope == Session)
-                };
+                unsafe { pg_sys::LockRelease(&self.0.tag, self.0.mode, self.1 == Session) };
             }
         }
 
         if !is_client() {
-            // The member runs one backup at a time, and a client's lock must not keep it from that.
-            if u64::from(self.tag.locktag_field2) << 32 | u64::from(self.tag.locktag_field3)
-                == PGBACKREST_KEY
-            {
-                return true;
-            }
             refuse("cannot take an advisory lock outside a client's session", "Remove the call.");
         }
-        crate::capture::convoy::refuse_at_once();
+        crate::convoy::refuse_at_once();
         let statement = Some(statement_start());
         if LOCKING_STATEMENT.with(|known| std::mem::replace(known, statement)) != statement {
             SESSION_LOCKS.with(|held| held.values_mut().for_each(|it| it.count_before = it.count));
         }
         // SAFETY: the tag is copied.
-        let got = unsafe {
-            pg_sys::LockAcquire(&self.tag, self.mode, scope == Session, wait_mode == Try)
-        };
+        let got =
+            unsafe { pg_sys::LockAcquire(&self.tag, self.mode, scope == Session, manner == Try) };
         if got == LockAcquireResult::LOCKACQUIRE_NOT_AVAIL {
             return false;
         }
-        let tentative = Tentative { lock: self, scope };
-        let policy = if wait_mode == Try { lock_client::skip(1) } else { WaitPolicy::Block };
+        let tentative = Tentative(self, scope);
+        let policy =
+            if manner == Try { WaitPolicy::Skip { granted_max: 1 } } else { WaitPolicy::Block };
         let is_granted = match scope {
             Session => self.take_for_session(policy),
             Transaction => self.take_for_transaction(policy),
@@ -192,20 +167,13 @@ impl AdvisoryLock {
         true
     }
 
-    fn in_group(&self) -> Lock {
+    fn in_group(&self) -> interlock_link::Lock {
         let mode = if self.mode == SHARED {
             LockMode::AdvisoryShared
         } else {
             LockMode::AdvisoryExclusive
         };
-        Lock { key: self.claim().key(), mode }
-    }
-
-    /// Asks the group for it. Returns the request's number and the grant, if it was granted.
-    fn acquire(&self, scope: LockScope, policy: WaitPolicy) -> Option<(u64, LockGrant)> {
-        let has_barrier = super::consistency::is_each_statement_synchronized();
-        let with_barrier = if has_barrier { WithBarrier::IfDue } else { WithBarrier::Always };
-        lock_client::acquire_advisory(self.in_group(), scope, policy, with_barrier)
+        interlock_link::Lock { key: self.claim().key(), mode }
     }
 
     fn take_for_session(&self, policy: WaitPolicy) -> bool {
@@ -213,13 +181,13 @@ impl AdvisoryLock {
         if SESSION_LOCKS.with(|held| held.get_mut(&claim).map(|hold| hold.count += 1).is_some()) {
             return true;
         }
-        let Some((request, grant)) = self.acquire(LockScope::Session, policy) else {
+        let Some((request, grant)) = locks::acquire_for_session(self.in_group(), policy) else {
             return false;
         };
         SESSION_LOCKS.with(|held| {
-            held.insert(claim, SessionLock { request, lock: *self, count: 1, count_before: 0 })
+            held.insert(claim, Hold { request, lock: *self, count: 1, count_before: 0 })
         });
-        transaction::lock_granted(claim, LockScope::Session, grant.last_conflict);
+        transaction::lock_granted(claim, true, grant.last_conflict);
         true
     }
 
@@ -227,20 +195,20 @@ impl AdvisoryLock {
         if TRANSACTION_LOCKS.with(|held| held.contains_key(&self.claim())) {
             return true;
         }
-        let Some((_, grant)) = self.acquire(LockScope::Transaction, policy) else { return false };
+        let asked = locks::acquire(&[self.in_group()], policy);
+        let Some(grant) = asked.ok().filter(|it| !it.granted.is_empty()) else { return false };
         // SAFETY: a transaction is running.
         let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
         TRANSACTION_LOCKS.with(|held| held.insert(self.claim(), subtransaction));
-        transaction::lock_granted(self.claim(), LockScope::Transaction, grant.last_conflict);
+        transaction::lock_granted(self.claim(), false, grant.last_conflict);
         true
     }
 
-    /// Releases one hold of a session lock. Returns whether the session had it.
     fn unlock(self) -> bool {
         let claim = self.claim();
         if SESSION_LOCKS.with(|held| held.contains_key(&claim)) {
             transaction::claim_lock(claim);
-            lock_client::check_not_lost();
+            locks::check_not_lost();
         }
         // SAFETY: PostgreSQL warns of a lock that we do not hold.
         let was_held = unsafe { pg_sys::LockRelease(&self.tag, self.mode, true) };
@@ -250,20 +218,24 @@ impl AdvisoryLock {
             if hold.count == 0 { held.remove(&claim) } else { None }
         });
         if let Some(hold) = ended {
-            lock_client::release_for_session(hold.request);
-            lock_client::confirm_releases();
+            locks::release_for_session(hold.request);
+            locks::confirm_releases();
         }
         was_held
     }
 }
 
-/// Leaves the locks that the client's statement took to the client, since it has run to its end.
+fn statement_start() -> pg_sys::TimestampTz {
+    // SAFETY: it reads a global.
+    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
+}
+
+/// The client's statement has run to its end, so the locks that it took are the client's to release.
 pub fn after_statement() {
     LAST_STATEMENT.set(LOCKING_STATEMENT.with(Option::take));
 }
 
-/// Notes that the commit has begun. One that no `COMMIT` has asked for belongs to the last
-/// statement, and fails with it.
+/// A commit that no `COMMIT` has asked for belongs to the last statement, and fails with it.
 pub fn on_commit_begun() {
     IS_COMMITTING.set(true);
     if let Some(last) = LAST_STATEMENT.with(Option::take) {
@@ -278,11 +250,10 @@ pub fn depend_on_verdict() -> bool {
         && SESSION_LOCKS.with(|held| held.values().any(|hold| hold.count > hold.count_before))
 }
 
-/// Forgets the transaction's locks.
 pub fn after_transaction() {
     forget_since(0);
     LAST_STATEMENT.set(None);
-    IS_COMMITTING.set(crate::capture::hand_off::in_place::is_under_way());
+    IS_COMMITTING.set(transaction::in_place::is_under_way());
 }
 
 /// Releases the session locks that the failing statement has taken, as if it had failed before it
@@ -298,27 +269,26 @@ pub fn undo_statement() {
                 hold.count -= 1;
             }
             match hold.count {
-                0 => lock_client::release_for_session(hold.request),
+                0 => locks::release_for_session(hold.request),
                 _ => drop(SESSION_LOCKS.with(|held| held.insert(claim, hold))),
             }
         }
     }
 }
 
-/// Whether the session holds a lock of its own.
 pub fn any_for_session() -> bool {
     SESSION_LOCKS.with(|held| !held.is_empty())
 }
 
-/// Releases all of the session's locks in the group, once PostgreSQL has released them.
+/// PostgreSQL has released all of the session's locks.
 pub fn release_all() {
     for hold in SESSION_LOCKS.with(std::mem::take).into_values() {
-        lock_client::release_for_session(hold.request);
+        locks::release_for_session(hold.request);
     }
-    lock_client::confirm_releases();
+    locks::confirm_releases();
 }
 
-/// Forgets the locks that the transaction took since this subtransaction began, which have ended.
+/// The locks that the transaction took since this subtransaction began have ended.
 pub fn forget_since(subtransaction: pg_sys::SubTransactionId) {
     TRANSACTION_LOCKS.with(|held| held.retain(|_, asker| *asker < subtransaction));
 }
@@ -327,10 +297,6 @@ pub fn forget_since(subtransaction: pg_sys::SubTransactionId) {
 /// if the group has taken any lock away.
 pub fn claim_held() {
     let claims: Vec<_> = SESSION_LOCKS.with(|held| held.keys().copied().collect());
-    // A write set loses anyway if its locks are lost, but a session must be ended.
-    let is_checked_later = claims.is_empty() && transaction::has_changes();
     claims.into_iter().for_each(transaction::claim_lock);
-    if !is_checked_later {
-        lock_client::check_not_lost();
-    }
+    locks::check_not_lost();
 }

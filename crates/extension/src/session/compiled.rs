@@ -13,14 +13,13 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, PLpgSQL_execstate, PLpgSQL_function, PLpgSQL_plugin, TransactionId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::settings::{OF_PARSING, SessionSettings};
-use crate::pg::backend::Local;
-use crate::pg::compat;
-use crate::pg::settings::builtin;
+use super::settings::{OF_PARSING, Settings};
+use crate::backend::Local;
+use crate::settings::builtin;
 
 /// Hashes of the settings by which a function's source is read.
 #[derive(Clone, Copy, PartialEq)]
-struct CompileContext {
+struct Context {
     session: u64,
     search_path: u64,
     role: u64,
@@ -29,21 +28,21 @@ struct CompileContext {
 struct Compiled {
     /// The version of the function, by which PL/pgSQL tells whether it has been replaced.
     xmin: TransactionId,
-    under: CompileContext,
+    under: Context,
     /// The last transaction that ran it. Within that one it stays as it is, as in PostgreSQL.
     run_in: u64,
 }
 
-struct FunctionCache {
+struct State {
     functions: FxHashMap<*mut PLpgSQL_function, Compiled>,
-    context: CompileContext,
+    context: Context,
     transaction: u64,
     has_context_changed: bool,
 }
 
-static CACHE: Local<FunctionCache> = Local::new(FunctionCache {
+static STATE: Local<State> = Local::new(State {
     functions: FxHashMap::with_hasher(FxBuildHasher),
-    context: CompileContext { session: 0, search_path: 0, role: 0 },
+    context: Context { session: 0, search_path: 0, role: 0 },
     transaction: 0,
     has_context_changed: false,
 });
@@ -55,7 +54,6 @@ static ASSIGN: Local<[pg_sys::GucStringAssignHook; 2]> = Local::new([None; 2]);
 static mut PLUGIN: PLpgSQL_plugin =
     PLpgSQL_plugin { func_setup: Some(before_function), ..unsafe { std::mem::zeroed() } };
 
-/// Hooks the assignment of `search_path` and `role`. Call it in the postmaster.
 pub fn watch_settings() {
     // SAFETY: both are strings, and the postmaster is still starting.
     let [path, role] = [c"search_path", c"role"]
@@ -63,10 +61,6 @@ pub fn watch_settings() {
     ASSIGN.set([path.assign_hook.replace(assign::<0>), role.assign_hook.replace(assign::<1>)]);
 }
 
-/// Notes a new search path (0) or role (1).
-///
-/// # Safety
-/// As for a setting's assign hook.
 #[pg_guard]
 unsafe extern "C-unwind" fn assign<const SETTING: usize>(value: *const c_char, extra: *mut c_void) {
     // SAFETY: these are the arguments that the hook was called with. An assign hook cannot fail.
@@ -77,17 +71,16 @@ unsafe extern "C-unwind" fn assign<const SETTING: usize>(value: *const c_char, e
     change(|it| *[&mut it.search_path, &mut it.role][SETTING] = hash);
 }
 
-/// Hides the functions that were compiled under other settings than these, which the session has
-/// from now on.
-pub fn keep_only_for(settings: &SessionSettings) {
-    if CACHE.with(|it| it.context.session == 0) {
+/// The session has these settings from now on.
+pub fn keep_only_for(settings: &Settings) {
+    if STATE.with(|it| it.context.session == 0) {
         install_plugin();
     }
     change(|it| it.session = settings.hash_of(OF_PARSING));
 }
 
-fn change(edit: impl FnOnce(&mut CompileContext)) {
-    CACHE.with(|state| {
+fn change(edit: impl FnOnce(&mut Context)) {
+    STATE.with(|state| {
         let before = state.context;
         edit(&mut state.context);
         if state.context != before {
@@ -97,9 +90,8 @@ fn change(edit: impl FnOnce(&mut CompileContext)) {
     });
 }
 
-/// Hides the functions that stayed valid only because the transaction had run them.
 pub fn after_transaction() {
-    CACHE.with(|state| {
+    STATE.with(|state| {
         state.transaction += 1;
         if std::mem::take(&mut state.has_context_changed) {
             state.hide_others();
@@ -107,20 +99,22 @@ pub fn after_transaction() {
     });
 }
 
-impl FunctionCache {
-    /// Makes each function that was compiled in another context look replaced, and the others
-    /// valid.
+impl State {
     fn hide_others(&self) {
         for (&function, compiled) in &self.functions {
-            // SAFETY: PL/pgSQL never frees the record of a function that has run.
-            let Some(xmin) = compat::compiled_version(unsafe { &mut *function }) else { continue };
+            // SAFETY: PostgreSQL 15 never frees this record, and checks `fn_xmin` at each call.
+            let function = unsafe { &mut *function };
+            // PL/pgSQL has thrown it away, or has failed to compile it again.
+            if function.fn_hashkey.is_null() {
+                continue;
+            }
             let is_valid = compiled.under == self.context || compiled.run_in == self.transaction;
-            *xmin = if is_valid { compiled.xmin } else { pg_sys::InvalidTransactionId };
+            function.fn_xmin = if is_valid { compiled.xmin } else { pg_sys::InvalidTransactionId };
         }
     }
 }
 
-/// Takes PL/pgSQL's one plugin slot, unless an operator's debugger or profiler has it.
+/// PL/pgSQL has room for one plugin, and an operator's debugger or profiler keeps it.
 fn install_plugin() {
     // SAFETY: the name is copied, and the variable and the plugin live as long as the process.
     unsafe {
@@ -131,20 +125,16 @@ fn install_plugin() {
     }
 }
 
-/// Notes in which context a function runs. It raises no error, and so needs no guard.
-///
-/// # Safety
-/// PL/pgSQL is about to run `function`.
+/// Raises no error, and so needs no guard.
 unsafe extern "C-unwind" fn before_function(
     _: *mut PLpgSQL_execstate,
     function: *mut PLpgSQL_function,
 ) {
     // SAFETY: PL/pgSQL is about to run it.
-    let (oid, xmin) =
-        unsafe { ((*function).fn_oid, compat::compiled_version(&mut *function).copied()) };
+    let (oid, xmin) = unsafe { ((*function).fn_oid, (*function).fn_xmin) };
     // A `DO` block has no OID, and is freed afterwards.
-    if let Some(xmin) = xmin.filter(|_| oid != pg_sys::Oid::INVALID) {
-        CACHE.with(|state| {
+    if oid != pg_sys::Oid::INVALID {
+        STATE.with(|state| {
             let now = Compiled { xmin, under: state.context, run_in: state.transaction };
             let known = state.functions.get(&function);
             if known.is_none_or(|it| (it.xmin, it.run_in) != (xmin, now.run_in)) {

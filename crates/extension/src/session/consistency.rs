@@ -1,25 +1,23 @@
 //! `interlock.consistency` and `interlock.retries`.
 //!
 //! The gateway acts on both, but it learns of a `SET` only when the backend is next idle. Until
-//! then it is for this module to keep a synchronized read from being stale. It does the same for
-//! a transaction that begins in the middle of a procedure or a query string, unseen by the gateway.
+//! then it is for this module to keep a synchronized read from being stale. So it is for each
+//! transaction that begins in the middle of a procedure or a query string, unseen by the gateway.
 
 use std::ffi::{CStr, c_int, c_void};
 use std::ptr;
 use std::time::Duration;
 
-use interlock_link::{BackendReply, BackendRpc, Consistency};
+use interlock_link::{Answer, Ask, Consistency};
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard, pg_sys};
 
-use super::settings::SessionSettings;
-use crate::capture::hand_off::in_place;
-use crate::capture::lock_client::barrier;
-use crate::capture::transaction::statement;
-use crate::pg::backend::Local;
-use crate::pg::error::{fail, raise};
-use crate::pg::settings::is_client;
-use crate::pg::{isolation, link};
+use super::settings::Settings;
+use crate::backend::Local;
+use crate::error::{fail, raise};
+use crate::settings::is_client;
+use crate::transaction::{in_place, statement};
+use crate::{isolation, link};
 
 const CONSISTENCY_NAME: &CStr = c"interlock.consistency";
 const RETRIES_NAME: &CStr = c"interlock.retries";
@@ -36,6 +34,9 @@ const SYNCHRONIZED: c_int = 2;
 static mut LEVEL: c_int = 0;
 static RETRIES: GucSetting<i32> = GucSetting::<i32>::new(20);
 
+/// Whether this transaction asked for synchronized reads, and has not yet waited for the group.
+static BARRIER_DUE: Local<bool> = Local::new(false);
+
 /// Whether the query string goes on after the `COMMIT` or `ROLLBACK` that is ending this transaction.
 static ANOTHER_FOLLOWS: Local<bool> = Local::new(false);
 
@@ -51,7 +52,6 @@ static COPIED: Local<Option<i64>> = Local::new(None);
 /// The start of the statement after which the running transaction has passed a barrier to commit.
 static PASSED_IN: Local<pg_sys::TimestampTz> = Local::new(0);
 
-/// Defines the two settings. Call it in the postmaster.
 pub fn define() {
     let entry = |name, val| pg_sys::config_enum_entry { name, val, hidden: false };
     let levels = LEVELS.iter().zip(0..).map(|((name, _), number)| entry(name.as_ptr(), number));
@@ -86,52 +86,40 @@ pub fn define() {
     );
 }
 
-/// The consistency that a session with these settings asks for, or `None` for `auto` without
-/// locking.
-pub fn of(settings: &SessionSettings) -> Option<Consistency> {
+pub fn of(settings: &Settings) -> Option<Consistency> {
     let value = settings.get(CONSISTENCY_NAME);
     let level = LEVELS.iter().find(|(name, _)| **name == *value).and_then(|&(_, level)| level);
     level.or(isolation::is_locking().then_some(Consistency::Synchronized))
 }
 
-/// The value of `interlock.retries` in these settings.
-pub fn retries_of(settings: &SessionSettings) -> u32 {
+pub fn retries_of(settings: &Settings) -> u32 {
     settings.get(RETRIES_NAME).to_string_lossy().parse().expect("PostgreSQL checked the range")
 }
 
-/// Notes that a transaction has asked for synchronized reads.
-///
-/// # Safety
-/// As for a setting's assign hook.
 #[pg_guard]
 unsafe extern "C-unwind" fn assigned(level: c_int, _extra: *mut c_void) {
     // SAFETY: a plain global. Outside a live transaction this is a rollback restoring a value.
     if level == SYNCHRONIZED && unsafe { LEVEL != SYNCHRONIZED && pg_sys::IsTransactionState() } {
-        barrier::IS_REQUESTED.set(is_client());
+        BARRIER_DUE.set(is_client());
     }
 }
 
 fn is_barrier_due() -> bool {
     // SAFETY: a plain global.
-    barrier::IS_REQUESTED.get() && unsafe { LEVEL == SYNCHRONIZED }
+    BARRIER_DUE.get() && unsafe { LEVEL == SYNCHRONIZED }
 }
 
-/// Whether the running statement has passed a barrier, or [owes](crate::locks::barrier) one.
-pub fn is_each_statement_synchronized() -> bool {
-    let is_synchronized = |it| of(it) == Some(Consistency::Synchronized);
-    // SAFETY: a plain global.
-    isolation::is_read_committed()
-        && unsafe { LEVEL != LOCAL }
-        && super::pooled_settings().as_ref().is_some_and(is_synchronized)
+fn pass_barrier() {
+    link::ask(&Ask::Synchronize);
+    BARRIER_DUE.set(false);
 }
 
-/// Passes the barrier that a `SET` has just asked for. It cannot wait for the next statement, whose
-/// snapshot PostgreSQL takes before any hook.
+/// PostgreSQL takes the snapshot before any hook of the next statement, so the wait comes now.
 pub fn after_set() {
     // SAFETY: a plain global.
     if is_barrier_due() && (isolation::is_read_committed() || unsafe { !pg_sys::FirstSnapshotSet })
     {
-        barrier::pass();
+        pass_barrier();
     }
 }
 
@@ -147,9 +135,9 @@ fn before_late_query() {
     let is_due = has_read_more || is_at_commit && PASSED_IN.get() != now;
     // SAFETY: a plain global.
     if is_due && isolation::is_read_committed() && unsafe { LEVEL != LOCAL } {
-        barrier::pass();
+        pass_barrier();
         PASSED_IN.set(if is_at_commit { now } else { 0 });
-        let _ = crate::capture::transaction::snapshot::advance();
+        let _ = crate::transaction::snapshot::advance();
     }
 }
 
@@ -158,7 +146,6 @@ pub fn around_copy(is_from: bool, run: impl FnOnce()) {
     COPIED.during(is_from.then_some(-1), run);
 }
 
-/// Passes a barrier that is still due, or raises an error if the query could read stale data.
 pub fn before_query() {
     before_late_query();
     if BARRIER_FAILED.get() {
@@ -190,23 +177,16 @@ pub fn before_next_transaction() {
     let is_due = goes_on
         && !in_place::is_under_way()
         && super::pooled_settings().is_some_and(|it| of(&it) == Some(Consistency::Synchronized));
-    let passes = || {
-        matches!(
-            link::call_once(&BackendRpc::Synchronize, BARRIER_PATIENCE),
-            Ok(BackendReply::Done)
-        )
-    };
+    let passes = || matches!(link::ask_once(&Ask::Synchronize, BARRIER_PATIENCE), Ok(Answer::Done));
     BARRIER_FAILED.set(is_due && !passes());
 }
 
-/// Drops the barrier that installing a session's settings has asked for. The gateway knows the
-/// setting of a session that it has just moved here.
+/// The gateway knows the setting of a session that it has just moved here.
 pub fn changed_client() {
-    barrier::IS_REQUESTED.set(false);
+    BARRIER_DUE.set(false);
 }
 
-/// Forgets the transaction's barriers.
 pub fn after_transaction() {
     PASSED_IN.set(0);
-    barrier::IS_REQUESTED.set(false);
+    BARRIER_DUE.set(false);
 }

@@ -2,18 +2,15 @@
 
 use std::time::Duration;
 
-use interlock_link::{BackendReply, BackendRpc, Canceler, LockListing};
+use interlock_link::{Answer, Ask, Canceler, LockListing};
 use interlock_writeset::{JobId, Outcome, Timeline};
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
 
 use super::notify;
-use crate::capture::{lock_client, transaction};
-use crate::pg::backend::{Local, now, random};
-use crate::pg::error::fail;
-use crate::pg::link;
-use crate::pg::sys;
-use crate::sql_function;
+use crate::backend::{Local, now, random};
+use crate::error::fail;
+use crate::{link, sql_function, transaction};
 
 sql_function!("interlock_open_session", open_session);
 sql_function!("interlock_adopt", adopt);
@@ -24,32 +21,20 @@ sql_function!("interlock_status", status);
 sql_function!("interlock_list_locks", list_locks);
 sql_function!("interlock_cancel_job", cancel_job);
 
-/// `interlock.open_session()` begins a session from its startup packet.
-///
-/// # Safety
-/// The call has one `bytea` argument, which is not null.
 unsafe fn open_session(call: FunctionCallInfo) -> Datum {
     // SAFETY: PostgreSQL made the call record.
     super::open(unsafe { gateway_argument(call) });
     Datum::null()
 }
 
-/// `interlock.adopt()` continues a session from its encoded state.
-///
-/// # Safety
-/// The call has one `bytea` argument, which is not null.
 unsafe fn adopt(call: FunctionCallInfo) -> Datum {
     // SAFETY: PostgreSQL made the call record.
     super::adopt(unsafe { gateway_argument(call) });
     Datum::null()
 }
 
-/// The call's bytes, if the gateway has sent them. They are trusted to hold settings that only a
-/// superuser may make. So the call must be a FunctionCall message, which SQL cannot produce and the
-/// gateway does not pass on for them.
-///
-/// # Safety
-/// The call has one `bytea` argument, which is not null. The result does not outlive it.
+/// These bytes are trusted to hold settings that only a superuser may make. So the call must be a
+/// FunctionCall message, which SQL cannot produce and the gateway does not pass on for them.
 unsafe fn gateway_argument<'a>(call: FunctionCallInfo) -> &'a [u8] {
     // SAFETY: plain globals, and the function is strict and takes a `bytea`.
     unsafe {
@@ -65,10 +50,6 @@ unsafe fn gateway_argument<'a>(call: FunctionCallInfo) -> &'a [u8] {
     }
 }
 
-/// `pg_notify()` adds a notification to the transaction.
-///
-/// # Safety
-/// The call has two `text` arguments.
 unsafe fn pg_notify(call: FunctionCallInfo) -> Datum {
     // SAFETY: the function takes two `text` arguments.
     let [channel, payload] = [0, 1].map(|n| unsafe { pg_getarg(call, n) }.unwrap_or_default());
@@ -76,7 +57,6 @@ unsafe fn pg_notify(call: FunctionCallInfo) -> Datum {
     Datum::null()
 }
 
-/// `interlock.transaction_id()` names the running transaction.
 fn transaction_id(_: FunctionCallInfo) -> Datum {
     let name = transaction::name()
         .unwrap_or_else(|| timeline().issue(transaction::visible_position(), random()));
@@ -91,17 +71,13 @@ fn timeline() -> Timeline {
     if let Some((timeline, _)) = KNOWN.get().filter(|&(_, until)| now() < until) {
         return timeline;
     }
-    let BackendReply::Timeline(timeline) = link::call(&BackendRpc::Timeline) else {
+    let Answer::Timeline(timeline) = link::ask(&Ask::Timeline) else {
         unreachable!("asked for the timeline and got something else");
     };
     KNOWN.set(Some((timeline, now() + Duration::from_secs(1))));
     timeline
 }
 
-/// `interlock.outcome()` settles whether a named transaction committed.
-///
-/// # Safety
-/// The call has one `text` argument, which is not null.
 unsafe fn outcome(call: FunctionCallInfo) -> Datum {
     // SAFETY: the function is strict and takes `text`.
     let name: &str = unsafe { pg_getarg(call, 0) }.unwrap_or_default();
@@ -109,23 +85,21 @@ unsafe fn outcome(call: FunctionCallInfo) -> Datum {
         let code = PgSqlErrorCode::ERRCODE_INVALID_TEXT_REPRESENTATION;
         fail(code, format!("invalid transaction id: \"{name}\""));
     };
-    match link::call(&BackendRpc::Outcome(name)) {
-        BackendReply::Outcome(Outcome::Committed) => text("committed"),
-        BackendReply::Outcome(Outcome::Aborted) => text("aborted"),
-        BackendReply::Outcome(Outcome::Unknown) => text("unknown"),
+    match link::ask(&Ask::Outcome(name)) {
+        Answer::Outcome(Outcome::Committed) => text("committed"),
+        Answer::Outcome(Outcome::Aborted) => text("aborted"),
+        Answer::Outcome(Outcome::Unknown) => text("unknown"),
         other => unreachable!("asked for an outcome and got {other:?}"),
     }
 }
 
-/// `interlock.status()` returns the member's status as JSON.
 fn status(_: FunctionCallInfo) -> Datum {
-    match link::call(&BackendRpc::Status) {
-        BackendReply::Status(json) => text(&json),
+    match link::ask(&Ask::Status) {
+        Answer::Status(json) => text(&json),
         other => unreachable!("asked for the status and got {other:?}"),
     }
 }
 
-/// `interlock.list_locks()` returns the group's lock table as JSON.
 fn list_locks(_: FunctionCallInfo) -> Datum {
     let row = |LockListing { member, pid, lock, blocked_by }| {
         let (members, pids): (Vec<_>, Vec<_>) =
@@ -136,13 +110,9 @@ fn list_locks(_: FunctionCallInfo) -> Datum {
                 "blocking_members":{members:?},"blocking_pids":{pids:?}}}"#
         )
     };
-    text(&format!("[{}]", lock_client::list().into_iter().map(row).collect::<Vec<_>>().join(",")))
+    text(&format!("[{}]", crate::locks::list().into_iter().map(row).collect::<Vec<_>>().join(",")))
 }
 
-/// `interlock.cancel_job()` asks the group to roll back an open job.
-///
-/// # Safety
-/// The call has one `text` argument, which is not null.
 unsafe fn cancel_job(call: FunctionCallInfo) -> Datum {
     // SAFETY: the function is strict and takes `text`.
     let id: &str = unsafe { pg_getarg(call, 0) }.unwrap_or_default();
@@ -152,12 +122,12 @@ unsafe fn cancel_job(call: FunctionCallInfo) -> Datum {
     };
     // SAFETY: a transaction is running.
     let (may_signal, is_superuser) = unsafe {
-        let role = sys::ROLE_PG_SIGNAL_BACKEND;
+        let role = super::terminate::SIGNAL_ROLE;
         (pg_sys::has_privs_of_role(pg_sys::GetUserId(), role), pg_sys::superuser())
     };
-    link::call(&BackendRpc::CancelJob(
+    link::ask(&Ask::CancelJob(
         job,
-        Canceler { role: crate::pg::backend::login_role(), may_signal, is_superuser },
+        Canceler { role: super::login_role(), may_signal, is_superuser },
     ));
     Datum::null()
 }

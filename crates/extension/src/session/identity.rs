@@ -9,13 +9,13 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, GucSource, Oid};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 
-use crate::pg::backend::{Local, text};
-use crate::pg::settings::{builtin, is_client};
-use crate::pg::tree::c_text;
+use crate::backend::{Local, text};
+use crate::schema::tree::c_text;
+use crate::settings::{builtin, is_client};
 
 pub const AUTHORIZATION: &CStr = c"session_authorization";
 
-/// Marks a portable role that is given by name. Others are given by OID.
+/// Marks a travelling role that is given by name. Others are given by OID.
 const BY_NAME: char = '=';
 
 static LOGIN_ROLE: GucSetting<i32> = GucSetting::<i32>::new(0);
@@ -24,8 +24,6 @@ static CHECK_AUTHORIZATION: Local<pg_sys::GucStringCheckHook> = Local::new(None)
 /// The roles that the running transaction has created. The applier will give them other OIDs.
 static CREATED: Local<Vec<Oid>> = Local::new(Vec::new());
 
-/// Defines the setting for the login role, and hooks `session_authorization`. Call it in the
-/// postmaster.
 pub fn define() {
     let name = Box::leak(CString::new(LOGIN_ROLE_SETTING).expect("no NUL").into_boxed_c_str());
     GucRegistry::define_int_guc(
@@ -47,9 +45,6 @@ pub fn define() {
 }
 
 /// Refuses to start a backend if the name of its session's role now belongs to another role.
-///
-/// # Safety
-/// As for a setting's check hook.
 #[pg_guard]
 unsafe extern "C-unwind" fn check_login_role(
     role: *mut c_int,
@@ -65,9 +60,6 @@ unsafe extern "C-unwind" fn check_login_role(
 
 /// Lets only a role that is a superuser now become another user. PostgreSQL 15 asks whether it
 /// was one when the backend started, which may have been before this session logged in.
-///
-/// # Safety
-/// As for a setting's check hook.
 #[pg_guard]
 unsafe extern "C-unwind" fn check_authorization(
     name: *mut *mut c_char,
@@ -92,7 +84,7 @@ unsafe extern "C-unwind" fn check_authorization(
 }
 
 /// Turns a value down from within a check hook. `message` must outlive that hook's caller.
-pub fn reject(code: PgSqlErrorCode, message: &CStr) -> bool {
+fn reject(code: PgSqlErrorCode, message: &CStr) -> bool {
     // SAFETY: PostgreSQL only reads the string, and does not free it.
     unsafe {
         pg_sys::GUC_check_errcode(code as c_int);
@@ -106,18 +98,16 @@ pub fn holds_role(setting: &CStr) -> bool {
     setting == c"role" || setting == AUTHORIZATION
 }
 
-/// Notes a role that the running transaction has created.
 pub fn note_created(role: Oid) {
     CREATED.with(|created| created.push(role));
 }
 
-/// Forgets those roles.
 pub fn after_transaction() {
     CREATED.with(Vec::clear);
 }
 
-/// The portable form of a role, in which it moves with its session. `name` is what it was set by.
-pub fn to_portable(role: Oid, name: &CStr) -> CString {
+/// The form in which a role travels with a session. `name` is what it was set by.
+pub fn to_travelling(role: Oid, name: &CStr) -> CString {
     let text = match CREATED.with(|created| created.contains(&role)) {
         true => format!("{BY_NAME}{}", name_of(role).unwrap_or(name.to_string_lossy().into())),
         false => role.to_u32().to_string(),
@@ -125,14 +115,14 @@ pub fn to_portable(role: Oid, name: &CStr) -> CString {
     CString::new(text).expect("a name holds no NUL")
 }
 
-/// Whether a portable role is given by name, as it is until the session's next transaction.
-pub fn is_by_name(portable: &CStr) -> bool {
-    portable.to_string_lossy().starts_with(BY_NAME)
+/// Whether a travelling role is given by name, as it is until the session's next transaction.
+pub fn is_by_name(travelling: &CStr) -> bool {
+    travelling.to_string_lossy().starts_with(BY_NAME)
 }
 
-/// The name by which to set a portable role now. Ends the backend if the role is gone.
-pub fn to_name(portable: &CStr) -> CString {
-    let text = portable.to_string_lossy();
+/// The name by which to set a travelling role now. Ends the backend if the role is gone.
+pub fn to_name(travelling: &CStr) -> CString {
+    let text = travelling.to_string_lossy();
     let name = match text.strip_prefix(BY_NAME) {
         Some(name) => Some(name.to_owned()),
         None if text == "0" => Some("none".to_owned()),

@@ -5,84 +5,89 @@
 //! adopted describes it. README.md has the argument.
 
 mod advisory;
-mod clients;
 mod compiled;
 mod consistency;
 mod functions;
-mod hba;
 mod identity;
+mod kept;
 pub mod notify;
 mod pins;
 mod plans;
-mod saved;
-mod search_path;
 mod settings;
 mod startup;
-mod statements;
 mod temporary;
 pub mod terminate;
 mod timeout;
+mod unbound;
 
-use interlock_link::{Report, Session};
+use std::ffi::CStr;
+
+use interlock_link::{Report, Session, UNKNOWN_NAME_REMARK};
 use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
 
+pub use self::advisory::any_for_session as has_advisory_locks;
 pub use self::advisory::{after_statement, on_commit_begun};
 pub use self::consistency::{before_next_transaction, before_query};
+pub use self::kept::Kept;
 pub use self::plans::after_analysis;
-pub use self::saved::SavedSession;
-pub use self::search_path::on_schema_search;
-pub use self::settings::SessionSettings;
-pub use self::statements::around_utility;
-use crate::pg::backend::Local;
-use crate::pg::error::{fail, sqlstate};
-use crate::pg::{catalog, link, sys};
-use crate::sequences::currval::{self, CurrentValues};
+use self::settings::Settings;
+pub use self::temporary::touch as after_temporary_definition;
+use crate::backend::{Local, text};
+use crate::error::{fail, sqlstate};
+use crate::hooks::Utility;
+use crate::link;
+use crate::schema::catalog::{self, C_LANGUAGE};
+use crate::sequences::memory::{self, Memory};
+use crate::settings::is_client;
+use crate::transaction::statement;
 
-/// The part of a session that moves between backends, as bytes that the gateway keeps.
+/// What travels.
 #[derive(Serialize, Deserialize)]
-struct SessionState {
-    settings: SessionSettings,
-    sequences: CurrentValues,
+struct State {
+    settings: Settings,
+    sequences: Memory,
 }
 
-/// What this backend knows of the session that it serves.
-struct PooledBackend {
+struct Backend {
+    /// Whether the gateway holds this connection. Nobody else expects reports.
+    pooled: bool,
     /// The settings between transactions; unknown after a change of client that failed.
-    settings: Option<SessionSettings>,
+    settings: Option<Settings>,
     /// The settings that the committing transaction leaves.
-    pending: Option<SessionSettings>,
-
-    reported: Reported,
+    pending: Option<Settings>,
+    /// What the gateway believes: the state's bytes, and whether we are pinned.
+    known: (Vec<u8>, bool),
 }
 
-/// What the gateway believes of this backend.
-#[derive(PartialEq)]
-struct Reported {
-    /// An encoded [`SessionState`].
-    state: Vec<u8>,
-    is_pinned: bool,
-}
-
-static BACKEND: Local<PooledBackend> = Local::new(PooledBackend {
+static BACKEND: Local<Backend> = Local::new(Backend {
+    pooled: false,
     settings: None,
     pending: None,
-    reported: Reported { state: Vec::new(), is_pinned: false },
+    known: (Vec::new(), false),
 });
 
 /// Whether the running transaction may have changed a setting for good. This and its like in the
 /// other modules keep everything here off the path of an ordinary transaction.
 static SETTINGS_TOUCHED: Local<bool> = Local::new(false);
 
-/// Defines the settings of sessions, and hooks some of PostgreSQL's. Call it in the postmaster.
 pub fn define() {
     compiled::watch_settings();
     consistency::define();
-    hba::define();
     identity::define();
     temporary::allow_any_buffer_count();
     settings::remember_configuration();
+}
+
+/// A number that stands for the login role on every member.
+pub fn login_role() -> u64 {
+    // SAFETY: a transaction is running. A role that has been dropped has no name.
+    let name = unsafe {
+        let name = pg_sys::GetUserNameFromId(pg_sys::GetAuthenticatedUserId(), true);
+        if name.is_null() { "" } else { crate::backend::text(name) }
+    };
+    interlock_changes::keys::role(name).bits()
 }
 
 /// Begins a client's session on this backend.
@@ -90,12 +95,12 @@ fn open(startup_packet: &[u8]) {
     forget();
     startup::apply(startup_packet);
     consistency::changed_client();
-    record_settings(SessionSettings::read());
+    settle(Settings::read());
     report_if_changed();
 }
 
 /// Notes the settings that this backend has between transactions from now on.
-fn record_settings(settings: SessionSettings) {
+fn settle(settings: Settings) {
     plans::keep_only_for(&settings);
     compiled::keep_only_for(&settings);
     BACKEND.with(|backend| backend.settings = Some(settings));
@@ -104,39 +109,153 @@ fn record_settings(settings: SessionSettings) {
 /// Continues a client's session on this backend.
 fn adopt(bytes: &[u8]) {
     let state = match bytes {
-        [] => SessionState { settings: SessionSettings::NONE, sequences: CurrentValues::default() },
+        [] => State { settings: Settings::NONE, sequences: Memory::default() },
         _ => codec::decode(bytes).unwrap_or_else(|error| {
             fail(PgSqlErrorCode::ERRCODE_PROTOCOL_VIOLATION, error.to_string())
         }),
     };
-    currval::restore(state.sequences);
+    memory::restore(state.sequences);
     if forget().as_ref() != Some(&state.settings) {
         state.settings.install();
         consistency::changed_client();
     }
     let has_role_by_name = state.settings.has_role_by_name();
-    record_settings(if has_role_by_name { SessionSettings::read() } else { state.settings });
-    let reported = Reported { state: bytes.to_vec(), is_pinned: pins::any() };
-    BACKEND.with(|backend| backend.reported = reported);
+    settle(if has_role_by_name { Settings::read() } else { state.settings });
+    BACKEND.with(|backend| backend.known = (bytes.to_vec(), pins::any()));
     if has_role_by_name {
         report_if_changed();
     }
 }
 
-/// Ends the former client's session on this backend, and returns its settings if they are known.
-fn forget() -> Option<SessionSettings> {
+fn forget() -> Option<Settings> {
     timeout::disarm();
-    if !link::IS_POOLED.get() {
+    if !BACKEND.with(|backend| backend.pooled) {
         timeout::shield_adoptions();
     }
-    link::IS_POOLED.set(true);
     BACKEND.with(|backend| {
-        backend.reported.state.clear();
+        backend.pooled = true;
+        backend.known.0.clear();
         backend.settings.take()
     })
 }
 
-/// Notes that a role is being created, altered or dropped, tentatively or in an applier.
+/// Wraps every utility statement.
+pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
+    use pg_sys::NodeTag::*;
+    terminate::before_utility(utility);
+    if !is_client() {
+        return run();
+    }
+    let node = utility.node();
+    // SAFETY: the tag says which statement the node is.
+    unsafe {
+        match utility.tag() {
+            T_VariableSetStmt => {
+                let set = &*node.cast::<pg_sys::VariableSetStmt>();
+                if !set.is_local {
+                    SETTINGS_TOUCHED.set(true);
+                }
+                if !set.name.is_null() && text(set.name).eq_ignore_ascii_case("seed") {
+                    pins::seeded();
+                }
+                if !set.name.is_null() && text(set.name) == "TRANSACTION SNAPSHOT" {
+                    crate::transaction::snapshot::note_imported();
+                }
+                run();
+                consistency::after_set();
+            }
+            T_TransactionStmt => {
+                run();
+                use pg_sys::TransactionStmtKind::{TRANS_STMT_COMMIT, TRANS_STMT_ROLLBACK};
+                let kind = (*node.cast::<pg_sys::TransactionStmt>()).kind;
+                if matches!(kind, TRANS_STMT_COMMIT | TRANS_STMT_ROLLBACK) && utility.is_top_level()
+                {
+                    consistency::expect_another(statement::rest_at(utility).is_some());
+                }
+            }
+            T_CopyStmt => {
+                before_query();
+                consistency::around_copy((*node.cast::<pg_sys::CopyStmt>()).is_from, run);
+            }
+            T_DiscardStmt => {
+                run();
+                discarded((*node.cast::<pg_sys::DiscardStmt>()).target);
+            }
+            T_PrepareStmt => {
+                run();
+                pins::prepared(CStr::from_ptr((*node.cast::<pg_sys::PrepareStmt>()).name));
+            }
+            T_DeallocateStmt => {
+                let name = (*node.cast::<pg_sys::DeallocateStmt>()).name;
+                let source = CStr::from_ptr(utility.source).to_bytes();
+                let is_unknown = source.ends_with(UNKNOWN_NAME_REMARK.as_bytes());
+                deallocate((!name.is_null()).then(|| CStr::from_ptr(name)), is_unknown, run);
+            }
+            T_DeclareCursorStmt => {
+                run();
+                let cursor = &*node.cast::<pg_sys::DeclareCursorStmt>();
+                if cursor.options & pg_sys::CURSOR_OPT_HOLD as i32 != 0 {
+                    pins::declared(CStr::from_ptr(cursor.portalname));
+                }
+            }
+            T_ListenStmt => {
+                run();
+                pins::listen(text((*node.cast::<pg_sys::ListenStmt>()).conditionname));
+            }
+            T_UnlistenStmt => {
+                run();
+                let channel = (*node.cast::<pg_sys::UnlistenStmt>()).conditionname;
+                pins::unlisten((!channel.is_null()).then(|| text(channel)));
+            }
+            T_NotifyStmt => {
+                let notify = &*node.cast::<pg_sys::NotifyStmt>();
+                let payload = if notify.payload.is_null() { "" } else { text(notify.payload) };
+                notify::record(text(notify.conditionname), payload);
+            }
+            T_CreateStmt | T_CreateTableAsStmt => temporary::around_creation(utility, run),
+            _ => run(),
+        }
+    }
+}
+
+fn discarded(target: pg_sys::DiscardMode::Type) {
+    if target == pg_sys::DiscardMode::DISCARD_ALL {
+        SETTINGS_TOUCHED.set(true);
+        pins::unlisten(None);
+        advisory::release_all();
+        tell_gateway(&Report::Deallocate(None));
+    }
+    if matches!(target, pg_sys::DiscardMode::DISCARD_ALL | pg_sys::DiscardMode::DISCARD_SEQUENCES) {
+        memory::discard();
+    }
+    temporary::touch();
+    consistency::after_set();
+}
+
+/// Statements that the client prepared through the protocol have other names on this backend, or
+/// are not on it at all. Only the gateway can forget those, or say that it has none by that name.
+fn deallocate(name: Option<&CStr>, is_unknown: bool, run: impl FnOnce()) {
+    match name {
+        Some(name) if pins::is_prepared(name) || !BACKEND.with(|backend| backend.pooled) => run(),
+        Some(name) if is_unknown => fail(
+            PgSqlErrorCode::ERRCODE_INVALID_SQL_STATEMENT_NAME,
+            format!("prepared statement \"{}\" does not exist", name.to_string_lossy()),
+        ),
+        Some(name) => tell_gateway(&Report::Deallocate(Some(&name.to_string_lossy()))),
+        None => {
+            run();
+            tell_gateway(&Report::Deallocate(None));
+        }
+    }
+}
+
+pub fn tell_gateway(report: &Report) {
+    if BACKEND.with(|backend| backend.pooled) {
+        link::report(report);
+    }
+}
+
+/// A role is being created, altered or dropped, tentatively or in an applier.
 pub fn on_role_access(access: pg_sys::ObjectAccessType::Type, role: pg_sys::Oid) {
     if access == pg_sys::ObjectAccessType::OAT_POST_CREATE {
         identity::note_created(role);
@@ -144,7 +263,7 @@ pub fn on_role_access(access: pg_sys::ObjectAccessType::Type, role: pg_sys::Oid)
     terminate::on_role_access(access, role);
 }
 
-/// Notes what a function that a client's statement is about to call may do to its session.
+/// A client's statement is about to call this function, perhaps many times.
 pub fn before_function(function: pg_sys::Oid) {
     timeout::before_function(function);
     match function.to_u32() {
@@ -160,12 +279,11 @@ pub fn before_function(function: pg_sys::Oid) {
 
 fn is_volatile_c(function: pg_sys::Oid) -> bool {
     catalog::function(function).is_some_and(|it| {
-        it.prolang == sys::ClanguageId && it.provolatile as u8 == pg_sys::PROVOLATILE_VOLATILE
+        it.prolang == C_LANGUAGE && it.provolatile as u8 == pg_sys::PROVOLATILE_VOLATILE
     })
 }
 
-/// Releases the session locks of a statement that is failing with this SQLSTATE, if it may be run
-/// again.
+/// An error with this SQLSTATE is ending the client's statement.
 pub fn on_uncaught_error(code: i32) {
     // The gateway turns the cancel of a pre-emption into 40001.
     if ["40001", "57014"].map(sqlstate).contains(&code) {
@@ -173,8 +291,7 @@ pub fn on_uncaught_error(code: i32) {
     }
 }
 
-/// Adds the session's locks and notifications to the write set, and reads the settings that a
-/// commit would leave. It is not yet decided whether to hand the transaction off.
+/// The transaction has reached its commit, and it is not yet decided whether to hand it off.
 pub fn before_commit() {
     advisory::claim_held();
     notify::add_to_write_set();
@@ -182,36 +299,34 @@ pub fn before_commit() {
         if settings::is_seed_set() {
             pins::seeded();
         }
-        let settings = SessionSettings::read();
+        let settings = Settings::read();
         BACKEND.with(|backend| backend.pending = Some(settings));
     }
 }
 
-/// Prepares for a commit in this backend, of a transaction that changed nothing that is replicated.
+/// The transaction commits here, as it changed nothing that is replicated.
 pub fn before_local_commit() {
     temporary::before_local_commit();
 }
 
-/// Reports the session that the coming rollback leaves. Returns the one that a commit leaves, if
-/// that differs.
+/// The transaction is about to be handed off. Returns the session that a commit leaves, if it
+/// differs from what the rollback leaves.
 pub fn before_hand_off() -> Option<Session> {
     // The verdict is the barrier of whatever follows.
     consistency::expect_another(false);
     report_if_stale();
     let settings = BACKEND.with(|backend| {
         let pending = backend.pending.take();
-        pending
-            .filter(|pending| link::IS_POOLED.get() && Some(pending) != backend.settings.as_ref())
+        pending.filter(|pending| backend.pooled && Some(pending) != backend.settings.as_ref())
     });
-    let settings = settings.inspect(SessionSettings::announce);
-    match currval::with_names() {
+    let settings = settings.inspect(Settings::announce);
+    match memory::with_names() {
         Some(sequences) => Some(describe(settings.or_else(pooled_settings)?, sequences)),
-        None => settings.map(|settings| describe(settings, currval::saved())),
+        None => settings.map(|settings| describe(settings, memory::saved())),
     }
 }
 
-/// Ends the session's part in a transaction that has committed here or been rolled back, and
-/// reports any change to the gateway.
+/// The transaction has committed here, or has been rolled back.
 pub fn after_transaction(committed: bool) {
     // SAFETY: a plain global. It would end the backend just as another client is given it.
     unsafe { pg_sys::IdleSessionTimeout = 0 };
@@ -228,14 +343,13 @@ pub fn after_transaction(committed: bool) {
     pins::after_transaction(committed);
     match BACKEND.with(|backend| backend.pending.take()).filter(|_| committed) {
         Some(settings) => {
-            record_settings(settings);
+            settle(settings);
             report_if_changed();
         }
         None => report_if_stale(),
     }
 }
 
-/// Forgets what the session has done since this subtransaction began.
 pub fn after_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
     notify::roll_back_to(savepoint);
     pins::roll_back_to(savepoint);
@@ -245,45 +359,35 @@ pub fn after_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
 /// Reports what has changed whatever becomes of the transaction.
 fn report_if_stale() {
     // A convoy leaves the sequence memory of whichever rider ran last.
-    if currval::take_changed()
-        || crate::capture::convoy::is_running()
-        || BACKEND.with(|backend| backend.reported.is_pinned) != pins::any()
+    if memory::take_changed()
+        || crate::convoy::is_running()
+        || BACKEND.with(|backend| backend.known.1) != pins::any()
     {
         report_if_changed();
     }
 }
 
-/// The session's settings between transactions, if the gateway holds this backend.
-fn pooled_settings() -> Option<SessionSettings> {
-    BACKEND.with(|backend| backend.settings.clone().filter(|_| link::IS_POOLED.get()))
+fn pooled_settings() -> Option<Settings> {
+    BACKEND.with(|backend| backend.settings.clone().filter(|_| backend.pooled))
 }
 
-/// Reports the session to the gateway, unless it knows already.
 fn report_if_changed() {
     let Some(settings) = pooled_settings() else { return };
-    let session = describe(settings, currval::saved());
-    let now = Reported { state: session.state.clone(), is_pinned: session.pinned };
-    if BACKEND.with(|backend| std::mem::replace(&mut backend.reported, now) != backend.reported) {
+    let session = describe(settings, memory::saved());
+    let now = (session.state.clone(), session.pinned);
+    if BACKEND.with(|backend| std::mem::replace(&mut backend.known, now) != backend.known) {
         link::report(&Report::Session(session));
     }
 }
 
-/// The session as it is reported to the gateway.
-fn describe(settings: SessionSettings, sequences: CurrentValues) -> Session {
+fn describe(settings: Settings, sequences: Memory) -> Session {
     Session {
         parsing: settings.parsing(),
         consistency: consistency::of(&settings),
-        locking: crate::pg::isolation::is_locking(),
-        read_committed: is_read_committed_in(&settings),
+        locking: crate::isolation::is_locking(),
         retries: consistency::retries_of(&settings),
         pinned: pins::any(),
         settings_bytes: codec::encode(&settings).len(),
-        state: codec::encode(&SessionState { settings, sequences }),
+        state: codec::encode(&State { settings, sequences }),
     }
-}
-
-/// Whether a transaction that names no level runs at READ COMMITTED, in a session with these settings.
-fn is_read_committed_in(settings: &SessionSettings) -> bool {
-    crate::pg::isolation::is_locking()
-        && *settings.get(c"default_transaction_isolation") == *c"read committed"
 }

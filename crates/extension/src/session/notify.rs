@@ -7,12 +7,11 @@ use pgrx::PgSqlErrorCode::{ERRCODE_INVALID_PARAMETER_VALUE, ERRCODE_PROGRAM_LIMI
 use pgrx::pg_sys;
 use rustc_hash::FxHashSet;
 
-use crate::capture::transaction;
-use crate::pg::backend::Local;
-use crate::pg::databases;
-use crate::pg::error::fail;
-use crate::pg::settings::is_client;
-use crate::pg::sys;
+use super::unbound;
+use crate::backend::Local;
+use crate::error::fail;
+use crate::settings::is_client;
+use crate::transaction;
 
 /// PostgreSQL's limits. They are checked here because an entry that certifies must apply.
 const CHANNEL_BYTES_MAX: usize = pg_sys::NAMEDATALEN as usize - 1;
@@ -25,7 +24,7 @@ const QUEUE_SHARE_MAX: f64 = 0.75;
 /// What one transaction's notifications may take. Every member holds them in memory.
 const PENDING_BYTES_MAX: usize = 256 << 20;
 
-struct PendingNotification {
+struct Pending {
     savepoint: pg_sys::SubTransactionId,
     channel: String,
     payload: String,
@@ -33,18 +32,16 @@ struct PendingNotification {
     bytes: usize,
 }
 
-static PENDING: Local<Vec<PendingNotification>> = Local::new(Vec::new());
+static PENDING: Local<Vec<Pending>> = Local::new(Vec::new());
 
 /// Whether the queue had room when this applier's transaction first looked.
 static HAS_ROOM: Local<Option<bool>> = Local::new(None);
 
-/// Checks a client's notification as PostgreSQL would, and keeps it until the commit.
 pub(super) fn record(channel: &str, payload: &str) {
     // Where a schema change is replayed, what it notified arrives as a change of its own.
     if !is_client() {
         return;
     }
-    databases::refuse_in_maintenance("NOTIFY");
     let invalid = |message| fail(ERRCODE_INVALID_PARAMETER_VALUE, message);
     if channel.is_empty() {
         invalid("channel name cannot be empty");
@@ -54,38 +51,34 @@ pub(super) fn record(channel: &str, payload: &str) {
         invalid("payload string too long");
     }
     let before = PENDING.with(|pending| pending.last().map_or(0, |last| last.bytes));
-    let bytes = before + size_of::<PendingNotification>() + channel.len() + payload.len();
+    let bytes = before + size_of::<Pending>() + channel.len() + payload.len();
     if bytes > PENDING_BYTES_MAX {
         fail(ERRCODE_PROGRAM_LIMIT_EXCEEDED, "too many notifications in one transaction");
     }
     // SAFETY: a statement always runs in a transaction.
     let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
     let (channel, payload) = (channel.to_owned(), payload.to_owned());
-    PENDING
-        .with(|pending| pending.push(PendingNotification { savepoint, channel, payload, bytes }));
+    PENDING.with(|pending| pending.push(Pending { savepoint, channel, payload, bytes }));
 }
 
-/// Drops the notifications that were made since this subtransaction began.
 pub(super) fn roll_back_to(savepoint: pg_sys::SubTransactionId) {
     PENDING.with(|pending| {
         pending.truncate(pending.partition_point(|earlier| earlier.savepoint < savepoint));
     });
 }
 
-/// Forgets a transaction that has ended.
 pub(super) fn clear() {
     PENDING.set(Vec::new());
     HAS_ROOM.set(None);
 }
 
-/// Adds the transaction's notifications to its write set, each distinct one once.
 pub(super) fn add_to_write_set() {
     let pending = PENDING.with(std::mem::take);
     if pending.is_empty() {
         return;
     }
     let mut seen = FxHashSet::default();
-    for PendingNotification { channel, payload, .. } in &pending {
+    for Pending { channel, payload, .. } in &pending {
         if seen.insert((channel, payload)) {
             transaction::push(&Change::Notify(Notification { channel, payload }));
         }
@@ -101,12 +94,11 @@ pub fn apply(notification: &Notification) {
     let (channel, payload) = (string(notification.channel), string(notification.payload));
     if has_room() {
         // SAFETY: it copies its strings.
-        unsafe { sys::Async_Notify(channel.as_ptr(), payload.as_ptr()) };
+        unsafe { unbound::Async_Notify(channel.as_ptr(), payload.as_ptr()) };
     }
 }
 
-/// Whether PostgreSQL's queue can take more. It looks once in a transaction, since nothing enters
-/// the queue before the commit.
+/// Looks once in a transaction, since nothing enters the queue before the commit.
 fn has_room() -> bool {
     let has_room = HAS_ROOM.get().unwrap_or_else(|| {
         // SAFETY: the function takes no arguments.

@@ -5,10 +5,9 @@ use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys;
 
-use super::{advisory, temporary};
-use crate::pg::backend::Local;
-use crate::pg::sys;
-use crate::pg::tree::c_text;
+use super::{advisory, temporary, unbound};
+use crate::backend::Local;
+use crate::schema::tree::c_text;
 
 struct Pins {
     /// Statements prepared by SQL. Some may have been deallocated since.
@@ -50,7 +49,6 @@ pub fn any() -> bool {
     pinned || temporary::any() || advisory::any_for_session()
 }
 
-/// Whether this backend has a statement of this name from `PREPARE`.
 pub fn is_prepared(name: &CStr) -> bool {
     // SAFETY: a look-up in a table of this backend, which gives null for a missing name.
     unsafe { pg_sys::FetchPreparedStatement(name.as_ptr(), false).as_ref() }
@@ -66,7 +64,6 @@ fn held_cursor(name: &CStr) -> Option<pg_sys::Portal> {
     }
 }
 
-/// Notes a `PREPARE`.
 pub fn prepared(name: &CStr) {
     PINS.with(|pins| {
         pins.statements.retain(|known| **known != *name);
@@ -74,7 +71,6 @@ pub fn prepared(name: &CStr) {
     });
 }
 
-/// Notes a cursor `WITH HOLD`.
 pub fn declared(name: &CStr) {
     PINS.with(|pins| {
         pins.cursors.retain(|known| **known != *name);
@@ -82,17 +78,14 @@ pub fn declared(name: &CStr) {
     });
 }
 
-/// Notes that `random()` has been seeded, which pins the session for good.
 pub fn seeded() {
     PINS.with(|pins| pins.seeded = true);
 }
 
-/// Notes a `LISTEN`, which takes effect at the commit.
 pub fn listen(channel: &str) {
     change_listening(Listening::Start(channel.to_owned()));
 }
 
-/// Notes an `UNLISTEN` of one channel, or of all if there is none.
 pub fn unlisten(channel: Option<&str>) {
     change_listening(channel.map_or(Listening::StopAll, |name| Listening::Stop(name.to_owned())));
 }
@@ -103,7 +96,6 @@ fn change_listening(change: Listening) {
     PINS.with(|pins| pins.listening.push((savepoint, change)));
 }
 
-/// Forgets each `LISTEN` and `UNLISTEN` since this subtransaction began.
 pub fn roll_back_to(savepoint: pg_sys::SubTransactionId) {
     PINS.with(|pins| pins.listening.retain(|&(made_in, _)| made_in < savepoint));
 }
@@ -121,13 +113,11 @@ pub fn have_changed() -> bool {
 pub struct HeldCursors(Vec<CString>);
 
 impl HeldCursors {
-    /// Notes them before the rollback of a commit in place.
     pub fn save() -> Self {
         Self(PINS.with(|pins| pins.new_cursors.clone()))
     }
 
-    /// Closes them after a loss, since they would show the rows of a transaction that did not
-    /// commit.
+    /// They would show the rows of a transaction that lost.
     pub fn close(self) {
         for portal in self.0.iter().filter_map(|name| held_cursor(name)) {
             // SAFETY: no cursor is running at commit. One that is pinned is a procedure's loop.
@@ -147,7 +137,6 @@ pub struct Channels {
 }
 
 impl Channels {
-    /// Notes them before the rollback of a commit in place.
     pub fn save() -> Self {
         PINS.with(|pins| {
             let after = pins.channels_after();
@@ -161,25 +150,23 @@ impl Channels {
     /// Listens before the verdict, or the session would miss its own notifications, and any answer
     /// to its commit. A backend passes none on until it is idle.
     pub fn listen_early(&self) {
-        self.commit_for_added(sys::Async_Listen);
+        self.commit_for_added(unbound::Async_Listen);
     }
 
-    /// Makes the changes again in the running transaction, after a commit.
     pub fn restore(self) {
         self.added.iter().for_each(|channel| listen(channel));
         for channel in &self.removed {
             // SAFETY: it copies the name.
-            unsafe { sys::Async_Unlisten(c_text(channel)) };
+            unsafe { unbound::Async_Unlisten(c_text(channel)) };
             unlisten(Some(channel));
         }
     }
 
-    /// Undoes [`Self::listen_early`] after a loss. No transaction may be running.
     pub fn discard(self) {
-        self.commit_for_added(sys::Async_Unlisten);
+        self.commit_for_added(unbound::Async_Unlisten);
     }
 
-    /// Does `action` for each added channel, in a transaction of its own. None may be running.
+    /// No transaction may be running.
     fn commit_for_added(&self, action: unsafe fn(*const c_char)) {
         if !self.added.is_empty() {
             // SAFETY: both actions copy the name.
@@ -192,7 +179,6 @@ impl Channels {
     }
 }
 
-/// Takes over the cursors of a transaction that has ended, and its channels if it committed.
 pub fn after_transaction(committed: bool) {
     PINS.with(|pins| {
         pins.cursors.append(&mut pins.new_cursors);

@@ -7,9 +7,9 @@
 
 use pgrx::pg_sys::{self, GucStackState};
 
-use super::settings::{OF_ANALYSIS, SessionSettings};
-use crate::pg::backend::Local;
-use crate::pg::settings::builtin;
+use super::settings::{OF_ANALYSIS, Settings};
+use crate::backend::Local;
+use crate::settings::builtin;
 
 /// A hash of the settings under which the cached statements were analyzed.
 static ANALYZED_UNDER: Local<Option<u64>> = Local::new(None);
@@ -17,16 +17,14 @@ static ANALYZED_UNDER: Local<Option<u64>> = Local::new(None);
 /// Whether the running transaction has analyzed a statement under settings of its own.
 static IS_MIXED: Local<bool> = Local::new(false);
 
-/// Invalidates the cached statements unless they were analyzed under these settings, which the
-/// session has from now on.
-pub fn keep_only_for(settings: &SessionSettings) {
+/// The session has these settings from now on.
+pub fn keep_only_for(settings: &Settings) {
     let hash = settings.hash_of(OF_ANALYSIS);
     if ANALYZED_UNDER.with(|known| known.replace(hash)) != Some(hash) {
         invalidate();
     }
 }
 
-/// Notes whether a statement has just been analyzed under settings that its transaction has made.
 pub fn after_analysis() {
     static RECORDS: Local<Option<[*mut pg_sys::config_generic; OF_ANALYSIS.len()]>> =
         Local::new(None);
@@ -43,7 +41,6 @@ pub fn after_analysis() {
     }
 }
 
-/// Invalidates the cached statements if the transaction has analyzed one under such settings.
 pub fn after_transaction() {
     if IS_MIXED.with(std::mem::take) {
         invalidate();

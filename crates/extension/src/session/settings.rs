@@ -14,8 +14,8 @@ use pgrx::pg_sys::{
 use serde::{Deserialize, Serialize};
 
 use super::identity::{self, AUTHORIZATION};
-use crate::pg::backend::Local;
-use crate::pg::compat;
+use crate::backend::Local;
+use crate::compat;
 
 /// These belong to one transaction, and `seed` is a command in the guise of a setting.
 const NOT_OF_THE_SESSION: [&CStr; 4] =
@@ -46,17 +46,17 @@ pub const OF_PARSING: [&CStr; 6] = [
 
 /// Where a session differs from the server's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SessionSettings {
+pub struct Settings {
     /// From the database, the role and the startup packet: what `RESET` goes back to.
-    defaults: BTreeMap<CString, SettingValue>,
+    defaults: BTreeMap<CString, Value>,
     /// From `SET` and `set_config`.
-    sets: BTreeMap<CString, SettingValue>,
+    sets: BTreeMap<CString, Value>,
 }
 
 /// A value, with the authority by which it was given.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct SettingValue {
-    /// For a role, see [`identity::to_portable`].
+struct Value {
+    /// For a role, see [`identity::to_travelling`].
     text: CString,
     source: GucSource::Type,
     context: pg_sys::GucContext::Type,
@@ -65,7 +65,7 @@ struct SettingValue {
 
 /// The configured values that a session's defaults may overwrite. PostgreSQL keeps no copy, since
 /// it never takes a default back.
-static CONFIGURED: Local<BTreeMap<CString, SettingValue>> = Local::new(BTreeMap::new());
+static CONFIGURED: Local<BTreeMap<CString, Value>> = Local::new(BTreeMap::new());
 
 /// Notes the server's configuration, wherever no session's default hides it at present.
 pub fn remember_configuration() {
@@ -81,16 +81,14 @@ fn remember(variable: &config_generic) {
     });
 }
 
-impl SessionSettings {
-    /// The settings of a session that has changed nothing.
+impl Settings {
     pub const NONE: Self = Self { defaults: BTreeMap::new(), sets: BTreeMap::new() };
 
     /// The settings this backend will have once the running transaction has committed.
     pub fn read() -> Self {
         let mut settings = Self::NONE;
         for variable in variables() {
-            // The rules for logins may be long, and have no effect on a session.
-            if is_session_default(variable.reset_source) && name_of(variable) != super::hba::NAME {
+            if is_session_default(variable.reset_source) {
                 settings.defaults.extend(entry(variable, reset_value(variable)));
             }
             if variable.source == GucSource::PGC_S_SESSION || !variable.stack.is_null() {
@@ -156,12 +154,12 @@ impl SessionSettings {
         roles.any(|(_, value)| identity::is_by_name(&value.text))
     }
 
-    /// A hash that is equal for sessions that would parse every statement alike.
+    /// Equal for sessions that would parse every statement alike.
     pub fn parsing(&self) -> u64 {
         self.hash_of(OF_ANALYSIS.into_iter().chain(OF_PARSING))
     }
 
-    /// A hash that is equal for sessions that agree on these settings.
+    /// Equal for sessions that agree on these settings.
     pub fn hash_of(&self, names: impl IntoIterator<Item = &'static CStr>) -> u64 {
         let mut hasher = DefaultHasher::new();
         for name in names {
@@ -200,7 +198,7 @@ pub fn is_seed_set() -> bool {
 fn variables() -> impl Iterator<Item = &'static config_generic> {
     // SAFETY: the records live as long as the process, and no caller changes a setting while it
     // iterates.
-    compat::guc_variables().into_iter().map(|variable| unsafe { &*variable })
+    compat::guc_variables().iter().map(|&variable| unsafe { &*variable })
 }
 
 fn name_of(variable: &config_generic) -> &CStr {
@@ -212,11 +210,7 @@ fn is_session_default(source: GucSource::Type) -> bool {
     (GucSource::PGC_S_GLOBAL..=GucSource::PGC_S_CLIENT).contains(&source)
 }
 
-/// A setting's name with its value, if it is one that moves with a session.
-fn entry(
-    variable: &config_generic,
-    value: Option<SettingValue>,
-) -> Option<(CString, SettingValue)> {
+fn entry(variable: &config_generic, value: Option<Value>) -> Option<(CString, Value)> {
     use pg_sys::GucContext::{PGC_SUSET, PGC_USERSET};
     let name = name_of(variable);
     let movable =
@@ -224,10 +218,9 @@ fn entry(
     value.filter(|_| movable).map(|value| (name.to_owned(), value))
 }
 
-fn reset_value(variable: &config_generic) -> Option<SettingValue> {
-    let (_, reset) = both_values(variable);
-    Some(SettingValue {
-        text: text_of(variable, reset)?,
+fn reset_value(variable: &config_generic) -> Option<Value> {
+    Some(Value {
+        text: text_of(variable, both_values(variable).1)?,
         source: variable.reset_source,
         context: variable.reset_scontext,
         role: variable.reset_srole.to_u32(),
@@ -235,9 +228,8 @@ fn reset_value(variable: &config_generic) -> Option<SettingValue> {
 }
 
 /// The `SET` that will be in force after commit, looking beneath any `SET LOCAL`.
-fn lasting_set(variable: &config_generic) -> Option<SettingValue> {
-    let (current, _) = both_values(variable);
-    let mut lasting = (current, variable.source, variable.scontext, variable.srole);
+fn lasting_set(variable: &config_generic) -> Option<Value> {
+    let mut lasting = (both_values(variable).0, variable.source, variable.scontext, variable.srole);
     let mut next = variable.stack;
     // SAFETY: the entries last until the transaction ends.
     while let Some(saved) = unsafe { next.as_ref() } {
@@ -256,7 +248,7 @@ fn lasting_set(variable: &config_generic) -> Option<SettingValue> {
     if source != GucSource::PGC_S_SESSION {
         return None;
     }
-    Some(SettingValue { text: text_of(variable, value)?, source, context, role: role.to_u32() })
+    Some(Value { text: text_of(variable, value)?, source, context, role: role.to_u32() })
 }
 
 /// The current value and the one that `RESET` gives.
@@ -295,7 +287,7 @@ fn text_of(variable: &config_generic, value: config_var_value) -> Option<CString
         // SAFETY: both settings are strings, and what their check hooks leave begins with the OID.
         let (role, name) =
             unsafe { (extra.cast::<pg_sys::Oid>().as_ref()?, CStr::from_ptr(value.stringval)) };
-        return Some(identity::to_portable(*role, name));
+        return Some(identity::to_travelling(*role, name));
     }
     // SAFETY: `vartype` says which member of the union is set, and which record this is.
     unsafe {
@@ -318,7 +310,7 @@ fn withdraw_default(name: &CStr) {
     if let Some(variable) = compat::find_guc(name) {
         // SAFETY: a source is only a rank. Lowering it lets the assignment below through.
         unsafe {
-            compat::set_guc_source(variable, GucSource::PGC_S_DEFAULT);
+            (*variable).source = GucSource::PGC_S_DEFAULT;
             (*variable).reset_source = GucSource::PGC_S_DEFAULT;
         }
     }
@@ -326,8 +318,7 @@ fn withdraw_default(name: &CStr) {
     assign(name, value.as_ref(), value.as_ref().map_or(GucSource::PGC_S_DEFAULT, |v| v.source));
 }
 
-/// Sets a setting, or resets it if there is no value.
-fn assign(name: &CStr, value: Option<&SettingValue>, source: GucSource::Type) {
+fn assign(name: &CStr, value: Option<&Value>, source: GucSource::Type) {
     // A value can go stale, as when it names a tablespace that is gone, and that should not end
     // the session. But nothing may run with the wrong rights, not even what is already sent.
     let decides_rights = identity::holds_role(name);

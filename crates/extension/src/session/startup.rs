@@ -5,16 +5,19 @@ use std::ffi::{CStr, CString};
 use pgrx::PgSqlErrorCode::{ERRCODE_PROTOCOL_VIOLATION, ERRCODE_SYNTAX_ERROR};
 use pgrx::pg_sys::{self, GucContext, GucSource, Oid};
 
-use super::settings::{self, SessionSettings};
-use crate::pg::error::{fail, refuse};
-use crate::pg::sys;
+use super::settings::{self, Settings};
+use super::unbound;
+use crate::error::{fail, refuse};
+
+/// `pg_db_role_setting`.
+const ROLE_SETTINGS: Oid = Oid::from_u32(2964);
 
 /// Startup parameters that are not settings.
 const NOT_SETTINGS: [&[u8]; 4] = [b"user", b"database", b"replication", b"options"];
 
 /// Starts afresh from the catalog and from `packet`, the name and value pairs of a startup packet.
 pub fn apply(packet: &[u8]) {
-    SessionSettings::NONE.install();
+    Settings::NONE.install();
     settings::remember_configuration();
     apply_catalog();
 
@@ -35,16 +38,15 @@ fn apply_catalog() {
     // SAFETY: we are in a transaction, which frees the relation and the snapshot on an error.
     unsafe {
         let (database, role) = (pg_sys::MyDatabaseId, pg_sys::GetSessionUserId());
-        let catalog = pg_sys::table_open(sys::DbRoleSettingRelationId, lock);
-        let snapshot =
-            pg_sys::RegisterSnapshot(pg_sys::GetCatalogSnapshot(sys::DbRoleSettingRelationId));
+        let catalog = pg_sys::table_open(ROLE_SETTINGS, lock);
+        let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetCatalogSnapshot(ROLE_SETTINGS));
         for (database, role, source) in [
             (database, role, GucSource::PGC_S_DATABASE_USER),
             (Oid::INVALID, role, GucSource::PGC_S_USER),
             (database, Oid::INVALID, GucSource::PGC_S_DATABASE),
             (Oid::INVALID, Oid::INVALID, GucSource::PGC_S_GLOBAL),
         ] {
-            sys::ApplySetting(snapshot, database, role, catalog, source);
+            unbound::ApplySetting(snapshot, database, role, catalog, source);
         }
         pg_sys::UnregisterSnapshot(snapshot);
         pg_sys::table_close(catalog, lock);

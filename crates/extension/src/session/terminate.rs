@@ -8,23 +8,20 @@
 use std::time::Duration;
 
 use interlock_changes::{Change, Termination, keys};
-use interlock_link::{BackendReply, BackendRpc, Report, RoleEvent, SessionRpc};
+use interlock_link::{Answer, Ask, Report, RoleEvent, SessionAsk};
 use interlock_writeset::{Claim, Verdict, WriteSet};
 use pgrx::PgSqlErrorCode::{ERRCODE_INSUFFICIENT_PRIVILEGE, ERRCODE_T_R_SERIALIZATION_FAILURE};
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, ObjectAccessType, Oid};
 use pgrx::{IntoDatum, pg_getarg};
 
 use super::identity::name_of;
-use crate::capture::transaction;
-use crate::pg::backend::{Local, random, text};
-use crate::pg::error::fail;
-use crate::pg::settings::is_client;
-use crate::pg::sys;
-use crate::pg::tree::c_text;
-use crate::pg::utility::Utility;
-use crate::pg::{catalog, link};
-use crate::schema::claims;
-use crate::sql_function;
+use crate::backend::{Local, random, text};
+use crate::error::fail;
+use crate::hooks::Utility;
+use crate::schema::tree::{Tree, c_text};
+use crate::schema::{catalog, claims};
+use crate::settings::is_client;
+use crate::{link, sql_function, transaction};
 
 sql_function!("interlock_terminate_backend", terminate_backend);
 sql_function!("interlock_terminate_sessions", terminate_sessions);
@@ -37,8 +34,11 @@ const CLIENT_PATIENCE: Duration = Duration::from_secs(1);
 /// How long an applier waits. A member that is silent for longer is no longer serving.
 const APPLIER_PATIENCE: Duration = Duration::from_secs(30);
 
+/// `pg_signal_backend`.
+pub const SIGNAL_ROLE: Oid = Oid::from_u32(4200);
+
 /// What the running transaction has done to roles.
-struct RoleChanges {
+struct Pending {
     events: Vec<RoleEvent>,
     /// It revoked rights on the database, so some roles may be unable to connect now.
     may_have_locked_out: bool,
@@ -46,10 +46,9 @@ struct RoleChanges {
     token: Option<u64>,
 }
 
-const NOTHING: RoleChanges =
-    RoleChanges { events: Vec::new(), may_have_locked_out: false, token: None };
+const NOTHING: Pending = Pending { events: Vec::new(), may_have_locked_out: false, token: None };
 
-static PENDING: Local<RoleChanges> = Local::new(NOTHING);
+static PENDING: Local<Pending> = Local::new(NOTHING);
 
 fn note(event: RoleEvent) {
     PENDING.with(|pending| pending.events.push(event));
@@ -68,7 +67,7 @@ pub fn on_role_access(access: ObjectAccessType::Type, role: Oid) {
 
 /// Notes a `REVOKE` on the database, which passes no other hook.
 pub fn before_utility(utility: &Utility) {
-    let grant = utility.tree().get::<pg_sys::GrantStmt>();
+    let grant = Tree(utility.node()).get::<pg_sys::GrantStmt>();
     if grant.is_some_and(|it| !it.is_grant && it.objtype == pg_sys::ObjectType::OBJECT_DATABASE) {
         PENDING.with(|pending| pending.may_have_locked_out = true);
     }
@@ -101,14 +100,13 @@ pub fn at_commit() {
     let events = PENDING.with(|pending| std::mem::take(&mut pending.events));
     // SAFETY: a plain global.
     if !events.is_empty() && !is_client() && unsafe { pg_sys::IsUnderPostmaster } {
-        let ask = BackendRpc::Sessions(SessionRpc::Committed(events));
-        if let Err(error) = link::call_once(&ask, APPLIER_PATIENCE) {
+        let ask = Ask::Sessions(SessionAsk::Committed(events));
+        if let Err(error) = link::ask_once(&ask, APPLIER_PATIENCE) {
             pgrx::warning!("could not tell the member about changed roles: {error}");
         }
     }
 }
 
-/// Forgets what the transaction did to roles.
 pub fn after_transaction() {
     PENDING.set(NOTHING);
 }
@@ -118,11 +116,11 @@ fn listed_roles() -> Vec<Oid> {
     if !is_client() {
         return Vec::new();
     }
-    let mut roles =
-        match link::call_once(&BackendRpc::Sessions(SessionRpc::AlteredRoles), CLIENT_PATIENCE) {
-            Ok(BackendReply::Roles(roles)) => roles,
-            _ => Vec::new(),
-        };
+    let mut roles = match link::ask_once(&Ask::Sessions(SessionAsk::AlteredRoles), CLIENT_PATIENCE)
+    {
+        Ok(Answer::Roles(roles)) => roles,
+        _ => Vec::new(),
+    };
     note_locked_out();
     for event in PENDING.with(|pending| pending.events.clone()) {
         match event {
@@ -133,14 +131,10 @@ fn listed_roles() -> Vec<Oid> {
     roles.into_iter().map(Oid::from).collect()
 }
 
-/// `interlock.altered_roles()` lists those roles.
 fn altered_roles(_: FunctionCallInfo) -> Datum {
     listed_roles().into_datum().expect("an array is never null")
 }
 
-/// `pg_terminate_backend()` ends a backend and the session that used it last, or a role's sessions
-/// if the pid is negative.
-///
 /// # Safety
 /// `call` has the two arguments of `pg_terminate_backend`, and neither is null.
 unsafe fn terminate_backend(call: FunctionCallInfo) -> Datum {
@@ -163,14 +157,12 @@ unsafe fn terminate_backend(call: FunctionCallInfo) -> Datum {
     let signaled = signaled == Some(true);
     if signaled && is_client() {
         // If this fails, the member is going down, and so are its sessions.
-        let ask = BackendRpc::Sessions(SessionRpc::BackendTerminated(pid));
-        let _ = link::call_once(&ask, CLIENT_PATIENCE);
+        let ask = Ask::Sessions(SessionAsk::BackendTerminated(pid));
+        let _ = link::ask_once(&ask, CLIENT_PATIENCE);
     }
     signaled.into()
 }
 
-/// `interlock.terminate_sessions()` ends a role's sessions on every member.
-///
 /// # Safety
 /// `call` has one `regrole` argument, which is not null.
 unsafe fn terminate_sessions(call: FunctionCallInfo) -> Datum {
@@ -197,28 +189,28 @@ fn terminate(role: Oid) {
     if is_own || PENDING.with(|pending| !pending.events.is_empty()) {
         if let Some(token) = spared {
             PENDING.with(|pending| pending.token = spared);
-            link::tell_gateway(&Report::Terminating(token));
+            super::tell_gateway(&Report::Terminating(token));
         }
         transaction::push(&change);
         transaction::claim_from(seen, claim, "a role");
         return note(RoleEvent::Terminated { role: role.to_u32(), spared });
     }
     let set = WriteSet { snapshot: seen, claims: vec![claim], ..WriteSet::default() };
-    if claims::commit_separately(&change, set) != Verdict::Commit {
+    if claims::commit_apart(&change, set) != Verdict::Commit {
         let message = "could not serialize access due to a concurrent change to the role";
         fail(ERRCODE_T_R_SERIALIZATION_FAILURE, message);
     }
 }
 
-/// Raises an error unless the caller may cancel or terminate a backend of `role`.
-pub fn check_rights(role: Oid) {
+/// Asks for the rights that terminating a backend of `role` takes.
+fn check_rights(role: Oid) {
     // SAFETY: a transaction is running, and any OID may be looked up.
     let lacking = unsafe {
         let has_privileges_of = |role| pg_sys::has_privs_of_role(pg_sys::GetUserId(), role);
         if pg_sys::superuser_arg(role) && !pg_sys::superuser() {
-            "must be a superuser to signal the sessions of a superuser"
-        } else if !has_privileges_of(role) && !has_privileges_of(sys::ROLE_PG_SIGNAL_BACKEND) {
-            "must be a member of a role, or of pg_signal_backend, to signal its sessions"
+            "must be a superuser to terminate the sessions of a superuser"
+        } else if !has_privileges_of(role) && !has_privileges_of(SIGNAL_ROLE) {
+            "must be a member of a role, or of pg_signal_backend, to terminate its sessions"
         } else {
             return;
         }

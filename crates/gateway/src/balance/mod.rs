@@ -69,10 +69,9 @@ pub enum Preference {
 
 /// What a member observes of itself at a tick.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct LoadSample {
+pub struct Sample {
     pub is_online: bool,
-    /// Transactions for each loop: all that are under way, and those of them that wait for a
-    /// backend.
+    /// Transactions for each loop: all that are under way, and those of them that wait for a backend.
     pub load: f32,
     pub queued: f32,
     /// Since the process started.
@@ -81,10 +80,10 @@ pub struct LoadSample {
 
 /// What a member tells the others.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct LoadReport {
+pub struct Report {
     is_online: bool,
     is_closing: bool,
-    /// The moving average of [`LoadSample::load`].
+    /// The moving average of [`Sample::load`].
     load: f32,
     logins: u64,
     closes: u64,
@@ -98,14 +97,13 @@ struct Trial {
     logins_elsewhere: u64,
 }
 
-/// One member's decisions on load balancing, made from its own load and the others' reports.
 #[derive(Debug)]
 pub struct Balancer {
     member: MemberId,
     now: Duration,
-    own: LoadReport,
+    own: Report,
     queued: f32,
-    others: BTreeMap<MemberId, (Duration, LoadReport)>,
+    others: BTreeMap<MemberId, (Duration, Report)>,
     /// When clients were failing over, oldest first.
     failovers: VecDeque<Range<Duration>>,
     trial: Option<Trial>,
@@ -124,7 +122,7 @@ impl Balancer {
         Self {
             member,
             now: Duration::ZERO,
-            own: LoadReport::default(),
+            own: Report::default(),
             queued: 0.0,
             others: BTreeMap::new(),
             failovers: VecDeque::new(),
@@ -138,7 +136,7 @@ impl Balancer {
     }
 
     /// Takes in another member's report.
-    pub fn hear(&mut self, now: Duration, member: MemberId, report: LoadReport) {
+    pub fn hear(&mut self, now: Duration, member: MemberId, report: Report) {
         let Some((_, last)) = self.others.insert(member, (now, report)) else { return };
         let closes = report.closes.saturating_sub(last.closes);
         if closes > 0 {
@@ -171,9 +169,8 @@ impl Balancer {
         }
     }
 
-    /// Updates the averages, decides whether to close sessions, and returns what to tell the
-    /// others.
-    pub fn tick(&mut self, now: Duration, sample: LoadSample) -> LoadReport {
+    /// Updates the averages, decides whether to close sessions, and returns what to tell the others.
+    pub fn tick(&mut self, now: Duration, sample: Sample) -> Report {
         let elapsed = now - std::mem::replace(&mut self.now, now);
         let weight = elapsed.min(TICK).div_duration_f32(SMOOTHING);
         self.own.load += weight * (sample.load - self.own.load);
@@ -195,8 +192,7 @@ impl Balancer {
         self.own
     }
 
-    /// Whether to close sessions. It starts at a wide margin and only while transactions queue, and
-    /// then goes on until the load is even.
+    /// Starts at a wide margin and only while transactions queue, and then goes on until it is even.
     fn should_close(&self) -> bool {
         let Some(least) = self.available().map(|(_, it)| it.load).reduce(f32::min) else {
             return false;
@@ -228,7 +224,6 @@ impl Balancer {
         (CLOSE_RATE_MAX * excess).max(CLOSE_RATE_MIN)
     }
 
-    /// Whether a session with this preference, which logged in at that time, may be closed.
     pub fn is_movable(&self, preference: Preference, logged_in_at: Duration) -> bool {
         match preference {
             Preference::Auto => self.failovers.iter().any(|it| it.contains(&logged_in_at)),
@@ -275,7 +270,7 @@ impl Balancer {
     }
 
     /// The other members that could take a client.
-    fn available(&self) -> impl Iterator<Item = (MemberId, &LoadReport)> {
+    fn available(&self) -> impl Iterator<Item = (MemberId, &Report)> {
         let available = self.others.iter().filter(|(_, (heard_at, report))| {
             report.is_online && self.now.saturating_sub(*heard_at) < REPORT_AGE_MAX
         });
@@ -283,20 +278,10 @@ impl Balancer {
     }
 
     /// The mean load of this member and those available ones that `counts`.
-    fn mean_load(&self, counts: impl Fn(&LoadReport) -> bool) -> f32 {
+    fn mean_load(&self, counts: impl Fn(&Report) -> bool) -> f32 {
         let others = self.available().map(|(_, it)| it).filter(|it| counts(it));
         let (sum, count) =
             others.fold((self.own.load, 1.0), |(sum, n), it| (sum + it.load, n + 1.0));
         sum / count
-    }
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        interlock_golden::binary::<LoadReport>("load-report");
     }
 }

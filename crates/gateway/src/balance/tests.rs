@@ -111,7 +111,7 @@ impl World {
     fn exchange_reports(&mut self) {
         let counts = self.counts();
         for member in (0..MEMBERS).filter(|&it| self.is_up[it]) {
-            let sample = LoadSample {
+            let sample = Sample {
                 is_online: true,
                 load: counts[member] as f32 / 4.0,
                 queued: counts[member].saturating_sub(CAPACITY) as f32 / 4.0,
@@ -131,7 +131,7 @@ impl World {
 }
 
 #[test]
-fn a_surge_on_the_first_member_up_is_spread_within_twenty_seconds_and_then_left_alone() {
+fn a_crowd_on_the_first_member_up_is_spread_within_twenty_seconds_and_then_left_alone() {
     for hosts in [Hosts::FromTheFirst, Hosts::FromTheNext] {
         let mut world = World::new(hosts, Preference::Auto);
         world.balancers[0].note_fault(world.now);
@@ -169,15 +169,15 @@ fn without_a_fault_clients_stay_where_they_chose_to_be() {
 
 #[test]
 fn clients_with_one_host_are_soon_left_alone_and_refused_at_most_once_for_each_close() {
-    for loaded in [1, 2] {
+    for crowded in [1, 2] {
         let mut world = World::new(Hosts::OnlyOne, Preference::Auto);
         world.balancers.iter_mut().for_each(|it| it.note_fault(world.now));
-        world.fill(|number| number % loaded);
+        world.fill(|number| number % crowded);
         world.run(10);
         let closes = world.closes;
         world.run(100);
         assert_eq!(world.closes, closes);
-        assert!(closes < CLIENTS / 2 && world.failed_connects <= loaded * closes);
+        assert!(closes < CLIENTS / 2 && world.failed_connects <= crowded * closes);
     }
 }
 

@@ -3,12 +3,12 @@
 use std::rc::Rc;
 
 use interlock_link::Session;
-use interlock_wire::backend::{TransactionStatus, put_parameter_status};
+use interlock_wire::backend::{Status, put_parameter_status};
 use interlock_wire::{Frame, Violation};
 use rustc_hash::FxHashMap;
 
 use super::buffers::{Outbox, shrink};
-use super::statements::StatementDigest;
+use super::statements::Digest;
 
 /// `interlock.open_session` and `interlock.adopt`.
 pub const OPEN_SESSION_OID: u32 = 16001;
@@ -23,9 +23,9 @@ pub const SLOT_PREFIX: &[u8] = b"interlock/";
 
 /// The name of a statement that the gateway prepared. A backend never uses one twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StatementSlot([u8; 20]);
+pub struct Slot([u8; 20]);
 
-impl StatementSlot {
+impl Slot {
     /// Holds a plain BEGIN.
     pub const BEGIN: Self = Self(*b"interlock/begin-----");
     /// Names no statement and no portal.
@@ -37,11 +37,9 @@ impl StatementSlot {
 }
 
 /// A statement's digest, and the settings it was parsed under.
-pub type SlotKey = (StatementDigest, u64);
+pub type SlotKey = (Digest, u64);
 
-/// What the gateway knows of one backend: its session, its prepared statements, and the bytes on
-/// their way to and from it.
-pub struct BackendState {
+pub struct Backend {
     pub outgoing: Outbox,
     /// The start of a message that has not arrived in full.
     pub partial: Vec<u8>,
@@ -49,24 +47,24 @@ pub struct BackendState {
     pub session: Option<Rc<Session>>,
     pub parameters: Parameters,
     /// As of its last ReadyForQuery.
-    pub status: TransactionStatus,
+    pub status: Status,
     pub has_begin: bool,
     /// Slots to close before the next statement is prepared.
-    pub unwanted: Vec<StatementSlot>,
-    slots: FxHashMap<SlotKey, (StatementSlot, u64)>,
+    pub unwanted: Vec<Slot>,
+    slots: FxHashMap<SlotKey, (Slot, u64)>,
     /// Ticks with every use or creation of a slot.
     clock: u64,
     created: u64,
 }
 
-impl BackendState {
+impl Backend {
     pub fn new() -> Self {
         Self {
             outgoing: Outbox::default(),
             partial: Vec::new(),
             session: None,
             parameters: Parameters::default(),
-            status: TransactionStatus::Idle,
+            status: Status::Idle,
             has_begin: false,
             unwanted: Vec::new(),
             slots: FxHashMap::default(),
@@ -75,25 +73,22 @@ impl BackendState {
         }
     }
 
-    /// Makes up a name that this backend has never had.
-    pub fn new_slot(&mut self) -> StatementSlot {
+    pub fn new_slot(&mut self) -> Slot {
         self.created += 1;
-        let mut slot = StatementSlot::NOTHING;
+        let mut slot = Slot::NOTHING;
         slot.0[SLOT_PREFIX.len()..].copy_from_slice(format!("{:010x}", self.created).as_bytes());
         slot
     }
 
-    /// The slot that holds this statement, if there is one. It then counts as recently used.
-    pub fn find(&mut self, key: SlotKey) -> Option<StatementSlot> {
+    pub fn find(&mut self, key: SlotKey) -> Option<Slot> {
         let (slot, used) = self.slots.get_mut(&key)?;
         self.clock += 1;
         *used = self.clock;
         Some(*slot)
     }
 
-    /// Remembers that `slot` holds this statement. If an equal one is here already, that stays
-    /// instead, since it has learned its plan.
-    pub fn keep(&mut self, key: SlotKey, slot: StatementSlot) {
+    /// An equal statement that is here already stays, since it has learned its plan.
+    pub fn keep(&mut self, key: SlotKey, slot: Slot) {
         if self.find(key).is_some() {
             return self.unwanted.push(slot);
         }
@@ -105,7 +100,6 @@ impl BackendState {
         self.slots.insert(key, (slot, self.clock));
     }
 
-    /// Forgets all prepared statements, and has them closed.
     pub fn discard_slots(&mut self) {
         self.has_begin = false;
         self.unwanted.extend(self.slots.drain().map(|(_, (slot, _))| slot));
@@ -113,12 +107,9 @@ impl BackendState {
 
     /// Whether it is outside any transaction, with no message half sent or half received.
     pub fn is_clean(&self) -> bool {
-        self.status == TransactionStatus::Idle
-            && self.outgoing.bytes.is_empty()
-            && self.partial.is_empty()
+        self.status == Status::Idle && self.outgoing.bytes.is_empty() && self.partial.is_empty()
     }
 
-    /// Frees buffers that have grown large.
     pub(super) fn shrink(&mut self) {
         self.outgoing.shrink();
         shrink(&mut self.partial);
@@ -130,22 +121,12 @@ impl BackendState {
 pub struct Parameters(Rc<[u8]>);
 
 impl Parameters {
-    /// Takes in a ParameterStatus message.
     pub fn update(&mut self, report: Frame) -> Result<(), Violation> {
         let mut fields = report.fields();
         self.set(fields.string()?, fields.string()?);
         Ok(())
     }
 
-    /// The value of one setting.
-    pub fn get(&self, name: &[u8]) -> Option<&[u8]> {
-        self.messages().find_map(|message| {
-            let mut fields = message.fields();
-            (fields.string().ok()? == name).then(|| fields.string().ok())?
-        })
-    }
-
-    /// Sets the value of one setting.
     pub fn set(&mut self, name: &[u8], value: &[u8]) {
         let mut bytes = Vec::with_capacity(self.0.len() + name.len() + value.len() + 7);
         let others = self.messages().map(|it| (it.fields().string().unwrap_or_default(), it));
@@ -158,7 +139,7 @@ impl Parameters {
     }
 
     /// Appends what a client that knows `known` has yet to hear.
-    pub fn put_changes(&self, known: &Self, out: &mut Vec<u8>) {
+    pub fn put_news(&self, known: &Self, out: &mut Vec<u8>) {
         let news = self.messages().filter(|&it| known.messages().all(|known| known != it));
         news.for_each(|message| out.extend(message.bytes()));
     }

@@ -8,17 +8,16 @@ const IDLE_CAPACITY_BYTES_MAX: usize = 4 << 10;
 /// What a busy client's may, beyond its needs.
 const BUSY_CAPACITY_BYTES_MAX: usize = 512 << 10;
 
-/// A position in all that the client has sent.
+/// A place in all that the client has sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Cursor {
-    /// The offset at which a message starts.
+pub struct Place {
+    /// Where a message starts.
     pub at: u64,
     /// If it is a Query, how many bytes of its text are done with.
     pub skip: usize,
 }
 
-impl Cursor {
-    /// The start of the message at offset `at`.
+impl Place {
     pub fn start_of(at: u64) -> Self {
         Self { at, skip: 0 }
     }
@@ -26,13 +25,13 @@ impl Cursor {
 
 /// What the client has sent, from the oldest message that may have to be sent again.
 #[derive(Default)]
-pub struct ReplayBuffer {
+pub struct Tape {
     bytes: Vec<u8>,
-    /// The offset of `bytes[0]`.
+    /// The place of `bytes[0]`.
     start: u64,
 }
 
-impl ReplayBuffer {
+impl Tape {
     pub fn append(&mut self, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
     }
@@ -41,12 +40,10 @@ impl ReplayBuffer {
         self.bytes.len()
     }
 
-    /// The offset just past the last byte that has arrived.
     pub fn end(&self) -> u64 {
         self.start + self.bytes.len() as u64
     }
 
-    /// All that has arrived from offset `at` on.
     pub fn from(&self, at: u64) -> &[u8] {
         &self.bytes[(at - self.start) as usize..]
     }
@@ -57,7 +54,7 @@ impl ReplayBuffer {
     }
 
     /// Takes out `length` bytes at `at`, so that what follows moves up.
-    pub fn remove(&mut self, at: u64, length: usize) {
+    pub fn cut(&mut self, at: u64, length: usize) {
         let at = (at - self.start) as usize;
         self.bytes.drain(at..at + length);
     }
@@ -74,13 +71,12 @@ impl ReplayBuffer {
         }
     }
 
-    /// Frees the buffer if it is empty and large.
     pub fn shrink(&mut self) {
         shrink(&mut self.bytes);
     }
 }
 
-/// Bytes for a socket. They are held back, and can be retracted, until they are *shown*.
+/// Bytes for a socket. Only those that have been shown may be written.
 #[derive(Default)]
 pub struct Outbox {
     pub bytes: Vec<u8>,
@@ -89,12 +85,10 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    /// Lets all that is held be written.
     pub fn show(&mut self) {
         self.shown = self.bytes.len();
     }
 
-    /// How many bytes have not been shown yet.
     pub fn held_bytes(&self) -> usize {
         self.bytes.len() - self.shown
     }
@@ -104,12 +98,10 @@ impl Outbox {
         self.bytes.truncate(self.shown + keep);
     }
 
-    /// The bytes that have been shown and not yet written.
     pub fn writable(&self) -> &[u8] {
         &self.bytes[self.written..self.shown]
     }
 
-    /// Records that the first `count` writable bytes have been written.
     pub fn wrote(&mut self, count: usize) {
         self.written += count;
         if self.written >= self.bytes.len() / 2 {
@@ -119,13 +111,11 @@ impl Outbox {
         }
     }
 
-    /// Frees the buffer if it is empty and large.
     pub fn shrink(&mut self) {
         shrink(&mut self.bytes);
     }
 }
 
-/// Frees the buffer if it is empty and larger than an idle client may keep.
 pub fn shrink(bytes: &mut Vec<u8>) {
     if bytes.is_empty() && bytes.capacity() > IDLE_CAPACITY_BYTES_MAX {
         *bytes = Vec::new();

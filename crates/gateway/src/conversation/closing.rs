@@ -4,54 +4,47 @@ use interlock_replicator::CommitError;
 use interlock_wire::frontend::Request;
 use interlock_wire::{Diagnostic, Severity};
 
-use super::transaction::SinceReady;
-use super::unwind::AfterUnwind;
-use super::{ClientTransaction, Conversation, Phase};
+use super::ending::Ending;
+use super::in_place::Wakeup;
+use super::{Conversation, Phase, Transaction};
 use crate::errors;
 
-/// Whether the member wants the session to end, and why.
+/// How far load balancing has got with sending the client to another member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Departure {
-    None,
-    /// Load balancing wants it closed in place of its next transaction.
-    MoveDue,
-    /// Load balancing has closed it.
-    Moved,
-    /// An operator has terminated it. It ends once any verdict has been passed on.
-    Dismissed,
+pub enum Move {
+    No,
+    Due,
+    Done,
 }
 
 impl Conversation {
     /// Has the session closed in place of its next transaction, so that its client reconnects.
-    pub fn schedule_move(&mut self) {
-        if self.departure == Departure::None {
-            self.departure = Departure::MoveDue;
-        }
+    pub fn move_on(&mut self) {
+        self.moving = Move::Due;
     }
 
-    /// Whether load balancing has closed the session.
     pub fn has_moved(&self) -> bool {
-        self.departure == Departure::Moved
+        self.moving == Move::Done
     }
 
     /// Closes the session if it is due to move and has nothing to lose: no transaction, no state
     /// that pins a backend, and no reply that is still to be written. Returns whether it did.
     pub(super) fn move_if_due(&mut self) -> bool {
-        if self.departure != Departure::MoveDue || !self.is_between_transactions() {
+        if self.moving != Move::Due || !self.is_between_transactions() {
             return false;
         }
         let is_answered = self.expected.is_empty() && self.output.bytes.is_empty();
         if self.session.pinned || !is_answered {
-            self.departure = Departure::None;
+            self.moving = Move::No;
             return false;
         }
-        self.departure = Departure::Moved;
+        self.moving = Move::Done;
         self.close(Some(&errors::moved()));
         true
     }
 
-    /// Handles the end of the client's socket. If the client sent Terminate first, what it sent
-    /// before that is still served.
+    /// The client's socket has reached its end. If it said goodbye first, what it sent before that
+    /// is still served.
     pub fn hang_up(&mut self) {
         let mut unread = self.input.from(self.cursor.at);
         while let Ok(Some((request, length))) = Request::first(unread, self.message_bytes_max) {
@@ -60,23 +53,16 @@ impl Conversation {
             }
             unread = &unread[length..];
         }
-        self.close_silently();
+        self.close(None);
     }
 
     /// Ends the conversation on an operator's order. A commit that is under way is answered first,
     /// so that its client is not left in doubt. If that is a job, it is canceled.
     pub fn dismiss(&mut self) {
-        if self.departure != Departure::Moved {
-            self.departure = Departure::Dismissed;
+        self.is_dismissed = true;
+        if let Phase::Riding(ride) = &mut self.phase {
+            ride.is_canceled = true;
         }
-        if let Phase::InConvoy(rider) = &mut self.phase {
-            rider.is_canceled = true;
-        }
-    }
-
-    /// Whether [`Self::dismiss`] has been called.
-    pub(super) fn is_dismissed(&self) -> bool {
-        self.departure == Departure::Dismissed
     }
 
     /// The token with which this session last asked to terminate the other sessions of its role.
@@ -86,49 +72,40 @@ impl Conversation {
 
     /// Ends the conversation, and rolls back so that the backend can serve others.
     pub fn close(&mut self, error: Option<&Diagnostic>) {
-        self.put_final_error(error);
-        self.abandon_waiter();
-        if !matches!(self.phase, Phase::Unwinding(_)) {
-            self.signals.interrupt();
+        self.say_last_word(error);
+        if let Some(socket) = self.waiter().map(|waiter| waiter.socket.into()) {
+            self.wakeup = Some(Wakeup { socket, sqlstate: CommitError::Unknown.sqlstate().into() });
         }
-        self.lease.take_is_new();
+        self.interrupt |= !matches!(self.phase, Phase::Unwinding(_));
+        self.just_leased = false;
         self.phase = if self.is_running() {
-            Phase::Unwinding(Box::new(AfterUnwind::Close))
+            Phase::Unwinding(Box::new(Ending::Close))
         } else {
             Phase::Closed
         };
     }
 
-    /// Like [`Self::close`], with no error for the client unless a commit is in doubt.
-    pub fn close_silently(&mut self) {
-        self.close(None);
-    }
-
     /// Ends the conversation, and gives up on the backend.
     pub fn terminate(&mut self, error: &Diagnostic) {
-        self.put_final_error(Some(error));
-        self.phase = Phase::Closed;
-        self.transaction = ClientTransaction::None;
-        self.backend = None;
+        self.say_last_word(Some(error));
+        (self.phase, self.transaction, self.backend) = (Phase::Closed, Transaction::None, None);
         self.expected.clear();
     }
 
-    /// Sends the fatal error that ends the session. If something has committed, or may have, the
-    /// error is replaced with one that says so.
-    fn put_final_error(&mut self, error: Option<&Diagnostic>) {
+    fn say_last_word(&mut self, error: Option<&Diagnostic>) {
         let unknown;
         let error = match &self.phase {
             Phase::Closed => return,
-            Phase::Unwinding(after) if matches!(**after, AfterUnwind::Close) => return,
-            Phase::AwaitingVerdict(_) | Phase::InConvoy(_) => {
+            Phase::Unwinding(ending) if matches!(**ending, Ending::Close) => return,
+            Phase::Certifying(_) | Phase::Riding(_) => {
                 unknown = errors::no_verdict(CommitError::Unknown);
                 Some(&unknown)
             }
-            _ if self.committed().is_in_doubt || self.since_ready == SinceReady::InDoubt => {
+            _ if self.committed().is_in_doubt => {
                 unknown = errors::no_verdict(CommitError::Unknown);
                 error.and(Some(&unknown))
             }
-            _ if self.committed().any() || self.since_ready == SinceReady::Committed => {
+            _ if self.committed().any() => {
                 unknown = errors::interrupted_after_commit();
                 error.and(Some(&unknown))
             }

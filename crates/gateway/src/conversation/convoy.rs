@@ -1,5 +1,5 @@
-//! The convoy's side: a conversation with no client, which sends the transactions of all riders to
-//! one backend as one pipeline, and so as one transaction.
+//! The convoy's side: a conversation with no client, whose tape holds the trips of all riders in
+//! one pipeline, and so in one transaction.
 
 use std::rc::Rc;
 
@@ -8,8 +8,8 @@ use interlock_wire::backend::*;
 use interlock_wire::frontend::Request;
 use interlock_wire::{Frame, diagnostic_field};
 
-use super::rider::{BatchOutcome, BatchedTransaction, name_of};
-use super::statements::{PreparedStatement, Signature};
+use super::statements::{Form, Statement};
+use super::trip::{Arrival, Trip, name_of};
 use super::{Conversation, Parameters};
 
 const BOARD_NAME: &[u8] = b"board";
@@ -20,43 +20,41 @@ const BOARD_COLUMNS: &[u8] = b"\0\x01board\0\0\0\0\0\0\0\0\0\0\x11\xff\xff\xff\x
 
 /// Why a convoy did not get to its end.
 #[derive(Debug, PartialEq, Eq)]
-pub enum ConvoyFailure {
+pub enum Breakdown {
     /// This rider was running, and this is what becomes of it.
-    Rider(usize, BatchOutcome),
-    /// No one rider is to blame.
+    Rider(usize, Arrival),
     Whole,
 }
 
 impl Conversation {
-    /// A conversation that runs these transactions back to back. Their riders have passed their
-    /// barriers, and have the settings of `session`.
-    pub fn convoy(session: &Session, transactions: &[&BatchedTransaction], unique: u64) -> Self {
+    /// The riders have passed their barriers, and have the settings of `session`.
+    pub fn convoy(session: &Session, trips: &[&Trip], unique: u64) -> Self {
         let session = Rc::new(Session { retries: 0, ..session.clone() });
         let mut convoy = Self::new(Vec::new(), session, Parameters::default(), usize::MAX, unique);
         convoy.output = Default::default();
-        convoy.synchronized(u64::MAX);
+        convoy.synchronized_before = u64::MAX;
 
-        let board = PreparedStatement::new(BOARD_SQL.as_bytes(), BOARD_TYPES);
+        let board = Statement::new(BOARD_SQL.as_bytes(), BOARD_TYPES);
         convoy.define(BOARD_NAME, &board.text, &board.describe(BOARD_TYPES, BOARD_COLUMNS, 0));
-        let mut messages = Vec::new();
-        for batched in transactions {
-            for (text, signature) in &batched.statements {
-                convoy.define(&name_of(signature), text, signature);
+        let mut tape = Vec::new();
+        for trip in trips {
+            for (text, form) in &trip.statements {
+                convoy.define(&name_of(form), text, form);
             }
-            put_board(&mut messages, &batched.sequence_memory);
-            messages.extend(&batched.messages);
+            put_board(&mut tape, &trip.sequence_memory);
+            tape.extend(&trip.messages);
         }
-        put_board(&mut messages, convoy.session.sequence_memory());
-        Request::Sync.put(&mut messages);
-        Request::Terminate.put(&mut messages);
-        convoy.input.append(&messages);
+        put_board(&mut tape, convoy.session.sequence_memory());
+        Request::Sync.put(&mut tape);
+        Request::Terminate.put(&mut tape);
+        convoy.input.append(&tape);
         convoy
     }
 
-    fn define(&mut self, name: &[u8], text: &[u8], signature: &Signature) {
+    fn define(&mut self, name: &[u8], text: &[u8], form: &Form) {
         if self.statements.get(name).is_none() {
-            let statement = PreparedStatement::new(text, &signature.types);
-            statement.signature.get_or_init(|| signature.clone());
+            let statement = Statement::new(text, &form.types);
+            statement.form.get_or_init(|| form.clone());
             self.statements.set(0, name, Some(Rc::new(statement)));
             self.statements.settle_before(1);
         }
@@ -71,40 +69,36 @@ fn put_board(out: &mut Vec<u8>, sequence_memory: &[u8]) {
     Request::Execute { portal: b"", rows_max: 0 }.put(out);
 }
 
-/// Splits the output of a convoy's conversation into what each rider is to get if it commits.
-pub fn split_replies(
-    output: &[u8],
-    transactions: &[&BatchedTransaction],
-) -> Result<Vec<BatchOutcome>, ConvoyFailure> {
-    let mut output = ConvoyOutput(output);
-    output.statement(|_| {}).map_err(|_| ConvoyFailure::Whole)?;
-    let outcomes = transactions.iter().enumerate().map(|(rider, batched)| {
-        output.rider(batched).map_err(|outcome| ConvoyFailure::Rider(rider, outcome))
-    });
-    let outcomes = outcomes.collect::<Result<_, _>>()?;
+/// Deals out all that a convoy's conversation has said, as its riders are to get it if it commits.
+pub fn deal(output: &[u8], trips: &[&Trip]) -> Result<Vec<Arrival>, Breakdown> {
+    let mut output = Output(output);
+    output.statement(|_| {}).map_err(|_| Breakdown::Whole)?;
+    let arrivals = trips
+        .iter()
+        .enumerate()
+        .map(|(rider, trip)| output.trip(trip).map_err(|arrival| Breakdown::Rider(rider, arrival)));
+    let arrivals = arrivals.collect::<Result<_, _>>()?;
     match std::iter::from_fn(|| output.next()).any(|frame| frame.tag() == ERROR_RESPONSE) {
-        true => Err(ConvoyFailure::Whole),
-        false => Ok(outcomes),
+        true => Err(Breakdown::Whole),
+        false => Ok(arrivals),
     }
 }
 
-/// What is left to read of that output.
-struct ConvoyOutput<'a>(&'a [u8]);
+struct Output<'a>(&'a [u8]);
 
-impl<'a> ConvoyOutput<'a> {
+impl<'a> Output<'a> {
     fn next(&mut self) -> Option<Frame<'a>> {
         let frame = Frame::first(self.0, usize::MAX).ok()??;
         self.0 = &self.0[frame.bytes().len()..];
         Some(frame)
     }
 
-    /// Reads one rider's replies. The call that follows its transaction fires its deferred
-    /// triggers, and so belongs to it.
-    fn rider(&mut self, batched: &BatchedTransaction) -> Result<BatchOutcome, BatchOutcome> {
+    /// The call that follows a trip fires its deferred triggers, and so belongs to it.
+    fn trip(&mut self, trip: &Trip) -> Result<Arrival, Arrival> {
         let (mut replies, mut sequence_memory) = (Vec::new(), Vec::new());
-        for _ in 0..batched.executes {
+        for _ in 0..trip.executes {
             self.statement(|frame| {
-                if !(batched.is_simple
+                if !(trip.is_simple
                     && matches!(frame.tag(), PARSE_COMPLETE | BIND_COMPLETE | NO_DATA))
                 {
                     replies.extend(frame.bytes());
@@ -117,18 +111,18 @@ impl<'a> ConvoyOutput<'a> {
             DATA_ROW => sequence_memory = frame.body().get(6..).unwrap_or_default().to_vec(),
             _ => {}
         })?;
-        Ok(BatchOutcome::Committed { replies, sequence_memory })
+        Ok(Arrival::Committed { replies, sequence_memory })
     }
 
-    fn statement(&mut self, mut each: impl FnMut(Frame)) -> Result<(), BatchOutcome> {
+    fn statement(&mut self, mut each: impl FnMut(Frame)) -> Result<(), Arrival> {
         loop {
             // A convoy that took too long, or said too much, was cut off.
-            let frame = self.next().ok_or(BatchOutcome::Alone)?;
+            let frame = self.next().ok_or(Arrival::Alone)?;
             if frame.tag() == ERROR_RESPONSE {
                 return Err(match diagnostic_field(frame.body(), b'C') {
-                    Some(b"40001") => BatchOutcome::Lost,
-                    Some(code) if code == CANNOT_RIDE_SQLSTATE.as_bytes() => BatchOutcome::Unfit,
-                    _ => BatchOutcome::Alone,
+                    Some(b"40001") => Arrival::Lost,
+                    Some(code) if code == CANNOT_RIDE_SQLSTATE.as_bytes() => Arrival::Unfit,
+                    _ => Arrival::Alone,
                 });
             }
             each(frame);
@@ -159,35 +153,21 @@ mod tests {
 
     #[test]
     fn each_rider_gets_its_own_replies_or_the_blame() {
-        let simple =
-            BatchedTransaction { executes: 1, is_simple: true, ..BatchedTransaction::default() };
-        let pipeline = BatchedTransaction { executes: 2, ..BatchedTransaction::default() };
-        let split_replies =
-            |tags, code| split_replies(&messages(tags, code), &[&simple, &pipeline]);
+        let simple = Trip { executes: 1, is_simple: true, ..Trip::default() };
+        let pipeline = Trip { executes: 2, ..Trip::default() };
+        let deal = |tags, code| deal(&messages(tags, code), &[&simple, &pipeline]);
         let gets =
-            |tags| BatchOutcome::Committed { replies: messages(tags, ""), sequence_memory: vec![] };
-        assert_eq!(
-            split_replies("2DC 12nC 2NDC 2DC2Ds 2DC", ""),
-            Ok(vec![gets("CN"), gets("2DC2Ds")])
-        );
+            |tags| Arrival::Committed { replies: messages(tags, ""), sequence_memory: vec![] };
+        assert_eq!(deal("2DC 12nC 2NDC 2DC2Ds 2DC", ""), Ok(vec![gets("CN"), gets("2DC2Ds")]));
 
+        assert_eq!(deal("2DC 12nC 2!Z", "23503"), Err(Breakdown::Rider(0, Arrival::Alone)));
         assert_eq!(
-            split_replies("2DC 12nC 2!Z", "23503"),
-            Err(ConvoyFailure::Rider(0, BatchOutcome::Alone))
+            deal("2DC 12nC 2!Z", CANNOT_RIDE_SQLSTATE),
+            Err(Breakdown::Rider(0, Arrival::Unfit))
         );
-        assert_eq!(
-            split_replies("2DC 12nC 2!Z", CANNOT_RIDE_SQLSTATE),
-            Err(ConvoyFailure::Rider(0, BatchOutcome::Unfit))
-        );
-        assert_eq!(
-            split_replies("2DC 12nC 2DC 2C2!Z", "40001"),
-            Err(ConvoyFailure::Rider(1, BatchOutcome::Lost))
-        );
-        assert_eq!(
-            split_replies("2DC 12nC 2DC 2D", ""),
-            Err(ConvoyFailure::Rider(1, BatchOutcome::Alone))
-        );
-        assert_eq!(split_replies("!Z", "25006"), Err(ConvoyFailure::Whole));
-        assert_eq!(split_replies("2DC 12nC 2DC 2C2C 2DC !Z", "54000"), Err(ConvoyFailure::Whole));
+        assert_eq!(deal("2DC 12nC 2DC 2C2!Z", "40001"), Err(Breakdown::Rider(1, Arrival::Lost)));
+        assert_eq!(deal("2DC 12nC 2DC 2D", ""), Err(Breakdown::Rider(1, Arrival::Alone)));
+        assert_eq!(deal("!Z", "25006"), Err(Breakdown::Whole));
+        assert_eq!(deal("2DC 12nC 2DC 2C2C 2DC !Z", "54000"), Err(Breakdown::Whole));
     }
 }

@@ -7,49 +7,41 @@ use interlock_link::UNKNOWN_NAME_REMARK;
 use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target, put_function_call};
 use interlock_wire::{Diagnostic, put_message};
 
-use super::backend::{ADOPT_OID, OPEN_SESSION_OID, StatementSlot};
+use super::backend::{ADOPT_OID, OPEN_SESSION_OID, Slot};
 use super::preparing::Resolved;
-use super::replies::{Expected, ReplyKind};
-use super::requests::{ClientMessage, ServeStep};
-use super::transaction::Progress;
-use super::{ClientTransaction, Conversation, Need, RunningTransaction};
+use super::replies::{Expected, Reply};
+use super::requests::{Message, Step};
+use super::{Conversation, Need, Running, Transaction};
 use crate::errors;
-use crate::sql::{self, SqlKind};
+use crate::sql::{self, Kind};
 
 /// How long a lone COMMIT or ROLLBACK is left to free its locks by itself.
 const CLOSING_GRACE: Duration = Duration::from_millis(20);
 
-/// A request that fails in any state, and so stands in for an error that the gateway has found.
-pub const FAILING_REQUEST: Request = Request::Execute { portal: b"interlock/refusal", rows_max: 0 };
+/// Fails in any state, and so stands in for an error that the gateway has found.
+pub const POISON: Request = Request::Execute { portal: b"interlock/refusal", rows_max: 0 };
 
 impl Conversation {
-    /// Sends the message at the cursor to the backend, and starts the transaction there if need be.
-    pub(super) fn forward(&mut self, message: ClientMessage, now: Duration) -> ServeStep {
-        let ClientMessage { request, at, .. } = message;
+    pub(super) fn forward(&mut self, message: Message, now: Duration) -> Step {
+        let Message { request, at, .. } = message;
         if let Request::FunctionCall { function: OPEN_SESSION_OID | ADOPT_OID, .. } = request {
             if !self.expected.is_empty() {
                 return self.stall();
             }
-            let cause = None;
-            self.fail_unsent(SqlKind::Other, cause, errors::forbidden_function());
-            return ServeStep::Again;
+            self.turn_away(Kind::Other, None, errors::forbidden_function());
+            return Step::Again;
         }
         if !self.is_running() {
             self.start_running(now);
         }
-        let may_run_query =
-            matches!(request, Request::Query { .. } | Request::Parse { .. } | Request::Bind { .. });
-        if may_run_query && self.is_barrier_delegated() {
-            self.signals.delegate_barrier();
-        }
         match request {
             Request::Query { text } => self.query(text, message, now),
             Request::Parse { name: b"", text, types } => self.parse_unnamed(at, text, types),
-            // A DEALLOCATE may be on its way. An adoption is none, and must not be waited for:
-            // alone it ends idle, which gives the backend away before this message has been sent.
+            // A DEALLOCATE may be on its way. An adoption is none, and must not be waited for: alone
+            // it ends idle, which gives the backend away before this message has been sent.
             Request::Parse { name, .. }
                 if self.statements.get(name).is_some()
-                    && self.expected.iter().any(|it| !matches!(it.reply, ReplyKind::Adopt)) =>
+                    && self.expected.iter().any(|it| !matches!(it.reply, Reply::Adopt)) =>
             {
                 return self.stall();
             }
@@ -61,11 +53,8 @@ impl Conversation {
             {
                 let types = &self.statements.types_if_rowless(name).expect("just seen");
                 let slot = self.new_slot();
-                self.send(
-                    Request::Parse { name: slot.name(), text: b"", types },
-                    ReplyKind::Reload,
-                );
-                self.send(Request::Describe(Target::Statement(slot.name())), ReplyKind::Describe);
+                self.send(Request::Parse { name: slot.name(), text: b"", types }, Reply::Reload);
+                self.send(Request::Describe(Target::Statement(slot.name())), Reply::Describe);
                 self.backend().unwanted.push(slot);
             }
             Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name)) => {
@@ -76,21 +65,21 @@ impl Conversation {
                     Resolved::Later => return self.stall(),
                 }
             }
-            Request::Describe(Target::Portal(_)) => self.send(request, ReplyKind::Describe),
+            Request::Describe(Target::Portal(_)) => self.send(request, Reply::Describe),
             Request::Execute { .. } => {
-                self.running().progress.has_executed = true;
-                self.send(request, ReplyKind::Execute);
-                if self.running().pipeline.has_bound_copy {
+                self.running().executed = true;
+                self.send(request, Reply::Execute);
+                if self.running().copy_bound {
                     // Whatever followed it would be read as part of the COPY.
                     self.stall();
                 }
             }
             Request::Close(target) => self.close_target(target),
             Request::FunctionCall { .. } => {
-                self.note_statement(SqlKind::Other, now);
-                self.send(request, ReplyKind::Call);
+                self.note_statement(Kind::Other, now);
+                self.send(request, Reply::Call);
             }
-            Request::Sync => self.sync(),
+            Request::Sync => self.send(request, Reply::Sync),
             Request::Flush => {
                 self.show();
                 self.flush();
@@ -102,38 +91,21 @@ impl Conversation {
                 unreachable!("these are passed over")
             }
         }
-        ServeStep::Consumed(message.length)
-    }
-
-    /// Sends the client's Sync.
-    ///
-    /// PostgreSQL 18 stays in a pipeline's implicit block through a Query. A Sync that follows with
-    /// no statement before it then reports the backend as idle without committing, and the next
-    /// statement, which may be another client's, fails. So we give that Sync an empty statement.
-    fn sync(&mut self) {
-        let running = self.running();
-        if running.pipeline.may_be_left_in_implicit_block() && !running.errors.since_ready {
-            let slot = self.new_slot();
-            let empty = Request::Parse { name: slot.name(), text: b"", types: NO_TYPES };
-            self.send(empty, ReplyKind::Reload);
-            self.backend().unwanted.push(slot);
-        }
-        self.send(Request::Sync, ReplyKind::Sync);
+        Step::Consumed(message.length)
     }
 
     /// Queues the session and the deferred BEGIN, so that they leave in one write with the first
     /// statement. BEGIN goes without a Sync, so its reply comes back with that statement's too.
     pub(super) fn start_running(&mut self, now: Duration) {
-        let deferred = matches!(self.transaction, ClientTransaction::Deferred);
-        let progress = Progress { was_deferred: deferred, ..Progress::default() };
-        let running = RunningTransaction { began: now, progress, ..RunningTransaction::default() };
-        self.transaction = ClientTransaction::Running(running);
+        let deferred = matches!(self.transaction, Transaction::Deferred);
+        self.transaction =
+            Transaction::Running(Running { began: now, deferred, ..Running::default() });
         self.adopt();
         match self.begin.take() {
             _ if !deferred => {}
             None => {
                 let has_begin = self.backend().has_begin;
-                self.send_begin(StatementSlot::BEGIN.name(), (!has_begin).then_some(b"BEGIN"));
+                self.send_begin(Slot::BEGIN.name(), (!has_begin).then_some(b"BEGIN"));
             }
             Some(begin) => {
                 self.send_begin(b"", Some(&begin.text));
@@ -156,7 +128,7 @@ impl Conversation {
         }
         Request::Bind { portal: b"", statement: name, values: NO_VALUES }.put(out);
         let plain = !name.is_empty();
-        self.send(Request::Execute { portal: b"", rows_max: 0 }, ReplyKind::Begin { plain });
+        self.send(Request::Execute { portal: b"", rows_max: 0 }, Reply::Begin { plain });
     }
 
     /// Makes the backend this client's session, unless it is that already.
@@ -166,92 +138,82 @@ impl Conversation {
         if !backend.session.as_ref().is_some_and(same) {
             put_function_call(&mut backend.outgoing.bytes, ADOPT_OID, &self.session.state);
             backend.session = Some(self.session.clone());
-            self.expected.push_back(Expected { at: self.cursor.at, reply: ReplyKind::Adopt });
+            self.expected.push_back(Expected { at: self.cursor.at, reply: Reply::Adopt });
         }
     }
 
     /// Sends a message on behalf of the one at the cursor.
-    pub(super) fn send(&mut self, request: Request, reply: ReplyKind) {
+    pub(super) fn send(&mut self, request: Request, reply: Reply) {
         request.put(&mut self.backend().outgoing.bytes);
         self.expect(reply);
     }
 
-    /// Records the reply that the message which was just sent will get.
-    fn expect(&mut self, reply: ReplyKind) {
-        match reply {
-            ReplyKind::Execute => self.running().pipeline.sent_execute(),
-            ReplyKind::Query { .. } | ReplyKind::Call => self.running().pipeline.sent_simple(),
-            _ => {}
-        }
-        if reply.ends_in_ready() {
-            self.running().pipeline.sent_sync();
-        } else {
-            self.running().pipeline.sent_extended();
-        }
+    /// Nothing is sent past a message that ends in ReadyForQuery until that has come: if the
+    /// transaction is handed off, the next one must not start before the verdict.
+    fn expect(&mut self, reply: Reply) {
+        let (last, running) = (reply.ends_in_ready(), self.running());
+        (running.unsynced, running.unflushed, running.stalled) = (!last, !last, last);
         self.expected.push_back(Expected { at: self.cursor.at, reply });
     }
 
     /// Sends nothing more until the backend has answered all that it has been sent.
-    pub(super) fn stall(&mut self) -> ServeStep {
-        self.running().pipeline.stall();
+    pub(super) fn stall(&mut self) -> Step {
+        self.running().stalled = true;
         self.flush();
-        ServeStep::Wait(Need::Nothing)
+        Step::Wait(Need::Nothing)
     }
 
     fn flush(&mut self) {
-        if self.running().pipeline.take_flush() {
+        if std::mem::take(&mut self.running().unflushed) {
             Request::Flush.put(&mut self.backend().outgoing.bytes);
         }
     }
 
-    /// Sends the CopyDone or CopyFail that ends the client's data.
     pub(super) fn end_copy(&mut self, request: Request) {
         request.put(&mut self.backend().outgoing.bytes);
-        self.running().pipeline.sent_copy_end();
+        self.running().copying = false;
+        self.running().unflushed = self.running().unsynced;
         self.flush();
     }
 
-    /// Fails the message at the cursor with `error`. The backend is made to fail at this very
-    /// point, so that its transaction, its savepoints and the rest of the pipeline fare as they
-    /// would after an error of its own.
+    /// The backend is made to fail at this very point, so that its transaction, its savepoints
+    /// and the rest of the pipeline fare as they would after an error of its own.
     pub(super) fn send_refusal(&mut self, error: Diagnostic) {
-        self.send(FAILING_REQUEST, ReplyKind::Refusal(Box::new(error)));
+        self.send(POISON, Reply::Refusal(Box::new(error)));
     }
 
-    /// Sends what is left of a Query. The statements that have been served are replaced with
-    /// blanks, so that offsets still mean the same.
-    fn query(&mut self, text: &[u8], message: ClientMessage, now: Duration) {
+    /// What is done with is blanked instead of cut, so that offsets still mean the same.
+    fn query(&mut self, text: &[u8], message: Message, now: Duration) {
         self.note_statement(message.head.alone(), now);
-        self.statements.remove(message.at, b"");
-        self.running().parsing.has_unnamed = false;
-        self.running().progress.query_ends_block =
-            self.cursor.skip == 0 && message.head.kind.ends_block();
+        self.statements.set(message.at, b"", None);
+        self.running().has_unnamed = false;
+        self.running().query_is_ending = self.cursor.skip == 0 && message.head.kind.ends_block();
         let blanks = vec![b' '; self.cursor.skip];
-        let is_unknown = message.head.kind == SqlKind::Setting
+        let is_unknown = message.head.kind == Kind::Setting
             && sql::deallocated_name(text).is_some_and(|name| self.statements.get(&name).is_none());
         let remark = if is_unknown { UNKNOWN_NAME_REMARK.as_bytes() } else { b"" };
         put_message(&mut self.backend().outgoing.bytes, b'Q', &[&blanks, text, remark, b"\0"]);
-        self.expect(ReplyKind::Query { empty: message.head.kind == SqlKind::Empty });
+        self.expect(Reply::Query { empty: message.head.kind == Kind::Empty });
     }
 
-    fn use_statement(&mut self, name: &[u8], message: ClientMessage, now: Duration) {
+    fn use_statement(&mut self, name: &[u8], message: Message, now: Duration) {
         if let Request::Bind { portal, values, .. } = message.request {
             self.note_statement(message.head.kind, now);
-            if message.head.kind == SqlKind::Copy {
-                self.running().pipeline.has_bound_copy = true;
-            }
-            let reply = ReplyKind::Bind { ending: message.head.kind.ending() };
+            self.running().copy_bound |= message.head.kind == Kind::Copy;
+            let reply = Reply::Bind { ending: message.head.kind.ending() };
             self.send(Request::Bind { portal, statement: name, values }, reply);
         } else {
-            self.send(Request::Describe(Target::Statement(name)), ReplyKind::Describe);
+            self.send(Request::Describe(Target::Statement(name)), Reply::Describe);
         }
     }
 
-    fn note_statement(&mut self, kind: SqlKind, now: Duration) {
-        let alone = kind.ends_block()
-            && !self.expected.iter().any(|it| matches!(it.reply, ReplyKind::Execute));
+    fn note_statement(&mut self, kind: Kind, now: Duration) {
+        let closing = kind.ends_block();
+        let alone = closing && !self.expected.iter().any(|it| matches!(it.reply, Reply::Execute));
         let running = self.running();
-        running.progress.note_statement(kind);
+        running.executed = true;
+        running.has_snapshot &= !running.closing;
+        running.closing = closing;
         running.spared_until = if alone { now + CLOSING_GRACE } else { Duration::ZERO };
     }
 }

@@ -1,51 +1,45 @@
-//! The first step of a commit: the backend hands off its write set, and rolls back.
-//!
-//! The backend is then unwound (`unwind`) and released, the shell gets the write set its verdict
-//! (`shell/commit.rs`), and the client is answered (`verdict`).
+//! A transaction that reached its commit: its write set leaves, the verdict comes back, and the
+//! client gets what PostgreSQL would have told it.
+
+use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_link::{HandOff, Report};
-use interlock_wire::Violation;
-use interlock_writeset::{FenceId, HeldLocks, codec};
+use interlock_link::{HandOff, Report, Resume};
+use interlock_replicator::CommitError;
+use interlock_wire::backend::{EMPTY_QUERY_RESPONSE, put_command_complete};
+use interlock_wire::{Violation, put_message};
+use interlock_writeset::{FenceId, HeldLocks, Verdict, codec};
 
-use super::in_place::CommittedInPlace;
-use super::replies::ReplyKind;
-use super::transaction::Block;
-use super::unwind::AfterUnwind;
-use super::{ClientTransaction, Conversation, Parameters, Phase};
+use super::buffers::Place;
+use super::ending::Ending;
+use super::in_place::Committed;
+use super::replies::Reply;
+use super::transaction::Doom;
+use super::{Begin, Conversation, Parameters, Phase, Running, Skip, Transaction};
+use crate::{Cause, errors};
 
-/// A transaction between its hand-off and its verdict.
 pub struct HandedOff {
     /// The encoded [`Report::HandOff`], and the write set within it.
     report: Bytes,
     write_set: Bytes,
     /// The message during which the transaction reached its commit.
-    pub at: u64,
-    pub cut_short: CutShort,
+    at: u64,
+    cut_short: CutShort,
     /// If it commits, the session will need this very backend.
     pub pins: bool,
     /// The session's reported settings after the rollback.
     pub parameters: Parameters,
     /// It only completes an index, which exists whatever the verdict.
-    pub index_logged: bool,
+    index_logged: bool,
     is_job: bool,
     /// The client has asked to cancel. Only a job takes notice.
     pub is_canceled: bool,
     /// What came before it, if its backend has been unwound since.
-    pub earlier: CommittedInPlace,
-}
-
-/// What a transaction keeps others waiting with, from its hand-off until its verdict.
-pub struct Holdings {
-    pub fence: Option<FenceId>,
-    /// Its locks in the group's lock table.
-    pub locks: Option<HeldLocks>,
-    /// Its id in PostgreSQL, by which other writers of its rows on this member wait for it.
-    pub xid: Option<u32>,
+    earlier: Committed,
 }
 
 impl HandedOff {
-    /// All that the backend said in its hand-off.
     pub fn report(&self) -> HandOff<'_> {
         match codec::decode(&self.report) {
             Ok(Report::HandOff(hand_off)) => hand_off,
@@ -54,11 +48,10 @@ impl HandedOff {
     }
 }
 
-/// Which reply the hand-off has left the gateway to make up. PostgreSQL commits before it sends the
-/// tag of a Query or an Execute, but after the replies that come before a Sync and the result of a
-/// FunctionCall.
+/// PostgreSQL commits before it sends the tag of a Query or an Execute, but after the replies
+/// that come before a Sync and the result of a FunctionCall.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum CutShort {
+enum CutShort {
     Query,
     EmptyQuery,
     Execute,
@@ -66,23 +59,20 @@ pub enum CutShort {
 }
 
 impl Conversation {
-    /// Keeps the write set that the backend has handed off, and starts to unwind the backend.
-    /// `hand_off` was decoded from `body`.
     pub(super) fn on_hand_off(&mut self, body: &[u8], hand_off: &HandOff) -> Result<(), Violation> {
         let expected = self.expected.front().ok_or(Violation::Format)?;
         let (at, cut_short) = match expected.reply {
-            ReplyKind::Query { empty: false } => (expected.at, CutShort::Query),
-            ReplyKind::Query { empty: true } => (expected.at, CutShort::EmptyQuery),
-            ReplyKind::Execute => (expected.at, CutShort::Execute),
-            ReplyKind::Sync | ReplyKind::Call => (expected.at, CutShort::Nothing),
+            Reply::Query { empty: false } => (expected.at, CutShort::Query),
+            Reply::Query { empty: true } => (expected.at, CutShort::EmptyQuery),
+            Reply::Execute => (expected.at, CutShort::Execute),
+            Reply::Sync | Reply::Call => (expected.at, CutShort::Nothing),
             _ => return Err(Violation::Format),
         };
-        self.holdings =
-            Some(Holdings { fence: hand_off.fence, locks: hand_off.locks, xid: hand_off.xid });
+        (self.fence, self.locks, self.xid) = (hand_off.fence, hand_off.locks, hand_off.xid);
         if hand_off.waiter.is_none() {
             self.skip_to_sync();
         }
-        self.abort_if_doomed(Some(at), Block::Outside);
+        self.abort_if_doomed(Some(at), false);
         // A write set that is dropped here has simply not committed.
         if matches!(self.phase, Phase::Serving) {
             let report = Bytes::copy_from_slice(body);
@@ -94,7 +84,7 @@ impl Conversation {
             }
             let parameters = self.parameters.clone();
             let index_logged =
-                matches!(&self.transaction, ClientTransaction::Running(it) if it.index_logged);
+                matches!(&self.transaction, Transaction::Running(it) if it.index_logged);
             let handed_off = HandedOff {
                 report,
                 write_set,
@@ -108,47 +98,140 @@ impl Conversation {
                 earlier: self.committed(),
             };
             if hand_off.waiter.is_some() {
-                self.phase = Phase::AwaitingVerdict(handed_off);
+                self.phase = Phase::Certifying(handed_off);
             } else {
-                self.phase = Phase::Unwinding(Box::new(AfterUnwind::Submit(handed_off)));
-                self.signals.withdraw_interrupt();
+                self.phase = Phase::Unwinding(Box::new(Ending::Submit(handed_off)));
+                self.interrupt = false;
             }
         } else if let Some(waiter) = hand_off.waiter {
-            self.signals.wake(waiter, "40001");
+            self.wake(waiter, "40001");
         }
         Ok(())
     }
 
-    /// What the transaction that has just handed off holds. The caller must release it, because
-    /// the write set may be dropped or refused before it reaches the log, where its verdict would.
-    pub fn take_holdings(&mut self) -> Option<Holdings> {
-        self.holdings.take()
+    /// The fence of a transaction that has handed off. The caller must lift it, because the write
+    /// set may be dropped or refused before it reaches the log, where its verdict would.
+    pub fn take_fence(&mut self) -> Option<FenceId> {
+        self.fence.take()
+    }
+
+    /// Likewise its locks, which the caller must release.
+    pub fn take_locks(&mut self) -> Option<HeldLocks> {
+        self.locks.take()
+    }
+
+    /// Likewise its id in PostgreSQL, by which other writers of its rows wait for it.
+    pub fn take_xid(&mut self) -> Option<u32> {
+        self.xid.take()
     }
 
     /// Whether a write set has been handed off, and is neither decided nor given up.
     pub fn holds_write_set(&self) -> bool {
         match &self.phase {
-            Phase::Unwinding(after) => matches!(**after, AfterUnwind::Submit(_)),
-            phase => matches!(phase, Phase::AwaitingVerdict(_)),
+            Phase::Unwinding(ending) => matches!(**ending, Ending::Submit(_)),
+            phase => matches!(phase, Phase::Certifying(_)),
         }
     }
 
-    /// The encoded write set whose verdict is needed.
     pub fn write_set(&self) -> Bytes {
         match &self.phase {
-            Phase::AwaitingVerdict(handed_off) => handed_off.write_set.clone(),
+            Phase::Certifying(handed_off) => handed_off.write_set.clone(),
             _ => unreachable!("there is a write set only while its verdict is needed"),
         }
     }
 
     /// Whether the write set that needs a verdict is a job.
     pub fn is_job(&self) -> bool {
-        matches!(&self.phase, Phase::AwaitingVerdict(handed_off) if handed_off.is_job)
+        matches!(&self.phase, Phase::Certifying(handed_off) if handed_off.is_job)
     }
 
-    /// Whether the client or an operator has asked to stop the commit. Only a job takes notice.
     pub fn is_commit_canceled(&self) -> bool {
-        self.is_dismissed()
-            || matches!(&self.phase, Phase::AwaitingVerdict(handed_off) if handed_off.is_canceled)
+        self.is_dismissed
+            || matches!(&self.phase, Phase::Certifying(handed_off) if handed_off.is_canceled)
+    }
+
+    pub fn decided(&mut self, outcome: Result<Verdict, CommitError>, now: Duration) {
+        let Phase::Certifying(handed_off) = std::mem::replace(&mut self.phase, Phase::Serving)
+        else {
+            unreachable!("a verdict comes only while it is needed");
+        };
+        let hand_off = handed_off.report();
+        let (cause, error) = match outcome {
+            Ok(Verdict::Commit) => {
+                return match hand_off.waiter {
+                    Some(waiter) => self.commit_in_place(&handed_off, waiter, now),
+                    None => self.resume(&handed_off, hand_off, now),
+                };
+            }
+            Ok(Verdict::Conflict { claim, .. }) => {
+                (Cause::Conflict, errors::conflict(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::Fenced { claim, .. } | Verdict::Reserved { claim, .. }) => {
+                (Cause::Fenced, errors::fenced(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::SnapshotTooOld) => (Cause::SnapshotTooOld, errors::snapshot_too_old()),
+            Ok(Verdict::Disowned) => (Cause::Disowned, errors::disowned()),
+            Ok(Verdict::LocksLost) => (Cause::LocksLost, errors::locks_lost()),
+            Err(error @ CommitError::Unknown) => {
+                // Whatever the client reads next must include this commit, if there was one.
+                (self.first, self.synchronized_before) = (true, 0);
+                (Cause::Unknown, errors::no_verdict(error))
+            }
+            Err(error @ CommitError::TooLarge) => (Cause::TooLarge, errors::no_verdict(error)),
+            Err(error @ CommitError::Aborted(_)) => (Cause::JobFailed, errors::no_verdict(error)),
+            Err(error) => (Cause::Unavailable, errors::no_verdict(error)),
+        };
+        // The index exists, so no error will do that says that nothing has committed.
+        let has_index = handed_off.index_logged && cause != Cause::Unknown;
+        let error = if has_index { errors::index_left_invalid() } else { error };
+        if let Some(waiter) = hand_off.waiter {
+            return self.lose_in_place(waiter, Doom { cause, error });
+        }
+        let error = handed_off.earlier.qualify(error);
+        self.parameters = handed_off.parameters.clone();
+        if !self.retry(Some(cause), &error) {
+            self.fail(handed_off.at, error, false);
+        }
+    }
+
+    /// Makes up for what the rollback cut short, and carries on after the commit.
+    fn resume(&mut self, handed_off: &HandedOff, hand_off: HandOff, now: Duration) {
+        let HandOff { mut resume, session, .. } = hand_off;
+        if matches!(handed_off.cut_short, CutShort::Query | CutShort::Execute) {
+            put_command_complete(&mut self.output.bytes, resume.tag);
+        } else {
+            // No statement was running, so this describes an earlier one, maybe another client's.
+            resume = Resume::default();
+        }
+        if handed_off.cut_short == CutShort::EmptyQuery {
+            put_message(&mut self.output.bytes, EMPTY_QUERY_RESPONSE, &[]);
+        }
+        self.show();
+        self.first = false;
+        self.bound_ending = None;
+        // A Query has dropped the unnamed statement; that stays, and only later messages are undone.
+        self.statements.undo_from(handed_off.at + 1);
+        (self.cursor, self.skip) = match resume.rest_at {
+            Some(rest_at) if handed_off.cut_short == CutShort::Query => {
+                (Place { at: handed_off.at, skip: rest_at as usize }, Skip::Nothing)
+            }
+            _ => (Place::start_of(handed_off.at), Skip::Answered),
+        };
+        match session {
+            // Its reported settings came with the hand-off.
+            Some(session) => self.session = Rc::new(session),
+            None => self.parameters = handed_off.parameters.clone(),
+        }
+        if let Some(chain) = resume.chain {
+            self.begin = Some(Begin { text: chain.as_bytes().into(), chained: true });
+            self.transaction = Transaction::Deferred;
+        } else if self.backend.is_some() && self.session.pinned {
+            // A LISTEN must take effect now, and not when the client next speaks.
+            self.adopt();
+            if !self.expected.is_empty() {
+                let running = Running { began: now, stalled: true, ..Running::default() };
+                self.transaction = Transaction::Running(running);
+            }
+        }
     }
 }

@@ -6,18 +6,23 @@
 
 use std::time::Duration;
 
-use interlock_link::VerdictWaiter;
-use interlock_replicator::CommitError;
+use interlock_link::Waiter;
 use interlock_wire::Diagnostic;
 
 use super::hand_off::HandedOff;
-use super::transaction::{Doom, RunningTransaction};
-use super::{ClientTransaction, Conversation, Phase};
-use crate::{AbortCause, errors};
+use super::transaction::{Doom, Running};
+use super::{Conversation, Phase, Transaction};
+use crate::{Cause, errors};
+
+/// What the shell must send to a waiting backend.
+pub struct Wakeup {
+    pub socket: Box<str>,
+    pub sqlstate: Box<str>,
+}
 
 /// What has committed since the last ReadyForQuery, and must not be denied by an error.
 #[derive(Clone, Copy, Default)]
-pub struct CommittedInPlace {
+pub struct Committed {
     pub by_procedure: bool,
     /// A client's transaction, whose command tag has yet to come.
     pub is_unanswered: bool,
@@ -25,8 +30,7 @@ pub struct CommittedInPlace {
     pub is_in_doubt: bool,
 }
 
-impl CommittedInPlace {
-    /// Whether anything is known to have committed.
+impl Committed {
     pub fn any(self) -> bool {
         self.by_procedure || self.is_unanswered
     }
@@ -42,63 +46,53 @@ impl CommittedInPlace {
 }
 
 impl Conversation {
-    /// What the running transaction's backend has committed in place.
-    pub(super) fn committed(&self) -> CommittedInPlace {
+    pub fn take_wakeup(&mut self) -> Option<Wakeup> {
+        self.wakeup.take()
+    }
+
+    pub(super) fn wake(&mut self, waiter: Waiter, sqlstate: &str) {
+        self.wakeup = Some(Wakeup { socket: waiter.socket.into(), sqlstate: sqlstate.into() });
+    }
+
+    pub(super) fn committed(&self) -> Committed {
         match &self.transaction {
-            ClientTransaction::Running(running) => running.committed,
-            _ => CommittedInPlace::default(),
+            Transaction::Running(running) => running.committed,
+            _ => Committed::default(),
         }
     }
 
-    /// The backend that waits in place for its verdict, if there is one.
-    pub(super) fn waiter(&self) -> Option<VerdictWaiter<'_>> {
+    pub(super) fn waiter(&self) -> Option<Waiter<'_>> {
         match &self.phase {
-            Phase::AwaitingVerdict(handed_off) if self.is_running() => handed_off.report().waiter,
+            Phase::Certifying(handed_off) if self.is_running() => handed_off.report().waiter,
             _ => None,
         }
     }
 
-    /// Tells a backend that waits in place that its outcome will not be known.
-    pub(super) fn abandon_waiter(&mut self) {
-        if self.is_running()
-            && let Phase::AwaitingVerdict(handed_off) = &self.phase
-            && let Some(waiter) = handed_off.report().waiter
-        {
-            self.signals.wake(waiter, CommitError::Unknown.sqlstate());
-        }
-    }
-
-    /// Tells the waiting backend that its write set has committed, and lets it go on.
     pub(super) fn commit_in_place(
         &mut self,
         handed_off: &HandedOff,
-        waiter: VerdictWaiter,
+        waiter: Waiter,
         now: Duration,
     ) {
-        self.signals.wake(waiter, VerdictWaiter::COMMITTED);
+        self.wake(waiter, Waiter::COMMITTED);
         self.show();
-        self.barriers.note_snapshot();
-        let RunningTransaction { began, committed, .. } = self.running();
+        self.first = false;
+        let Running { began, committed, .. } = self.running();
         // The locks that an applier may have seen until now are gone.
         *began = now;
         if waiter.is_procedure {
             committed.by_procedure = true;
-            if handed_off.is_canceled {
-                self.signals.interrupt();
-            }
+            self.interrupt |= handed_off.is_canceled;
             self.interrupt_again();
         } else {
             committed.is_unanswered = true;
         }
     }
 
-    /// Tells the waiting backend that its write set has not committed. Its error then leads to a
-    /// retry, or is replaced with the one in `doom`.
-    pub(super) fn lose_in_place(&mut self, waiter: VerdictWaiter, doom: Doom) {
-        self.signals.wake(waiter, &doom.error.sqlstate);
-        if doom.cause == AbortCause::Unknown {
-            self.running().committed.is_in_doubt = true;
-        }
+    /// The backend's error then leads to the unit's retry, or is replaced with the doom's.
+    pub(super) fn lose_in_place(&mut self, waiter: Waiter, doom: Doom) {
+        self.wake(waiter, &doom.error.sqlstate);
+        self.running().committed.is_in_doubt |= doom.cause == Cause::Unknown;
         self.running().doom = Some(Box::new(doom));
     }
 }

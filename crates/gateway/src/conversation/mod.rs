@@ -1,87 +1,62 @@
 //! One client's session as a state machine: bytes and events go in, bytes and a [`Need`] come out.
 //!
-//! A transaction that writes and commits passes through these modules, in this order:
-//!
-//! 1. `requests` walks the client's messages, and `freshness` holds one back for a read barrier.
-//! 2. `local` answers BEGIN without a backend. `forward` sends the other messages to one, and
-//!    `preparing` gives that backend the statements that they name.
-//! 3. `replies` matches what the backend says with what was sent.
-//! 4. `hand_off` takes the write set, with which the backend answers the COMMIT.
-//! 5. `unwind` brings the backend back to idle, so that it can serve another client.
-//! 6. `verdict` answers the client, once the shell has got the write set its verdict.
-//!
-//! The rest is off that path:
-//!
-//! - `backend_errors`, `abort` and `retry` deal with transactions that fail. `postponing` chooses
+//! - `requests` walks the client's messages, and decides when each may go ahead.
+//! - `local` answers those that need no backend. `forward` sends the others to one, and `preparing`
+//!   gives that backend the statements they name.
+//! - `replies` matches what the backend says with what was sent.
+//! - `hand_off` takes a commit to its verdict. `in_place` is for a backend that waits for it.
+//! - `ending` rolls a transaction back under its client, and runs a unit again. `postponing` chooses
 //!   when a pre-empted client is told, and `closing` ends the conversation.
-//! - `activity` keeps what `interlock.clients` shows.
-//! - `in_place` is for a backend that waits for its verdict, as a procedure's does.
-//! - `preview`, `rider` and `convoy` are for transactions that want a hot row.
+//! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
 
-mod abort;
-mod activity;
 mod backend;
-mod backend_errors;
 mod buffers;
 mod closing;
 mod convoy;
-mod delegated_barrier;
+mod ending;
 mod forward;
-mod freshness;
 #[cfg(test)]
 mod fuzz;
 mod hand_off;
 mod in_place;
 mod local;
-mod pipeline;
 mod postponing;
 mod preparing;
 mod preview;
 mod quantum;
 mod replies;
 mod requests;
-mod retry;
-mod rider;
-mod signals;
 mod statements;
 mod step_limit;
 #[cfg(test)]
 mod tests;
 mod transaction;
-mod unwind;
-mod verdict;
+mod trip;
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use activity::{ClientActivity, QUERY_BYTES_MAX};
-pub use backend::{ADOPT_OID, BackendState, OPEN_SESSION_OID, Parameters};
-pub use convoy::{ConvoyFailure, split_replies};
+pub use backend::{ADOPT_OID, Backend, OPEN_SESSION_OID, Parameters};
+pub use convoy::{Breakdown, deal};
 use interlock_link::{Abandoned, Session};
-use interlock_replicator::ServiceState;
+use interlock_replicator::Standing;
 use interlock_wire::Diagnostic;
-use interlock_wire::backend::{TransactionStatus, put_ready_for_query};
-use interlock_writeset::Key;
-pub use rider::{BatchOutcome, BatchedTransaction};
+use interlock_wire::backend::{Status, put_ready_for_query};
+use interlock_writeset::{FenceId, HeldLocks, Key};
+pub use trip::{Arrival, Trip};
 
-use self::buffers::{Cursor, Outbox, ReplayBuffer};
-use self::closing::Departure;
-use self::freshness::Barriers;
-use self::hand_off::{HandedOff, Holdings};
+use self::buffers::{Outbox, Place, Tape};
+use self::ending::Ending;
+use self::hand_off::HandedOff;
+use self::in_place::Wakeup;
 use self::quantum::Quantum;
-use self::replies::Expected;
-use self::retry::RetryScope;
-use self::signals::PendingSignals;
+use self::replies::{Expected, Reply};
 use self::statements::Statements;
 use self::step_limit::StepLimit;
-use self::transaction::{
-    Begin, Block, BoundBlockEnd, ClientTransaction, RunningTransaction, SinceReady,
-};
-use self::unwind::AfterUnwind;
+use self::transaction::{Begin, BoundEnding, Running, Transaction, Unit};
 use crate::errors;
-use crate::pool::LeaseActivity;
+use crate::pool::Activity;
 use crate::stats::Loss;
 
 /// Unread input past which the client's socket is left alone, unless one message is longer.
@@ -101,26 +76,24 @@ pub enum Need {
     Backend,
     /// [`Conversation::release`].
     Release,
-    /// The verdict on [`Conversation::write_set`], and then [`Conversation::on_verdict`].
+    /// The verdict on [`Conversation::write_set`], and then [`Conversation::decided`].
     Verdict,
-    /// [`Conversation::complete_convoy`], after [`Conversation::enqueue_in_convoy`].
+    /// [`Conversation::alight`], after [`Conversation::board`].
     Convoy,
     /// Write what is left and hang up. A backend that was not released is not fit for reuse.
     Close,
 }
 
-/// The state of the member, as far as a conversation depends on it.
+/// The world outside the conversation.
 #[derive(Clone, Copy, Debug)]
-pub struct MemberConditions {
+pub struct Conditions {
     /// On `CLOCK_MONOTONIC`.
     pub now: Duration,
-    pub service_state: ServiceState,
+    pub standing: Standing,
     /// Whether clients that asked for local reads may read here.
     pub readable: bool,
     /// Whether a snapshot taken now is within the staleness bound.
     pub fresh: bool,
-    /// Whether a statement can be parsed and planned without a barrier.
-    pub has_current_schema: bool,
     pub drain: Drain,
 }
 
@@ -134,15 +107,12 @@ pub enum Drain {
     Closing,
 }
 
-/// What the conversation as a whole is doing.
 enum Phase {
     Serving,
     /// The backend is being brought back to idle, and the client sees none of it.
-    Unwinding(Box<AfterUnwind>),
-    /// A write set has been handed off, and the shell must get its verdict.
-    AwaitingVerdict(HandedOff),
-    /// The transaction has been given to a convoy, which will report its outcome.
-    InConvoy(Box<rider::RiderState>),
+    Unwinding(Box<Ending>),
+    Certifying(HandedOff),
+    Riding(Box<trip::Ride>),
     Closed,
 }
 
@@ -157,37 +127,20 @@ enum Skip {
     UntilSync,
 }
 
-/// The exceptions to the rule that a backend is released exactly when no transaction runs on it.
-#[derive(Default)]
-struct LeaseTerms {
-    /// It has come for the message at the cursor, and is not to be released unused.
-    is_new: bool,
-    /// It is lent for a batch that only prepares, and goes back even within a block.
-    is_for_preparing: bool,
-}
-
-impl LeaseTerms {
-    /// Lets a new backend be released from now on, and returns whether it was new.
-    fn take_is_new(&mut self) -> bool {
-        std::mem::take(&mut self.is_new)
-    }
-}
-
-/// One client's session. The shell feeds it bytes and events, and calls [`Self::advance`].
 pub struct Conversation {
     pub quantum: Quantum,
-    input: ReplayBuffer,
+    input: Tape,
     /// The next message to serve.
-    cursor: Cursor,
+    cursor: Place,
     skip: Skip,
     message_bytes_max: usize,
     output: Outbox,
     phase: Phase,
-    transaction: ClientTransaction,
+    transaction: Transaction,
     /// The BEGIN to send for a deferred transaction, unless it is a plain one.
     begin: Option<Begin>,
-    bound_block_end: Option<BoundBlockEnd>,
-    retry_scope: Option<RetryScope>,
+    bound_ending: Option<BoundEnding>,
+    unit: Option<Unit>,
     /// The error of a doomed transaction, while another stands in for it to prepare statements.
     postponed: Option<Box<Diagnostic>>,
 
@@ -198,27 +151,31 @@ pub struct Conversation {
     statements: Statements,
     /// The source of numbers that no other client has.
     unique: u64,
-    barriers: Barriers,
-    since_ready: SinceReady,
-    departure: Departure,
-    /// See [`Self::track_activity`].
-    tracked: Option<Rc<RefCell<ClientActivity>>>,
+    /// No transaction has read anything yet, so by default the next one is synchronized.
+    first: bool,
+    /// Messages that start before this had arrived when the last barrier began.
+    synchronized_before: u64,
 
-    backend: Option<Box<BackendState>>,
-    lease: LeaseTerms,
+    backend: Option<Box<Backend>>,
+    /// The backend has come for the message at the cursor, and is not to be released unused.
+    just_leased: bool,
     /// The replies that the backend owes, in order.
     expected: VecDeque<Expected>,
-    signals: PendingSignals,
-    /// See [`Self::termination_token`].
+    interrupt: bool,
+    /// An operator has terminated the session, which ends once any verdict has been passed on.
+    is_dismissed: bool,
+    moving: closing::Move,
     termination_token: Option<u64>,
     /// What the last [`Self::advance`] returned.
     need: Need,
-
-    // What has happened, until the shell takes it.
     losses: Vec<Loss>,
     abandoned: Option<Abandoned>,
     contended: Option<Key>,
-    holdings: Option<Holdings>,
+    /// What came with the last hand-off, until the shell takes it.
+    fence: Option<FenceId>,
+    locks: Option<HeldLocks>,
+    xid: Option<u32>,
+    wakeup: Option<Wakeup>,
 }
 
 impl Conversation {
@@ -232,36 +189,39 @@ impl Conversation {
     ) -> Self {
         let mut conversation = Self {
             quantum: Quantum::unlimited(),
-            input: ReplayBuffer::default(),
-            cursor: Cursor::default(),
+            input: Tape::default(),
+            cursor: Place::default(),
             skip: Skip::Nothing,
             message_bytes_max,
             output: Outbox::default(),
             phase: Phase::Serving,
-            transaction: ClientTransaction::None,
+            transaction: Transaction::None,
             begin: None,
-            bound_block_end: None,
-            retry_scope: None,
+            bound_ending: None,
+            unit: None,
             postponed: None,
             session,
             parameters,
             parameters_told: Parameters::default(),
             statements: Statements::default(),
             unique,
-            barriers: Barriers::new(),
-            since_ready: SinceReady::NoCommit,
-            departure: Departure::None,
-            tracked: None,
+            first: true,
+            synchronized_before: 0,
             backend: None,
-            lease: LeaseTerms::default(),
+            just_leased: false,
             expected: VecDeque::new(),
-            signals: PendingSignals::default(),
+            interrupt: false,
+            is_dismissed: false,
+            moving: closing::Move::No,
             termination_token: None,
             need: Need::Nothing,
             losses: Vec::new(),
             abandoned: None,
             contended: None,
-            holdings: None,
+            fence: None,
+            locks: None,
+            xid: None,
+            wakeup: None,
         };
         conversation.output.bytes = greeting;
         conversation.ready();
@@ -269,7 +229,7 @@ impl Conversation {
     }
 
     /// Does all that can be done without the shell. Call it after every input.
-    pub fn advance(&mut self, conditions: &MemberConditions) -> Need {
+    pub fn advance(&mut self, conditions: &Conditions) -> Need {
         let mut steps = StepLimit::default();
         self.need = loop {
             if steps.is_exceeded(self.cursor) {
@@ -279,15 +239,15 @@ impl Conversation {
                 Phase::Unwinding(_) => self.unwind(),
                 _ if self.can_release() => Some(Need::Release),
                 Phase::Serving => self.serve(conditions, &mut steps),
-                Phase::AwaitingVerdict(_) => Some(Need::Verdict),
-                Phase::InConvoy(_) => Some(Need::Convoy),
+                Phase::Certifying(_) => Some(Need::Verdict),
+                Phase::Riding(_) => Some(Need::Convoy),
                 Phase::Closed => Some(Need::Close),
             };
             if let Some(need) = need {
                 break need;
             }
         };
-        if self.retry_scope.is_none() {
+        if self.unit.is_none() {
             self.output.show();
         }
         if let Some(backend) = &mut self.backend {
@@ -296,13 +256,11 @@ impl Conversation {
         self.need
     }
 
-    /// Whether the client's socket should be read.
     pub fn wants_client_bytes(&self) -> bool {
         self.input.from(self.cursor.at).len() < INPUT_BYTES_MAX
             || self.input.is_incomplete(self.cursor.at, self.message_bytes_max)
     }
 
-    /// Takes bytes that were read from the client.
     pub fn receive_from_client(&mut self, bytes: &[u8]) {
         self.input.append(bytes);
     }
@@ -313,54 +271,58 @@ impl Conversation {
         self.input.len() + self.statements.bytes() + arriving + self.output.bytes.len()
     }
 
-    /// The bytes to write to the client.
     pub fn for_client(&mut self) -> &mut Outbox {
         &mut self.output
     }
 
-    /// Whether the backend's socket should be read. One that is being unwound is drained, however
-    /// slowly the client reads.
+    /// A backend that is being unwound is drained, however slowly the client reads.
     pub fn wants_backend_bytes(&self) -> bool {
         !self.is_output_full() || matches!(self.phase, Phase::Unwinding(_))
     }
 
-    /// The bytes to write to the backend, if there is one.
     pub fn for_backend(&mut self) -> Option<&mut Outbox> {
         self.backend.as_mut().map(|backend| &mut backend.outgoing)
     }
 
-    /// Takes the backend that [`Need::Backend`] asked for.
-    pub fn lease(&mut self, backend: Box<BackendState>) {
+    /// How far the client has got. Read it before a barrier begins, for [`Self::synchronized`].
+    pub fn received(&self) -> u64 {
+        self.input.end()
+    }
+
+    pub fn synchronized(&mut self, received: u64) {
+        self.synchronized_before = received;
+    }
+
+    pub fn lease(&mut self, backend: Box<Backend>) {
         assert!(self.backend.replace(backend).is_none(), "a client has one backend at a time");
-        self.lease = LeaseTerms { is_new: true, is_for_preparing: false };
+        self.just_leased = true;
     }
 
     /// Gives up the backend. It is returned only if it can serve another client, and must be closed
     /// otherwise, as after a COPY that failed while its data was still being sent.
-    pub fn release(&mut self) -> Option<Box<BackendState>> {
+    pub fn release(&mut self) -> Option<Box<Backend>> {
         assert!(self.can_release(), "the backend is in use");
         let mut backend = self.backend.take().expect("there is one to release");
         backend.shrink();
         (backend.is_clean() && self.expected.is_empty()).then_some(backend)
     }
 
-    /// What the backend is doing, for the pool.
-    pub fn activity(&self) -> LeaseActivity {
-        if matches!(&self.phase, Phase::Unwinding(after) if matches!(**after, AfterUnwind::Close)) {
-            return LeaseActivity::Abandoned;
+    pub fn activity(&self) -> Activity {
+        if matches!(&self.phase, Phase::Unwinding(ending) if matches!(**ending, Ending::Close)) {
+            return Activity::Abandoned;
         }
         match &self.transaction {
-            ClientTransaction::Running(running) if !self.has_handed_off() => {
-                let owed = !self.expected.is_empty() && !running.pipeline.needs_flush();
+            Transaction::Running(running) if !self.has_handed_off() => {
+                let owed = !self.expected.is_empty() && !running.unflushed;
                 let unsent = self.backend.as_ref().is_some_and(|it| !it.outgoing.bytes.is_empty());
-                let busy = unsent || owed && !running.pipeline.is_copying;
+                let busy = unsent || owed && !running.copying;
                 if busy && self.wants_backend_bytes() {
-                    LeaseActivity::Executing
+                    Activity::Executing
                 } else {
-                    LeaseActivity::AwaitingClient
+                    Activity::AwaitingClient
                 }
             }
-            _ => LeaseActivity::Pinned,
+            _ => Activity::Pinned,
         }
     }
 
@@ -369,52 +331,67 @@ impl Conversation {
         self.session.pinned && !self.is_running() && matches!(self.phase, Phase::Serving)
     }
 
-    /// Whether the backend is reading the data of a COPY.
     pub fn is_copying(&self) -> bool {
-        matches!(
-            self.transaction,
-            ClientTransaction::Running(ref it) if it.pipeline.is_copying)
+        matches!(self.transaction, Transaction::Running(Running { copying: true, .. }))
     }
 
-    /// Takes one attempt that has failed since the last call, for the statistics.
+    /// Whether to send the backend SIGINT now. Never while it adopts a session, which must not
+    /// fail, and never once it has answered, when it may be about to serve someone else.
+    pub fn take_interrupt(&mut self) -> bool {
+        match self.expected.front() {
+            Some(Expected { reply: Reply::Adopt, .. }) => false,
+            owed => std::mem::take(&mut self.interrupt) && owed.is_some(),
+        }
+    }
+
     pub fn take_loss(&mut self) -> Option<Loss> {
         self.losses.pop()
     }
 
-    /// Takes the key of the last row that a statement has waited for.
+    /// The last row that a statement has waited for.
     pub fn take_contended(&mut self) -> Option<Key> {
         self.contended.take()
     }
 
-    /// Takes the tables of a batch that was rolled back before its commit.
+    /// The tables of a batch that was rolled back before its commit.
     pub fn take_abandoned(&mut self) -> Option<Abandoned> {
         self.abandoned.take()
     }
 
+    /// The running statement has turned out to be long.
+    pub fn linger(&mut self) {
+        if matches!(self.phase, Phase::Serving) {
+            self.unit.take_if(|unit| {
+                unit.is_long = true;
+                unit.has_notice
+            });
+        }
+        self.interrupt_again();
+    }
+
     fn can_release(&self) -> bool {
         let pinned = match &self.phase {
-            Phase::AwaitingVerdict(handed_off) => self.session.pinned || handed_off.pins,
+            Phase::Certifying(handed_off) => self.session.pinned || handed_off.pins,
             _ => self.session.pinned,
         };
-        self.backend.is_some() && !pinned && !self.lease.is_new && !self.is_running()
+        self.backend.is_some() && !pinned && !self.just_leased && !self.is_running()
     }
 
     fn is_running(&self) -> bool {
-        matches!(self.transaction, ClientTransaction::Running(_))
+        matches!(self.transaction, Transaction::Running(_))
     }
 
-    fn running(&mut self) -> &mut RunningTransaction {
+    fn running(&mut self) -> &mut Running {
         match &mut self.transaction {
-            ClientTransaction::Running(running) => running,
+            Transaction::Running(running) => running,
             _ => unreachable!("the backend is addressed only for a running transaction"),
         }
     }
 
-    fn backend(&mut self) -> &mut BackendState {
+    fn backend(&mut self) -> &mut Backend {
         self.backend.as_mut().expect("a running transaction has a backend")
     }
 
-    /// Whether so much waits to be written to the client that nothing more is served.
     pub fn is_output_full(&self) -> bool {
         self.output.writable().len() >= OUTPUT_BYTES_MAX
     }
@@ -427,44 +404,31 @@ impl Conversation {
     /// Sends ReadyForQuery, after which the client has seen everything.
     fn ready(&mut self) {
         if self.parameters != self.parameters_told {
-            self.parameters.put_changes(&self.parameters_told, &mut self.output.bytes);
+            self.parameters.put_news(&self.parameters_told, &mut self.output.bytes);
             self.parameters_told = self.parameters.clone();
-            self.tracked.iter().for_each(|it| it.borrow_mut().parameters = self.parameters.clone());
         }
         let status = match self.transaction {
-            ClientTransaction::None | ClientTransaction::Doomed { block: Block::Outside, .. } => {
-                TransactionStatus::Idle
-            }
-            ClientTransaction::Deferred | ClientTransaction::Doomed { .. } => {
-                TransactionStatus::InBlock
-            }
-            ClientTransaction::Running(_) => self.backend().status,
-            ClientTransaction::Failed(_) => TransactionStatus::FailedBlock,
+            Transaction::None | Transaction::Doomed { in_block: false, .. } => Status::Idle,
+            Transaction::Deferred | Transaction::Doomed { .. } => Status::InBlock,
+            Transaction::Running(_) => self.backend().status,
+            Transaction::Failed(_) => Status::FailedBlock,
         };
-        if status == TransactionStatus::Idle {
-            self.bound_block_end = None;
+        if status == Status::Idle {
+            self.bound_ending = None;
         }
-        self.since_ready = SinceReady::NoCommit;
         put_ready_for_query(&mut self.output.bytes, status);
         self.show();
     }
 
-    /// Lets the client see what has been held back, which ends the retry scope.
+    /// Lets the client see what has been held back, which ends the unit.
     fn show(&mut self) {
-        self.retry_scope = None;
+        self.unit = None;
         self.output.show();
     }
 
     /// Goes back to a message, as if neither it nor any after it had been served.
-    fn rewind(&mut self, cursor: Cursor) {
-        self.statements.undo_from(cursor.at);
-        self.cursor = cursor;
-        self.skip = Skip::Nothing;
-    }
-
-    /// Goes on after the message at `at`, which has had its answer but for any ReadyForQuery.
-    fn continue_after(&mut self, at: u64) {
-        self.cursor = Cursor::start_of(at);
-        self.skip = Skip::Answered;
+    fn rewind(&mut self, place: Place) {
+        self.statements.undo_from(place.at);
+        (self.cursor, self.skip) = (place, Skip::Nothing);
     }
 }

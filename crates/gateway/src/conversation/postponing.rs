@@ -1,4 +1,4 @@
-//! Postpones the error of a pre-empted transaction, so that it does not answer a Parse.
+//! Keeps the news of a pre-emption from being spent on a Parse.
 //!
 //! PostgreSQL never answers a Parse with 40001, so clients do not retry there: pgbench ignores the
 //! error, and then gives up at the 25P02 that follows. So a batch that only prepares is served in
@@ -9,16 +9,13 @@
 
 use interlock_wire::frontend::{Request, Target};
 
-use super::abort::Abort;
-use super::requests::{ClientMessage, ServeStep};
-use super::transaction::Block;
-use super::{ClientTransaction, Conversation};
+use super::requests::{Message, Step};
+use super::{Conversation, Transaction};
 
 impl Conversation {
     /// Moves into or out of the stand-in transaction. `None` lets the message go ahead.
-    pub(super) fn postpone(&mut self, message: ClientMessage) -> Option<ServeStep> {
-        let is_doomed =
-            matches!(self.transaction, ClientTransaction::Doomed { block: Block::Inside, .. });
+    pub(super) fn postpone(&mut self, message: Message) -> Option<Step> {
+        let is_doomed = matches!(self.transaction, Transaction::Doomed { in_block: true, .. });
         if !is_doomed && self.postponed.is_none() {
             return None;
         }
@@ -26,22 +23,20 @@ impl Conversation {
             return None;
         }
         if prepares(message.request) && self.only_prepares(message.following) {
-            if let ClientTransaction::Doomed { error, .. } = &self.transaction {
+            if let Transaction::Doomed { error, .. } = &self.transaction {
                 self.postponed = Some(error.clone());
-                self.transaction = ClientTransaction::Deferred;
+                self.transaction = Transaction::Deferred;
             }
             return None;
         }
         let error = self.postponed.take()?;
         match self.transaction {
             // The batch ended in a Sync that has been answered, so the backend owes nothing.
-            ClientTransaction::Running(_) => {
-                self.abort(Abort { at: None, cause: None, error: *error, block: Block::Inside })
-            }
-            ClientTransaction::Failed(_) => {}
-            _ => self.transaction = ClientTransaction::Doomed { error, block: Block::Inside },
+            Transaction::Running(_) => self.abort(None, None, *error, true),
+            Transaction::Failed(_) => {}
+            _ => self.transaction = Transaction::Doomed { error, in_block: true },
         }
-        Some(ServeStep::Again)
+        Some(Step::Again)
     }
 
     /// Whether `unread` has a Sync, and before it only messages that prepare.

@@ -2,9 +2,9 @@
 
 use interlock_wire::frontend::Request;
 
-use super::{ClientTransaction, Conversation, Phase};
-use crate::hot::Fingerprints;
-use crate::sql::SqlKind;
+use super::{Conversation, Phase, Transaction};
+use crate::hot::Cues;
+use crate::sql::Kind;
 
 /// Messages that are looked at. A longer pipeline is judged by its start.
 const MESSAGES_MAX: usize = 128;
@@ -21,23 +21,23 @@ impl Conversation {
         std::iter::from_fn(next).take(MESSAGES_MAX)
     }
 
-    /// The fingerprints of the waiting transaction, whose session logged in as `role`.
+    /// The cues of the waiting transaction, whose session logged in as `role`.
     /// Empty if the client only prepares statements, outside any transaction block.
-    pub fn fingerprints(&self, role: u32) -> Fingerprints {
-        let (mut fingerprints, mut parsed) = (Fingerprints::default(), Vec::new());
+    pub fn cues(&self, role: u32) -> Cues {
+        let (mut cues, mut parsed) = (Cues::default(), Vec::new());
         for (request, _) in self.ahead() {
             match request {
                 Request::Query { text } => {
-                    fingerprints.add(role, text.get(self.cursor.skip..).unwrap_or_default(), b"");
+                    cues.add(role, text.get(self.cursor.skip..).unwrap_or_default(), b"");
                     break;
                 }
                 Request::Parse { name, text, .. } => parsed.push((name, text)),
                 Request::Bind { statement: name, values, .. } => {
                     let known = self.statements.get(name);
-                    let known = known.filter(|it| !matches!(it.kind, SqlKind::Control(_)));
+                    let known = known.filter(|it| !matches!(it.kind, Kind::Control(_)));
                     let text = parsed.iter().rfind(|it| it.0 == name).map(|it| it.1);
                     if let Some(text) = text.or(known.map(|it| &*it.text)) {
-                        fingerprints.add(role, text, values);
+                        cues.add(role, text, values);
                     }
                 }
                 Request::Sync => break,
@@ -45,35 +45,16 @@ impl Conversation {
             }
         }
         // Within a block, Parse takes the snapshot.
-        if fingerprints.is_empty()
-            && matches!(self.transaction, ClientTransaction::Deferred)
+        if cues.is_empty()
+            && matches!(self.transaction, Transaction::Deferred)
             && self.postponed.is_none()
         {
-            parsed.iter().for_each(|(_, text)| fingerprints.add(role, text, b""));
+            parsed.iter().for_each(|(_, text)| cues.add(role, text, b""));
         }
-        fingerprints
+        cues
     }
 
-    /// Whether the batch that waits only prepares statements, at a level where that fixes no
-    /// snapshot.
-    ///
-    /// A client may block on such a batch while its other connections hold locks. If their waiters
-    /// have filled the pool, only this batch can get them going again.
-    pub fn can_prepare_apart(&self) -> bool {
-        self.session.read_committed
-            && self.begin.is_none()
-            && self.postponed.is_none()
-            && self.only_prepares(self.input.from(self.cursor.at))
-    }
-
-    /// Has the backend released after that batch. A transaction block, if there is one, then waits
-    /// for its first statement anew.
-    pub fn give_back_after_preparing(&mut self) {
-        self.lease.is_for_preparing = true;
-    }
-
-    /// Whether the conversation is waiting for a verdict.
     pub fn has_handed_off(&self) -> bool {
-        matches!(self.phase, Phase::AwaitingVerdict(_))
+        matches!(self.phase, Phase::Certifying(_))
     }
 }

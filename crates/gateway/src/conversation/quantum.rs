@@ -1,4 +1,4 @@
-//! Bounds the work that a conversation does before the other clients of its loop are served.
+//! Bounds the work that a conversation does before the other clients of its loop get a turn.
 //!
 //! Counting messages or bytes received would not do, because a Bind of thirty bytes can name a
 //! statement of sixty megabytes. So each message is charged for the bytes that it may touch.
@@ -7,7 +7,6 @@
 const QUANTUM_BYTES: usize = 256 << 10;
 const MESSAGE_BYTES: usize = 1 << 10;
 
-/// How much work a conversation may still do before it must yield.
 #[derive(Debug)]
 pub struct Quantum {
     bytes_left: usize,
@@ -19,7 +18,6 @@ pub struct Quantum {
 }
 
 impl Quantum {
-    /// A quantum that does not run out.
     pub fn unlimited() -> Self {
         Self { bytes_left: usize::MAX, may_overdraw: false, is_exhausted: false, paid_for: None }
     }
@@ -36,7 +34,6 @@ impl Quantum {
         self.is_exhausted = false;
     }
 
-    /// Whether the conversation is waiting for [`Self::grant`].
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted
     }
@@ -45,10 +42,7 @@ impl Quantum {
     pub(super) fn pay(&mut self, at: u64, bytes: usize) -> bool {
         if self.paid_for != Some(at) {
             let cost = MESSAGE_BYTES + bytes;
-            let may_overdraw = std::mem::take(&mut self.may_overdraw);
-            if cost > self.bytes_left && !may_overdraw {
-                self.is_exhausted = true;
-            }
+            self.is_exhausted |= !std::mem::take(&mut self.may_overdraw) && cost > self.bytes_left;
             if !self.is_exhausted {
                 self.bytes_left = self.bytes_left.saturating_sub(cost);
                 self.paid_for = Some(at);

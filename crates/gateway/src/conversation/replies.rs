@@ -4,39 +4,36 @@ use std::rc::Rc;
 
 use interlock_link::{REPORT_MESSAGE_TYPE, Report};
 use interlock_wire::backend::*;
-use interlock_wire::frontend::Request;
-use interlock_wire::{Diagnostic, Frame, Violation, put_message};
+use interlock_wire::frontend::{Request, Target};
+use interlock_wire::{Diagnostic, Frame, Severity, Violation, diagnostic_field, put_message};
 use interlock_writeset::codec;
 
-use super::backend::{SLOT_PREFIX, StatementSlot};
-use super::in_place::CommittedInPlace;
-use super::statements::PreparedStatement;
-use super::transaction::{Block, ErrorsSent};
-use super::unwind::AfterUnwind;
-use super::{BoundBlockEnd, ClientTransaction, Conversation, Phase};
-use crate::errors;
-use crate::sql::{SqlKind, TransactionControl};
+use super::backend::{SLOT_PREFIX, Slot};
+use super::in_place::Committed;
+use super::statements::Statement;
+use super::{BoundEnding, Conversation, Phase, Skip, Transaction};
+use crate::sql::{Control, Kind};
+use crate::{Cause, errors};
 
-/// Replies held back for a retry scope. Past it they flow, and the retry scope cannot be run again.
+/// Replies held back for a unit. Past it they flow, and the unit cannot be run again.
 const HELD_BYTES_MAX: usize = 64 << 10;
 
 /// A reply that the backend owes.
 pub struct Expected {
     /// The client's message that it is for.
     pub at: u64,
-    pub reply: ReplyKind,
+    pub reply: Reply,
 }
 
-/// Which message a reply is owed to.
-pub enum ReplyKind {
+pub enum Reply {
     // To the client's own messages.
     /// Of the unnamed statement, together with the gateway's Describe, which brings `types`.
     Parse {
-        statement: Rc<PreparedStatement>,
+        statement: Rc<Statement>,
         types: Box<[u8]>,
     },
     Bind {
-        ending: Option<TransactionControl>,
+        ending: Option<Control>,
     },
     Describe,
     Execute,
@@ -51,7 +48,7 @@ pub enum ReplyKind {
     Prepare(Box<Preparation>),
     /// A Parse alone, such as of the client's unnamed statement on a new backend.
     Reload,
-    Evict(StatementSlot),
+    Evict(Slot),
     /// All the messages of a deferred BEGIN.
     Begin {
         plain: bool,
@@ -61,15 +58,13 @@ pub enum ReplyKind {
     Refusal(Box<Diagnostic>),
 }
 
-/// A statement that is being prepared in a slot, and its parameter types once they have come.
 pub struct Preparation {
-    pub statement: Rc<PreparedStatement>,
-    pub slot: StatementSlot,
+    pub statement: Rc<Statement>,
+    pub slot: Slot,
     pub types: Vec<u8>,
 }
 
-impl ReplyKind {
-    /// Whether the reply's last message is ReadyForQuery.
+impl Reply {
     pub fn ends_in_ready(&self) -> bool {
         matches!(self, Self::Sync | Self::Query { .. } | Self::Call | Self::Adopt)
     }
@@ -89,9 +84,8 @@ impl ReplyKind {
         }
     }
 
-    /// Whether the client sent the message, and so gets the reply.
     fn is_for_client(&self) -> bool {
-        use ReplyKind::*;
+        use Reply::*;
         matches!(
             self,
             Parse { .. } | Bind { .. } | Describe | Execute | Close | Sync | Query { .. } | Call
@@ -100,7 +94,6 @@ impl ReplyKind {
 }
 
 impl Conversation {
-    /// Takes bytes that were read from the backend, and handles each whole message among them.
     pub fn receive_from_backend(&mut self, bytes: &[u8]) {
         let Some(backend) = &mut self.backend else { return };
         let mut partial = std::mem::take(&mut backend.partial);
@@ -131,7 +124,7 @@ impl Conversation {
                 REPORT_MESSAGE_TYPE => self.on_report(frame.body())?,
                 PARAMETER_STATUS => {
                     self.backend().parameters.update(frame)?;
-                    self.note_settings_change();
+                    self.unsettle();
                 }
                 NOTIFICATION_RESPONSE => self.output.bytes.extend_from_slice(frame.bytes()),
                 NOTICE_RESPONSE => self.on_notice(frame),
@@ -143,12 +136,10 @@ impl Conversation {
         Ok(taken)
     }
 
-    /// Whether the client is being served, and so may be given what the backend says.
-    pub(super) fn is_serving(&self) -> bool {
+    fn is_serving(&self) -> bool {
         matches!(self.phase, Phase::Serving)
     }
 
-    /// Handles a message from the extension, such as a hand-off.
     fn on_report(&mut self, body: &[u8]) -> Result<(), Violation> {
         match codec::decode(body).map_err(|_| Violation::Format)? {
             Report::HandOff(hand_off) => self.on_hand_off(body, &hand_off)?,
@@ -179,7 +170,7 @@ impl Conversation {
             }
             Report::Terminating(token) => self.termination_token = Some(token),
             Report::Canceled => {
-                if let Phase::AwaitingVerdict(handed_off) = &mut self.phase {
+                if let Phase::Certifying(handed_off) = &mut self.phase {
                     handed_off.is_canceled = true;
                 }
             }
@@ -190,26 +181,25 @@ impl Conversation {
 
     fn on_notice(&mut self, frame: Frame) {
         let wanted = match self.expected.front().map(|expected| &expected.reply) {
-            Some(ReplyKind::Prepare(preparation)) => {
-                preparation.statement.signature.get().is_none()
-            }
-            reply => reply.is_none_or(ReplyKind::is_for_client),
+            Some(Reply::Prepare(preparation)) => preparation.statement.form.get().is_none(),
+            reply => reply.is_none_or(Reply::is_for_client),
         };
         if wanted && self.is_serving() {
             self.output.bytes.extend_from_slice(frame.bytes());
-            self.note_notice();
+            self.unit.take_if(|unit| {
+                unit.has_notice = true;
+                unit.is_long
+            });
         }
     }
 
-    /// Handles a row, a description, a command tag or another part of an ordinary reply.
     fn on_result(&mut self, frame: Frame) -> Result<(), Violation> {
-        let tag = frame.tag();
-        let serving = self.is_serving();
+        let (tag, serving) = (frame.tag(), self.is_serving());
         let reply = &mut self.expected.front_mut().ok_or(Violation::Type(tag))?.reply;
         let ended = reply.is_ended_by(tag);
-        if let (ReplyKind::Prepare(preparation), PARAMETER_DESCRIPTION) = (&mut *reply, tag) {
+        if let (Reply::Prepare(preparation), PARAMETER_DESCRIPTION) = (&mut *reply, tag) {
             preparation.types = frame.body().to_vec();
-        } else if let ReplyKind::Parse { types, .. } = reply {
+        } else if let Reply::Parse { types, .. } = reply {
             if tag == PARAMETER_DESCRIPTION {
                 *types = frame.body().into();
             }
@@ -221,7 +211,7 @@ impl Conversation {
                 COMMAND_COMPLETE => self.on_command(frame.fields().string()?),
                 COPY_IN_RESPONSE if self.expected.len() > 1 => return Err(Violation::Type(tag)),
                 COPY_IN_RESPONSE => {
-                    self.running().pipeline.is_copying = true;
+                    self.running().copying = true;
                     if serving {
                         self.show();
                     }
@@ -232,9 +222,9 @@ impl Conversation {
         if ended {
             let at = self.expected[0].at;
             match self.pop_expected() {
-                ReplyKind::Bind { ending } if serving => self.on_bound(at, ending),
-                ReplyKind::Prepare(preparation) => self.on_prepared(*preparation, frame.body()),
-                ReplyKind::Parse { statement, types } => {
+                Reply::Bind { ending } if serving => self.on_bound(at, ending),
+                Reply::Prepare(preparation) => self.on_prepared(*preparation, frame.body()),
+                Reply::Parse { statement, types } => {
                     if tag == NO_DATA {
                         statement.rowless_types.get_or_init(|| types);
                     }
@@ -242,138 +232,219 @@ impl Conversation {
                         put_message(&mut self.output.bytes, PARSE_COMPLETE, &[]);
                     }
                 }
-                ReplyKind::Begin { plain: true } => self.backend().has_begin = true,
+                Reply::Begin { plain } => self.backend().has_begin |= plain,
                 _ => {}
             }
         }
         Ok(())
     }
 
-    fn pop_expected(&mut self) -> ReplyKind {
+    fn pop_expected(&mut self) -> Reply {
         let expected = self.expected.pop_front().expect("the caller has looked at it");
-        if self.expected.is_empty() {
-            self.running().pipeline.all_answered();
-        }
+        self.running().stalled &= !self.expected.is_empty();
         expected.reply
     }
 
     /// Keeps track of which portal holds a COMMIT or ROLLBACK.
-    fn on_bound(&mut self, at: u64, ending: Option<TransactionControl>) {
-        if (ending.is_some() || self.bound_block_end.is_some())
+    fn on_bound(&mut self, at: u64, ending: Option<Control>) {
+        if (ending.is_some() || self.bound_ending.is_some())
             && let Ok(Some((Request::Bind { portal, .. }, _))) =
                 Request::first(self.input.from(at), self.message_bytes_max)
         {
-            let other = self.bound_block_end.take().filter(|it| *it.portal != *portal);
-            let bound = ending.map(|control| BoundBlockEnd { portal: portal.into(), control });
-            self.bound_block_end = bound.or(other);
+            let other = self.bound_ending.take().filter(|it| *it.portal != *portal);
+            let bound = ending.map(|control| BoundEnding { portal: portal.into(), control });
+            self.bound_ending = bound.or(other);
         }
     }
 
-    /// Notes what a command tag says about the transaction.
     fn on_command(&mut self, tag: &[u8]) {
         self.running().committed.is_unanswered = false;
-        self.running().errors.is_in_failed_block = false;
+        self.running().is_in_failed_block = false;
         match tag {
-            b"SET" | b"RESET" => self.note_settings_change(),
+            b"SET" | b"RESET" => self.unsettle(),
             b"COMMIT" | b"ROLLBACK" => {
-                self.running().progress.has_snapshot = false;
+                self.running().has_snapshot = false;
                 // Something has ended for good, and must not happen twice.
                 if self.is_serving() {
-                    self.running().progress.query_ends_block = false;
-                    self.bound_block_end = None;
+                    self.running().query_is_ending = false;
+                    self.bound_ending = None;
                     self.show();
                 }
             }
             _ if matches!(tag.get(..6), Some(b"SELECT" | b"INSERT" | b"UPDATE" | b"DELETE")) => {
-                self.running().progress.has_snapshot = true;
-                if self.is_serving() {
-                    self.barriers.note_snapshot();
-                }
+                self.running().has_snapshot = true;
+                self.first &= !self.is_serving();
             }
             _ => {}
         }
     }
 
-    fn note_settings_change(&mut self) {
+    fn unsettle(&mut self) {
         let unique = self.draw_unique();
-        if let (ClientTransaction::Running(running), Some(expected)) =
+        if let (Transaction::Running(running), Some(expected)) =
             (&mut self.transaction, self.expected.front())
             && expected.reply.is_for_client()
         {
-            running.parsing.unreported_settings = Some(unique);
+            running.unsettled = Some(unique);
         }
     }
 
     fn on_prepared(&mut self, preparation: Preparation, columns: &[u8]) {
         let Preparation { statement, slot, types } = preparation;
         let found = statement.describe(&types, columns, self.draw_unique());
-        if statement.signature.get().is_none() && self.is_serving() {
+        if statement.form.get().is_none() && self.is_serving() {
             put_message(&mut self.output.bytes, PARSE_COMPLETE, &[]);
         }
-        let signature = statement.signature.get_or_init(|| found.clone());
+        let form = statement.form.get_or_init(|| found.clone());
         // PostgreSQL holds only queries to their first result type, not FETCH or EXECUTE.
-        if signature.shape != found.shape
-            && matches!(statement.kind, SqlKind::Select | SqlKind::Modify)
-        {
-            self.running().parsing.shape_changed = true;
+        if form.shape != found.shape && matches!(statement.kind, Kind::Select | Kind::Modify) {
+            self.running().shape_changed = true;
             self.backend().unwanted.push(slot);
         } else {
-            let key = self.slot_key(signature);
+            let key = self.slot_key(form);
             self.backend().keep(key, slot);
         }
     }
 
-    /// Handles ReadyForQuery, which ends the transaction if the backend is idle.
     fn on_ready(&mut self, frame: Frame) -> Result<(), Violation> {
         let owed = self.expected.front().is_some_and(|expected| expected.reply.ends_in_ready());
-        let status =
-            TransactionStatus::decode(frame.body()).filter(|_| owed).ok_or(Violation::Format)?;
+        let status = Status::decode(frame.body()).filter(|_| owed).ok_or(Violation::Format)?;
         self.backend().status = status;
         let at = self.expected[0].at;
-        let adopted = matches!(self.pop_expected(), ReplyKind::Adopt);
+        let adopted = matches!(self.pop_expected(), Reply::Adopt);
         // It outran the interrupt, but the client need not see any of it.
-        if status != TransactionStatus::Idle && self.can_retry() {
-            self.abort_if_doomed(Some(at), Block::Outside);
+        if status != Status::Idle && self.can_retry() {
+            self.abort_if_doomed(Some(at), false);
         }
         if !self.is_serving() || adopted && !self.expected.is_empty() {
             return Ok(());
         }
         self.parameters = self.backend().parameters.clone();
         let running = self.running();
-        running.progress.pass_block_end();
-        running.errors = ErrorsSent::after_ready(status);
-        running.committed = CommittedInPlace::default();
-        if status == TransactionStatus::Idle {
-            self.transaction = ClientTransaction::None;
+        running.has_snapshot &= !running.closing;
+        (running.errored, running.closing) = (false, false);
+        running.is_in_failed_block = status == Status::FailedBlock;
+        running.committed = Committed::default();
+        if status == Status::Idle {
+            self.transaction = Transaction::None;
         }
         if !adopted {
             self.ready();
-            let is_unused = matches!(&self.transaction, ClientTransaction::Running(it) if it.progress.is_empty_block());
-            if std::mem::take(&mut self.lease.is_for_preparing) && is_unused {
-                self.phase = Phase::Unwinding(Box::new(AfterUnwind::Defer));
-            }
         }
         Ok(())
+    }
+
+    fn on_error(&mut self, frame: Frame) {
+        let field = |code| diagnostic_field(frame.body(), code);
+        let front = self.expected.front();
+        if field(b'V') != Some(b"ERROR") || front.is_some_and(|it| matches!(it.reply, Reply::Adopt))
+        {
+            // What was sent after a failed adoption runs as someone else. None of it is shown,
+            // and no hand-off of it is submitted.
+            return self.terminate(&Diagnostic::decode(frame.body()));
+        }
+        let Some(&Expected { at, ref reply }) = front else { return self.on_flush_error(frame) };
+        let (was_begin, was_parse) =
+            (matches!(reply, Reply::Begin { .. }), matches!(reply, Reply::Parse { .. }));
+        let was_preparing = matches!(reply, Reply::Prepare(_) | Reply::Refusal(_));
+        let refusal = match reply {
+            Reply::Refusal(error) => Some(Diagnostic::clone(error)),
+            _ if self.committed().is_unanswered => Some(errors::interrupted_after_commit()),
+            // The member has refused a lease, a fence, a lock or a barrier.
+            _ if self.committed().by_procedure
+                && matches!(field(b'C'), Some(b"25006" | b"57P03"))
+                && field(b'R') == Some(b"interlock") =>
+            {
+                Some(errors::after_procedure_committed(Diagnostic::decode(frame.body())))
+            }
+            // A stand-in lacks what the doomed transaction had created, so its errors mislead.
+            _ => self.postponed.as_deref().cloned(),
+        };
+        let begins = self.expected.iter().any(|it| matches!(it.reply, Reply::Begin { .. }));
+        let skipped = self.skip_to_sync();
+        if field(b'R') == Some(errors::REVALIDATING_ROUTINE.as_bytes()) {
+            self.backend().discard_slots();
+        }
+        if !self.is_serving() || self.abort_if_doomed(Some(at), begins) {
+            return;
+        }
+        let conflict = field(b'C') == Some(b"40001") && field(b'R') != Some(b"exec_stmt_raise");
+        if was_begin || conflict && self.can_retry() {
+            let mut error = Diagnostic::decode(frame.body());
+            error.table = field(b't').map(|table| String::from_utf8_lossy(table).into_owned());
+            return self.abort(
+                Some(at),
+                conflict.then_some(Cause::LocalConflict),
+                error,
+                was_begin,
+            );
+        }
+        if conflict {
+            let table = field(b't').map(|table| String::from_utf8_lossy(table).into_owned());
+            self.count_loss(Cause::LocalConflict, table, false);
+        }
+        if was_preparing && field(b'C') != Some(b"25P02") {
+            self.describe_parameters(at);
+        }
+        match refusal {
+            Some(error) => error.put(&mut self.output.bytes, Severity::Error),
+            None => self.output.bytes.extend_from_slice(frame.bytes()),
+        }
+        self.show();
+        (self.running().errored, self.running().executed) = (true, true);
+        if skipped {
+            self.statements.undo_from(at);
+            if was_parse {
+                self.statements.forget_unnamed();
+            }
+            if self.expected.is_empty() {
+                self.skip = Skip::UntilSync;
+            }
+        }
+    }
+
+    /// Takes an error that answers no message. PostgreSQL serves a `statement_timeout` that expired
+    /// between two messages when it reads the next, and that may be a Flush.
+    fn on_flush_error(&mut self, frame: Frame) {
+        if !matches!(&self.transaction, Transaction::Running(running) if running.unsynced) {
+            return self.terminate(&Diagnostic::decode(frame.body()));
+        }
+        if self.is_serving() && !self.abort_if_doomed(None, false) {
+            self.output.bytes.extend_from_slice(frame.bytes());
+            self.show();
+            self.running().errored = true;
+            self.running().executed = true;
+            self.skip = Skip::UntilSync;
+        }
+    }
+
+    /// PostgreSQL answers a Describe with the parameters before it finds that the statement no
+    /// longer fits the schema.
+    fn describe_parameters(&mut self, at: u64) {
+        if let Ok(Some((Request::Describe(Target::Statement(name)), _))) =
+            Request::first(self.input.from(at), self.message_bytes_max)
+            && let Some(form) = self.statements.get(name).and_then(|it| it.form.get())
+        {
+            put_message(&mut self.output.bytes, PARAMETER_DESCRIPTION, &[&form.types]);
+        }
     }
 
     /// After an error in an extended query, PostgreSQL ignores all messages up to the next Sync.
     /// Forgets their replies, and returns false if the error was not of that sort.
     pub(super) fn skip_to_sync(&mut self) -> bool {
-        self.running().pipeline.is_copying = false;
+        self.running().copying = false;
         if self.expected.front().is_none_or(|expected| expected.reply.ends_in_ready()) {
             return false;
         }
-        while self.expected.front().is_some_and(|it| !matches!(it.reply, ReplyKind::Sync)) {
+        while self.expected.front().is_some_and(|it| !matches!(it.reply, Reply::Sync)) {
             match self.pop_expected() {
-                ReplyKind::Prepare(preparation) => self.backend().unwanted.push(preparation.slot),
-                ReplyKind::Evict(slot) => self.backend().unwanted.push(slot),
+                Reply::Prepare(preparation) => self.backend().unwanted.push(preparation.slot),
+                Reply::Evict(slot) => self.backend().unwanted.push(slot),
                 _ => {}
             }
         }
-        if self.expected.is_empty() {
-            self.running().pipeline.skips_without_sync();
-        }
-        self.running().parsing.has_unnamed = false;
+        let (unsynced, running) = (self.expected.is_empty(), self.running());
+        (running.unsynced, running.has_unnamed) = (unsynced, false);
         true
     }
 }

@@ -1,24 +1,24 @@
 //! Walks the client's messages, and decides when each may go ahead.
 
-use interlock_replicator::ServiceState;
+use interlock_link::Consistency;
+use interlock_replicator::Standing;
 use interlock_wire::frontend::{Request, Target};
 use interlock_wire::{Diagnostic, Violation};
 
-use super::ClientTransaction;
-use super::buffers::{Cursor, ReplayBuffer};
+use super::buffers::{Place, Tape};
 use super::step_limit::StepLimit;
-use super::transaction::SinceReady;
-use super::{Conversation, Drain, MemberConditions, Need, OUTPUT_BYTES_MAX, Phase, Skip};
-use crate::sql::{self, SqlHead, SqlKind};
-use crate::{AbortCause, errors};
+use super::{Conditions, Conversation, Drain, Need, OUTPUT_BYTES_MAX, Phase, Skip};
+use super::{Transaction, Unit};
+use crate::sql::{self, Head, Kind};
+use crate::{Cause, errors};
 
-/// Messages kept because they may have to be sent again. Past it a retry scope can no longer be run
+/// Messages kept because they may have to be sent again. Past it a unit can no longer be run
 /// again, and a pipeline waits for its replies.
 const KEPT_BYTES_MAX: u64 = 256 << 10;
 
 /// The message at the cursor.
 #[derive(Clone, Copy)]
-pub struct ClientMessage<'a> {
+pub struct Message<'a> {
     /// A Query's text is only what is still to run.
     pub request: Request<'a>,
     pub at: u64,
@@ -26,27 +26,26 @@ pub struct ClientMessage<'a> {
     /// What has arrived after it.
     pub following: &'a [u8],
     /// How its statement starts, if it has or names one.
-    pub head: SqlHead,
+    pub head: Head,
     /// The size of the prepared statement that it names.
     statement_bytes: usize,
 }
 
-impl ClientMessage<'_> {
-    /// Rewrites `SHOW transaction_read_only` so that it says `on`. JDBC and older libpq ask this to
-    /// find a server that takes writes, and PostgreSQL does not know that this member will refuse
-    /// them.
+impl Message<'_> {
+    /// JDBC and older libpq ask this to find a server that takes writes, and PostgreSQL does not
+    /// know that this member will refuse them.
     fn admit_to_being_read_only(&mut self) {
         if let Request::Query { text } | Request::Parse { name: b"", text, .. } = &mut self.request
             && sql::asks_if_read_only(text)
         {
             *text = b"SELECT 'on' AS transaction_read_only";
-            self.head.kind = SqlKind::Select;
+            self.head.kind = Kind::Select;
         }
     }
 }
 
 /// What came of looking at a message.
-pub enum ServeStep {
+pub enum Step {
     /// So many bytes of input are done with.
     Consumed(usize),
     /// Something else has changed, so look again.
@@ -56,27 +55,23 @@ pub enum ServeStep {
 
 impl Conversation {
     /// Serves messages until one must wait. `None` means that the caller should look again.
-    pub(super) fn serve(
-        &mut self,
-        conditions: &MemberConditions,
-        steps: &mut StepLimit,
-    ) -> Option<Need> {
+    pub(super) fn serve(&mut self, conditions: &Conditions, steps: &mut StepLimit) -> Option<Need> {
         if self.stop_waiting_for_interrupt() {
             return None;
         }
         let mut input = std::mem::take(&mut self.input);
         let need = loop {
-            let step = if self.is_copying() && !self.is_dismissed() {
+            let step = if self.is_copying() && !self.is_dismissed {
                 self.relay_copy(&mut input)
             } else {
                 self.step(&input, conditions)
             };
             match step {
-                ServeStep::Consumed(length) => {
-                    self.cursor = Cursor::start_of(self.cursor.at + length as u64);
+                Step::Consumed(length) => {
+                    self.cursor = Place::start_of(self.cursor.at + length as u64);
                 }
-                ServeStep::Again => {}
-                ServeStep::Wait(need) => break Some(need),
+                Step::Again => {}
+                Step::Wait(need) => break Some(need),
             }
             if !matches!(self.phase, Phase::Serving)
                 || self.can_release()
@@ -86,7 +81,7 @@ impl Conversation {
             }
         };
         self.input = input;
-        if self.lease.take_is_new() && self.can_release() {
+        if std::mem::take(&mut self.just_leased) && self.can_release() {
             return None;
         }
         if need.is_some() {
@@ -95,70 +90,65 @@ impl Conversation {
         need
     }
 
-    /// Serves the message at the cursor, or says what it waits for.
-    fn step(&mut self, input: &ReplayBuffer, conditions: &MemberConditions) -> ServeStep {
-        if self.is_dismissed() && (self.skip != Skip::Answered || self.is_output_full()) {
+    fn step(&mut self, input: &Tape, conditions: &Conditions) -> Step {
+        if self.is_dismissed && (self.skip != Skip::Answered || self.is_output_full()) {
             self.close(Some(&errors::terminated()));
-            return ServeStep::Again;
+            return Step::Again;
         }
         if self.quantum.is_exhausted() || self.is_output_full() || self.is_held_up() {
-            return ServeStep::Wait(Need::Nothing);
+            return Step::Wait(Need::Nothing);
         }
         let mut message = match self.message(input) {
             Ok(Some(message)) => message,
             Ok(None) if conditions.drain == Drain::Closing && self.is_between_transactions() => {
-                return self.close_after_replies(Some(errors::shutting_down()));
+                return self.close_in_turn(Some(errors::shutting_down()));
             }
-            Ok(None) => return ServeStep::Wait(Need::Nothing),
-            Err(violation) => return self.close_after_replies(Some(errors::violation(violation))),
+            Ok(None) => return Step::Wait(Need::Nothing),
+            Err(violation) => return self.close_in_turn(Some(errors::violation(violation))),
         };
         if !self.quantum.pay(message.at, self.cost_of(message)) {
-            return ServeStep::Wait(Need::Nothing);
+            return Step::Wait(Need::Nothing);
         }
         if let Some(step) = self.pass_over(message).or_else(|| self.postpone(message)) {
             return step;
         }
-        self.note_query(message, conditions.now);
-        // An error in place of these would be taken for the outcome of what came before them.
-        if !matches!(message.request, Request::Sync | Request::Flush) {
-            if conditions.drain >= Drain::Refusing && self.is_between_transactions() {
-                return self.close_after_replies(Some(errors::shutting_down()));
-            }
-            if self.move_if_due() {
-                return ServeStep::Again;
-            }
+        if conditions.drain >= Drain::Refusing && self.is_between_transactions() {
+            return self.close_in_turn(Some(errors::shutting_down()));
+        }
+        if self.move_if_due() {
+            return Step::Again;
         }
         if !self.is_running()
             && let Some(step) = self.answer_locally(message)
         {
             return step;
         }
-        if conditions.service_state != ServiceState::Online {
+        if conditions.standing != Standing::Online {
             message.admit_to_being_read_only();
         }
-        self.begin_retry_scope(message);
+        self.begin_unit(message);
         if let Some(step) = self.check_freshness(message, conditions) {
             return step;
         }
         if self.backend.is_none() {
-            return ServeStep::Wait(Need::Backend);
+            return Step::Wait(Need::Backend);
         }
         self.forward(message, conditions.now)
     }
 
-    fn message<'a>(&self, input: &'a ReplayBuffer) -> Result<Option<ClientMessage<'a>>, Violation> {
+    fn message<'a>(&self, input: &'a Tape) -> Result<Option<Message<'a>>, Violation> {
         let (at, unread) = (self.cursor.at, input.from(self.cursor.at));
         let Some((mut request, length)) = Request::first(unread, self.message_bytes_max)? else {
             return Ok(None);
         };
-        let mut head = SqlHead { kind: SqlKind::Other, rest_at: None };
+        let mut head = Head { kind: Kind::Other, rest_at: None };
         let mut statement_bytes = 0;
         match &mut request {
             Request::Query { text } => {
                 *text = text.get(self.cursor.skip..).unwrap_or_default();
-                head = SqlHead::of(text);
+                head = Head::of(text);
             }
-            Request::Parse { text, .. } => head.kind = SqlHead::of(text).alone(),
+            Request::Parse { text, .. } => head.kind = Head::of(text).alone(),
             Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name)) => {
                 if let Some(statement) = self.statements.get(name) {
                     head.kind = statement.kind;
@@ -167,7 +157,7 @@ impl Conversation {
             }
             _ => {}
         }
-        Ok(Some(ClientMessage {
+        Ok(Some(Message {
             request,
             at,
             length,
@@ -178,7 +168,7 @@ impl Conversation {
     }
 
     /// The most bytes that serving a message may have to read or copy.
-    fn cost_of(&self, message: ClientMessage) -> usize {
+    fn cost_of(&self, message: Message) -> usize {
         let begin = self.begin.as_ref().map_or(0, |begin| begin.text.len());
         let lookahead = if self.postponed.is_some() { message.following.len() } else { 0 };
         message.length + message.statement_bytes + begin + lookahead + 8 * self.expected.len()
@@ -192,7 +182,7 @@ impl Conversation {
                 self.stall();
             }
         }
-        matches!(&self.transaction, ClientTransaction::Running(it) if it.pipeline.is_stalled() || it.doom.is_some())
+        matches!(&self.transaction, Transaction::Running(it) if it.stalled || it.doom.is_some())
             || self.is_backend_full()
     }
 
@@ -200,30 +190,28 @@ impl Conversation {
         self.backend.as_ref().is_some_and(|it| it.outgoing.bytes.len() >= OUTPUT_BYTES_MAX)
     }
 
-    /// Whether the client has no transaction, and has been told how its last one ended.
     pub(super) fn is_between_transactions(&self) -> bool {
-        matches!(self.transaction, ClientTransaction::None)
-            && self.retry_scope.is_none()
+        matches!(self.transaction, Transaction::None)
+            && self.unit.is_none()
             && self.skip == Skip::Nothing
             && self.cursor.skip == 0
-            && self.since_ready == SinceReady::NoCommit
     }
 
     /// Ends the conversation once the messages before this one have had their replies.
-    fn close_after_replies(&mut self, error: Option<Diagnostic>) -> ServeStep {
+    fn close_in_turn(&mut self, error: Option<Diagnostic>) -> Step {
         if !self.expected.is_empty() {
             return self.stall();
         }
         self.close(error.as_ref());
-        ServeStep::Again
+        Step::Again
     }
 
     /// Deals with messages that are not to be served.
-    fn pass_over(&mut self, message: ClientMessage) -> Option<ServeStep> {
+    fn pass_over(&mut self, message: Message) -> Option<Step> {
         use Request::*;
-        let finished = self.cursor.skip > 0 && message.head.kind == SqlKind::Empty;
+        let finished = self.cursor.skip > 0 && message.head.kind == Kind::Empty;
         match (self.skip, message.request) {
-            (_, Terminate) => return Some(self.close_after_replies(None)),
+            (_, Terminate) => return Some(self.close_in_turn(None)),
             (Skip::Answered | Skip::Failed, Query { .. } | FunctionCall { .. } | Sync) => {
                 self.skip = Skip::Nothing;
                 self.ready();
@@ -236,60 +224,109 @@ impl Conversation {
             }
             // PostgreSQL too ignores what is left of a COPY that failed.
             (Skip::UntilSync, _) | (_, CopyData(_) | CopyDone | CopyFail { .. }) => {}
-            // Passing this Flush on would only cost the retry scope its chance of being run again.
+            // Passing this Flush on would only cost the unit its chance of being run again.
             (_, Flush) if message.following.starts_with(b"S\0\0\0\x04") => {}
             (_, Query { .. }) if finished => self.ready(),
             _ => return None,
         }
-        Some(ServeStep::Consumed(message.length))
+        Some(Step::Consumed(message.length))
+    }
+
+    /// A pinned session has state that a rollback does not undo, so nothing of it is run twice.
+    fn begin_unit(&mut self, message: Message) {
+        let deferred = match &self.transaction {
+            Transaction::None => false,
+            Transaction::Deferred => true,
+            Transaction::Running(running) if !running.executed => running.deferred,
+            _ => return,
+        };
+        if self.unit.is_none()
+            && self.expected.is_empty()
+            && self.session.retries > 0
+            && !self.session.pinned
+            && !matches!(message.request, Request::Sync | Request::Flush)
+        {
+            let (start, output_before) = (self.cursor, self.output.held_bytes());
+            let session = Some(self.session.clone());
+            self.unit = Some(Unit { start, output_before, deferred, session, ..Unit::default() });
+        }
+    }
+
+    /// Stops a message that may take a snapshot staler than its client is promised. Parse takes
+    /// one too.
+    fn check_freshness(&mut self, message: Message, conditions: &Conditions) -> Option<Step> {
+        use Request::*;
+        let kind = message.head.alone();
+        let takes_none = matches!(message.request, Execute { .. } | Close(_) | Flush | Sync)
+            || matches!(message.request, Describe(Target::Portal(_)))
+            || kind.ends_block();
+        let has_one =
+            matches!(&self.transaction, Transaction::Running(it) if it.has_snapshot && !it.closing);
+        let may_take_another = self.session.consistency == Some(Consistency::Synchronized)
+            && (self.session.locking
+                || matches!(message.request, Query { text } if sql::may_hold_several(text)));
+        if takes_none || has_one && !may_take_another {
+            return None;
+        }
+        let wants_barrier = match self.session.consistency {
+            Some(Consistency::Local) => false,
+            Some(Consistency::Synchronized) => true,
+            None => self.first || !conditions.fresh,
+        };
+        let needs_barrier = wants_barrier && message.at >= self.synchronized_before;
+        if !self.expected.is_empty() {
+            // Only the replies can tell whether a snapshot has been taken.
+            return needs_barrier.then(|| self.stall());
+        }
+        if conditions.standing == Standing::Online {
+            return needs_barrier.then_some(Step::Wait(Need::Barrier));
+        }
+        let local = self.session.consistency == Some(Consistency::Local) && conditions.readable;
+        if local || kind == Kind::Setting {
+            return None;
+        }
+        let error = errors::unavailable(conditions.standing, kind == Kind::Select);
+        self.turn_away(kind, Some(Cause::Unavailable), error);
+        Some(Step::Again)
     }
 
     /// Fails the message that waits for a barrier or a backend.
-    pub fn refuse(&mut self, cause: Option<AbortCause>, error: impl FnOnce(SqlKind) -> Diagnostic) {
+    pub fn refuse(&mut self, cause: Option<Cause>, error: impl FnOnce(Kind) -> Diagnostic) {
         let message = self.message(&self.input).ok().flatten();
         let kind = message.expect("a need comes from a whole message").head.alone();
-        self.fail_unsent(kind, cause, error(kind));
+        self.turn_away(kind, cause, error(kind));
     }
 
-    /// Fails the message that waits, because its client has asked to cancel.
-    pub(super) fn refuse_as_canceled(&mut self) {
-        let cause = None;
-        self.refuse(cause, |_| errors::canceled());
-    }
-
-    /// Fails the message that waits for a backend, because it has been shed from the queue. It gets
-    /// 53000 only if nothing of it has run. Returns false if it must queue again instead.
+    /// The message that waits for a backend has lost its place in the queue. It gets 53000 only if
+    /// nothing of it has run. Returns false if it must queue again instead.
     pub fn shed(&mut self) -> bool {
         // An earlier statement of this query string may have committed.
         if self.cursor.skip > 0 {
             return false;
         }
-        let has_run = self
-            .retry_scope
-            .as_ref()
-            .is_some_and(|retry_scope| retry_scope.retries > 0 || retry_scope.runs_alone);
+        let has_run = self.unit.as_ref().is_some_and(|unit| unit.retries > 0 || unit.runs_alone);
         let error = match self.postponed.as_deref() {
             Some(error) => error.clone(),
             None if has_run => errors::too_busy_to_retry(),
             None => errors::overloaded(),
         };
-        self.refuse(Some(AbortCause::Shed), |_| error);
+        self.refuse(Some(Cause::Shed), |_| error);
         true
     }
 
-    /// Passes COPY data on. It is never sent twice, so it leaves the replay buffer at once.
-    fn relay_copy(&mut self, input: &mut ReplayBuffer) -> ServeStep {
+    /// Passes COPY data on. It is never sent twice, so it leaves the tape at once.
+    fn relay_copy(&mut self, input: &mut Tape) -> Step {
         let (unread, mut done) = (input.from(self.cursor.at), 0);
         let step = loop {
             if self.is_backend_full() {
-                break ServeStep::Wait(Need::Nothing);
+                break Step::Wait(Need::Nothing);
             }
             let (request, length) = match Request::first(&unread[done..], self.message_bytes_max) {
                 Ok(Some(found)) => found,
-                Ok(None) => break ServeStep::Wait(Need::Nothing),
+                Ok(None) => break Step::Wait(Need::Nothing),
                 Err(violation) => {
                     self.close(Some(&errors::violation(violation)));
-                    break ServeStep::Again;
+                    break Step::Again;
                 }
             };
             let tag = unread[done];
@@ -301,25 +338,24 @@ impl Conversation {
                 Request::CopyData(_) => request.put(&mut self.backend().outgoing.bytes),
                 Request::CopyDone | Request::CopyFail { .. } => {
                     self.end_copy(request);
-                    break ServeStep::Again;
+                    break Step::Again;
                 }
                 _ => {
                     self.close(Some(&errors::violation(Violation::Type(tag))));
-                    break ServeStep::Again;
+                    break Step::Again;
                 }
             }
         };
-        input.remove(self.cursor.at, done);
-        self.barriers.forget_from(self.cursor.at);
+        input.cut(self.cursor.at, done);
+        self.synchronized_before = self.synchronized_before.min(self.cursor.at);
         step
     }
 
     fn oldest_needed(&self) -> u64 {
         let unanswered = self.expected.front().map_or(self.cursor.at, |expected| expected.at);
-        self.retry_scope.as_ref().map_or(unanswered, |retry_scope| retry_scope.start.at)
+        self.unit.as_ref().map_or(unanswered, |unit| unit.start.at)
     }
 
-    /// Frees what will not be needed again.
     fn tidy(&mut self) {
         let oldest = self.oldest_needed();
         self.input.release(oldest);

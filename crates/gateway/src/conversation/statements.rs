@@ -8,7 +8,7 @@ use std::rc::Rc;
 use interlock_wire::{Fields, Violation};
 use ring::digest;
 
-use crate::sql::{self, SqlHead, SqlKind};
+use crate::sql::{self, Head, Kind};
 
 /// The text of one client's statements. Past it, Parse fails with 54000.
 const STATEMENT_BYTES_MAX: usize = 64 << 20;
@@ -16,23 +16,22 @@ const STATEMENT_BYTES_MAX: usize = 64 << 20;
 /// What a statement counts for beyond its text, which bounds their number too.
 const STATEMENT_OVERHEAD_BYTES: usize = 256;
 
-/// A truncated SHA-256. Equal digests are taken to mean equal things.
-pub type StatementDigest = [u8; 16];
+/// Stands for something of any length. Equal digests mean equal things.
+pub type Digest = [u8; 16];
 
-fn digest_of(parts: &[&[u8]]) -> StatementDigest {
+fn digest_of(parts: &[&[u8]]) -> Digest {
     let mut context = digest::Context::new(&digest::SHA256);
     parts.iter().for_each(|part| context.update(part));
     *context.finish().as_ref().first_chunk().expect("SHA-256 gives 32 bytes")
 }
 
-/// A statement that the client has prepared.
-pub struct PreparedStatement {
+pub struct Statement {
     pub text: Box<[u8]>,
     /// The parameter types as the client declared them.
     pub declared: Box<[u8]>,
-    pub kind: SqlKind,
+    pub kind: Kind,
     /// Set for a named statement once PostgreSQL has described it.
-    pub signature: OnceCell<Signature>,
+    pub form: OnceCell<Form>,
     /// The parameter types of the unnamed statement, once it is known to return no rows.
     pub rowless_types: OnceCell<Box<[u8]>>,
 }
@@ -40,56 +39,47 @@ pub struct PreparedStatement {
 /// What PostgreSQL made of a statement when the client prepared it. The client relies on this for
 /// as long as it keeps the statement, whichever backend runs it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Signature {
+pub struct Form {
     /// The parameter types, all resolved.
     pub types: Box<[u8]>,
     /// The names and types of the result's columns.
-    pub shape: StatementDigest,
+    pub shape: Digest,
     /// Of the text, the types and the shape. Statements that agree on it are interchangeable.
-    pub digest: StatementDigest,
+    pub digest: Digest,
     /// Whether the text has a literal, whose value may depend on the session's settings.
     pub has_literal: bool,
     pub returns_rows: bool,
 }
 
-impl PreparedStatement {
+impl Statement {
     pub fn new(text: &[u8], declared: &[u8]) -> Self {
-        let kind = SqlHead::of(text).alone();
+        let kind = Head::of(text).alone();
         Self {
             text: text.into(),
             declared: declared.into(),
             kind,
-            signature: OnceCell::new(),
+            form: OnceCell::new(),
             rowless_types: OnceCell::new(),
         }
     }
 
-    /// Makes its signature from PostgreSQL's description. `columns` is the body of a
-    /// RowDescription, or empty. `unique` keeps a statement that has the time of its parsing built
-    /// in from being shared.
-    pub fn describe(&self, types: &[u8], columns: &[u8], unique: u64) -> Signature {
+    /// `columns` is the body of a RowDescription, or empty. `unique` keeps a statement that has
+    /// the time of its parsing built in from being shared.
+    pub fn describe(&self, types: &[u8], columns: &[u8], unique: u64) -> Form {
         let shape = shape_of(columns).unwrap_or_else(|_| digest_of(&[]));
         let salt = if sql::may_read_the_clock(&self.text) { unique } else { 0 };
         let digest = digest_of(&[&salt.to_le_bytes(), &shape, &self.text, b"\0", types]);
         let has_literal = self.text.iter().any(|&byte| byte == b'\'' || !byte.is_ascii());
-        Signature {
-            types: types.into(),
-            shape,
-            digest,
-            has_literal,
-            returns_rows: !columns.is_empty(),
-        }
+        Form { types: types.into(), shape, digest, has_literal, returns_rows: !columns.is_empty() }
     }
 
-    /// The memory that it counts for.
     pub fn bytes(&self) -> usize {
         self.text.len() + self.declared.len() + STATEMENT_OVERHEAD_BYTES
     }
 }
 
-/// A digest of a result's columns. It leaves out which table each came from, as PostgreSQL does
-/// when it compares results.
-fn shape_of(columns: &[u8]) -> Result<StatementDigest, Violation> {
+/// Leaves out which table a column came from, as PostgreSQL does when it compares results.
+fn shape_of(columns: &[u8]) -> Result<Digest, Violation> {
     let (mut fields, mut parts) = (Fields(columns), Vec::new());
     for _ in 0..fields.u16()? {
         let (name, column) = (fields.string()?, fields.take(18)?);
@@ -105,19 +95,19 @@ fn shape_of(columns: &[u8]) -> Result<StatementDigest, Violation> {
 #[derive(Default)]
 pub struct Statements {
     /// The client chooses these keys, so their hash must be one that it cannot predict.
-    by_name: HashMap<Box<[u8]>, Rc<PreparedStatement>>,
+    by_name: HashMap<Box<[u8]>, Rc<Statement>>,
     bytes: usize,
-    changes: VecDeque<StatementChange>,
+    changes: VecDeque<Change>,
 }
 
-struct StatementChange {
+struct Change {
     at: u64,
     name: Box<[u8]>,
-    before: Option<Rc<PreparedStatement>>,
+    before: Option<Rc<Statement>>,
 }
 
 impl Statements {
-    pub fn get(&self, name: &[u8]) -> Option<&Rc<PreparedStatement>> {
+    pub fn get(&self, name: &[u8]) -> Option<&Rc<Statement>> {
         self.by_name.get(name)
     }
 
@@ -125,34 +115,27 @@ impl Statements {
     /// is to say about it.
     pub fn types_if_rowless(&self, name: &[u8]) -> Option<Box<[u8]>> {
         let statement = self.get(name)?;
-        match statement.signature.get() {
-            Some(signature) => (!signature.returns_rows).then(|| signature.types.clone()),
+        match statement.form.get() {
+            Some(form) => (!form.returns_rows).then(|| form.types.clone()),
             None => statement.rowless_types.get().cloned(),
         }
     }
 
-    /// The memory that all statements count for.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    /// Whether the client may prepare no more.
     pub fn is_full(&self) -> bool {
         self.bytes >= STATEMENT_BYTES_MAX
     }
 
     /// Defines or removes a statement for the message at `at`.
-    pub fn set(&mut self, at: u64, name: &[u8], statement: Option<Rc<PreparedStatement>>) {
+    pub fn set(&mut self, at: u64, name: &[u8], statement: Option<Rc<Statement>>) {
         let defines = statement.is_some();
         let before = self.replace(name, statement);
         if defines || before.is_some() {
-            self.changes.push_back(StatementChange { at, name: name.into(), before });
+            self.changes.push_back(Change { at, name: name.into(), before });
         }
-    }
-
-    /// Removes a statement for the message at `at`.
-    pub fn remove(&mut self, at: u64, name: &[u8]) {
-        self.set(at, name, None);
     }
 
     /// Undoes what the messages from `at` on did.
@@ -175,30 +158,23 @@ impl Statements {
             None => self.by_name.keys().cloned().collect(),
         };
         for name in names {
-            if self.get(&name).is_some_and(|statement| statement.signature.get().is_some()) {
+            if self.get(&name).is_some_and(|statement| statement.form.get().is_some()) {
                 self.replace(&name, None);
             }
         }
-        let gone =
-            |it: &StatementChange| !it.name.is_empty() && name.is_none_or(|name| *it.name == *name);
+        let gone = |it: &Change| !it.name.is_empty() && name.is_none_or(|name| *it.name == *name);
         self.changes.iter_mut().filter(|it| it.at > at && gone(it)).for_each(|it| it.before = None);
     }
 
-    /// Drops the unnamed statement for good, as a failed Parse does.
     pub fn forget_unnamed(&mut self) {
         self.replace(b"", None);
     }
 
-    /// Frees spare capacity.
     pub fn shrink(&mut self) {
         self.changes.shrink_to(4);
     }
 
-    fn replace(
-        &mut self,
-        name: &[u8],
-        new: Option<Rc<PreparedStatement>>,
-    ) -> Option<Rc<PreparedStatement>> {
+    fn replace(&mut self, name: &[u8], new: Option<Rc<Statement>>) -> Option<Rc<Statement>> {
         self.bytes += new.as_ref().map_or(0, |statement| statement.bytes());
         let old = match new {
             Some(statement) => self.by_name.insert(name.into(), statement),

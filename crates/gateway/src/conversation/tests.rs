@@ -12,8 +12,8 @@ use crate::errors;
 
 struct Script {
     conversation: Conversation,
-    conditions: MemberConditions,
-    idle: Option<Box<BackendState>>,
+    conditions: Conditions,
+    idle: Option<Box<Backend>>,
 }
 
 /// Errors are followed by their code, and ReadyForQuery by its status.
@@ -40,23 +40,15 @@ impl Script {
             parsing: 0,
             consistency,
             locking: false,
-            read_committed: false,
             retries: 1,
             pinned: false,
         });
-        let mut backend = Box::new(BackendState::new());
+        let mut backend = Box::new(Backend::new());
         (backend.session, backend.has_begin) = (Some(session.clone()), true);
-        let (now, service_state) = (Duration::from_secs(100), ServiceState::Online);
+        let (now, standing) = (Duration::from_secs(100), Standing::Online);
         let mut script = Self {
             conversation: Conversation::new(Vec::new(), session, Parameters::default(), 1 << 20, 0),
-            conditions: MemberConditions {
-                now,
-                service_state,
-                readable: true,
-                fresh: true,
-                has_current_schema: true,
-                drain: Drain::No,
-            },
+            conditions: Conditions { now, standing, readable: true, fresh: true, drain: Drain::No },
             idle: Some(backend),
         };
         assert_eq!(script.client_gets(), "ZI");
@@ -119,7 +111,7 @@ impl Script {
     }
 
     fn decide(&mut self, outcome: Result<Verdict, CommitError>) {
-        self.conversation.on_verdict(outcome, self.conditions.now);
+        self.conversation.decided(outcome, self.conditions.now);
     }
 
     fn pass_barrier(&mut self) {
@@ -206,57 +198,6 @@ fn a_commit_whose_fate_is_unknown_is_never_run_again() {
     it.backend_says("i ZI");
     it.conversation.terminate(&errors::shutting_down());
     assert_eq!(it.client_gets(), "E08007");
-}
-
-/// Commits by an Execute, whose reply the client reads before it sends anything else.
-fn commit_without_sync() -> Script {
-    let mut it = Script::local();
-    it.query("BEGIN");
-    it.query("UPDATE");
-    it.backend_gets();
-    it.backend_says("2 CBEGIN CUPDATE ZT");
-    let commit = Request::Parse { name: b"", text: b"COMMIT", types: NO_TYPES };
-    it.client_sends(&[commit, STATEMENT[1], STATEMENT[2], Request::Flush]);
-    assert_eq!(it.backend_gets(), "P D B E H");
-    it.backend_says("1 t n 2 i EIL000");
-    assert_eq!(it.backend_says("ZI"), Need::Verdict);
-    it.decide(Ok(Verdict::Commit));
-    assert_eq!(it.client_gets(), "C ZT C ZT 1 2 C");
-    it
-}
-
-#[test]
-fn a_client_is_not_sent_away_between_a_commit_and_its_sync() {
-    let reasons: [fn(&mut Script); 2] =
-        [|it| it.conversation.schedule_move(), |it| it.conditions.drain = Drain::Refusing];
-    for send_away in reasons {
-        let mut it = commit_without_sync();
-        send_away(&mut it);
-        it.client_sends(&[Request::Sync, Request::Sync]);
-        assert_eq!(it.client_gets(), "ZI ZI");
-        it.query("UPDATE");
-        assert_eq!(it.client_gets(), "E57P01");
-    }
-}
-
-#[test]
-fn a_session_that_must_end_before_the_sync_is_told_that_it_has_committed() {
-    let mut it = commit_without_sync();
-    it.conditions.drain = Drain::Closing;
-    assert_eq!(it.client_gets(), "");
-    it.conversation.dismiss();
-    assert_eq!(it.client_gets(), "E08007");
-}
-
-#[test]
-fn a_session_that_is_terminated_while_in_doubt_is_not_told_that_nothing_has_committed() {
-    let mut it = Script::local();
-    it.query("UPDATE");
-    it.backend_gets();
-    it.backend_says("i ZI");
-    it.conversation.dismiss();
-    it.decide(Err(CommitError::Unknown));
-    assert_eq!(it.client_gets(), "E08007 E08007");
 }
 
 #[test]
@@ -355,7 +296,7 @@ fn a_barrier_covers_only_what_was_sent_before_it_began() {
 fn a_message_that_will_be_refused_does_not_wait_behind_its_own_adoption() {
     let parse = [Request::Parse { name: b"a", text: b"UPDATE", types: NO_TYPES }, Request::Sync];
     let mut it = Script::local();
-    let statement = Rc::new(statements::PreparedStatement::new(b"UPDATE", NO_TYPES));
+    let statement = Rc::new(statements::Statement::new(b"UPDATE", NO_TYPES));
     it.conversation.statements.set(0, b"a", Some(statement));
     it.idle.as_mut().unwrap().session = None;
     it.client_sends(&parse);
@@ -484,7 +425,7 @@ fn only_what_has_never_run_is_told_that_it_was_shed() {
 
     it.conversation.receive_from_client(&bytes);
     assert!(queues(&mut it));
-    it.conversation.retry_scope.as_mut().unwrap().runs_alone = true;
+    it.conversation.unit.as_mut().unwrap().runs_alone = true;
     assert!(it.conversation.shed());
     assert_eq!(it.client_gets(), "E40001 ZI");
 

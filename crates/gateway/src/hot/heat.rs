@@ -1,34 +1,33 @@
-//! Which rows are hot, and which fingerprints lead to them. Times are read from any one monotonic
-//! clock.
+//! Which rows are hot, and which cues lead to them. Times are read from any one monotonic clock.
 
 use std::time::Duration;
 
 use interlock_writeset::{Claim, Key, Mode};
 use rustc_hash::FxHashMap;
 
-use super::{Fingerprint, Fingerprints};
+use super::{Cue, Cues};
 
-/// Losses are counted, and weak predictors dropped, over periods this long.
+/// Losses are counted, and weak leads dropped, over periods this long.
 const PERIOD: Duration = Duration::from_millis(250);
 
-/// So many lost verdicts or waits on one member in one period make a row hot. A row that is merely
-/// popular loses one now and then, and is better off without a queue.
+/// So many lost verdicts or waits on one member in one period make a row hot. A row that is merely popular
+/// loses one now and then, and is better off without a queue.
 const HOT_LOSSES_MIN: u32 = 4;
 
 /// A hot row that nobody has had to wait for in this long is forgotten.
 pub const COOLS_AFTER: Duration = Duration::from_secs(1);
 
-/// Rows and fingerprints that are remembered. Further ones are ignored until the period ends.
+/// Rows and cues that are remembered. Further ones are ignored until the period ends.
 const ROWS_MAX: usize = 4096;
-const PREDICTORS_MAX: usize = 8192;
+const LEADS_MAX: usize = 8192;
 
-/// Rows that one fingerprint leads to, and so turns that one transaction takes. Each costs a round.
+/// Rows that one cue leads to, and so turns that one transaction takes. Each costs a round.
 const KEYS_MAX: usize = 3;
 
-/// A fingerprint counts once it has led to a row this often.
+/// A cue counts once it has led to a row this often.
 const HITS_MIN: u32 = 3;
 
-/// A fingerprint's counts are halved at this many sightings, so that it follows a row that moves.
+/// A cue's counts are halved at this many sightings, so that it follows a row that moves.
 const SIGHTINGS_MAX: u32 = 32;
 
 /// How a connection's last transaction lost.
@@ -42,37 +41,34 @@ pub enum Retry {
 }
 
 #[derive(Default)]
-struct RowHeat {
+struct Row {
     losses: u32,
     hot_until: Duration,
 }
 
-/// How often one fingerprint has been seen, and how often it led to each hot row.
 #[derive(Default)]
-struct Predictor {
+struct Lead {
     sightings: u32,
     hits: Vec<(Key, u32)>,
     alone_until: Duration,
 }
 
-/// Tracks which rows are hot on this member, and predicts which of them a transaction will write.
 #[derive(Default)]
 pub struct Heat {
-    rows: FxHashMap<Key, RowHeat>,
-    predictors: FxHashMap<Fingerprint, Predictor>,
+    rows: FxHashMap<Key, Row>,
+    leads: FxHashMap<Cue, Lead>,
     period_ends: Duration,
     any_hot: bool,
 }
 
 impl Heat {
-    /// Whether any row is hot. While none is, only [`Self::lost`] and [`Self::waited`] need to be
-    /// called.
+    /// While this is false, nothing but [`Self::lost`] and [`Self::waited`] needs to be called.
     pub fn any_hot(&self) -> bool {
         self.any_hot
     }
 
-    /// Counts a write set's loss over this claim. Shared claims are ignored: all writers of a table
-    /// lose one to a schema change, and would then keep each other waiting for good.
+    /// A write set has lost over this claim. Shared claims are no reason to queue: all writers
+    /// of a table lose one to a schema change, and would then keep each other waiting for good.
     pub fn lost(&mut self, claim: Claim, now: Duration) {
         self.sweep(now);
         let has_room = self.rows.len() < ROWS_MAX || self.rows.contains_key(&claim.key());
@@ -80,91 +76,78 @@ impl Heat {
             let row = self.rows.entry(claim.key()).or_default();
             row.losses += 1;
             if row.losses >= HOT_LOSSES_MIN {
-                row.hot_until = now + COOLS_AFTER;
-                self.any_hot = true;
+                (row.hot_until, self.any_hot) = (now + COOLS_AFTER, true);
             }
         }
     }
 
-    /// Counts a wait for this row's lock, or for the verdict on its last writer, like the loss that
-    /// it stands in for.
+    /// A statement has waited for this row's lock, or for the verdict on its last writer. That
+    /// counts like the loss that it stands in for.
     pub fn waited(&mut self, key: Key, now: Duration) {
         self.lost(Claim::exclusive(key), now);
     }
 
-    /// Keeps a row hot, because somebody has had to wait for a turn at it.
+    /// Somebody has had to wait for a turn at this row.
     pub fn contended(&mut self, key: Key, now: Duration) {
         if let Some(row) = self.rows.get_mut(&key).filter(|row| row.hot_until > now) {
             row.hot_until = now + COOLS_AFTER;
         }
     }
 
-    /// Learns from one transaction, or the riders of a convoy, that ran to the end and made these
-    /// claims. Nobody knows which rider made which, so a row counts for all if most claimed it.
-    pub fn learn(&mut self, fingerprints: &[&Fingerprints], claims: &[Claim], now: Duration) {
+    /// One transaction, or the riders of a convoy, ran to the end and made these claims. Each
+    /// rider makes its own, but nobody knows which, so a row counts for all if most claimed it.
+    pub fn learn(&mut self, cues: &[&Cues], claims: &[Claim], now: Duration) {
         let written = claims.iter().filter(|it| it.mode() == Mode::Exclusive).map(|it| it.key());
         let mut hot = in_order(written.filter(|&key| self.is_hot(key, now)));
         let claimed = |key| claims.iter().filter(|&&it| it == Claim::exclusive(key)).count();
-        hot.retain(|&key| 4 * claimed(key) >= 3 * fingerprints.len());
-        if fingerprints.len() > 1 {
+        hot.retain(|&key| 4 * claimed(key) >= 3 * cues.len());
+        if cues.len() > 1 {
             hot.iter().for_each(|&key| self.contended(key, now));
         }
-        for fingerprint in fingerprints.iter().flat_map(|fingerprints| fingerprints.iter()) {
-            if !hot.is_empty() && self.predictors.len() < PREDICTORS_MAX {
-                self.predictors.entry(fingerprint).or_default();
+        for cue in cues.iter().flat_map(|cues| cues.iter()) {
+            if !hot.is_empty() && self.leads.len() < LEADS_MAX {
+                self.leads.entry(cue).or_default();
             }
-            if let Some(predictor) = self.predictors.get_mut(&fingerprint) {
-                predictor.count(&hot);
+            if let Some(lead) = self.leads.get_mut(&cue) {
+                lead.count(&hot);
             }
         }
     }
 
-    /// The rows at which a transaction should take turns, in the order in which to take them. One
-    /// that has just lost goes by even a weak predictor, so that it is not starved by the queue.
-    pub fn advise(&mut self, fingerprints: &Fingerprints, retry: Retry, now: Duration) -> Vec<Key> {
+    /// The rows at which a transaction should take turns, in the order in which to take them.
+    /// One that has just lost goes by any lead at all, so that it is not starved by the queue.
+    pub fn advise(&mut self, cues: &Cues, retry: Retry, now: Duration) -> Vec<Key> {
         self.sweep(now);
-        let likely = fingerprints
-            .iter()
-            .filter_map(|fingerprint| self.predictors.get(&fingerprint))
-            .flat_map(|predictor| {
-                let is_likely = |hits| hits >= HITS_MIN && 4 * hits >= 3 * predictor.sightings;
-                let hits = predictor.hits.iter().filter(move |&&(_, hits)| is_likely(hits));
-                hits.map(|&(key, _)| key)
-            });
+        let likely = cues.iter().filter_map(|cue| self.leads.get(&cue)).flat_map(|lead| {
+            let is_likely = |hits| hits >= HITS_MIN && 4 * hits >= 3 * lead.sightings;
+            let hits = lead.hits.iter().filter(move |&&(_, hits)| is_likely(hits));
+            hits.map(|&(key, _)| key)
+        });
         let lost_to = match retry {
             Retry::No => None,
             Retry::AfterConflict(key) => Some(key),
-            Retry::AfterLoss => self.best_guess(fingerprints),
+            Retry::AfterLoss => self.best_guess(cues),
         };
         in_order(likely.chain(lost_to).filter(|&key| self.is_hot(key, now)))
     }
 
-    /// Keeps transactions of this shape out of convoys for a while. One of them did something that
-    /// a convoy cannot keep apart, and the others would make one convoy fail after another.
-    pub fn mark_unbatchable(&mut self, fingerprints: &Fingerprints, now: Duration) {
-        if let Some(predictor) =
-            fingerprints.iter().next().and_then(|shape| self.predictors.get_mut(&shape))
-        {
-            predictor.alone_until = now + COOLS_AFTER;
+    /// A transaction with these cues did something that a convoy cannot keep apart. Its like would
+    /// only break down one convoy after the other.
+    pub fn cannot_ride(&mut self, cues: &Cues, now: Duration) {
+        if let Some(lead) = cues.iter().next().and_then(|shape| self.leads.get_mut(&shape)) {
+            lead.alone_until = now + COOLS_AFTER;
         }
     }
 
-    /// Whether a transaction with these fingerprints may join a convoy.
-    pub fn may_batch(&self, fingerprints: &Fingerprints, now: Duration) -> bool {
-        let predictor = fingerprints.iter().next().and_then(|shape| self.predictors.get(&shape));
-        predictor.is_none_or(|predictor| predictor.alone_until <= now)
+    pub fn may_ride(&self, cues: &Cues, now: Duration) -> bool {
+        let lead = cues.iter().next().and_then(|shape| self.leads.get(&shape));
+        lead.is_none_or(|lead| lead.alone_until <= now)
     }
 
-    fn best_guess(&self, fingerprints: &Fingerprints) -> Option<Key> {
-        let shares = fingerprints
-            .iter()
-            .filter_map(|fingerprint| self.predictors.get(&fingerprint))
-            .flat_map(|predictor| {
-                predictor
-                    .hits
-                    .iter()
-                    .map(|&(key, hits)| (1000 * hits / (predictor.sightings + 1), key))
-            });
+    fn best_guess(&self, cues: &Cues) -> Option<Key> {
+        let shares = cues.iter().filter_map(|cue| self.leads.get(&cue)).flat_map(|lead| {
+            lead.hits.iter().map(|&(key, hits)| (1000 * hits / (lead.sightings + 1), key))
+        });
         shares.max().map(|(_, key)| key)
     }
 
@@ -183,14 +166,14 @@ impl Heat {
         });
         self.any_hot = !self.rows.is_empty();
         // A value that came once, such as an id, will not come again.
-        self.predictors.retain(|_, predictor| {
-            predictor.hits.retain(|(key, _)| self.rows.contains_key(key));
-            predictor.sightings > 1 && !predictor.hits.is_empty()
+        self.leads.retain(|_, lead| {
+            lead.hits.retain(|(key, _)| self.rows.contains_key(key));
+            lead.sightings > 1 && !lead.hits.is_empty()
         });
     }
 }
 
-/// Sorts keys and keeps the first few. Everyone takes turns in this order, so that none deadlock.
+/// Everyone takes turns in the order of keys, so that nobody waits in a circle.
 fn in_order(keys: impl Iterator<Item = Key>) -> Vec<Key> {
     let mut keys: Vec<_> = keys.collect();
     keys.sort_unstable();
@@ -199,7 +182,7 @@ fn in_order(keys: impl Iterator<Item = Key>) -> Vec<Key> {
     keys
 }
 
-impl Predictor {
+impl Lead {
     fn count(&mut self, hot: &[Key]) {
         for &key in hot {
             match self.hits.iter().position(|&(known, _)| known == key) {
@@ -227,10 +210,10 @@ mod tests {
     const OTHER_MAP: Key = Key::from_hash(4);
     const START: Duration = Duration::ZERO;
 
-    fn fingerprints(sql: &str) -> Fingerprints {
-        let mut fingerprints = Fingerprints::default();
-        fingerprints.add(1, sql.as_bytes(), b"");
-        fingerprints
+    fn cues(sql: &str) -> Cues {
+        let mut cues = Cues::default();
+        cues.add(1, sql.as_bytes(), b"");
+        cues
     }
 
     fn with_hot(keys: &[Key]) -> Heat {
@@ -243,18 +226,18 @@ mod tests {
 
     fn run(heat: &mut Heat, times: u32, sql: &str, writes: &[Key]) {
         let claims: Vec<_> = writes.iter().map(|&key| Claim::exclusive(key)).collect();
-        (0..times).for_each(|_| heat.learn(&[&fingerprints(sql)], &claims, START));
+        (0..times).for_each(|_| heat.learn(&[&cues(sql)], &claims, START));
     }
 
     #[test]
     fn a_role_that_only_sends_the_same_text_gets_no_turn_and_spoils_nothing() {
         let mut heat = with_hot(&[MAP]);
         run(&mut heat, HITS_MIN, "SELECT sell(1)", &[MAP]);
-        let mut copied = Fingerprints::default();
+        let mut copied = Cues::default();
         copied.add(2, b"SELECT sell(1)", b"");
         assert_eq!(heat.advise(&copied, Retry::AfterLoss, START), []);
         (0..100).for_each(|_| heat.learn(&[&copied], &[], START));
-        assert_eq!(heat.advise(&fingerprints("SELECT sell(1)"), Retry::No, START), [MAP]);
+        assert_eq!(heat.advise(&cues("SELECT sell(1)"), Retry::No, START), [MAP]);
     }
 
     #[test]
@@ -274,16 +257,16 @@ mod tests {
             run(&mut heat, 1, &format!("SELECT sell(1, {seat})"), &[MAP]);
             run(&mut heat, 1, &format!("SELECT sell(2, {seat})"), &[]);
         }
-        assert_eq!(heat.advise(&fingerprints("SELECT sell(1, 99)"), Retry::No, START), [MAP]);
-        assert_eq!(heat.advise(&fingerprints("SELECT sell(2, 7)"), Retry::No, START), []);
+        assert_eq!(heat.advise(&cues("SELECT sell(1, 99)"), Retry::No, START), [MAP]);
+        assert_eq!(heat.advise(&cues("SELECT sell(2, 7)"), Retry::No, START), []);
     }
 
     #[test]
-    fn a_loser_takes_a_turn_on_a_weak_predictor_but_not_on_none() {
+    fn a_loser_takes_a_turn_on_a_weak_lead_but_not_on_none() {
         let mut heat = with_hot(&[MAP]);
         run(&mut heat, 1, "SELECT now()", &[MAP]);
         run(&mut heat, 9, "SELECT now()", &[]);
-        let mut advise = |sql, retry| heat.advise(&fingerprints(sql), retry, START);
+        let mut advise = |sql, retry| heat.advise(&cues(sql), retry, START);
         assert_eq!(advise("SELECT now()", Retry::No), []);
         assert_eq!(advise("SELECT now()", Retry::AfterLoss), [MAP]);
         assert_eq!(advise("TABLE seat", Retry::AfterLoss), []);
@@ -292,12 +275,12 @@ mod tests {
     }
 
     #[test]
-    fn several_rows_are_taken_in_order_and_a_predictor_follows_a_row_that_moves() {
+    fn several_rows_are_taken_in_order_and_a_lead_follows_a_row_that_moves() {
         let mut heat = with_hot(&[MAP, OTHER_MAP]);
         run(&mut heat, 100, "CALL sell()", &[MAP, OTHER_MAP]);
-        assert_eq!(heat.advise(&fingerprints("CALL sell()"), Retry::No, START), [OTHER_MAP, MAP]);
+        assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, START), [OTHER_MAP, MAP]);
         run(&mut heat, 10, "CALL sell()", &[MAP]);
-        assert_eq!(heat.advise(&fingerprints("CALL sell()"), Retry::No, START), [MAP]);
+        assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, START), [MAP]);
     }
 
     #[test]
@@ -306,13 +289,10 @@ mod tests {
         run(&mut heat, 5, "CALL sell()", &[MAP]);
         for step in 1..10 {
             heat.contended(MAP, step * COOLS_AFTER / 2);
-            assert_eq!(
-                heat.advise(&fingerprints("CALL sell()"), Retry::No, step * COOLS_AFTER / 2),
-                [MAP]
-            );
+            assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, step * COOLS_AFTER / 2), [MAP]);
         }
-        assert_eq!(heat.advise(&fingerprints("CALL sell()"), Retry::No, 6 * COOLS_AFTER), []);
-        assert!(!heat.any_hot() && heat.rows.is_empty() && heat.predictors.is_empty());
+        assert_eq!(heat.advise(&cues("CALL sell()"), Retry::No, 6 * COOLS_AFTER), []);
+        assert!(!heat.any_hot() && heat.rows.is_empty() && heat.leads.is_empty());
     }
 
     #[test]
@@ -322,6 +302,6 @@ mod tests {
             heat.lost(Claim::exclusive(Key::from_hash(2 * number)), START);
             run(&mut heat, 1, &format!("CALL sell({number})"), &[MAP]);
         }
-        assert_eq!((heat.rows.len(), heat.predictors.len()), (ROWS_MAX, PREDICTORS_MAX));
+        assert_eq!((heat.rows.len(), heat.leads.len()), (ROWS_MAX, LEADS_MAX));
     }
 }

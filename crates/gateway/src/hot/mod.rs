@@ -1,14 +1,12 @@
 //! Decides what to do about rows that many want at once. It is all advice: a wrong guess costs a
 //! wait or an abort, and only the certifier decides. `README.md` has the argument.
 
-mod convoy_queues;
-mod escalation;
-mod fingerprints;
+mod cues;
 mod heat;
-mod retries;
+mod lines;
+mod siege;
 
-pub use convoy_queues::{ConvoyQueues, Runner};
-pub use escalation::{FenceEscalation, FenceScope};
-pub use fingerprints::{Fingerprint, Fingerprints};
+pub use cues::{Cue, Cues};
 pub use heat::{COOLS_AFTER, Heat, Retry};
-pub use retries::RetryLimits;
+pub use lines::{Conductor, Lines};
+pub use siege::{Enclosure, Siege};

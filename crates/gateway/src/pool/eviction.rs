@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::{LeaseActivity, LeaseRecord, Pool, RESERVED_BACKENDS, RoleId, SLOW_AFTER, User};
+use super::{Activity, Lease, Pool, RESERVED_BACKENDS, RoleId, SLOW_AFTER, User};
 
 /// Evictions begin once a role has been short of backends for this long.
 const STARVED_AFTER: Duration = Duration::from_millis(100);
@@ -18,9 +18,8 @@ const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// it is doing. It has the least to lose.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 
-/// After lock waiters were displaced, their role is admitted without regard to running statements
-/// for this long. More waiters are probably queued, and those behind them wait until each has been
-/// found.
+/// After lock waiters were displaced, their role is admitted without regard to running statements for
+/// this long. More waiters are probably queued, and those behind them wait until each has been found.
 const BLOCKED_FOR: Duration = Duration::from_millis(100);
 
 /// A client whose transaction is to make way because it waits for `lock`.
@@ -30,17 +29,16 @@ pub struct Displaced<C, T> {
     pub lock: T,
 }
 
-impl<C> LeaseRecord<C> {
-    /// Marks the lease as evicted for the sake of `role`.
+impl<C> Lease<C> {
     pub(super) fn evict_for(&mut self, role: RoleId, now: Duration) {
         self.leaving_since = Some(now);
         self.evicted_for = Some(role);
-        // A cancel is lost if it comes between two statements. Marking it as long again repeats it.
-        self.is_long = false;
+        // A cancel is lost if it comes between two statements. Lingering anew repeats it.
+        self.lingering = false;
     }
 
     fn is_evictable(&self) -> bool {
-        matches!(self.activity, LeaseActivity::Executing | LeaseActivity::AwaitingClient)
+        matches!(self.activity, Activity::Executing | Activity::AwaitingClient)
             && !self.pinned
             && self.leaving_since.is_none()
     }
@@ -50,8 +48,7 @@ impl<C> LeaseRecord<C> {
     }
 
     fn is_stalled(&self, now: Duration) -> bool {
-        self.activity == LeaseActivity::AwaitingClient
-            && now.saturating_sub(self.since) >= STALLED_AFTER
+        self.activity == Activity::AwaitingClient && now.saturating_sub(self.since) >= STALLED_AFTER
     }
 }
 
@@ -95,7 +92,7 @@ impl<B, C: Clone> Pool<B, C> {
         slow.into_iter().filter(gives_way).max_by_key(by_count).map(|(id, _)| id)
     }
 
-    fn evictable(&self, role: RoleId) -> impl Iterator<Item = (usize, &LeaseRecord<C>)> {
+    fn evictable(&self, role: RoleId) -> impl Iterator<Item = (usize, &Lease<C>)> {
         self.leases.iter().filter(move |(_, it)| it.user.role == role && it.is_evictable())
     }
 
@@ -104,7 +101,7 @@ impl<B, C: Clone> Pool<B, C> {
         stalled.min_by_key(|(_, lease)| lease.since).map(|(key, _)| key)
     }
 
-    fn youngest(&self, role: RoleId, qualifies: impl Fn(&LeaseRecord<C>) -> bool) -> Option<usize> {
+    fn youngest(&self, role: RoleId, qualifies: impl Fn(&Lease<C>) -> bool) -> Option<usize> {
         let candidates = self.evictable(role).filter(|(_, lease)| qualifies(lease));
         candidates.max_by_key(|(_, lease)| lease.granted).map(|(key, _)| key)
     }
@@ -114,11 +111,9 @@ impl<B, C: Clone> Pool<B, C> {
         (self.limits.backends_max / 4).max(1)
     }
 
-    /// Whether a role is short of backends, and enough statements are long for locks to be the
-    /// cause.
+    /// Whether a role is short of backends, and enough statements are long for locks to be the cause.
     pub fn suspects_lock_waits(&self) -> bool {
-        let is_long =
-            |(_, it): &(_, &LeaseRecord<C>)| it.is_long && it.activity == LeaseActivity::Executing;
+        let is_long = |(_, it): &(_, &Lease<C>)| it.lingering && it.activity == Activity::Executing;
         self.waiting.iter().any(|id| self.roles[id].short_since.is_some())
             && self.leases.iter().filter(is_long).count() >= self.lock_waiters_max()
     }
@@ -133,13 +128,13 @@ impl<B, C: Clone> Pool<B, C> {
     ) -> Vec<Displaced<C, T>> {
         let kept = self.lock_waiters_max();
         let mut waiters: Vec<_> = (self.leases.iter_mut().map(|(_, lease)| lease))
-            .filter(|lease| lease.is_evictable() && lease.activity == LeaseActivity::Executing)
+            .filter(|lease| lease.is_evictable() && lease.activity == Activity::Executing)
             .filter(|lease| lease.since <= seen_at)
             .filter(|lease| self.roles[&lease.user.role].short_since.is_some())
             .filter_map(|lease| Some((awaited(&lease.client)?, lease)))
             .collect();
         waiters.sort_by_key(|(_, lease)| lease.since);
-        let displace = |(lock, lease): (T, &mut LeaseRecord<C>)| {
+        let displace = |(lock, lease): (T, &mut Lease<C>)| {
             lease.evict_for(lease.user.role, now);
             let role = self.roles.get_mut(&lease.user.role).expect("a role with a lease is known");
             role.blocked_until = now + BLOCKED_FOR;

@@ -11,7 +11,6 @@ const MEMORY: Duration = Duration::from_millis(20);
 /// With a mean below this, the core mostly waits for clients.
 const WELL_USED: f64 = 0.4;
 
-/// The number of running statements, and its moving average.
 #[derive(Debug, Default)]
 pub struct Load {
     running: usize,
@@ -25,17 +24,14 @@ impl Load {
         self.running
     }
 
-    /// Records a change in the number of running statements.
     pub fn set_running(&mut self, running: usize, now: Duration) {
         *self = Self { running, mean: self.mean(now), since: now.max(self.since) };
     }
 
-    /// Whether the core has been busy, rather than waiting for clients.
     pub fn is_well_used(&self, now: Duration) -> bool {
         self.mean(now) >= WELL_USED
     }
 
-    /// The moving average as of `now`.
     pub fn mean(&self, now: Duration) -> f64 {
         let weight = now.saturating_sub(self.since).div_duration_f64(MEMORY).min(1.0);
         self.mean + weight * (self.running as f64 - self.mean)

@@ -6,13 +6,13 @@
 //! its role until its process has exited. Times are read from any one monotonic clock.
 //!
 //! - `share` has the rule by which roles divide a limit, and `admission` applies it.
-//! - `queue` orders and sheds one role's waiting transactions. Roles are served round-robin.
+//! - `queue` orders and sheds one role's waiting transactions. Roles are served in turn.
 //! - `eviction` takes backends back.
 
 mod admission;
+mod door;
 mod eviction;
 mod load;
-mod login_throttle;
 mod queue;
 mod share;
 mod shedding;
@@ -24,12 +24,12 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 pub use self::admission::RESERVED_BACKENDS;
+pub use self::door::Entry;
 pub use self::eviction::Displaced;
 use self::load::Load;
-pub use self::login_throttle::ThrottleDecision;
-use self::queue::{QueuePosition, QueuedClient, RoleQueue};
-pub use self::share::RoleUsage;
-pub use self::shedding::SHED_COUNT_PERIOD;
+use self::queue::{Position, Queue, Waiter};
+pub use self::share::Usage;
+pub use self::shedding::HEAD_COUNT_PERIOD;
 use crate::PoolStats;
 
 /// A statement that has run this long is waiting for something, or is long enough for the kernel
@@ -37,7 +37,7 @@ use crate::PoolStats;
 const SHORT_STATEMENT_MAX: Duration = Duration::from_millis(5);
 
 /// A statement that has run this long is better off on any core than on the loop's.
-const LONG_AFTER: Duration = Duration::from_millis(50);
+const LINGER_AFTER: Duration = Duration::from_millis(50);
 
 /// A transaction that has held its backend this long is slow.
 const SLOW_AFTER: Duration = Duration::from_millis(200);
@@ -65,7 +65,6 @@ pub struct User {
     pub is_superuser: bool,
 }
 
-/// One loop's part of the [`crate::GatewayLimits`] of the same names.
 #[derive(Clone, Copy, Debug)]
 pub struct PoolLimits {
     pub backends_max: usize,
@@ -77,7 +76,7 @@ pub struct PoolLimits {
 
 /// What a leased backend is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LeaseActivity {
+pub enum Activity {
     Connecting,
     Executing,
     /// In a transaction, waiting for the client to send or to read.
@@ -88,50 +87,42 @@ pub enum LeaseActivity {
     Abandoned,
 }
 
-/// Identifies a lease from its grant until its release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LeaseId(usize);
 
-/// Identifies a request that is queued, so that it can be withdrawn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct QueueTicket {
+pub struct Ticket {
     role: RoleId,
-    position: QueuePosition,
+    position: Position,
 }
 
-/// What a backend is wanted for, in the order of priority.
-///
-/// A login goes first. It needs a backend for a moment, and a client that is refused one comes back
-/// for another, far dearer, round of SCRAM.
+/// A login goes ahead of transactions. It needs a backend for a moment, and a client that is
+/// refused one comes back for another, far dearer, round of SCRAM.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum LeasePurpose {
+pub enum Purpose {
     Login,
     /// The whole group waits for a transaction that has the turn at a hot row.
     Turn,
-    /// A batch that only prepares statements. It may have one backend more than its role's share,
-    /// and must give its backend back if [`Pool::is_saturated`].
-    Preparation,
-    /// A transaction of a client that was there before a surge, and goes ahead of it. See
-    /// [`Pool::is_established`].
-    Established,
+    /// A transaction that goes ahead of a crowd. See [`Pool::is_regular`].
+    Regular,
     Transaction,
 }
 
 /// The right to one backend. If there is none in it, the holder starts one.
-pub struct PoolGrant<B> {
+pub struct Grant<B> {
     pub lease: LeaseId,
     pub backend: Option<B>,
 }
 
 /// What the pool asks of a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PoolOrder {
+pub enum Order {
     /// It has lost its place in the queue.
     Shed,
     /// Roll back and release the backend.
     Evict,
     /// Its statement has turned out to be a long one.
-    MarkLong,
+    Linger,
     /// Its backend has not rolled back in time, and must be made to exit.
     Terminate,
 }
@@ -148,14 +139,14 @@ struct Idle<B> {
     since: Duration,
 }
 
-struct LeaseRecord<C> {
+struct Lease<C> {
     user: User,
     client: C,
     granted: Duration,
-    activity: LeaseActivity,
+    activity: Activity,
     since: Duration,
     running: bool,
-    is_long: bool,
+    lingering: bool,
     pinned: bool,
     /// When it was evicted or abandoned.
     leaving_since: Option<Duration>,
@@ -165,8 +156,8 @@ struct LeaseRecord<C> {
 }
 
 /// One role's queue, and its part of each of the pool's totals.
-struct RoleState<C> {
-    queue: RoleQueue<C>,
+struct Role<C> {
+    queue: Queue<C>,
     /// Leased or exiting.
     backends: usize,
     connecting: usize,
@@ -181,10 +172,10 @@ struct RoleState<C> {
     last_progress: Duration,
 }
 
-impl<C> RoleState<C> {
+impl<C> Role<C> {
     fn new(limits: &PoolLimits) -> Self {
         Self {
-            queue: RoleQueue::new(limits),
+            queue: Queue::new(limits),
             backends: 0,
             connecting: 0,
             pinned: 0,
@@ -202,15 +193,14 @@ impl<C> RoleState<C> {
     }
 }
 
-/// One loop's backends, and the queues for them. `B` is a backend, and `C` is a way to reach a
-/// client.
+/// `B` is a backend, and `C` is a way to reach a client.
 pub struct Pool<B, C> {
     limits: PoolLimits,
     /// The most recently used is last, and is taken first while its caches are warm.
     idle: Vec<Idle<B>>,
     retired: Vec<Retired<B>>,
-    leases: Slab<LeaseRecord<C>>,
-    roles: FxHashMap<RoleId, RoleState<C>>,
+    leases: Slab<Lease<C>>,
+    roles: FxHashMap<RoleId, Role<C>>,
     /// Exactly the roles whose queues are not empty. The one that was served last is at the back.
     waiting: VecDeque<RoleId>,
     load: Load,
@@ -241,10 +231,10 @@ impl<B, C: Clone> Pool<B, C> {
     pub fn request(
         &mut self,
         user: User,
-        purpose: LeasePurpose,
+        purpose: Purpose,
         client: C,
         now: Duration,
-    ) -> Result<PoolGrant<B>, QueueTicket> {
+    ) -> Result<Grant<B>, Ticket> {
         let is_first = self.role(user.role).queue.is_empty();
         let role = &self.roles[&user.role];
         if self.waiting.is_empty() && self.admits(role, user, purpose, now) {
@@ -254,37 +244,36 @@ impl<B, C: Clone> Pool<B, C> {
             self.waiting.push_back(user.role);
         }
         let position =
-            self.role(user.role).queue.push(purpose, QueuedClient { user, client, since: now });
+            self.role(user.role).queue.push(purpose, Waiter { user, client, since: now });
         self.note_shortage(user.role, now);
-        Err(QueueTicket { role: user.role, position })
+        Err(Ticket { role: user.role, position })
     }
 
-    /// Takes a request out of its queue, if it is still there.
-    pub fn withdraw(&mut self, ticket: QueueTicket) {
+    pub fn withdraw(&mut self, ticket: Ticket) {
         if self.role(ticket.role).queue.remove(ticket.position).is_some() {
             self.drop_if_served(ticket.role);
         }
     }
 
     /// Admits a waiting client if there is room for one. Call it after every change.
-    pub fn next_grant(&mut self, now: Duration) -> Option<(C, PoolGrant<B>)> {
-        let try_role = |(index, id): (usize, &RoleId)| {
+    pub fn next_grant(&mut self, now: Duration) -> Option<(C, Grant<B>)> {
+        let try_role = |(turn, id): (usize, &RoleId)| {
             let role = &self.roles[id];
             let (&position, waiter) = role.queue.next(now)?;
-            self.admits(role, waiter.user, position.purpose, now).then_some((index, position))
+            self.admits(role, waiter.user, position.purpose, now).then_some((turn, position))
         };
-        let (index, position) = self.waiting.iter().enumerate().find_map(try_role)?;
-        let id = self.waiting.remove(index)?;
+        let (turn, position) = self.waiting.iter().enumerate().find_map(try_role)?;
+        let id = self.waiting.remove(turn)?;
         self.waiting.push_back(id);
-        let QueuedClient { user, client, .. } = self.role(id).queue.serve(position)?;
+        let Waiter { user, client, .. } = self.role(id).queue.serve(position)?;
         self.drop_if_served(id);
         Some((client.clone(), self.grant(user, client, now)))
     }
 
     /// Ends a lease, and keeps its backend if that is fit for another client.
     pub fn release(&mut self, id: LeaseId, backend: Option<B>, now: Duration) {
-        self.set_activity(id, LeaseActivity::AwaitingClient, now);
-        let LeaseRecord { user, pinned, terminated, .. } = self.leases.remove(id.0);
+        self.set_activity(id, Activity::AwaitingClient, now);
+        let Lease { user, pinned, terminated, .. } = self.leases.remove(id.0);
         self.pinned -= usize::from(pinned);
         let role = self.role(user.role);
         role.pinned -= usize::from(pinned);
@@ -297,34 +286,32 @@ impl<B, C: Clone> Pool<B, C> {
         }
     }
 
-    /// Records what a leased backend is doing, and that it has just made progress.
-    pub fn set_activity(&mut self, id: LeaseId, activity: LeaseActivity, now: Duration) {
+    /// Also says that the lease has just made progress.
+    pub fn set_activity(&mut self, id: LeaseId, activity: Activity, now: Duration) {
         let lease = &mut self.leases[id.0];
         let role = self.roles.get_mut(&lease.user.role).expect("a role with a lease is known");
-        let was_running =
-            std::mem::replace(&mut lease.running, activity == LeaseActivity::Executing);
+        let was_running = std::mem::replace(&mut lease.running, activity == Activity::Executing);
         for load in [&mut self.load, &mut role.load] {
             let others = load.running() - usize::from(was_running);
             load.set_running(others + usize::from(lease.running), now);
         }
         for connecting in [&mut self.connecting, &mut role.connecting] {
-            *connecting -= usize::from(lease.activity == LeaseActivity::Connecting);
-            *connecting += usize::from(activity == LeaseActivity::Connecting);
+            *connecting -= usize::from(lease.activity == Activity::Connecting);
+            *connecting += usize::from(activity == Activity::Connecting);
         }
         lease.activity = activity;
         lease.since = now;
-        if activity == LeaseActivity::Abandoned {
+        if activity == Activity::Abandoned {
             lease.leaving_since.get_or_insert(now);
         }
     }
 
-    /// Lets a session keep its backend between transactions, and returns false if it may not. Half
-    /// the pool may be kept like that.
+    /// Lets a session keep its backend between transactions. Half the pool may be kept like that.
     pub fn pin(&mut self, id: LeaseId) -> bool {
         let lease = &mut self.leases[id.0];
         let role = self.roles.get_mut(&lease.user.role).expect("a role with a lease is known");
         let limit = self.limits.backends_max / 2;
-        if !lease.pinned && (RoleUsage { own: role.pinned, total: self.pinned, limit }).may_grow() {
+        if !lease.pinned && (Usage { own: role.pinned, total: self.pinned, limit }).may_grow() {
             lease.pinned = true;
             self.pinned += 1;
             role.pinned += 1;
@@ -335,13 +322,11 @@ impl<B, C: Clone> Pool<B, C> {
         lease.pinned
     }
 
-    /// Counts a write set that awaits its verdict against its role, until [`Self::end_commit`].
     pub fn begin_commit(&mut self, role: RoleId) {
         self.committing += 1;
         self.role(role).committing += 1;
     }
 
-    /// Ends what [`Self::begin_commit`] began.
     pub fn end_commit(&mut self, role: RoleId) {
         self.committing -= 1;
         self.role(role).committing -= 1;
@@ -353,7 +338,6 @@ impl<B, C: Clone> Pool<B, C> {
         self.role(role).backends += 1;
     }
 
-    /// Records that a closed backend's process has exited.
     pub fn end_exit(&mut self, role: RoleId) {
         self.exiting -= 1;
         self.role(role).backends -= 1;
@@ -364,67 +348,59 @@ impl<B, C: Clone> Pool<B, C> {
         std::mem::take(&mut self.retired)
     }
 
-    /// Retires all idle backends.
     pub fn close_idle(&mut self) {
         self.retire_oldest(self.idle.len());
     }
 
-    /// Retires one role's idle backends.
     pub fn close_idle_of(&mut self, role: RoleId) {
         let unwanted: Vec<_> = self.idle.extract_if(.., |idle| idle.user.role == role).collect();
         unwanted.into_iter().for_each(|idle| self.retire(role, idle.backend));
     }
 
-    /// Whether a client that logged in or was last shed at `since` was there before its role's
-    /// surge.
-    pub fn is_established(&mut self, role: RoleId, since: Duration, now: Duration) -> bool {
-        self.role(role).queue.shedding.is_established(since, now)
+    /// Whether a client that logged in or was last shed at `since` was there before its role's crowd.
+    pub fn is_regular(&mut self, role: RoleId, since: Duration, now: Duration) -> bool {
+        self.role(role).queue.shedding.is_regular(since, now)
     }
 
-    /// Counts a client that was shed. Call it at most once for each in a [`SHED_COUNT_PERIOD`].
+    /// A client was shed that has not been counted within [`HEAD_COUNT_PERIOD`].
     pub fn count_shed_client(&mut self, role: RoleId, now: Duration) {
-        self.role(role).queue.shedding.count_shed_client(now);
+        self.role(role).queue.shedding.count_head(now);
     }
 
     /// Slows the role's logins. Called when one of its clients has hung up on being shed.
     pub fn throttle_logins(&mut self, role: RoleId, now: Duration) {
-        self.role(role).queue.login_throttle.engage(now);
+        self.role(role).queue.door.narrow(now);
     }
 
     /// What becomes of a login under this name. It may be anyone's, so nothing is kept for it.
-    pub fn throttle_decision(&mut self, role: RoleId, now: Duration) -> ThrottleDecision {
-        self.roles
-            .get_mut(&role)
-            .map_or(ThrottleDecision::Now, |role| role.queue.login_throttle.decide(now))
+    pub fn login_entry(&mut self, role: RoleId, now: Duration) -> Entry {
+        self.roles.get_mut(&role).map_or(Entry::Now, |role| role.queue.door.knock(now))
     }
 
-    /// The clients that hold a lease.
     pub fn clients(&self) -> impl Iterator<Item = &C> {
         self.leases.iter().map(|(_, lease)| &lease.client)
     }
 
     /// Whether [`Self::tick`] should be called every few milliseconds, and not just now and then.
     pub fn is_busy(&self) -> bool {
-        let watched = |(_, it): (_, &LeaseRecord<C>)| {
-            it.activity == LeaseActivity::Executing && !it.is_long
+        let watched = |(_, it): (_, &Lease<C>)| {
+            it.activity == Activity::Executing && !it.lingering
                 || it.leaving_since.is_some() && !it.terminated
         };
         !self.waiting.is_empty() || self.load.running() > 0 || self.leases.iter().any(watched)
     }
 
-    /// Does what depends on time: sheds, evicts, notices long statements and retires idle backends.
-    /// Returns what clients must be told.
-    pub fn tick(&mut self, now: Duration) -> Vec<(C, PoolOrder)> {
+    pub fn tick(&mut self, now: Duration) -> Vec<(C, Order)> {
         let mut orders = self.age_leases(now);
         for id in self.waiting.clone() {
             let shed = self.role(id).queue.tick(now);
-            orders.extend(shed.into_iter().map(|client| (client, PoolOrder::Shed)));
+            orders.extend(shed.into_iter().map(|client| (client, Order::Shed)));
             self.note_shortage(id, now);
             self.drop_if_served(id);
             if let Some(victim) = self.victim(id, now) {
                 self.leases[victim].evict_for(id, now);
                 self.role(id).last_progress = now;
-                orders.push((self.leases[victim].client.clone(), PoolOrder::Evict));
+                orders.push((self.leases[victim].client.clone(), Order::Evict));
             }
         }
         let expired = self.idle.partition_point(|idle| now.saturating_sub(idle.since) >= IDLE_MAX);
@@ -438,7 +414,6 @@ impl<B, C: Clone> Pool<B, C> {
         self.load.mean(now)
     }
 
-    /// The pool's present size and queues.
     pub fn stats(&self) -> PoolStats {
         PoolStats {
             backends: (self.idle.len() + self.leases.len() + self.exiting) as u64,
@@ -450,8 +425,8 @@ impl<B, C: Clone> Pool<B, C> {
         }
     }
 
-    fn role(&mut self, id: RoleId) -> &mut RoleState<C> {
-        self.roles.entry(id).or_insert_with(|| RoleState::new(&self.limits))
+    fn role(&mut self, id: RoleId) -> &mut Role<C> {
+        self.roles.entry(id).or_insert_with(|| Role::new(&self.limits))
     }
 
     /// Takes a role out of `waiting` if its queue is empty now.
@@ -469,13 +444,13 @@ impl<B, C: Clone> Pool<B, C> {
         *since = is_short.then(|| since.unwrap_or(now));
     }
 
-    fn age_leases(&mut self, now: Duration) -> Vec<(C, PoolOrder)> {
+    fn age_leases(&mut self, now: Duration) -> Vec<(C, Order)> {
         let mut orders = Vec::new();
         for (_, lease) in &mut self.leases {
             let is_overdue = |since| now.saturating_sub(since) >= TERMINATE_AFTER;
             if lease.leaving_since.is_some_and(is_overdue) && !lease.terminated {
                 lease.terminated = true;
-                orders.push((lease.client.clone(), PoolOrder::Terminate));
+                orders.push((lease.client.clone(), Order::Terminate));
             }
             let role = self.roles.get_mut(&lease.user.role).expect("a role with a lease is known");
             let age = now.saturating_sub(lease.since);
@@ -484,16 +459,15 @@ impl<B, C: Clone> Pool<B, C> {
                     load.set_running(load.running() - 1, now);
                 }
             }
-            let is_working =
-                matches!(lease.activity, LeaseActivity::Executing | LeaseActivity::Abandoned);
-            if is_working && age >= LONG_AFTER && !std::mem::replace(&mut lease.is_long, true) {
-                orders.push((lease.client.clone(), PoolOrder::MarkLong));
+            let is_working = matches!(lease.activity, Activity::Executing | Activity::Abandoned);
+            if is_working && age >= LINGER_AFTER && !std::mem::replace(&mut lease.lingering, true) {
+                orders.push((lease.client.clone(), Order::Linger));
             }
         }
         orders
     }
 
-    fn grant(&mut self, user: User, client: C, now: Duration) -> PoolGrant<B> {
+    fn grant(&mut self, user: User, client: C, now: Duration) -> Grant<B> {
         let found = self.idle.iter().rposition(|idle| idle.user.key == user.key);
         let backend = found.map(|at| self.idle.remove(at).backend);
         if backend.is_none() && self.idle.len() + self.leases.len() >= self.limits.backends_max {
@@ -505,23 +479,22 @@ impl<B, C: Clone> Pool<B, C> {
         role.backends += 1;
         role.last_progress = now;
         role.queue.shedding.count_grant(has_time_to_spare);
-        let lease = LeaseId(self.leases.insert(LeaseRecord {
+        let lease = LeaseId(self.leases.insert(Lease {
             user,
             client,
             granted: now,
-            activity: LeaseActivity::AwaitingClient,
+            activity: Activity::AwaitingClient,
             since: now,
             running: false,
-            is_long: false,
+            lingering: false,
             pinned: false,
             leaving_since: None,
             evicted_for: None,
             terminated: false,
         }));
-        let activity =
-            if backend.is_some() { LeaseActivity::Executing } else { LeaseActivity::Connecting };
+        let activity = if backend.is_some() { Activity::Executing } else { Activity::Connecting };
         self.set_activity(lease, activity, now);
-        PoolGrant { lease, backend }
+        Grant { lease, backend }
     }
 
     fn retire_oldest(&mut self, count: usize) {

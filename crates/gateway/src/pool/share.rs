@@ -11,14 +11,14 @@ const FREE_MULTIPLE: usize = 8;
 
 /// One role's use of a resource.
 #[derive(Clone, Copy, Debug)]
-pub struct RoleUsage {
+pub struct Usage {
     pub own: usize,
     /// Of all roles, this one included.
     pub total: usize,
     pub limit: usize,
 }
 
-impl RoleUsage {
+impl Usage {
     /// Whether the role may take more.
     pub fn may_grow(self) -> bool {
         self.own < FREE_MULTIPLE.saturating_mul(self.limit.saturating_sub(self.total))

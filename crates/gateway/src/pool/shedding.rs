@@ -1,7 +1,7 @@
-//! Load shedding: decides when the oldest transaction in a long queue is refused.
+//! Decides when the oldest transaction in the queue is given up.
 //!
-//! A burst gets the full deadline. Once that has been missed the loop is overloaded. A waiting
-//! transaction will then hardly be served, so it is refused almost at once.
+//! A burst gets the full deadline. Once that has been missed the loop is overloaded, a waiting
+//! transaction will hardly be served, and the kindest thing is to say so at once.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -22,98 +22,85 @@ const REFUSALS_PER_GRANT: usize = 4;
 const REFUSALS_PER_GRANT_WHEN_BUSY: usize = 1;
 
 /// The time over which shed clients are counted, each only once.
-pub const SHED_COUNT_PERIOD: Duration = Duration::from_secs(1);
+pub const HEAD_COUNT_PERIOD: Duration = Duration::from_secs(1);
 
-/// A client is established if it had gone this long without being shed when a surge began. That is
-/// longer than a mass of reconnecting clients takes from its first login to a long queue.
-const ESTABLISHED_AFTER: Duration = Duration::from_millis(1500);
+/// A regular has gone this long without being shed when a crowd forms. It is longer than a
+/// stampede takes from its first login to being a crowd.
+const TENURE: Duration = Duration::from_millis(1500);
 
-/// Surges this close together are one, so that a lull does not make the new clients established.
+/// Crowds this close together are one, so that a lull does not make regulars of a stampede.
 const LULL_MAX: Duration = Duration::from_secs(2);
 
-/// The state of one role's overload, if it has one.
 #[derive(Debug)]
 pub struct Shedding {
     wait_max: Duration,
     spared: usize,
     overloaded_until: Duration,
-    /// When the latest surge formed, and when it will count as gone.
-    surge: Range<Duration>,
+    /// When the latest crowd formed, and when it will count as gone.
+    crowd: Range<Duration>,
     prompt_refusals: usize,
     /// When the last `spared + 1` clients were counted.
-    shed_clients: VecDeque<Duration>,
+    heads: VecDeque<Duration>,
 }
 
 impl Shedding {
     pub fn new(wait_max: Duration, spared: usize) -> Self {
-        Self {
-            wait_max,
-            spared,
-            overloaded_until: Duration::ZERO,
-            surge: Range::default(),
-            prompt_refusals: 0,
-            shed_clients: VecDeque::new(),
-        }
+        let (overloaded_until, crowd, heads) = Default::default();
+        Self { wait_max, spared, overloaded_until, crowd, prompt_refusals: 0, heads }
     }
 
-    /// Whether a transaction has been shed lately.
     pub fn is_overloaded(&self, now: Duration) -> bool {
         now < self.overloaded_until
     }
 
-    /// Whether a client that logged in or was last shed at `since` was there before the surge.
-    pub fn is_established(&self, since: Duration, now: Duration) -> bool {
-        since + ESTABLISHED_AFTER <= self.surge_start(now)
+    /// Whether a client that logged in or was last shed at `since` was there before the crowd.
+    pub fn is_regular(&self, since: Duration, now: Duration) -> bool {
+        since + TENURE <= self.crowd_formed(now)
     }
 
-    /// Starts a surge, or extends the present one.
-    pub fn note_surge(&mut self, now: Duration) {
-        self.surge = self.surge_start(now)..now + LULL_MAX;
+    pub fn note_crowd(&mut self, now: Duration) {
+        self.crowd = self.crowd_formed(now)..now + LULL_MAX;
     }
 
-    /// When the present surge began, or `now` if there is none.
-    fn surge_start(&self, now: Duration) -> Duration {
-        if self.surge.contains(&now) { self.surge.start } else { now }
+    /// When the crowd formed, if there is one now.
+    fn crowd_formed(&self, now: Duration) -> Duration {
+        if self.crowd.contains(&now) { self.crowd.start } else { now }
     }
 
-    /// Counts an admitted transaction, which earns some prompt refusals.
     pub fn count_grant(&mut self, has_time_to_spare: bool) {
         let earned =
             if has_time_to_spare { REFUSALS_PER_GRANT } else { REFUSALS_PER_GRANT_WHEN_BUSY };
         self.prompt_refusals = (self.prompt_refusals + earned).min(self.spared);
     }
 
-    /// Counts a client that was shed. Call it at most once for each in a [`SHED_COUNT_PERIOD`].
-    pub fn count_shed_client(&mut self, now: Duration) {
-        self.shed_clients.push_back(now);
-        if self.shed_clients.len() > self.spared + 1 {
-            self.shed_clients.pop_front();
+    /// A client was shed that has not been counted within [`HEAD_COUNT_PERIOD`].
+    pub fn count_head(&mut self, now: Duration) {
+        self.heads.push_back(now);
+        if self.heads.len() > self.spared + 1 {
+            self.heads.pop_front();
         }
     }
 
-    /// Whether more distinct clients have been shed lately than a queue spares. Prompt refusals
-    /// keep the queue short, so its length no longer shows the surge. This count does, and a few
-    /// busy clients cannot keep it up however often they come back.
-    pub fn is_shedding_widely(&self, now: Duration) -> bool {
-        self.shed_clients.len() > self.spared
-            && now.saturating_sub(self.shed_clients[0]) < SHED_COUNT_PERIOD
+    /// Prompt refusals keep the queue short, so its length no longer shows the crowd. Counting
+    /// clients does, and a few busy ones cannot keep the count up however often they come back.
+    pub fn is_mobbed(&self, now: Duration) -> bool {
+        self.heads.len() > self.spared && now.saturating_sub(self.heads[0]) < HEAD_COUNT_PERIOD
     }
 
-    /// Whether the oldest transaction of a surge, which has waited so long, is shed now.
+    /// Whether the oldest in a crowd, who has waited so long, is shed now.
     pub fn sheds(&mut self, waited: Duration, now: Duration) -> bool {
         let is_prompt = self.is_overloaded(now) && waited >= PROMPT && self.prompt_refusals > 0;
         self.prompt_refusals -= usize::from(is_prompt);
         let sheds = is_prompt || waited >= self.wait_max;
         if sheds {
             self.overloaded_until = now + MEMORY;
-            self.note_surge(now);
+            self.note_crowd(now);
         }
         sheds
     }
 
-    /// Whether to serve the newest request instead of the oldest. In an overload that leaves the
-    /// waiting to those who will be shed. When few are, the oldest moves up slowly, so there is a
-    /// limit to how long it is overtaken.
+    /// In an overload the waiting is left to those who will be shed. When few are, the oldest
+    /// moves up slowly, so there is a limit to how long it is overtaken.
     pub fn serves_newest(&self, oldest_waited: Duration, now: Duration) -> bool {
         self.is_overloaded(now) && oldest_waited < 2 * self.wait_max
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::LeasePurpose::{Established, Login, Transaction};
+use super::Purpose::{Login, Regular, Transaction};
 use super::shedding::Shedding;
 use super::*;
 
@@ -26,7 +26,7 @@ fn pool(backends_max: usize) -> TestPool {
     })
 }
 
-fn start(pool: &mut TestPool, client: u32, activity: LeaseActivity, now: Duration) -> LeaseId {
+fn start(pool: &mut TestPool, client: u32, activity: Activity, now: Duration) -> LeaseId {
     let lease = pool.request(ANN, Transaction, client, now).expect("there is room").lease;
     pool.set_activity(lease, activity, now);
     lease
@@ -39,8 +39,7 @@ fn admitted(pool: &mut TestPool, now: Duration) -> Option<u32> {
 #[test]
 fn the_warmest_backend_of_the_role_is_taken_first() {
     let mut pool = pool(2);
-    let leases =
-        [1, 2].map(|client| start(&mut pool, client, LeaseActivity::AwaitingClient, ms(0)));
+    let leases = [1, 2].map(|client| start(&mut pool, client, Activity::AwaitingClient, ms(0)));
     pool.release(leases[0], Some("cold"), ms(1));
     pool.release(leases[1], Some("warm"), ms(2));
     assert_eq!(pool.request(ANN, Transaction, 3, ms(3)).unwrap().backend, Some("warm"));
@@ -52,16 +51,16 @@ fn the_warmest_backend_of_the_role_is_taken_first() {
 #[test]
 fn only_short_statements_take_up_the_core() {
     let mut pool = pool(10);
-    let first = start(&mut pool, 1, LeaseActivity::Executing, ms(0));
-    start(&mut pool, 2, LeaseActivity::Executing, ms(0));
+    let first = start(&mut pool, 1, Activity::Executing, ms(0));
+    start(&mut pool, 2, Activity::Executing, ms(0));
     assert!(pool.request(ANN, Transaction, 3, ms(0)).is_err());
     assert_eq!(admitted(&mut pool, ms(1)), None);
-    pool.set_activity(first, LeaseActivity::AwaitingClient, ms(1));
+    pool.set_activity(first, Activity::AwaitingClient, ms(1));
     assert_eq!(admitted(&mut pool, ms(1)), Some(3));
 
-    start(&mut pool, 4, LeaseActivity::Executing, ms(49));
+    start(&mut pool, 4, Activity::Executing, ms(49));
     assert!(pool.request(ANN, Transaction, 5, ms(49)).is_err());
-    assert_eq!(pool.tick(ms(50)), [(2, PoolOrder::MarkLong)]);
+    assert_eq!(pool.tick(ms(50)), [(2, Order::Linger)]);
     assert_eq!(admitted(&mut pool, ms(50)), Some(5));
 }
 
@@ -85,12 +84,12 @@ fn a_long_queue_is_shed_by_age_and_a_short_one_never() {
         assert!(pool.request(ANN, Transaction, client, ms(client.into())).is_err())
     });
     assert_eq!(pool.tick(ms(500)), []);
-    assert_eq!(pool.tick(ms(600)), [(1, PoolOrder::Shed), (2, PoolOrder::Shed)]);
+    assert_eq!(pool.tick(ms(600)), [(1, Order::Shed), (2, Order::Shed)]);
     assert_eq!(pool.tick(ms(60_000)), []);
 }
 
 /// A pool with no room until `end_commit`, and these clients in its queue since time zero.
-fn with_queue(clients: std::ops::RangeInclusive<u32>) -> TestPool {
+fn crowded(clients: std::ops::RangeInclusive<u32>) -> TestPool {
     let mut pool = pool(10);
     pool.role(ANN.role).queue.shedding = Shedding::new(ms(50), 2);
     pool.begin_commit(ANN.role);
@@ -102,8 +101,8 @@ fn with_queue(clients: std::ops::RangeInclusive<u32>) -> TestPool {
 #[test]
 fn the_newest_goes_first_only_while_others_are_shed() {
     for (shed_at, served_at, first) in [(50, 60, 3), (50, 150, 2), (90, 100, 2)] {
-        let mut pool = with_queue(1..=3);
-        assert_eq!(pool.tick(ms(shed_at)), [(1, PoolOrder::Shed)]);
+        let mut pool = crowded(1..=3);
+        assert_eq!(pool.tick(ms(shed_at)), [(1, Order::Shed)]);
         pool.end_commit(ANN.role);
         assert_eq!(admitted(&mut pool, ms(served_at)), Some(first));
     }
@@ -134,9 +133,9 @@ fn offer(pool: &mut TestPool, clients: u32, per_ms: usize, time: Range<u64>) -> 
         }
         for (client, _) in pool.tick(now) {
             answer(client, &mut shed);
-            if counted.get(&client).is_none_or(|&at| now - at >= SHED_COUNT_PERIOD) {
+            if counted.get(&client).is_none_or(|&at| now - at >= HEAD_COUNT_PERIOD) {
                 counted.insert(client, now);
-                pool.role(ANN.role).queue.shedding.count_shed_client(now);
+                pool.role(ANN.role).queue.shedding.count_head(now);
             }
         }
     }
@@ -171,11 +170,11 @@ fn clients_that_retry_at_once_cannot_keep_the_loop_refusing() {
     assert!(shed.len() <= 6 * served.len(), "{} refusals", shed.len());
 }
 
-/// A loop that has just shed somebody, and has `established` and then two others in its queue.
-fn overloaded(established: Range<u32>) -> TestPool {
-    let mut pool = with_queue(1..=3);
-    assert_eq!(pool.tick(ms(50)), [(1, PoolOrder::Shed)]);
-    established.for_each(|client| assert!(pool.request(ANN, Established, client, ms(50)).is_err()));
+/// A loop that has just shed somebody, and has `regulars` and then two others in its queue.
+fn overloaded(regulars: Range<u32>) -> TestPool {
+    let mut pool = crowded(1..=3);
+    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
+    regulars.for_each(|client| assert!(pool.request(ANN, Regular, client, ms(50)).is_err()));
     pool
 }
 
@@ -190,39 +189,36 @@ fn serve_all(pool: &mut TestPool, now: Duration) -> Vec<u32> {
 }
 
 #[test]
-fn established_clients_go_first_in_an_overload_and_shut_nobody_out() {
+fn regulars_go_first_in_an_overload_and_shut_nobody_out() {
     let served = serve_all(&mut overloaded(10..19), ms(50));
     assert_eq!(served, [10, 11, 12, 13, 14, 15, 16, 3, 17, 18, 2]);
 }
 
 #[test]
-fn before_any_is_shed_a_few_established_clients_go_ahead_of_a_surge_and_of_nobody_else() {
-    for (others, established, first) in [(3, 1, 10), (1, 1, 1), (3, 3, 1)] {
-        let mut pool = with_queue(1..=others);
-        (10..10 + established)
-            .for_each(|it| assert!(pool.request(ANN, Established, it, ms(0)).is_err()));
+fn before_any_is_shed_a_few_regulars_go_ahead_of_a_crowd_and_of_nobody_else() {
+    for (others, regulars, first) in [(3, 1, 10), (1, 1, 1), (3, 3, 1)] {
+        let mut pool = crowded(1..=others);
+        (10..10 + regulars).for_each(|it| assert!(pool.request(ANN, Regular, it, ms(0)).is_err()));
         assert_eq!(serve_all(&mut pool, ms(1))[0], first);
     }
 }
 
 #[test]
-fn established_clients_are_shed_only_when_they_are_a_surge_themselves() {
+fn regulars_are_shed_only_when_they_are_a_crowd_themselves() {
     let shed = |pool: &mut TestPool| pool.tick(ms(60_000)).into_iter().map(|(client, _)| client);
     assert!(shed(&mut overloaded(10..12)).eq([2, 3]));
     assert!(shed(&mut overloaded(10..13)).eq([2, 3, 10]));
 }
 
 #[test]
-fn in_an_overload_a_lull_on_a_full_core_is_left_to_established_clients() {
+fn in_an_overload_a_lull_on_a_full_core_is_left_to_regulars() {
     let mut pool = Pool::new(PoolLimits { queue_wait_max: ms(50), ..pool(10).limits });
-    let leases = [8, 9].map(|client| start(&mut pool, client, LeaseActivity::Executing, ms(20)));
+    let leases = [8, 9].map(|client| start(&mut pool, client, Activity::Executing, ms(20)));
     (1..=3).for_each(|client| assert!(pool.request(ANN, Transaction, client, ms(0)).is_err()));
-    leases
-        .iter()
-        .for_each(|&lease| pool.set_activity(lease, LeaseActivity::AwaitingClient, ms(50)));
-    assert_eq!(pool.tick(ms(50)), [(1, PoolOrder::Shed)]);
+    leases.iter().for_each(|&lease| pool.set_activity(lease, Activity::AwaitingClient, ms(50)));
+    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
     assert_eq!(admitted(&mut pool, ms(51)), None);
-    assert!(pool.request(ANN, Established, 4, ms(51)).is_err());
+    assert!(pool.request(ANN, Regular, 4, ms(51)).is_err());
     assert_eq!([51, 51, 70].map(|now| admitted(&mut pool, ms(now))), [Some(4), None, Some(3)]);
 }
 
@@ -233,7 +229,7 @@ fn a_full_core_spends_less_of_itself_on_refusals() {
     offer(&mut pool, 1_000, 1_000, 0..1_000);
     let (mut served, mut shed) = (0, 0);
     for now in 1_000..3_000 {
-        pool.set_activity(statement, LeaseActivity::Executing, ms(now));
+        pool.set_activity(statement, Activity::Executing, ms(now));
         let waits = offer(&mut pool, 1_000, 1_000, now..now + 1);
         (served, shed) = (served + waits[0].len(), shed + waits[1].len());
     }
@@ -241,80 +237,77 @@ fn a_full_core_spends_less_of_itself_on_refusals() {
 }
 
 #[test]
-fn a_stampede_does_not_become_established_by_lasting_or_by_a_lull() {
-    let mut pool = with_queue(1..=3);
+fn a_stampede_does_not_become_regular_by_lasting_or_by_a_lull() {
+    let mut pool = crowded(1..=3);
     pool.role(ANN.role).queue.shedding = Shedding::new(ms(60_000), 2);
-    let (established, newcomer) = (ms(1_000), ms(5_000));
+    let (regular, newcomer) = (ms(1_000), ms(5_000));
     for now in [5_500, 5_550, 7_000, 8_500, 10_000].map(ms) {
         assert_eq!(pool.tick(now), []);
         assert!(
-            pool.role(ANN.role).queue.shedding.is_established(established, now)
-                && !pool.role(ANN.role).queue.shedding.is_established(newcomer, now)
+            pool.role(ANN.role).queue.shedding.is_regular(regular, now)
+                && !pool.role(ANN.role).queue.shedding.is_regular(newcomer, now)
         );
     }
-    assert!(pool.role(ANN.role).queue.shedding.is_established(newcomer, ms(13_000)));
+    assert!(pool.role(ANN.role).queue.shedding.is_regular(newcomer, ms(13_000)));
 }
 
 #[test]
 fn a_login_is_neither_shed_nor_overtaken() {
-    let mut pool = with_queue(1..=2);
+    let mut pool = crowded(1..=2);
     assert!(pool.request(ANN, Login, 3, ms(0)).is_err());
-    assert_eq!(pool.tick(ms(50)), [(1, PoolOrder::Shed)]);
+    assert_eq!(pool.tick(ms(50)), [(1, Order::Shed)]);
     pool.end_commit(ANN.role);
     assert_eq!(admitted(&mut pool, ms(50)), Some(3));
 }
 
 #[test]
-fn logins_are_throttled_from_when_a_shed_client_hangs_up_until_the_queue_is_short() {
-    let mut pool = with_queue(1..=3);
+fn the_door_narrows_when_a_shed_client_walks_out_and_opens_when_the_queue_is_short() {
+    let mut pool = crowded(1..=3);
     pool.tick(ms(50));
     assert_eq!(
-        pool.role(ANN.role).queue.login_throttle.decide(ms(50)),
-        ThrottleDecision::Now,
+        pool.role(ANN.role).queue.door.knock(ms(50)),
+        Entry::Now,
         "shedding alone keeps nobody out"
     );
 
-    pool.role(ANN.role).queue.login_throttle.engage(ms(60));
+    pool.role(ANN.role).queue.door.narrow(ms(60));
     (1..=10).for_each(|step| drop(pool.tick(ms(500 * step))));
-    let entries = [(); 11].map(|()| pool.role(ANN.role).queue.login_throttle.decide(ms(5_000)));
-    assert_eq!(
-        entries[9..],
-        [ThrottleDecision::After(ms(900)), ThrottleDecision::RefusedAfter(ms(1_000))]
-    );
+    let entries = [(); 11].map(|()| pool.role(ANN.role).queue.door.knock(ms(5_000)));
+    assert_eq!(entries[9..], [Entry::After(ms(900)), Entry::RefusedAfter(ms(1_000))]);
 
     pool.end_commit(ANN.role);
     while admitted(&mut pool, ms(5_000)).is_some() {}
     pool.tick(ms(5_500));
-    assert_eq!(pool.role(ANN.role).queue.login_throttle.decide(ms(6_000)), ThrottleDecision::Now);
+    assert_eq!(pool.role(ANN.role).queue.door.knock(ms(6_000)), Entry::Now);
 }
 
 #[test]
 fn an_idle_transaction_is_evicted_only_for_someone_who_waits() {
     let mut pool = pool(3);
-    start(&mut pool, 1, LeaseActivity::Executing, ms(0));
-    start(&mut pool, 2, LeaseActivity::AwaitingClient, ms(1));
-    start(&mut pool, 3, LeaseActivity::AwaitingClient, ms(2));
-    assert_eq!(pool.tick(ms(9_000)), [(1, PoolOrder::MarkLong)]);
+    start(&mut pool, 1, Activity::Executing, ms(0));
+    start(&mut pool, 2, Activity::AwaitingClient, ms(1));
+    start(&mut pool, 3, Activity::AwaitingClient, ms(2));
+    assert_eq!(pool.tick(ms(9_000)), [(1, Order::Linger)]);
     assert!(pool.request(ANN, Transaction, 4, ms(9_000)).is_err());
-    assert_eq!(pool.tick(ms(9_100)), [(2, PoolOrder::Evict)]);
+    assert_eq!(pool.tick(ms(9_100)), [(2, Order::Evict)]);
     assert_eq!(pool.tick(ms(9_105)), [], "one waiter needs one victim");
 }
 
 #[test]
 fn a_pool_full_of_long_statements_gives_up_its_youngest() {
     let mut pool = pool(2);
-    start(&mut pool, 1, LeaseActivity::Executing, ms(0));
-    start(&mut pool, 2, LeaseActivity::Executing, ms(1));
+    start(&mut pool, 1, Activity::Executing, ms(0));
+    start(&mut pool, 2, Activity::Executing, ms(1));
     pool.tick(ms(100));
     assert!(pool.request(ANN, Transaction, 3, ms(100)).is_err());
     assert_eq!(pool.tick(ms(5_000)), []);
-    assert_eq!(pool.tick(ms(5_100)), [(2, PoolOrder::Evict)]);
+    assert_eq!(pool.tick(ms(5_100)), [(2, Order::Evict)]);
 }
 
 #[test]
 fn sessions_may_keep_half_of_the_pool() {
     let mut pool = pool(2);
-    let leases = [1, 2].map(|client| start(&mut pool, client, LeaseActivity::Pinned, ms(0)));
+    let leases = [1, 2].map(|client| start(&mut pool, client, Activity::Pinned, ms(0)));
     assert_eq!(leases.map(|lease| pool.pin(lease)), [true, false]);
     pool.release(leases[0], None, ms(1));
     assert!(pool.pin(leases[1]));

@@ -21,7 +21,6 @@ const UNPIN_LOOP_SHARE_MAX: f64 = 0.1;
 const PIN_RUNNING_MAX: f64 = 0.5;
 const PIN_LOOP_SHARE_MIN: f64 = 0.2;
 
-/// A loop's own core, and all the cores that the process may use.
 #[derive(Clone, Copy)]
 pub struct Affinity {
     own: CpuSet,
@@ -30,24 +29,22 @@ pub struct Affinity {
 
 impl Affinity {
     /// Pins the calling thread.
-    pub fn pin_thread(core: usize) -> Option<Self> {
+    pub fn settle_on(core: usize) -> Option<Self> {
         let (this_thread, mut own) = (Pid::from_raw(0), CpuSet::new());
         let settled = sched_getaffinity(this_thread).and_then(|all| {
             own.set(core)?;
             sched_setaffinity(this_thread, &own).map(|()| Self { own, all })
         });
         settled
-            .inspect_err(|error| tracing::warn!(core, %error, "could not pin a loop to its core"))
+            .inspect_err(|error| tracing::warn!("could not pin a loop to core {core}: {error}"))
             .ok()
     }
 
-    /// Confines a process to the loop's core.
-    pub fn pin(&self, pid: i32) {
+    pub fn bring_home(&self, pid: i32) {
         let _ = sched_setaffinity(Pid::from_raw(pid), &self.own);
     }
 
-    /// Lets a process run on any core.
-    pub fn unpin(&self, pid: i32) {
+    pub fn let_roam(&self, pid: i32) {
         let _ = sched_setaffinity(Pid::from_raw(pid), &self.all);
     }
 }

@@ -2,62 +2,68 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use interlock_link::{LOGIN_ROLE_SETTING, REPORT_MESSAGE_TYPE, Report};
-use interlock_peer::LocalSocket;
 use interlock_wire::backend::{AUTHENTICATION, BACKEND_KEY_DATA, ERROR_RESPONSE};
 use interlock_wire::backend::{PARAMETER_STATUS, READY_FOR_QUERY};
 use interlock_wire::startup::Startup;
 use interlock_wire::{Diagnostic, Frame, Violation};
 use interlock_writeset::codec;
 use nix::sys::signal::Signal;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
-use super::GatewayShared;
+use super::Shared;
 use super::affinity::Affinity;
 use super::event_loop::EventLoop;
 use super::process::Process;
-use crate::conversation::BackendState;
+use crate::conversation::Backend;
 
-/// The gateway's connection to one backend, and the means to signal and to pin its process.
 pub struct BackendSocket {
     pub process: Rc<Process>,
+    /// Its socket, watched for writing while it is full.
+    writer: Option<AsyncFd<UnixStream>>,
     pid: i32,
     affinity: Option<Affinity>,
-    is_unpinned: bool,
-    shared: Arc<GatewayShared>,
+    roaming: bool,
+    shared: Arc<Shared>,
 }
 
 fn unreachable(error: impl std::fmt::Display) -> Diagnostic {
     Diagnostic::new("57P03", format!("could not reach this member's PostgreSQL: {error}"))
 }
 
+fn watch(socket: UnixStream, interest: Interest) -> io::Result<AsyncFd<UnixStream>> {
+    // SAFETY: the stream owns its descriptor, and is neither replaced nor closed while watched.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
+}
+
 impl BackendSocket {
     /// Has PostgreSQL fork a backend, which [`Self::log_in`] must then start.
-    pub async fn connect(event_loop: &EventLoop) -> Result<Self, Diagnostic> {
-        let config = &event_loop.shared.config;
+    pub async fn connect(home: &EventLoop) -> Result<Self, Diagnostic> {
+        let config = &home.shared.config;
         let path = config.socket_dir.join(format!(".s.PGSQL.{}", config.port));
-        let stream = tokio::net::UnixStream::connect(path).await;
-        let socket = stream.and_then(LocalSocket::new).map_err(unreachable)?;
+        let stream = tokio::net::UnixStream::connect(path).await.and_then(|it| it.into_std());
+        let socket = stream.and_then(|it| watch(it, Interest::READABLE)).map_err(unreachable)?;
         let process = Rc::new(Process { socket, pid: Cell::new(None), leases: Cell::new(0) });
-        let shared = event_loop.shared.clone();
-        Ok(Self { process, pid: 0, affinity: event_loop.affinity, is_unpinned: true, shared })
+        let shared = home.shared.clone();
+        Ok(Self { process, writer: None, pid: 0, affinity: home.affinity, roaming: true, shared })
     }
 
     /// Logs in as the role with this name and OID. The private socket asks for no password.
     pub async fn log_in(
         &mut self,
-        event_loop: &EventLoop,
+        home: &EventLoop,
         role: &str,
         oid: u32,
-        database: &str,
-    ) -> Result<Box<BackendState>, Diagnostic> {
-        let mut backend = Box::new(BackendState::new());
-        let mut packet = Vec::new();
-        let oid = oid.cast_signed().to_string();
+    ) -> Result<Box<Backend>, Diagnostic> {
+        let (mut backend, mut packet) = (Box::new(Backend::new()), Vec::new());
+        let (database, oid) = (&home.shared.config.database, oid.cast_signed().to_string());
         Startup::new(&[("user", role), ("database", database), (LOGIN_ROLE_SETTING, &oid)])
             .put(&mut packet);
         self.exchange(&packet, 1, &mut backend).await?;
@@ -65,8 +71,8 @@ impl BackendSocket {
             return Err(unreachable("it gave no process id"));
         }
         self.process.pid.set(Some(self.pid));
-        self.shared.backends.lock().insert(self.pid, event_loop.index);
-        self.pin_to_core();
+        self.shared.backends.lock().insert(self.pid, home.index);
+        self.come_home();
         Ok(backend)
     }
 
@@ -76,14 +82,13 @@ impl BackendSocket {
         &mut self,
         mut messages: &[u8],
         mut ready_count: usize,
-        backend: &mut BackendState,
+        backend: &mut Backend,
     ) -> Result<(), Diagnostic> {
         while !messages.is_empty() {
             let written = poll_fn(|cx| self.poll_write(cx, messages)).await.map_err(unreachable)?;
             messages = &messages[written..];
         }
-        let mut received = Vec::new();
-        let mut chunk = vec![0; 2048];
+        let (mut received, mut chunk) = (Vec::new(), vec![0; 2048]);
         while ready_count > 0 {
             let Some(frame) = Frame::first(&received, usize::MAX).map_err(unreachable)? else {
                 let count = poll_fn(|cx| self.process.poll_read(cx, &mut chunk))
@@ -103,7 +108,7 @@ impl BackendSocket {
         Ok(())
     }
 
-    fn learn(&mut self, frame: Frame, backend: &mut BackendState) -> Result<(), Violation> {
+    fn learn(&mut self, frame: Frame, backend: &mut Backend) -> Result<(), Violation> {
         match frame.tag() {
             AUTHENTICATION if frame.fields().u32()? != 0 => {
                 return Err(Violation::Type(AUTHENTICATION));
@@ -120,15 +125,33 @@ impl BackendSocket {
         Ok(())
     }
 
-    /// Writes as many of `bytes` as the socket takes.
     pub fn poll_write(&mut self, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.process.socket.poll_send(cx, bytes)
+        loop {
+            let guard = match &self.writer {
+                Some(writer) => Some(ready!(writer.poll_write_ready(cx))?),
+                None => None,
+            };
+            match (self.process.socket.get_ref().write(bytes), guard) {
+                (Err(error), Some(mut guard)) if error.kind() == ErrorKind::WouldBlock => {
+                    guard.clear_ready();
+                }
+                (Err(error), None) if error.kind() == ErrorKind::WouldBlock => {
+                    let copy = self.process.socket.get_ref().try_clone()?;
+                    self.writer = Some(watch(copy, Interest::WRITABLE)?);
+                }
+                (written, _) => {
+                    self.writer = None;
+                    return Poll::Ready(written);
+                }
+            }
+        }
     }
 
-    /// Whether an idle backend has sent nothing. It speaks only to say that it is being terminated.
-    /// This costs no system call unless it has.
+    /// An idle backend speaks only to say that it is being terminated. This costs no system call
+    /// unless it has.
     pub fn is_silent(&self) -> bool {
-        let read = self.process.socket.try_receive(&mut [0]);
+        let read =
+            self.process.socket.try_io(Interest::READABLE, |mut socket| socket.read(&mut [0]));
         read.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     }
 
@@ -139,28 +162,19 @@ impl BackendSocket {
         self.process.signal(Signal::SIGINT);
     }
 
-    /// Says that the next statement has passed no read barrier. A signal that outlasts its
-    /// statement costs a later one a second barrier at worst.
-    pub fn delegate_barrier(&self) {
-        const { assert!(Signal::SIGWINCH as i32 == interlock_link::BARRIER_SIGNAL) };
-        self.process.signal(Signal::SIGWINCH);
-    }
-
-    /// Lets the backend run on any core.
-    pub fn unpin_from_core(&mut self) {
+    pub fn roam(&mut self) {
         if let Some(affinity) = &self.affinity
-            && !std::mem::replace(&mut self.is_unpinned, true)
+            && !std::mem::replace(&mut self.roaming, true)
         {
-            affinity.unpin(self.pid);
+            affinity.let_roam(self.pid);
         }
     }
 
-    /// Confines the backend to its loop's core, if the loop has one.
-    pub fn pin_to_core(&mut self) {
+    pub fn come_home(&mut self) {
         if let Some(affinity) = &self.affinity
-            && std::mem::take(&mut self.is_unpinned)
+            && std::mem::take(&mut self.roaming)
         {
-            affinity.pin(self.pid);
+            affinity.bring_home(self.pid);
         }
     }
 }

@@ -1,8 +1,7 @@
 //! The clients of one loop that have more work than fits into one quantum.
 //!
-//! They are given further quanta one at a time, and in between the loop serves whoever else is
-//! ready. So a client with little to do waits for one quantum, however many others are flooding the
-//! loop.
+//! They are given further quanta one at a time, and in between the loop serves whoever else is ready.
+//! So a client with little to do waits for one quantum, however many others are flooding the loop.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -11,13 +10,13 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 
-use super::event_loop::ClientMailbox;
+use super::event_loop::Mailbox;
 use super::now;
 
 /// One huge message can make a quantum this long. The other clients then get as much time again.
 const LONG_QUANTUM: Duration = Duration::from_millis(5);
 
-/// Where a client is in the backlog.
+/// A client's standing in the backlog.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Backlogged {
     #[default]
@@ -26,24 +25,22 @@ pub enum Backlogged {
     Granted,
 }
 
-/// The queue of one loop's clients that wait for another quantum.
 #[derive(Default)]
 pub struct Backlog {
     /// Holds each client at most once.
-    clients: RefCell<VecDeque<Rc<ClientMailbox>>>,
+    clients: RefCell<VecDeque<Rc<Mailbox>>>,
     joined: Notify,
 }
 
 impl Backlog {
-    /// Queues a client, unless it is queued already.
-    pub fn join(&self, client: &Rc<ClientMailbox>) {
+    pub fn join(&self, client: &Rc<Mailbox>) {
         if client.backlogged.replace(Backlogged::Waiting) != Backlogged::Waiting {
             self.clients.borrow_mut().push_back(client.clone());
             self.joined.notify_one();
         }
     }
 
-    /// Grants the queued clients a quantum each, in order, for ever. Each loop runs it as a task.
+    /// A task for each loop.
     pub async fn serve(&self) {
         loop {
             let next = self.clients.borrow_mut().pop_front();

@@ -5,14 +5,14 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
-use interlock_replicator::ServiceState;
+use interlock_replicator::Standing;
 use interlock_wire::startup::Startup;
 use interlock_writeset::{MemberId, codec};
 use parking_lot::Mutex;
 use tokio::time::MissedTickBehavior;
 
-use super::{Attachment, GatewayShared, now};
-use crate::balance::{Balancer, LoadSample, Preference, TICK};
+use super::{Attachment, Shared, now};
+use crate::balance::{Balancer, Preference, Sample, TICK};
 use crate::conversation::Drain;
 
 const SETTING: &str = "interlock.load_balance";
@@ -20,7 +20,6 @@ const SETTING: &str = "interlock.load_balance";
 /// A session that was idle counts as exposed to closing for at most this long.
 const EXPOSURE_MAX: Duration = Duration::from_secs(2);
 
-/// The member's [`Balancer`], shared by all loops.
 pub struct Balance {
     pub balancer: Mutex<Balancer>,
     /// The bits of [`Balancer::close_rate`], which every transaction reads.
@@ -43,7 +42,7 @@ pub struct Placement {
 
 impl Placement {
     /// For a login that begins now. It reads the setting as a parameter or from `options`.
-    pub fn new(shared: &GatewayShared, startup: &Startup) -> Self {
+    pub fn new(shared: &Shared, startup: &Startup) -> Self {
         let from_options = || {
             let options = std::str::from_utf8(startup.get("options")?).ok()?;
             let (_, rest) = options.rsplit_once(SETTING)?;
@@ -58,14 +57,13 @@ impl Placement {
         Self { preference, logged_in_at: now(), drawn_at: None }
     }
 
-    /// Decides whether to refuse this login, so that it goes to another member.
-    pub fn is_redirected(&self, shared: &GatewayShared) -> bool {
+    pub fn is_redirected(&self, shared: &Shared) -> bool {
         shared.balance.balancer.lock().redirects(self.preference)
     }
 
     /// Draws whether to close the session, as it starts a transaction. The chance grows with the
     /// time since the last draw, so that all active sessions are closed at the same rate.
-    pub fn is_due_to_move(&mut self, shared: &GatewayShared) -> bool {
+    pub fn is_due_to_move(&mut self, shared: &Shared) -> bool {
         let rate = f32::from_bits(shared.balance.close_rate.load(Relaxed));
         if rate == 0.0 {
             self.drawn_at = None;
@@ -79,15 +77,14 @@ impl Placement {
 }
 
 /// Exchanges reports with the other members for as long as the attachment lasts.
-pub async fn exchange_reports(shared: Arc<GatewayShared>, attachment: Arc<Attachment>) {
+pub async fn exchange_reports(shared: Arc<Shared>, attachment: Arc<Attachment>) {
     let (balance, replicator) = (&shared.balance, &attachment.replicator);
     let mut reports = replicator.load_reports();
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while !attachment.ended.load(SeqCst) {
         ticks.tick().await;
-        let is_online =
-            replicator.service_state() == ServiceState::Online && shared.drain() == Drain::No;
+        let is_online = replicator.standing() == Standing::Online && shared.drain() == Drain::No;
         let sample = sample(&shared, is_online);
         let mut balancer = balance.balancer.lock();
         while let Ok((member, bytes)) = reports.try_recv() {
@@ -100,8 +97,8 @@ pub async fn exchange_reports(shared: Arc<GatewayShared>, attachment: Arc<Attach
     }
 }
 
-fn sample(shared: &GatewayShared, is_online: bool) -> LoadSample {
-    let mut sample = LoadSample { is_online, ..LoadSample::default() };
+fn sample(shared: &Shared, is_online: bool) -> Sample {
+    let mut sample = Sample { is_online, ..Sample::default() };
     let loops = shared.loops.len() as f32;
     for handle in &shared.loops {
         let stats = handle.stats.lock();

@@ -1,16 +1,14 @@
-//! Bounds the memory that all clients together can make the gateway hold, and divides it among
-//! roles.
+//! Bounds the memory that all clients together can make the gateway hold, and divides it among roles.
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::pool::{RoleId, RoleUsage};
+use crate::pool::{RoleId, Usage};
 
 /// What a client may hold without being counted. A full pipeline takes less, so ordinary clients
 /// touch nothing shared and cannot be crowded out.
 const FREE_BYTES: usize = 1 << 20;
 
-/// The bytes that each role's clients hold, and the limit on their sum.
 pub struct Budget {
     limit: usize,
     bytes_by_role: Mutex<FxHashMap<RoleId, usize>>,
@@ -28,15 +26,13 @@ impl Budget {
         Self { limit, bytes_by_role: Mutex::default() }
     }
 
-    /// Opens an empty share for a client of this role.
     pub fn share(&self, role: RoleId) -> Share<'_> {
         Share { budget: self, role, bytes: 0 }
     }
 }
 
 impl Share<'_> {
-    /// Records how much the client holds. Returns false if that has grown past what its role may
-    /// have.
+    /// Returns false if the share has grown past what its role may have.
     pub fn resize(&mut self, held_bytes: usize) -> bool {
         let bytes = held_bytes.saturating_sub(FREE_BYTES);
         let before = std::mem::replace(&mut self.bytes, bytes);
@@ -50,7 +46,7 @@ impl Share<'_> {
         if own > 0 {
             roles.insert(self.role, own);
         }
-        let usage = RoleUsage { own, total: own + others, limit: self.budget.limit };
+        let usage = Usage { own, total: own + others, limit: self.budget.limit };
         // A client that is alone may pass the limit, so that a small member can still take one
         // long message. That must not leave the other roles with nothing.
         let is_alone = usage.total == bytes;

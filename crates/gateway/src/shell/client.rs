@@ -1,6 +1,7 @@
 //! One client's task: moves bytes for its conversation, and gets it what it needs.
 
 use std::future::poll_fn;
+use std::os::unix::net::UnixDatagram;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -8,98 +9,86 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use interlock_link::ClientWait;
-use interlock_replicator::Unavailable;
+use interlock_replicator::{Fence, KeptLocks, Unavailable, Undecided};
+use interlock_writeset::Verdict;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
 use super::backlog::Backlogged;
 use super::balance::Placement;
 use super::budget::Share;
-use super::client_log::ClientEvent;
-use super::commit::HandOffGuards;
-use super::event_loop::{ClientSlot, EventLoop};
-use super::lease::{BackendLease, LeaseRefusal, PoolRole};
+use super::event_loop::{EventLoop, Seat};
+use super::lease::{Committing, Lease, PoolRole, Refusal};
 use super::lock_waits::TableLock;
-use super::login::{self, Admission, Admitted, Arrival, ClientStream};
+use super::login::{self, Admitted, Stream};
 use super::meter::{Meter, Reading};
-use super::turns::Contention;
+use super::turns::Contender;
 use super::{Attachment, now};
-use crate::conversation::{BackendState, Conversation, MemberConditions, Need};
-use crate::pool::{LeasePurpose, RoleId, SHED_COUNT_PERIOD};
-use crate::sql::SqlKind;
-use crate::{AbortCause, LatencyStage, errors};
+use crate::conversation::{Backend, Conditions, Conversation, Need};
+use crate::pool::{HEAD_COUNT_PERIOD, Purpose, RoleId};
+use crate::sql::Kind;
+use crate::{Cause, Stage, errors};
 
 /// How long a client that is being closed may take to read its last bytes.
-const LAST_WRITE_TIME_MAX: Duration = Duration::from_secs(2);
+const FAREWELL_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// A client that hangs up this soon after 53000 is taken to be reconnecting because of it.
-const RECONNECT_TIME_MAX: Duration = Duration::from_secs(1);
+const WALK_OUT_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Rounds of moving bytes after which a task joins the backlog.
 const ROUNDS_MAX: u32 = 32;
 
-/// Serves one connection, from its login until it is closed.
-pub async fn serve(event_loop: &Rc<EventLoop>, arrival: Arrival) {
-    let limits = &event_loop.shared.config.limits;
-    let slot = ClientSlot::take(event_loop.clone()).await;
+pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
+    let limits = &home.shared.config.limits;
+    let Ok(socket) = TcpStream::from_std(socket) else { return };
+    let seat = Seat::take(home.clone()).await;
     // Boxed, or every idle client would carry the room that a login takes.
-    let login = Box::pin(timeout(limits.login_time_max, login::log_in(&slot, arrival)));
-    let login = event_loop.pending_logins.run(event_loop.shared.pending_logins_max(), login);
-    let admitted = match login.await {
-        Some(Ok(Some(admitted))) => admitted,
-        Some(Ok(None)) => return,
-        Some(Err(_)) => return slot.log(ClientEvent::LoginAbandoned, "it took too long"),
-        None => {
-            return slot.log(ClientEvent::LoginAbandoned, "too many newer logins are under way");
-        }
-    };
+    let login = Box::pin(timeout(limits.login_time_max, login::log_in(&seat, socket)));
+    let login = home.pending_logins.run(home.shared.pending_logins_max(), login);
+    let Some(Ok(Some(admitted))) = login.await else { return };
 
-    let Admitted { stream, greeting, admission } = admitted;
-    let Admission { attachment, role, opened, mut placement, connection: _connection } = admission;
-    let mut conversation = Conversation::new(
+    let Admitted { stream, attachment, role, opened, mut placement, greeting, places: _places } =
+        admitted;
+    let conversation = Conversation::new(
         greeting,
         opened.session,
         opened.parameters,
         limits.message_bytes_max,
         rand::random(),
     );
-    slot.mailbox
-        .entry
-        .get_or_init(|| event_loop.shared.client_ids.enter(conversation.track_activity(now())));
-    let mut client = ClientTask::new(&slot, &attachment, role.id, conversation);
-    client.stream = Some(stream);
+    let mut client = Client::new(&seat, &attachment, role.id, Some(stream), conversation);
     client.run(&role, &mut placement).await;
     if client.conversation.has_moved() {
-        event_loop.shared.balance.balancer.lock().closed(now());
-        event_loop.stats().sessions_moved += 1;
-        slot.log_error(ClientEvent::SessionClosed, &errors::moved());
+        home.shared.balance.balancer.lock().closed(now());
+        home.stats().sessions_moved += 1;
     }
-    if client.shed_at.is_some_and(|at| now() - at < RECONNECT_TIME_MAX) {
-        event_loop.pool.borrow_mut().throttle_logins(role.id, now());
+    if client.shed_at.is_some_and(|at| now() - at < WALK_OUT_TIME_MAX) {
+        home.pool.borrow_mut().throttle_logins(role.id, now());
     }
     if let Some(lease) = client.lease.take() {
         lease.socket.interrupt();
     }
-    let _ = Box::pin(timeout(LAST_WRITE_TIME_MAX, client.finish_writing())).await;
+    let _ = Box::pin(timeout(FAREWELL_TIME_MAX, client.say_farewell())).await;
 }
 
-/// The I/O around one [`Conversation`]: its client's socket, its backend, and what it holds.
-pub(super) struct ClientTask<'a> {
-    pub slot: &'a ClientSlot,
+pub(super) struct Client<'a> {
+    pub seat: &'a Seat,
     pub attachment: &'a Arc<Attachment>,
-    pub role: RoleId,
+    role: RoleId,
     /// A convoy has none, and its replies stay in the conversation.
-    stream: Option<ClientStream>,
+    stream: Option<Stream>,
     pub conversation: Conversation,
-    pub contention: Contention,
-    lease: Option<BackendLease>,
-    pub guards: HandOffGuards,
+    pub contender: Contender,
+    lease: Option<Lease>,
+    /// The fence of the write set that it has handed off. Dropping this lifts it.
+    fence: Option<Fence>,
+    /// Likewise its locks in the group, and its rows on this member.
+    pub locks: Option<KeptLocks>,
+    pub rows: Option<Undecided>,
     /// The lock that its transaction was waiting for when it was last displaced.
     awaited_lock: Option<TableLock>,
-    /// What it waits for while it needs a backend.
-    queue: ClientWait,
     /// It runs from when a statement turns out to be long until the backend is given back.
     meter: Option<Meter>,
     memory: Share<'a>,
@@ -114,27 +103,29 @@ pub(super) struct ClientTask<'a> {
     counted_at: Option<Duration>,
 }
 
-impl<'a> ClientTask<'a> {
-    /// A task that has no client's socket yet. A convoy's never gets one.
+impl<'a> Client<'a> {
     pub fn new(
-        slot: &'a ClientSlot,
+        seat: &'a Seat,
         attachment: &'a Arc<Attachment>,
         role: RoleId,
+        stream: Option<Stream>,
         conversation: Conversation,
     ) -> Self {
+        let (contender, lease) = (Contender::default(), None);
         Self {
-            slot,
+            seat,
             role,
             awaited_lock: None,
-            queue: ClientWait::Backend,
             meter: None,
-            memory: slot.event_loop.shared.budget.share(role),
+            memory: seat.home.shared.budget.share(role),
             attachment,
-            stream: None,
+            stream,
             conversation,
-            contention: Contention::default(),
-            lease: None,
-            guards: HandOffGuards::default(),
+            contender,
+            lease,
+            fence: None,
+            locks: None,
+            rows: None,
             reading: true,
             writing: true,
             unflushed: false,
@@ -144,26 +135,57 @@ impl<'a> ClientTask<'a> {
         }
     }
 
-    /// Gives the conversation a backend that has been leased for it.
-    pub fn lease(&mut self, (lease, backend): (BackendLease, Box<BackendState>)) {
+    pub fn lease(&mut self, (lease, backend): (Lease, Box<Backend>)) {
         self.lease = Some(lease);
         self.conversation.lease(backend);
     }
 
-    /// Serves the client until its conversation is closed.
     async fn run(&mut self, role: &PoolRole, placement: &mut Placement) {
+        let (seat, replicator) = (self.seat, &self.attachment.replicator);
         loop {
             // Whatever is needed may be there at once, time after time. This yields now and then.
             consume_budget().await;
             match poll_fn(|cx| self.poll_until_not(Need::Nothing, cx)).await {
-                Need::Barrier => self.pass_barrier().await,
-                Need::Backend => {
-                    if placement.is_due_to_move(&self.slot.event_loop.shared) {
-                        self.conversation.schedule_move();
+                Need::Barrier => {
+                    let (received, began) = (self.conversation.received(), now());
+                    match self.during(Need::Barrier, Box::pin(replicator.synchronize())).await {
+                        Some(Ok(())) => self.conversation.synchronized(received),
+                        Some(Err(Unavailable(standing))) => {
+                            let error = |kind| errors::unavailable(standing, kind == Kind::Select);
+                            self.conversation.refuse(Some(Cause::Unavailable), error);
+                        }
+                        None => {}
                     }
-                    self.acquire_backend(role).await;
+                    seat.home.record(Stage::Barrier, now() - began);
                 }
-                Need::Verdict => self.commit().await,
+                Need::Backend => {
+                    if placement.is_due_to_move(&seat.home.shared) {
+                        self.conversation.move_on();
+                    }
+                    self.count_losses();
+                    if !self.outwait_lock().await || !self.contend(role).await {
+                        continue;
+                    }
+                    let purpose = self.purpose();
+                    match self.during(Need::Backend, pin!(Lease::take(seat, role, purpose))).await {
+                        Some(Ok(leased)) => self.lease(leased),
+                        Some(Err(Refusal::Shed)) => {
+                            self.note_shed(now());
+                            self.conversation.shed();
+                        }
+                        Some(Err(Refusal::Failed(error))) => self.conversation.close(Some(&error)),
+                        None => {}
+                    }
+                }
+                Need::Verdict => {
+                    // A job may take hours, and must not count towards the commits in flight.
+                    let is_brief = !self.conversation.is_job();
+                    let _committing = is_brief.then(|| Committing::begin(&seat.home, role.id));
+                    if let Some(outcome) = self.certify(self.conversation.write_set()).await {
+                        seat.home.stats().commits += u64::from(outcome == Ok(Verdict::Commit));
+                        self.conversation.decided(outcome, now());
+                    }
+                }
                 Need::Close => return,
                 Need::Nothing | Need::Release | Need::Convoy => {
                     unreachable!("these are dealt with where they arise")
@@ -172,57 +194,12 @@ impl<'a> ClientTask<'a> {
         }
     }
 
-    /// Waits until this member has applied every commit that has been acknowledged so far.
-    async fn pass_barrier(&mut self) {
-        let received = self.conversation.received();
-        let began = now();
-        let barrier = Box::pin(self.attachment.replicator.synchronize());
-        match self.during(Need::Barrier, barrier).await {
-            Some(Ok(())) => self.conversation.synchronized(received),
-            Some(Err(Unavailable(state))) => {
-                let error = |kind| errors::unavailable(state, kind == SqlKind::Select);
-                self.conversation.refuse(Some(AbortCause::Unavailable), error);
-            }
-            None => {}
-        }
-        self.slot.event_loop.record(LatencyStage::Barrier, now() - began);
-    }
-
-    /// Leases a backend from the pool for the conversation, or tells it why there is none.
-    async fn acquire_backend(&mut self, role: &PoolRole) {
-        self.count_losses();
-        self.queue = ClientWait::Lock;
-        // Both return at once, unless the transaction was displaced or some row is contended.
-        if !self.wait_for_table_lock().await || !self.contend(role).await {
-            return;
-        }
-        self.queue = ClientWait::Backend;
-        let slot = self.slot;
-        let purpose = self.purpose();
-        match self.during(Need::Backend, pin!(BackendLease::take(slot, role, purpose))).await {
-            Some(Ok(leased)) => {
-                self.lease(leased);
-                if purpose == LeasePurpose::Preparation
-                    && slot.event_loop.pool.borrow().is_saturated(role.id)
-                {
-                    self.conversation.give_back_after_preparing();
-                }
-            }
-            Some(Err(LeaseRefusal::Shed)) => {
-                self.note_shed(now());
-                self.conversation.shed();
-            }
-            Some(Err(LeaseRefusal::Failed(error))) => self.conversation.close(Some(&error)),
-            None => {}
-        }
-    }
-
     /// Holds a displaced transaction back until its lock is free. Returns false if it no longer
     /// needs a backend.
-    async fn wait_for_table_lock(&mut self) -> bool {
+    async fn outwait_lock(&mut self) -> bool {
         let lock = self.awaited_lock.take().filter(|_| self.conversation.is_retrying());
         let Some(lock) = lock else { return true };
-        let free = Box::pin(self.slot.event_loop.lock_waits.wait_until_free(lock));
+        let free = Box::pin(self.seat.home.lock_waits.wait_until_free(lock));
         self.during(Need::Backend, free).await.is_some()
     }
 
@@ -242,14 +219,12 @@ impl<'a> ClientTask<'a> {
     /// Moves bytes until none will move, or until the conversation needs something else.
     pub fn poll_until_not(&mut self, current: Need, cx: &mut Context) -> Poll<Need> {
         let replicator = &self.attachment.replicator;
-        let conditions = MemberConditions {
+        let conditions = Conditions {
             now: now(),
-            service_state: replicator.service_state(),
+            standing: replicator.standing(),
             readable: replicator.readable(),
             fresh: replicator.fresh(),
-            has_current_schema: self.conversation.session().locking
-                && replicator.has_current_schema(),
-            drain: self.slot.event_loop.shared.drain(),
+            drain: self.seat.home.shared.drain(),
         };
         if let Some(Reading { elapsed, work }) =
             self.meter.as_mut().map(|it| it.read(conditions.now))
@@ -259,8 +234,7 @@ impl<'a> ClientTask<'a> {
         let mut progressed = self.read_backend(cx);
         self.read_client(cx);
         self.read_mailbox(conditions.now);
-        let rounds_max = self.begin_quantum();
-        let mut rounds = 0;
+        let (mut rounds, rounds_max) = (0, self.begin_quantum());
         let need = loop {
             rounds += 1;
             let need = self.conversation.advance(&conditions);
@@ -270,7 +244,6 @@ impl<'a> ClientTask<'a> {
             }
             if self.stream.is_some() && !self.memory.resize(self.conversation.held_bytes()) {
                 self.reading = false;
-                self.slot.log_error(ClientEvent::SessionClosed, &errors::out_of_memory());
                 self.conversation.close(Some(&errors::out_of_memory()));
                 continue;
             }
@@ -291,21 +264,20 @@ impl<'a> ClientTask<'a> {
             }
         };
         if rounds > rounds_max || self.conversation.quantum.is_exhausted() {
-            self.slot.event_loop.backlog.join(&self.slot.mailbox);
+            self.seat.home.backlog.join(&self.seat.mailbox);
         }
         if let Some(lease) = &mut self.lease {
             lease.report(self.conversation.activity(), progressed, conditions.now);
         }
         self.count_losses();
-        self.contention.poll_expiry(cx);
-        self.conversation.note_state(self.queue, conditions.now);
+        self.contender.poll_expiry(cx);
         if need == current { Poll::Pending } else { Poll::Ready(need) }
     }
 
     /// Allows the conversation more work if it is due any. Returns how many rounds of moving bytes
     /// the task may make. A convoy's work is bounded already, and others are waiting for it.
     fn begin_quantum(&mut self) -> u32 {
-        let backlogged = &self.slot.mailbox.backlogged;
+        let backlogged = &self.seat.mailbox.backlogged;
         match backlogged.get() {
             _ if self.stream.is_none() => {}
             Backlogged::Waiting => return 1,
@@ -318,51 +290,75 @@ impl<'a> ClientTask<'a> {
         ROUNDS_MAX
     }
 
-    /// Passes the conversation's lost attempts and lock waits on, to the statistics and to what is
-    /// known about hot rows.
-    pub fn count_losses(&mut self) {
-        if let Some(row) = self.conversation.take_contended() {
-            self.contention.waited(&self.attachment.hot, row);
+    /// Keeps a fence and locks from the hand-off until the write set is decided or given up.
+    fn guard_hand_off(&mut self) {
+        if let Some(id) = self.conversation.take_fence() {
+            self.fence = Some(self.attachment.replicator.fence(id));
         }
-        if let Some(tables) = self.conversation.take_abandoned() {
-            self.contention.escalation.abandoned(tables);
+        if let Some(held) = self.conversation.take_locks() {
+            self.locks = self.attachment.replicator.keep_locks(held);
         }
-        while let Some(loss) = self.conversation.take_loss() {
-            self.contention.lost(loss.cause);
-            self.slot.log_loss(loss.cause);
-            self.slot.event_loop.stats().record_loss(loss);
+        if let Some(xid) = self.conversation.take_xid() {
+            self.rows = Some(self.attachment.replicator.keep_rows(xid));
+        }
+        if !self.conversation.holds_write_set() {
+            (self.fence, self.locks, self.rows) = (None, None, None);
         }
     }
 
-    fn purpose(&self) -> LeasePurpose {
+    /// Passes a verdict on to the backend, if that waits for one. Returns false if the session had
+    /// to be closed.
+    fn wake_backend(&mut self) -> bool {
+        let Some(wakeup) = self.conversation.take_wakeup() else { return true };
+        let sent = UnixDatagram::unbound().and_then(|socket| {
+            socket.set_nonblocking(true)?;
+            socket.send_to(wakeup.sqlstate.as_bytes(), &*wakeup.socket)
+        });
+        if sent.is_err() {
+            self.conversation.terminate(&errors::backend_lost());
+        }
+        sent.is_ok()
+    }
+
+    pub fn count_losses(&mut self) {
+        if let Some(row) = self.conversation.take_contended() {
+            self.contender.waited(&self.attachment.hot, row);
+        }
+        if let Some(tables) = self.conversation.take_abandoned() {
+            self.contender.siege.abandoned(tables);
+        }
+        while let Some(loss) = self.conversation.take_loss() {
+            self.contender.lost(loss.cause);
+            self.seat.home.stats().record_loss(loss);
+        }
+    }
+
+    fn purpose(&self) -> Purpose {
         let since = self.shed_at.unwrap_or(self.logged_in_at);
-        if self.contention.keeps_others_waiting() {
-            LeasePurpose::Turn
-        } else if self.conversation.can_prepare_apart() {
-            LeasePurpose::Preparation
-        } else if self.slot.event_loop.pool.borrow_mut().is_established(self.role, since, now()) {
-            LeasePurpose::Established
+        if self.contender.keeps_others_waiting() {
+            Purpose::Turn
+        } else if self.seat.home.pool.borrow_mut().is_regular(self.role, since, now()) {
+            Purpose::Regular
         } else {
-            LeasePurpose::Transaction
+            Purpose::Transaction
         }
     }
 
     fn note_shed(&mut self, now: Duration) {
         self.shed_at = Some(now);
-        if self.counted_at.is_none_or(|at| now - at >= SHED_COUNT_PERIOD) {
+        if self.counted_at.is_none_or(|at| now - at >= HEAD_COUNT_PERIOD) {
             self.counted_at = Some(now);
-            self.slot.event_loop.pool.borrow_mut().count_shed_client(self.role, now);
+            self.seat.home.pool.borrow_mut().count_shed_client(self.role, now);
         }
     }
 
-    /// Passes on to the conversation what the rest of the loop has asked of it.
     fn read_mailbox(&mut self, now: Duration) {
-        let (mailbox, conversation) = (&self.slot.mailbox, &mut self.conversation);
+        let (mailbox, conversation) = (&self.seat.mailbox, &mut self.conversation);
         if self.attachment.ended.load(SeqCst) {
             conversation.terminate(&errors::shutting_down());
         }
         let token = conversation.termination_token();
-        if mailbox.identity.is_terminated(&self.attachment.terminations, token) {
+        if mailbox.presence.is_terminated(&self.attachment.terminations, token) {
             conversation.dismiss();
         }
         if let Some((seen_at, table)) = mailbox.preempt.take() {
@@ -378,34 +374,32 @@ impl<'a> ClientTask<'a> {
         if mailbox.cancel.take() {
             conversation.cancel();
         }
-        if mailbox.mark_long.take() {
-            conversation.mark_long();
+        if mailbox.linger.take() {
+            conversation.linger();
             self.meter = mailbox.backend_pid().and_then(|pid| Meter::start(pid, now));
-            self.lease.iter_mut().for_each(|lease| lease.socket.unpin_from_core());
+            self.lease.iter_mut().for_each(|lease| lease.socket.roam());
         }
     }
 
-    /// Returns the backend to the pool, or closes it if it is not fit for another client.
     fn give_back(&mut self) {
         self.meter = None;
-        let lease = self.lease.take().expect("the conversation's backend came with a lease");
-        match self.conversation.release() {
+        let (lease, backend) = (self.lease.take(), self.conversation.release());
+        let lease = lease.expect("the conversation's backend came with a lease");
+        match backend {
             Some(backend) => lease.give_back(backend),
             None => drop(lease),
         }
         if !self.conversation.has_handed_off() {
             self.count_losses();
-            self.contention.ended(&self.attachment.hot);
+            self.contender.ended(&self.attachment.hot);
         }
     }
 
-    /// Closes a session that would keep its backend when the pool does not allow that. Returns
-    /// whether it did.
+    /// Returns true if the session had to be closed.
     fn check_pin(&mut self) -> bool {
         let kept = self.lease.as_ref().filter(|_| self.conversation.is_pinned());
         let refused = kept.is_some_and(|lease| !lease.pin());
         if refused {
-            self.slot.log_error(ClientEvent::SessionClosed, &errors::too_many_pinned());
             self.conversation.terminate(&errors::too_many_pinned());
         }
         refused
@@ -418,14 +412,14 @@ impl<'a> ClientTask<'a> {
         else {
             return false;
         };
-        let mut scratch = self.slot.event_loop.scratch.borrow_mut();
+        let mut scratch = self.seat.home.scratch.borrow_mut();
         match lease.socket.process.poll_read(cx, &mut scratch) {
             Poll::Ready(Ok(count)) => self.conversation.receive_from_backend(&scratch[..count]),
             Poll::Ready(Err(_)) => self.conversation.terminate(&errors::backend_lost()),
             Poll::Pending => return false,
         }
         if self.conversation.is_copying() {
-            lease.socket.unpin_from_core();
+            lease.socket.roam();
         }
         true
     }
@@ -435,16 +429,13 @@ impl<'a> ClientTask<'a> {
         if self.conversation.take_interrupt() {
             lease.socket.interrupt();
         }
-        if self.conversation.take_barrier_signal() {
-            lease.socket.delegate_barrier();
-        }
         let Some(outbox) = self.conversation.for_backend().filter(|it| !it.writable().is_empty())
         else {
             return false;
         };
         match lease.socket.poll_write(cx, outbox.writable()) {
             Poll::Ready(Ok(count)) => outbox.wrote(count),
-            // The backend is gone. Reading will tell, and may find its last messages first.
+            // The backend is gone. Reading will tell, and may find its last words first.
             Poll::Ready(Err(_)) => outbox.wrote(outbox.writable().len()),
             Poll::Pending => return false,
         }
@@ -454,7 +445,7 @@ impl<'a> ClientTask<'a> {
     fn read_client(&mut self, cx: &mut Context) -> bool {
         let wanted = self.reading && self.conversation.wants_client_bytes();
         let Some(stream) = self.stream.as_mut().filter(|_| wanted) else { return false };
-        let mut scratch = self.slot.event_loop.scratch.borrow_mut();
+        let mut scratch = self.seat.home.scratch.borrow_mut();
         let mut buffer = ReadBuf::new(&mut scratch);
         match Pin::new(stream).poll_read(cx, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
@@ -471,8 +462,7 @@ impl<'a> ClientTask<'a> {
 
     fn write_client(&mut self, cx: &mut Context) -> bool {
         let Some(stream) = &mut self.stream else { return false };
-        let outbox = self.conversation.for_client();
-        let mut stream = Pin::new(stream);
+        let (outbox, mut stream) = (self.conversation.for_client(), Pin::new(stream));
         let mut written = 0;
         if !outbox.writable().is_empty() {
             let result = if self.writing {
@@ -498,7 +488,7 @@ impl<'a> ClientTask<'a> {
         written > 0
     }
 
-    async fn finish_writing(&mut self) -> std::io::Result<()> {
+    async fn say_farewell(&mut self) -> std::io::Result<()> {
         let Some(stream) = &mut self.stream else { return Ok(()) };
         stream.write_all(self.conversation.for_client().writable()).await?;
         stream.shutdown().await

@@ -1,4 +1,4 @@
-//! The tasks that run convoys. Each waits for a turn, takes whoever is in its queue on any loop by
+//! The tasks that conduct convoys. Each waits for a turn, takes whoever is in line on any loop by
 //! then, runs them on one backend and gets them one verdict.
 
 use std::future::poll_fn;
@@ -15,141 +15,121 @@ use interlock_wire::startup::CancelKey;
 use interlock_writeset::{Key, Verdict};
 use tokio::sync::oneshot;
 
-use super::client::ClientTask;
-use super::commit::{Committing, submit};
-use super::event_loop::{ClientSlot, EventLoop};
-use super::lease::{BackendLease, PoolRole};
-use super::turns::{claims_of, queue_for};
+use super::client::Client;
+use super::event_loop::{EventLoop, Seat};
+use super::lease::{Committing, Lease, PoolRole};
+use super::turns::{claims_of, commit_past_fences, queue_for};
 use super::{Attachment, now};
-use crate::conversation::{
-    BatchOutcome, BatchedTransaction, Conversation, ConvoyFailure, Need, split_replies,
-};
-use crate::hot::{Fingerprint, Fingerprints, Runner};
-use crate::pool::{LeasePurpose, RoleKey};
+use crate::conversation::{Arrival, Breakdown, Conversation, Need, Trip, deal};
+use crate::hot::{Conductor, Cue, Cues};
+use crate::pool::{Purpose, RoleKey};
 use crate::stats::Loss;
-use crate::{AbortCause, LatencyStage};
+use crate::{Cause, Stage};
 
 /// A convoy that has run this long is cut off, and the rider that was running goes alone.
 const RUN_TIME_MAX: Duration = Duration::from_millis(250);
 
-/// Runs in one turn. Each run that fails drops a rider, and those left wait for the next turn.
+/// Runs in one turn. Each that breaks down sheds a rider, and those left wait for the next turn.
 const RUNS_MAX: usize = 3;
 
 /// What the riders of a convoy have in common.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub struct ConvoyKey {
+pub struct Route {
     keys: Vec<Key>,
     role: RoleKey,
     settings: Vec<u8>,
-    /// The shape of the first statement, so that one which keeps losing takes down only those of
-    /// its shape.
-    shape: Option<Fingerprint>,
+    /// Of the first statement, so that one which keeps losing takes only its like with it.
+    shape: Option<Cue>,
 }
 
-/// A client's transaction in a convoy's queue, and the way to tell it the outcome.
 pub struct Rider {
-    cancel_key: CancelKey,
-    batched: BatchedTransaction,
-    fingerprints: Fingerprints,
-    outcome: oneshot::Sender<BatchOutcome>,
+    seat: CancelKey,
+    trip: Trip,
+    cues: Cues,
+    arrival: oneshot::Sender<Arrival>,
 }
 
 /// What a convoy has handed off.
-struct ConvoyWriteSet {
+struct HandedOff {
     write_set: Bytes,
     _locks: Option<KeptLocks>,
     rows: Option<Undecided>,
 }
 
-/// What a runner needs to run the convoys of one queue.
 #[derive(Clone)]
 struct Convoy {
-    event_loop: Rc<EventLoop>,
+    home: Rc<EventLoop>,
     attachment: Arc<Attachment>,
-    key: ConvoyKey,
+    route: Route,
     role: PoolRole,
     session: Session,
 }
 
-impl ClientTask<'_> {
-    /// Queues the transaction for a convoy at the hot rows `keys`, and gives the conversation the
-    /// outcome.
-    pub(super) async fn run_in_convoy(
-        &mut self,
-        batched: BatchedTransaction,
-        fingerprints: Fingerprints,
-        keys: Vec<Key>,
-        role: &PoolRole,
-    ) {
-        let began = now();
-        let session = self.conversation.session();
-        let settings = session.settings().to_vec();
-        let shape = fingerprints.iter().next();
-        let key = ConvoyKey { keys, role: role.key, settings, shape };
-        let queues = &self.attachment.hot.convoy_queues;
-        let cancel_key = self.slot.cancel_key();
-        let (outcome, mut answer) = oneshot::channel();
-        let rider = Rider { cancel_key, batched, fingerprints, outcome };
-        if queues.lock().join(&key, rider) == Runner::Needed {
+impl Client<'_> {
+    pub(super) async fn ride(&mut self, trip: Trip, cues: Cues, keys: Vec<Key>, role: &PoolRole) {
+        let (began, session) = (now(), self.conversation.session());
+        let (settings, shape) = (session.settings().to_vec(), cues.iter().next());
+        let route = Route { keys, role: role.key, settings, shape };
+        let (lines, seat) = (&self.attachment.hot.lines, self.seat.cancel_key());
+        let (arrival, mut arrived) = oneshot::channel();
+        if lines.lock().join(&route, Rider { seat, trip, cues, arrival }) == Conductor::Needed {
+            let (home, attachment) = (self.seat.home.clone(), self.attachment.clone());
             let convoy = Convoy {
-                event_loop: self.slot.event_loop.clone(),
-                attachment: self.attachment.clone(),
-                key: key.clone(),
+                home,
+                attachment,
+                route: route.clone(),
                 role: role.clone(),
                 session: session.clone(),
             };
-            convoy.spawn_runner(Runner::Needed);
+            convoy.send_for(Conductor::Needed);
         }
-        let outcome = poll_fn(|cx| {
-            if let Poll::Ready(outcome) = Pin::new(&mut answer).poll(cx) {
-                return Poll::Ready(Some(outcome));
+        let arrival = poll_fn(|cx| {
+            if let Poll::Ready(arrival) = Pin::new(&mut arrived).poll(cx) {
+                return Poll::Ready(Some(arrival));
             }
             let polled = self.poll_until_not(Need::Convoy, cx).map(|_| None);
             // Once its convoy has left, only the verdict can say whether it was canceled in time.
-            let leaves = self.conversation.is_rider_canceled()
-                && queues.lock().leave(&key, |rider| rider.cancel_key == cancel_key).is_some();
-            if leaves { Poll::Ready(Some(Ok(BatchOutcome::Alone))) } else { polled }
+            let leaves = self.conversation.is_ride_canceled()
+                && lines.lock().leave(&route, |rider| rider.seat == seat).is_some();
+            if leaves { Poll::Ready(Some(Ok(Arrival::Alone))) } else { polled }
         });
-        if let Some(outcome) = outcome.await {
-            self.conversation.complete_convoy(outcome.unwrap_or(BatchOutcome::Unknown));
+        if let Some(arrival) = arrival.await {
+            self.conversation.alight(arrival.unwrap_or(Arrival::Unknown));
         }
-        self.slot.event_loop.record(LatencyStage::Convoy, now() - began);
+        self.seat.home.record(Stage::Convoy, now() - began);
     }
 }
 
 impl Convoy {
-    fn spawn_runner(&self, runner: Runner) {
-        if runner == Runner::Needed {
-            tokio::task::spawn_local(self.clone().run_convoy());
+    fn send_for(&self, conductor: Conductor) {
+        if conductor == Conductor::Needed {
+            tokio::task::spawn_local(self.clone().conduct());
         }
     }
 
-    /// Waits for the turn, and then runs and commits one convoy.
-    async fn run_convoy(self) {
-        let slot = ClientSlot::take(self.event_loop.clone()).await;
+    async fn conduct(self) {
+        let seat = Seat::take(self.home.clone()).await;
         // Out of service there are no turns, and the convoy finds that out like any transaction.
-        let turn = queue_for(&self.attachment, &self.key.keys).await.ok();
-        let (mut riders, next) = self.attachment.hot.convoy_queues.lock().take_riders(&self.key);
-        self.spawn_runner(next);
+        let turn = queue_for(&self.attachment, &self.route.keys).await.ok();
+        let (mut riders, next) = self.attachment.hot.lines.lock().depart(&self.route);
+        self.send_for(next);
         for _ in 0..RUNS_MAX {
-            riders.retain(|rider| !rider.outcome.is_closed());
+            riders.retain(|rider| !rider.arrival.is_closed());
             if riders.is_empty() {
                 return;
             }
-            let transactions: Vec<_> = riders.iter().map(|rider| &rider.batched).collect();
-            match self.run(&slot, &transactions).await {
-                Ok((handed_off, outcomes)) => {
-                    return self.commit(handed_off, turn, riders, outcomes).await;
+            let trips: Vec<_> = riders.iter().map(|rider| &rider.trip).collect();
+            match self.run(&seat, &trips).await {
+                Ok((handed_off, arrivals)) => {
+                    return self.certify(handed_off, turn, riders, arrivals).await;
                 }
-                Err(ConvoyFailure::Whole) => return answer_all(riders, || BatchOutcome::Alone),
-                Err(ConvoyFailure::Rider(at, outcome)) => {
+                Err(Breakdown::Whole) => return dismiss(riders, || Arrival::Alone),
+                Err(Breakdown::Rider(at, arrival)) => {
                     let culprit = riders.remove(at);
-                    if outcome == BatchOutcome::Unfit {
-                        self.attachment
-                            .hot
-                            .with(|heat| heat.mark_unbatchable(&culprit.fingerprints, now()));
+                    if arrival == Arrival::Unfit {
+                        self.attachment.hot.with(|heat| heat.cannot_ride(&culprit.cues, now()));
                     }
-                    let _ = culprit.outcome.send(outcome);
+                    let _ = culprit.arrival.send(arrival);
                     // Those before it are known to get through.
                     if at > 0 {
                         self.put_back(riders.split_off(at));
@@ -161,24 +141,22 @@ impl Convoy {
     }
 
     fn put_back(&self, riders: Vec<Rider>) {
-        let runner = self.attachment.hot.convoy_queues.lock().put_back(&self.key, riders);
-        self.spawn_runner(runner);
+        let conductor = self.attachment.hot.lines.lock().put_back(&self.route, riders);
+        self.send_for(conductor);
     }
 
-    /// Runs the transactions on one backend. Returns the write set, unless nobody wrote anything,
-    /// and what the riders get on a commit.
+    /// Returns the write set, unless nobody wrote anything, and what the riders get on a commit.
     async fn run(
         &self,
-        slot: &ClientSlot,
-        transactions: &[&BatchedTransaction],
-    ) -> Result<(Option<ConvoyWriteSet>, Vec<BatchOutcome>), ConvoyFailure> {
-        let conversation = Conversation::convoy(&self.session, transactions, rand::random());
-        let mut client = ClientTask::new(slot, &self.attachment, self.role.id, conversation);
-        let leased = BackendLease::take(slot, &self.role, LeasePurpose::Turn).await;
-        client.lease(leased.map_err(|_| ConvoyFailure::Whole)?);
+        seat: &Seat,
+        trips: &[&Trip],
+    ) -> Result<(Option<HandedOff>, Vec<Arrival>), Breakdown> {
+        let conversation = Conversation::convoy(&self.session, trips, rand::random());
+        let mut client = Client::new(seat, &self.attachment, self.role.id, None, conversation);
+        let leased = Lease::take(seat, &self.role, Purpose::Turn).await;
+        client.lease(leased.map_err(|_| Breakdown::Whole)?);
 
-        let mut expiry = pin!(tokio::time::sleep(RUN_TIME_MAX));
-        let mut is_cut_off = false;
+        let (mut expiry, mut is_cut_off) = (pin!(tokio::time::sleep(RUN_TIME_MAX)), false);
         let need = poll_fn(|cx| {
             let polled = client.poll_until_not(Need::Nothing, cx);
             let mut is_stuck =
@@ -187,68 +165,63 @@ impl Convoy {
                 return polled;
             }
             is_cut_off = true;
-            client.conversation.close_silently();
+            client.conversation.close(None);
             cx.waker().wake_by_ref();
             Poll::Pending
         })
         .await;
         client.count_losses();
-        let outcomes = split_replies(client.conversation.for_client().writable(), transactions)?;
+        let arrivals = deal(client.conversation.for_client().writable(), trips)?;
         match need {
             Need::Verdict => {
                 let write_set = client.conversation.write_set();
                 Ok((
-                    Some(ConvoyWriteSet {
-                        write_set,
-                        _locks: client.guards.locks,
-                        rows: client.guards.rows,
-                    }),
-                    outcomes,
+                    Some(HandedOff { write_set, _locks: client.locks, rows: client.rows }),
+                    arrivals,
                 ))
             }
-            Need::Close if !is_cut_off => Ok((None, outcomes)),
-            _ => Err(ConvoyFailure::Whole),
+            Need::Close if !is_cut_off => Ok((None, arrivals)),
+            _ => Err(Breakdown::Whole),
         }
     }
 
-    /// Gets the convoy's write set its verdict, and answers every rider.
-    async fn commit(
+    async fn certify(
         &self,
-        handed_off: Option<ConvoyWriteSet>,
+        handed_off: Option<HandedOff>,
         turn: Option<Turn>,
         riders: Vec<Rider>,
-        outcomes: Vec<BatchOutcome>,
+        arrivals: Vec<Arrival>,
     ) {
         let Attachment { replicator, hot, .. } = &*self.attachment;
         let claims = handed_off.as_ref().map(|it| claims_of(&it.write_set)).unwrap_or_default();
-        let fingerprints: Vec<_> = riders.iter().map(|rider| &rider.fingerprints).collect();
-        hot.with(|heat| heat.learn(&fingerprints, &claims, now()));
-        if let Some(ConvoyWriteSet { write_set, _locks, rows }) = handed_off {
-            let _committing = Committing::begin(&self.event_loop, self.role.id);
-            let cause = match submit(replicator, write_set, turn, rows).await {
+        let cues: Vec<_> = riders.iter().map(|rider| &rider.cues).collect();
+        hot.with(|heat| heat.learn(&cues, &claims, now()));
+        if let Some(HandedOff { write_set, _locks, rows }) = handed_off {
+            let _committing = Committing::begin(&self.home, self.role.id);
+            let cause = match commit_past_fences(replicator, write_set, turn, rows).await {
                 Ok(Verdict::Commit) => None,
-                Ok(Verdict::Reserved { .. }) => Some(AbortCause::Fenced),
-                Ok(_) => Some(AbortCause::Conflict),
-                Err(CommitError::Unknown) => return answer_all(riders, || BatchOutcome::Unknown),
-                Err(_) => return answer_all(riders, || BatchOutcome::Alone),
+                Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
+                Ok(_) => Some(Cause::Conflict),
+                Err(CommitError::Unknown) => return dismiss(riders, || Arrival::Unknown),
+                Err(_) => return dismiss(riders, || Arrival::Alone),
             };
-            let mut stats = self.event_loop.stats();
+            let mut stats = self.home.stats();
             if let Some(cause) = cause {
                 riders
                     .iter()
                     .for_each(|_| stats.record_loss(Loss { cause, table: None, retried: true }));
-                return answer_all(riders, || BatchOutcome::Lost);
+                return dismiss(riders, || Arrival::Lost);
             }
             stats.commits += riders.len() as u64;
             stats.convoys += 1;
             stats.convoyed += riders.len() as u64;
         }
-        for (rider, outcome) in riders.into_iter().zip(outcomes) {
-            let _ = rider.outcome.send(outcome);
+        for (rider, arrival) in riders.into_iter().zip(arrivals) {
+            let _ = rider.arrival.send(arrival);
         }
     }
 }
 
-fn answer_all(riders: Vec<Rider>, outcome: impl Fn() -> BatchOutcome) {
-    riders.into_iter().for_each(|rider| drop(rider.outcome.send(outcome())));
+fn dismiss(riders: Vec<Rider>, arrival: impl Fn() -> Arrival) {
+    riders.into_iter().for_each(|rider| drop(rider.arrival.send(arrival())));
 }

@@ -1,6 +1,6 @@
 //! One thread, its clients and its pool.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 use std::time::Duration;
 
-use interlock_replicator::BusyPoll;
-use interlock_wire::startup::{CancelKey, CancelSecret};
+use interlock_replicator::Vigil;
+use interlock_wire::startup::CancelKey;
 use nix::sys::signal::Signal;
 use parking_lot::MutexGuard;
 use slab::Slab;
@@ -18,18 +18,16 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::affinity::{Affinity, PinningPolicy};
 use super::backlog::{Backlog, Backlogged};
-use super::client_log::ClientOrigin;
-use super::directory::{self, DirectoryEntry, Found, Inquiry};
 use super::lease::Pooled;
 use super::lock_waits::{self, LockWaits, TableLock};
-use super::login::{Arrival, SessionCache};
+use super::login::Openings;
 use super::pending_logins::PendingLogins;
 use super::process::Process;
-use super::sessions::{SessionIdentity, Terminated};
-use super::watchdog::{Freeze, ThreadHeartbeat};
-use super::{GatewayShared, LoopHandle, client, now};
-use crate::pool::{Pool, PoolGrant, PoolLimits, PoolOrder, Retired, RoleId};
-use crate::{GatewayStats, LatencyStage};
+use super::sessions::{Presence, Terminated};
+use super::watchdog::{Freeze, Heartbeat};
+use super::{LoopHandle, Shared, client, now};
+use crate::pool::{Grant, Order, Pool, PoolLimits, Retired, RoleId};
+use crate::{Stage, Stats};
 
 /// A cancel key's process id is the loop's index and then the client's number in that loop.
 pub const LOOPS_MAX: usize = 255;
@@ -43,9 +41,8 @@ const QUIET_TICK: Duration = Duration::from_secs(1);
 /// this also keeps a bulk transfer from holding the loop for more than about a megabyte.
 const READ_BYTES: usize = 16 << 10;
 
-/// What another thread asks of a loop.
-pub enum LoopCommand {
-    Serve(Arrival),
+pub enum Command {
+    Serve(std::net::TcpStream),
     Freeze(Freeze),
     /// Close this role's idle backends.
     Trim(RoleId),
@@ -55,90 +52,78 @@ pub enum LoopCommand {
         table: Option<String>,
     },
     Terminate(Terminated),
-    Inquire(Arc<Inquiry>, oneshot::Sender<Found>),
     /// The sender is dropped once the client has been told.
     Cancel(CancelKey, oneshot::Sender<()>),
 }
 
-/// Says that a client has been shed from the pool's queue.
-pub struct Shed;
-
 /// How the rest of the loop reaches a client's task. Signals of one kind merge, so it is bounded.
-pub struct ClientMailbox {
+pub struct Mailbox {
     waker: Waker,
-    secret: Cell<CancelSecret>,
-    pub identity: SessionIdentity,
-    pub origin: RefCell<ClientOrigin>,
-    /// Set once it has logged in.
-    pub entry: OnceCell<DirectoryEntry>,
+    secret: u32,
+    pub presence: Presence,
     /// The backend that it holds.
     pub backend: RefCell<Option<Rc<Process>>>,
-    /// How its wait for a backend has ended, until it looks.
-    pub queue_outcome: Cell<Option<Result<PoolGrant<Pooled>, Shed>>>,
+    /// Its turn in the queue, or `None` inside if it was shed.
+    pub turn: Cell<Option<Option<Grant<Pooled>>>>,
     pub backlogged: Cell<Backlogged>,
     pub cancel: Cell<bool>,
     pub evict: Cell<bool>,
     /// Like `evict`, for a transaction that waits for this lock.
     pub displace: Cell<Option<TableLock>>,
-    pub mark_long: Cell<bool>,
+    pub linger: Cell<bool>,
     pub preempt: Cell<Option<(Duration, Option<String>)>>,
 }
 
-impl ClientMailbox {
-    /// Has the client's task look at its mailbox.
+impl Mailbox {
     pub fn wake(&self) {
         self.waker.wake_by_ref();
     }
 
-    /// The process id of the backend that the client holds.
     pub fn backend_pid(&self) -> Option<i32> {
         self.backend.borrow().as_ref()?.pid.get()
     }
 
-    /// Sends the client's backend SIGTERM. The client's task then reads its last messages, like
-    /// those of any backend that dies.
+    /// The client's task then reads the backend's last words, like those of any that dies.
     fn terminate_backend(&self) {
         self.backend.borrow().iter().for_each(|process| process.signal(Signal::SIGTERM));
     }
 }
 
-/// What the tasks of one thread share.
 pub struct EventLoop {
-    pub shared: Arc<GatewayShared>,
+    pub shared: Arc<Shared>,
     pub index: usize,
     pub affinity: Option<Affinity>,
     pub pinning: RefCell<PinningPolicy>,
-    pub pool: RefCell<Pool<Pooled, Rc<ClientMailbox>>>,
-    pub session_cache: RefCell<SessionCache>,
+    pub pool: RefCell<Pool<Pooled, Rc<Mailbox>>>,
+    pub openings: RefCell<Openings>,
     pub pending_logins: PendingLogins,
     pub lock_waits: LockWaits,
     pub backlog: Backlog,
     /// Every socket is read into this, so that an idle client needs no buffer.
     pub scratch: RefCell<Vec<u8>>,
-    pub busy_poll: BusyPoll,
-    mailboxes: RefCell<Slab<Rc<ClientMailbox>>>,
+    pub vigil: Vigil,
+    mailboxes: RefCell<Slab<Rc<Mailbox>>>,
     quiet: Cell<bool>,
-    pool_changed: Notify,
+    stirred: Notify,
 }
 
-/// Starts the thread of the loop with this index.
 pub fn start(
-    shared: Arc<GatewayShared>,
+    shared: Arc<Shared>,
     index: usize,
-    inbox: mpsc::Receiver<LoopCommand>,
-) -> io::Result<ThreadHeartbeat> {
+    inbox: mpsc::Receiver<Command>,
+) -> io::Result<Heartbeat> {
     let (report, started) = std::sync::mpsc::sync_channel(1);
     std::thread::Builder::new().name(format!("gateway-{index}")).spawn(move || {
         match Builder::new_current_thread().enable_all().build_local(LocalOptions::default()) {
             Ok(runtime) => {
-                let _ = report.send(ThreadHeartbeat::start(runtime.handle()));
+                let _ = report.send(Heartbeat::start(runtime.handle()));
                 let event_loop = Rc::new(EventLoop::new(shared, index));
-                runtime.spawn_local(event_loop.clone().run_housekeeping());
+                runtime.spawn_local(event_loop.clone().keep_house());
                 runtime.spawn_local(lock_waits::watch(event_loop.clone()));
-                let this = event_loop.clone();
-                runtime.spawn_local(async move { this.backlog.serve().await });
-                runtime.spawn_local(event_loop.busy_poll.run());
-                runtime.block_on(event_loop.serve_commands(inbox));
+                let home = event_loop.clone();
+                runtime.spawn_local(async move { home.backlog.serve().await });
+                runtime.spawn_local(event_loop.vigil.keep());
+                runtime.block_on(event_loop.obey(inbox));
             }
             Err(error) => drop(report.send(Err(error))),
         }
@@ -147,7 +132,7 @@ pub fn start(
 }
 
 impl EventLoop {
-    fn new(shared: Arc<GatewayShared>, index: usize) -> Self {
+    fn new(shared: Arc<Shared>, index: usize) -> Self {
         let (config, limits) = (&shared.config, shared.config.limits);
         let core = config.cores.iter().cycle().nth(index);
         let pool = Pool::new(PoolLimits {
@@ -159,18 +144,18 @@ impl EventLoop {
         });
         Self {
             index,
-            affinity: core.and_then(|&core| Affinity::pin_thread(core)),
+            affinity: core.and_then(|&core| Affinity::settle_on(core)),
             pinning: RefCell::default(),
             pool: RefCell::new(pool),
-            session_cache: RefCell::default(),
+            openings: RefCell::default(),
             pending_logins: PendingLogins::default(),
             lock_waits: LockWaits::default(),
             backlog: Backlog::default(),
             scratch: RefCell::new(vec![0; READ_BYTES]),
-            busy_poll: BusyPoll::default(),
+            vigil: Vigil::default(),
             mailboxes: RefCell::default(),
             quiet: Cell::new(false),
-            pool_changed: Notify::new(),
+            stirred: Notify::new(),
             shared,
         }
     }
@@ -179,31 +164,23 @@ impl EventLoop {
         &self.shared.loops[self.index]
     }
 
-    /// The mailboxes of all of this loop's clients.
-    pub fn all_mailboxes(&self) -> Vec<Rc<ClientMailbox>> {
-        self.mailboxes.borrow().iter().map(|(_, it)| it.clone()).collect()
-    }
-
-    /// Locks this loop's statistics.
-    pub fn stats(&self) -> MutexGuard<'_, GatewayStats> {
+    pub fn stats(&self) -> MutexGuard<'_, Stats> {
         self.handle().stats.lock()
     }
 
-    /// Adds a time to the histogram of its stage.
-    pub fn record(&self, stage: LatencyStage, time: Duration) {
+    pub fn record(&self, stage: Stage, time: Duration) {
         self.stats().latency.entry(stage).or_default().record(time);
     }
 
-    /// Grants backends to as many queued clients as there is room for. Call it after any change to
-    /// the pool.
+    /// Call it after any change to the pool.
     pub fn admit(&self, now: Duration) {
         let mut pool = self.pool.borrow_mut();
         while let Some((client, grant)) = pool.next_grant(now) {
-            client.queue_outcome.set(Some(Ok(grant)));
-            client.wake();
+            client.turn.set(Some(Some(grant)));
+            client.waker.wake_by_ref();
         }
         if self.quiet.take() {
-            self.pool_changed.notify_one();
+            self.stirred.notify_one();
         }
     }
 
@@ -217,89 +194,85 @@ impl EventLoop {
         });
     }
 
-    async fn serve_commands(self: Rc<Self>, mut inbox: mpsc::Receiver<LoopCommand>) {
+    async fn obey(self: Rc<Self>, mut inbox: mpsc::Receiver<Command>) {
         loop {
             tokio::select! {
-                Some(command) = inbox.recv() => self.execute(command),
+                Some(command) = inbox.recv() => self.carry_out(command),
                 () = self.handle().trim.notified() => {
                     self.pool.borrow_mut().close_idle();
                     self.admit(now());
                 }
-                () = self.handle().wake_clients.notified() => {
-                    self.mailboxes.borrow().iter().for_each(|(_, it)| it.wake());
+                () = self.handle().rouse.notified() => {
+                    self.mailboxes.borrow().iter().for_each(|(_, it)| it.waker.wake_by_ref());
                 }
             }
         }
     }
 
-    fn execute(self: &Rc<Self>, command: LoopCommand) {
+    fn carry_out(self: &Rc<Self>, command: Command) {
         match command {
-            LoopCommand::Serve(arrival) => {
+            Command::Serve(socket) => {
                 let this = self.clone();
                 tokio::task::spawn_local(async move {
-                    client::serve(&this, arrival).await;
+                    client::serve(&this, socket).await;
                     this.handle().connections.fetch_sub(1, Relaxed);
                 });
             }
-            LoopCommand::Trim(role) => {
+            Command::Trim(role) => {
                 self.pool.borrow_mut().close_idle_of(role);
                 self.admit(now());
             }
-            LoopCommand::Inquire(inquiry, reply) => {
-                tokio::task::spawn_local(directory::answer(self.clone(), inquiry, reply));
-            }
-            LoopCommand::Freeze(freeze) => freeze.inflict(),
-            LoopCommand::Preempt { pid, seen_at, table } => {
+            Command::Freeze(freeze) => freeze.inflict(),
+            Command::Preempt { pid, seen_at, table } => {
                 if let Some(client) =
                     self.pool.borrow().clients().find(|it| it.backend_pid() == Some(pid))
                 {
                     // A repeat may not know the table.
                     let known = client.preempt.take().and_then(|(_, table)| table);
                     client.preempt.set(Some((seen_at, table.or(known))));
-                    client.wake();
+                    client.waker.wake_by_ref();
                 }
             }
-            LoopCommand::Terminate(terminated) => {
+            Command::Terminate(terminated) => {
                 let mailboxes = self.mailboxes.borrow();
-                let concerned = mailboxes.iter().filter(|(_, it)| it.identity.hear_of(terminated));
-                concerned.for_each(|(_, it)| it.wake());
+                let concerned = mailboxes.iter().filter(|(_, it)| it.presence.hear_of(terminated));
+                concerned.for_each(|(_, it)| it.waker.wake_by_ref());
             }
-            LoopCommand::Cancel(key, _done) => {
+            Command::Cancel(key, _done) => {
                 let number = (key.pid & ((1 << CLIENT_BITS) - 1)) as usize;
                 if let Some(client) = self.mailboxes.borrow().get(number)
-                    && client.secret.get() == key.secret
+                    && client.secret == key.secret
                 {
                     client.cancel.set(true);
-                    client.wake();
+                    client.waker.wake_by_ref();
                 }
             }
         }
     }
 
-    /// Passes a cancel request to the client's loop. It returns only when the request has arrived:
-    /// a driver waits for that, so that its cancel cannot hit its own next statement.
+    /// Returns only when the request has arrived. A driver waits for that, so that its cancel
+    /// cannot hit its own next statement.
     pub async fn cancel(&self, key: CancelKey) {
         let index = ((key.pid >> CLIENT_BITS) as usize).wrapping_sub(1);
         if let Some(handle) = self.shared.loops.get(index) {
             let (done, arrived) = oneshot::channel();
-            let _ = handle.commands.send(LoopCommand::Cancel(key, done)).await;
+            let _ = handle.commands.send(Command::Cancel(key, done)).await;
             let _ = arrived.await;
         }
     }
 
-    /// Ticks the pool for ever, and carries out what it orders.
-    async fn run_housekeeping(self: Rc<Self>) {
+    async fn keep_house(self: Rc<Self>) {
         loop {
             let now = now();
             let orders = self.pool.borrow_mut().tick(now);
             for (client, order) in orders {
                 match order {
-                    PoolOrder::Shed => client.queue_outcome.set(Some(Err(Shed))),
-                    PoolOrder::Evict => client.evict.set(true),
-                    PoolOrder::MarkLong => client.mark_long.set(true),
-                    PoolOrder::Terminate => client.terminate_backend(),
+                    Order::Shed => client.turn.set(Some(None)),
+                    Order::Evict => client.evict.set(true),
+                    Order::Linger => client.linger.set(true),
+                    Order::Terminate => client.terminate_backend(),
                 }
-                client.wake();
+                client.waker.wake_by_ref();
             }
             self.quiet.set(false);
             self.admit(now);
@@ -313,59 +286,52 @@ impl EventLoop {
             self.stats().pool = self.pool.borrow().stats();
             if !self.pool.borrow().is_busy() {
                 self.quiet.set(true);
-                let _ = tokio::time::timeout(QUIET_TICK, self.pool_changed.notified()).await;
+                let _ = tokio::time::timeout(QUIET_TICK, self.stirred.notified()).await;
             }
             tokio::time::sleep(BUSY_TICK).await;
         }
     }
 }
 
-/// A client's registration with its loop, by which it can be reached. It lasts until this is
-/// dropped.
-pub struct ClientSlot {
-    pub event_loop: Rc<EventLoop>,
-    pub mailbox: Rc<ClientMailbox>,
+/// A client's place in its loop, which it keeps until this is dropped.
+pub struct Seat {
+    pub home: Rc<EventLoop>,
+    pub mailbox: Rc<Mailbox>,
     number: usize,
 }
 
-impl ClientSlot {
-    /// Registers a client. It must be called by the task that is to be woken.
-    pub async fn take(event_loop: Rc<EventLoop>) -> Self {
+impl Seat {
+    /// Must be called by the task that is to be woken.
+    pub async fn take(home: Rc<EventLoop>) -> Self {
         let waker = std::future::poll_fn(|cx| std::task::Poll::Ready(cx.waker().clone())).await;
-
-        let mailbox = Rc::new(ClientMailbox {
+        let (backend, turn, backlogged, cancel, evict, displace, linger, preempt) =
+            Default::default();
+        let secret = rand::random();
+        let mailbox = Rc::new(Mailbox {
             waker,
-            secret: Cell::new(CancelSecret::Short(rand::random())),
-            identity: SessionIdentity::default(),
-            origin: RefCell::default(),
-            entry: OnceCell::new(),
-            backend: RefCell::default(),
-            queue_outcome: Cell::default(),
-            backlogged: Cell::default(),
-            cancel: Cell::default(),
-            evict: Cell::default(),
-            displace: Cell::default(),
-            mark_long: Cell::default(),
-            preempt: Cell::default(),
+            secret,
+            presence: Presence::default(),
+            backend,
+            turn,
+            backlogged,
+            cancel,
+            evict,
+            displace,
+            linger,
+            preempt,
         });
-        let number = event_loop.mailboxes.borrow_mut().insert(mailbox.clone());
-        Self { event_loop, mailbox, number }
+        let number = home.mailboxes.borrow_mut().insert(mailbox.clone());
+        Self { home, mailbox, number }
     }
 
-    /// The key with which the client can cancel its statements.
     pub fn cancel_key(&self) -> CancelKey {
-        let pid = (self.event_loop.index as u32 + 1) << CLIENT_BITS | self.number as u32;
-        CancelKey { pid, secret: self.mailbox.secret.get() }
-    }
-
-    /// For a client of protocol 3.2. Call it before the client is told its key.
-    pub fn lengthen_cancel_key(&self) {
-        self.mailbox.secret.set(CancelSecret::Long(rand::random()));
+        let pid = (self.home.index as u32 + 1) << CLIENT_BITS | self.number as u32;
+        CancelKey { pid, secret: self.mailbox.secret }
     }
 }
 
-impl Drop for ClientSlot {
+impl Drop for Seat {
     fn drop(&mut self) {
-        self.event_loop.mailboxes.borrow_mut().remove(self.number);
+        self.home.mailboxes.borrow_mut().remove(self.number);
     }
 }

@@ -11,10 +11,9 @@ use x509_parser::oid_registry as oid;
 use x509_parser::signature_algorithm::SignatureAlgorithm;
 
 use super::StartError;
-use crate::ClientTls;
+use crate::Tls;
 
-/// A loaded certificate. It is replaced as a whole, so that a login is bound to the very
-/// certificate that it was shown.
+/// Replaced as a whole, so that a login is bound to the very certificate that it was shown.
 #[derive(Clone)]
 pub struct Identity {
     pub acceptor: TlsAcceptor,
@@ -23,8 +22,7 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Reads the certificate chain and the key from their files.
-    pub fn load(tls: &ClientTls) -> Result<Self, StartError> {
+    pub fn load(tls: &Tls) -> Result<Self, StartError> {
         let chain: Vec<_> = CertificateDer::pem_file_iter(&tls.certificate)
             .and_then(Iterator::collect)
             .map_err(|error| StartError::Tls(format!("{}: {error}", tls.certificate.display())))?;

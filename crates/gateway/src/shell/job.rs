@@ -8,12 +8,11 @@ use interlock_replicator::CommitError;
 use interlock_writeset::Verdict;
 use tokio::sync::Notify;
 
-use super::client::ClientTask;
+use super::client::Client;
 use crate::conversation::Need;
 
-impl ClientTask<'_> {
-    /// Commits a write set as a job. Returns nothing if the client no longer needs the verdict,
-    /// which aborts the job.
+impl Client<'_> {
+    /// Returns nothing if the client no longer needs the verdict, which aborts the job.
     pub(super) async fn commit_job(
         &mut self,
         write_set: &[u8],

@@ -9,38 +9,36 @@ use std::time::Duration;
 use interlock_wire::Diagnostic;
 
 use super::backend_socket::BackendSocket;
-use super::event_loop::{ClientMailbox, ClientSlot, EventLoop, Shed};
+use super::event_loop::{EventLoop, Mailbox, Seat};
 use super::now;
-use crate::LatencyStage;
-use crate::conversation::BackendState;
-use crate::pool::{
-    LeaseActivity, LeaseId, LeasePurpose, PoolGrant, QueueTicket, RoleId, RoleKey, User,
-};
+use crate::Stage;
+use crate::conversation::Backend;
+use crate::pool::{Activity, Grant, LeaseId, Purpose, RoleId, RoleKey, Ticket, User};
 
 /// PostgreSQL may be at a connection limit only because backends are idle in other loops, or have
 /// not quite exited. So they are closed, and it is asked this many times, this far apart.
 const CONNECT_TRIES: usize = 100;
 const CONNECT_PAUSE: Duration = Duration::from_millis(20);
 
-/// A backend as the pool keeps it: its socket, and what is known of its state.
-pub type Pooled = (BackendSocket, Box<BackendState>);
+pub type Pooled = (BackendSocket, Box<Backend>);
 
-/// A client's role, which decides which backends it can use and what they are charged to.
+/// The backends that a client can use.
 #[derive(Clone)]
 pub struct PoolRole {
     /// What the role was called when the client logged in. Its identity is `oid`.
     pub name: String,
     pub oid: u32,
-    /// The database that the client logged in to. `key` depends on it.
-    pub database: String,
     pub key: RoleKey,
     pub id: RoleId,
     pub is_superuser: bool,
 }
 
 impl PoolRole {
-    /// The id of the role with this name. It comes from the name, since logins are throttled before
-    /// the role is looked up.
+    pub fn new(name: String, oid: u32, key: RoleKey, is_superuser: bool) -> Self {
+        Self { id: Self::id_of(&name), name, oid, key, is_superuser }
+    }
+
+    /// A role is known by its name, since logins are throttled before it is looked up.
     pub fn id_of(name: &str) -> RoleId {
         RoleId(BuildHasherDefault::<DefaultHasher>::default().hash_one(name))
     }
@@ -50,187 +48,190 @@ impl PoolRole {
     }
 }
 
-/// Why a client got no backend.
-pub enum LeaseRefusal {
+pub enum Refusal {
     Shed,
     /// No backend could be started.
     Failed(Diagnostic),
 }
 
-/// The pool's record of one lease. Dropping it ends the backend, unless that was given back.
-struct PoolSlot {
-    event_loop: Rc<EventLoop>,
-    mailbox: Rc<ClientMailbox>,
+/// A place in the pool. Dropping it ends the backend, unless that was given back.
+struct Place {
+    home: Rc<EventLoop>,
+    mailbox: Rc<Mailbox>,
     id: LeaseId,
     role: RoleId,
     since: Duration,
     given_back: Option<Pooled>,
 }
 
-impl PoolSlot {
+impl Place {
     /// Makes the backend exit, if there is one. It counts against the role until it has.
     fn end_backend(&self) {
         if let Some(process) = self.mailbox.backend.take() {
-            self.event_loop.pool.borrow_mut().begin_exit(self.role);
-            self.event_loop.await_exit(self.role, process);
+            self.home.pool.borrow_mut().begin_exit(self.role);
+            self.home.await_exit(self.role, process);
         }
     }
 
     /// Starts a backend as `role`, whatever that is called by now. PostgreSQL takes only a name,
     /// and the extension refuses the connection if that name has come to mean another role.
     async fn start_backend(&self, role: &PoolRole) -> Result<Pooled, Diagnostic> {
-        let error = match self.start_backend_as(&role.name, role).await {
+        let error = match self.start_backend_as(&role.name, role.oid).await {
             Ok(pooled) => return Ok(pooled),
             Err(error) => error,
         };
-        let Some(attachment) = self.event_loop.shared.attachment.read().clone() else {
+        let Some(attachment) = self.home.shared.attachment.read().clone() else {
             return Err(error);
         };
         match attachment.roles.name_of(role.oid).await {
-            Some(name) if name != role.name => self.start_backend_as(&name, role).await,
+            Some(name) if name != role.name => self.start_backend_as(&name, role.oid).await,
             _ => Err(error),
         }
     }
 
-    async fn start_backend_as(&self, name: &str, role: &PoolRole) -> Result<Pooled, Diagnostic> {
-        let mut socket = BackendSocket::connect(&self.event_loop).await?;
+    async fn start_backend_as(&self, name: &str, oid: u32) -> Result<Pooled, Diagnostic> {
+        let mut socket = BackendSocket::connect(&self.home).await?;
         self.end_backend();
         self.mailbox.backend.replace(Some(socket.process.clone()));
-        let backend = socket.log_in(&self.event_loop, name, role.oid, &role.database).await?;
+        let backend = socket.log_in(&self.home, name, oid).await?;
         Ok((socket, backend))
     }
 }
 
-impl Drop for PoolSlot {
+impl Drop for Place {
     fn drop(&mut self) {
         let now = now();
         // These were meant for this lease, and must not hit the next.
         self.mailbox.evict.set(false);
         self.mailbox.displace.set(None);
-        self.mailbox.mark_long.set(false);
+        self.mailbox.linger.set(false);
         if self.given_back.is_none() {
             self.end_backend();
         }
         self.mailbox.backend.take();
-        self.event_loop.pool.borrow_mut().release(self.id, self.given_back.take(), now);
-        self.event_loop.admit(now);
-        self.event_loop.record(LatencyStage::Execute, now - self.since);
+        self.home.pool.borrow_mut().release(self.id, self.given_back.take(), now);
+        self.home.admit(now);
+        self.home.record(Stage::Execute, now - self.since);
     }
 }
 
-/// A backend that one client holds. Dropping it ends the backend.
-pub struct BackendLease {
+pub struct Lease {
     pub socket: BackendSocket,
-    pool_slot: PoolSlot,
-    activity: LeaseActivity,
+    place: Place,
+    activity: Activity,
 }
 
-impl BackendLease {
-    /// Queues for a backend, and starts one if the pool has none that fits.
+impl Lease {
     pub async fn take(
-        slot: &ClientSlot,
+        seat: &Seat,
         role: &PoolRole,
-        purpose: LeasePurpose,
-    ) -> Result<(Self, Box<BackendState>), LeaseRefusal> {
-        let event_loop = &slot.event_loop;
-        let asked = now();
+        purpose: Purpose,
+    ) -> Result<(Self, Box<Backend>), Refusal> {
+        let (home, asked) = (&seat.home, now());
         let requested =
-            event_loop.pool.borrow_mut().request(role.user(), purpose, slot.mailbox.clone(), asked);
-        event_loop.admit(asked);
-        let (PoolGrant { lease: id, backend }, since) = match requested {
+            home.pool.borrow_mut().request(role.user(), purpose, seat.mailbox.clone(), asked);
+        home.admit(asked);
+        let (Grant { lease: id, backend }, since) = match requested {
             Ok(grant) => (grant, asked),
-            Err(ticket) => (Queued { slot, ticket }.grant().await?, now()),
+            Err(ticket) => (Queued { seat, ticket }.turn().await.ok_or(Refusal::Shed)?, now()),
         };
-        event_loop.record(LatencyStage::Queue, since - asked);
-
-        let pool_slot = PoolSlot {
-            event_loop: event_loop.clone(),
-            mailbox: slot.mailbox.clone(),
-            id,
-            role: role.id,
-            since,
-            given_back: None,
-        };
-        slot.mailbox.backend.replace(backend.as_ref().map(|(socket, _)| socket.process.clone()));
+        home.record(Stage::Queue, since - asked);
+        let (home, mailbox) = (home.clone(), seat.mailbox.clone());
+        let place = Place { home, mailbox, id, role: role.id, since, given_back: None };
+        seat.mailbox.backend.replace(backend.as_ref().map(|(socket, _)| socket.process.clone()));
         let ((socket, backend), activity) = match backend.filter(|(socket, _)| socket.is_silent()) {
-            Some(pooled) => (pooled, LeaseActivity::Executing),
-            None => (Box::pin(connect(&pool_slot, role)).await?, LeaseActivity::Connecting),
+            Some(pooled) => (pooled, Activity::Executing),
+            None => (Box::pin(connect(&place, role)).await?, Activity::Connecting),
         };
-        slot.mailbox.identity.lease(&socket.process);
-        Ok((Self { socket, pool_slot, activity }, backend))
+        seat.mailbox.presence.lease(&socket.process);
+        Ok((Self { socket, place, activity }, backend))
     }
 
-    /// Returns the backend to the pool for another client.
-    pub fn give_back(self, backend: Box<BackendState>) {
-        let Self { mut socket, mut pool_slot, .. } = self;
-        match pool_slot.event_loop.pinning.borrow().has_long_statements {
-            true => socket.unpin_from_core(),
-            false => socket.pin_to_core(),
+    pub fn give_back(self, backend: Box<Backend>) {
+        let Self { mut socket, mut place, .. } = self;
+        match place.home.pinning.borrow().has_long_statements {
+            true => socket.roam(),
+            false => socket.come_home(),
         }
-        pool_slot.given_back = Some((socket, backend));
+        place.given_back = Some((socket, backend));
     }
 
-    /// Tells the pool what the backend is doing. `progressed` says that it has just been written to
-    /// or read from.
-    pub fn report(&mut self, activity: LeaseActivity, progressed: bool, now: Duration) {
+    /// `progressed` says that the backend has just been written to or read from.
+    pub fn report(&mut self, activity: Activity, progressed: bool, now: Duration) {
         let changed = std::mem::replace(&mut self.activity, activity) != activity;
-        if changed || progressed && activity == LeaseActivity::AwaitingClient {
-            self.pool_slot.event_loop.pool.borrow_mut().set_activity(
-                self.pool_slot.id,
-                activity,
-                now,
-            );
-            self.pool_slot.event_loop.admit(now);
+        if changed || progressed && activity == Activity::AwaitingClient {
+            self.place.home.pool.borrow_mut().set_activity(self.place.id, activity, now);
+            self.place.home.admit(now);
         }
     }
 
-    /// Asks that the session may keep the backend between its transactions, and returns whether it
-    /// may.
+    /// Whether the session may keep the backend between its transactions.
     pub fn pin(&self) -> bool {
-        self.pool_slot.event_loop.pool.borrow_mut().pin(self.pool_slot.id)
+        self.place.home.pool.borrow_mut().pin(self.place.id)
     }
 }
 
-async fn connect(pool_slot: &PoolSlot, role: &PoolRole) -> Result<Pooled, LeaseRefusal> {
+async fn connect(place: &Place, role: &PoolRole) -> Result<Pooled, Refusal> {
     let mut tries = 1;
     loop {
-        match pool_slot.start_backend(role).await {
+        match place.start_backend(role).await {
             Err(error) if &*error.sqlstate == "53300" && tries < CONNECT_TRIES => {
                 // A role's own limit must not cost the other roles their backends.
                 let is_own_limit = error.message.starts_with("too many connections for role");
                 match is_own_limit {
-                    true => pool_slot.event_loop.shared.trim_role(role.id),
-                    false => pool_slot.event_loop.shared.trim(),
+                    true => place.home.shared.trim_role(role.id),
+                    false => place.home.shared.trim(),
                 }
                 tokio::time::sleep(CONNECT_PAUSE).await;
                 tries += 1;
             }
-            opened => return opened.map_err(LeaseRefusal::Failed),
+            opened => return opened.map_err(Refusal::Failed),
         }
     }
 }
 
 struct Queued<'a> {
-    slot: &'a ClientSlot,
-    ticket: QueueTicket,
+    seat: &'a Seat,
+    ticket: Ticket,
 }
 
 impl Queued<'_> {
-    async fn grant(self) -> Result<PoolGrant<Pooled>, LeaseRefusal> {
-        let outcome = &self.slot.mailbox.queue_outcome;
-        let outcome = poll_fn(|_| outcome.take().map_or(Poll::Pending, Poll::Ready)).await;
-        outcome.map_err(|Shed| LeaseRefusal::Shed)
+    async fn turn(self) -> Option<Grant<Pooled>> {
+        poll_fn(|_| self.seat.mailbox.turn.take().map_or(Poll::Pending, Poll::Ready)).await
     }
 }
 
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        let event_loop = &self.slot.event_loop;
-        event_loop.pool.borrow_mut().withdraw(self.ticket);
-        if let Some(Ok(PoolGrant { lease, backend })) = self.slot.mailbox.queue_outcome.take() {
+        let home = &self.seat.home;
+        home.pool.borrow_mut().withdraw(self.ticket);
+        if let Some(Some(Grant { lease, backend })) = self.seat.mailbox.turn.take() {
             let now = now();
-            event_loop.pool.borrow_mut().release(lease, backend, now);
-            event_loop.admit(now);
+            home.pool.borrow_mut().release(lease, backend, now);
+            home.admit(now);
         }
+    }
+}
+
+/// Counts towards the commits in flight until it is dropped.
+pub struct Committing<'a> {
+    home: &'a EventLoop,
+    role: RoleId,
+    since: Duration,
+}
+
+impl<'a> Committing<'a> {
+    pub fn begin(home: &'a EventLoop, role: RoleId) -> Self {
+        home.pool.borrow_mut().begin_commit(role);
+        Self { home, role, since: now() }
+    }
+}
+
+impl Drop for Committing<'_> {
+    fn drop(&mut self) {
+        let now = now();
+        self.home.pool.borrow_mut().end_commit(self.role);
+        self.home.admit(now);
+        self.home.record(Stage::Commit, now - self.since);
     }
 }

@@ -10,10 +10,9 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 
-use super::GatewayShared;
-use super::event_loop::LoopCommand;
-use super::login::Arrival;
-use super::watchdog::ThreadHeartbeat;
+use super::Shared;
+use super::event_loop::Command;
+use super::watchdog::Heartbeat;
 
 /// As many as the kernel allows, so that a stampede of reconnections waits instead of timing out.
 const BACKLOG: i32 = 65_535;
@@ -25,7 +24,7 @@ const KEEPALIVE: TcpKeepalive =
 /// How long to wait when the process is out of file descriptors or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Opens the listening socket. Accepted sockets inherit the options set here.
+/// Accepted sockets inherit the options set here.
 pub fn bind(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_reuse_address(true)?;
@@ -37,7 +36,7 @@ pub fn bind(address: SocketAddr) -> io::Result<Socket> {
 }
 
 /// Starts the thread, and returns its runtime for other light work.
-pub fn start(shared: Arc<GatewayShared>, socket: Socket) -> io::Result<(Handle, ThreadHeartbeat)> {
+pub fn start(shared: Arc<Shared>, socket: Socket) -> io::Result<(Handle, Heartbeat)> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
     let socket = {
@@ -48,15 +47,14 @@ pub fn start(shared: Arc<GatewayShared>, socket: Socket) -> io::Result<(Handle, 
     runtime.spawn(async move { accept(&shared, socket).await });
     let (report, started) = std::sync::mpsc::sync_channel(1);
     thread.spawn(move || {
-        let _ = report.send(ThreadHeartbeat::start(runtime.handle()));
+        let _ = report.send(Heartbeat::start(runtime.handle()));
         runtime.block_on(std::future::pending::<()>());
     })?;
     Ok((handle, started.recv().map_err(io::Error::other)??))
 }
 
-async fn accept(shared: &GatewayShared, socket: TcpListener) {
-    let mut last = 0;
-    let mut failing = false;
+async fn accept(shared: &Shared, socket: TcpListener) {
+    let (mut last, mut failing) = (0, false);
     loop {
         let accepted = tokio::select! {
             // Closing the socket resets those in its backlog, so they go first.
@@ -67,19 +65,18 @@ async fn accept(shared: &GatewayShared, socket: TcpListener) {
         match accepted.and_then(|(client, _)| client.into_std()) {
             Ok(client) => {
                 failing = false;
-                // Ties go round-robin, so that clients who arrive together are spread out.
-                let round_robin =
+                // Ties go round in turn, so that clients who arrive together are spread out.
+                let in_turn =
                     (1..=shared.loops.len()).map(|step| (last + step) % shared.loops.len());
                 let load = |&index: &usize| shared.loops[index].connections.load(Relaxed);
-                last = round_robin.min_by_key(load).expect("there is at least one loop");
+                last = in_turn.min_by_key(load).expect("there is at least one loop");
                 shared.loops[last].connections.fetch_add(1, Relaxed);
-                let serve = LoopCommand::Serve(Arrival::Network(client));
-                let _ = shared.loops[last].commands.send(serve).await;
+                let _ = shared.loops[last].commands.send(Command::Serve(client)).await;
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 if !std::mem::replace(&mut failing, true) {
-                    tracing::warn!(%error, "could not accept a client");
+                    tracing::warn!("could not accept a client: {error}");
                 }
                 tokio::time::sleep(ACCEPT_PAUSE).await;
             }

@@ -1,8 +1,8 @@
 //! Keeps transactions that wait for a table lock from filling the pool.
 //!
 //! While a role is short of backends, the loop asks PostgreSQL which of them wait for a table. The
-//! oldest few go on waiting there. The others are rolled back, and wait here without a backend
-//! until nobody waits for that lock any more. Then they are run again, unseen by their clients.
+//! oldest few go on waiting there. The others are rolled back, and wait here without a backend until
+//! nobody waits for that lock any more. Then they are run again, unseen by their clients.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -18,8 +18,7 @@ use super::{now, roles};
 use crate::GatewayConfig;
 use crate::pool::Displaced;
 
-/// How often PostgreSQL is asked while no new waiters are found, and how long it may take to
-/// answer.
+/// How often PostgreSQL is asked while no new waiters are found, and how long it may take to answer.
 const PROBE_PERIOD: Duration = Duration::from_millis(20);
 const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -103,13 +102,13 @@ impl LockWaits {
     }
 }
 
-/// Probes for lock waits whenever they are suspected, for ever. Each loop runs it as a task.
-pub async fn watch(event_loop: Rc<EventLoop>) {
-    let waits = &event_loop.lock_waits;
+/// A task for each loop.
+pub async fn watch(home: Rc<EventLoop>) {
+    let waits = &home.lock_waits;
     loop {
         waits.suspected.notified().await;
         loop {
-            let has_displaced = probe(&event_loop).await;
+            let has_displaced = probe(&home).await;
             sleep(if has_displaced { PROBE_PERIOD / 8 } else { PROBE_PERIOD }).await;
             if waits.locks.borrow().is_empty() {
                 break;
@@ -119,23 +118,23 @@ pub async fn watch(event_loop: Rc<EventLoop>) {
     }
 }
 
-/// Asks PostgreSQL who waits for a table, and returns whether it displaced anyone. If there is no
-/// answer, all are let go, and wait in the pool as they would without this.
-async fn probe(event_loop: &EventLoop) -> bool {
-    let attachment = event_loop.shared.attachment.read().clone();
+/// Returns whether it displaced anyone. If PostgreSQL does not answer, all are let go, and wait in
+/// the pool as they would without this.
+async fn probe(home: &EventLoop) -> bool {
+    let attachment = home.shared.attachment.read().clone();
     let asked_at = now();
-    let ask = async { attachment?.lock_probe.waiters(&event_loop.shared.config).await.ok() };
+    let ask = async { attachment?.lock_probe.waiters(&home.shared.config).await.ok() };
     let waiters = timeout(PROBE_TIME_MAX, ask).await.ok().flatten().unwrap_or_default();
-    event_loop.lock_waits.keep_only(&waiters);
+    home.lock_waits.keep_only(&waiters);
 
-    let displaced = event_loop.pool.borrow_mut().displace_lock_waiters(
+    let displaced = home.pool.borrow_mut().displace_lock_waiters(
         |client| waiters.get(&client.backend_pid()?).copied(),
         asked_at,
         now(),
     );
     let has_displaced = !displaced.is_empty();
     for Displaced { client, lock } in displaced {
-        event_loop.lock_waits.locks.borrow_mut().insert(lock);
+        home.lock_waits.locks.borrow_mut().insert(lock);
         client.displace.set(Some(lock));
         client.wake();
     }

@@ -19,13 +19,12 @@ pub struct Reading {
 }
 
 impl Meter {
-    /// Starts to measure the process `pid`. Returns `None` if it has gone.
+    /// None if the process has gone.
     pub fn start(pid: i32, now: Duration) -> Option<Self> {
         let clock = clock_getcpuclockid(Pid::from_raw(pid)).ok()?;
         Some(Self { clock, read_at: now, work: clock_gettime(clock).ok()?.into() })
     }
 
-    /// Returns what has passed since the last reading.
     pub fn read(&mut self, now: Duration) -> Reading {
         let work = clock_gettime(self.clock).map_or(self.work, Duration::from);
         Reading {

@@ -9,10 +9,7 @@ mod backlog;
 mod balance;
 mod budget;
 mod client;
-mod client_log;
-mod commit;
 mod convoy;
-mod directory;
 mod event_loop;
 mod identity;
 mod job;
@@ -38,17 +35,15 @@ use interlock_replicator::Replicator;
 use nix::time::ClockId;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tokio::io::DuplexStream;
 use tokio::sync::{Notify, mpsc};
 
-use self::event_loop::LoopCommand;
+use self::event_loop::Command;
 use self::identity::Identity;
-use self::login::Arrival;
 use self::roles::Roles;
 pub use self::watchdog::{Freeze, SAMPLE_PERIOD, Watchdog};
 use crate::conversation::Drain;
 use crate::pool::RoleId;
-use crate::{GatewayConfig, GatewayStats};
+use crate::{GatewayConfig, Stats};
 
 /// While draining, how long an idle client is given to speak. If it does, it is told that its
 /// statement did not run; if it is closed just as it speaks, its driver cannot tell.
@@ -64,10 +59,6 @@ const CLOSE_TIME_MAX: Duration = Duration::from_secs(3);
 /// pre-emption waits to be repeated.
 const COMMANDS_MAX: usize = 1024;
 
-/// What a trusted connection holds in each direction.
-const TRUSTED_BUFFER_BYTES: usize = 16 << 10;
-
-/// Why the gateway could not start, or could not load its certificate.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error("could not listen for clients on {0}: {1}")]
@@ -80,15 +71,14 @@ pub enum StartError {
     Loops,
 }
 
-/// The member's handle on its gateway, whose threads run for as long as the process.
+/// Its threads run for as long as the process.
 #[derive(Clone)]
 pub struct Gateway {
-    shared: Arc<GatewayShared>,
+    shared: Arc<Shared>,
     control: tokio::runtime::Handle,
 }
 
-/// What all of the gateway's threads share.
-struct GatewayShared {
+struct Shared {
     config: GatewayConfig,
     identity: Option<RwLock<Identity>>,
     loops: Vec<LoopHandle>,
@@ -100,25 +90,22 @@ struct GatewayShared {
     backends: Mutex<FxHashMap<i32, usize>>,
     balance: balance::Balance,
     budget: budget::Budget,
-    client_log: client_log::ClientLog,
-    client_ids: directory::ClientIds,
     clients: AtomicUsize,
     /// Clients of each role, by OID.
     clients_by_role: Mutex<FxHashMap<u32, usize>>,
 }
 
-/// How other threads reach one event loop.
 struct LoopHandle {
-    commands: mpsc::Sender<LoopCommand>,
+    commands: mpsc::Sender<Command>,
     /// Tells the loop to close its idle backends.
     trim: Notify,
     /// Tells the loop to have every client look at the gateway's state again.
-    wake_clients: Notify,
+    rouse: Notify,
     connections: AtomicUsize,
-    stats: Mutex<GatewayStats>,
+    stats: Mutex<Stats>,
 }
 
-/// What lasts for one run of PostgreSQL. Clients and backends end with it.
+/// One life of PostgreSQL. Clients and backends end with it.
 struct Attachment {
     replicator: Replicator,
     roles: Roles,
@@ -140,24 +127,13 @@ impl Gateway {
             listener::bind(config.listen).map_err(|it| StartError::Listen(config.listen, it))?;
         let channel = |_| {
             let (commands, inbox) = mpsc::channel(COMMANDS_MAX);
-
-            (
-                LoopHandle {
-                    commands,
-                    trim: Notify::new(),
-                    wake_clients: Notify::new(),
-                    connections: AtomicUsize::new(0),
-                    stats: Mutex::default(),
-                },
-                inbox,
-            )
+            let (trim, rouse, connections, stats) = Default::default();
+            (LoopHandle { commands, trim, rouse, connections, stats }, inbox)
         };
         let (loops, inboxes): (Vec<_>, Vec<_>) = (0..config.loops).map(channel).unzip();
-        let shared = Arc::new(GatewayShared {
+        let shared = Arc::new(Shared {
             balance: balance::Balance::new(config.member),
             budget: budget::Budget::new(config.limits.held_bytes_max),
-            client_log: client_log::ClientLog::default(),
-            client_ids: directory::ClientIds::new(),
             config,
             identity,
             loops,
@@ -177,26 +153,12 @@ impl Gateway {
         let (control, heartbeat) =
             listener::start(shared.clone(), socket).map_err(StartError::Threads)?;
         heartbeats.push(heartbeat);
-        control.spawn(client_log::report_suppressed(shared.clone()));
         Ok((Self { shared, control }, Watchdog::new(heartbeats)))
     }
 
-    /// Opens a connection that speaks PostgreSQL's protocol, and may log in as any role without a
-    /// password. In all else it is a client's. It must not be passed on to anyone outside the member.
-    pub async fn connect_trusted(&self) -> DuplexStream {
-        let (ours, theirs) = tokio::io::duplex(TRUSTED_BUFFER_BYTES);
-        let least_busy = self.shared.loops.iter().min_by_key(|it| it.connections.load(Relaxed));
-        let handle = least_busy.expect("there is at least one loop");
-        if let Ok(place) = handle.commands.reserve().await {
-            handle.connections.fetch_add(1, Relaxed);
-            place.send(LoopCommand::Serve(Arrival::Trusted(ours)));
-        }
-        theirs
-    }
-
-    /// Freezes the first event loop for good, as an injected fault.
+    /// Freezes the first event loop for good. This is a rehearsal of a fault.
     pub async fn freeze(&self, freeze: Freeze) {
-        let _ = self.shared.loops[0].commands.send(LoopCommand::Freeze(freeze)).await;
+        let _ = self.shared.loops[0].commands.send(Command::Freeze(freeze)).await;
     }
 
     /// Reads the certificate and its key again, for the clients that connect from now on.
@@ -213,15 +175,15 @@ impl Gateway {
     pub fn attach(&self, replicator: Replicator) {
         let roles = Roles::start(&self.control, self.shared.config.clone(), replicator.clone());
         let number = self.shared.attachments.fetch_add(1, Relaxed);
-
+        let (hot, terminations, lock_probe, ended) = Default::default();
         let attachment = Arc::new(Attachment {
             replicator,
             roles,
-            hot: turns::HotRows::default(),
-            terminations: sessions::SharedTerminations::default(),
-            lock_probe: lock_waits::LockProbe::default(),
+            hot,
+            terminations,
+            lock_probe,
             number,
-            ended: AtomicBool::new(false),
+            ended,
         });
         self.control.spawn(balance::exchange_reports(self.shared.clone(), attachment.clone()));
         self.replace_attachment(Some(attachment));
@@ -236,7 +198,7 @@ impl Gateway {
         let old = std::mem::replace(&mut *self.shared.attachment.write(), new);
         if let Some(old) = old {
             old.ended.store(true, SeqCst);
-            self.shared.wake_clients();
+            self.shared.rouse();
             self.shared.trim();
         }
     }
@@ -247,11 +209,8 @@ impl Gateway {
     pub fn preempt(&self, pid: i32, seen_at_nanos: u64, table: Option<&str>) -> bool {
         let Some(index) = self.shared.backends.lock().get(&pid).copied() else { return false };
         let (seen_at, table) = (Duration::from_nanos(seen_at_nanos), table.map(str::to_owned));
-        let _ = self.shared.loops[index].commands.try_send(LoopCommand::Preempt {
-            pid,
-            seen_at,
-            table,
-        });
+        let _ =
+            self.shared.loops[index].commands.try_send(Command::Preempt { pid, seen_at, table });
         true
     }
 
@@ -261,7 +220,7 @@ impl Gateway {
         for (drain, patience) in [(Drain::Refusing, DRAIN_GRACE), (Drain::Closing, DRAIN_TIME_MAX)]
         {
             self.shared.drain.fetch_max(drain as u8, SeqCst);
-            self.shared.wake_clients();
+            self.shared.rouse();
             self.wait_for_no_clients(patience).await;
         }
         self.detach();
@@ -277,7 +236,7 @@ impl Gateway {
             tokio::time::sleep(Duration::from_millis(5)).await;
             let is_empty = |handle: &LoopHandle| handle.connections.load(Relaxed) == 0;
             if self.shared.loops.iter().all(is_empty) || now() >= deadline {
-                return self.shared.client_log.end_period();
+                return;
             }
         }
     }
@@ -289,18 +248,15 @@ impl Gateway {
         }
     }
 
-    /// The statistics of all loops, added up.
-    pub fn stats(&self) -> GatewayStats {
-        let mut total = GatewayStats {
-            clients: self.shared.clients.load(Relaxed) as u64,
-            ..GatewayStats::default()
-        };
+    pub fn stats(&self) -> Stats {
+        let mut total =
+            Stats { clients: self.shared.clients.load(Relaxed) as u64, ..Stats::default() };
         self.shared.loops.iter().for_each(|handle| total.add(&handle.stats.lock()));
         total
     }
 }
 
-impl GatewayShared {
+impl Shared {
     fn drain(&self) -> Drain {
         [Drain::No, Drain::Refusing, Drain::Closing][usize::from(self.drain.load(SeqCst))]
     }
@@ -312,15 +268,13 @@ impl GatewayShared {
         limits.logins_max.min(sockets_left) / self.loops.len()
     }
 
-    fn wake_clients(&self) {
-        self.loops.iter().for_each(|handle| handle.wake_clients.notify_one());
+    fn rouse(&self) {
+        self.loops.iter().for_each(|handle| handle.rouse.notify_one());
     }
 
     /// Has the loops close one role's idle backends. A busy loop may miss it.
     fn trim_role(&self, role: RoleId) {
-        self.loops
-            .iter()
-            .for_each(|handle| drop(handle.commands.try_send(LoopCommand::Trim(role))));
+        self.loops.iter().for_each(|handle| drop(handle.commands.try_send(Command::Trim(role))));
     }
 
     fn trim(&self) {

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 
 use tokio::sync::oneshot;
 
-/// The logins that are under way on one loop.
 #[derive(Default)]
 pub struct PendingLogins {
     /// In order of arrival. Dropping a sender gives up that login.

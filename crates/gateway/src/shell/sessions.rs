@@ -5,10 +5,10 @@ use std::rc::{Rc, Weak};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use interlock_link::{BackendReply, RoleEvent, SessionRpc};
+use interlock_link::{Answer, RoleEvent, SessionAsk};
 use parking_lot::Mutex;
 
-use super::event_loop::LoopCommand;
+use super::event_loop::Command;
 use super::process::Process;
 use super::{Gateway, now};
 use crate::terminations::Terminations;
@@ -22,16 +22,15 @@ pub struct SharedTerminations {
 }
 
 impl SharedTerminations {
-    /// How many terminations there have been. A login reads this before it looks its role up, since
-    /// any later one may concern it.
+    /// A login reads this before it looks its role up. Any later termination may concern it.
     pub fn count(&self) -> u64 {
         self.count.load(SeqCst)
     }
 }
 
-/// What an operator can name one session by: its role, and the backend that it used last.
+/// What an operator can know one session by.
 #[derive(Default)]
-pub struct SessionIdentity {
+pub struct Presence {
     /// The OID of the role that it logged in as, or 0.
     role: Cell<u32>,
     /// The count of terminations that it is known to have survived.
@@ -60,21 +59,10 @@ pub enum Terminated {
     Backend(i32),
 }
 
-impl SessionIdentity {
-    /// Records the session's role, and the count of terminations from before it was looked up.
+impl Presence {
     pub fn log_in(&self, role: u32, seen: u64) {
         self.role.set(role);
         self.seen.set(seen);
-    }
-
-    /// The OID of the role that it logged in as.
-    pub fn role(&self) -> u32 {
-        self.role.get()
-    }
-
-    /// Has the session end when its task next runs.
-    pub fn terminate(&self) {
-        self.is_terminated.set(true);
     }
 
     /// Makes `process` this session's own backend, until either of them is next in a lease.
@@ -113,18 +101,16 @@ impl SessionIdentity {
 
 impl Gateway {
     /// Answers what a backend asks or says about sessions.
-    pub fn answer(&self, ask: SessionRpc) -> BackendReply {
+    pub fn answer(&self, ask: SessionAsk) -> Answer {
         // Without one there are no sessions.
-        let Some(attachment) = self.shared.attachment.read().clone() else {
-            return BackendReply::Done;
-        };
+        let Some(attachment) = self.shared.attachment.read().clone() else { return Answer::Done };
         let terminations = &attachment.terminations;
         match ask {
-            SessionRpc::AlteredRoles => {
-                return BackendReply::Roles(terminations.record.lock().altered(now()));
+            SessionAsk::AlteredRoles => {
+                return Answer::Roles(terminations.record.lock().altered(now()));
             }
-            SessionRpc::BackendTerminated(pid) => self.tell_loops(Terminated::Backend(pid)),
-            SessionRpc::Committed(events) => {
+            SessionAsk::BackendTerminated(pid) => self.tell_loops(Terminated::Backend(pid)),
+            SessionAsk::Committed(events) => {
                 for event in events {
                     let mut record = terminations.record.lock();
                     record.record(event, now());
@@ -136,13 +122,13 @@ impl Gateway {
                 }
             }
         }
-        BackendReply::Done
+        Answer::Done
     }
 
     fn tell_loops(&self, terminated: Terminated) {
         for handle in &self.shared.loops {
-            if handle.commands.try_send(LoopCommand::Terminate(terminated)).is_err() {
-                handle.wake_clients.notify_one();
+            if handle.commands.try_send(Command::Terminate(terminated)).is_err() {
+                handle.rouse.notify_one();
             }
         }
     }

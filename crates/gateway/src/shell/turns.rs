@@ -8,36 +8,28 @@ use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_replicator::{CommitError, Fence, Turn};
+use interlock_replicator::{CommitError, Fence, Replicator, Turn, Undecided};
 use interlock_writeset::{Claim, FenceId, Key, Verdict, WriteSet, codec};
 use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep, timeout};
 
-use super::client::ClientTask;
-use super::commit::decode;
-use super::convoy::{ConvoyKey, Rider};
+use super::client::Client;
+use super::convoy::{Rider, Route};
 use super::lease::PoolRole;
 use super::{Attachment, now};
 use crate::conversation::Need;
-use crate::hot::{
-    COOLS_AFTER, ConvoyQueues, FenceEscalation, FenceScope, Fingerprint, Fingerprints, Heat, Retry,
-    RetryLimits,
-};
-use crate::{AbortCause, LatencyStage};
+use crate::hot::{COOLS_AFTER, Cues, Enclosure, Heat, Lines, Retry, Siege};
+use crate::{Cause, Stage};
 
 /// A transaction that has not reached its commit by then goes on without its turns. Other members
 /// take a turn away only later, and that empties this member's whole queue.
 const TURN_TIME_MAX: Duration = Duration::from_millis(40);
 
 /// Likewise for a batch and its fence, which keeps others waiting for as long as it stands.
-pub const FENCE_TIME_MAX: Duration = Duration::from_secs(2);
+const FENCE_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// A transaction that has queued this long for a row gets 53000. That is thousands ahead of it.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
-
-/// A retry that has been held back this long runs anyway. Its kind may be losing to another, and
-/// not to itself.
-const RETRY_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// What all loops of a member know about hot rows.
 #[derive(Default)]
@@ -45,12 +37,10 @@ pub struct HotRows {
     heat: Mutex<Heat>,
     /// Spares ordinary transactions the lock.
     any: AtomicBool,
-    retries: Mutex<RetryLimits>,
-    pub convoy_queues: Mutex<ConvoyQueues<ConvoyKey, Rider>>,
+    pub lines: Mutex<Lines<Route, Rider>>,
 }
 
 impl HotRows {
-    /// Calls `use_it` with the record of hot rows locked.
     pub fn with<R>(&self, use_it: impl FnOnce(&mut Heat) -> R) -> R {
         let mut heat = self.heat.lock();
         let result = use_it(&mut heat);
@@ -61,119 +51,63 @@ impl HotRows {
     }
 }
 
-/// What one connection has learned about hot rows, and the turn or fence that it holds.
+/// One connection's part in it.
 #[derive(Default)]
-pub struct Contention {
+pub struct Contender {
     /// Of the running transaction, unless it has lost, or began when nothing was contended.
-    fingerprints: Fingerprints,
+    cues: Cues,
     retry: Retry,
-    /// The shape of the last transaction, if that was a retry.
-    retried: Option<Fingerprint>,
     /// The last row that the running transaction has waited for.
     awaited: Option<Key>,
-    pub escalation: FenceEscalation,
-    priority: Option<Box<HeldPriority>>,
+    pub siege: Siege,
+    advantage: Option<Box<Advantage>>,
 }
 
 /// What the running transaction keeps others waiting with. Dropping it lets them go.
-struct HeldPriority {
+struct Advantage {
     turn: Option<Turn>,
     fence: Option<Fence>,
     expiry: Pin<Box<Sleep>>,
 }
 
-impl Contention {
-    /// Whether the running transaction holds a turn or a fence.
+impl Contender {
     pub fn keeps_others_waiting(&self) -> bool {
-        self.priority.is_some()
+        self.advantage.is_some()
     }
 
-    /// Gives up a turn or a fence that has been held for too long.
     pub fn poll_expiry(&mut self, cx: &mut Context) {
-        self.priority.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
+        self.advantage.take_if(|it| it.expiry.as_mut().poll(cx).is_ready());
     }
 
-    fn hold_turn(&mut self, turn: Turn) {
-        let expiry = Box::pin(sleep(TURN_TIME_MAX));
-        self.priority = Some(Box::new(HeldPriority { turn: Some(turn), fence: None, expiry }));
+    fn hold(&mut self, turn: Option<Turn>, fence: Option<Fence>, time_max: Duration) {
+        let expiry = Box::pin(sleep(time_max));
+        self.advantage = Some(Box::new(Advantage { turn, fence, expiry }));
     }
 
-    fn hold_fence(&mut self, fence: Fence) {
-        let expiry = Box::pin(sleep(FENCE_TIME_MAX));
-        self.priority = Some(Box::new(HeldPriority { turn: None, fence: Some(fence), expiry }));
-    }
-
-    /// Records that a statement has waited for this row.
     pub fn waited(&mut self, hot: &HotRows, row: Key) {
         hot.with(|heat| heat.waited(row, now()));
         self.awaited = Some(row);
     }
 
-    /// Records that the transaction was rolled back before it had a write set.
-    pub fn lost(&mut self, cause: AbortCause) {
-        if matches!(cause, AbortCause::LocalConflict | AbortCause::Preempted) {
-            self.fingerprints = Fingerprints::default();
-            self.retry = self.awaited.take().map_or(Retry::AfterLoss, Retry::AfterConflict);
-            self.escalation.lost(&[]);
+    pub fn lost(&mut self, cause: Cause) {
+        if matches!(cause, Cause::LocalConflict | Cause::Preempted) {
+            (self.cues, self.retry) = (
+                Cues::default(),
+                self.awaited.take().map_or(Retry::AfterLoss, Retry::AfterConflict),
+            );
+            self.siege.lost(&[]);
         }
     }
 
-    /// Learns which hot rows the transaction has written, and gives up its turn and its fence to
-    /// the commit. An ordinary transaction has neither, and then this does nothing.
-    pub fn before_commit(
-        &mut self,
-        hot: &HotRows,
-        write_set: &mut Bytes,
-    ) -> (Option<Turn>, Option<Fence>) {
-        let fingerprints = std::mem::take(&mut self.fingerprints);
-        if !fingerprints.is_empty() {
-            let claims = claims_of(write_set);
-            hot.with(|heat| heat.learn(&[&fingerprints], &claims, now()));
-        }
-        let (turn, mut fence) =
-            self.priority.take().map(|it| (it.turn, it.fence)).unwrap_or_default();
-        if let Some(id) = fence.as_ref().map(Fence::id)
-            && let Ok(set) = codec::decode::<WriteSet>(write_set)
-        {
-            match set.fence {
-                // A schema change has raised a fence of its own, and ours would be in its way.
-                Some(_) => drop(fence.take()),
-                None => *write_set = codec::encode(&WriteSet { fence: Some(id), ..set }).into(),
-            }
-        }
-        (turn, fence)
-    }
-
-    /// Remembers on which row a write set has lost, if it has, for the connection's next try.
-    pub fn after_commit(
-        &mut self,
-        hot: &HotRows,
-        write_set: &[u8],
-        outcome: &Result<Verdict, CommitError>,
-    ) {
-        match *outcome {
-            Ok(Verdict::Conflict { claim, key, .. }) => {
-                let set = decode(write_set);
-                if let Some((_, claim)) = set.all_claims().nth(claim as usize) {
-                    hot.with(|heat| heat.lost(claim, now()));
-                }
-                self.retry = Retry::AfterConflict(key);
-                self.escalation.lost(&set.claims);
-            }
-            Ok(Verdict::Reserved { .. }) => {}
-            _ => self.escalation = FenceEscalation::default(),
-        }
-    }
-
-    /// Records that the transaction has ended without a write set, and lets others go.
+    /// The transaction has ended without a write set.
     pub fn ended(&mut self, hot: &HotRows) {
-        self.priority = None;
+        self.advantage = None;
         if self.retry == Retry::No {
-            self.escalation = FenceEscalation::default();
+            self.siege = Siege::default();
         }
-        let fingerprints = std::mem::take(&mut self.fingerprints);
-        if !fingerprints.is_empty() {
-            hot.with(|heat| heat.learn(&[&fingerprints], &[], now()));
+        let cues = std::mem::take(&mut self.cues);
+        if !cues.is_empty() {
+            hot.with(|heat| heat.learn(&[&cues], &[], now()));
         }
     }
 }
@@ -196,69 +130,86 @@ pub async fn queue_for(attachment: &Attachment, keys: &[Key]) -> Result<Turn, Co
     Ok(turn)
 }
 
+/// Commits a write set, and submits it again while a fence turns it away, for about as long as a
+/// batch's fence stands. That is safe, since a write set that loses leaves no trace. It then loses
+/// only if it really conflicts with whatever the fence was for.
+pub async fn commit_past_fences(
+    replicator: &Replicator,
+    write_set: Bytes,
+    mut turn: Option<Turn>,
+    mut rows: Option<Undecided>,
+) -> Result<Verdict, CommitError> {
+    let mut first_refused_at = None;
+    loop {
+        // The replicator holds this verdict back until the fence has fallen, or for a second.
+        let outcome = replicator.commit_in_turn(write_set.clone(), turn.take(), rows.take()).await;
+        // A schema change must start again, and so must one whose own fence or advisory locks have fallen.
+        let must_restart = |set: WriteSet| {
+            set.fence.is_some()
+                || set.job.is_some()
+                || set.locks.is_some_and(|it| it.confirms_release)
+        };
+        if !matches!(outcome, Ok(Verdict::Fenced { .. }))
+            || must_restart(decode(&write_set))
+            || *first_refused_at.get_or_insert_with(now) + FENCE_TIME_MAX <= now()
+        {
+            return outcome;
+        }
+    }
+}
+
+pub fn decode(write_set: &[u8]) -> WriteSet<'_> {
+    // The replicator refuses one that is malformed.
+    codec::decode(write_set).unwrap_or_default()
+}
+
 /// All claims of a write set. Under READ COMMITTED those on rows are late claims.
 pub fn claims_of(write_set: &[u8]) -> Vec<Claim> {
     decode(write_set).all_claims().map(|(_, claim)| claim).collect()
 }
 
-impl ClientTask<'_> {
-    /// Gets the transaction a turn, a place in a convoy or a fence, if it is likely to lose
-    /// without. Returns false if it no longer needs a backend.
+impl Client<'_> {
+    /// Holds a transaction back until it has a good chance. Returns false if it no longer needs
+    /// a backend.
     pub(super) async fn contend(&mut self, role: &PoolRole) -> bool {
         let hot = &self.attachment.hot;
-        self.contention.priority = None;
-        self.contention.awaited = None;
-        if let Some(shape) = self.contention.retried.take() {
-            hot.retries.lock().count(shape, self.contention.retry != Retry::No, now());
-        }
-        if !hot.any.load(Relaxed) && !self.contention.escalation.has_begun() {
+        (self.contender.advantage, self.contender.awaited) = (None, None);
+        if !hot.any.load(Relaxed) && !self.contender.siege.has_begun() {
             return true;
         }
-        let fingerprints = self.conversation.fingerprints(role.oid);
-        if fingerprints.is_empty() {
+        let cues = self.conversation.cues(role.oid);
+        if cues.is_empty() {
             return true;
         }
-        let retry = std::mem::take(&mut self.contention.retry);
-        let now = now();
-        if let Some(scope) = self.contention.escalation.take_scope() {
-            self.contention.fingerprints = fingerprints;
-            return Box::pin(self.raise_fence(scope)).await;
+        let (retry, now) = (std::mem::take(&mut self.contender.retry), now());
+        if let Some(enclosure) = self.contender.siege.take_enclosure() {
+            self.contender.cues = cues;
+            return Box::pin(self.raise_fence(enclosure)).await;
         }
-        let retried = fingerprints.iter().next().filter(|_| retry != Retry::No);
-        let queue = retried.and_then(|shape| hot.retries.lock().queue(shape, rand::random(), now));
-        // If retries keep losing, the row that this one lost on is not the one that it will want.
-        let hint = if queue.is_some() { Retry::No } else { retry };
-        let (mut keys, may_batch) =
-            hot.with(|it| (it.advise(&fingerprints, hint, now), it.may_batch(&fingerprints, now)));
-        let queue = queue.filter(|_| keys.is_empty());
-        keys.extend(queue);
-        if !keys.is_empty() && may_batch && self.conversation.take_barrier_back() {
-            self.contention.retry = retry;
-            return false;
-        }
-        self.contention.retried = retried;
+        let (keys, may_ride) =
+            hot.with(|it| (it.advise(&cues, retry, now), it.may_ride(&cues, now)));
         if !keys.is_empty()
-            && may_batch
-            && let Some(batched) = self.conversation.enqueue_in_convoy()
+            && may_ride
+            && let Some(trip) = self.conversation.board()
         {
-            self.contention.escalation = FenceEscalation::default();
-            Box::pin(self.run_in_convoy(batched, fingerprints, keys, role)).await;
+            self.contender.siege = Siege::default();
+            Box::pin(self.ride(trip, cues, keys, role)).await;
             return false;
         }
-        self.contention.fingerprints = fingerprints;
+        self.contender.cues = cues;
         // With locking it queues for the row itself, and need not keep others waiting before that.
         keys.is_empty()
             || self.conversation.session().locking
-            || Box::pin(self.wait_for_turns(&keys, queue.is_some())).await
+            || Box::pin(self.wait_for_turns(&keys)).await
     }
 
     // If either of these two fails, the member is out of service, which the transaction will be
     // told in the usual way.
 
-    async fn raise_fence(&mut self, scope: FenceScope) -> bool {
-        let keys = match scope {
-            FenceScope::Rows(keys) => keys,
-            FenceScope::Tables(tables) => {
+    async fn raise_fence(&mut self, enclosure: Enclosure) -> bool {
+        let keys = match enclosure {
+            Enclosure::Rows(keys) => keys,
+            Enclosure::Tables(tables) => {
                 let lockable = pin!(self.attachment.roles.lockable(tables));
                 let Some(keys) = self.during(Need::Backend, lockable).await else { return false };
                 keys
@@ -270,28 +221,69 @@ impl ClientTask<'_> {
         let fence = self.attachment.replicator.fence(FenceId(rand::random()));
         let raised = self.during(Need::Backend, pin!(fence.enclose(keys))).await;
         if matches!(raised, Some(Ok(_))) {
-            self.contention.hold_fence(fence);
+            self.contender.hold(None, Some(fence), FENCE_TIME_MAX);
         }
         raised.is_some()
     }
 
-    async fn wait_for_turns(&mut self, keys: &[Key], is_retry_limit: bool) -> bool {
-        let wait_max = if is_retry_limit { RETRY_WAIT_MAX } else { TURN_WAIT_MAX };
+    async fn wait_for_turns(&mut self, keys: &[Key]) -> bool {
         let queued = queue_for(self.attachment, keys);
-        let began = now();
-        let queued = timeout(wait_max, queued);
+        let (began, queued) = (now(), timeout(TURN_WAIT_MAX, queued));
         let waited = self.during(Need::Backend, pin!(queued)).await;
-        self.slot.event_loop.record(LatencyStage::Turn, now() - began);
+        self.seat.home.record(Stage::Turn, now() - began);
         match waited {
             Some(Ok(Ok(turn))) => {
-                turn.hurry(&self.slot.event_loop.busy_poll);
-                self.contention.hold_turn(turn);
+                turn.hurry(&self.seat.home.vigil);
+                self.contender.hold(Some(turn), None, TURN_TIME_MAX);
             }
             Some(Ok(Err(_))) => {}
-            Some(Err(_)) if is_retry_limit => {}
             Some(Err(_)) => return !self.conversation.shed(),
             None => return false,
         }
         true
+    }
+
+    /// Gets the verdict. The turns pass on right behind the write set.
+    pub(super) async fn certify(
+        &mut self,
+        mut write_set: Bytes,
+    ) -> Option<Result<Verdict, CommitError>> {
+        let Attachment { replicator, hot, .. } = &**self.attachment;
+        let cues = std::mem::take(&mut self.contender.cues);
+        if !cues.is_empty() {
+            let claims = claims_of(&write_set);
+            hot.with(|heat| heat.learn(&[&cues], &claims, now()));
+        }
+        let (turn, mut fence) =
+            self.contender.advantage.take().map(|it| (it.turn, it.fence)).unwrap_or_default();
+        if let Some(id) = fence.as_ref().map(Fence::id)
+            && let Ok(set) = codec::decode::<WriteSet>(&write_set)
+        {
+            match set.fence {
+                // A schema change has raised a fence of its own, and ours would be in its way.
+                Some(_) => drop(fence.take()),
+                None => write_set = codec::encode(&WriteSet { fence: Some(id), ..set }).into(),
+            }
+        }
+        let outcome = if self.conversation.is_job() {
+            drop(turn);
+            Box::pin(self.commit_job(&write_set)).await?
+        } else {
+            let commit = commit_past_fences(replicator, write_set.clone(), turn, self.rows.take());
+            self.during(Need::Verdict, pin!(commit)).await?
+        };
+        match outcome {
+            Ok(Verdict::Conflict { claim, key, .. }) => {
+                let set = decode(&write_set);
+                if let Some((_, claim)) = set.all_claims().nth(claim as usize) {
+                    hot.with(|heat| heat.lost(claim, now()));
+                }
+                self.contender.retry = Retry::AfterConflict(key);
+                self.contender.siege.lost(&set.claims);
+            }
+            Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => {}
+            _ => self.contender.siege = Siege::default(),
+        }
+        Some(outcome)
     }
 }

@@ -1,8 +1,8 @@
 //! Notices a thread of the gateway that has stopped running its tasks.
 //!
 //! Time alone does not show that, because a thread also stands still while the process is paused or
-//! the machine is overloaded. So only time that the thread had the use of counts: the processor
-//! time that it spent, and the samples at which it was asleep although a timer was due.
+//! the machine is overloaded. So only time that the thread had the use of counts: the processor time
+//! that it spent, and the samples at which it was asleep although a timer was due.
 
 use std::fs::File;
 use std::io;
@@ -18,14 +18,14 @@ pub const SAMPLE_PERIOD: Duration = Duration::from_millis(500);
 const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 /// Shows other threads whether one thread's runtime is turning.
-pub struct ThreadHeartbeat {
+pub struct Heartbeat {
     metrics: RuntimeMetrics,
     /// The thread's `stat` in `/proc`.
     stat: File,
 }
 
-impl ThreadHeartbeat {
-    /// Starts a timer that keeps `runtime` turning. It must be called on the thread that runs it.
+impl Heartbeat {
+    /// Must be called on the thread that runs `runtime`.
     pub fn start(runtime: &Handle) -> io::Result<Self> {
         runtime.spawn(async {
             loop {
@@ -35,14 +35,14 @@ impl ThreadHeartbeat {
         Ok(Self { metrics: runtime.metrics(), stat: File::open("/proc/thread-self/stat")? })
     }
 
-    fn sample(&self) -> Option<ThreadSample> {
+    fn sample(&self) -> Option<Sample> {
         let mut bytes = [0; 1024];
         let length = self.stat.read_at(&mut bytes, 0).ok()?;
         let (_name, fields) = str::from_utf8(&bytes[..length]).ok()?.rsplit_once(')')?;
         let fields: Vec<_> = fields.split_whitespace().collect();
         let time = |index: usize| fields.get(index)?.parse::<u64>().ok();
         let ticks = time(11)? + time(12)?;
-        Some(ThreadSample {
+        Some(Sample {
             // Tokio adds to this after every few dozen tasks. A task of our own would have to wait
             // behind all that are ready, and make a loop with a long queue look frozen.
             progress: self.metrics.worker_total_busy_duration(0),
@@ -53,7 +53,7 @@ impl ThreadHeartbeat {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct ThreadSample {
+struct Sample {
     /// Changes whenever the runtime turns.
     progress: Duration,
     processor_time: Duration,
@@ -62,13 +62,13 @@ struct ThreadSample {
 
 /// What is known of one thread.
 #[derive(Default)]
-struct ThreadRecord {
-    last: ThreadSample,
+struct Record {
+    last: Sample,
     frozen_for: Duration,
 }
 
-impl ThreadRecord {
-    fn add(&mut self, sample: ThreadSample) {
+impl Record {
+    fn add(&mut self, sample: Sample) {
         let last = std::mem::replace(&mut self.last, sample);
         if sample.progress != last.progress {
             self.frozen_for = Duration::ZERO;
@@ -84,12 +84,12 @@ impl ThreadRecord {
 
 /// Watches the event loops and the thread that accepts clients.
 pub struct Watchdog {
-    threads: Vec<(ThreadHeartbeat, ThreadRecord)>,
+    threads: Vec<(Heartbeat, Record)>,
 }
 
 impl Watchdog {
-    pub(super) fn new(heartbeats: Vec<ThreadHeartbeat>) -> Self {
-        Self { threads: heartbeats.into_iter().map(|it| (it, ThreadRecord::default())).collect() }
+    pub(super) fn new(heartbeats: Vec<Heartbeat>) -> Self {
+        Self { threads: heartbeats.into_iter().map(|it| (it, Record::default())).collect() }
     }
 
     /// Returns for how long the worst thread is known to have been frozen. It takes no lock.
@@ -101,7 +101,7 @@ impl Watchdog {
     }
 }
 
-/// How a thread is made to freeze, to test what the member does about it.
+/// How a thread is made to freeze, to rehearse what the member does about it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Freeze {
@@ -110,7 +110,6 @@ pub enum Freeze {
 }
 
 impl Freeze {
-    /// Freezes the calling thread.
     pub(super) fn inflict(self) -> ! {
         loop {
             match self {
@@ -125,26 +124,26 @@ impl Freeze {
 mod tests {
     use super::*;
 
-    fn frozen_after_twenty(sample: impl Fn(u32) -> ThreadSample) -> Duration {
-        let mut record = ThreadRecord::default();
+    fn frozen_after_twenty(sample: impl Fn(u32) -> Sample) -> Duration {
+        let mut record = Record::default();
         (1..=20).for_each(|number| record.add(sample(number)));
         record.frozen_for
     }
 
     #[test]
     fn only_time_that_the_thread_could_have_used_counts() {
-        let still = ThreadSample::default();
-        let spinning = |n| ThreadSample { processor_time: n * SAMPLE_PERIOD, ..still };
+        let still = Sample::default();
+        let spinning = |n| Sample { processor_time: n * SAMPLE_PERIOD, ..still };
         assert_eq!(frozen_after_twenty(spinning), 20 * SAMPLE_PERIOD);
         assert_eq!(
-            frozen_after_twenty(|_| ThreadSample { is_asleep: true, ..still }),
+            frozen_after_twenty(|_| Sample { is_asleep: true, ..still }),
             20 * SAMPLE_PERIOD
         );
 
-        let working = |n| ThreadSample { progress: n * SAMPLE_PERIOD, ..spinning(n) };
+        let working = |n| Sample { progress: n * SAMPLE_PERIOD, ..spinning(n) };
         assert_eq!(frozen_after_twenty(working), Duration::ZERO);
         assert_eq!(frozen_after_twenty(|_| still), Duration::ZERO, "it was starved or stopped");
-        let machine_paused = |_| ThreadSample { processor_time: Duration::from_secs(600), ..still };
+        let machine_paused = |_| Sample { processor_time: Duration::from_secs(600), ..still };
         assert_eq!(frozen_after_twenty(machine_paused), SAMPLE_PERIOD);
     }
 
@@ -152,7 +151,7 @@ mod tests {
     #[test]
     fn a_runtime_shows_progress_while_it_works_through_a_long_queue() {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let heartbeat = std::sync::Arc::new(ThreadHeartbeat::start(runtime.handle()).unwrap());
+        let heartbeat = std::sync::Arc::new(Heartbeat::start(runtime.handle()).unwrap());
         let seen = runtime.block_on(async {
             let look = |_| {
                 let heartbeat = heartbeat.clone();

@@ -61,9 +61,7 @@ WITH namespace AS (
            rolcreatedb, rolcanlogin, rolbypassrls, rolconnlimit, rolvaliduntil, rolpassword IS NULL)
     FROM pg_authid
   UNION ALL
-    SELECT 'role ' || member::regrole, concat_ws(' ', roleid::regrole, admin_option,
-           -- These two exist from PostgreSQL 16 on.
-           to_jsonb(m) ->> 'inherit_option', to_jsonb(m) ->> 'set_option')
-    FROM pg_auth_members m
+    SELECT 'role ' || member::regrole, concat_ws(' ', roleid::regrole, admin_option)
+    FROM pg_auth_members
 )
 SELECT object, md5(string_agg(body, E'\n' ORDER BY body COLLATE "C")) FROM definition GROUP BY object

@@ -9,15 +9,13 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use interlock_writeset::MemberId;
-use jiff::SignedDuration;
 use serde::{Deserialize, Serialize};
 pub use size::Size;
 pub(crate) use sizing::Sizing;
 pub(crate) use validate::{is_address, is_name};
 
-use crate::error::{Error, IoContext, Result};
+use crate::error::{Context, Error, Result};
 
-/// All settings of a member.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -43,11 +41,7 @@ pub struct Config {
     #[serde(default)]
     pub replication: Replication,
     #[serde(default)]
-    pub comparison: ComparisonConfig,
-    #[serde(default)]
-    pub postgres: PostgresConfig,
-    /// Set if this member archives its WAL and takes backups.
-    pub archive: Option<ArchiveConfig>,
+    pub postgres: Postgres,
 }
 
 fn default_runtime_dir() -> PathBuf {
@@ -67,7 +61,6 @@ pub struct Machine {
     pub dedicated: Option<bool>,
 }
 
-/// The `[clients]` section: how the gateway serves PostgreSQL clients.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Clients {
@@ -76,10 +69,6 @@ pub struct Clients {
     pub key: Option<PathBuf>,
     /// Turn away clients that do not ask for TLS.
     pub require_tls: bool,
-    /// Connections from these ranges begin with a PROXY header, which gives the client's address.
-    pub proxies: Vec<ipnet::IpNet>,
-    /// Let clients in whatever `interlock.hba` says, to mend rules that have locked everybody out.
-    pub ignore_hba: bool,
     /// Event loops, each with a pool of backends.
     pub loops: Option<usize>,
     /// Cores for the loops, each shared with that loop's backends. Empty leaves that to `machine.dedicated`.
@@ -104,8 +93,6 @@ impl Default for Clients {
             certificate: None,
             key: None,
             require_tls: false,
-            proxies: Vec::new(),
-            ignore_hba: false,
             loops: None,
             pin_to_cores: Vec::new(),
             connections_max: None,
@@ -118,7 +105,6 @@ impl Default for Clients {
     }
 }
 
-/// The `[peers]` section: how this member reaches the others.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Peers {
@@ -127,7 +113,7 @@ pub struct Peers {
     pub advertise: Option<String>,
     /// Other members' `host:port`, by which a member with an empty disk finds its group.
     pub seeds: Vec<String>,
-    /// For testing partitions: members whose traffic is dropped from the start.
+    /// For rehearsing partitions: members whose traffic is dropped from the start.
     pub blocked: Vec<MemberId>,
     pub authority: Option<PathBuf>,
     pub certificate: Option<PathBuf>,
@@ -149,13 +135,11 @@ impl Default for Peers {
 }
 
 impl Peers {
-    /// The `host:port` at which the other members reach this one.
     pub fn address(&self) -> String {
         self.advertise.clone().unwrap_or_else(|| self.listen.to_string())
     }
 }
 
-/// The `[http]` section: status, metrics and administrative calls.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Http {
@@ -171,20 +155,19 @@ impl Default for Http {
     }
 }
 
-/// The `[replication]` section: the log, the appliers and state transfer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Replication {
     /// How much applied log to keep for members that are away.
     pub log_retention: Size,
     pub appliers: Option<usize>,
-    /// No longer has an effect. It is read so that older settings files still load.
-    pub fence_max_ms: Option<u64>,
     pub write_set_max: Size,
     /// What a state transfer may send each second.
     pub transfer_rate: Size,
     /// A member that is further behind refuses writes, and reads that did not ask to be local.
     pub staleness_max_ms: u64,
+    /// How long a schema change may keep writers off its tables.
+    pub fence_max_ms: u64,
     /// The operator promises that this member's disk is never replaced by an older copy of itself.
     pub disk_never_rolled_back: bool,
 }
@@ -194,76 +177,27 @@ impl Default for Replication {
         Self {
             log_retention: Size::gigabytes(4),
             appliers: None,
-            fence_max_ms: None,
             write_set_max: Size::megabytes(64 << 10),
             transfer_rate: Size::megabytes(200),
             staleness_max_ms: 1000,
+            fence_max_ms: 0,
             disk_never_rolled_back: false,
         }
     }
 }
 
-/// The `[comparison]` section: how members compare their data in the background.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ComparisonConfig {
-    /// What it may read each second. Zero turns it off.
-    pub rate: Size,
-    /// The least time from the start of one pass to that of the next.
-    pub interval_s: u64,
-}
-
-impl Default for ComparisonConfig {
-    fn default() -> Self {
-        Self { rate: Size::megabytes(8), interval_s: 600 }
-    }
-}
-
-/// The `[postgres]` section: which PostgreSQL to run, and its settings.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct PostgresConfig {
-    /// The major version of a new database. A member runs the version that its database has.
-    pub version: Option<u32>,
-    /// Where `postgres` and `initdb` are. Unset, they are looked for in the usual places.
+pub struct Postgres {
+    /// Where `postgres` and `initdb` are. Unset, where they were at build time, or else where
+    /// `pg_config` says.
     pub bin_dir: Option<PathBuf>,
     /// Who PostgreSQL runs as when the member is root. Unset, `postgres`.
     pub user: Option<String>,
-    /// Unset, the library for that version beside the executable or in `/usr/lib/interlock`.
+    /// Unset, the library beside the executable or in `/usr/lib/interlock`.
     pub extension: Option<PathBuf>,
-    /// Rebuild all indexes at a start, if this machine's locales differ from the database's.
-    pub reindex_for_locales: bool,
     /// Laid over the settings that the member derives.
     pub settings: BTreeMap<String, toml::Value>,
-}
-
-/// The `[archive]` section: point-in-time recovery with pgBackRest.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ArchiveConfig {
-    /// pgBackRest's own settings, which say where the repository is.
-    pub pgbackrest_config: PathBuf,
-    /// How often the segment that is being written is closed and archived.
-    pub flush_every: SignedDuration,
-    pub full_backup_every: SignedDuration,
-    pub incremental_backup_every: SignedDuration,
-    /// How far back a restore can reach.
-    pub retention_days: u16,
-    /// The most WAL that may wait to be archived. Beyond that it is dropped.
-    pub queue_max: Size,
-}
-
-impl Default for ArchiveConfig {
-    fn default() -> Self {
-        Self {
-            pgbackrest_config: "/etc/interlock/pgbackrest.conf".into(),
-            flush_every: SignedDuration::from_secs(60),
-            full_backup_every: SignedDuration::from_hours(168),
-            incremental_backup_every: SignedDuration::from_hours(24),
-            retention_days: 14,
-            queue_max: Size::gigabytes(64),
-        }
-    }
 }
 
 impl Config {
@@ -281,9 +215,7 @@ impl Config {
             peers: Peers::default(),
             http: Http::default(),
             replication: Replication::default(),
-            comparison: ComparisonConfig::default(),
-            postgres: PostgresConfig::default(),
-            archive: None,
+            postgres: Postgres::default(),
         }
     }
 
@@ -309,7 +241,6 @@ impl Config {
         Ok(config)
     }
 
-    /// Writes the settings as TOML, without comments.
     pub fn save(&self, path: &Path) -> Result<()> {
         let text = toml::to_string(self).map_err(|error| Error::Settings(error.to_string()))?;
         std::fs::write(path, text).on("write", path)
@@ -327,9 +258,9 @@ impl Config {
             &mut self.postgres.bin_dir,
             &mut self.postgres.extension,
         ];
-        let pgbackrest = self.archive.iter_mut().map(|archive| &mut archive.pgbackrest_config);
-        let required = [&mut self.data_dir, &mut self.runtime_dir];
-        for path in optional.into_iter().flatten().chain(pgbackrest).chain(required) {
+        for path in
+            optional.into_iter().flatten().chain([&mut self.data_dir, &mut self.runtime_dir])
+        {
             *path = base.join(&path);
         }
     }

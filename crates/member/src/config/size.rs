@@ -30,7 +30,6 @@ impl Size {
     }
 }
 
-/// This text could not be read as a [`Size`].
 #[derive(Debug, thiserror::Error)]
 #[error("invalid size \"{0}\": write a whole number and one of B, kB, MB, GB or TB")]
 pub struct InvalidSize(String);

@@ -17,10 +17,6 @@ const PINNED_LOOPS_MAX: usize = 20;
 /// With fewer, the real-time threads would queue behind one another.
 const REAL_TIME_CORES_MIN: usize = 2;
 
-/// Their full batches have thousands of reads under way, which is more than a disk takes at once.
-const APPLIERS_MAX: usize = 32;
-
-/// The memory, cores, threads and backends that a member uses.
 #[derive(Clone, Debug)]
 pub(crate) struct Sizing {
     pub memory: Size,
@@ -34,7 +30,6 @@ pub(crate) struct Sizing {
 }
 
 impl Sizing {
-    /// Works out the sizes from the settings and from what this process is allowed.
     pub fn of(config: &Config) -> Self {
         let allowed = sched_getaffinity(getpid()).unwrap_or_default();
         let allowed = (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true));
@@ -52,9 +47,6 @@ impl Sizing {
         if !machine.dedicated.unwrap_or(seems_dedicated) {
             own.clear();
         }
-
-        // Appliers that wait for the disk leave their cores to others.
-        let appliers = if own.is_empty() { cores } else { 2 * cores };
 
         let mut loop_cores = clients.pin_to_cores.clone();
         if loop_cores.is_empty() && PINNED_MACHINE_CORES.contains(&own.len()) {
@@ -75,7 +67,7 @@ impl Sizing {
             loops,
             loop_cores,
             real_time_cores: own,
-            appliers: config.replication.appliers.unwrap_or(appliers.clamp(2, APPLIERS_MAX)),
+            appliers: config.replication.appliers.unwrap_or((cores / 2).clamp(2, 8)),
             backends_max: clients.backends_max.unwrap_or((loops * 48).max(96)),
         }
     }

@@ -8,8 +8,7 @@ use crate::postgres::settings;
 const NAME_BYTES_MAX: usize = 63;
 
 impl Config {
-    /// Checks the settings. It reports every problem at once, so that they can all be fixed
-    /// together.
+    /// Reports every problem at once, so that fixing a file takes one round.
     pub fn validate(&self) -> Result<()> {
         let Self { clients, peers, http, replication, machine, .. } = self;
         let peer_tls = [&peers.authority, &peers.certificate, &peers.key].map(Option::is_some);
@@ -78,20 +77,6 @@ impl Config {
                 (Size(32 << 10)..=Size::gigabytes(1)).contains(&replication.transfer_rate),
                 "replication.transfer_rate must be between 32kB and 1GB",
             ),
-            (
-                self.archive
-                    .iter()
-                    .flat_map(|it| {
-                        [it.flush_every, it.full_backup_every, it.incremental_backup_every]
-                    })
-                    .all(|interval| interval.as_secs() >= 1),
-                "an interval in [archive] is under a second",
-            ),
-            (self.archive.iter().all(|it| it.retention_days >= 1), "archive.retention_days is 0"),
-            (
-                self.archive.iter().all(|it| it.queue_max >= Size::megabytes(64)),
-                "archive.queue_max must be at least 64MB",
-            ),
         ];
         let broken = rules.iter().filter(|(holds, _)| !holds).map(|(_, rule)| rule.to_string());
         let overrides = self.postgres.settings.iter();
@@ -101,18 +86,15 @@ impl Config {
         if problems.is_empty() { Ok(()) } else { Err(Error::Settings(problems.join("; "))) }
     }
 
-    /// The group's id as a number, if it is well-formed.
     pub(crate) fn group_id(&self) -> Option<u128> {
         u128::from_str_radix(&self.group, 16).ok().filter(|_| self.group.len() == 32)
     }
 }
 
-/// Whether `name` can be a PostgreSQL identifier as it is.
 pub(crate) fn is_name(name: &str) -> bool {
     (1..=NAME_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control)
 }
 
-/// Whether `address` has the form `host:port`.
 pub(crate) fn is_address(address: &str) -> bool {
     let parts = address.rsplit_once(':');
     parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())

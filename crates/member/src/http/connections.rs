@@ -12,18 +12,17 @@ use tokio::sync::oneshot;
 const CONNECTIONS_MAX: usize = 512;
 
 /// In order of arrival. Dropping a sender closes that connection.
-type OpenConnections = Arc<Mutex<BTreeMap<u64, oneshot::Sender<()>>>>;
+type Open = Arc<Mutex<BTreeMap<u64, oneshot::Sender<()>>>>;
 
-/// The HTTP connections that are open.
 #[derive(Default)]
 pub struct Connections {
-    open: OpenConnections,
+    open: Open,
     arrivals: u64,
 }
 
 /// Counts one connection until it is dropped.
-pub struct HttpConnection {
-    open: OpenConnections,
+pub struct Connection {
+    open: Open,
     number: u64,
     /// Its own sender, once it is exempt.
     keep: OnceLock<oneshot::Sender<()>>,
@@ -31,7 +30,7 @@ pub struct HttpConnection {
 
 impl Connections {
     /// Counts a new connection. The receiver resolves when it must close to make room.
-    pub fn add(&mut self) -> (HttpConnection, oneshot::Receiver<()>) {
+    pub fn add(&mut self) -> (Connection, oneshot::Receiver<()>) {
         self.arrivals += 1;
         let (keep, evicted) = oneshot::channel();
         let mut open = self.open.lock();
@@ -40,17 +39,13 @@ impl Connections {
             open.pop_first();
         }
         (
-            HttpConnection {
-                open: self.open.clone(),
-                number: self.arrivals,
-                keep: OnceLock::new(),
-            },
+            Connection { open: self.open.clone(), number: self.arrivals, keep: OnceLock::new() },
             evicted,
         )
     }
 }
 
-impl HttpConnection {
+impl Connection {
     /// Stops counting the connection, for an operator's call that may take hours.
     pub fn exempt(&self) {
         if let Some(keep) = self.open.lock().remove(&self.number) {
@@ -59,7 +54,7 @@ impl HttpConnection {
     }
 }
 
-impl Drop for HttpConnection {
+impl Drop for Connection {
     fn drop(&mut self) {
         self.open.lock().remove(&self.number);
     }

@@ -23,9 +23,9 @@ use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Mutex;
 
-use self::connections::{Connections, HttpConnection};
+use self::connections::{Connection, Connections};
+use crate::State;
 use crate::member::Member;
-use crate::{State, history};
 
 /// As many as the kernel allows. A connection that finds the backlog full is delayed by a second.
 const BACKLOG: u32 = 65_535;
@@ -34,10 +34,7 @@ const BACKLOG: u32 = 65_535;
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(5);
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 
-/// How far `/history/recent` reaches back.
-const RECENT_SECONDS: u64 = 10;
-
-/// `/group` and `/history` ask every member, so callers without a credential must not set their pace.
+/// `/group` visits every member, so callers without a credential must not set its pace.
 const GROUP_AGE_MAX: Duration = Duration::from_millis(200);
 
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -48,30 +45,9 @@ type Response = hyper::Response<Full<Bytes>>;
 struct Site {
     member: Arc<Member>,
     token: Option<String>,
-    group: Recent,
-    history: Recent,
-    recent_history: Recent,
+    group: Mutex<Option<(Instant, Bytes)>>,
 }
 
-/// The last answer that was gathered from all members.
-#[derive(Default)]
-struct Recent(Mutex<Option<(Instant, Bytes)>>);
-
-impl Recent {
-    /// Returns that answer, or gathers a new one if it is too old.
-    async fn get(&self, gather: impl Future<Output = String>) -> Bytes {
-        let mut last = self.0.lock().await;
-        if let Some((when, json)) = &*last
-            && when.elapsed() < GROUP_AGE_MAX
-        {
-            return json.clone();
-        }
-        let json = gather.await;
-        last.insert((Instant::now(), json.into())).1.clone()
-    }
-}
-
-/// Binds the HTTP address, with the largest backlog that the kernel allows.
 pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
@@ -79,15 +55,8 @@ pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Answers HTTP requests for ever. Without a `token`, administrative calls are refused.
 pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<String>) {
-    let site = Arc::new(Site {
-        member,
-        token,
-        group: Recent::default(),
-        history: Recent::default(),
-        recent_history: Recent::default(),
-    });
+    let site = Arc::new(Site { member, token, group: Mutex::default() });
     let mut connections = Connections::default();
     loop {
         let Ok((socket, from)) = listener.accept().await else {
@@ -121,24 +90,17 @@ impl Site {
         &self,
         request: Request<Incoming>,
         from: SocketAddr,
-        connection: &HttpConnection,
+        connection: &Connection,
     ) -> Response {
         let member = &self.member;
         match (request.method().as_str(), request.uri().path()) {
             // HAProxy checks with OPTIONS unless it is told otherwise.
-            ("GET" | "HEAD" | "OPTIONS", "/ready") => self.probe(|state| state == State::Online),
-            ("GET" | "HEAD" | "OPTIONS", "/health") => self.probe(|state| state != State::Stopped),
+            ("GET" | "HEAD" | "OPTIONS", "/ready") => self.verdict(|state| state == State::Online),
+            ("GET" | "HEAD" | "OPTIONS", "/health") => {
+                self.verdict(|state| state != State::Stopped)
+            }
             ("GET", "/status") => respond(StatusCode::OK, JSON, member.status_json()),
             ("GET", "/group") => respond(StatusCode::OK, JSON, self.group().await),
-            ("GET", "/history") => respond(
-                StatusCode::OK,
-                JSON,
-                self.history.get(history::of_group(member, None)).await,
-            ),
-            ("GET", "/history/recent") => {
-                let gather = history::of_group(member, Some(RECENT_SECONDS));
-                respond(StatusCode::OK, JSON, self.recent_history.get(gather).await)
-            }
             ("GET", "/metrics") => {
                 respond(StatusCode::OK, metrics::CONTENT_TYPE, metrics::render(&member.status()))
             }
@@ -150,22 +112,28 @@ impl Site {
         }
     }
 
-    fn probe(&self, good: impl Fn(State) -> bool) -> Response {
+    fn verdict(&self, good: impl Fn(State) -> bool) -> Response {
         let state = self.member.state();
         let code = if good(state) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
         respond(code, TEXT, format!("{state}\n"))
     }
 
     async fn group(&self) -> Bytes {
-        let ask = async { serde_json::to_string(&self.member.group().await) };
-        self.group.get(async { ask.await.expect("a status is plain data") }).await
+        let mut last = self.group.lock().await;
+        if let Some((when, json)) = &*last
+            && when.elapsed() < GROUP_AGE_MAX
+        {
+            return json.clone();
+        }
+        let json = serde_json::to_vec(&self.member.group().await).expect("a status is plain data");
+        last.insert((Instant::now(), json.into())).1.clone()
     }
 
     async fn admin(
         &self,
         request: Request<Incoming>,
         from: SocketAddr,
-        connection: &HttpConnection,
+        connection: &Connection,
     ) -> Response {
         // From anywhere else, the token would have crossed the network in the clear.
         if !from.ip().to_canonical().is_loopback() {

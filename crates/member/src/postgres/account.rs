@@ -6,12 +6,11 @@ use std::path::Path;
 
 use nix::unistd::{Uid, User};
 
-use crate::error::{Error, IoContext, Result};
+use crate::error::{Context, Error, Result};
 use crate::files;
 
-/// The operating-system user that PostgreSQL runs as.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PostgresUser {
+pub enum Account {
     /// The member is not root, so PostgreSQL runs as the member does.
     Same,
     Other {
@@ -20,8 +19,7 @@ pub enum PostgresUser {
     },
 }
 
-impl PostgresUser {
-    /// Looks up the user `name`, by default `postgres`. It matters only if the member is root.
+impl Account {
     pub fn find(name: Option<&str>) -> Result<Self> {
         if !Uid::effective().is_root() {
             return Ok(Self::Same);
@@ -48,7 +46,7 @@ impl PostgresUser {
         }
     }
 
-    /// Gives a tree to this user, even if its root is already theirs.
+    /// The same, whoever has the root.
     pub fn give_all(self, root: &Path) -> Result<()> {
         let Self::Other { uid, gid } = self else { return Ok(()) };
         files::walk(root, &mut |path| lchown(path, Some(uid), Some(gid)))

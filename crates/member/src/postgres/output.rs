@@ -18,19 +18,13 @@ const LINE_BYTES_MAX: u64 = 8 << 10;
 /// connection, bad data, authorization, unknown database, syntax or access, and intervention.
 const SESSION_CLASSES: [&str; 6] = ["08", "22", "28", "3D", "42", "57"];
 
-/// How the postmaster words a data directory that it cannot even begin with. The member starts
-/// the version that `PG_VERSION` names, so files that are incompatible with it are a mix of versions.
-const DAMAGE_PHRASES: [&str; 5] = [
-    "control file",
-    "pg_control",
-    "not a valid data directory",
-    "could not open directory \"pg_",
-    "database files are incompatible with server",
-];
+/// How the postmaster words a data directory that it cannot even begin with.
+const DAMAGE_PHRASES: [&str; 4] =
+    ["control file", "pg_control", "not a valid data directory", "could not open directory \"pg_"];
 
 /// Why PostgreSQL ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ExitCause {
+pub struct Cause {
     pub message: String,
     /// Its files are at fault, so a copy from another member would help.
     pub damage: bool,
@@ -40,57 +34,35 @@ pub struct ExitCause {
     pub out_of_space: bool,
 }
 
-/// What has been learned from one postmaster's standard error.
 #[derive(Default)]
-pub struct ServerOutput {
+pub struct Output {
     /// Off while PostgreSQL starts and stops, when all it says is routine or ends up as a cause.
     pub relay: AtomicBool,
-    cause: Mutex<Option<ExitCause>>,
+    cause: Mutex<Option<Cause>>,
 }
 
-impl ServerOutput {
-    /// The first fatal message, if there has been one.
-    pub fn cause(&self) -> Option<ExitCause> {
+impl Output {
+    pub fn cause(&self) -> Option<Cause> {
         self.cause.lock().clone()
     }
 
-    /// Reads and logs PostgreSQL's output until `pipe` closes.
     pub async fn follow(self: Arc<Self>, pipe: impl AsyncRead + Unpin) {
         let mut pipe = BufReader::new(pipe);
         let mut bytes = Vec::new();
-        let (mut is_relayed, mut is_cut) = (false, false);
         while let Ok(1..) = (&mut pipe).take(LINE_BYTES_MAX).read_until(b'\n', &mut bytes).await {
             let text = String::from_utf8_lossy(&bytes);
-            // A client can choose what follows a line break or a cut, so that is never parsed.
-            // PostgreSQL puts a tab after each line break within a message.
-            let is_continuation = is_cut || text.starts_with('\t');
-            is_cut = !text.ends_with('\n');
-            let mut line = Line { process: "", sqlstate: "", text: text.trim() };
-            if !is_continuation {
-                line = Line::parse(text.trim_end());
-                is_relayed = self.note(&line);
-            }
-            let [process, sqlstate] =
-                [line.process, line.sqlstate].map(|it| Some(it).filter(|it| !it.is_empty()));
-            match is_relayed {
-                true => tracing::info!(process, sqlstate, "PostgreSQL: {}", line.text),
-                false => tracing::debug!(process, sqlstate, "PostgreSQL: {}", line.text),
+            let line = Line::parse(text.trim_end());
+            if let Some(cause) = line.cause() {
+                // What follows the first cause is its consequence.
+                self.cause.lock().get_or_insert(cause);
+                tracing::debug!("PostgreSQL: {}", line.text);
+            } else if self.relay.load(Ordering::Relaxed) && !line.is_routine() {
+                tracing::info!("PostgreSQL: {}", line.text);
+            } else {
+                tracing::debug!("PostgreSQL: {}", line.text);
             }
             bytes.clear();
         }
-    }
-
-    /// Remembers the line if it says why PostgreSQL ends. Returns whether an operator should see it.
-    fn note(&self, line: &Line) -> bool {
-        let Some(cause) = line.cause() else {
-            // That worker begins before the member has seen PostgreSQL start.
-            let is_from_worker = line.process == "interlock maintenance";
-            return (is_from_worker && line.text.starts_with("LOG"))
-                || (self.relay.load(Ordering::Relaxed) && !line.is_routine());
-        };
-        // What follows the first cause is its consequence.
-        self.cause.lock().get_or_insert(cause);
-        false
     }
 }
 
@@ -108,7 +80,7 @@ impl<'a> Line<'a> {
         }
     }
 
-    fn cause(&self) -> Option<ExitCause> {
+    fn cause(&self) -> Option<Cause> {
         let (severity, message) = self.text.split_once(":  ").unwrap_or(("", self.text));
         let killed = message.contains("was terminated by signal");
         // The FATAL that follows these says only that the file has errors.
@@ -126,7 +98,7 @@ impl<'a> Line<'a> {
             || DAMAGE_PHRASES.iter().any(|phrase| message.contains(phrase));
         let out_of_space = self.sqlstate == "53100" || is_out_of_space(message);
         let damage = blames_files && !out_of_space;
-        ends_server.then(|| ExitCause { message: message.to_owned(), damage, killed, out_of_space })
+        ends_server.then(|| Cause { message: message.to_owned(), damage, killed, out_of_space })
     }
 
     fn is_routine(&self) -> bool {
@@ -146,25 +118,12 @@ impl<'a> Line<'a> {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn a_client_cannot_forge_a_cause() {
-        let (start, forged) = ("client backend|01000|WARNING:  ", "x|XX000|PANIC:  control file\n");
-        let padding = " ".repeat(LINE_BYTES_MAX as usize - start.len());
-        let printed = format!("{start}\n\t{forged}{start}{padding}{forged}");
-        let output = Arc::new(ServerOutput::default());
-        output.clone().follow(printed.as_bytes()).await;
-        assert_eq!(output.cause(), None);
-        output.clone().follow(forged.as_bytes()).await;
-        assert!(output.cause().is_some());
-    }
-
     #[test]
     fn only_bad_files_count_as_damage() {
         let cases = [
             ("startup|XX000|PANIC:  could not locate a valid checkpoint record", Some(true)),
             ("FATAL:  incorrect checksum in control file", Some(true)),
             ("postgres: could not find the database system", Some(true)),
-            ("FATAL:  database files are incompatible with server", Some(true)),
             ("startup|53100|FATAL:  could not extend file: No space left on device", Some(false)),
             (
                 "PANIC:  could not write file \"global/pg_control\": No space left on device",

@@ -1,8 +1,7 @@
-//! Starts and stops the postmaster, and finds out why it ended.
+//! One life of the postmaster.
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
-use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,10 +13,10 @@ use tokio::process::Child;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::output::{ExitCause, ServerOutput};
-use super::{Postgres, inherit_descriptor};
+use super::output::{Cause, Output};
+use super::{Postgres, bequeath};
 use crate::data_dir::{DataDir, PG, RUN};
-use crate::error::{IoContext, Result};
+use crate::error::{Context, Result};
 use crate::files;
 
 const POLL: Duration = Duration::from_millis(10);
@@ -32,21 +31,19 @@ const QUIT_WAIT_MAX: Duration = Duration::from_secs(1);
 const SHARED_MEMORY_LINE: usize = 6;
 const STATUS_LINE: usize = 7;
 
-/// A running postmaster.
 pub struct Server {
     child: Child,
     pid: u32,
     dir: Arc<DataDir>,
-    output: Arc<ServerOutput>,
+    output: Arc<Output>,
     following: JoinHandle<()>,
 }
 
 impl Server {
-    /// Starts the postmaster, after killing any that is left over. Call it from the main thread,
-    /// with which the postmaster then dies.
+    /// Call it from the main thread, with which the postmaster then dies.
     pub async fn spawn(postgres: &Postgres) -> Result<Self> {
         let dir = postgres.dir.clone();
-        let run_lock = Self::clear_leftovers(&dir).await?;
+        let presence = Self::clear_leftovers(&dir).await?;
         // Nothing runs here now, and the pids in these files may have gone to other processes.
         files::remove(&dir.path(PG).join("postmaster.pid"))?;
         files::remove(&dir.path(RUN).join(format!(".s.PGSQL.{}.lock", super::PORT)))?;
@@ -54,10 +51,10 @@ impl Server {
         files::remove(&dir.path(PG).join("postgresql.auto.conf"))?;
 
         let mut command = postgres.server_program(&[], PG);
-        inherit_descriptor(&mut command, run_lock.as_raw_fd());
+        bequeath(&mut command, presence.as_raw_fd());
         command.stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = tokio::process::Command::from(command).spawn().doing("start PostgreSQL")?;
-        let output = Arc::new(ServerOutput::default());
+        let output = Arc::new(Output::default());
         let pipe = child.stderr.take().expect("its errors are piped");
         let following = tokio::spawn(output.clone().follow(pipe));
         let pid = child.id().expect("it has not been waited for");
@@ -68,10 +65,10 @@ impl Server {
     /// inherit a lock on `run`, so holding that lock proves that none is left.
     pub async fn clear_leftovers(dir: &DataDir) -> Result<File> {
         let run = dir.path(RUN);
-        let run_lock = File::open(&run).on("open", &run)?;
+        let presence = File::open(&run).on("open", &run)?;
         loop {
-            match run_lock.try_lock() {
-                Ok(()) => return Ok(run_lock),
+            match presence.try_lock() {
+                Ok(()) => return Ok(presence),
                 Err(fs::TryLockError::Error(error)) => return Err(error).on("lock", &run),
                 Err(fs::TryLockError::WouldBlock) => kill_all_in(dir),
             }
@@ -84,7 +81,7 @@ impl Server {
     }
 
     /// Waits until it accepts connections, however long its crash recovery takes.
-    pub async fn ready(&mut self) -> Result<(), ExitCause> {
+    pub async fn ready(&mut self) -> Result<(), Cause> {
         let pid_file = self.dir.path(PG).join("postmaster.pid");
         let mut segment_removed = false;
         loop {
@@ -106,14 +103,14 @@ impl Server {
     }
 
     /// Waits until the postmaster is gone, and says why it went. Cancel-safe.
-    pub async fn ended(&mut self) -> ExitCause {
+    pub async fn ended(&mut self) -> Cause {
         let status = self.child.wait().await;
         self.output.relay.store(false, Ordering::Relaxed);
         // Its last words may still be in the pipe, which a stray backend can hold open.
         if !self.following.is_finished() {
             let _ = timeout(Duration::from_millis(200), &mut self.following).await;
         }
-        self.output.cause().unwrap_or_else(|| ExitCause {
+        self.output.cause().unwrap_or_else(|| Cause {
             killed: status.as_ref().is_ok_and(|status| status.code().is_none()),
             message: status.map_or_else(|error| error.to_string(), |status| status.to_string()),
             damage: false,
@@ -128,7 +125,7 @@ impl Server {
     }
 
     /// Ends it at once, hung or not. Returns the cause if it had been going down by itself.
-    pub async fn quit(mut self) -> Option<ExitCause> {
+    pub async fn quit(mut self) -> Option<Cause> {
         self.signal(Signal::SIGQUIT, QUIT_WAIT_MAX).await;
         self.signal(Signal::SIGKILL, QUIT_WAIT_MAX).await;
         kill_all_in(&self.dir);
@@ -146,19 +143,9 @@ impl Server {
     }
 }
 
-/// Whether a postmaster on this directory has finished its recovery.
-pub fn is_ready(database: &std::path::Path) -> bool {
-    let text = fs::read_to_string(database.join("postmaster.pid")).unwrap_or_default();
-    text.lines().nth(STATUS_LINE).is_some_and(|status| status.trim() == "ready")
-}
-
 /// Kills the PostgreSQL processes that work in this member's database, and no others.
 fn kill_all_in(dir: &DataDir) {
-    kill_holders(&dir.path(RUN), &dir.path(PG));
-}
-
-/// Kills the processes that have `lock` open and work in `place` or below, but for this one.
-pub fn kill_holders(lock: &Path, place: &Path) {
+    let (database, run) = (dir.path(PG), dir.path(RUN));
     for process in fs::read_dir("/proc").into_iter().flatten().flatten() {
         let Some(pid) = process.file_name().to_str().and_then(|name| name.parse().ok()) else {
             continue;
@@ -166,10 +153,9 @@ pub fn kill_holders(lock: &Path, place: &Path) {
         // An operator's shell may be in the directory too, but it does not hold the lock.
         let holds_lock = || {
             let mut open = fs::read_dir(process.path().join("fd")).into_iter().flatten().flatten();
-            open.any(|descriptor| fs::read_link(descriptor.path()).is_ok_and(|path| path == lock))
+            open.any(|descriptor| fs::read_link(descriptor.path()).is_ok_and(|path| path == run))
         };
-        let works_here =
-            fs::read_link(process.path().join("cwd")).is_ok_and(|it| it.starts_with(place));
+        let works_here = fs::read_link(process.path().join("cwd")).is_ok_and(|it| it == database);
         if works_here && pid != std::process::id().cast_signed() && holds_lock() {
             let _ = kill(Pid::from_raw(pid), Signal::SIGKILL);
         }

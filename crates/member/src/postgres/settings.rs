@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use interlock_link::SYSTEM_ROLE;
 use toml::Value;
 
-use super::{Installation, PORT};
+use super::PORT;
+use super::checkpoints::Spacing;
 use crate::config::{Config, Size, Sizing};
 use crate::data_dir::{DataDir, ETC, LIB, RUN};
 
@@ -62,6 +63,8 @@ const DEFAULTS: &[(&str, &str)] = &[
     // flushed in small pieces, because the log's flushes queue behind each.
     ("wal_init_zero", "off"),
     ("wal_writer_delay", "50ms"),
+    // Just after a checkpoint begins, nearly every write logs a whole page.
+    ("wal_compression", "lz4"),
     // What initdb would write, but the same on every machine.
     ("timezone", "UTC"),
     ("datestyle", "iso, mdy"),
@@ -89,10 +92,6 @@ const DEFAULTS: &[(&str, &str)] = &[
 /// The member's own connections beside the pools and the appliers, with a worker for each job.
 const SPARE_CONNECTIONS: usize = 64;
 
-/// Crash recovery replays the WAL of at most this long: a checkpoint's interval, and the time that
-/// the next one takes.
-const REPLAYED_SECONDS_MAX: f64 = 50.0;
-
 /// Why an override cannot be accepted, if it cannot.
 pub fn objection(name: &str, value: &Value) -> Option<String> {
     let plain = |letter: char| letter.is_ascii_alphanumeric() || "._".contains(letter);
@@ -103,41 +102,19 @@ pub fn objection(name: &str, value: &Value) -> Option<String> {
         "cannot be changed, because the member depends on it"
     } else if value.is_table() || value.is_array() {
         "must be a string, a number or a boolean (quote a name that has a dot in it)"
-    } else if lists_library(name, value, "pg_partman_bgw") {
-        "cannot include pg_partman_bgw, whose worker would run on every member and could commit \
-         on none; have pg_cron run \"CALL run_maintenance_proc()\" instead"
     } else {
         return None;
     };
     Some(format!("postgres.settings.{name} {objection}"))
 }
 
-/// Whether the operator has asked for `library` to be preloaded.
-pub fn is_preloaded(config: &Config, library: &str) -> bool {
-    config.postgres.settings.iter().any(|(name, value)| lists_library(name, value, library))
-}
-
-fn lists_library(name: &str, value: &Value, library: &str) -> bool {
-    let mut words = value.as_str().unwrap_or_default().split([',', ' ', '"', '/', '.']);
-    name.eq_ignore_ascii_case("shared_preload_libraries") && words.any(|word| word == library)
-}
-
-/// The text of `postgresql.conf`: our settings, with the operator's laid over them.
-pub fn postgresql_conf(
-    config: &Config,
-    sizing: &Sizing,
-    dir: &DataDir,
-    installation: &Installation,
-) -> String {
-    let Sizing { memory, appliers, backends_max, loops, .. } = *sizing;
+pub fn postgresql_conf(config: &Config, dir: &DataDir) -> String {
+    let Sizing { memory, appliers, backends_max, loops, .. } = Sizing::of(config);
     let pooled = backends_max + loops * interlock_gateway::RESERVED_BACKENDS;
     let share = |divisor: u64, least_mb: u64, most_mb: u64| {
         Size::megabytes(((memory.0 >> 20) / divisor).clamp(least_mb, most_mb)).to_string()
     };
     let path = |name: &str| dir.shared_path(name).display().to_string();
-    let stagger = config.id.0 % 5;
-    let interval = 30 + 2 * stagger;
-    let completion = REPLAYED_SECONDS_MAX / interval as f64 - 1.0;
     let derived = [
         ("cluster_name", format!("interlock-{}", config.id)),
         ("port", PORT.to_string()),
@@ -153,62 +130,33 @@ pub fn postgresql_conf(
         ("effective_cache_size", share(2, 32, 1 << 22)),
         ("maintenance_work_mem", share(32, 16, 1024)),
         ("wal_buffers", share(128, 1, 64)),
-        // Just after a checkpoint begins, nearly every write logs a whole page.
-        ("wal_compression", if installation.has_lz4() { "lz4" } else { "off" }.to_owned()),
         // Members write the same WAL, so with equal settings they would all checkpoint at once,
         // and vacuum at once. One at a time, the others make up for it.
-        ("autovacuum_naptime", format!("{}s", 60 + 7 * stagger)),
-        ("checkpoint_timeout", format!("{interval}s")),
-        ("checkpoint_completion_target", format!("{completion:.2}")),
-        // Large enough that the clock paces a checkpoint. Paced by the WAL, it would write fastest
-        // in its first seconds, just when every commit is slowed by logging whole pages.
-        ("max_wal_size", share(4, 256, 4096)),
+        ("autovacuum_naptime", format!("{}s", 60 + 7 * (config.id.0 % 5))),
+        ("checkpoint_completion_target", format!("0.{}", 90 - 10 * (config.id.0 % 5))),
+        // Crash recovery replays up to this much before the member can even start catching up.
+        // It is adjusted as PostgreSQL runs.
+        ("max_wal_size", Spacing::of(config).initial_size().to_string()),
     ];
     let listed = FIXED.iter().chain(DEFAULTS).map(|&(name, value)| (name, value.to_owned()));
     let mut settings: BTreeMap<String, String> =
         listed.chain(derived).map(|(name, value)| (name.to_owned(), value)).collect();
-    if is_preloaded(config, "pg_cron") {
-        settings.insert("cron.database_name".to_owned(), config.database.clone());
-    }
     for (name, value) in &config.postgres.settings {
         let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
         settings.insert(name.to_ascii_lowercase(), text);
-    }
-    if config.archive.is_some() {
-        // PostgreSQL then keeps its WAL until the member has archived it.
-        let own = [("archive_mode", "on"), ("archive_command", ""), ("archive_library", "")];
-        settings.extend(own.map(|(name, value)| (name.to_owned(), value.to_owned())));
     }
     let libraries = settings.entry("shared_preload_libraries".to_owned()).or_default();
     *libraries = format!("interlock,{libraries}").trim_end_matches(',').to_owned();
 
     let mut text = "# Rewritten at each start. Use [postgres.settings] instead.\n".to_owned();
     for (name, value) in settings {
-        text += &line(&name, &value);
+        let value = value.replace('\\', "\\\\").replace('\'', "''").replace('\n', "\\n");
+        text += &format!("{name} = '{value}'\n");
     }
     text
 }
 
-/// One line of `postgresql.conf`.
-pub fn line(name: &str, value: &str) -> String {
-    let value = value.replace('\\', "\\\\").replace('\'', "''").replace('\n', "\\n");
-    format!("{name} = '{value}'\n")
-}
-
-/// The text of `pg_hba.conf`, which trusts every local connection. The gateway has authenticated
-/// whoever it connects as, and nobody else can reach the socket.
+/// The gateway has authenticated whoever it connects as, and nobody else can reach the socket.
 pub fn pg_hba_conf() -> String {
     format!("local all all trust\nlocal replication {SYSTEM_ROLE} trust\n")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn pg_partmans_worker_is_refused_in_favor_of_pg_cron() {
-        let preload = |list: &str| objection("shared_preload_libraries", &list.into());
-        assert!(preload("auto_explain, $libdir/pg_partman_bgw").unwrap().contains("pg_cron"));
-        assert_eq!(preload("pg_cron"), None);
-    }
 }

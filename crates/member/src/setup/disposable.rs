@@ -11,22 +11,21 @@ use parking_lot::Mutex;
 
 use super::found::{Founding, lay_out};
 use crate::data_dir::{DataDir, INCOMING};
-use crate::error::{IoContext, Result};
+use crate::error::{Context, Result};
 use crate::postgres::Postgres;
-use crate::{Config, Locale, files};
+use crate::{Config, files};
 
 /// Like [`found`](super::found()), but flushes nothing, and runs `initdb` only once in this process.
 pub fn found_disposable(members: &[Config], founding: &Founding) -> Result<()> {
-    /// What `initdb` made, for each directory of programs and each locale.
-    static BLANKS: Mutex<BTreeMap<(PathBuf, Locale), Arc<TreeImage>>> = Mutex::new(BTreeMap::new());
+    /// What `initdb` made, for each `postgres.bin_dir`.
+    static BLANKS: Mutex<BTreeMap<Option<PathBuf>, Arc<Image>>> = Mutex::new(BTreeMap::new());
     let build = |postgres: &Postgres, dir: &DataDir| {
-        let key = (postgres.installation().bin_dir.clone(), founding.locale.clone());
-        let path = dir.path(INCOMING);
-        founding.initialize(&members[0], postgres, || {
+        let (bin_dir, path) = (&members[0].postgres.bin_dir, dir.path(INCOMING));
+        founding.furnish(&members[0], postgres, || {
             let mut blanks = BLANKS.lock();
-            let Some(blank) = blanks.get(&key).cloned() else {
-                postgres.initdb(&founding.locale)?;
-                blanks.insert(key, Arc::new(TreeImage::of(&path)?));
+            let Some(blank) = blanks.get(bin_dir).cloned() else {
+                postgres.initdb()?;
+                blanks.insert(bin_dir.clone(), Arc::new(Image::of(&path)?));
                 return Ok(());
             };
             drop(blanks);
@@ -39,9 +38,9 @@ pub fn found_disposable(members: &[Config], founding: &Founding) -> Result<()> {
 }
 
 /// A small tree in memory: each path below its root, parents first, with the content of a file.
-struct TreeImage(Vec<(PathBuf, Option<Vec<u8>>)>);
+struct Image(Vec<(PathBuf, Option<Vec<u8>>)>);
 
-impl TreeImage {
+impl Image {
     fn of(root: &Path) -> Result<Self> {
         let mut entries = Vec::new();
         let mut add = |path: &Path| {

@@ -3,27 +3,17 @@
 use std::fs;
 use std::path::Path;
 
-use interlock_link::{SYSTEM_ROLE, served_databases};
+use interlock_link::SYSTEM_ROLE;
 
 use super::found::{EXTENSION_SQL, found_with};
-use crate::data_dir::{DataDir, INCOMING};
+use crate::data_dir::INCOMING;
 use crate::error::{Error, Result};
-use crate::postgres::{Postgres, major_of_database};
 use crate::{Config, files};
 
 const SURVEY: &str = include_str!("survey.sql");
-const SET_LOGGED: &str = include_str!("set_logged.sql");
-const DROP_DATABASES: &str = include_str!("drop_databases.sql");
 
-/// The options of an empty database that every machine can open, whatever the old cluster's defaults.
-const BLANK: &str = "TEMPLATE template0 ENCODING UTF8 LOCALE_PROVIDER libc LOCALE 'C'";
-
-/// The tables to replicate, which are all but PostgreSQL's and those of our extension.
-pub(super) const TABLES: &str =
-    "SELECT oid FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p'
-    AND relnamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema')
-    AND oid NOT IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass
-                    AND refclassid = 'pg_extension'::regclass AND refobjid = 16000)";
+const TABLES: &str = "SELECT oid FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p'
+    AND relnamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema', 'interlock')";
 
 /// Whatever tied the copy to the server it came from.
 const TIES: [&str; 4] =
@@ -32,37 +22,20 @@ const TIES: [&str; 4] =
 /// Something that will not work as it did, in a sentence.
 pub type Finding = String;
 
-/// Founds a group of one member on a copy of the data directory `source`. Returns what in it will
-/// not work as it did.
 pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
-    let name = source.display().to_string();
-    obstacle_in_files(source).map_or(Ok(()), |why| Err(refusal(&name, why)))?;
-    found_on_copy(config, major_of_database(source), &name, |_, dir| {
-        files::copy_tree(source, &dir.path(INCOMING))
-    })
-}
-
-fn refusal(source: &str, why: &str) -> Error {
-    Error::Refused(format!("cannot found a group on \"{source}\": {why}"))
-}
-
-/// Founds a group of one member on the database of this version that `copy` puts in `incoming`.
-pub(super) fn found_on_copy(
-    config: &Config,
-    major: Option<u32>,
-    source: &str,
-    copy: impl FnOnce(&Postgres, &DataDir) -> Result<()>,
-) -> Result<Vec<Finding>> {
-    let refuse = |why: &str| refusal(source, why);
-    let mut config = config.clone();
-    config.postgres.version = major;
-    found_with(std::slice::from_ref(&config), |postgres, dir| {
-        copy(postgres, dir)?;
+    let refuse = |why: &str| {
+        Error::Refused(format!("cannot found a group on \"{}\": {why}", source.display()))
+    };
+    obstacle_in_files(source).map_or(Ok(()), |why| Err(refuse(why)))?;
+    found_with(std::slice::from_ref(config), |postgres, dir| {
         let incoming = dir.path(INCOMING);
+        // Made afresh, so that all of it is given to PostgreSQL's user below.
+        files::remove(&incoming)?;
+        files::copy_tree(source, &incoming)?;
         TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
         files::remove(&incoming.join("pg_replslot"))?;
         files::make_dir(&incoming.join("pg_replslot"), 0o700)?;
-        dir.account().give_all(&incoming)?;
+        dir.make_private(INCOMING)?;
 
         let run = |script: &str| postgres.run_script(&config.database, script);
         let findings = run(SURVEY)?;
@@ -71,15 +44,7 @@ pub(super) fn found_on_copy(
             return Err(refuse(&format!("\n  {}", obstacles.join("\n  "))));
         }
         if run("SELECT 1 FROM pg_extension WHERE extname = 'interlock'")?.is_empty() {
-            for listing in [SET_LOGGED, DROP_DATABASES] {
-                run(&run(listing)?.iter().map(|it| format!("{it};\n\n")).collect::<String>())?;
-            }
             run(&format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION"))?;
-            for name in served_databases(&config.database).skip(1) {
-                let is_template = name == "template1";
-                run(&format!("CREATE DATABASE {name} IS_TEMPLATE {is_template} {BLANK}"))?;
-                postgres.run_script(name, EXTENSION_SQL)?;
-            }
             run(EXTENSION_SQL)?;
             // One transaction each, because there may be more tables than room for locks.
             let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");

@@ -3,16 +3,13 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use interlock_link::{SYSTEM_ROLE, served_databases};
-use interlock_replicator::{FORMATS, upgrade_sql};
-use interlock_writeset::FormatVersion;
+use interlock_link::SYSTEM_ROLE;
 
-use crate::config::{Sizing, is_name};
+use crate::config::is_name;
 use crate::data_dir::{DataDir, INCOMING, LOG};
-use crate::error::{Error, IoContext, Result, failed};
+use crate::error::{Context, Error, Result, failed};
 use crate::postgres::{Postgres, quote_literal, quote_name};
-use crate::upgrade::DATABASE_FORMAT_SQL;
-use crate::{Config, Locale, files, wiring};
+use crate::{Config, files, wiring};
 
 pub(super) const EXTENSION_SQL: &str = include_str!(concat!(env!("OUT_DIR"), "/extension.sql"));
 
@@ -21,10 +18,8 @@ pub struct Founding {
     /// Owns the database, and may create schemas and roles.
     pub owner: Login,
     pub superuser: Option<Login>,
-    pub locale: Locale,
 }
 
-/// A role to create, and its password.
 pub struct Login {
     pub role: String,
     pub password: String,
@@ -32,9 +27,7 @@ pub struct Login {
 
 /// Makes the data directories of a new group with an empty database, one for each of `members`.
 pub fn found(members: &[Config], founding: &Founding) -> Result<()> {
-    found_with(members, |postgres, _| {
-        founding.initialize(&members[0], postgres, || postgres.initdb(&founding.locale))
-    })
+    found_with(members, |postgres, _| founding.furnish(&members[0], postgres, || postgres.initdb()))
 }
 
 /// Founds a group on the database that `build` leaves in the first member's `incoming`.
@@ -45,7 +38,6 @@ pub(super) fn found_with<T>(
     lay_out(members, build, files::sync_tree)
 }
 
-/// Does the work of [`found_with`], using `flush` to make each member's database durable.
 pub(super) fn lay_out<T>(
     members: &[Config],
     build: impl FnOnce(&Postgres, &DataDir) -> Result<T>,
@@ -54,10 +46,9 @@ pub(super) fn lay_out<T>(
     let first = members.first().ok_or(Error::Refused("a group needs a member".into()))?;
     let dirs = members.iter().map(claim_unused).collect::<Result<Vec<_>>>()?;
     let postgres = Postgres::find(first, dirs[0].clone())?;
-    postgres.configure(first, &Sizing::of(first))?;
+    postgres.configure(first)?;
     dirs[0].make_private(INCOMING)?;
     let built = build(&postgres, &dirs[0])?;
-    served_databases(&first.database).try_for_each(|name| upgrade_database(&postgres, name))?;
 
     for dir in &dirs[1..] {
         files::copy_tree(&dirs[0].path(INCOMING), &dir.path(INCOMING))?;
@@ -66,8 +57,7 @@ pub(super) fn lay_out<T>(
     let addresses: Vec<_> = members.iter().map(|it| (it.id, it.peers.address())).collect();
     let finish = |dir: &DataDir| {
         flush(&dir.path(INCOMING))?;
-        dir.raise_format(FORMATS.newest)?;
-        interlock_peer::found(&dir.path(LOG), wiring::group_id(first), FORMATS.newest, &addresses)
+        interlock_peer::found(&dir.path(LOG), wiring::group_id(first), &addresses)
             .map_err(failed("write the founding log"))?;
         dir.promote_incoming()
     };
@@ -76,22 +66,6 @@ pub(super) fn lay_out<T>(
         threads.into_iter().try_for_each(|thread| thread.join().expect("founding does not panic"))
     })?;
     Ok(built)
-}
-
-/// Brings a database in `incoming` up to the newest format, which a new group starts in.
-fn upgrade_database(postgres: &Postgres, database: &str) -> Result<()> {
-    let found = postgres.run_script(database, DATABASE_FORMAT_SQL)?;
-    let format =
-        FormatVersion(found.concat().parse().map_err(failed("read the database's format"))?);
-    if let Err(unsupported) = FORMATS.check(format)
-        && unsupported.needs_newer_build()
-    {
-        return Err(Error::Refused(format!("cannot found a group on a backup in {unsupported}")));
-    }
-    match upgrade_sql(format, FORMATS.newest).as_str() {
-        "" => Ok(()),
-        script => postgres.run_script(database, script).map(drop),
-    }
 }
 
 fn claim_unused(config: &Config) -> Result<Arc<DataDir>> {
@@ -107,8 +81,8 @@ fn claim_unused(config: &Config) -> Result<Arc<DataDir>> {
 }
 
 impl Founding {
-    /// Adds the roles, the extension and the databases to the cluster that `make_blank` makes.
-    pub(super) fn initialize(
+    /// Adds the roles and the extension to the database that `make_blank` makes.
+    pub(super) fn furnish(
         &self,
         config: &Config,
         postgres: &Postgres,
@@ -116,7 +90,8 @@ impl Founding {
     ) -> Result<()> {
         let script = self.script(&config.database)?;
         make_blank()?;
-        postgres.run_script("template1", &script).map(drop)
+        postgres.run_script("template1", &script)?;
+        postgres.run_script(&config.database, EXTENSION_SQL).map(drop)
     }
 
     fn script(&self, database: &str) -> Result<String> {
@@ -124,15 +99,13 @@ impl Founding {
         if let Some(superuser) = &self.superuser {
             script += &superuser.creation("SUPERUSER")?;
         }
-        // The other databases get the extension from this one, their template.
-        script += EXTENSION_SQL;
-        script += "\n\nDROP DATABASE postgres;\n\n";
-        if database != "postgres" {
-            script += "CREATE DATABASE postgres STRATEGY file_copy;\n\n";
-        }
         let (name, owner) = (quote_name(database), quote_name(&self.owner.role));
-        // Single-user mode would choose a lower OID, which tools take for a system database's.
-        Ok(script + &format!("CREATE DATABASE {name} OWNER {owner} OID 16384 STRATEGY file_copy"))
+        // No client can reach a second database, so the one that initdb made will do.
+        if database != "postgres" {
+            script += &format!("ALTER DATABASE postgres RENAME TO {name};\n\n");
+        }
+        script += &format!("COMMENT ON DATABASE {name} IS NULL;\n\n");
+        Ok(script + &format!("ALTER DATABASE {name} OWNER TO {owner};\n\n"))
     }
 }
 
@@ -144,26 +117,7 @@ impl Login {
         if self.password.is_empty() {
             return Err(Error::Refused(format!("role \"{}\" needs a password", self.role)));
         }
-        let role = quote_name(&self.role);
-        let password = quote_literal(&self.password);
+        let (role, password) = (quote_name(&self.role), quote_literal(&self.password));
         Ok(format!("CREATE ROLE {role} LOGIN {rights} PASSWORD {password};\n\n"))
-    }
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        let upgrade =
-            |to| (format!("format {to}"), upgrade_sql(FormatVersion(to - 1), FormatVersion(to)));
-        let scripts = [("format 1".to_owned(), EXTENSION_SQL.to_owned())]
-            .into_iter()
-            .chain((1..=FORMATS.newest.0).skip(1).map(upgrade));
-        interlock_golden::values(
-            "extension-sql",
-            scripts.map(|(name, sql)| (name, interlock_golden::sql_digest(&sql))),
-        );
     }
 }

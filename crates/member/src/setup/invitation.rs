@@ -10,7 +10,7 @@ use super::keys::{self, AUTHORITY_CERTIFICATE, AUTHORITY_KEY, CERTIFICATE_DAYS, 
 use crate::error::{Error, Result, failed};
 use crate::{Config, admin, secret};
 
-/// The settings and keys of a new member. It lets its holder be this one member, and no other.
+/// It lets its holder be this one member, and no other.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Invitation {
@@ -55,12 +55,10 @@ impl Invitation {
         })
     }
 
-    /// Writes the invitation to a new file that only its owner can read.
     pub fn save(&self, path: &Path) -> Result<()> {
         keys::save(self, path)
     }
 
-    /// Reads what [`Self::save`] wrote.
     pub fn load(path: &Path) -> Result<Self> {
         keys::load(path, "an invitation")
     }
@@ -77,18 +75,5 @@ impl Invitation {
             ("admin.token", secret::draw()),
         ];
         files.into_iter().chain(self.authority_key.clone().map(|key| (AUTHORITY_KEY, key)))
-    }
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        let sample = toml::to_string(&interlock_golden::sample::<Invitation>()).unwrap();
-        interlock_golden::text("invitation", &sample, |text| {
-            toml::from_str::<Invitation>(text).map(drop)
-        });
     }
 }

@@ -7,14 +7,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use interlock_peer::{Authority, CertificateInfo, PemCredentials};
+use interlock_peer::{Authority, Credentials, Facts};
 use interlock_writeset::MemberId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::split_address;
 use crate::certificates::{self, DAY};
-use crate::error::{Error, IoContext, Result, failed};
+use crate::error::{Context, Error, Result, failed};
 use crate::{Config, admin, files, secret, wiring};
 
 /// Two years, which is within what clients' TLS libraries accept from a private authority.
@@ -30,8 +30,8 @@ pub(super) struct Keys {
     pub group: String,
     pub id: MemberId,
     pub authority: String,
-    pub member: PemCredentials,
-    pub clients: PemCredentials,
+    pub member: Credentials,
+    pub clients: Credentials,
 }
 
 /// An authority that is ready to issue.
@@ -58,7 +58,7 @@ impl Signer {
                 )));
             }
         };
-        let credentials = PemCredentials { certificate, key };
+        let credentials = Credentials { certificate, key };
         let authority = Authority::from_credentials(wiring::group_id(config), credentials);
         let authority = authority.map_err(failed("use the authority's key"))?;
         Ok(Self { authority, group: config.group.clone(), days })
@@ -69,13 +69,12 @@ impl Signer {
         let authority = Authority::new(wiring::group_id(config));
         let authority = authority.map_err(failed("make an authority"))?;
         prepare(target)?;
-        let PemCredentials { certificate, key } = &authority.credentials;
+        let Credentials { certificate, key } = &authority.credentials;
         secret::write(&target.join(AUTHORITY_KEY), key)?;
         files::replace(&target.join(AUTHORITY_CERTIFICATE), certificate.as_bytes())?;
         Ok(Self { authority, group: config.group.clone(), days })
     }
 
-    /// Issues both certificates of member `id` at `address`.
     pub(super) fn keys(&self, id: MemberId, address: &str) -> Result<Keys> {
         let (action, (host, _)) = ("make a certificate", split_address(address)?);
         let expires = SystemTime::now() + DAY * self.days.into();
@@ -105,7 +104,6 @@ impl Signer {
 pub struct Renewal(Keys);
 
 impl Renewal {
-    /// Reads a renewal from its file.
     pub fn load(path: &Path) -> Result<Self> {
         load(path, "a renewal").map(Self)
     }
@@ -115,8 +113,7 @@ impl Renewal {
     pub fn install(self, config: &Config) -> Result<()> {
         let Self(keys) = self;
         let refuse = |why: String| Err(Error::Refused(format!("cannot use this renewal: {why}")));
-        let certificate_info =
-            CertificateInfo::of(&keys.member.certificate).map_err(failed("read the renewal"))?;
+        let facts = Facts::of(&keys.member.certificate).map_err(failed("read the renewal"))?;
         if keys.group != config.group {
             return refuse(format!("it is for group {}, not {}", keys.group, config.group));
         } else if keys.id != config.id {
@@ -124,15 +121,13 @@ impl Renewal {
                 "it is for member {}, and this is member {}",
                 keys.id, config.id
             ));
-        } else if certificate_info.expires <= SystemTime::now() {
+        } else if facts.expires <= SystemTime::now() {
             return refuse("it has expired".into());
         }
 
         let Config { peers, clients, .. } = config;
         replace(authority_path(config)?, &keys.authority)?;
-        let is_ours = |path: &PathBuf| {
-            certificates::certificate_info(path).is_ok_and(|it| it.is_from_a_group)
-        };
+        let is_ours = |path: &PathBuf| certificates::facts(path).is_ok_and(|it| it.is_from_a_group);
         let clients_certificate = clients.certificate.clone().filter(is_ours);
         for (certificate, key, new) in [
             (&peers.certificate, &peers.key, &keys.member),
@@ -149,8 +144,7 @@ impl Renewal {
 
 /// Keeps the mode, and is private until then.
 fn replace(path: &Path, text: &str) -> Result<()> {
-    let old = fs::metadata(path).on("read", path)?;
-    let draft = path.with_extension("new");
+    let (old, draft) = (fs::metadata(path).on("read", path)?, path.with_extension("new"));
     files::remove(&draft)?;
     secret::write(&draft, text)?;
     fs::set_permissions(&draft, old.permissions()).on("write", path)?;
@@ -166,12 +160,10 @@ fn prepare(dir: &Path) -> Result<()> {
     if dir.is_dir() { Ok(()) } else { files::make_dir(dir, 0o700) }
 }
 
-/// Writes `contents` as TOML to a new file that only its owner can read.
 pub(super) fn save<T: Serialize>(contents: &T, path: &Path) -> Result<()> {
     secret::write(path, &toml::to_string(contents).expect("keys are plain data"))
 }
 
-/// Reads what [`save`] wrote. `what` names the kind of file in the error.
 pub(super) fn load<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     // The parser's own message would quote the file, keys and all.
     toml::from_str(&secret::read(path)?)

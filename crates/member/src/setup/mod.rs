@@ -1,14 +1,10 @@
 //! What an operator does to a machine before a member runs on it, or while it is stopped.
 
 mod disposable;
-mod eject;
 mod existing;
 mod found;
 mod invitation;
 mod keys;
-mod pg_upgrade;
-mod restore;
-mod stopped;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -18,7 +14,6 @@ use std::sync::Arc;
 
 use crate::State;
 pub use disposable::found_disposable;
-pub use eject::{EjectOptions, Ejected, eject_backup, eject_member};
 pub use existing::{Finding, found_on};
 pub use found::{Founding, Login, found};
 use interlock_link::SYSTEM_ROLE;
@@ -27,19 +22,17 @@ use interlock_writeset::{MemberId, Position};
 pub use invitation::Invitation;
 pub use keys::{CERTIFICATE_DAYS, Renewal, Signer};
 use nix::sys::signal::Signal;
-pub use pg_upgrade::{PostgresUpgrade, TransferMode, check_postgres_upgrade, upgrade_postgres};
 
-use crate::archive::{Archive, RecoveryTarget};
 use crate::config::is_address;
 use crate::data_dir::{DataDir, LOG};
-use crate::error::{Error, IoContext, Result, failed};
+use crate::error::{Context, Error, Result, failed};
 use crate::postgres::{PORT, Postgres, run_to_end};
 use crate::{Config, Owner, admin, files, secret};
 
 const TEMPLATE: &str = include_str!("../config/template.toml");
 
 /// Where on this machine a new member goes.
-pub struct MemberLocation {
+pub struct Place {
     /// The certificates and the token are written beside this file.
     pub config_file: PathBuf,
     pub data_dir: PathBuf,
@@ -48,35 +41,22 @@ pub struct MemberLocation {
 }
 
 /// What a new group's database is made from.
-pub enum DatabaseSource {
-    /// Without a major version of PostgreSQL, it takes this machine's default.
-    Empty { founding: Box<Founding>, major: Option<u32> },
+pub enum Origin {
+    Empty(Founding),
     /// A backup, or the data directory of a PostgreSQL that was shut down. It is only read.
     Existing(PathBuf),
-    /// All commits of another group that come before the target.
-    Archive(Archive, RecoveryTarget),
 }
 
-/// Creates a group whose one member is at `location`, and is reached by later members at `address`.
+/// Creates a group whose one member is at `place`, and is reached by later members at `address`.
 /// Returns what an existing database holds that will not work as it did.
-pub fn init(
-    location: &MemberLocation,
-    address: &str,
-    database: &str,
-    origin: &DatabaseSource,
-) -> Result<Vec<Finding>> {
-    install_member(location, &Invitation::to_found(database, address)?, |config| {
+pub fn init(place: &Place, address: &str, database: &str, origin: &Origin) -> Result<Vec<Finding>> {
+    settle(place, &Invitation::to_found(database, address)?, |config| {
         let was_empty = std::fs::read_dir(&config.data_dir).map_or(true, |it| it.count() == 0);
         let founded = match origin {
-            DatabaseSource::Empty { founding, major } => {
-                let mut config = config.clone();
-                config.postgres.version = *major;
-                found(&[config], founding).map(|()| Vec::new())
+            Origin::Empty(founding) => {
+                found(std::slice::from_ref(config), founding).map(|()| Vec::new())
             }
-            DatabaseSource::Existing(source) => found_on(config, source),
-            DatabaseSource::Archive(archive, target) => {
-                restore::found_on_archive(config, archive, *target)
-            }
+            Origin::Existing(source) => found_on(config, source),
         };
         // What is left would belong to a group that never was, and block the next try.
         founded.inspect_err(|_| {
@@ -87,42 +67,32 @@ pub fn init(
 }
 
 /// Prepares this machine for the member that was invited. It fetches the database when it runs.
-pub fn join(location: &MemberLocation, invitation: &Invitation) -> Result<()> {
-    install_member(location, invitation, |config| DataDir::claim(config).map(drop))
+pub fn join(place: &Place, invitation: &Invitation) -> Result<()> {
+    settle(place, invitation, |config| DataDir::claim(config).map(drop))
 }
 
 /// Writes a member's settings and credentials, and takes them back if `prepare` fails. The
 /// member belongs to whoever owns the directory of its settings.
-fn install_member<T>(
-    location: &MemberLocation,
+fn settle<T>(
+    place: &Place,
     invitation: &Invitation,
     prepare: impl FnOnce(&Config) -> Result<T>,
 ) -> Result<T> {
-    let file = std::path::absolute(&location.config_file).on("resolve", &location.config_file)?;
+    let file = std::path::absolute(&place.config_file).on("resolve", &place.config_file)?;
     let dir = file.parent().unwrap_or(&file);
     let contents = invitation.credentials().map(|(name, text)| (dir.join(name), text));
-    let contents: Vec<_> =
-        contents.chain([(file.clone(), settings(location, invitation)?)]).collect();
-    // A restore takes hours, and may be killed. This file shows that the others were never in use.
-    let unfinished = file.with_extension("unfinished");
-    if unfinished.exists() {
-        if clear_unfinished(&file)? {
-            contents.iter().try_for_each(|(path, _)| files::remove(path))?;
-        }
-        files::remove(&unfinished)?;
-    }
+    let contents: Vec<_> = contents.chain([(file.clone(), settings(place, invitation)?)]).collect();
     if let Some((path, _)) = contents.iter().find(|(path, _)| path.exists()) {
         let path = path.display();
         return Err(Error::Refused(format!("cannot set up a member here: \"{path}\" exists")));
     }
 
     std::fs::create_dir_all(dir).on("create the directory", dir)?;
-    files::replace(&unfinished, b"")?;
     let write = |(path, text): &(PathBuf, String)| match path.extension() {
         Some(kind) if kind == "key" || kind == "token" => secret::write(path, text),
         _ => files::replace(path, text.as_bytes()),
     };
-    let installed = contents.iter().try_for_each(write).and_then(|()| {
+    let settled = contents.iter().try_for_each(write).and_then(|()| {
         let config = Config::load(&file)?;
         let prepared = prepare(&config)?;
         if let Some(owner) = Owner::of(dir) {
@@ -131,32 +101,10 @@ fn install_member<T>(
         }
         Ok(prepared)
     });
-    if installed.is_err() {
-        contents.iter().for_each(|(path, _)| drop(files::remove(path)));
-    }
-    files::remove(&unfinished).and_then(|()| files::sync(dir)).and(installed)
+    settled.inspect_err(|_| contents.iter().for_each(|(path, _)| drop(files::remove(path))))
 }
 
-/// Empties the data directory of a member whose setup was killed, and says whether it did. One that
-/// has got as far as a database is left alone, and one that is in use is an error.
-fn clear_unfinished(config_file: &Path) -> Result<bool> {
-    if !config_file.exists() {
-        return Ok(true);
-    }
-    let config = Config::load(config_file)?;
-    let dir = DataDir::claim(&config)?;
-    if dir.has_database() {
-        return Ok(false);
-    }
-    let entries = std::fs::read_dir(&config.data_dir).on("read", &config.data_dir)?.flatten();
-    let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
-    // The label, which is the only file, goes last. So this too can be repeated.
-    paths.sort_by_key(|path| path.is_file());
-    let mut own = paths.iter().filter(|path| !path.ends_with("lost+found"));
-    own.try_for_each(|path| files::remove(path)).map(|()| true)
-}
-
-fn settings(location: &MemberLocation, invitation: &Invitation) -> Result<String> {
+fn settings(place: &Place, invitation: &Invitation) -> Result<String> {
     let (host, port) = split_address(&invitation.address)?;
     let interface: IpAddr = match host.parse::<IpAddr>() {
         Ok(ip) if ip.is_loopback() => ip,
@@ -164,18 +112,18 @@ fn settings(location: &MemberLocation, invitation: &Invitation) -> Result<String
         _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
         _ => Ipv4Addr::UNSPECIFIED.into(),
     };
-    let data_dir = std::path::absolute(&location.data_dir).on("resolve", &location.data_dir)?;
+    let data_dir = std::path::absolute(&place.data_dir).on("resolve", &place.data_dir)?;
     let values: [(&str, toml::Value); 10] = [
         ("id", invitation.keys.id.0.cast_signed().into()),
         ("group", invitation.keys.group.as_str().into()),
         ("database", invitation.database.as_str().into()),
         ("data_dir", data_dir.display().to_string().into()),
-        ("clients", SocketAddr::new(interface, location.client_port).to_string().into()),
+        ("clients", SocketAddr::new(interface, place.client_port).to_string().into()),
         ("require_tls", (!interface.is_loopback()).into()),
         ("peers", SocketAddr::new(interface, port).to_string().into()),
         ("advertise", invitation.address.as_str().into()),
         ("seeds", invitation.seeds.clone().into()),
-        ("http", location.http.to_string().into()),
+        ("http", place.http.to_string().into()),
     ];
     let fill = |text: String, (name, value): &(&str, toml::Value)| {
         text.replace(&format!("= {{{name}}}"), &format!("= {value}"))
@@ -201,7 +149,7 @@ pub fn back_up(config: &Config, target: &Path) -> Result<Option<Position>> {
         member.synchronize()?;
     }
     let target = std::path::absolute(target).on("resolve", target)?;
-    let postgres = Postgres::find(config, Arc::new(DataDir::open_unlocked(config)?))?;
+    let postgres = Postgres::find(config, Arc::new(DataDir::visit(config)?))?;
     let mut command = postgres.program_as_caller("pg_basebackup", Signal::SIGKILL);
     command.arg("--host").arg(postgres.socket_dir()).arg(format!("--port={PORT}"));
     command.arg(format!("--max-rate={}k", config.replication.transfer_rate.0 >> 10));
@@ -216,7 +164,7 @@ pub fn back_up(config: &Config, target: &Path) -> Result<Option<Position>> {
 /// only those who can read the data directory reach the socket. Nothing that it writes can commit,
 /// because no gateway takes its write sets.
 pub fn inspect(config: &Config, arguments: &[String]) -> Result<Infallible> {
-    let postgres = Postgres::find(config, Arc::new(DataDir::open_unlocked(config)?))?;
+    let postgres = Postgres::find(config, Arc::new(DataDir::visit(config)?))?;
     let mut psql = postgres.client_program("psql");
     psql.env(
         "PGOPTIONS",
@@ -242,14 +190,14 @@ mod tests {
     use super::*;
 
     fn written() -> String {
-        let location = MemberLocation {
+        let place = Place {
             config_file: "interlock.toml".into(),
             data_dir: "/var/lib/interlock".into(),
             client_port: 5432,
             http: (Ipv4Addr::LOCALHOST, 8432).into(),
         };
         let invitation = Invitation::to_found("app", "db1.example:7432").unwrap();
-        settings(&location, &invitation).unwrap()
+        settings(&place, &invitation).unwrap()
     }
 
     #[test]
@@ -271,6 +219,5 @@ mod tests {
         config.validate().unwrap();
         config.replication.appliers = None;
         assert_eq!(config.replication, Default::default());
-        assert_eq!(config.archive, Some(Default::default()));
     }
 }

@@ -13,8 +13,7 @@ use super::{Stall, StallCause};
 
 const STALL_MIN: Duration = Duration::from_secs(1);
 
-/// The state of a member's parts at one moment.
-pub struct StallSample {
+pub struct Sample {
     pub group: PeerStatus,
     pub replication: Stats,
     pub pool: PoolStats,
@@ -24,7 +23,6 @@ pub struct StallSample {
     pub is_locked_out: bool,
 }
 
-/// Compares each sample with the last.
 #[derive(Default)]
 pub struct Detector {
     /// Since when something has waited at every sample, with no commit applied.
@@ -49,8 +47,7 @@ impl Detector {
         self.is_quiet
     }
 
-    /// Takes the next sample, and returns the stall that is going on, if any.
-    pub fn observe(&mut self, now: Duration, sample: &StallSample) -> Option<Stall> {
+    pub fn observe(&mut self, now: Duration, sample: &Sample) -> Option<Stall> {
         let tally = &sample.replication.tally;
         let news = News {
             has_log_grown: std::mem::replace(&mut self.certified, tally.certified)
@@ -72,8 +69,8 @@ impl Detector {
 }
 
 /// What writes are waiting for, if any are. An earlier cause would hold them up without the later.
-fn diagnose(sample: &StallSample, news: &News) -> Option<(StallCause, String)> {
-    let StallSample { group, replication, pool, .. } = sample;
+fn diagnose(sample: &Sample, news: &News) -> Option<(StallCause, String)> {
+    let Sample { group, replication, pool, .. } = sample;
     // A client that waits for its own job is being served, and is not among those committing.
     let has_held_writers = pool.committing > 0 || news.has_turned_away || sample.is_locked_out;
     if !group.has_quorum || group.leader.is_none() {
@@ -110,8 +107,7 @@ fn describe_stuck(stuck: &StuckCommit) -> String {
 }
 
 fn diagnose_apply(replication: &Stats) -> (StallCause, String) {
-    let position = replication.applied.next();
-    let appliers = &replication.slow_appliers;
+    let (position, appliers) = (replication.applied.next(), &replication.slow_appliers);
     if let Some(blocked) = appliers.iter().find(|it| !it.blocked_by.is_empty()) {
         let detail = format!(
             "the applier with pid {} is blocked by pid {}",
@@ -168,15 +164,15 @@ mod tests {
 
     use super::*;
 
-    fn idle() -> StallSample {
+    fn idle() -> Sample {
         let group =
             PeerStatus { has_quorum: true, leader: Some(MemberId(2)), ..PeerStatus::default() };
         let (replication, pool) = Default::default();
-        StallSample { group, replication, pool, leases: 0, is_locked_out: false }
+        Sample { group, replication, pool, leases: 0, is_locked_out: false }
     }
 
     /// The cause after two seconds, in which `change` is called before each sample.
-    fn cause(change: impl Fn(&mut StallSample)) -> Option<StallCause> {
+    fn cause(change: impl Fn(&mut Sample)) -> Option<StallCause> {
         let (mut detector, mut sample) = (Detector::default(), idle());
         let observe = |fifth: u64| {
             change(&mut sample);
@@ -192,19 +188,18 @@ mod tests {
     fn neither_an_idle_member_nor_a_busy_one_is_stalled() {
         assert_eq!(cause(|_| {}), None);
         assert_eq!(cause(|it| it.replication.fence_holders = vec![MemberId(3)]), None);
-        let commits = |it: &mut StallSample| {
+        let commits = |it: &mut Sample| {
             it.replication.in_flight = 100;
             it.replication.tally.last_commit.0 += 1;
         };
         assert_eq!(cause(commits), None);
-        let reads = |it: &mut StallSample| {
+        let reads = |it: &mut Sample| {
             it.pool.queued = 100;
             it.leases += 1;
         };
         assert_eq!(cause(reads), None);
-        let uploads = |it: &mut StallSample| {
-            it.pool.committing = 1;
-            it.replication.in_flight = 4;
+        let uploads = |it: &mut Sample| {
+            (it.pool.committing, it.replication.in_flight) = (1, 4);
             it.replication.tally.certified.0 += 4;
             it.replication.applied = it.replication.tally.certified;
         };
@@ -213,12 +208,12 @@ mod tests {
 
     #[test]
     fn a_writer_in_flight_waits_for_the_log_and_not_for_a_fence() {
-        let fenced = |it: &mut StallSample| {
+        let fenced = |it: &mut Sample| {
             it.pool.committing = 1;
             it.replication.fence_holders = vec![MemberId(3)];
         };
         assert_eq!(cause(fenced), Some(StallCause::Fence));
-        let in_flight = |it: &mut StallSample| {
+        let in_flight = |it: &mut Sample| {
             fenced(it);
             it.replication.in_flight = 1;
         };

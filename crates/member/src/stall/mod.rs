@@ -8,13 +8,13 @@ mod detector;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use interlock_gateway::LatencyStage;
+use interlock_gateway::Stage;
 use serde::{Deserialize, Serialize};
 
-use self::detector::{Detector, StallSample};
+use self::detector::{Detector, Sample};
 use crate::member::Member;
 
-const SAMPLE_EVERY: Duration = Duration::from_millis(200);
+const LOOK: Duration = Duration::from_millis(200);
 const QUERY_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A stall that goes on is logged again this often, since its details may have changed.
@@ -29,7 +29,6 @@ pub struct Stall {
     pub seconds: f64,
 }
 
-/// What writes are waiting for in a [`Stall`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StallCause {
@@ -61,14 +60,12 @@ impl std::fmt::Display for Stall {
     }
 }
 
-/// Samples the member, and reports stalls in its status and its log, for as long as it runs.
+/// Runs for as long as the member does.
 pub async fn watch(member: Arc<Member>) {
-    let began = Instant::now();
-    let mut detector = Detector::default();
-    let mut last = None::<Stall>;
-    let mut warned_at = began;
+    let (began, mut detector) = (Instant::now(), Detector::default());
+    let (mut last, mut warned_at) = (None::<Stall>, began);
     loop {
-        tokio::time::sleep(SAMPLE_EVERY).await;
+        tokio::time::sleep(LOOK).await;
         // A member without a replicator is not online, and says why itself.
         let stall = match sample(&member, detector.is_quiet()).await {
             Some(sample) => detector.observe(began.elapsed(), &sample),
@@ -81,10 +78,10 @@ pub async fn watch(member: Arc<Member>) {
             (Some(last), Some(now))
                 if last.cause == now.cause && warned_at.elapsed() < REMINDER => {}
             (_, Some(now)) => {
-                tracing::warn!(cause = ?now.cause, "stalled: {now}");
+                tracing::warn!("stalled: {now}");
                 warned_at = Instant::now();
             }
-            (Some(last), None) => tracing::info!(seconds = last.seconds, "the stall has ended"),
+            (Some(last), None) => tracing::info!("the stall has ended after {:.1} s", last.seconds),
             (None, None) => {}
         }
         member.show_stall(stall.clone());
@@ -92,14 +89,14 @@ pub async fn watch(member: Arc<Member>) {
     }
 }
 
-async fn sample(member: &Member, is_quiet: bool) -> Option<StallSample> {
+async fn sample(member: &Member, is_quiet: bool) -> Option<Sample> {
     let replication = member.replicator().ok()?.stats();
     let group = member.peer().ok()?.status().borrow().clone();
     let gateway = member.gateway.stats();
-    let leases = gateway.latency.get(&LatencyStage::Queue).map_or(0, |it| it.counts.iter().sum());
-    let may_be_locked_out = is_quiet && replication.jobs.iter().any(|job| job.age >= SAMPLE_EVERY);
+    let leases = gateway.latency.get(&Stage::Queue).map_or(0, |it| it.counts.iter().sum());
+    let may_be_locked_out = is_quiet && replication.jobs.iter().any(|job| job.age >= LOOK);
     let is_locked_out = may_be_locked_out && has_client_waiting_for_a_job(member).await;
-    Some(StallSample { group, replication, pool: gateway.pool, leases, is_locked_out })
+    Some(Sample { group, replication, pool: gateway.pool, leases, is_locked_out })
 }
 
 /// Only PostgreSQL knows of those who wait for the locks that a job's worker holds.

@@ -11,8 +11,8 @@ use tokio_postgres::Client;
 use tokio_postgres::types::PgLsn;
 
 use super::pages::{self, PAGE_BYTES};
-use super::{FileListing, FileVersion, ListedFile};
-use crate::error::{Error, IoContext, Result, failed};
+use super::{ListedFile, Listing, Version};
+use crate::error::{Context, Error, Result, failed};
 use crate::files::{self, in_background};
 use crate::member::Member;
 
@@ -34,8 +34,8 @@ const OMITTED_PREFIXES: [&str; 5] =
 const REREADS_MAX: u32 = 10;
 const REREAD_AFTER: Duration = Duration::from_millis(20);
 
-/// A base backup in progress. It ends when this is dropped, with its connection.
-pub struct BaseBackup {
+/// Ends when this is dropped, with its connection.
+pub struct Backup {
     client: Client,
     slot: String,
     /// The first segment that has not been sent.
@@ -43,17 +43,15 @@ pub struct BaseBackup {
     pub checksums: Option<Checksums>,
 }
 
-/// What it takes to verify the checksums of the pages in a backup.
 #[derive(Clone, Copy)]
 pub struct Checksums {
     start_lsn: u64,
     segment_blocks: u32,
 }
 
-impl BaseBackup {
-    /// Starts a backup, which waits for a checkpoint of PostgreSQL's, and lists the files under
-    /// `root`.
-    pub async fn start(member: &Member, root: PathBuf) -> Result<(Self, FileListing)> {
+impl Backup {
+    /// Waits for a checkpoint of PostgreSQL's.
+    pub async fn start(member: &Member, root: PathBuf) -> Result<(Self, Listing)> {
         // A write that is under way now is over when the checkpoint is. The clock that stamps
         // files is coarse, so any later write is sure to get a later time than this.
         let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
@@ -72,7 +70,7 @@ impl BaseBackup {
             segment_blocks: row.get::<_, i32>(3).cast_unsigned(),
         });
         let listing = in_background(move || {
-            let mut listing = FileListing::default();
+            let mut listing = Listing::default();
             list(&root, Path::new(""), settled_before, &mut listing).on("read", &root)?;
             Ok(listing)
         });
@@ -81,8 +79,7 @@ impl BaseBackup {
 
     /// Returns the label, and the names and sizes of the files in `pg_wal` that remain to be sent.
     pub async fn stop(&mut self) -> Result<(String, Vec<(String, u64)>)> {
-        // Versions differ in which segment they name for a position on a boundary.
-        let stop = "SELECT labelfile, pg_walfile_name(lsn - 1) FROM pg_backup_stop(false)";
+        let stop = "SELECT labelfile, pg_walfile_name(lsn) FROM pg_backup_stop(false)";
         let row = self.client.query_one(stop, &[]).await.map_err(failed("end the backup"))?;
         let rest = "name BETWEEN $1 AND $2 AND length(name) = 24 OR name LIKE '%.history'";
         Ok((row.get(0), self.wal_files(rest, row.get(1)).await?))
@@ -100,7 +97,6 @@ impl BaseBackup {
         Ok((segments, row.get(0)))
     }
 
-    /// Lets PostgreSQL recycle the WAL before `lsn`.
     pub async fn release(&self, lsn: PgLsn) -> Result<()> {
         let advance = "SELECT pg_replication_slot_advance($1, $2)";
         let advanced = self.client.execute(advance, &[&self.slot, &lsn]).await;
@@ -115,7 +111,7 @@ impl BaseBackup {
     }
 }
 
-fn list(root: &Path, dir: &Path, settled_before: i64, listing: &mut FileListing) -> io::Result<()> {
+fn list(root: &Path, dir: &Path, settled_before: i64, listing: &mut Listing) -> io::Result<()> {
     for entry in fs::read_dir(root.join(dir))? {
         let entry = entry?;
         let (path, name) = (dir.join(entry.file_name()), entry.file_name());
@@ -134,7 +130,7 @@ fn list(root: &Path, dir: &Path, settled_before: i64, listing: &mut FileListing)
             listing.directories.push(path.clone());
             list(root, &path, settled_before, listing)?;
         } else if metadata.is_file() {
-            let version = Some(FileVersion::of(&metadata))
+            let version = Some(Version::of(&metadata))
                 .filter(|version| segment_of(&path).is_some() && version.ctime.0 < settled_before);
             listing.files.push(ListedFile { path, len: metadata.len(), version });
         }
@@ -151,15 +147,14 @@ fn segment_of(path: &Path) -> Option<u32> {
 }
 
 /// A file of the donor's, open for reading.
-pub struct SourceFile {
+pub struct Source {
     path: PathBuf,
     /// `None` if it was removed after it was listed.
     file: Option<File>,
     checksums: Option<(Checksums, u32)>,
 }
 
-impl SourceFile {
-    /// Opens `path` under `root`. Any file but one of WAL may have been removed meanwhile.
+impl Source {
     pub fn open(root: &Path, path: &Path, checksums: Option<Checksums>) -> Result<Self> {
         let opened =
             File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(root.join(path));

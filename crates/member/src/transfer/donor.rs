@@ -5,21 +5,21 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use interlock_peer::PeerStream;
-use interlock_peer::transfer::{DatabaseActivity, Willingness};
+use interlock_peer::Stream;
+use interlock_peer::transfer::{Activity, Willingness};
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::backup::{BaseBackup, SourceFile};
-use super::pages::{self, PageDigest};
-use super::{DonorMessage, HEARTBEAT, Offer, PIECE_BYTES_MAX, RecipientMessage};
+use super::backup::{Backup, Source};
+use super::pages::{self, Digest};
+use super::{HEARTBEAT, Offer, PIECE_BYTES_MAX, Part, Want};
 use crate::State;
 use crate::data_dir::PG;
 use crate::error::{Error, Result, failed};
 use crate::files::in_background;
 use crate::member::Member;
-use crate::peer_rpc::{receive, send, within};
+use crate::visit::{receive, send, within};
 
 /// A recipient that neither asks nor reads for this long is given up, with the WAL that is kept for it.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
@@ -30,98 +30,91 @@ const CHECKPOINT_WAIT_MAX: Duration = Duration::from_secs(300);
 /// How often to look for full segments of WAL.
 const WAL_POLL: Duration = Duration::from_millis(100);
 
-/// The one offer that is open, and its recipient. A second at the same time would double the load
-/// on this member.
+/// The one offer that stands. A second at the same time would double the load on this member.
 #[derive(Default)]
 pub struct Donations(Mutex<Option<(u64, MemberId)>>);
 
 impl Donations {
-    /// The member that is being given the database, if any.
     pub fn recipient(&self) -> Option<MemberId> {
         self.0.lock().map(|(_, recipient)| recipient)
     }
 
     /// A recipient that asks again has lost its last stream, though this end may not know it yet.
-    fn begin(&self, recipient: MemberId) -> Option<OfferGuard<'_>> {
+    fn begin(&self, recipient: MemberId) -> Option<Standing<'_>> {
         let mut current = self.0.lock();
         let id = rand::random();
         current.is_none_or(|(_, last)| last == recipient).then(|| {
             *current = Some((id, recipient));
-            OfferGuard { donations: self, id }
+            Standing { donations: self, id }
         })
     }
 
-    fn is_open(&self, offer: u64) -> bool {
+    fn stands(&self, offer: u64) -> bool {
         self.0.lock().is_some_and(|(id, _)| id == offer)
     }
 }
 
 /// Withdraws the offer when dropped.
-struct OfferGuard<'a> {
+struct Standing<'a> {
     donations: &'a Donations,
     id: u64,
 }
 
-impl Drop for OfferGuard<'_> {
+impl Drop for Standing<'_> {
     fn drop(&mut self) {
         self.donations.0.lock().take_if(|(id, _)| *id == self.id);
     }
 }
 
-/// Whether this member would give its database to `asker` now.
 pub async fn willingness(member: &Member, asker: MemberId) -> Result<Willingness> {
     let view = member.peer()?.transfer_view().await.map_err(failed("look at the log"))?;
     let is_giving = member.donations.recipient().is_some_and(|recipient| recipient != asker);
     Ok(Willingness::of(activity(member), is_giving, &view))
 }
 
-fn activity(member: &Member) -> DatabaseActivity {
+fn activity(member: &Member) -> Activity {
     match (member.state(), member.replicator()) {
-        (State::Online, _) => DatabaseActivity::Online,
+        (State::Online, _) => Activity::Online,
         (State::Recovering | State::Lagging | State::Minority, Ok(replicator)) => {
-            DatabaseActivity::Applying(replicator.applied_index())
+            Activity::Applying(replicator.applied_index())
         }
-        (State::Transferring | State::Stuck | State::Stopped, _) => DatabaseActivity::Down,
-        _ => DatabaseActivity::Changing,
+        (State::Transferring | State::Stuck | State::Stopped, _) => Activity::Down,
+        _ => Activity::Changing,
     }
 }
 
 /// Makes an offer, and keeps it open until the recipient leaves or this PostgreSQL ends.
-pub async fn donate(member: &Member, recipient: MemberId, mut stream: PeerStream) -> Result<()> {
-    let peer = member.peer()?;
-    let replicator = member.replicator()?;
+pub async fn donate(member: &Member, recipient: MemberId, mut stream: Stream) -> Result<()> {
+    let (peer, replicator) = (member.peer()?, member.replicator()?);
     let gives = willingness(member, recipient).await?.gives();
-    let Some(offer_guard) = gives.then(|| member.donations.begin(recipient)).flatten() else {
+    let Some(standing) = gives.then(|| member.donations.begin(recipient)).flatten() else {
         return send(&mut stream, &None::<Offer>).await;
     };
 
     // A checkpoint waits for all that has been certified to be applied, which may never happen.
     let stuck = async {
-        while activity(member) != DatabaseActivity::Down {
+        while activity(member) != Activity::Down {
             sleep(HEARTBEAT).await;
         }
     };
     let (index, checkpoint) = tokio::select! {
         taken = replicator.checkpoint() => taken.map_err(failed("take a checkpoint"))?,
         () = stuck => return send(&mut stream, &None::<Offer>).await,
-        // The recipient says nothing before the offer, so it has given up waiting.
+        // The recipient says nothing before the offer, so this is the end of its patience.
         left = receive::<()>(&mut stream) => return left,
     };
     let base = peer.base_at(index).await.map_err(failed("describe the log"))?;
-    let offer =
-        Offer { base, checkpoint: checkpoint.into(), postgres_major: member.postgres_major() };
+    let offer = Offer { base, checkpoint: checkpoint.into() };
     within(SILENCE_MAX * 2, send(&mut stream, &Some(offer))).await?;
-    let RecipientMessage::Listing = within(SILENCE_MAX, receive(&mut stream)).await? else {
-        return Ok(());
-    };
-    tracing::info!(recipient = recipient.0, "sending the database");
+    let Want::Listing = within(SILENCE_MAX, receive(&mut stream)).await? else { return Ok(()) };
+    tracing::info!("sending the database to member {recipient}");
 
     let replaced = async {
-        while member.donations.is_open(offer_guard.id) {
+        while member.donations.stands(standing.id) {
             sleep(HEARTBEAT).await;
         }
     };
-    let mut upload = DonorSession { root: member.dir.path(PG), stream };
+    let mut upload = Upload { root: member.dir.path(PG), stream };
     let failure = tokio::select! {
         _ = replicator.failed() => return Ok(()),
         () = replaced => return Ok(()),
@@ -130,33 +123,32 @@ pub async fn donate(member: &Member, recipient: MemberId, mut stream: PeerStream
             Err(failure) => failure,
         },
     };
-    tracing::warn!(recipient = recipient.0, error = %failure, "stopped sending the database");
+    tracing::warn!("stopped sending the database to member {recipient}: {failure}");
     // Closing a stream with requests unread would reset it, and lose these last words.
     let explain = async {
-        upload.send(DonorMessage::Failure(failure.to_string())).await?;
+        upload.send(Part::Failure(failure.to_string())).await?;
         loop {
-            receive::<RecipientMessage>(&mut upload.stream).await?;
+            receive::<Want>(&mut upload.stream).await?;
         }
     };
-    drop(offer_guard);
+    drop(standing);
     within(SILENCE_MAX, explain).await
 }
 
-struct DonorSession {
+struct Upload {
     root: PathBuf,
-    stream: PeerStream,
+    stream: Stream,
 }
 
-impl DonorSession {
+impl Upload {
     async fn run(&mut self, member: &Member) -> Result<()> {
-        let start = BaseBackup::start(member, self.root.clone());
+        let start = Backup::start(member, self.root.clone());
         let (mut backup, listing) = self.with_heartbeats(start).await?;
         let paths: Vec<PathBuf> = listing.files.iter().map(|file| file.path.clone()).collect();
-        self.send(DonorMessage::Listing(listing)).await?;
+        self.send(Part::Listing(listing)).await?;
 
-        let mut open = None::<(usize, Arc<SourceFile>)>;
-        let mut polled_at = Instant::now();
-        while let RecipientMessage::Piece { file, offset, len, digests } =
+        let (mut open, mut polled_at) = (None::<(usize, Arc<Source>)>, Instant::now());
+        while let Want::Piece { file, offset, len, digests } =
             within(SILENCE_MAX, receive(&mut self.stream)).await?
         {
             let path = paths.get(file).filter(|_| len <= PIECE_BYTES_MAX);
@@ -166,7 +158,7 @@ impl DonorSession {
                 None => self.open(path, &backup).await?,
             };
             let patch = patch(&open.insert((file, source)).1, offset, len, digests).await?;
-            self.send(DonorMessage::Patch(patch)).await?;
+            self.send(Part::Patch(patch)).await?;
 
             if polled_at.elapsed() >= WAL_POLL {
                 let (segments, lsn) = self.with_heartbeats(backup.full_segments()).await?;
@@ -182,26 +174,24 @@ impl DonorSession {
         }
         let (label, segments) = self.with_heartbeats(backup.stop()).await?;
         self.send_wal(segments, &backup).await?;
-        self.send(DonorMessage::End(label)).await
+        self.send(Part::End(label)).await
     }
 
-    async fn send_wal(&mut self, segments: Vec<(String, u64)>, backup: &BaseBackup) -> Result<()> {
+    async fn send_wal(&mut self, segments: Vec<(String, u64)>, backup: &Backup) -> Result<()> {
         for (name, size) in segments {
             let source = self.open(&Path::new("pg_wal").join(&name), backup).await?;
             for offset in (0..size).step_by(PIECE_BYTES_MAX) {
                 let len = PIECE_BYTES_MAX.min((size - offset) as usize);
                 let patch = patch(&source, offset, len, Vec::new()).await?;
-                self.send(DonorMessage::Wal { name: name.clone(), offset, len, patch }).await?;
+                self.send(Part::Wal { name: name.clone(), offset, len, patch }).await?;
             }
         }
         Ok(())
     }
 
-    async fn open(&mut self, path: &Path, backup: &BaseBackup) -> Result<Arc<SourceFile>> {
-        let root = self.root.clone();
-        let path = path.to_owned();
-        let checksums = backup.checksums;
-        in_background(move || SourceFile::open(&root, &path, checksums).map(Arc::new)).await
+    async fn open(&mut self, path: &Path, backup: &Backup) -> Result<Arc<Source>> {
+        let (root, path, checksums) = (self.root.clone(), path.to_owned(), backup.checksums);
+        in_background(move || Source::open(&root, &path, checksums).map(Arc::new)).await
     }
 
     async fn with_heartbeats<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
@@ -209,22 +199,17 @@ impl DonorSession {
         loop {
             match timeout(HEARTBEAT, &mut work).await {
                 Ok(result) => return result,
-                Err(_) => self.send(DonorMessage::Heartbeat).await?,
+                Err(_) => self.send(Part::Heartbeat).await?,
             }
         }
     }
 
-    async fn send(&mut self, message: DonorMessage) -> Result<()> {
-        within(SILENCE_MAX, send(&mut self.stream, &message)).await
+    async fn send(&mut self, part: Part) -> Result<()> {
+        within(SILENCE_MAX, send(&mut self.stream, &part)).await
     }
 }
 
-async fn patch(
-    source: &Arc<SourceFile>,
-    offset: u64,
-    len: usize,
-    old: Vec<PageDigest>,
-) -> Result<Bytes> {
+async fn patch(source: &Arc<Source>, offset: u64, len: usize, old: Vec<Digest>) -> Result<Bytes> {
     let source = source.clone();
     in_background(move || Ok(pages::patch(&source.read(offset, len)?, &old).into())).await
 }

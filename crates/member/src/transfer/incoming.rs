@@ -1,6 +1,6 @@
 //! The directory `incoming`, which is turned into a copy of the donor's, whatever it held before.
 //!
-//! Nothing in it is trusted. Each page is compared with the donor's, unless [`TransferProgress`] shows that
+//! Nothing in it is trusted. Each page is compared with the donor's, unless [`Progress`] shows that
 //! its file was whole and flushed, and has changed on neither side since.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,9 +16,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
-use super::{FileListing, FileVersion, ListedFile};
+use super::{ListedFile, Listing, Version};
 use crate::data_dir::{CERTIFIER, DataDir, INCOMING};
-use crate::error::{Error, IoContext, Result};
+use crate::error::{Context, Error, Result};
 use crate::files;
 
 const PROGRESS_FILE: &str = "transfer.json";
@@ -29,33 +29,31 @@ const FLUSH_BYTES: u64 = 4 << 20;
 /// Smaller files are flushed together at the end, and compared again after an interruption.
 const LARGE_FILE_BYTES_MIN: u64 = 1 << 20;
 
-/// The content of `transfer.json`, by which an interrupted transfer resumes.
 #[derive(Serialize, Deserialize)]
-pub struct TransferProgress {
+pub struct Progress {
     pub donor: MemberId,
     /// The furthest that any attempt with this donor has got.
     pub bytes_done: u64,
     /// The donor's version and this member's, of files that are equal.
-    finished: BTreeMap<PathBuf, (FileVersion, FileVersion)>,
+    finished: BTreeMap<PathBuf, (Version, Version)>,
 }
 
-impl TransferProgress {
-    /// Reads what an earlier attempt saved, if anything.
+impl Progress {
     pub fn load(dir: &DataDir) -> Option<Self> {
         serde_json::from_slice(&fs::read(dir.path(INCOMING).join(PROGRESS_FILE)).ok()?).ok()
     }
 }
 
-/// The directory `incoming` during one attempt at a transfer. Its methods block.
-pub struct IncomingDir {
+/// Its methods block.
+pub struct Incoming {
     dir: Arc<DataDir>,
     root: PathBuf,
-    progress: Mutex<TransferProgress>,
+    progress: Mutex<Progress>,
     /// Work in the background outlives an attempt that is abandoned, and must not meet the next.
     _exclusive: OwnedMutexGuard<()>,
 }
 
-impl IncomingDir {
+impl Incoming {
     /// Gives up the database, keeps its files to compare with, and stores the donor's checkpoint.
     pub fn open(
         dir: Arc<DataDir>,
@@ -68,8 +66,8 @@ impl IncomingDir {
         let certifier = dir.path(CERTIFIER);
         interlock_replicator::install_checkpoint(&certifier, checkpoint)
             .on("write a checkpoint in", &certifier)?;
-        let earlier = TransferProgress::load(&dir).filter(|progress| progress.donor == donor);
-        let progress = Mutex::new(earlier.unwrap_or(TransferProgress {
+        let earlier = Progress::load(&dir).filter(|progress| progress.donor == donor);
+        let progress = Mutex::new(earlier.unwrap_or(Progress {
             donor,
             bytes_done: 0,
             finished: BTreeMap::new(),
@@ -78,12 +76,12 @@ impl IncomingDir {
     }
 
     /// Removes all that the donor does not have, and returns the numbers of the files to compare.
-    pub fn lay_out(&self, listing: &FileListing) -> Result<Vec<usize>> {
+    pub fn lay_out(&self, listing: &Listing) -> Result<Vec<usize>> {
         let mut progress = self.progress.lock();
         let mut earlier = std::mem::take(&mut progress.finished);
         let mut unfinished = Vec::new();
         for (number, ListedFile { path, version, .. }) in listing.files.iter().enumerate() {
-            let own = fs::symlink_metadata(self.path(path)?).ok().map(|it| FileVersion::of(&it));
+            let own = fs::symlink_metadata(self.path(path)?).ok().map(|it| Version::of(&it));
             match earlier.remove(path).filter(|&then| Some(then) == version.zip(own)) {
                 Some(versions) => drop(progress.finished.insert(path.clone(), versions)),
                 None => unfinished.push(number),
@@ -147,7 +145,7 @@ impl IncomingDir {
                 file.sync_all()?;
             }
             if let Some(version) = listed.version.filter(|_| is_finished) {
-                let versions = (version, FileVersion::of(&file.metadata()?));
+                let versions = (version, Version::of(&file.metadata()?));
                 self.progress.lock().finished.insert(listed.path.clone(), versions);
             }
             Ok(())
@@ -155,7 +153,6 @@ impl IncomingDir {
         write().on("write", &self.root.join(&listed.path))
     }
 
-    /// Durably records which files are finished, and how far the copy has got.
     pub fn save_progress(&self, bytes_done: u64) -> Result<()> {
         let mut progress = self.progress.lock();
         progress.bytes_done = progress.bytes_done.max(bytes_done);
@@ -175,7 +172,7 @@ impl IncomingDir {
     }
 
     fn path(&self, name: &Path) -> Result<PathBuf> {
-        match name.components().all(|message| matches!(message, Component::Normal(_))) {
+        match name.components().all(|part| matches!(part, Component::Normal(_))) {
             true => Ok(self.root.join(name)),
             false => Err(Error::Failed(format!("it named the file \"{}\"", name.display()))),
         }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use donor::{Donations, donate, willingness};
 use interlock_peer::LogBase;
-pub use recipient::{accept_copy, ensure_database, examine};
+pub use recipient::{accept_copy, examine, secure_database};
 use serde::{Deserialize, Serialize};
 
 /// A donor that is waiting for its PostgreSQL says so this often.
@@ -32,13 +32,11 @@ const PIECE_BYTES_MAX: usize = 256 << 10;
 struct Offer {
     base: LogBase,
     checkpoint: Bytes,
-    /// The major version of the donor's PostgreSQL, which the recipient must have too.
-    postgres_major: Option<u32>,
 }
 
 /// What a recipient says after the offer.
 #[derive(Serialize, Deserialize)]
-enum RecipientMessage {
+enum Want {
     /// It has accepted the offer.
     Listing,
     /// A piece of a file of the listing, of which it holds the pages with these digests.
@@ -46,17 +44,16 @@ enum RecipientMessage {
         file: usize,
         offset: u64,
         len: usize,
-        digests: Vec<pages::PageDigest>,
+        digests: Vec<pages::Digest>,
     },
     End,
 }
 
-/// What a donor says after the offer. Each [`RecipientMessage`] is answered in order, and WAL
-/// comes in between.
+/// What a donor says after the offer. Each [`Want`] is answered in turn, and WAL comes in between.
 #[derive(Serialize, Deserialize)]
-enum DonorMessage {
+enum Part {
     Heartbeat,
-    Listing(FileListing),
+    Listing(Listing),
     Patch(Bytes),
     Wal {
         name: String,
@@ -72,7 +69,7 @@ enum DonorMessage {
 /// The donor's data directory just after the backup began. Replaying the WAL makes, extends and
 /// removes whatever changes later.
 #[derive(Default, Serialize, Deserialize)]
-struct FileListing {
+struct Listing {
     /// Parents come first.
     directories: Vec<PathBuf>,
     files: Vec<ListedFile>,
@@ -83,32 +80,19 @@ struct ListedFile {
     path: PathBuf,
     len: u64,
     /// Only for a file of a relation that was last written before the backup began.
-    version: Option<FileVersion>,
+    version: Option<Version>,
 }
 
 /// Changes whenever a file is written or replaced.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct FileVersion {
+struct Version {
     inode: u64,
     len: u64,
     ctime: (i64, i64),
 }
 
-impl FileVersion {
+impl Version {
     fn of(file: &Metadata) -> Self {
         Self { inode: file.ino(), len: file.len(), ctime: (file.ctime(), file.ctime_nsec()) }
-    }
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        interlock_golden::binary::<Option<Offer>>("transfer-offer");
-        interlock_golden::binary::<RecipientMessage>("transfer-request");
-        interlock_golden::binary::<DonorMessage>("transfer-reply");
-        interlock_golden::binary::<interlock_peer::transfer::Willingness>("transfer-willingness");
     }
 }

@@ -12,23 +12,22 @@ const SAME: u8 = 0;
 const ZEROS: u8 = 1;
 const WHOLE: u8 = 2;
 
-/// The digest of one page. It is cryptographic, because clients choose what is in a page.
-pub type PageDigest = [u8; 16];
+/// Cryptographic, because clients choose what is in a page.
+pub type Digest = [u8; 16];
 
-fn digest(page: &[u8]) -> PageDigest {
-    let mut digest = PageDigest::default();
+fn digest(page: &[u8]) -> Digest {
+    let mut digest = Digest::default();
     let body = page.get(HEAD_BYTES..).unwrap_or_default();
     blake3::Hasher::new().update(body).finalize_xof().fill(&mut digest);
     digest
 }
 
-/// The digest of each page of `old`.
-pub fn digests(old: &[u8]) -> Vec<PageDigest> {
+pub fn digests(old: &[u8]) -> Vec<Digest> {
     old.chunks(PAGE_BYTES).map(digest).collect()
 }
 
 /// What makes `new` out of the piece that has the digests `old`.
-pub fn patch(new: &[u8], old: &[PageDigest]) -> Vec<u8> {
+pub fn patch(new: &[u8], old: &[Digest]) -> Vec<u8> {
     let mut patch = Vec::with_capacity(new.len() + new.len().div_ceil(PAGE_BYTES));
     for (number, page) in new.chunks(PAGE_BYTES).enumerate() {
         let (kind, sent_bytes) = if page.iter().all(|&byte| byte == 0) {

@@ -5,24 +5,22 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use interlock_peer::Peer;
-use interlock_peer::transfer::{
-    ASK_AGAIN, CopyExtent, CopyRate, DatabaseFiles, RecipientStep, TransferReason, TransferView,
-    Willingness,
-};
-use interlock_replicator::{FORMATS, checkpoint_index};
+use interlock_peer::transfer::{ASK_AGAIN, Extent, Files, Need, Pace, Step, View, Willingness};
+use interlock_replicator::checkpoint_index;
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Offer;
-use super::download::{CopyStats, download};
-use super::incoming::{IncomingDir, TransferProgress};
+use super::download::{Figures, download};
+use super::incoming::{Incoming, Progress};
+use crate::config::Size;
 use crate::data_dir::CERTIFIER;
 use crate::error::{Error, Result, failed};
 use crate::files::in_background;
 use crate::member::Member;
-use crate::peer_rpc::{self, GREETING_WAIT_MAX, PeerRequest, receive, within};
+use crate::visit::{self, GREETING_WAIT_MAX, Request, receive, within};
 use crate::{State, Transfer};
 
 /// A search that has lasted this long says in the status and the log what the others answer.
@@ -31,10 +29,10 @@ const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 const SHOW_EVERY: Duration = Duration::from_millis(100);
 
 /// Looks at the data directory. It reads the whole checkpoint, so call it in the background.
-pub fn examine(member: &Member) -> Result<DatabaseFiles> {
+pub fn examine(member: &Member) -> Result<Files> {
     let dir = &member.dir;
     let is_copy = dir.database_is_a_copy()?;
-    Ok(DatabaseFiles {
+    Ok(Files {
         has_database: dir.has_database(),
         is_copy,
         is_sealed: is_copy && dir.database_is_sealed()?,
@@ -42,7 +40,6 @@ pub fn examine(member: &Member) -> Result<DatabaseFiles> {
     })
 }
 
-/// Makes this member use a copy that may be torn, on the operator's word.
 pub async fn accept_copy(member: &Member) -> Result<()> {
     let needs_state = view(&member.peer()?).await?.needs_state;
     let refusal = match needs_state {
@@ -58,16 +55,15 @@ pub async fn accept_copy(member: &Member) -> Result<()> {
 
 /// Returns once `pg` holds a database to start PostgreSQL on. `failure` says what was last wrong
 /// with the one that is there.
-pub async fn ensure_database(
+pub async fn secure_database(
     member: &Member,
     peer: &Peer,
-    files: DatabaseFiles,
+    files: Files,
     failure: &str,
 ) -> Result<()> {
     let base = view(peer).await?.base;
     member.recipient.lock().examine(files, base);
-    while let RecipientStep::Fetch { donor, offer_wait_max } = search(member, peer, failure).await?
-    {
+    while let Step::Fetch { donor, offer_wait_max } = search(member, peer, failure).await? {
         match fetch(member, peer, donor, offer_wait_max).await {
             Ok(true) => {}
             Ok(false) => sleep(ASK_AGAIN).await,
@@ -81,13 +77,13 @@ pub async fn ensure_database(
     Ok(())
 }
 
-async fn view(peer: &Peer) -> Result<TransferView> {
+async fn view(peer: &Peer) -> Result<View> {
     peer.transfer_view().await.map_err(failed("look at the log"))
 }
 
 /// Asks the others for as long as the core wants, and returns its `Use` or its `Fetch`.
-async fn search(member: &Member, peer: &Peer, failure: &str) -> Result<RecipientStep> {
-    if let Some(TransferProgress { donor, bytes_done, .. }) = TransferProgress::load(&member.dir) {
+async fn search(member: &Member, peer: &Peer, failure: &str) -> Result<Step> {
+    if let Some(Progress { donor, bytes_done, .. }) = Progress::load(&member.dir) {
         let seconds = bytes_done as f64 / member.config.replication.transfer_rate.0 as f64;
         member.recipient.lock().resume_from(donor, Duration::from_secs_f64(seconds));
     }
@@ -101,42 +97,40 @@ async fn search(member: &Member, peer: &Peer, failure: &str) -> Result<Recipient
             peer.set_holds_state(recipient.holds_state());
             (step, recipient.need(view.needs_state))
         };
-        let Some(need) = need.filter(|_| step != RecipientStep::Use) else { return Ok(step) };
+        let Some(need) = need.filter(|_| step != Step::Use) else { return Ok(step) };
         let mut reason = describe(need, failure).to_owned();
-        if !matches!(step, RecipientStep::Fetch { .. }) && started.elapsed() >= EXPLAIN_AFTER {
+        if !matches!(step, Step::Fetch { .. }) && started.elapsed() >= EXPLAIN_AFTER {
             reason += &explain_wait(member, need);
         }
         member.enter(State::Transferring, &reason);
         match step {
-            RecipientStep::Ask(candidate) => drop(questions.spawn(ask(peer.clone(), candidate))),
-            RecipientStep::Wait if questions.is_empty() => sleep(ASK_AGAIN).await,
-            RecipientStep::Wait => {
+            Step::Ask(candidate) => drop(questions.spawn(ask(peer.clone(), candidate))),
+            Step::Wait if questions.is_empty() => sleep(ASK_AGAIN).await,
+            Step::Wait => {
                 if let Ok(Some(Ok((from, answer)))) =
                     timeout(ASK_AGAIN, questions.join_next()).await
                 {
                     member.recipient.lock().answered(started.elapsed(), from, answer);
                 }
             }
-            RecipientStep::Use | RecipientStep::Fetch { .. } => return Ok(step),
+            Step::Use | Step::Fetch { .. } => return Ok(step),
         }
     }
 }
 
-fn describe(need: TransferReason, failure: &str) -> &str {
+fn describe(need: Need, failure: &str) -> &str {
     match need {
-        TransferReason::Missing => "this member has no database",
-        TransferReason::Behind => "the group's log does not reach back to this member",
-        TransferReason::MayBeTorn => {
+        Need::Missing => "this member has no database",
+        Need::Behind => "the group's log does not reach back to this member",
+        Need::MayBeTorn => {
             "the database here is a copy that was taken without a shutdown, or lost its files' times"
         }
-        TransferReason::BadCheckpoint => {
-            "the certifier's checkpoint is corrupt, or lies before the log"
-        }
-        TransferReason::Failed => failure,
+        Need::BadCheckpoint => "the certifier's checkpoint is corrupt, or lies before the log",
+        Need::Failed => failure,
     }
 }
 
-fn explain_wait(member: &Member, need: TransferReason) -> String {
+fn explain_wait(member: &Member, need: Need) -> String {
     let mut text = "; waiting for a donor".to_owned();
     let mut has_hope = false;
     for (id, answer) in member.recipient.lock().answers() {
@@ -150,7 +144,7 @@ fn explain_wait(member: &Member, need: TransferReason) -> String {
         };
         text += &format!(", member {id} {words}");
     }
-    if need == TransferReason::MayBeTorn && !has_hope {
+    if need == Need::MayBeTorn && !has_hope {
         text += "; if no member will have a better database, and nothing wrote to this one while it \
                  was copied, run `interlock accept-copy`";
     }
@@ -159,11 +153,10 @@ fn explain_wait(member: &Member, need: TransferReason) -> String {
 
 async fn ask(peer: Peer, candidate: MemberId) -> (MemberId, Option<Willingness>) {
     let answer = async {
-        let mut stream = peer_rpc::request(&peer, candidate, PeerRequest::Willingness).await?;
+        let mut stream = visit::begin(&peer, candidate, Request::Willingness).await?;
         within(GREETING_WAIT_MAX, receive(&mut stream)).await
     };
-    let log =
-        |error: &Error| tracing::debug!(member = candidate.0, %error, "no answer from a donor");
+    let log = |error: &Error| tracing::debug!("no answer from member {candidate}: {error}");
     (candidate, answer.await.inspect_err(log).ok())
 }
 
@@ -175,69 +168,54 @@ async fn fetch(
     offer_wait_max: Duration,
 ) -> Result<bool> {
     let started = Instant::now();
-    let mut stream = peer_rpc::request(peer, donor, PeerRequest::Offer).await?;
+    let mut stream = visit::begin(peer, donor, Request::Offer).await?;
     let Some(offer) = within(offer_wait_max, receive::<Option<Offer>>(&mut stream)).await? else {
         return Ok(false);
     };
-    // A database that cannot run here is not worth giving up our own for.
-    if let Some(major) = offer.postgres_major {
-        member.postgres.with_major(&member.config, major)?;
-    }
-    let index = offer.base.index;
-    let format = offer.base.format().unwrap_or_default();
-    FORMATS.check(format).map_err(|it| Error::Failed(format!("its database is in {it}")))?;
-    let view = view(peer).await?;
+    let (index, view) = (offer.base.index, view(peer).await?);
     if !member.recipient.lock().accept_offer(index, &view) {
         member.recipient.lock().donor_failed(donor);
         return Ok(false);
     }
     peer.set_holds_state(false);
-    tracing::info!(donor = donor.0, "receiving the database");
+    tracing::info!("receiving the database from member {donor}");
 
     // From here on a crash leaves no database, so the next start comes back here.
-    let dir = member.dir.clone();
-    let lock = member.incoming.clone().lock_owned().await;
-    let open = move || {
-        dir.raise_format(format)?;
-        IncomingDir::open(dir, donor, &offer.checkpoint, lock)
-    };
+    let (dir, lock) = (member.dir.clone(), member.incoming.clone().lock_owned().await);
+    let open = move || Incoming::open(dir, donor, &offer.checkpoint, lock);
     let incoming = Arc::new(in_background(open).await?);
     // A log that reaches the checkpoint is kept. Either way, new entries pile up during the copy.
     peer.install(offer.base).await.map_err(failed("restart the log"))?;
 
-    let rate = member.config.replication.transfer_rate.0;
-    let stats = Mutex::default();
+    let (rate, figures) = (member.config.replication.transfer_rate.0, Mutex::default());
     let label = tokio::select! {
-        label = download(stream, &incoming, rate, &stats) => label?,
-        () = show_progress(member, donor, &stats) => unreachable!("it never ends"),
-        left = find_faster_donor(member, peer, donor, &stats) => return left.map(|()| false),
+        label = download(stream, &incoming, rate, &figures) => label?,
+        () = show_progress(member, donor, &figures) => unreachable!("it never ends"),
+        left = find_faster_donor(member, peer, donor, &figures) => return left.map(|()| false),
     };
     in_background(move || incoming.finish(&label)).await?;
 
-    let CopyStats { extent, file_bytes, wal_bytes } = stats.into_inner();
+    let Figures { extent, file_bytes, wal_bytes } = figures.into_inner();
+    let [size, sent, wal] = [extent.total, file_bytes, wal_bytes].map(|it| Size(it).rounded());
+    let took = started.elapsed();
     tracing::info!(
-        donor = donor.0,
-        size_bytes = extent.total,
-        sent_bytes = file_bytes,
-        wal_bytes,
-        took_ms = started.elapsed().as_millis() as u64,
-        "received the database"
+        "received {size} from member {donor} in {took:.1?}, of which {sent} had to be sent, and \
+         {wal} of WAL"
     );
-    let files =
-        DatabaseFiles { has_database: true, checkpoint: Some(index), ..DatabaseFiles::default() };
+    let files = Files { has_database: true, checkpoint: Some(index), ..Files::default() };
     member.recipient.lock().examine(files, index);
     Ok(true)
 }
 
-async fn show_progress(member: &Member, donor: MemberId, stats: &Mutex<CopyStats>) {
+async fn show_progress(member: &Member, donor: MemberId, figures: &Mutex<Figures>) {
     // What was there from the start says nothing about the speed.
-    let mut start = (Instant::now(), CopyExtent::default());
+    let mut start = (Instant::now(), Extent::default());
     loop {
-        let CopyStats { extent, file_bytes, .. } = *stats.lock();
+        let Figures { extent, file_bytes, .. } = *figures.lock();
         if start.1.total == 0 {
             start = (Instant::now(), extent);
         }
-        let CopyExtent { done, total } = extent;
+        let Extent { done, total } = extent;
         let gained = done.saturating_sub(start.1.done).max(1);
         let left = start.0.elapsed().as_secs_f64() * (total - done) as f64 / gained as f64;
         member.show_transfer(Transfer {
@@ -256,21 +234,21 @@ async fn find_faster_donor(
     member: &Member,
     peer: &Peer,
     donor: MemberId,
-    stats: &Mutex<CopyStats>,
+    figures: &Mutex<Figures>,
 ) -> Result<()> {
     let started = Instant::now();
-    let mut copy_rate = CopyRate::new(member.config.replication.transfer_rate.0);
+    let mut pace = Pace::new(member.config.replication.transfer_rate.0);
     loop {
         sleep(SHOW_EVERY).await;
-        let extent = stats.lock().extent;
-        if !copy_rate.is_slow(started.elapsed(), extent) {
+        let extent = figures.lock().extent;
+        if !pace.is_slow(started.elapsed(), extent) {
             continue;
         }
         let others = view(peer).await?.others.into_iter().filter(|&other| other != donor);
         let answers = join_all(others.map(|other| ask(peer.clone(), other))).await;
-        if member.recipient.lock().leaves(donor, &copy_rate, &answers) {
-            let bytes_per_second = copy_rate.rate();
-            tracing::warn!(donor = donor.0, bytes_per_second, "leaving a slow donor");
+        if member.recipient.lock().leaves(donor, &pace, &answers) {
+            let rate = Size(pace.rate()).rounded();
+            tracing::warn!("leaving member {donor}, which gives only {rate} a second");
             return Ok(());
         }
     }

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use interlock_consensus::{COMMAND_BYTES_MAX, Lane, PeerMessage};
+use interlock_consensus::{COMMAND_BYTES_MAX, Lane, Message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const PREFIX_BYTES: usize = 6;
@@ -17,35 +17,30 @@ const CHUNK_BYTES: usize = 256 << 10;
 
 fn content_bytes_max(lane: Lane) -> usize {
     match lane {
-        Lane::Control | Lane::Direct => 1 << 20,
+        Lane::Control => 1 << 20,
         Lane::Bulk => COMMAND_BYTES_MAX + (4 << 20),
     }
 }
 
-/// A frame that waits to be sent.
-pub struct OutgoingFrame {
+pub struct Outgoing {
     kind: u8,
     channel: u8,
     parts: Vec<Bytes>,
 }
 
-impl OutgoingFrame {
-    /// A frame that only shows that this process runs.
+impl Outgoing {
     pub fn ping() -> Self {
         Self { kind: PING, channel: 0, parts: Vec::new() }
     }
 
-    /// A frame with a message of the consensus core.
-    pub fn message(message: PeerMessage) -> Self {
+    pub fn message(message: Message) -> Self {
         Self { kind: MESSAGE, channel: 0, parts: message.encode() }
     }
 
-    /// A frame with a note for whoever listens on `channel`.
     pub fn note(channel: u8, note: Bytes) -> Self {
         Self { kind: NOTE, channel, parts: vec![note] }
     }
 
-    /// The frame's size on the wire.
     pub fn size_bytes(&self) -> usize {
         PREFIX_BYTES + self.parts.iter().map(Bytes::len).sum::<usize>()
     }
@@ -54,7 +49,7 @@ impl OutgoingFrame {
 /// Writes and flushes `frames`. `buffer` is only there to be reused.
 pub async fn write(
     stream: &mut (impl AsyncWrite + Unpin),
-    frames: Vec<OutgoingFrame>,
+    frames: Vec<Outgoing>,
     buffer: &mut Vec<u8>,
 ) -> io::Result<()> {
     buffer.clear();
@@ -74,23 +69,19 @@ pub async fn write(
     stream.flush().await
 }
 
-/// A frame that has been received and decoded.
 #[derive(Debug)]
-pub enum IncomingFrame {
+pub enum Incoming {
     Ping,
-    Message(PeerMessage),
+    Message(Message),
     Note(u8, Bytes),
 }
 
-/// Reads one frame. Each frame gets memory of its own, so that an entry that is kept holds on to
-/// nothing else.
-pub async fn read(stream: &mut (impl AsyncRead + Unpin), lane: Lane) -> io::Result<IncomingFrame> {
+/// Each frame gets memory of its own, so that an entry that is kept holds on to nothing else.
+pub async fn read(stream: &mut (impl AsyncRead + Unpin), lane: Lane) -> io::Result<Incoming> {
     let malformed = || io::Error::new(io::ErrorKind::InvalidData, "malformed frame");
     let mut prefix = [0; PREFIX_BYTES];
     stream.read_exact(&mut prefix).await?;
-    let length = (&prefix[..]).get_u32_le() as usize;
-    let kind = prefix[4];
-    let channel = prefix[5];
+    let (length, kind, channel) = ((&prefix[..]).get_u32_le() as usize, prefix[4], prefix[5]);
     if length > content_bytes_max(lane) {
         return Err(malformed());
     }
@@ -106,27 +97,9 @@ pub async fn read(stream: &mut (impl AsyncRead + Unpin), lane: Lane) -> io::Resu
         }
     }
     match kind {
-        PING => Ok(IncomingFrame::Ping),
-        MESSAGE => {
-            PeerMessage::decode(&content.freeze()).map(IncomingFrame::Message).ok_or_else(malformed)
-        }
-        NOTE => Ok(IncomingFrame::Note(channel, content.freeze())),
+        PING => Ok(Incoming::Ping),
+        MESSAGE => Message::decode(&content.freeze()).map(Incoming::Message).ok_or_else(malformed),
+        NOTE => Ok(Incoming::Note(channel, content.freeze())),
         _ => Err(malformed()),
-    }
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn the_format_is_as_recorded() {
-        let mut bytes = Vec::new();
-        let frames = vec![OutgoingFrame::ping(), OutgoingFrame::note(7, "note".into())];
-        write(&mut bytes, frames, &mut Vec::new()).await.unwrap();
-        interlock_golden::values(
-            "peer-frames",
-            [("a ping and a note", bytes), ("the kind of a message", vec![MESSAGE])],
-        );
     }
 }

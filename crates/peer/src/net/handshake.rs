@@ -1,14 +1,13 @@
 //! How a connection begins: TLS, then a hello from the caller and an answer.
 //!
-//! Both open with the same magic and version. They are the same in every format version, since they
-//! are how two releases find out whether they can work together.
+//! Both open with the same magic and version, which no later version may move.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use interlock_consensus::{Lane, Membership};
-use interlock_writeset::{FormatRange, MemberId, UnsupportedFormat, codec};
+use interlock_writeset::{MemberId, codec};
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,40 +15,35 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
-use super::socket::Socket;
-use super::timeouts::ConnectTimeouts;
-use super::{Network, PeerStream, tls};
-use crate::driver::DriverEvent;
+use super::patience::Patience;
+use super::{Network, Stream, tls};
 use crate::{GroupId, PeerError};
 
 const MAGIC: &[u8; 8] = b"ILOCKNET";
-const VERSION: u32 = 15;
+const VERSION: u32 = 6;
 const GREETING_BYTES_MAX: u32 = 16 << 10;
 
-/// What a caller wants a connection for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ConnectionPurpose {
+pub enum Purpose {
     Lane(Lane),
     Stream,
     /// Only the answer is wanted.
-    Discovery,
+    Roster,
 }
 
-/// The caller's first message.
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
     pub group: GroupId,
     pub from: MemberId,
     pub incarnation: u64,
     pub to: Option<MemberId>,
-    pub purpose: ConnectionPurpose,
-    pub known_membership: Membership,
-    pub formats: FormatRange,
+    pub purpose: Purpose,
+    pub roster: Membership,
 }
 
-/// Why a caller is turned away, worded for the caller's operator.
+/// Worded for the caller's operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum HelloRefusal {
+pub enum Refusal {
     #[error("it belongs to group {0}")]
     OtherGroup(GroupId),
     #[error("member {0} answers at that address")]
@@ -64,14 +58,10 @@ pub enum HelloRefusal {
     Blocked,
     #[error("this member was removed from the group")]
     Removed,
-    #[error("the group uses {0}")]
-    Format(UnsupportedFormat),
 }
 
-/// The answer to a [`Hello`]: the membership as the other side knows it, or a refusal.
-pub type HelloReply = Result<Membership, HelloRefusal>;
+pub type Answer = Result<Membership, Refusal>;
 
-/// Why a connection to another member could not be made.
 #[derive(Debug, thiserror::Error)]
 pub enum DialError {
     /// Nobody answers, which is common and needs no comment.
@@ -80,7 +70,7 @@ pub enum DialError {
     #[error("{0}")]
     Unfit(String),
     #[error("{0}")]
-    Refused(HelloRefusal),
+    Refused(Refusal),
 }
 
 impl From<io::Error> for DialError {
@@ -93,8 +83,7 @@ impl From<io::Error> for DialError {
     }
 }
 
-/// Writes a hello or its reply, after the magic and the version.
-pub async fn send<T: Serialize>(stream: &mut PeerStream, greeting: &T) -> io::Result<()> {
+pub async fn send<T: Serialize>(stream: &mut Stream, greeting: &T) -> io::Result<()> {
     let body = codec::encode(greeting);
     let length = body.len() as u32;
     stream
@@ -103,16 +92,14 @@ pub async fn send<T: Serialize>(stream: &mut PeerStream, greeting: &T) -> io::Re
     stream.flush().await
 }
 
-/// Reads a hello or its reply, and checks the magic and the version.
-pub async fn receive<T: DeserializeOwned>(stream: &mut PeerStream) -> io::Result<T> {
+pub async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
     let invalid = |reason: String| io::Error::new(io::ErrorKind::InvalidData, reason);
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
     if magic != *MAGIC {
         return Err(invalid("it is not an Interlock member, or only one side uses TLS".into()));
     }
-    let version = stream.read_u32_le().await?;
-    let length = stream.read_u32_le().await?;
+    let (version, length) = (stream.read_u32_le().await?, stream.read_u32_le().await?);
     if version != VERSION {
         return Err(invalid(format!("it speaks protocol version {version}, not {VERSION}")));
     }
@@ -131,12 +118,11 @@ pub fn caller_in(bytes: &[u8]) -> Option<MemberId> {
 }
 
 impl Network {
-    /// Connects to member `to`, trying each address that is known for it.
     pub(super) async fn dial_member(
         self: &Arc<Self>,
         to: MemberId,
-        purpose: ConnectionPurpose,
-    ) -> Result<PeerStream, DialError> {
+        purpose: Purpose,
+    ) -> Result<Stream, DialError> {
         let mut result = Err(DialError::Absent(io::Error::other("its address is unknown")));
         for address in self.addresses(to) {
             result = self.dial(&address, Some(to), purpose).await;
@@ -147,23 +133,22 @@ impl Network {
         result
     }
 
-    /// Connects to `address` and completes the handshake. With `to`, only that member may answer.
     pub(super) async fn dial(
         self: &Arc<Self>,
         address: &str,
         to: Option<MemberId>,
-        purpose: ConnectionPurpose,
-    ) -> Result<PeerStream, DialError> {
+        purpose: Purpose,
+    ) -> Result<Stream, DialError> {
         let socket = self.connect(address).await?;
-        let timeouts = self.with_timeouts(address, |timeouts| *timeouts);
-        if let ConnectionPurpose::Lane(_) = purpose {
-            end_when_unreachable(&socket, timeouts.unacknowledged()).map_err(io::Error::from)?;
+        let patience = self.with_patience(address, |patience| *patience);
+        if let Purpose::Lane(_) = purpose {
+            end_when_unreachable(&socket, patience.unacknowledged()).map_err(io::Error::from)?;
         }
         let began = Instant::now();
-        let greeted = timeout(timeouts.handshake, self.say_hello(socket, to, purpose)).await;
+        let greeted = timeout(patience.handshake, self.say_hello(socket, to, purpose)).await;
         // A connection that broke says nothing of how long a whole handshake takes.
         if !matches!(greeted, Ok(Err(DialError::Absent(_)))) {
-            self.with_timeouts(address, |timeouts| timeouts.handshake_ended(began.elapsed()));
+            self.with_patience(address, |patience| patience.handshake_ended(began.elapsed()));
         }
         greeted.map_err(io::Error::from)?
     }
@@ -172,37 +157,25 @@ impl Network {
         &self,
         socket: TcpStream,
         to: Option<MemberId>,
-        purpose: ConnectionPurpose,
-    ) -> Result<PeerStream, DialError> {
-        let socket = Socket::new(socket);
+        purpose: Purpose,
+    ) -> Result<Stream, DialError> {
         let mut stream = match &self.tls {
             Some(tls) => tls.connect(socket, to).await?,
             None => Box::new(socket),
         };
-        let group = self.group;
-        let from = self.id;
-        let incarnation = self.incarnation;
-        let known_membership = self.state.lock().membership.clone();
-        let formats = self.formats;
-        let hello = Hello { group, from, incarnation, to, purpose, known_membership, formats };
-        send(&mut stream, &hello).await?;
-        let reply = receive::<HelloReply>(&mut stream).await?;
-        // The format never goes down, so one member's word that it is too new is enough.
-        if let Err(HelloRefusal::Format(unsupported)) = reply
-            && unsupported.needs_newer_build()
-        {
-            let _ = self.events.try_send(DriverEvent::Outdated(unsupported));
-        }
-        let known_membership = reply.map_err(DialError::Refused)?;
-        if purpose == ConnectionPurpose::Discovery {
-            self.learn_membership(known_membership);
+        let (group, from, incarnation) = (self.group, self.id, self.incarnation);
+        let roster = self.state.lock().membership.clone();
+        send(&mut stream, &Hello { group, from, incarnation, to, purpose, roster }).await?;
+        let roster = receive::<Answer>(&mut stream).await?.map_err(DialError::Refused)?;
+        if purpose == Purpose::Roster {
+            self.hear_of(roster);
         }
         Ok(stream)
     }
 
     async fn connect(self: &Arc<Self>, address: &str) -> Result<TcpStream, DialError> {
         let mut failure = io::Error::other("its address resolves to nothing");
-        let limit = self.with_timeouts(address, |timeouts| timeouts.connect);
+        let limit = self.with_patience(address, |patience| patience.connect);
         for resolved in lookup_host(address).await? {
             if self.tls.is_none() && !resolved.ip().is_loopback() {
                 return Err(DialError::Unfit(PeerError::TlsRequired(resolved).to_string()));
@@ -211,7 +184,7 @@ impl Network {
             let mut attempt = Box::pin(TcpStream::connect(resolved));
             match timeout(limit, &mut attempt).await {
                 Ok(Ok(socket)) => {
-                    self.with_timeouts(address, |timeouts| timeouts.connected(began.elapsed()));
+                    self.with_patience(address, |patience| patience.connected(began.elapsed()));
                     return Ok(socket.set_nodelay(true).map(|()| socket)?);
                 }
                 Ok(Err(error)) => failure = error,
@@ -230,36 +203,36 @@ impl Network {
         address: String,
         attempt: impl Future<Output = io::Result<TcpStream>> + Send + 'static,
     ) {
-        if self.with_timeouts(&address, |timeouts| mem::replace(&mut timeouts.is_watching, true)) {
+        if self.with_patience(&address, |patience| mem::replace(&mut patience.is_watching, true)) {
             return;
         }
         let network = self.clone();
         self.runtime.spawn(async move {
             let is_slow = attempt.await.is_ok();
-            network.with_timeouts(&address, |timeouts| {
-                timeouts.is_watching = false;
+            network.with_patience(&address, |patience| {
+                patience.is_watching = false;
                 if is_slow {
-                    timeouts.connected_late();
+                    patience.connected_late();
                 }
             });
         });
     }
 
     /// Reads or changes the limits for `address`. Only those that differ from the default are kept.
-    fn with_timeouts<T>(&self, address: &str, act: impl FnOnce(&mut ConnectTimeouts) -> T) -> T {
-        let slow = &mut self.state.lock().timeouts;
-        let mut timeouts = slow.remove(address).unwrap_or_default();
-        let result = act(&mut timeouts);
-        if timeouts != ConnectTimeouts::default() {
-            slow.insert(address.to_owned(), timeouts);
+    fn with_patience<T>(&self, address: &str, act: impl FnOnce(&mut Patience) -> T) -> T {
+        let slow = &mut self.state.lock().patience;
+        let mut patience = slow.remove(address).unwrap_or_default();
+        let result = act(&mut patience);
+        if patience != Patience::default() {
+            slow.insert(address.to_owned(), patience);
         }
         result
     }
 
     /// How long a caller has to prove itself: as long as the slowest member needs when it is called.
     pub(super) fn callers_wait_max(&self) -> Duration {
-        let slowest = self.state.lock().timeouts.values().map(|it| it.handshake).max();
-        slowest.unwrap_or(ConnectTimeouts::default().handshake)
+        let slowest = self.state.lock().patience.values().map(|it| it.handshake).max();
+        slowest.unwrap_or(Patience::default().handshake)
     }
 }
 
@@ -270,19 +243,4 @@ fn end_when_unreachable(socket: &TcpStream, limit: Duration) -> nix::Result<()> 
     setsockopt(socket, sockopt::TcpKeepIdle, &1)?;
     setsockopt(socket, sockopt::TcpKeepInterval, &1)?;
     setsockopt(socket, sockopt::KeepAlive, &true)
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        interlock_golden::binary::<Hello>("handshake-hello");
-        interlock_golden::binary::<HelloReply>("handshake-reply");
-        interlock_golden::values(
-            "handshake-start",
-            [("magic", &MAGIC[..]), ("version", &VERSION.to_le_bytes())],
-        );
-    }
 }

@@ -13,12 +13,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::frame::{self, IncomingFrame};
-use super::handshake::{self, ConnectionPurpose, Hello, HelloRefusal, HelloReply};
+use super::frame::{self, Incoming};
+use super::handshake::{self, Answer, Hello, Purpose, Refusal};
 use super::link::PING_EVERY;
-use super::socket::Socket;
-use super::{Network, PeerStream, tls};
-use crate::driver::DriverEvent;
+use super::{Network, Stream, tls};
+use crate::driver::Event;
 
 /// Connections that have yet to prove themselves. Past it the oldest is closed, so that strangers
 /// who say nothing cannot keep a member out.
@@ -30,28 +29,25 @@ const MISSED_PINGS_MAX: u32 = 3;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// The one process that is heard as a given member.
-pub struct InboundPeer {
+pub struct Caller {
     incarnation: u64,
     heard_at: Instant,
-    /// The tasks that read the core's two lanes. It is connected while either lasts.
     lanes: [Option<AbortHandle>; 2],
-    direct: Option<AbortHandle>,
 }
 
-impl Drop for InboundPeer {
+impl Drop for Caller {
     fn drop(&mut self) {
-        self.lanes.iter().chain([&self.direct]).flatten().for_each(AbortHandle::abort);
+        self.lanes.iter().flatten().for_each(AbortHandle::abort);
     }
 }
 
 impl Network {
-    /// Accepts connections for ever, and starts a handshake for each.
     pub async fn accept(self: Arc<Self>, listener: std::net::TcpListener) {
         let listener = match TcpListener::from_std(listener) {
             Ok(listener) => listener,
             Err(error) => {
                 let reason = format!("could not listen for members: {error}");
-                return drop(self.events.send(DriverEvent::Failed(reason)).await);
+                return drop(self.events.send(Event::Failed(reason)).await);
             }
         };
         let mut handshakes: VecDeque<JoinHandle<()>> = VecDeque::new();
@@ -72,16 +68,15 @@ impl Network {
     async fn greet(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
         // The caller reports a refusal. Doing so here would let any stranger fill the log.
         if let Ok(Err(error)) = timeout(self.callers_wait_max(), self.answer(socket)).await {
-            tracing::debug!(%address, %error, "turned away a caller");
+            tracing::debug!("turned away {address}: {error}");
         }
     }
 
     async fn answer(self: &Arc<Self>, socket: TcpStream) -> io::Result<()> {
         socket.set_nodelay(true)?;
-        let socket = Socket::new(socket);
         let (mut stream, certificate) = match &self.tls {
             Some(tls) => tls.accept(socket).await.map(|(stream, proof)| (stream, Some(proof)))?,
-            None => (Box::new(socket) as PeerStream, None),
+            None => (Box::new(socket) as Stream, None),
         };
         let hello: Hello = match handshake::receive(&mut stream).await {
             Ok(hello) => hello,
@@ -92,98 +87,67 @@ impl Network {
             }
         };
         let answer = match certificate {
-            Some(proof) if !tls::is_issued_to(&proof, hello.from) => {
-                Err(HelloRefusal::WrongCertificate)
-            }
-            _ => self.check_hello(&hello),
+            Some(proof) if !tls::is_issued_to(&proof, hello.from) => Err(Refusal::WrongCertificate),
+            _ => self.judge(&hello),
         };
         handshake::send(&mut stream, &answer).await?;
         answer.map_err(io::Error::other)?;
 
-        self.learn_membership(hello.known_membership);
+        self.hear_of(hello.roster);
         match hello.purpose {
-            ConnectionPurpose::Lane(Lane::Direct) => self.attach_direct(hello.from, stream),
-            ConnectionPurpose::Lane(lane) => {
-                self.attach(hello.from, hello.incarnation, lane, stream)
-            }
-            ConnectionPurpose::Stream => {
+            Purpose::Lane(lane) => self.attach(hello.from, hello.incarnation, lane, stream),
+            Purpose::Stream => {
                 let streams = self.state.lock().streams.clone();
                 let _ = streams.map(|streams| streams.try_send((hello.from, stream)));
             }
-            ConnectionPurpose::Discovery => {}
+            Purpose::Roster => {}
         }
         Ok(())
     }
 
-    fn check_hello(&self, hello: &Hello) -> HelloReply {
+    fn judge(&self, hello: &Hello) -> Answer {
         let state = self.state.lock();
-        let is_rival = |caller: &InboundPeer| {
+        let is_rival = |caller: &Caller| {
             caller.incarnation != hello.incarnation
                 && caller.heard_at.elapsed() < PING_EVERY * MISSED_PINGS_MAX
         };
-        let is_lane = matches!(hello.purpose, ConnectionPurpose::Lane(_));
-        // Either side may have an old disk or none, and neither can be ahead of the group.
-        let known = [state.known_membership(), &hello.known_membership];
-        let format = known.iter().filter(|it| it.is_valid()).map(|it| it.format).max();
+        let is_lane = matches!(hello.purpose, Purpose::Lane(_));
         if hello.group != self.group {
-            Err(HelloRefusal::OtherGroup(self.group))
+            Err(Refusal::OtherGroup(self.group))
         } else if hello.to.is_some_and(|to| to != self.id) {
-            Err(HelloRefusal::OtherMember(self.id))
+            Err(Refusal::OtherMember(self.id))
         } else if hello.from == self.id || state.callers.get(&hello.from).is_some_and(is_rival) {
-            Err(HelloRefusal::Duplicate)
+            Err(Refusal::Duplicate)
         } else if state.membership.expelled.contains(&hello.from) {
-            Err(HelloRefusal::Expelled)
-        } else if state.known_membership().removed.contains(&hello.from) {
-            Err(HelloRefusal::Removed)
-        } else if let Some(Err(unsupported)) = format.map(|it| hello.formats.check(it)) {
-            Err(HelloRefusal::Format(unsupported))
+            Err(Refusal::Expelled)
+        } else if state.roster().removed.contains(&hello.from) {
+            Err(Refusal::Removed)
         } else if !is_lane && state.blocked.contains(&hello.from) {
-            Err(HelloRefusal::Blocked)
+            Err(Refusal::Blocked)
         } else {
             Ok(state.membership.clone())
         }
     }
 
-    fn attach(self: &Arc<Self>, from: MemberId, incarnation: u64, lane: Lane, stream: PeerStream) {
+    fn attach(self: &Arc<Self>, from: MemberId, incarnation: u64, lane: Lane, stream: Stream) {
         let task = tokio::spawn(self.clone().receive(from, lane, stream)).abort_handle();
         let mut state = self.state.lock();
         state.callers.retain(|&id, caller| id != from || caller.incarnation == incarnation);
-        let fresh = || InboundPeer {
-            incarnation,
-            heard_at: Instant::now(),
-            lanes: [None, None],
-            direct: None,
-        };
+        let fresh = || Caller { incarnation, heard_at: Instant::now(), lanes: [None, None] };
         let caller = state.callers.entry(from).or_insert_with(fresh);
         caller.lanes[lane as usize].replace(task).iter().for_each(AbortHandle::abort);
         state.links.get(&from).iter().for_each(|link| link.redial());
         drop(state);
-        self.update_links();
+        self.tend_links();
     }
 
-    /// If nobody listens, or the caller has no other lane yet, this hangs up. It will dial again.
-    fn attach_direct(self: &Arc<Self>, from: MemberId, stream: PeerStream) {
-        let Some(runtime) = self.direct_runtime.borrow().clone() else { return };
-        let network = self.clone();
-        let task = runtime.spawn(async move { network.read(from, Lane::Direct, stream).await });
-        let ended = match self.state.lock().callers.get_mut(&from) {
-            Some(caller) => caller.direct.replace(task.abort_handle()),
-            None => Some(task.abort_handle()),
-        };
-        ended.iter().for_each(AbortHandle::abort);
-    }
-
-    async fn read(&self, from: MemberId, lane: Lane, stream: PeerStream) {
+    async fn receive(self: Arc<Self>, from: MemberId, lane: Lane, stream: Stream) {
         let mut stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         while let Ok(incoming) = frame::read(&mut stream, lane).await {
-            if let Some(event) = self.route(from, incoming) {
+            if let Some(event) = self.sort(from, incoming) {
                 let _ = self.events.send(event).await;
             }
         }
-    }
-
-    async fn receive(self: Arc<Self>, from: MemberId, lane: Lane, stream: PeerStream) {
-        self.read(from, lane, stream).await;
         let is_blocked = {
             let mut state = self.state.lock();
             if let Some(caller) = state.callers.get_mut(&from) {
@@ -194,18 +158,18 @@ impl Network {
         };
         // Either lane may end last, after messages that made the member look alive again.
         if !is_blocked {
-            let _ = self.events.send(DriverEvent::Disconnected(from)).await;
+            let _ = self.events.send(Event::Disconnected(from)).await;
         }
     }
 
-    fn route(&self, from: MemberId, incoming: IncomingFrame) -> Option<DriverEvent> {
+    fn sort(&self, from: MemberId, incoming: Incoming) -> Option<Event> {
         let mut state = self.state.lock();
         state.callers.get_mut(&from)?.heard_at = Instant::now();
         match incoming {
             _ if state.blocked.contains(&from) => None,
-            IncomingFrame::Ping => None,
-            IncomingFrame::Message(message) => Some(DriverEvent::Message(from, message)),
-            IncomingFrame::Note(channel, note) => {
+            Incoming::Ping => None,
+            Incoming::Message(message) => Some(Event::Message(from, message)),
+            Incoming::Note(channel, note) => {
                 let _ = state.channels.get(&channel)?.try_send((from, note));
                 None
             }

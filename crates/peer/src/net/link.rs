@@ -2,7 +2,6 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -10,20 +9,19 @@ use interlock_consensus::Lane;
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
-use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
-use super::frame::{self, OutgoingFrame};
-use super::handshake::{ConnectionPurpose, DialError, HelloRefusal};
-use super::{Network, PeerStream};
-use crate::driver::DriverEvent;
+use super::frame::{self, Outgoing};
+use super::handshake::{DialError, Purpose, Refusal};
+use super::{Network, Stream};
+use crate::driver::Event;
 
 /// A lane that has this much queued drops what comes next, which the core sends again if need be.
 fn queued_bytes_max(lane: Lane) -> usize {
     match lane {
-        Lane::Control | Lane::Direct => 1 << 20,
+        Lane::Control => 1 << 20,
         Lane::Bulk => 64 << 20,
     }
 }
@@ -40,35 +38,30 @@ pub const REDIAL_WAIT_MAX: Duration = Duration::from_millis(250);
 pub const DUPLICATE_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-struct SendQueue {
+struct Queue {
     /// The frames and their size.
-    frames: Mutex<(Vec<OutgoingFrame>, usize)>,
+    frames: Mutex<(Vec<Outgoing>, usize)>,
     filled: Notify,
     redial: Notify,
-    is_up: AtomicBool,
 }
 
-/// The connections to one other member, and their queues.
 #[derive(Default)]
-pub struct OutboundLink {
-    queues: [SendQueue; 3],
+pub struct Link {
+    queues: [Queue; 2],
     tasks: Mutex<Vec<AbortHandle>>,
-    dial_error: Mutex<Option<String>>,
+    trouble: Mutex<Option<String>>,
     duplicate_since: Mutex<Option<Instant>>,
 }
 
-impl OutboundLink {
-    /// Starts a task for each lane, which dials `to` and dials again whenever the connection ends.
+impl Link {
     pub fn open(network: &Arc<Network>, to: MemberId) -> Arc<Self> {
         let link = Arc::new(Self::default());
         let spawn = |lane| network.runtime.spawn(link.clone().run(network.clone(), to, lane));
-        *link.tasks.lock() =
-            [Lane::Control, Lane::Bulk, Lane::Direct].map(|l| spawn(l).abort_handle()).into();
+        *link.tasks.lock() = [Lane::Control, Lane::Bulk].map(|l| spawn(l).abort_handle()).into();
         link
     }
 
-    /// Ends the connections after a moment. What is already queued still goes out, since it may
-    /// tell the member that it has been removed.
+    /// What is already queued still goes out: it may tell the member that it has been removed.
     pub fn close(&self) {
         let tasks = mem::take(&mut *self.tasks.lock());
         tokio::spawn(async move {
@@ -77,8 +70,7 @@ impl OutboundLink {
         });
     }
 
-    /// Queues a frame, or drops it if the lane's queue is full.
-    pub fn send(&self, lane: Lane, frame: OutgoingFrame) {
+    pub fn send(&self, lane: Lane, frame: Outgoing) {
         let queue = &self.queues[lane as usize];
         let (frames, bytes) = &mut *queue.frames.lock();
         if *bytes < queued_bytes_max(lane) {
@@ -90,19 +82,13 @@ impl OutboundLink {
         }
     }
 
-    /// Whether `lane` is connected.
-    pub fn is_up(&self, lane: Lane) -> bool {
-        self.queues[lane as usize].is_up.load(Relaxed)
-    }
-
-    /// Cuts short the wait before the next dial. Called when the member has called this one.
+    /// The member has called, so it is worth dialling now.
     pub fn redial(&self) {
         self.queues.iter().for_each(|queue| queue.redial.notify_waiters());
     }
 
-    /// Why the last dial failed, unless it is only that nobody answered.
-    pub fn dial_error(&self) -> Option<String> {
-        self.dial_error.lock().clone()
+    pub fn trouble(&self) -> Option<String> {
+        self.trouble.lock().clone()
     }
 
     fn is_duplicate(&self) -> bool {
@@ -113,34 +99,13 @@ impl OutboundLink {
         let queue = &self.queues[lane as usize];
         let mut wait = REDIAL_WAIT_MIN;
         loop {
-            let runtime = match lane {
-                Lane::Direct => {
-                    let mut served = network.direct_runtime.subscribe();
-                    served.wait_for(Option::is_some).await.ok().and_then(|it| it.clone())
-                }
-                _ => None,
-            };
-            let dialled = network.dial_member(to, ConnectionPurpose::Lane(lane)).await;
+            let dialled = network.dial_member(to, Purpose::Lane(lane)).await;
             if lane == Lane::Control {
                 self.note_outcome(&network, to, dialled.as_ref().err());
             }
             if let Ok(stream) = dialled {
-                let link = self.clone();
-                let network = network.clone();
-                let began = Instant::now();
-                let mut sending = JoinSet::new();
-                let runtime = runtime.unwrap_or_else(Handle::current);
-                let send = async move {
-                    send_frames(&network, &link.queues[lane as usize], stream, lane).await
-                };
-                sending.spawn_on(send, &runtime);
-                queue.is_up.store(true, Relaxed);
-                sending.join_next().await;
-                queue.is_up.store(false, Relaxed);
-                // The direct lane ends at once for as long as either side has nobody to serve it.
-                if lane != Lane::Direct || began.elapsed() > REDIAL_WAIT_MAX {
-                    wait = REDIAL_WAIT_MIN;
-                }
+                wait = REDIAL_WAIT_MIN;
+                pump(&network, queue, stream, lane).await;
             }
             *queue.frames.lock() = Default::default();
             let _ = timeout(wait, queue.redial.notified()).await;
@@ -149,29 +114,26 @@ impl OutboundLink {
     }
 
     fn note_outcome(&self, network: &Network, to: MemberId, error: Option<&DialError>) {
-        let dial_error = error.filter(|error| !matches!(error, DialError::Absent(_)));
-        let dial_error = dial_error.map(|error| format!("cannot talk to member {to}: {error}"));
-        let before = mem::replace(&mut *self.dial_error.lock(), dial_error.clone());
-        if let Some(dial_error) =
-            dial_error.filter(|dial_error| before.as_ref() != Some(dial_error))
-        {
-            tracing::warn!(member = to.0, "{dial_error}");
+        let trouble = error.filter(|error| !matches!(error, DialError::Absent(_)));
+        let trouble = trouble.map(|error| format!("cannot talk to member {to}: {error}"));
+        let before = mem::replace(&mut *self.trouble.lock(), trouble.clone());
+        if let Some(trouble) = trouble.filter(|trouble| before.as_ref() != Some(trouble)) {
+            tracing::warn!("{trouble}");
         }
 
-        let is_duplicate = matches!(error, Some(DialError::Refused(HelloRefusal::Duplicate)));
+        let is_duplicate = matches!(error, Some(DialError::Refused(Refusal::Duplicate)));
         let since = self.duplicate_since.lock().unwrap_or_else(Instant::now);
         *self.duplicate_since.lock() = is_duplicate.then_some(since);
         // Not on one member's word: it may have restarted and met the duplicate first.
         let links = &network.state.lock().links;
         if 2 * links.values().filter(|link| link.is_duplicate()).count() > links.len() {
-            let _ =
-                network.events.try_send(DriverEvent::Failed(HelloRefusal::Duplicate.to_string()));
+            let _ = network.events.try_send(Event::Failed(Refusal::Duplicate.to_string()));
         }
     }
 }
 
 /// Sends until the connection fails. The other side never writes, so a read can only be its end.
-async fn send_frames(network: &Network, queue: &SendQueue, mut stream: PeerStream, lane: Lane) {
+async fn pump(network: &Network, queue: &Queue, mut stream: Stream, lane: Lane) {
     let mut buffer = Vec::new();
     let mut pings = interval(PING_EVERY);
     pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -181,7 +143,7 @@ async fn send_frames(network: &Network, queue: &SendQueue, mut stream: PeerStrea
             tokio::select! {
                 biased;
                 () = queue.filled.notified() => continue,
-                _ = pings.tick(), if lane == Lane::Control => frames.push(OutgoingFrame::ping()),
+                _ = pings.tick(), if lane == Lane::Control => frames.push(Outgoing::ping()),
                 _ = stream.read_u8() => return,
             }
         }

@@ -1,12 +1,11 @@
-//! Connections between members. Each member dials every other once for each lane, and only
+//! Connections between members. Each member dials every other twice, once for each lane, and only
 //! sends on the connections it dialled.
 
 mod frame;
 mod handshake;
 mod inbound;
 mod link;
-mod socket;
-mod timeouts;
+mod patience;
 pub mod tls;
 
 use std::collections::BTreeMap;
@@ -16,18 +15,18 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use interlock_consensus::{Lane, Membership, PeerMessage};
-use interlock_writeset::{FormatRange, MemberId};
+use interlock_consensus::{Lane, Membership, Message};
+use interlock_writeset::MemberId;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
-use self::frame::OutgoingFrame;
+use self::frame::Outgoing;
 pub use self::handshake::caller_in;
-use self::handshake::{ConnectionPurpose, DialError, HelloRefusal};
-use self::link::{DUPLICATE_WAIT_MAX, OutboundLink, REDIAL_WAIT_MAX};
-use crate::driver::DriverEvent;
+use self::handshake::{DialError, Purpose, Refusal};
+use self::link::{DUPLICATE_WAIT_MAX, Link, REDIAL_WAIT_MAX};
+use crate::driver::Event;
 use crate::{GroupId, PeerConfig, PeerError, PeerStatus};
 
 /// Notes on one channel that may wait for their listener. Further ones are dropped.
@@ -39,53 +38,46 @@ const STREAMS_MAX: usize = 32;
 /// A longer note takes the bulk lane, so that it cannot delay a heartbeat.
 const CONTROL_NOTE_BYTES_MAX: usize = 64 << 10;
 
-const POLL_SEEDS_EVERY: Duration = Duration::from_secs(1);
+const CONSULT_EVERY: Duration = Duration::from_secs(1);
 
-/// A byte stream, with or without TLS.
-pub trait PeerIo: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
-impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> PeerIo for T {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 
 /// A connection to a member that has proved who it is. What is written must be flushed.
-pub type PeerStream = Box<dyn PeerIo>;
+pub type Stream = Box<dyn Duplex>;
 
 #[derive(Default)]
-struct NetworkState {
+struct State {
     membership: Membership,
     /// The group as another member described it. It stands in for an empty or old log.
-    reported_membership: Membership,
-    links: BTreeMap<MemberId, Arc<OutboundLink>>,
-    callers: BTreeMap<MemberId, inbound::InboundPeer>,
+    hearsay: Membership,
+    links: BTreeMap<MemberId, Arc<Link>>,
+    callers: BTreeMap<MemberId, inbound::Caller>,
     /// By address, for those of the members and seeds that have been slow.
-    timeouts: BTreeMap<String, timeouts::ConnectTimeouts>,
+    patience: BTreeMap<String, patience::Patience>,
     blocked: Vec<MemberId>,
     channels: BTreeMap<u8, mpsc::Sender<(MemberId, Bytes)>>,
-    streams: Option<mpsc::Sender<(MemberId, PeerStream)>>,
+    streams: Option<mpsc::Sender<(MemberId, Stream)>>,
 }
 
-impl NetworkState {
-    fn known_membership(&self) -> &Membership {
-        if self.membership.voters.is_empty() { &self.reported_membership } else { &self.membership }
+impl State {
+    fn roster(&self) -> &Membership {
+        if self.membership.voters.is_empty() { &self.hearsay } else { &self.membership }
     }
 }
 
-/// All connections of one peer. The methods without a comment are described at [`crate::Peer`]'s of
-/// the same name.
 pub struct Network {
     pub id: MemberId,
     pub incarnation: u64,
     pub sent_bytes: AtomicU64,
-    pub formats: FormatRange,
     group: GroupId,
-    tls: Option<tls::TlsContext>,
+    tls: Option<tls::Context>,
     runtime: Handle,
-    /// Where the direct lane is written and read, once somebody listens to it.
-    direct_runtime: watch::Sender<Option<Handle>>,
-    events: mpsc::Sender<DriverEvent>,
-    state: Mutex<NetworkState>,
+    events: mpsc::Sender<Event>,
+    state: Mutex<State>,
 }
 
-/// Binds the address for other members. Without TLS it must be on loopback.
 pub fn listen(config: &PeerConfig) -> Result<TcpListener, PeerError> {
     if config.tls.is_none() && !config.listen.ip().is_loopback() {
         return Err(PeerError::TlsRequired(config.listen));
@@ -95,59 +87,41 @@ pub fn listen(config: &PeerConfig) -> Result<TcpListener, PeerError> {
     listener.map_err(|error| PeerError::Listen(config.listen, error))
 }
 
-fn lane_for(note: &Bytes) -> Lane {
-    if note.len() > CONTROL_NOTE_BYTES_MAX { Lane::Bulk } else { Lane::Control }
-}
-
 impl Network {
     pub fn new(
         config: &PeerConfig,
         incarnation: u64,
-        tls: Option<tls::TlsContext>,
+        tls: Option<tls::Context>,
         runtime: &Handle,
-        events: mpsc::Sender<DriverEvent>,
+        events: mpsc::Sender<Event>,
     ) -> Arc<Self> {
-        let state =
-            Mutex::new(NetworkState { blocked: config.blocked.clone(), ..NetworkState::default() });
-        Arc::new(Self {
-            id: config.id,
-            incarnation,
-            sent_bytes: AtomicU64::new(0),
-            formats: config.formats,
-            group: config.group,
-            tls,
-            runtime: runtime.clone(),
-            direct_runtime: watch::Sender::new(None),
-            events,
-            state,
-        })
+        let state = Mutex::new(State { blocked: config.blocked.clone(), ..State::default() });
+        let (id, group, runtime) = (config.id, config.group, runtime.clone());
+        Arc::new(Self { id, incarnation, sent_bytes: 0.into(), group, tls, runtime, events, state })
     }
 
-    /// Records the membership in force. [`Self::update_links`] acts on it.
     pub fn set_membership(&self, membership: &Membership) {
         self.state.lock().membership = membership.clone();
     }
 
     pub fn reload_certificates(&self) -> Result<(), PeerError> {
-        self.tls.as_ref().map_or(Ok(()), tls::TlsContext::reload)
+        self.tls.as_ref().map_or(Ok(()), tls::Context::reload)
     }
 
-    /// The membership by this member's log or, while that is empty, as another member reported it.
-    pub fn known_membership(&self) -> Membership {
-        self.state.lock().known_membership().clone()
+    pub fn roster(&self) -> Membership {
+        self.state.lock().roster().clone()
     }
 
-    fn learn_membership(&self, known_membership: Membership) {
-        if known_membership.is_valid() {
-            self.state.lock().reported_membership = known_membership;
+    fn hear_of(&self, roster: Membership) {
+        if roster.is_valid() {
+            self.state.lock().hearsay = roster;
         }
     }
 
-    /// Where `member` may be found: by this log, and as reported, in case this log is out of date.
+    /// Where `member` may be found: by this log, and by hearsay in case this log is out of date.
     fn addresses(&self, member: MemberId) -> Vec<String> {
         let state = self.state.lock();
-        let known =
-            [&state.membership, &state.reported_membership].map(|list| list.addresses.get(&member));
+        let known = [&state.membership, &state.hearsay].map(|list| list.addresses.get(&member));
         let mut addresses: Vec<String> = known.into_iter().flatten().cloned().collect();
         addresses.dedup();
         addresses
@@ -155,10 +129,10 @@ impl Network {
 
     /// Keeps a link to every member, and to any other that is calling this one, unless that was
     /// removed.
-    pub fn update_links(self: &Arc<Self>) {
+    pub fn tend_links(self: &Arc<Self>) {
         let state = &mut *self.state.lock();
         state.callers.retain(|member, _| !state.membership.removed.contains(member));
-        let members = state.known_membership().addresses.keys().chain(state.callers.keys());
+        let members = state.roster().addresses.keys().chain(state.callers.keys());
         let wanted: Vec<MemberId> = members.copied().filter(|&member| member != self.id).collect();
         state.links.retain(|member, link| {
             let is_wanted = wanted.contains(member);
@@ -168,48 +142,34 @@ impl Network {
             is_wanted
         });
         for member in wanted {
-            state.links.entry(member).or_insert_with(|| OutboundLink::open(self, member));
+            state.links.entry(member).or_insert_with(|| Link::open(self, member));
         }
     }
 
-    /// The members by the known membership, and any other that is calling this one.
+    /// The members by the roster, and any other that is calling this one.
     pub fn linked(&self) -> Vec<MemberId> {
         self.state.lock().links.keys().copied().collect()
     }
 
-    /// Why some other member turns this one away.
-    pub fn dial_error(&self) -> Option<String> {
-        self.state.lock().links.values().find_map(|link| link.dial_error())
+    /// Why other members turn this one away.
+    pub fn trouble(&self) -> Vec<String> {
+        self.state.lock().links.values().filter_map(|link| link.trouble()).take(1).collect()
     }
 
-    /// Queues a message on its lane to `to`. It is dropped if there is no link.
-    pub fn send(&self, to: MemberId, message: PeerMessage) {
+    pub fn send(&self, to: MemberId, message: Message) {
         if let Some(link) = self.state.lock().links.get(&to) {
-            link.send(message.lane(), OutgoingFrame::message(message));
+            link.send(message.lane(), Outgoing::message(message));
         }
     }
 
     pub fn tell(&self, to: Option<MemberId>, channel: u8, note: &Bytes) {
+        let lane = if note.len() > CONTROL_NOTE_BYTES_MAX { Lane::Bulk } else { Lane::Control };
         let state = self.state.lock();
         for (member, link) in &state.links {
-            if to
-                .map_or(state.known_membership().addresses.contains_key(member), |to| to == *member)
-            {
-                link.send(lane_for(note), OutgoingFrame::note(channel, note.clone()));
+            if to.map_or(state.roster().addresses.contains_key(member), |to| to == *member) {
+                link.send(lane, Outgoing::note(channel, note.clone()));
             }
         }
-    }
-
-    pub fn tell_directly(&self, to: MemberId, channel: u8, note: Bytes) {
-        if let Some(link) = self.state.lock().links.get(&to) {
-            let is_direct = link.is_up(Lane::Direct) && note.len() <= CONTROL_NOTE_BYTES_MAX;
-            let lane = if is_direct { Lane::Direct } else { lane_for(&note) };
-            link.send(lane, OutgoingFrame::note(channel, note));
-        }
-    }
-
-    pub fn serve_direct_lane(&self, runtime: Handle) {
-        self.direct_runtime.send_replace(Some(runtime));
     }
 
     pub fn is_connected(&self, member: MemberId) -> bool {
@@ -222,21 +182,21 @@ impl Network {
         receiver
     }
 
-    pub fn streams(&self) -> mpsc::Receiver<(MemberId, PeerStream)> {
+    pub fn streams(&self) -> mpsc::Receiver<(MemberId, Stream)> {
         let (sender, receiver) = mpsc::channel(STREAMS_MAX);
         self.state.lock().streams = Some(sender);
         receiver
     }
 
-    pub async fn open_stream(self: &Arc<Self>, to: MemberId) -> Result<PeerStream, PeerError> {
+    pub async fn open_stream(self: &Arc<Self>, to: MemberId) -> Result<Stream, PeerError> {
         if self.state.lock().blocked.contains(&to) {
             return Err(PeerError::Unreachable(to, "it is blocked".into()));
         }
         let began = Instant::now();
         loop {
-            match self.dial_member(to, ConnectionPurpose::Stream).await {
+            match self.dial_member(to, Purpose::Stream).await {
                 // Just after a restart, the other may not have noticed that the old process is gone.
-                Err(DialError::Refused(HelloRefusal::Duplicate))
+                Err(DialError::Refused(Refusal::Duplicate))
                     if began.elapsed() < DUPLICATE_WAIT_MAX =>
                 {
                     tokio::time::sleep(REDIAL_WAIT_MAX).await;
@@ -252,11 +212,11 @@ impl Network {
 
     /// Frees what is queued and ends every listener's stream of notes.
     pub fn close(&self) {
-        *self.state.lock() = NetworkState::default();
+        *self.state.lock() = State::default();
     }
 
     /// Asks the seeds who is in the group, whenever there is no quorum.
-    pub async fn poll_seeds(
+    pub async fn consult(
         self: Arc<Self>,
         seeds: Vec<String>,
         mut status: watch::Receiver<PeerStatus>,
@@ -265,10 +225,10 @@ impl Network {
             if status.wait_for(|status| !status.has_quorum).await.is_err() {
                 return;
             }
-            if let Err(error) = self.dial(seed, None, ConnectionPurpose::Discovery).await {
-                tracing::debug!(%seed, %error, "could not consult a seed");
+            if let Err(error) = self.dial(seed, None, Purpose::Roster).await {
+                tracing::debug!("could not consult {seed}: {error}");
             }
-            tokio::time::sleep(POLL_SEEDS_EVERY).await;
+            tokio::time::sleep(CONSULT_EVERY).await;
         }
     }
 }

@@ -10,16 +10,16 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::PeerStream;
-use super::socket::Socket;
+use super::Stream;
 use crate::PeerError;
 use crate::credentials::{invalid, name};
 
-/// The PEM files with which a member proves who it is, and checks the others.
+/// PEM files.
 #[derive(Clone, Debug)]
-pub struct PeerTls {
+pub struct Tls {
     /// The certificate of the group's authority.
     pub authority: PathBuf,
     pub certificate: PathBuf,
@@ -30,7 +30,6 @@ fn server_name(member: Option<MemberId>) -> ServerName<'static> {
     name(member).try_into().expect("the names are well-formed")
 }
 
-/// Whether `certificate` names member `id`. Its signature is not checked here.
 pub(crate) fn is_issued_to(certificate: &CertificateDer, id: MemberId) -> bool {
     let check = |parsed| rustls::client::verify_server_name(&parsed, &server_name(Some(id)));
     ParsedCertificate::try_from(certificate).and_then(check).is_ok()
@@ -61,13 +60,12 @@ fn read_pem<T: PemObject>(path: &Path) -> Result<T, PeerError> {
     T::from_pem_file(path).map_err(|error| invalid(format!("\"{}\": {error}", path.display())))
 }
 
-impl PeerTls {
-    /// Reads the files, and checks that the certificate is that of member `id`.
-    pub(crate) fn load(&self, id: MemberId) -> Result<TlsContext, PeerError> {
-        Ok(TlsContext { files: self.clone(), id, ends: RwLock::new(self.read(id)?) })
+impl Tls {
+    pub(crate) fn load(&self, id: MemberId) -> Result<Context, PeerError> {
+        Ok(Context { files: self.clone(), id, ends: RwLock::new(self.read(id)?) })
     }
 
-    fn read(&self, id: MemberId) -> Result<TlsEndpoints, PeerError> {
+    fn read(&self, id: MemberId) -> Result<Ends, PeerError> {
         let mut roots = RootCertStore::empty();
         roots.add(read_pem(&self.authority)?).map_err(invalid)?;
         let certificate: CertificateDer = read_pem(&self.certificate)?;
@@ -95,43 +93,35 @@ impl PeerTls {
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![certificate], key)
             .map_err(invalid)?;
-        Ok(TlsEndpoints { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+        Ok(Ends { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
     }
 }
 
-/// The TLS configuration in use, which can be replaced while connections last.
-pub(crate) struct TlsContext {
-    files: PeerTls,
+pub(crate) struct Context {
+    files: Tls,
     id: MemberId,
-    ends: RwLock<TlsEndpoints>,
+    ends: RwLock<Ends>,
 }
 
-struct TlsEndpoints {
+struct Ends {
     acceptor: TlsAcceptor,
     connector: TlsConnector,
 }
 
-impl TlsContext {
-    /// Reads the files again. If that fails, the old configuration stays in use.
+impl Context {
     pub fn reload(&self) -> Result<(), PeerError> {
         let ends = self.files.read(self.id)?;
         *self.ends.write() = ends;
         Ok(())
     }
 
-    /// Makes the caller's side of a TLS handshake. With `to`, the certificate must name that
-    /// member.
-    pub async fn connect(&self, socket: Socket, to: Option<MemberId>) -> io::Result<PeerStream> {
+    pub async fn connect(&self, socket: TcpStream, to: Option<MemberId>) -> io::Result<Stream> {
         let connector = self.ends.read().connector.clone();
         Ok(Box::new(connector.connect(server_name(to), socket).await?))
     }
 
-    /// Makes the called side of a TLS handshake. Also returns the caller's certificate, which the
-    /// authority has signed.
-    pub async fn accept(
-        &self,
-        socket: Socket,
-    ) -> io::Result<(PeerStream, CertificateDer<'static>)> {
+    /// Also returns the caller's certificate, which the authority has signed.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, CertificateDer<'static>)> {
         let acceptor = self.ends.read().acceptor.clone();
         let stream = acceptor.accept(socket).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();

@@ -69,7 +69,7 @@ async fn a_leader_that_is_cut_off_answers_no_read_until_it_has_the_new_commits()
     others.iter().for_each(|&id| group.peer(id).block(&[MemberId(old)]));
     group.commit(others[0], "behind its back").await;
 
-    let needed = group.peer(others[0]).log_stats().readable;
+    let needed = group.peer(others[0]).log_figures().readable;
     let peer = group.peer(old).clone();
     let read = tokio::spawn(async move { peer.read_index().await });
     until("it reports no quorum", || !group.status(old).has_quorum).await;
@@ -82,9 +82,9 @@ async fn a_leader_that_is_cut_off_answers_no_read_until_it_has_the_new_commits()
 async fn the_lead_moves_on_request() {
     let group = Group::start(3).await;
     let successor = group.settled().await % 3 + 1;
-    group.peer(successor).transfer_leadership(Some(MemberId(successor))).await.unwrap();
-    group.peer(successor).transfer_leadership(None).await.unwrap();
-    assert!(group.peer(1).transfer_leadership(Some(MemberId(9))).await.is_err());
+    group.peer(successor).hand_over(Some(MemberId(successor))).await.unwrap();
+    group.peer(successor).hand_over(None).await.unwrap();
+    assert!(group.peer(1).hand_over(Some(MemberId(9))).await.is_err());
 }
 
 #[tokio::test]

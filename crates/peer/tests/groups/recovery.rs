@@ -5,23 +5,18 @@ use std::fs;
 use bytes::Bytes;
 use interlock_peer::{Peer, force_recover};
 use interlock_writeset::MemberId;
-use rand::rngs::SmallRng;
-use rand::{RngCore, SeedableRng};
 
 use crate::group::{Group, soon, until};
 
-/// It cannot be compressed, and so takes its full size in the log.
 fn filler(number: usize, bytes: usize) -> Bytes {
-    let mut noise = vec![0; bytes];
-    SmallRng::seed_from_u64(0).fill_bytes(&mut noise);
-    [format!("<command {number}>").into_bytes(), noise].concat().into()
+    [format!("<command {number}>").into_bytes(), vec![b' '; bytes]].concat().into()
 }
 
 /// Gives `to` the log's base as `from` has it, as a state transfer would.
 async fn transfer(group: &Group, from: u64, to: u64) {
     until("it asks for state", || group.status(to).needs_state).await;
     let donor = group.peer(from);
-    let base = donor.base_at(donor.log_stats().readable).await.unwrap();
+    let base = donor.base_at(donor.log_figures().readable).await.unwrap();
     group.peer(to).install(base).await.unwrap();
     assert!(!group.status(to).needs_state);
 }
@@ -62,8 +57,8 @@ async fn a_member_behind_the_trimmed_log_and_a_wiped_one_both_ask_for_state() {
     }
     for id in [1, 2] {
         group.commit(id, format!("through {id}")).await;
-        group.peer(id).release(group.peer(id).log_stats().readable);
-        until("it trims", || group.peer(id).log_stats().base > 8).await;
+        group.peer(id).release(group.peer(id).log_figures().readable);
+        until("it trims", || group.peer(id).log_figures().base > 8).await;
     }
     assert!(group.peer(1).reader(0).next(1).await.unwrap_err().is_trimmed());
 
@@ -79,17 +74,6 @@ async fn a_member_behind_the_trimmed_log_and_a_wiped_one_both_ask_for_state() {
         group.settled().await;
         group.commit(3, format!("wiped: {wiped}")).await;
     }
-}
-
-#[tokio::test]
-async fn a_reader_counts_compressed_commands_at_their_full_size() {
-    let group = Group::start(1).await;
-    for number in 0..20 {
-        group.commit(1, vec![number; 400 << 10]).await;
-    }
-    let entries = group.peer(1).reader(0).next(1 << 20).await.unwrap();
-    let commands = entries.iter().flat_map(|it| &it.proposal).flat_map(|it| &it.commands);
-    assert!(commands.map(Bytes::len).sum::<usize>() < 2 << 20);
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use crate::group::{Group, soon, until};
 fn impostor(group: &Group, config: PeerConfig) -> Peer {
     let log_dir = group.path("impostor");
     let members: Vec<_> = (1..=3).map(|id| (MemberId(id), group.address(id).to_string())).collect();
-    interlock_peer::found(&log_dir, config.group, Default::default(), &members).unwrap();
+    interlock_peer::found(&log_dir, config.group, &members).unwrap();
     Peer::start(PeerConfig { log_dir, listen: group.address(9), ..config }).unwrap()
 }
 
@@ -117,16 +117,16 @@ async fn damaged_handshakes_and_frames_do_no_harm() {
     drop(tap);
 
     group.run(1);
-    let mut rng = SmallRng::seed_from_u64(1);
+    let mut dice = SmallRng::seed_from_u64(1);
     for _ in 0..2000 {
         let mut bytes = hello.clone();
         for _ in 0..4 {
-            let length = rng.random_range(0..24u32);
-            bytes.extend(length.to_le_bytes().into_iter().chain([rng.random_range(0..3), 0]));
-            bytes.extend((0..length).map(|_| rng.random_range(0..20u8)));
+            let length = dice.random_range(0..24u32);
+            bytes.extend(length.to_le_bytes().into_iter().chain([dice.random_range(0..3), 0]));
+            bytes.extend((0..length).map(|_| dice.random_range(0..20u8)));
         }
-        let at = rng.random_range(0..bytes.len());
-        bytes[at] = rng.random();
+        let at = dice.random_range(0..bytes.len());
+        bytes[at] = dice.random();
         let mut socket = TcpStream::connect(group.address(1)).await.unwrap();
         let _ = socket.write_all(&bytes).await;
         let _ = socket.shutdown().await;

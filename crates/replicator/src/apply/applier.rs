@@ -9,11 +9,10 @@ use interlock_writeset::codec;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::BatchRecord;
-use super::blockers::{Blockers, KnownBlockers, Precedence};
-use super::schedule::ScheduledBatch;
+use super::blockers::{Blockers, Precedence, Standoff};
+use super::schedule::Batch;
 use crate::Failure;
-use crate::postgres::{BackendEvent, SqlError, SystemConnection};
+use crate::postgres::{Connection, Event, SqlError};
 
 /// How often a batch that is still under way is checked for a lock wait. An applier reports a
 /// wait for a row itself, so this finds the others, and gives short readers time to end.
@@ -39,7 +38,7 @@ impl Retries {
     /// Pauses before the next try, or says why there will be none.
     pub async fn after(
         &mut self,
-        batch: &ScheduledBatch,
+        batch: &Batch,
         error: &SqlError,
         blockers: &Blockers,
     ) -> Result<(), Failure> {
@@ -60,81 +59,73 @@ impl Retries {
         if self.0 >= if error.is_transient() { TRIES_MAX } else { LASTING_TRIES_MAX } {
             return Err(Failure::Apply(what));
         }
-        tracing::debug!(error = what, "applying a batch again");
+        tracing::debug!("applying a batch again {what}");
         tokio::time::sleep(RETRY_STEP * self.0.max(1)).await;
         Ok(())
     }
 }
 
-/// A connection to a backend that applies batches.
 pub struct Applier {
-    connection: SystemConnection,
+    connection: Connection,
     blockers: Arc<Blockers>,
 }
 
 impl Applier {
-    /// Prepares the connection for applying.
-    pub async fn new(
-        mut connection: SystemConnection,
-        blockers: Arc<Blockers>,
-    ) -> Result<Self, Failure> {
+    pub async fn new(mut connection: Connection, blockers: Arc<Blockers>) -> Result<Self, Failure> {
         connection.prepare("SELECT interlock.apply($1)").await?;
         Ok(Self { connection, blockers })
     }
 
-    /// Has the backend commit a batch, and tries again after an error that may pass.
-    pub async fn apply(&mut self, mut batch: ScheduledBatch) -> Result<(), Failure> {
+    pub async fn apply(&mut self, mut batch: Batch) -> Result<(), Failure> {
         let mut retries = Retries::default();
         loop {
             let Some(error) = self.attempt(&batch).await? else { return Ok(()) };
-            if self.blockers.follows_failed_batch(&batch) {
+            if self.blockers.is_in_vain(&batch) {
                 return Err(Failure::Apply("the batch before it failed".into()));
             }
             retries.after(&batch, &error, &self.blockers).await?;
-            // If it was in the way of an earlier batch, it must now wait for that to commit.
+            // If it was in the way of an earlier batch, it must now wait for its turn.
             batch.late.splice(..0, batch.early.drain(..));
         }
     }
 
     /// Sends the batch once. Returns the error that rolled it back, if one did.
-    async fn attempt(&mut self, batch: &ScheduledBatch) -> Result<Option<SqlError>, Failure> {
+    async fn attempt(&mut self, batch: &Batch) -> Result<Option<SqlError>, Failure> {
         fn borrow(changes: &[Bytes]) -> Vec<Changes<'_>> {
             changes.iter().map(|bytes| Changes(bytes)).collect()
         }
         let (early, late) = (borrow(&batch.early), borrow(&batch.late));
-        let record = &BatchRecord::encode(batch.record.as_ref());
-        let message =
-            interlock_link::Batch { after: batch.after, upto: batch.upto, early, late, record };
+        let message = interlock_link::Batch { after: batch.after, upto: batch.upto, early, late };
         let size: usize = batch.early.iter().chain(&batch.late).map(|it| it.len() + 4).sum();
-        let mut encoded = Vec::with_capacity(size + record.len() + 32);
+        let mut encoded = Vec::with_capacity(size + 32);
         codec::encode_into(&message, &mut encoded);
         self.connection.execute(&encoded).await?;
         drop(encoded);
 
         let mut failed = None;
-        let mut known = KnownBlockers::default();
+        let mut standoff = Standoff::default();
         let mut pause = BLOCKER_POLL;
         loop {
             let Ok(event) = tokio::time::timeout(pause, self.connection.next()).await else {
                 let pid = self.connection.pid();
-                self.blockers.remove_blockers(pid, Precedence::Commit, &mut known).await?;
-                if self.blockers.follows_failed_batch(batch) {
+                self.blockers.clear_way(pid, Precedence::Commit, &mut standoff).await?;
+                if self.blockers.is_in_vain(batch) {
                     let _ = kill(Pid::from_raw(self.connection.pid()), Signal::SIGINT);
                 }
                 pause = BLOCKER_POLL.min(2 * pause);
                 continue;
             };
             match event? {
-                BackendEvent::Ready => return Ok(failed),
-                BackendEvent::Error(error) => failed = Some(error),
-                BackendEvent::Report(bytes) => {
+                Event::Ready => return Ok(failed),
+                Event::Error(error) => failed = Some(error),
+                Event::Report(bytes) => {
                     if let Ok(Report::Blocked { pid, seen_at_nanos, table }) = codec::decode(&bytes)
                     {
                         self.blockers.preempt(pid, Precedence::Commit, seen_at_nanos, table);
                         pause = CONTENDED_POLL;
                     }
                 }
-                BackendEvent::Value(_) => {}
+                Event::Value(_) => {}
             }
         }
     }

@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use super::schedule::ScheduledBatch;
-use crate::postgres::SystemConnection;
-use crate::state::ReplicatorState;
+use super::schedule::Batch;
+use crate::postgres::Connection;
+use crate::shared::Shared;
 use crate::{Failure, SlowApplier};
 
 /// A backend that is still in the way after this long is terminated.
@@ -29,8 +29,8 @@ const PATIENCE: Duration = Duration::from_millis(400);
 /// A long wait for another applier means that a later batch holds what an earlier one needs.
 const APPLIER_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Who goes first when two backends want one lock: the lesser. The order is the same on every
-/// member, so jobs cannot deadlock across members.
+/// Of two that want a lock, the lesser has the way. The order is the same on every member, so jobs
+/// cannot deadlock across members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Precedence {
     Commit,
@@ -38,31 +38,26 @@ pub enum Precedence {
     Trial(Position),
 }
 
-/// The precedence of an early worker or a gate. It has done no work, so others pass it and it need not give way.
-const IDLE: Precedence = Precedence::Trial(Position::FUTURE);
-
-/// Finds the backends that an applier or a worker waits for, and rolls them back.
 pub struct Blockers {
-    shared: Arc<ReplicatorState>,
-    control: tokio::sync::Mutex<SystemConnection>,
+    shared: Arc<Shared>,
+    control: tokio::sync::Mutex<Connection>,
     appliers: Vec<i32>,
-    workers: Mutex<FxHashMap<i32, RegisteredWorker>>,
+    workers: Mutex<FxHashMap<i32, Worker>>,
 }
 
-struct RegisteredWorker {
+struct Worker {
     precedence: Precedence,
     give_way: Arc<Notify>,
 }
 
 /// Makes a worker's backend known, until it is dropped.
-pub struct WorkerRegistration {
+pub struct Registration {
     blockers: Arc<Blockers>,
     pid: i32,
     give_way: Arc<Notify>,
 }
 
-impl WorkerRegistration {
-    /// Changes the worker's precedence.
+impl Registration {
     pub fn set(&self, precedence: Precedence) {
         self.blockers.workers.lock().entry(self.pid).and_modify(|it| it.precedence = precedence);
     }
@@ -73,7 +68,7 @@ impl WorkerRegistration {
     }
 }
 
-impl Drop for WorkerRegistration {
+impl Drop for Registration {
     fn drop(&mut self) {
         self.blockers.workers.lock().remove(&self.pid);
     }
@@ -81,37 +76,28 @@ impl Drop for WorkerRegistration {
 
 /// What one applier or worker has been waiting for.
 #[derive(Default)]
-pub struct KnownBlockers {
+pub struct Standoff {
     /// The backends that blocked it when it was last looked at.
-    holders: Vec<KnownBlocker>,
+    holders: Vec<Holder>,
 }
 
 #[derive(Clone, Copy)]
-struct KnownBlocker {
+struct Holder {
     pid: i32,
     since: Instant,
     is_terminated: bool,
 }
 
 impl Blockers {
-    /// `control` is the connection on which it asks PostgreSQL, and `appliers` are their process
-    /// ids.
-    pub fn new(
-        shared: Arc<ReplicatorState>,
-        control: SystemConnection,
-        appliers: Vec<i32>,
-    ) -> Self {
+    pub fn new(shared: Arc<Shared>, control: Connection, appliers: Vec<i32>) -> Self {
         Self { shared, control: control.into(), appliers, workers: Mutex::default() }
     }
 
-    /// Makes a worker known, with the precedence of a job that was prepared at this position.
-    pub fn register(self: &Arc<Self>, pid: i32, prepared_at: Position) -> WorkerRegistration {
+    pub fn register(self: &Arc<Self>, pid: i32, prepared_at: Position) -> Registration {
         let give_way = Arc::new(Notify::new());
         let precedence = Precedence::Trial(prepared_at);
-        self.workers
-            .lock()
-            .insert(pid, RegisteredWorker { precedence, give_way: give_way.clone() });
-        WorkerRegistration { blockers: self.clone(), pid, give_way }
+        self.workers.lock().insert(pid, Worker { precedence, give_way: give_way.clone() });
+        Registration { blockers: self.clone(), pid, give_way }
     }
 
     /// Asks for the rollback of what a backend was running at that time. Returns false if it is
@@ -127,7 +113,7 @@ impl Blockers {
     }
 
     /// Whether a batch waits for one before it that has failed, and so should be given up.
-    pub fn follows_failed_batch(&self, batch: &ScheduledBatch) -> bool {
+    pub fn is_in_vain(&self, batch: &Batch) -> bool {
         self.shared.voiding.follows_failed_batch(batch.after)
     }
 
@@ -135,7 +121,7 @@ impl Blockers {
     fn overrule_worker(&self, pid: i32, by: Precedence) -> bool {
         let workers = self.workers.lock();
         let Some(worker) = workers.get(&pid) else { return false };
-        if by < worker.precedence && worker.precedence != IDLE {
+        if by < worker.precedence {
             worker.give_way.notify_one();
         }
         true
@@ -151,86 +137,37 @@ impl Blockers {
         Ok(!self.control.lock().await.column::<i32>(&query).await?.is_empty())
     }
 
-    /// The backends that `waiter` waits for. If only idle workers and `client` are in its way, it is
-    /// let past them, unless it waits for the end of their transactions.
-    async fn blockers_of(&self, waiter: i32, client: Option<i32>) -> Result<Vec<i32>, Failure> {
-        let query = format!("SELECT pg_catalog.unnest(interlock.rivals({waiter}))");
-        let mut pids: Vec<i32> = self.control.lock().await.column(&query).await?;
-        let may_be_passed = |pid: &mut i32| self.is_idle(*pid) || Some(*pid) == client;
-        let passed: Vec<_> = pids.extract_if(.., may_be_passed).collect();
-        if !passed.is_empty() && self.admit(waiter, &passed, client).await? {
-            return Ok(Vec::new());
-        }
-        Ok(if pids.is_empty() { passed } else { pids })
-    }
-
-    fn is_idle(&self, pid: i32) -> bool {
-        self.workers.lock().get(&pid).is_some_and(|it| it.precedence == IDLE)
-    }
-
-    /// Grants `waiter` the table lock that it waits for, and says so, unless others hold it than
-    /// these idle workers and `client`.
-    pub async fn admit(
-        &self,
-        waiter: i32,
-        idle: &[i32],
-        client: Option<i32>,
-    ) -> Result<bool, Failure> {
-        let client = client.unwrap_or(0);
-        let query = format!("SELECT 1 WHERE interlock.admit({waiter}, ARRAY{idle:?}, {client})");
-        Ok(!self.control.lock().await.column::<i32>(&query).await?.is_empty())
-    }
-
-    /// Whether a gate waits for anybody but appliers. `client` is the backend that it works for.
-    pub async fn has_users_in_way(&self, gate: i32, client: Option<i32>) -> Result<bool, Failure> {
-        Ok(self
-            .blockers_of(gate, client)
-            .await?
-            .iter()
-            .any(|&pid| !self.appliers.contains(&pid) && Some(pid) != client))
-    }
-
-    /// The latest transactions that have been handed off, by their ids in PostgreSQL.
-    pub async fn hand_offs(&self) -> Result<Vec<u32>, Failure> {
-        self.control.lock().await.column("SELECT pg_catalog.unnest(interlock.hand_offs())").await
-    }
-
     /// Looks for backends that `waiter` waits for, and moves against each. One that holds only a
     /// brief lock, as to extend a table, is left alone. Returns whether it waits for readers.
-    pub async fn remove_blockers(
+    pub async fn clear_way(
         &self,
         waiter: i32,
         precedence: Precedence,
-        known: &mut KnownBlockers,
+        standoff: &mut Standoff,
     ) -> Result<bool, Failure> {
         let seen_at_nanos = monotonic_nanos();
-        let mut pids = self.blockers_of(waiter, None).await?;
+        let query = format!("SELECT pg_catalog.unnest(interlock.rivals({waiter}))");
+        let mut pids: Vec<i32> = self.control.lock().await.column(&query).await?;
         if precedence == Precedence::Commit {
             let applier = SlowApplier { pid: waiter, blocked_by: pids.clone() };
             self.shared.slow_appliers.lock().note(self.shared.now(), applier);
         }
-        // To a trial, an idle worker that it cannot pass is a reader. It may itself await a commit.
-        let idle: Vec<_> = pids.extract_if(.., |pid| self.is_idle(*pid)).collect();
-        let mut has_readers = !idle.is_empty() && precedence != Precedence::Commit;
-        if precedence == Precedence::Commit {
-            idle.into_iter().for_each(end_backend);
-        }
         pids.retain(|&pid| pid > 0 && pid != waiter && !self.overrule_worker(pid, precedence));
+        let mut has_readers = false;
         if precedence != Precedence::Commit && !pids.is_empty() {
             let writers: Vec<i32> = self.control.lock().await.column(&writers_sql(waiter)).await?;
             pids.retain(|pid| !self.appliers.contains(pid));
-            has_readers |= pids.extract_if(.., |pid| !writers.contains(pid)).count() > 0;
+            has_readers = pids.extract_if(.., |pid| !writers.contains(pid)).count() > 0;
         }
 
         let now = Instant::now();
         let holder = |pid| {
-            let known = known.holders.iter().find(|old| old.pid == pid).copied();
-            known.unwrap_or(KnownBlocker { pid, since: now, is_terminated: false })
+            let known = standoff.holders.iter().find(|old| old.pid == pid).copied();
+            known.unwrap_or(Holder { pid, since: now, is_terminated: false })
         };
-        known.holders = pids.into_iter().map(holder).collect();
-        for KnownBlocker { pid, since, is_terminated } in &mut known.holders {
-            let pid = *pid;
-            let waited = now - *since;
+        standoff.holders = pids.into_iter().map(holder).collect();
+        for Holder { pid, since, is_terminated } in &mut standoff.holders {
+            let (pid, waited) = (*pid, now - *since);
             if self.appliers.contains(&pid) {
                 if waited >= APPLIER_PATIENCE {
                     signal(pid, Signal::SIGINT);
@@ -261,7 +198,7 @@ impl Blockers {
 }
 
 fn terminate(pid: i32) {
-    tracing::warn!(pid, "terminating backend that holds up a commit");
+    tracing::warn!("terminating backend {pid}, which holds up a commit");
     end_backend(pid);
 }
 

@@ -1,68 +1,341 @@
-//! Turns the log into commits in PostgreSQL, on a thread of its own.
-//!
-//! An ordinary commit passes through `apply_loop`, `schedule` and `applier`, in that order.
-//! `blockers` deals with a backend that holds a lock which an applier needs. `failed_batch` and
-//! `voids` deal with a commit that cannot be applied, and `side_effects` with locks, fences and jobs.
+//! The thread that reads the log, certifies it, feeds the appliers and hands out the answers.
 
 mod applier;
-mod apply_loop;
 mod blockers;
-mod failed_batch;
-mod rate_limit;
-mod record;
+mod early_workers;
+mod job_session;
 mod schedule;
-mod side_effects;
+mod stuck;
 mod voids;
+mod worker;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
-pub use applier::Retries;
-pub use blockers::{Blockers, KnownBlockers, Precedence, WorkerRegistration, end_backend};
+pub use blockers::end_backend;
+pub use early_workers::EarlyWorkers;
+use interlock_certifier::Forgotten;
 use interlock_link::LOCK_SOCKET_NAME;
-use interlock_peer::{Priority, make_real_time};
-pub use record::{BatchRecord, CommitContent, RecordedCommit, now_micros};
-pub use schedule::{ApplyTask, ApplyWork, ScheduledBatch};
+use interlock_peer::{Committed, Index, Priority, make_real_time};
+use interlock_writeset::Position;
+pub use schedule::{Task, Work};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
 pub use voids::confirmation_of;
 
-use self::apply_loop::ApplyLoop;
-use crate::locks::NoteInbox;
-use crate::state::ReplicatorState;
-use crate::state_machine::StateMachine;
-use crate::{Failure, backend_rpc};
+use self::applier::Applier;
+use self::blockers::Blockers;
+use self::schedule::{Batch, Next, Schedule};
+use self::voids::Voids;
+use self::worker::Workers;
+use crate::command::{Reply, Ticket};
+use crate::ledger::{Ledger, Step};
+use crate::locks::{Inbox, LockService};
+use crate::postgres::Connection;
+use crate::shared::{Applied, Shared};
+use crate::{Failure, JobError, Standing, Tally, asks};
 
-/// Requests for a copy of the state machine as it stands between two entries.
-pub type StateMachineRequests = mpsc::Receiver<oneshot::Sender<StateMachine>>;
+/// Log read at one go. Certifying more than this between batches would leave appliers idle.
+const READ_BYTES: usize = 128 << 10;
 
-/// Starts the thread, and returns once it has checked that PostgreSQL is not behind `machine`.
+/// How often a capped member looks whether it may apply more.
+const CAP_STEP: Duration = Duration::from_millis(5);
+
+/// How long apply stands still for a mark.
+const MARK_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Requests for a copy of the ledger as it stands between two entries.
+pub type LedgerRequests = mpsc::Receiver<oneshot::Sender<Ledger>>;
+
+/// Starts the thread, and returns once it has found that PostgreSQL connects with `ledger`.
 pub async fn start(
-    shared: Arc<ReplicatorState>,
-    machine: StateMachine,
-    requested: StateMachineRequests,
-    lock_notes: NoteInbox,
+    shared: Arc<Shared>,
+    ledger: Ledger,
+    requested: LedgerRequests,
+    lock_notes: Inbox,
 ) -> Result<(), Failure> {
     let (ready, started) = oneshot::channel();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let runtime = runtime.map_err(|error| Failure::Start(error.to_string()))?;
-    let follow = shared.supervise({
+    let runtime = runtime.map_err(|error| Failure::Disk(format!("could not start: {error}")))?;
+    let follow = shared.guard({
         let shared = shared.clone();
         async move {
             make_real_time(&shared.config.real_time_cores, Priority::Replicator);
-            tokio::spawn(shared.busy_poll.run());
+            tokio::spawn(shared.vigil.keep());
             // Grants are decided on this thread, and others wait while one is on its way.
-            let lock_rpcs = backend_rpc::listen(&shared.config.socket_dir, LOCK_SOCKET_NAME)?;
-            shared.spawn(crate::locks::serve(shared.clone(), lock_rpcs));
-            let apply_loop = ApplyLoop::connect(shared, machine, lock_notes).await?;
+            let lock_asks = asks::listen(&shared.config.socket_dir, LOCK_SOCKET_NAME)?;
+            shared.spawn(asks::serve_locks(shared.clone(), lock_asks));
+            let follower = Follower::connect(shared, ledger, lock_notes).await?;
             let _ = ready.send(());
-            apply_loop.run(requested).await
+            follower.run(requested).await
         }
     });
     std::thread::Builder::new()
         .name("replicator".into())
         .spawn(move || runtime.block_on(follow))
-        .map_err(|error| Failure::Start(error.to_string()))?;
+        .map_err(|error| Failure::Disk(format!("could not start a thread: {error}")))?;
     match started.await {
         Ok(()) => Ok(()),
         Err(_) => Err(shared.failed().await),
+    }
+}
+
+/// A batch that is no longer under way.
+struct Ended {
+    applier: Applier,
+    after: Position,
+    upto: Position,
+    result: Result<(), Failure>,
+}
+
+struct Follower {
+    shared: Arc<Shared>,
+    ledger: Ledger,
+    schedule: Schedule,
+    locks: LockService,
+    /// Free appliers. The last to come back goes first, because its caches are warm.
+    free: Vec<Applier>,
+    busy: JoinSet<Ended>,
+    voids: Voids,
+    /// The last voided commit whose record was handed out.
+    last_record: Position,
+    workers: Workers,
+    /// Entries that are not all applied yet, each with its last position.
+    entries: VecDeque<(Position, Index)>,
+    /// Answers for this process that wait for their position to be applied.
+    replies: VecDeque<(Position, Ticket, Reply)>,
+    tally: Tally,
+    /// Commits a second that may be applied, or 0 for no limit. It is read once in a turn of the
+    /// loop, so that whatever it holds back is also what sets the timer.
+    cap: u64,
+    /// Under a cap, the time up to which the allowance has been spent.
+    spent_until: Instant,
+}
+
+impl Follower {
+    async fn connect(
+        shared: Arc<Shared>,
+        ledger: Ledger,
+        lock_notes: Inbox,
+    ) -> Result<Self, Failure> {
+        let mut control = Connection::open(&shared.config).await?;
+        let stored = control.position("SELECT interlock.recover()").await?;
+        if stored < ledger.stored {
+            return Err(Failure::Damaged(format!(
+                "PostgreSQL is at position {stored}, but the checkpoint needs {}",
+                ledger.stored
+            )));
+        }
+        let horizon = ledger.certifier.horizon();
+        shared.archive.receive(horizon, Forgotten { lost_up_to: horizon, ..Forgotten::default() });
+        let mut connections = Vec::new();
+        for _ in 0..shared.config.appliers.max(1) {
+            connections.push(Connection::open(&shared.config).await?);
+        }
+        let pids = connections.iter().map(Connection::pid).collect();
+        let blockers = Arc::new(Blockers::new(shared.clone(), control, pids));
+        let mut free = Vec::new();
+        for connection in connections {
+            free.push(Applier::new(connection, blockers.clone()).await?);
+        }
+        let mut schedule = Schedule::new(ledger.certifier.position(), stored);
+        if let Some(suspects) = shared.hooks.crashes.lock().suspects() {
+            schedule.isolate(suspects);
+        }
+        Ok(Self {
+            locks: LockService::new(shared.clone(), lock_notes, ledger.certifier.roster()),
+            voids: Voids::start(&shared),
+            last_record: Position::default(),
+            workers: Workers::new(shared.clone(), blockers),
+            shared,
+            schedule,
+            entries: VecDeque::from([(ledger.certifier.position(), ledger.index)]),
+            ledger,
+            free,
+            busy: JoinSet::new(),
+            replies: VecDeque::new(),
+            tally: Tally::default(),
+            cap: 0,
+            spent_until: Instant::now(),
+        })
+    }
+
+    async fn run(mut self, mut requested: LedgerRequests) -> Result<(), Failure> {
+        self.honor_reports().await?;
+        let mut reader = self.shared.peer.reader(self.ledger.index);
+        let mut pace = self.shared.pace.subscribe();
+        let mut standings = self.shared.standings.subscribe();
+        let mut lock_ticks = tokio::time::interval(interlock_locks::TICK);
+        lock_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            self.cap = self.shared.apply_rate.load(Relaxed);
+            self.dispatch().await;
+            self.locks.take_notes();
+            let awaits_recovery = self.start_trials();
+            let limit = *pace.borrow_and_update();
+            self.publish(limit);
+            let paced = self.replies.front().is_some_and(|&(position, ..)| position > limit);
+            let capped = self.cap > 0 && self.schedule.has_waiting();
+            tokio::select! {
+                biased;
+                Some(ended) = self.busy.join_next() => match ended.expect("an applier panicked") {
+                    Ended { applier, upto, result: Ok(()), .. } => {
+                        if self.schedule.committed(upto) { self.tally.last_commit = upto; }
+                        self.free.push(applier);
+                    }
+                    failed => self.recover(failed).await?,
+                },
+                _ = lock_ticks.tick() => self.locks.tick(),
+                Some(request) = requested.recv() => drop(request.send(self.ledger.clone())),
+                entries = reader.next(READ_BYTES), if self.schedule.has_room() => {
+                    self.certify(&entries.map_err(|error| Failure::Log(error.to_string()))?)?;
+                }
+                () = self.locks.hear() => {}
+                _ = standings.changed(), if awaits_recovery => {}
+                _ = pace.changed(), if paced => {}
+                () = async { tokio::time::sleep(CAP_STEP).await }, if capped => {}
+            }
+        }
+    }
+
+    fn certify(&mut self, entries: &[Committed]) -> Result<(), Failure> {
+        let me = self.shared.peer.incarnation();
+        let (mut tasks, mut passes_turn) = (0, false);
+        let mut has_news = false;
+        for entry in entries {
+            let read = self.ledger.read(entry, |Step { position, caller, effect }| {
+                tasks += usize::from(effect.task.is_some());
+                if let Some(roster) = &effect.roster {
+                    self.locks.follow(roster);
+                }
+                if let Some((registration, release)) = &effect.release {
+                    passes_turn |= release.owner.pid == 0;
+                    self.locks.release(*registration, release);
+                }
+                self.schedule.push(position, effect.task);
+                if let Some(event) = effect.voiding {
+                    has_news = true;
+                    self.voids.learn(position, *event, &mut self.schedule);
+                }
+                let ended = effect.endings.into_iter().map(|ending| {
+                    if ending.source.is_none() {
+                        self.workers.roll_back(ending.job);
+                    }
+                    let aborted = |error: JobError| Reply::Aborted(error.into());
+                    (ending.waiter, ending.outcome.map_or_else(aborted, Reply::Verdict))
+                });
+                let own = effect.reply.map(|it| (caller, it));
+                for (caller, reply) in own.into_iter().chain(ended) {
+                    self.tally.count(&reply);
+                    if caller.incarnation == me {
+                        self.replies.push_back((position, caller.ticket, reply));
+                    }
+                }
+            });
+            read.map_err(|error| Failure::Log(format!("entry {}: {error}", entry.index)))?;
+            self.entries.push_back((self.ledger.certifier.position(), entry.index));
+            let commands = entry.proposal.iter().flat_map(|proposal| &proposal.commands);
+            self.tally.log_bytes += commands.map(|bytes| bytes.len() as u64).sum::<u64>();
+        }
+        if has_news {
+            self.shared.voiding.members.lock().clone_from(self.ledger.reports.members());
+        }
+        if passes_turn {
+            self.shared.turn_passed(tasks);
+        }
+        self.tally.history = self.ledger.certifier.history_len() as u64;
+        self.tally.certified = self.ledger.certifier.position();
+        self.tally.horizon = self.ledger.certifier.horizon();
+        self.shared.archive.receive(self.tally.horizon, self.ledger.certifier.take_forgotten());
+        Ok(())
+    }
+
+    /// Has a worker try each open job that all earlier commits are applied for. Says whether one
+    /// must wait for the end of recovery: until then the job may be long over, and may be what
+    /// crashed PostgreSQL.
+    fn start_trials(&mut self) -> bool {
+        let open = self.ledger.jobs.open();
+        if open.is_empty() || !self.schedule.has_caught_up_with_postgres() {
+            return false;
+        }
+        if self.shared.standing() == Standing::Recovering {
+            return true;
+        }
+        let applied = self.schedule.applied();
+        let due = open.iter().filter(|job| job.source.prepared_at <= applied);
+        due.for_each(|job| self.workers.start_trial(job));
+        false
+    }
+
+    async fn dispatch(&mut self) {
+        while !self.free.is_empty() {
+            let allowance = self.allowance();
+            match self.schedule.next(allowance) {
+                Some(Next::Batch(batch)) => self.hand_out(batch),
+                Some(Next::Mark(token, position)) => {
+                    let hook = (self.shared.hooks.mark)(token, position);
+                    let _ = tokio::time::timeout(MARK_PATIENCE, hook).await;
+                }
+                None => break,
+            }
+        }
+    }
+
+    fn hand_out(&mut self, batch: Batch) {
+        self.tally.batches += 1;
+        if let cap @ 1.. = self.cap {
+            self.spent_until += Duration::from_secs_f64(batch.commits as f64 / cap as f64);
+        }
+        let mut applier = self.free.pop().expect("batches are cut for free appliers");
+        let Batch { after, upto, .. } = batch;
+        let ended = move |applier, result| Ended { applier, after, upto, result };
+        if let Some(void) = self.voids.of(upto).cloned() {
+            self.hand_out_record(applier, void, batch);
+        } else if self.shared.hooks.crashes.lock().is_culprit(upto) {
+            let failure = Failure::Apply("PostgreSQL crashes whenever it is applied".into());
+            self.busy.spawn(async move { ended(applier, Err(failure)) });
+        } else if let Some(job) = batch.job.clone() {
+            // A job goes alone, so the applier would be idle anyway.
+            let committed = self.workers.commit(job, batch);
+            self.busy.spawn(async move { ended(applier, committed.await) });
+        } else {
+            self.busy.spawn(async move {
+                let result = applier.apply(batch).await;
+                ended(applier, result)
+            });
+        }
+    }
+
+    /// How many commits the cap allows now. Idle time earns only a short burst.
+    fn allowance(&mut self) -> usize {
+        let cap @ 1.. = self.cap else { return usize::MAX };
+        let now = Instant::now();
+        let burst = 4 * CAP_STEP + Duration::from_secs_f64(1.0 / cap as f64);
+        self.spent_until = self.spent_until.max(now - burst);
+        (now.saturating_duration_since(self.spent_until).as_secs_f64() * cap as f64) as usize
+    }
+
+    /// Tells the rest of the member what is applied, and answers up to the pace's `limit`.
+    fn publish(&mut self, limit: Position) {
+        let position = self.schedule.applied();
+        let mut index = self.shared.applied.borrow().index;
+        while let Some((_, ended)) = self.entries.pop_front_if(|(last, _)| *last <= position) {
+            index = ended;
+        }
+        let applied = Applied { position, index };
+        self.shared.applied.send_if_modified(|old| std::mem::replace(old, applied) != applied);
+        self.locks.flush(&self.ledger, position);
+        self.shared.set_fences(self.ledger.certifier.fences());
+        self.shared.set_jobs(self.ledger.jobs.open());
+        *self.shared.tally.lock() = self.tally;
+        *self.shared.timeline.lock() = self.ledger.lineage.timeline;
+
+        let due = self.replies.partition_point(|&(at, ..)| at <= position.min(limit));
+        let corrected = |(at, ticket, reply)| (ticket, self.voids.correct(at, reply));
+        self.shared.answer(self.replies.drain(..due).map(corrected));
+        self.voids.passed(position, limit, &self.shared);
     }
 }

@@ -5,10 +5,9 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use interlock_changes::Change;
-use interlock_writeset::{MemberId, Position};
+use interlock_writeset::Position;
 
-use super::BatchRecord;
-use crate::jobs::JobSource;
+use crate::jobs::Source;
 
 /// Commits in one batch. More would save little, and hold back the first of them for longer.
 const BATCH_COMMITS_MAX: usize = 256;
@@ -16,80 +15,58 @@ const BATCH_COMMITS_MAX: usize = 256;
 /// A batch is closed once it holds this much, so that large commits spread over the appliers.
 const BATCH_BYTES_MAX: usize = 256 << 10;
 
-/// A batch costs a wake-up and a PostgreSQL commit. So one joins others only with this many commits
-/// for each of them. A member that keeps up uses few appliers, and one with a backlog uses all.
+/// A batch costs a wake-up and a PostgreSQL commit. While another is under way, fewer commits
+/// than this wait for it to end, and gather company meanwhile.
 const OVERLAP_COMMITS_MIN: usize = 16;
 
 /// Certified commits held in memory. Past either limit the log is left on disk.
 const WAITING_TASKS_MAX: usize = 4096;
 const WAITING_BYTES_MAX: usize = 8 << 20;
 
-/// What a position of the log asks of this member's PostgreSQL.
 #[derive(Clone, Debug)]
-pub enum ApplyTask {
-    Apply(ApplyWork),
-    /// Pauses apply at this position, so that all members can take the same snapshot and compare
-    /// their data. The number tells one comparison from another.
+pub enum Task {
+    Apply(Work),
+    /// Pause here, with this token.
     Mark(u64),
 }
 
-impl ApplyTask {
-    /// Whether it is applied in a batch of its own, with no other under way.
-    pub fn goes_alone(&self) -> bool {
-        matches!(self, Self::Apply(ApplyWork { alone: true, .. }))
-    }
-
-    /// Its commit, unless it is a mark.
-    pub fn work(&mut self) -> Option<&mut ApplyWork> {
-        match self {
-            Self::Apply(work) => Some(work),
-            Self::Mark(_) => None,
-        }
-    }
-
-    /// The task that commits a job.
-    pub fn commit_of(job: JobSource) -> Self {
-        Self::Apply(ApplyWork {
+impl Task {
+    pub fn commit_of(job: Source) -> Self {
+        Self::Apply(Work {
             alone: true,
             write_set: job.write_set.clone(),
             job: Some(job),
-            ..ApplyWork::default()
+            ..Work::default()
         })
     }
 }
 
-/// One commit that is to be applied.
 #[derive(Clone, Debug, Default)]
-pub struct ApplyWork {
+pub struct Work {
     pub changes: Bytes,
     /// The whole encoded write set, if the changes are a transaction's.
     pub write_set: Bytes,
     pub depends_on: Position,
     pub alone: bool,
     /// Set for a job's commit. Its worker has the changes.
-    pub job: Option<JobSource>,
-    /// Its time and its member, if this member writes a [`BatchRecord`] of each batch.
-    pub origin: Option<(i64, MemberId)>,
+    pub job: Option<Source>,
 }
 
 /// The owned form of [`interlock_link::Batch`].
 #[derive(Clone, Debug, Default)]
-pub struct ScheduledBatch {
+pub struct Batch {
     pub after: Position,
     pub upto: Position,
     pub commits: usize,
     pub early: Vec<Bytes>,
     pub late: Vec<Bytes>,
     /// Set if the batch is this job's commit, and nothing else.
-    pub job: Option<JobSource>,
-    /// Set if this member archives its WAL.
-    pub record: Option<BatchRecord>,
+    pub job: Option<Source>,
 }
 
-/// What the apply loop should start next.
 #[derive(Debug)]
-pub enum NextTask {
-    Batch(ScheduledBatch),
+pub enum Next {
+    Batch(Batch),
     /// Exactly the commits before this mark are visible, until `next` is called again.
     Mark(u64, Position),
 }
@@ -100,16 +77,15 @@ struct UnderWay {
     alone: bool,
     after: Position,
     /// Kept in case the batch fails.
-    commits: Vec<(Position, ApplyWork)>,
+    commits: Vec<(Position, Work)>,
 }
 
-/// The commits that are certified and not yet visible: those that wait, and those under way.
 pub struct Schedule {
     /// The last position that was pushed.
     certified: Position,
     /// The `upto` of the last batch that was handed out.
     dispatched: Position,
-    waiting: VecDeque<(Position, ApplyTask)>,
+    waiting: VecDeque<(Position, Task)>,
     waiting_bytes: usize,
     under_way: VecDeque<UnderWay>,
     /// Each commit in this range goes alone.
@@ -119,14 +95,8 @@ pub struct Schedule {
 impl Schedule {
     /// Resumes after position `certified`, for a PostgreSQL that holds all up to `stored`.
     pub fn new(certified: Position, stored: Position) -> Self {
-        Self {
-            certified,
-            dispatched: stored,
-            waiting: VecDeque::new(),
-            waiting_bytes: 0,
-            under_way: VecDeque::new(),
-            isolated: None,
-        }
+        let (waiting, under_way) = (VecDeque::new(), VecDeque::new());
+        Self { certified, dispatched: stored, waiting, waiting_bytes: 0, under_way, isolated: None }
     }
 
     /// Every commit up to here is visible.
@@ -142,24 +112,22 @@ impl Schedule {
         self.certified >= self.dispatched
     }
 
-    /// Whether more of the log may be read.
     pub fn has_room(&self) -> bool {
         self.waiting.len() < WAITING_TASKS_MAX && self.waiting_bytes < WAITING_BYTES_MAX
     }
 
-    /// Whether any task has yet to be handed out.
     pub fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }
 
     /// Takes the next position, with what there is to do for it.
-    pub fn push(&mut self, position: Position, task: Option<ApplyTask>) {
+    pub fn push(&mut self, position: Position, task: Option<Task>) {
         assert_eq!(position, self.certified.next());
         self.certified = position;
         // After a restart the log is certified again from the checkpoint, but applied only from
         // where PostgreSQL stands.
         if let Some(task) = task.filter(|_| position > self.dispatched) {
-            if let ApplyTask::Apply(work) = &task {
+            if let Task::Apply(work) = &task {
                 self.waiting_bytes += work.changes.len();
             }
             self.waiting.push_back((position, task));
@@ -167,40 +135,38 @@ impl Schedule {
     }
 
     /// What a free applier should do now, with at most `commits_max` commits.
-    pub fn next(&mut self, commits_max: usize) -> Option<NextTask> {
+    pub fn next(&mut self, commits_max: usize) -> Option<Next> {
         let idle = self.under_way.is_empty();
-        if let Some((position, ApplyTask::Apply(work))) = self.waiting.front_mut() {
+        if let Some((position, Task::Apply(work))) = self.waiting.front_mut() {
             work.alone |= self.isolated.as_ref().is_some_and(|range| range.contains(position));
         }
         match *self.waiting.front()? {
-            (position, ApplyTask::Mark(token)) if idle => {
+            (position, Task::Mark(token)) if idle => {
                 self.waiting.pop_front();
-                Some(NextTask::Mark(token, position))
+                Some(Next::Mark(token, position))
             }
-            (first, ApplyTask::Apply(ApplyWork { alone, .. }))
+            (first, Task::Apply(Work { alone, .. }))
                 if commits_max > 0 && (idle || !alone && self.may_overlap()) =>
             {
                 let (batch, commits) =
                     self.cut(if alone { 1 } else { commits_max.min(BATCH_COMMITS_MAX) });
-                let ScheduledBatch { after, upto, .. } = batch;
+                let Batch { after, upto, .. } = batch;
                 self.under_way.push_back(UnderWay { first, upto, alone, after, commits });
                 self.dispatched = batch.upto;
-                Some(NextTask::Batch(batch))
+                Some(Next::Batch(batch))
             }
             _ => None,
         }
     }
 
-    /// Notes that the batch ending at `upto` has committed, and so all before it. Returns whether
-    /// they held more than leases of sequence values and heartbeats, which go on even while writers
-    /// are held up.
+    /// A batch has committed. So have all before it, even if their news is still on the way.
+    /// Says whether they did more than lease sequence values, as writers that are held up still do.
     pub fn committed(&mut self, upto: Position) -> bool {
-        let is_upkeep = |work: &ApplyWork| match Change::read_all(&work.changes).next() {
-            Some(change) => matches!(change, Ok(Change::Sequence(_))),
-            None => work.write_set.is_empty(),
+        let is_lease = |work: &Work| {
+            matches!(Change::read_all(&work.changes).next(), Some(Ok(Change::Sequence(_))))
         };
         let ended = self.under_way.iter().filter(|batch| batch.upto <= upto);
-        let has_served = ended.flat_map(|batch| &batch.commits).any(|(_, work)| !is_upkeep(work));
+        let has_served = ended.flat_map(|batch| &batch.commits).any(|(_, work)| !is_lease(work));
         self.under_way.retain(|batch| batch.upto > upto);
         has_served
     }
@@ -214,14 +180,14 @@ impl Schedule {
 
     /// Takes back all batches that are under way, none of which will commit, and isolates the
     /// commits of the first. Returns its commit if that was alone already.
-    pub fn take_back(&mut self) -> Option<(Position, ApplyWork)> {
+    pub fn take_back(&mut self) -> Option<(Position, Work)> {
         let failed = self.under_way.front()?;
         let culprit = failed.alone.then(|| failed.commits[0].clone());
         self.dispatched = failed.after;
         self.isolate(failed.first..=failed.upto);
         for (position, work) in self.under_way.drain(..).flat_map(|batch| batch.commits).rev() {
             self.waiting_bytes += work.changes.len();
-            self.waiting.push_front((position, ApplyTask::Apply(work)));
+            self.waiting.push_front((position, Task::Apply(work)));
         }
         culprit
     }
@@ -231,45 +197,36 @@ impl Schedule {
         Some(self.under_way.front()?.first..=self.under_way.back()?.upto)
     }
 
-    /// The record of the batch that was handed out last, if it is still under way.
-    pub fn record_of_last(&self) -> Option<BatchRecord> {
-        self.under_way.back().map(|batch| BatchRecord::of(batch.after, &batch.commits))
-    }
-
     /// The last commit that was handed out, if it is still under way.
-    pub fn last_handed_out(&self) -> Option<&ApplyWork> {
+    pub fn last_handed_out(&self) -> Option<&Work> {
         self.under_way.back()?.commits.last().map(|(_, work)| work)
     }
 
-    /// The commits that have yet to be handed out, in order.
-    pub fn waiting(&self) -> impl Iterator<Item = (Position, &ApplyWork)> {
+    pub fn waiting(&self) -> impl Iterator<Item = (Position, &Work)> {
         self.waiting.iter().filter_map(|(position, task)| match task {
-            ApplyTask::Apply(work) => Some((*position, work)),
-            ApplyTask::Mark(_) => None,
+            Task::Apply(work) => Some((*position, work)),
+            Task::Mark(_) => None,
         })
     }
 
     fn may_overlap(&self) -> bool {
-        let commits_min = BATCH_COMMITS_MAX.min(OVERLAP_COMMITS_MIN * self.under_way.len());
         self.under_way.iter().all(|batch| !batch.alone)
-            && (self.waiting.len() >= commits_min || self.waiting_bytes >= BATCH_BYTES_MAX)
+            && (self.waiting.len() >= OVERLAP_COMMITS_MIN || self.waiting_bytes >= BATCH_BYTES_MAX)
     }
 
-    fn cut(&mut self, commits_max: usize) -> (ScheduledBatch, Vec<(Position, ApplyWork)>) {
+    fn cut(&mut self, commits_max: usize) -> (Batch, Vec<(Position, Work)>) {
         // With nothing under way, log order within the batch meets every dependency.
         let visible = (!self.under_way.is_empty()).then(|| self.applied());
-        let mut batch = ScheduledBatch { after: self.dispatched, ..ScheduledBatch::default() };
+        let mut batch = Batch { after: self.dispatched, ..Batch::default() };
         let mut bytes = 0;
         let mut commits = Vec::with_capacity(commits_max.min(self.waiting.len()));
         let is_isolated = |at: &Position| self.isolated.as_ref().is_some_and(|it| it.contains(at));
         while batch.commits < commits_max && bytes < BATCH_BYTES_MAX {
-            let joins = |(position, task): &mut (Position, ApplyTask)| match task {
-                ApplyTask::Apply(work) => {
-                    batch.commits == 0 || !work.alone && !is_isolated(position)
-                }
-                ApplyTask::Mark(_) => false,
+            let joins = |(position, task): &mut (Position, Task)| match task {
+                Task::Apply(work) => batch.commits == 0 || !work.alone && !is_isolated(position),
+                Task::Mark(_) => false,
             };
-            let Some((position, ApplyTask::Apply(work))) = self.waiting.pop_front_if(joins) else {
+            let Some((position, Task::Apply(work))) = self.waiting.pop_front_if(joins) else {
                 break;
             };
             batch.upto = position;
@@ -278,8 +235,7 @@ impl Schedule {
             bytes += work.changes.len();
             if !work.changes.is_empty() {
                 let late = visible.is_some_and(|visible| work.depends_on > visible);
-                let list = if late { &mut batch.late } else { &mut batch.early };
-                list.push(work.changes.clone());
+                if late { &mut batch.late } else { &mut batch.early }.push(work.changes.clone());
             }
             commits.push((position, work));
         }
@@ -295,13 +251,13 @@ mod tests {
     use super::*;
 
     /// A commit whose changes spell its position.
-    fn commit(at: u64, depends_on: u64, alone: bool) -> Option<ApplyTask> {
+    fn commit(at: u64, depends_on: u64, alone: bool) -> Option<Task> {
         let changes = Bytes::copy_from_slice(&at.to_le_bytes());
-        Some(ApplyTask::Apply(ApplyWork {
+        Some(Task::Apply(Work {
             changes,
             depends_on: Position(depends_on),
             alone,
-            ..ApplyWork::default()
+            ..Work::default()
         }))
     }
 
@@ -309,9 +265,9 @@ mod tests {
         changes.iter().map(|bytes| u64::from_le_bytes(bytes[..].try_into().unwrap())).collect()
     }
 
-    fn batch(schedule: &mut Schedule) -> ScheduledBatch {
+    fn batch(schedule: &mut Schedule) -> Batch {
         match schedule.next(usize::MAX) {
-            Some(NextTask::Batch(batch)) => batch,
+            Some(Next::Batch(batch)) => batch,
             other => panic!("expected a batch, got {other:?}"),
         }
     }
@@ -340,12 +296,12 @@ mod tests {
     fn a_mark_waits_for_the_batch_before_it_and_ends_it() {
         let mut schedule = Schedule::new(Position(0), Position(0));
         schedule.push(Position(1), commit(1, 0, false));
-        schedule.push(Position(2), Some(ApplyTask::Mark(7)));
+        schedule.push(Position(2), Some(Task::Mark(7)));
         schedule.push(Position(3), commit(3, 0, false));
         assert_eq!(batch(&mut schedule).upto, Position(1));
         assert!(schedule.next(usize::MAX).is_none());
         schedule.committed(Position(1));
-        assert!(matches!(schedule.next(usize::MAX), Some(NextTask::Mark(7, Position(2)))));
+        assert!(matches!(schedule.next(usize::MAX), Some(Next::Mark(7, Position(2)))));
     }
 
     #[test]
@@ -364,23 +320,6 @@ mod tests {
         assert_eq!(positions(&batch(&mut schedule).early), (4..=40).collect::<Vec<_>>());
     }
 
-    #[test]
-    fn each_further_applier_takes_a_longer_queue() {
-        let mut schedule = Schedule::new(Position(0), Position(0));
-        let mut positions = 1..;
-        let mut starts_after = |commits| {
-            for at in positions.by_ref().take(commits) {
-                schedule.push(Position(at), commit(at, 0, false));
-            }
-            schedule.next(usize::MAX).is_some()
-        };
-        assert!(starts_after(1));
-        for under_way in 1..32 {
-            assert!(!starts_after(BATCH_COMMITS_MAX.min(under_way * OVERLAP_COMMITS_MIN) - 1));
-            assert!(starts_after(1));
-        }
-    }
-
     proptest! {
         #[test]
         fn early_work_never_depends_on_what_is_still_under_way(
@@ -393,7 +332,7 @@ mod tests {
             let last = commits.len() as u64;
             (1..=last).for_each(|at| schedule.push(Position(at), commit(at, depends_on(at), alone(at))));
 
-            let mut under_way = VecDeque::<ScheduledBatch>::new();
+            let mut under_way = VecDeque::<Batch>::new();
             let mut done = Vec::new();
             for &(commits_max, endings) in turns.iter().cycle() {
                 let visible = done.len() as u64;
@@ -403,7 +342,7 @@ mod tests {
                 }
                 let next = schedule.next(commits_max);
                 let stuck = next.is_none();
-                if let Some(NextTask::Batch(batch)) = next {
+                if let Some(Next::Batch(batch)) = next {
                     for at in positions(&batch.early) {
                         prop_assert!(under_way.is_empty() || depends_on(at) <= visible);
                     }

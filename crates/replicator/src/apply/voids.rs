@@ -10,29 +10,30 @@ use interlock_writeset::{Outcome, Position, Verdict, WriteSet, codec};
 use tokio::sync::watch;
 
 use super::applier::Applier;
-use super::apply_loop::{ApplyLoop, FinishedBatch};
-use super::schedule::{ApplyTask, ApplyWork, Schedule, ScheduledBatch};
-use crate::command::{CommandReply, LogCommand};
-use crate::jobs::{Interruption, JobSession, JobSource, Pieces, WorkerContext};
-use crate::state::ReplicatorState;
-use crate::voiding::{Void, VoidCommand, VoidEvent};
+use super::job_session::{Interruption, JobSession};
+use super::schedule::{Batch, Schedule, Task, Work};
+use super::worker::Workshop;
+use super::{Ended, Follower};
+use crate::command::{Command, Reply};
+use crate::jobs::{Pieces, Source};
+use crate::shared::Shared;
+use crate::voiding::{Event, Void, VoidCommand};
 use crate::{Failure, JobError};
 
-/// The voids that this member has read, and not yet applied and answered.
-pub struct KnownVoids {
+pub struct Voids {
     /// Names this replicator's `Start`.
-    start_id: u64,
+    life: u64,
     started_at: Option<Position>,
     /// In the order of the log. Each is kept until everything before it is applied and answered.
     known: VecDeque<Arc<Void>>,
 }
 
-impl KnownVoids {
+impl Voids {
     /// Logs this replicator's start.
-    pub fn start(shared: &ReplicatorState) -> Self {
-        let start_id = rand::random();
-        shared.propose_unanswered(LogCommand::Void(VoidCommand::Start(start_id)));
-        Self { start_id, started_at: None, known: VecDeque::new() }
+    pub fn start(shared: &Shared) -> Self {
+        let life = rand::random();
+        shared.announce(Command::Void(VoidCommand::Start(life)));
+        Self { life, started_at: None, known: VecDeque::new() }
     }
 
     /// Whether the log has been read up to this replicator's start. If so, all voids are known that
@@ -46,12 +47,10 @@ impl KnownVoids {
     }
 
     /// Takes in an event at `position`. Reading ahead may have brought it once already.
-    pub fn learn(&mut self, position: Position, event: VoidEvent, schedule: &mut Schedule) {
+    pub fn learn(&mut self, position: Position, event: Event, schedule: &mut Schedule) {
         match event {
-            VoidEvent::Started(start_id) if start_id == self.start_id => {
-                self.started_at = Some(position)
-            }
-            VoidEvent::Voided(void) if self.known.back().is_none_or(|last| last.at < void.at) => {
+            Event::Started(life) if life == self.life => self.started_at = Some(position),
+            Event::Voided(void) if self.known.back().is_none_or(|last| last.at < void.at) => {
                 let last = void.victims.last().expect("a void has a victim").position;
                 schedule.isolate(void.first()..=last);
                 self.known.push_back(void.into());
@@ -65,34 +64,32 @@ impl KnownVoids {
         self.known.iter().find(|void| void.victim_at(position).is_some())
     }
 
-    /// Whether a void was decided at this position.
     pub fn is_decided_at(&self, position: Position) -> bool {
         self.known.iter().any(|void| void.at == position)
     }
 
-    /// Mends an answer that the state machine gave at `position`, before it had come to a void.
-    pub fn correct(&self, position: Position, reply: CommandReply) -> CommandReply {
+    /// Mends an answer that the ledger gave at `position`, before it had come to a void.
+    pub fn correct(&self, position: Position, reply: Reply) -> Reply {
         match reply {
-            CommandReply::Verdict(Verdict::Commit) if let Some(void) = self.of(position) => {
+            Reply::Verdict(Verdict::Commit) if let Some(void) = self.of(position) => {
                 let message = "transaction was rolled back, because the members could not apply it";
                 let detail = format!(
                     "It is saved in interlock.voided, at position {position}. The error was: {}",
                     void.reason(position)
                 );
-                CommandReply::Aborted(JobError::new("58000", message, Some(&detail)).into())
+                Reply::Aborted(JobError::new("58000", message, Some(&detail)).into())
             }
-            CommandReply::Outcome(name, Outcome::Committed)
+            Reply::Outcome(name, Outcome::Committed)
                 if self.known.iter().flat_map(|it| &it.victims).any(|it| it.name == Some(name)) =>
             {
-                CommandReply::Outcome(name, Outcome::Aborted)
+                Reply::Outcome(name, Outcome::Aborted)
             }
             reply => reply,
         }
     }
 
-    /// Forgets the voids that are applied and answered, and notes when this replicator's start is
-    /// applied. `limit` is the pace's.
-    pub fn passed(&mut self, applied: Position, limit: Position, shared: &ReplicatorState) {
+    /// Everything up to `applied` is visible, and answered as far as the pace's `limit`.
+    pub fn passed(&mut self, applied: Position, limit: Position, shared: &Shared) {
         while self.known.pop_front_if(|void| void.at <= applied.min(limit)).is_some() {}
         let has_started = &shared.voiding.has_started;
         if self.started_at.is_some_and(|at| at <= applied) && !*has_started.borrow() {
@@ -102,14 +99,14 @@ impl KnownVoids {
 }
 
 /// The task at a void's own position. It fails on a member that applied one of the victims.
-pub fn confirmation_of(void: &Void) -> ApplyTask {
+pub fn confirmation_of(void: &Void) -> Task {
     let mut changes = Vec::new();
     Change::ConfirmVoid { at: void.at, commits: void.victims.len() as u64 }.write(&mut changes);
-    ApplyTask::Apply(ApplyWork { changes: changes.into(), alone: true, ..ApplyWork::default() })
+    Task::Apply(Work { changes: changes.into(), alone: true, ..Work::default() })
 }
 
 /// Yields the changes that are applied in place of a voided commit: a row for each of its parts.
-struct VoidRecord {
+struct Record {
     void: Arc<Void>,
     position: Position,
     summary: String,
@@ -118,16 +115,19 @@ struct VoidRecord {
     part: u32,
 }
 
-impl VoidRecord {
+impl Record {
     async fn of(
-        shared: &ReplicatorState,
+        shared: &Shared,
         void: Arc<Void>,
         position: Position,
-        work: &ApplyWork,
+        work: &Work,
     ) -> Result<Self, Failure> {
         let write_set = work.write_set.clone();
         let summary = summarize(shared, work).await?;
-        tracing::warn!(position = position.0, summary, reason = %void.reason(position), "voiding a commit");
+        tracing::warn!(
+            "voiding the commit at position {position} ({summary}): {}",
+            void.reason(position)
+        );
         let is_whole = !decode(&write_set)?.changes.is_empty();
         let pieces =
             work.job.as_ref().filter(|_| !is_whole).map(|job| Pieces::of(&shared.peer, job));
@@ -158,7 +158,7 @@ impl VoidRecord {
 }
 
 /// Says what a commit changes.
-pub async fn summarize(shared: &ReplicatorState, work: &ApplyWork) -> Result<String, Failure> {
+pub async fn summarize(shared: &Shared, work: &Work) -> Result<String, Failure> {
     let mut summary = Summary::default();
     summary.add(&work.changes);
     if let Some(job) = &work.job {
@@ -170,72 +170,53 @@ pub async fn summarize(shared: &ReplicatorState, work: &ApplyWork) -> Result<Str
     Ok(summary.to_string())
 }
 
-impl ApplyLoop {
+impl Follower {
     /// Saves a voided commit, as the batch that would have applied it.
-    pub(super) fn hand_out_record(
-        &mut self,
-        mut applier: Applier,
-        void: Arc<Void>,
-        batch: ScheduledBatch,
-    ) {
-        let ScheduledBatch { after, upto, .. } = batch;
+    pub(super) fn hand_out_record(&mut self, mut applier: Applier, void: Arc<Void>, batch: Batch) {
+        let Batch { after, upto, .. } = batch;
         let work = self.schedule.last_handed_out().expect("it is under way").clone();
-        if let Some(source) = &work.job {
-            self.workers.roll_back(source.job);
-        }
+        work.job.as_ref().inspect(|source| self.workers.roll_back(source.job));
         self.tally.voided += 1;
         self.last_record = upto;
-        let shared = self.shared.clone();
-        let context = self.workers.context();
+        let (shared, workshop) = (self.shared.clone(), self.workers.workshop());
         self.busy.spawn(async move {
             let save = async {
-                let mut record = VoidRecord::of(&shared, void, upto, &work).await?;
+                let mut record = Record::of(&shared, void, upto, &work).await?;
                 let Some(job) = work.job else {
                     let early = Vec::from_iter(record.next().await?);
-                    let record = batch.record.map(|it| it.summarized_as("voided"));
-                    return applier
-                        .apply(ScheduledBatch {
-                            after,
-                            upto,
-                            early,
-                            record,
-                            ..ScheduledBatch::default()
-                        })
-                        .await;
+                    return applier.apply(Batch { after, upto, early, ..Batch::default() }).await;
                 };
-                save_job(context, job, record, batch).await.map_err(|why| match why {
+                save_job(workshop, job, record, batch).await.map_err(|why| match why {
                     Interruption::NoBackend(failure) | Interruption::Failure(failure) => failure,
                     Interruption::Error(error) => Failure::Apply(error.to_string()),
                     Interruption::GaveWay => Failure::Apply("another job was in its way".into()),
                 })
             };
             let result = save.await;
-            FinishedBatch { applier, after, upto, result }
+            Ended { applier, after, upto, result }
         });
     }
 }
 
 /// A job may be too large for one message, so its rows are sent one by one, in one transaction.
 async fn save_job(
-    context: Arc<WorkerContext>,
-    job: JobSource,
-    mut record: VoidRecord,
-    batch: ScheduledBatch,
+    workshop: Arc<Workshop>,
+    job: Source,
+    mut record: Record,
+    batch: Batch,
 ) -> Result<(), Interruption> {
-    let (_sender, is_due) = watch::channel(Some(batch.clone()));
-    let mut session = JobSession::begin(context, job, is_due, &<_>::default()).await?;
+    let (_turn, is_due) = watch::channel(Some(batch.clone()));
+    let mut session = JobSession::begin(workshop, job, is_due, &<_>::default()).await?;
     while let Some(row) = record.next().await? {
         session.replay(&Fragment { changes: Changes(&row), attempt: Attempt::Decided }).await?;
     }
     session.commit(&batch).await
 }
 
-/// Decodes a write set that was read from the log.
 pub fn decode(write_set: &[u8]) -> Result<WriteSet<'_>, Failure> {
     codec::decode(write_set).map_err(unreadable)
 }
 
-/// Turns an error in reading or decoding the log into a [`Failure`].
 pub fn unreadable(error: impl std::fmt::Display) -> Failure {
     Failure::Log(error.to_string())
 }

@@ -1,12 +1,13 @@
 //! Flow control: members tell each other how far they are, and each decides for itself whether to
 //! serve and how fast to answer its writers. Nothing here bears on a verdict.
 
-mod lag;
+mod fences;
 mod monitor;
 mod pace;
-mod quorum_rtt;
+mod reach;
 #[cfg(test)]
 mod simulation;
+mod trail;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,31 +15,31 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use interlock_writeset::{MemberId, codec};
-pub use monitor::{ServiceMonitor, ServiceState};
+pub use monitor::{Monitor, Standing};
 
+use self::fences::FenceWatch;
 use self::monitor::Observation;
-use self::pace::WriterPace;
-use self::quorum_rtt::{PING_PERIOD, QuorumRtt, RttProbe};
-use crate::state::{ReplicatorState, has_leader};
+use self::pace::Pace;
+use self::reach::{PING_PERIOD, Probe, Reach};
+use crate::command::Command;
+use crate::shared::{Shared, has_leader};
 use crate::{Failure, jobs, voiding};
 
 /// The peer channels that gossip and probes travel on.
 pub const GOSSIP_CHANNEL: u8 = 1;
 const PROBE_CHANNEL: u8 = 2;
-/// The peer channel for the gateways' reports of their load.
 pub const LOAD_CHANNEL: u8 = 9;
 
 /// A member that lags or is stuck gives its waiting writers this long before it says their outcome is unknown.
 const LAGGING_PATIENCE: Duration = Duration::from_secs(5);
 
-/// How often a lagging leader tries to transfer leadership.
-const LEADERSHIP_TRANSFER_PAUSE: Duration = Duration::from_secs(2);
+/// How often a lagging leader tries to hand over.
+const HAND_OVER_PAUSE: Duration = Duration::from_secs(2);
 
-/// The task that gossips, and sets this member's service state and its writers' pace at each tick.
-pub async fn control(shared: Arc<ReplicatorState>) -> Result<(), Failure> {
+pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
     let mut status = shared.peer.status();
     let mut applied = shared.applied.subscribe();
-    let mut control = FlowControl::new(shared.clone());
+    let mut control = Control::new(shared.clone());
     // Nobody is served before the log knows that this member has started. See `voiding`.
     let pass_barrier = || async {
         let _ = shared.voiding.has_started.subscribe().wait_for(|&it| it).await;
@@ -53,7 +54,6 @@ pub async fn control(shared: Arc<ReplicatorState>) -> Result<(), Failure> {
         shared.has_leader.store(has_leader(&peer), Relaxed);
         let seen = Observation {
             has_waited_for_lock: shared.locks.has_waited.swap(false, Relaxed),
-            unanswered_for: shared.locks.asked_at.lock().map(|at| at.elapsed()).unwrap_or_default(),
             applied: position,
             voters: peer.voters.len(),
             has_quorum: peer.has_quorum,
@@ -88,14 +88,12 @@ pub async fn control(shared: Arc<ReplicatorState>) -> Result<(), Failure> {
     }
 }
 
-/// The task that measures round trips, and transfers leadership away from a slow link. It is apart
-/// from [`control`] because a probe must be answered at once, and gossip need not be.
-pub async fn watch_quorum_rtt(shared: Arc<ReplicatorState>) -> Result<(), Failure> {
+/// Apart from `control`, because a probe must be answered at once and gossip need not be.
+pub async fn watch_reach(shared: Arc<Shared>) -> Result<(), Failure> {
     let mut probes = shared.peer.listen(PROBE_CHANNEL);
     let status = shared.peer.status();
-    let mut quorum_rtt = QuorumRtt::default();
-    let send =
-        |to, probe: RttProbe| shared.peer.tell(to, PROBE_CHANNEL, codec::encode(&probe).into());
+    let mut reach = Reach::default();
+    let send = |to, probe: Probe| shared.peer.tell(to, PROBE_CHANNEL, codec::encode(&probe).into());
     // An idle leader is not woken, and neither is a follower.
     let next_ping = || async {
         let _ = shared.peer.status().wait_for(|it| it.leader == Some(shared.config.member)).await;
@@ -107,10 +105,10 @@ pub async fn watch_quorum_rtt(shared: Arc<ReplicatorState>) -> Result<(), Failur
         tokio::select! {
             Some((from, bytes)) = probes.recv() => {
                 let Ok(probe) = codec::decode(&bytes) else { continue };
-                if matches!(probe, RttProbe::YouAreFar) {
+                if matches!(probe, Probe::YouAreFar) {
                     shared.monitor.lock().hear_far(shared.now());
                 }
-                let replies = quorum_rtt.hear(shared.now(), &status.borrow().voters, from, probe);
+                let replies = reach.hear(shared.now(), &status.borrow().voters, from, probe);
                 replies.into_iter().for_each(|(to, probe)| send(to, probe));
             }
             () = &mut ping_is_due => {
@@ -118,38 +116,40 @@ pub async fn watch_quorum_rtt(shared: Arc<ReplicatorState>) -> Result<(), Failur
                 if status.borrow().leader != Some(shared.config.member) {
                     continue;
                 }
-                let (ping, successor) = quorum_rtt.lead(shared.now(), &status.borrow().voters);
+                let (ping, successor) = reach.lead(shared.now(), &status.borrow().voters);
                 send(None, ping);
-                for member in quorum_rtt.far(shared.now(), &status.borrow().voters) {
-                    send(Some(member), RttProbe::YouAreFar);
+                for member in reach.far(shared.now(), &status.borrow().voters) {
+                    send(Some(member), Probe::YouAreFar);
                 }
                 if let Some(successor) = successor {
-                    tracing::info!(to = successor.0, "transferring leadership to a member that reaches a majority sooner");
-                    transfer_leadership(&shared, Some(successor));
+                    tracing::info!("handing over: member {successor} reaches a majority sooner");
+                    hand_over(&shared, Some(successor));
                 }
             }
         }
     }
 }
 
-fn transfer_leadership(shared: &Arc<ReplicatorState>, to: Option<MemberId>) {
+fn hand_over(shared: &Arc<Shared>, to: Option<MemberId>) {
     let peer = shared.peer.clone();
     shared.spawn(async move {
         // Tried again while this member still leads.
-        let _ = peer.transfer_leadership(to).await;
+        let _ = peer.hand_over(to).await;
         Ok(())
     });
 }
 
-struct FlowControl {
-    shared: Arc<ReplicatorState>,
-    pace: WriterPace,
-    transferred_at: Option<Duration>,
+struct Control {
+    shared: Arc<Shared>,
+    pace: Pace,
+    fences: FenceWatch,
+    handed_over_at: Option<Duration>,
 }
 
-impl FlowControl {
-    fn new(shared: Arc<ReplicatorState>) -> Self {
-        Self { shared, pace: WriterPace::default(), transferred_at: None }
+impl Control {
+    fn new(shared: Arc<Shared>) -> Self {
+        let fences = FenceWatch::new(shared.config.fence_age_max);
+        Self { shared, pace: Pace::default(), fences, handed_over_at: None }
     }
 
     fn tick(&mut self, seen: Observation, leads: bool) {
@@ -157,11 +157,11 @@ impl FlowControl {
         let mut monitor = shared.monitor.lock();
         // Read under the lock, since other threads take in gossip too.
         let now = shared.now();
+        let before = monitor.standing();
         if let Some(reason) = monitor.tick(now, seen) {
-            let state = monitor.service_state();
-            tracing::info!(%state, "now {state}: {reason}");
+            tracing::info!("now {}: {reason}", monitor.standing());
         }
-        let service_state = monitor.service_state();
+        let standing = monitor.standing();
         shared.keep_fresh_until(monitor.fresh_until());
         let mut gossip = monitor.gossip();
         gossip.for_jobs = shared.pacing.tick(&shared, monitor.feedback_for_jobs());
@@ -170,32 +170,33 @@ impl FlowControl {
         let limit = self.pace.limit(now, monitor.majority());
         shared.pace.send_if_modified(|old| std::mem::replace(old, limit) != limit);
 
-        shared.set_service_state(service_state);
-
-        let lagging = service_state == ServiceState::Lagging;
-        let is_behind = lagging || service_state == ServiceState::Stuck;
-        if service_state == ServiceState::Minority
-            || is_behind && now - monitor.state_since() > LAGGING_PATIENCE
-        {
-            shared.abandon_in_flight();
+        if standing == Standing::Online {
+            // Before it first serves, any fence in this member's name is from an earlier life.
+            let gone = |holder| match holder == shared.config.member {
+                true => before == Standing::Recovering,
+                false => {
+                    let has_restarted = matches!(
+                        monitor.standing_of(now, holder),
+                        Some(Standing::Recovering | Standing::Stopped)
+                    );
+                    has_restarted || monitor.is_gone(now, holder)
+                }
+            };
+            let due = self.fences.due(now, &shared.fences.borrow(), gone);
+            due.into_iter().for_each(|fence| shared.announce(Command::LiftFence(fence)));
         }
-        if lagging
-            && leads
-            && self.transferred_at.is_none_or(|at| now - at > LEADERSHIP_TRANSFER_PAUSE)
+        shared.set_standing(standing);
+
+        let lagging = standing == Standing::Lagging;
+        let is_behind = lagging || standing == Standing::Stuck;
+        if standing == Standing::Minority
+            || is_behind && now - monitor.standing_since() > LAGGING_PATIENCE
         {
-            self.transferred_at = Some(now);
-            transfer_leadership(&shared, monitor.fittest());
+            shared.abandon();
         }
-    }
-}
-
-#[cfg(test)]
-mod format_tests {
-    use super::*;
-
-    #[test]
-    fn the_format_is_as_recorded() {
-        interlock_golden::binary::<monitor::Gossip>("gossip");
-        interlock_golden::binary::<RttProbe>("round-trip-probe");
+        if lagging && leads && self.handed_over_at.is_none_or(|at| now - at > HAND_OVER_PAUSE) {
+            self.handed_over_at = Some(now);
+            hand_over(&shared, monitor.fittest());
+        }
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use interlock_writeset::{MemberId, Position};
 use serde::{Deserialize, Serialize};
 
-use super::lag::LagTracker;
+use super::trail::Trail;
 use crate::MemberProgress;
 use crate::jobs::Feedback;
 
@@ -29,6 +29,9 @@ const BUSY_AFTER_LOCK_WAIT: Duration = Duration::from_millis(250);
 
 /// A member that has said nothing for this long is left out of the majority.
 const SILENCE: Duration = Duration::from_millis(700);
+
+/// A member that has said nothing for this long loses its fences.
+const ABSENCE: Duration = Duration::from_secs(2);
 
 /// A member that is fewer transactions behind than this is working through something large, and
 /// gets `LARGE_ENTRY_FACTOR` times as long. Its readers wait meanwhile.
@@ -53,9 +56,6 @@ const STRAIN_LOW: f64 = 0.1;
 /// most members are, one steps aside only when it is `LARGE_ENTRY_FACTOR` times too far behind.
 const TROUBLE_MEMORY: Duration = Duration::from_secs(60);
 
-/// Or when its PostgreSQL has left a query unanswered for this many times the staleness bound.
-const UNANSWERED_FACTOR: u32 = 2;
-
 /// A lagging member must keep up for this long before it serves again. The time doubles with
 /// each relapse, because a member may keep up only as long as it has no clients.
 const PROBATION_MIN: Duration = Duration::from_millis(250);
@@ -64,10 +64,9 @@ const PROBATION_MAX: Duration = Duration::from_secs(32);
 /// After this long online, relapses are forgiven.
 const FORGIVENESS: Duration = Duration::from_secs(60);
 
-/// Whether a member serves clients, and if not, why.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum ServiceState {
+pub enum Standing {
     /// It has not yet caught up since PostgreSQL started.
     #[default]
     Recovering,
@@ -81,13 +80,13 @@ pub enum ServiceState {
     Stopped,
 }
 
-impl ServiceState {
+impl Standing {
     /// In the order of their discriminants.
     pub const ALL: [Self; 6] =
         [Self::Recovering, Self::Online, Self::Lagging, Self::Minority, Self::Stuck, Self::Stopped];
 }
 
-impl fmt::Display for ServiceState {
+impl fmt::Display for Standing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Recovering => "recovering",
@@ -103,22 +102,17 @@ impl fmt::Display for ServiceState {
 /// What each member tells the others at every tick.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Gossip {
-    state: ServiceState,
+    standing: Standing,
     applied: Position,
     at_ease: bool,
     troubled: bool,
-    /// Its PostgreSQL has left no query unanswered for half the staleness bound.
-    responsive: bool,
     pub for_jobs: Feedback,
 }
 
-/// What this member sees of itself and of consensus at one tick.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Observation {
     /// A lock has been granted here after a wait, since the last tick.
     pub has_waited_for_lock: bool,
-    /// For how long PostgreSQL has not answered who waits for whom, which is asked only while some do.
-    pub unanswered_for: Duration,
     pub applied: Position,
     pub voters: usize,
     /// Stays set through an ordinary election.
@@ -129,18 +123,17 @@ pub struct Observation {
     pub stuck: bool,
 }
 
-/// Works out this member's [`ServiceState`] from its observations and the others' gossip.
 #[derive(Debug)]
-pub struct ServiceMonitor {
+pub struct Monitor {
     staleness_max: Duration,
-    state: ServiceState,
-    state_since: Duration,
+    standing: Standing,
+    standing_since: Duration,
     now: Duration,
     seen: Observation,
     others: BTreeMap<MemberId, (Duration, Gossip)>,
     /// Behind the most advanced member, which is what a reader can notice.
-    behind_front: LagTracker,
-    behind_majority: LagTracker,
+    behind_front: Trail,
+    behind_majority: Trail,
     /// The front's position when its rate was last judged, and when that was.
     rate_sample: (Position, Duration),
     busy: bool,
@@ -156,17 +149,17 @@ pub struct ServiceMonitor {
     probation: Duration,
 }
 
-impl ServiceMonitor {
+impl Monitor {
     pub fn new(staleness_max: Duration) -> Self {
         Self {
             staleness_max,
-            state: ServiceState::Recovering,
-            state_since: Duration::ZERO,
+            standing: Standing::Recovering,
+            standing_since: Duration::ZERO,
             now: Duration::ZERO,
             seen: Observation::default(),
             others: BTreeMap::new(),
-            behind_front: LagTracker::default(),
-            behind_majority: LagTracker::default(),
+            behind_front: Trail::default(),
+            behind_majority: Trail::default(),
             rate_sample: (Position::default(), Duration::ZERO),
             busy: false,
             contended_until: Duration::ZERO,
@@ -180,30 +173,27 @@ impl ServiceMonitor {
         }
     }
 
-    /// Takes in another member's gossip.
     pub fn hear(&mut self, now: Duration, member: MemberId, gossip: Gossip) {
         self.others.insert(member, (now, gossip));
     }
 
-    /// Notes that the leader has found this member's link slow.
     pub fn hear_far(&mut self, now: Duration) {
         self.far_until = now + STRAINED_WHEN_FAR;
     }
 
-    /// Notes that a barrier which began at `began` has passed.
+    /// A barrier that began at `began` has passed.
     pub fn confirm(&mut self, began: Duration) {
         self.confirmed |= began >= self.out_of_touch_at;
     }
 
-    /// Updates the service state. If that changes, returns the reason.
+    /// Takes stock. If the standing changes, says why.
     pub fn tick(&mut self, now: Duration, seen: Observation) -> Option<&'static str> {
         let then = std::mem::replace(&mut self.now, now);
         let late = (now - then).saturating_sub(self.tick_period());
         let froze = late > self.staleness_max / 2;
         self.seen = seen;
         if froze || !seen.has_quorum || seen.stuck {
-            self.out_of_touch_at = now;
-            self.confirmed = false;
+            (self.out_of_touch_at, self.confirmed) = (now, false);
         }
         self.others.retain(|_, (heard_at, _)| now.saturating_sub(*heard_at) < FORGIVENESS);
 
@@ -219,7 +209,7 @@ impl ServiceMonitor {
         let weight = (now - then).min(QUIET_TICK).div_duration_f64(STRAIN_MEMORY);
         self.strain += weight * (f64::from(self.busy && strained) - self.strain);
         // Working off a backlog says nothing of how the member will do once that is gone.
-        if self.state == ServiceState::Recovering
+        if self.standing == Standing::Recovering
             || self.behind_majority.age(now) > self.staleness_max
         {
             self.strain = 0.0;
@@ -227,15 +217,13 @@ impl ServiceMonitor {
         self.judge_rate(front);
         self.note_trouble();
 
-        let (state, reason) = self.decide().filter(|&(next, _)| next != self.state)?;
-        if state == ServiceState::Lagging {
-            let forgiven = now - self.state_since > FORGIVENESS;
+        let (standing, reason) = self.decide().filter(|&(next, _)| next != self.standing)?;
+        if standing == Standing::Lagging {
+            let forgiven = now - self.standing_since > FORGIVENESS;
             self.probation = if forgiven { PROBATION_MIN } else { self.probation * 2 };
             self.probation = self.probation.min(PROBATION_MAX);
         }
-        self.state = state;
-        self.state_since = now;
-        self.keeping_up_since = None;
+        (self.standing, self.standing_since, self.keeping_up_since) = (standing, now, None);
         Some(reason)
     }
 
@@ -247,8 +235,7 @@ impl ServiceMonitor {
         let busy = front.since(before) as f64 >= BUSY_RATE * QUIET_TICK.as_secs_f64()
             || self.now < self.contended_until;
         if busy || self.now - then >= QUIET_TICK {
-            self.busy = busy;
-            self.rate_sample = (front, self.now);
+            (self.busy, self.rate_sample) = (busy, (front, self.now));
         }
     }
 
@@ -256,51 +243,45 @@ impl ServiceMonitor {
         let is_behind =
             self.behind_majority.age(self.now) > self.staleness_max && self.is_behind_by_many();
         let is_strained = self.strain > STRAIN_HIGH;
-        if matches!(self.state, ServiceState::Online | ServiceState::Lagging)
+        if matches!(self.standing, Standing::Online | Standing::Lagging)
             && (is_behind || is_strained)
         {
             self.troubled_until = self.now + TROUBLE_MEMORY;
         }
     }
 
-    fn decide(&mut self) -> Option<(ServiceState, &'static str)> {
+    fn decide(&mut self) -> Option<(Standing, &'static str)> {
         let lag = self.behind_majority.age(self.now);
         let in_touch = self.confirmed && self.seen.has_quorum && !self.seen.suspect;
         let caught_up = in_touch && lag <= self.staleness_max / 5;
-        match self.state {
+        match self.standing {
             _ if self.seen.stuck => {
-                Some((ServiceState::Stuck, "no member is known to have applied it"))
+                Some((Standing::Stuck, "no member is known to have applied it"))
             }
-            ServiceState::Recovering | ServiceState::Stuck => {
-                caught_up.then_some((ServiceState::Online, "caught up"))
+            Standing::Recovering | Standing::Stuck => {
+                caught_up.then_some((Standing::Online, "caught up"))
             }
             _ if !self.seen.has_quorum => {
-                Some((ServiceState::Minority, "no leader with a majority is in reach"))
+                Some((Standing::Minority, "no leader with a majority is in reach"))
             }
-            ServiceState::Minority if caught_up => {
-                Some((ServiceState::Online, "the majority is in reach"))
+            Standing::Minority if caught_up => Some((Standing::Online, "the majority is in reach")),
+            _ if self.is_too_stale(lag) => {
+                Some((Standing::Lagging, "it is further behind than the staleness bound allows"))
             }
-            _ if self.is_too_stale(lag) => Some((
-                ServiceState::Lagging,
-                "it is further behind than the staleness bound allows",
-            )),
-            _ if self.is_unresponsive() => {
-                Some((ServiceState::Lagging, "its PostgreSQL does not answer, while others wait"))
-            }
-            ServiceState::Online
+            Standing::Online
                 if self.strain > STRAIN_HIGH
                     && self.majority_is_at_ease()
                     && !self.most_are_troubled() =>
             {
-                Some((ServiceState::Lagging, "it is often late, and the majority is not"))
+                Some((Standing::Lagging, "it is often late, and the majority is not"))
             }
-            ServiceState::Lagging => {
+            Standing::Lagging => {
                 let keeps_up =
                     caught_up && (self.strain < STRAIN_LOW || !self.majority_is_at_ease());
                 let since = self.keeping_up_since.unwrap_or(self.now);
                 self.keeping_up_since = keeps_up.then_some(since);
                 (keeps_up && self.now - since >= self.probation)
-                    .then_some((ServiceState::Online, "caught up"))
+                    .then_some((Standing::Online, "caught up"))
             }
             _ => None,
         }
@@ -309,16 +290,6 @@ impl ServiceMonitor {
     fn is_too_stale(&self, lag: Duration) -> bool {
         let stands_out = self.is_behind_by_many() && !self.most_are_troubled();
         lag > self.staleness_max * if stands_out { 1 } else { LARGE_ENTRY_FACTOR }
-    }
-
-    /// If all writers wait for this member's locks or its vote, it falls behind by no commit. The
-    /// others must be able to go on without it. All are asked at once, so one that is still online
-    /// but waits for its own answer may be stepping aside at this very moment.
-    fn is_unresponsive(&self) -> bool {
-        let serves = |it: &Gossip| it.state == ServiceState::Online && it.responsive;
-        let serving = self.present().filter(|(_, it)| serves(it)).count();
-        let factor = if self.most_are_troubled() { UNANSWERED_FACTOR } else { 1 };
-        self.seen.unanswered_for > self.staleness_max * factor && 2 * serving > self.seen.voters
     }
 
     fn is_behind_by_many(&self) -> bool {
@@ -339,22 +310,22 @@ impl ServiceMonitor {
     /// The other members that have spoken lately, and are past their recovery.
     fn present(&self) -> impl Iterator<Item = (MemberId, &Gossip)> {
         let present = self.others.iter().filter(|(_, (heard_at, gossip))| {
-            self.now.saturating_sub(*heard_at) < SILENCE && gossip.state != ServiceState::Recovering
+            self.now.saturating_sub(*heard_at) < SILENCE && gossip.standing != Standing::Recovering
         });
         present.map(|(&member, (_, gossip))| (member, gossip))
     }
 
     /// What another member last said of itself, or nothing if it has fallen silent. One that this
     /// member has had no time to hear from is presumed online.
-    pub fn service_state_of(&self, now: Duration, member: MemberId) -> Option<ServiceState> {
+    pub fn standing_of(&self, now: Duration, member: MemberId) -> Option<Standing> {
         match self.others.get(&member) {
             Some((heard_at, gossip)) if now.saturating_sub(*heard_at) < SILENCE => {
-                Some(gossip.state)
+                Some(gossip.standing)
             }
             // A tick that is overdue will find that it was this member that froze.
             _ => (self.now.saturating_sub(self.out_of_touch_at) < SILENCE
                 || now.saturating_sub(self.now) >= SILENCE / 2)
-                .then_some(ServiceState::Online),
+                .then_some(Standing::Online),
         }
     }
 
@@ -381,51 +352,44 @@ impl ServiceMonitor {
         (self.now - self.staleness(self.now)).min(majority_heard_at) + self.staleness_max
     }
 
-    /// How long ago another member first had something that is still missing here.
     pub fn staleness(&self, now: Duration) -> Duration {
         self.behind_front.age(now)
     }
 
-    pub fn service_state(&self) -> ServiceState {
-        self.state
+    pub fn standing(&self) -> Standing {
+        self.standing
     }
 
-    /// When the service state last changed.
-    pub fn state_since(&self) -> Duration {
-        self.state_since
+    pub fn standing_since(&self) -> Duration {
+        self.standing_since
     }
 
-    /// What to tell the other members now.
     pub fn gossip(&self) -> Gossip {
-        let at_ease = self.state == ServiceState::Online && self.strain < STRAIN_LOW;
+        let at_ease = self.standing == Standing::Online && self.strain < STRAIN_LOW;
         let troubled = self.now < self.troubled_until;
         Gossip {
-            state: self.state,
+            standing: self.standing,
             applied: self.seen.applied,
             at_ease,
             troubled,
-            responsive: self.seen.unanswered_for < self.staleness_max / 2,
             for_jobs: Feedback::None,
         }
     }
 
     /// What the other members that serve ask of jobs.
     pub fn feedback_for_jobs(&self) -> Feedback {
-        let online = self.present().filter(|(_, it)| it.state == ServiceState::Online);
+        let online = self.present().filter(|(_, it)| it.standing == Standing::Online);
         online.map(|(_, it)| it.for_jobs).max().unwrap_or_default()
     }
 
-    /// Whether the group commits fast enough, or waits for locks, so that lateness counts.
     pub fn is_busy(&self) -> bool {
         self.busy
     }
 
-    /// How long to wait for the next tick.
     pub fn tick_period(&self) -> Duration {
         if self.busy { BUSY_TICK } else { QUIET_TICK }
     }
 
-    /// Whether this member may have missed commits, and must pass a barrier to know.
     pub fn wants_barrier(&self) -> bool {
         !self.confirmed
     }
@@ -435,11 +399,17 @@ impl ServiceMonitor {
         self.present().max_by_key(|(_, it)| (it.at_ease, it.applied)).map(|(member, _)| member)
     }
 
-    /// What each other member last said of itself.
+    /// Whether a transaction that was running on `member` can no longer commit.
+    pub fn is_gone(&self, now: Duration, member: MemberId) -> bool {
+        let serving = self.others.get(&member).filter(|(_, it)| it.standing != Standing::Minority);
+        let heard_at = serving.map_or(Duration::ZERO, |&(heard_at, _)| heard_at);
+        now.saturating_sub(heard_at.max(self.out_of_touch_at)) > ABSENCE
+    }
+
     pub fn others(&self, now: Duration) -> Vec<MemberProgress> {
-        let progress = |(&member, &(heard_at, Gossip { state, applied, .. }))| MemberProgress {
+        let progress = |(&member, &(heard_at, Gossip { standing, applied, .. }))| MemberProgress {
             member,
-            service_state: state,
+            standing,
             applied,
             silent_for: now.saturating_sub(heard_at),
         };

@@ -21,15 +21,14 @@ const RATE_MEMORY: Duration = Duration::from_millis(250);
 /// get this share of its progress rather than none, and it catches up with the rest.
 const CATCH_UP_PERCENT: u64 = 90;
 
-/// Works out how far writers may be answered, from the majority's progress.
 #[derive(Debug, Default)]
-pub struct WriterPace {
+pub struct Pace {
     last: Option<(Duration, Position)>,
     per_second: f64,
     limit: Position,
 }
 
-impl WriterPace {
+impl Pace {
     /// The last position that may be answered, now that a majority has applied `majority`.
     pub fn limit(&mut self, now: Duration, majority: Position) -> Position {
         let (then, before) = self.last.replace((now, majority)).unwrap_or((now, majority));

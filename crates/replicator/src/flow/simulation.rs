@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use interlock_writeset::{MemberId, Position};
 
-use super::monitor::{Observation, ServiceMonitor, ServiceState};
-use super::pace::WriterPace;
+use super::monitor::{Monitor, Observation, Standing};
+use super::pace::Pace;
 
 const OFFERED_PER_MS: u64 = 10;
 const WRITERS_PER_MEMBER: usize = 100;
 const STALENESS_MAX: Duration = Duration::from_secs(1);
 
 struct Member {
-    monitor: ServiceMonitor,
-    pace: WriterPace,
+    monitor: Monitor,
+    pace: Pace,
     applied: u64,
     limit: u64,
     unanswered: VecDeque<u64>,
@@ -25,7 +25,7 @@ struct Member {
     /// Whether it is running in a given millisecond.
     runs: fn(u64) -> bool,
     reachable: bool,
-    changes: Vec<ServiceState>,
+    changes: Vec<Standing>,
 }
 
 struct Group {
@@ -37,8 +37,8 @@ struct Group {
 impl Group {
     fn warm() -> Self {
         let member = |_| Member {
-            monitor: ServiceMonitor::new(STALENESS_MAX),
-            pace: WriterPace::default(),
+            monitor: Monitor::new(STALENESS_MAX),
+            pace: Pace::default(),
             applied: 0,
             limit: 0,
             unanswered: VecDeque::new(),
@@ -50,7 +50,7 @@ impl Group {
         };
         let mut group = Self { members: (0..5).map(member).collect(), ms: 0, log: 0 };
         group.run(2_000);
-        assert_eq!(group.changes(), vec![vec![ServiceState::Online]; 5]);
+        assert_eq!(group.changes(), vec![vec![Standing::Online]; 5]);
         group
     }
 
@@ -58,8 +58,8 @@ impl Group {
         self.members[members].iter_mut().for_each(|member| member.applies_per_ms = per_ms);
     }
 
-    /// Each member's changes of service state since this was last called.
-    fn changes(&mut self) -> Vec<Vec<ServiceState>> {
+    /// Each member's changes of standing since this was last called.
+    fn changes(&mut self) -> Vec<Vec<Standing>> {
         self.members.iter_mut().map(|member| std::mem::take(&mut member.changes)).collect()
     }
 
@@ -80,7 +80,7 @@ impl Group {
                 let member = &self.members[at];
                 (member.runs)(self.ms)
                     && member.reachable
-                    && member.monitor.service_state() == ServiceState::Online
+                    && member.monitor.standing() == Standing::Online
                     && member.unanswered.len() < WRITERS_PER_MEMBER
             };
             if let Some(at) = (0..5).map(|next| (turn as usize + next) % 5).find(takes) {
@@ -117,7 +117,7 @@ impl Group {
             ..Observation::default()
         };
         if member.monitor.tick(now, seen).is_some() {
-            member.changes.push(member.monitor.service_state());
+            member.changes.push(member.monitor.standing());
         }
         member.limit = member.pace.limit(now, member.monitor.majority()).0;
         member.next_tick = now + member.monitor.tick_period();
@@ -130,7 +130,7 @@ impl Group {
     }
 }
 
-fn only_first(changes: &[ServiceState]) -> Vec<Vec<ServiceState>> {
+fn only_first(changes: &[Standing]) -> Vec<Vec<Standing>> {
     vec![changes.to_vec(), vec![], vec![], vec![], vec![]]
 }
 
@@ -139,12 +139,12 @@ fn a_slow_member_steps_aside_once_and_comes_back() {
     let mut group = Group::warm();
     group.cap(0..1, 8);
     assert!(group.run(120_000).iter().all(|&commits| commits == 1000));
-    assert_eq!(group.changes(), only_first(&[ServiceState::Lagging]));
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
     assert!(group.members[0].monitor.fresh_until() < Duration::from_millis(group.ms));
 
     group.cap(0..1, 40);
     group.run(30_000);
-    assert_eq!(group.changes(), only_first(&[ServiceState::Online]));
+    assert_eq!(group.changes(), only_first(&[Standing::Online]));
 }
 
 #[test]
@@ -152,11 +152,11 @@ fn a_member_that_is_stopped_half_of_the_time_steps_aside() {
     let mut group = Group::warm();
     group.members[0].runs = |ms| ms % 100 < 50;
     assert!(group.run(60_000).iter().all(|&commits| commits == 1000));
-    assert_eq!(group.changes(), only_first(&[ServiceState::Lagging]));
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
 
     group.members[0].runs = |_| true;
     group.run(10_000);
-    assert_eq!(group.changes(), only_first(&[ServiceState::Online]));
+    assert_eq!(group.changes(), only_first(&[Standing::Online]));
 }
 
 #[test]
@@ -165,9 +165,9 @@ fn a_member_that_has_worked_off_its_outage_stays_online() {
     group.members[0].runs = |_| false;
     group.run(20_000);
     let member = &mut group.members[0];
-    (member.monitor, member.runs) = (ServiceMonitor::new(STALENESS_MAX), |_| true);
+    (member.monitor, member.runs) = (Monitor::new(STALENESS_MAX), |_| true);
     group.run(20_000);
-    assert_eq!(group.changes(), only_first(&[ServiceState::Online]));
+    assert_eq!(group.changes(), only_first(&[Standing::Online]));
 }
 
 #[test]
@@ -208,11 +208,11 @@ fn a_member_that_is_cut_off_goes_stale_and_refuses() {
     group.members[0].reachable = false;
     group.run(1_100);
     assert!(group.members[0].monitor.fresh_until() < Duration::from_millis(group.ms));
-    assert_eq!(group.changes(), only_first(&[ServiceState::Minority]));
+    assert_eq!(group.changes(), only_first(&[Standing::Minority]));
 
     group.members[0].reachable = true;
     group.run(10_000);
-    assert_eq!(group.members[0].monitor.service_state(), ServiceState::Online);
+    assert_eq!(group.members[0].monitor.standing(), Standing::Online);
 }
 
 #[test]
@@ -224,7 +224,7 @@ fn a_member_that_was_frozen_is_not_fresh_until_it_has_asked() {
     group.step();
     assert!(group.members[0].monitor.wants_barrier());
     assert_eq!(group.members[0].monitor.fresh_until(), Duration::ZERO);
-    assert_eq!(group.changes(), only_first(&[ServiceState::Lagging]));
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
 }
 
 #[test]
@@ -234,19 +234,16 @@ fn a_member_that_is_told_it_is_far_steps_aside_once_and_comes_back() {
         group.members[0].monitor.hear_far(Duration::from_millis(group.ms));
         assert_eq!(group.run(200), [1000, 1000]);
     }
-    assert_eq!(group.changes(), only_first(&[ServiceState::Lagging]));
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
     group.run(10_000);
-    assert_eq!(group.changes(), only_first(&[ServiceState::Online]));
+    assert_eq!(group.changes(), only_first(&[Standing::Online]));
 }
 
 /// It holds the group to a few commits a second, so the rate alone would never show it.
 #[test]
 fn a_far_member_whose_clients_queue_for_locks_steps_aside_at_any_rate() {
-    for (has_waited_for_lock, expected) in
-        [(false, ServiceState::Online), (true, ServiceState::Lagging)]
-    {
-        let (mut monitor, other) =
-            (ServiceMonitor::new(STALENESS_MAX), Group::warm().members.remove(1));
+    for (has_waited_for_lock, expected) in [(false, Standing::Online), (true, Standing::Lagging)] {
+        let (mut monitor, other) = (Monitor::new(STALENESS_MAX), Group::warm().members.remove(1));
         let applied = Position(other.applied);
         let seen = Observation {
             applied,
@@ -265,40 +262,16 @@ fn a_far_member_whose_clients_queue_for_locks_steps_aside_at_any_rate() {
             monitor.confirm(now);
             monitor.tick(now, seen);
         }
-        assert_eq!(monitor.service_state(), expected);
+        assert_eq!(monitor.standing(), expected);
     }
 }
 
 #[test]
 fn gossip_that_another_thread_took_in_a_moment_later_is_simply_recent() {
-    let (mut monitor, now) = (ServiceMonitor::new(STALENESS_MAX), Duration::from_secs(1));
+    let (mut monitor, now) = (Monitor::new(STALENESS_MAX), Duration::from_secs(1));
     monitor.hear(now + Duration::from_micros(1), MemberId(2), monitor.gossip());
     monitor.tick(now, Observation::default());
-    assert_eq!(monitor.service_state_of(now, MemberId(2)), Some(ServiceState::Recovering));
-}
-
-/// All are asked at the same moment, and each decides before it hears what the others have decided.
-#[test]
-fn only_a_minority_steps_aside_for_a_postgres_that_does_not_answer() {
-    for (hung, expected) in [(1, 1), (2, 2), (3, 0), (5, 0)] {
-        let mut monitors: Vec<_> = (0..5).map(|_| ServiceMonitor::new(STALENESS_MAX)).collect();
-        for now in (1..50).map(|tenths| Duration::from_millis(100 * tenths)) {
-            let gossip: Vec<_> = monitors.iter().map(ServiceMonitor::gossip).collect();
-            for (at, monitor) in monitors.iter_mut().enumerate() {
-                for from in (0..5).filter(|&from| from != at) {
-                    monitor.hear(now, MemberId(from as u64 + 1), gossip[from]);
-                }
-                let unanswered_for = now.saturating_sub(STALENESS_MAX) * u32::from(at < hung);
-                let seen = Observation { voters: 5, has_quorum: true, ..Observation::default() };
-                monitor.confirm(now);
-                monitor.tick(now, Observation { unanswered_for, ..seen });
-            }
-            let lagging =
-                monitors.iter().filter(|it| it.service_state() == ServiceState::Lagging).count();
-            assert!(lagging <= expected, "{lagging} of {hung} lag at {now:?}");
-            assert!(lagging == expected || now < 3 * STALENESS_MAX);
-        }
-    }
+    assert!(!monitor.is_gone(now, MemberId(2)));
 }
 
 /// Each disk in turn stalls for a second and a half, as equally overloaded disks do.
@@ -320,7 +293,7 @@ fn members_that_are_equally_busy_do_not_take_turns_at_lagging() {
     // One that is far worse than the others still steps aside.
     group.cap(0..1, 0);
     group.run(11_000);
-    assert_eq!(group.changes(), only_first(&[ServiceState::Lagging]));
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
 }
 
 #[test]
@@ -333,7 +306,7 @@ fn members_that_are_late_in_turn_do_not_take_turns_at_lagging() {
             group.members[at].runs = |_| true;
             group.run(7_000);
         }
-        group.changes().iter().flatten().filter(|&&it| it == ServiceState::Lagging).count()
+        group.changes().iter().flatten().filter(|&&it| it == Standing::Lagging).count()
     };
     assert_eq!(round(&mut group), 2);
     (0..3).for_each(|_| assert_eq!(round(&mut group), 0));

@@ -12,13 +12,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use interlock_certifier::{Forgotten, HistorySegment};
+use interlock_certifier::{Forgotten, Segment};
 use interlock_writeset::{Claim, Position};
 use parking_lot::Mutex;
 
 use crate::Failure;
-use crate::postgres::SystemConnection;
-use crate::state::ReplicatorState;
+use crate::postgres::Connection;
+use crate::shared::Shared;
 
 /// How often to ask PostgreSQL for its oldest transaction, while anything is being committed.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
@@ -33,12 +33,12 @@ const OLDEST_AGE_SQL: &str = "
 
 /// A segment of history, in memory or on disk.
 #[derive(Clone)]
-pub enum StoredSegment {
-    Memory(HistorySegment),
+pub enum Stored {
+    Memory(Segment),
     Disk(Arc<SegmentFile>),
 }
 
-/// A segment on disk, with a claim and a position for each record. Dropping it removes the file.
+/// A claim and a position for each record. Dropping it removes the file.
 pub struct SegmentFile {
     last: Position,
     path: PathBuf,
@@ -47,8 +47,7 @@ pub struct SegmentFile {
 
 const RECORD_BYTES: u64 = 16;
 
-impl StoredSegment {
-    /// A position after which nothing in it was committed.
+impl Stored {
     pub fn last(&self) -> Position {
         match self {
             Self::Memory(segment) => segment.last,
@@ -83,7 +82,7 @@ impl StoredSegment {
 }
 
 impl SegmentFile {
-    fn write(segment: &HistorySegment, path: PathBuf) -> io::Result<Self> {
+    fn write(segment: &Segment, path: PathBuf) -> io::Result<Self> {
         let mut out = BufWriter::new(File::create(&path)?);
         let mut file = Self { last: segment.last, path, records: 0 };
         for (claim, at) in segment.records() {
@@ -101,46 +100,42 @@ impl Drop for SegmentFile {
     }
 }
 
-/// The segments of history that the certifier has forgotten, and a transaction here may need.
 #[derive(Default)]
 pub struct Archive {
-    state: Mutex<ArchiveState>,
+    state: Mutex<State>,
     /// The certifier's, which the hot path reads.
     horizon: AtomicU64,
 }
 
 #[derive(Default)]
-struct ArchiveState {
+struct State {
     /// With the certifier's history, the segments hold all that was committed after this position.
     floor: Position,
     /// Each with a number of its own, in the order in which they were forgotten.
-    segments: VecDeque<(u64, StoredSegment)>,
+    segments: VecDeque<(u64, Stored)>,
     count: u64,
     /// The snapshots of write sets that have left PostgreSQL, and are not yet checked.
     pins: Vec<Position>,
 }
 
-impl ArchiveState {
+impl State {
     /// Removes the segments that `is_unwanted` picks. The caller drops them after the lock.
-    fn discard(
-        &mut self,
-        mut is_unwanted: impl FnMut(u64, &StoredSegment) -> bool,
-    ) -> Vec<StoredSegment> {
+    fn discard(&mut self, mut is_unwanted: impl FnMut(u64, &Stored) -> bool) -> Vec<Stored> {
         let mut discarded = Vec::new();
         self.segments.retain(|(number, stored)| {
             let goes = is_unwanted(*number, stored);
             discarded.extend(goes.then(|| stored.clone()));
             !goes
         });
-        self.floor = discarded.iter().map(StoredSegment::last).fold(self.floor, Position::max);
+        self.floor = discarded.iter().map(Stored::last).fold(self.floor, Position::max);
         discarded
     }
 }
 
 /// Keeps the history after a position until it is dropped.
-pub struct ArchivePin<'a>(&'a Archive, Position);
+pub struct Pin<'a>(&'a Archive, Position);
 
-impl Drop for ArchivePin<'_> {
+impl Drop for Pin<'_> {
     fn drop(&mut self) {
         let pins = &mut self.0.state.lock().pins;
         pins.iter().position(|&it| it == self.1).map(|at| pins.swap_remove(at));
@@ -164,22 +159,19 @@ impl Archive {
         for segment in forgotten.segments {
             state.count += 1;
             let number = state.count;
-            state.segments.push_back((number, StoredSegment::Memory(segment)));
+            state.segments.push_back((number, Stored::Memory(segment)));
         }
         let oldest_allowed = state.count.saturating_sub(IN_MEMORY_MAX as u64);
-        state.discard(|number, it| {
-            number <= oldest_allowed && matches!(it, StoredSegment::Memory(_))
-        });
+        state.discard(|number, it| number <= oldest_allowed && matches!(it, Stored::Memory(_)));
     }
 
-    /// Keeps the history after `position` for as long as the result lives.
-    pub fn pin(&self, position: Position) -> ArchivePin<'_> {
+    pub fn pin(&self, position: Position) -> Pin<'_> {
         self.state.lock().pins.push(position);
-        ArchivePin(self, position)
+        Pin(self, position)
     }
 
     /// The segments, and the position after which they are complete.
-    pub fn contents(&self) -> (Position, Vec<StoredSegment>) {
+    pub fn contents(&self) -> (Position, Vec<Stored>) {
         let state = self.state.lock();
         (state.floor, state.segments.iter().map(|(_, it)| it.clone()).collect())
     }
@@ -199,16 +191,16 @@ impl Archive {
         drop(state);
         drop(discarded);
         for (number, stored) in kept {
-            let StoredSegment::Memory(segment) = stored else { continue };
+            let Stored::Memory(segment) = stored else { continue };
             match SegmentFile::write(&segment, dir.join(number.to_string())) {
                 Ok(file) => {
                     let mut state = self.state.lock();
                     if let Some((_, slot)) = state.segments.iter_mut().find(|it| it.0 == number) {
-                        *slot = StoredSegment::Disk(file.into());
+                        *slot = Stored::Disk(file.into());
                     }
                 }
                 Err(error) => {
-                    tracing::warn!(%error, "could not keep history for a long transaction");
+                    tracing::warn!("could not keep history for a long transaction: {error}");
                     self.state.lock().discard(|other, _| other == number);
                 }
             }
@@ -217,10 +209,10 @@ impl Archive {
 }
 
 /// Finds out how old this member's oldest transaction is, and keeps the history since then.
-pub async fn keep(shared: Arc<ReplicatorState>) -> Result<(), Failure> {
+pub async fn keep(shared: Arc<Shared>) -> Result<(), Failure> {
     let dir = shared.config.dir.join("history");
     let _ = fs::remove_dir_all(&dir);
-    let mut connection = SystemConnection::open(&shared.config).await?;
+    let mut connection = Connection::open(&shared.config).await?;
     let mut applied = shared.applied.subscribe();
     // What was applied at each look, from the last one before the oldest transaction began.
     let mut looks = VecDeque::from([(Duration::ZERO, Position::default())]);
@@ -237,9 +229,7 @@ pub async fn keep(shared: Arc<ReplicatorState>) -> Result<(), Failure> {
         let began = now.saturating_sub(Duration::try_from_secs_f64(age).unwrap_or_default());
         looks.drain(..looks.partition_point(|&(at, _)| at <= began).saturating_sub(1));
 
-        let running = shared.running();
-        let shared = shared.clone();
-        let dir = dir.clone();
+        let (shared, dir, running) = (shared.clone(), dir.clone(), shared.running());
         let tend = tokio::task::spawn_blocking(move || {
             // If this fails, so does each write, which says why.
             let _ = fs::create_dir_all(&dir);

@@ -6,15 +6,15 @@
 //! and submits it with that position as its snapshot. The other members need none of this.
 
 mod archive;
-mod search;
+mod evidence;
 
 pub use archive::{Archive, keep};
+pub use evidence::{Evidence, Listings};
 use interlock_writeset::{Claim, Position, Verdict, WriteSet};
 use rustc_hash::FxHashMap;
-pub use search::{CommitHistory, EscalatedClaims};
 
 use crate::CommitError;
-use crate::state::ReplicatorState;
+use crate::shared::Shared;
 
 /// Checks of one write set. Each starts where the last ended, and so takes much less time.
 const PASSES_MAX: usize = 4;
@@ -25,24 +25,23 @@ pub fn oldest_position(set: &WriteSet) -> Position {
 }
 
 /// Whether the certifier has forgotten what a write set must be checked against.
-pub fn is_too_old(shared: &ReplicatorState, set: &WriteSet) -> bool {
+pub fn is_too_old(shared: &Shared, set: &WriteSet) -> bool {
     oldest_position(set) < shared.archive.horizon()
 }
 
 /// Checks a write set against the history up to now, and moves its snapshot there. Returns the
 /// verdict if it loses.
 pub async fn revalidate(
-    shared: &ReplicatorState,
+    shared: &Shared,
     set: &mut WriteSet<'_>,
-    escalated_claims: EscalatedClaims,
+    listings: Listings,
 ) -> Result<Option<Verdict>, CommitError> {
     let _pin = shared.archive.pin(oldest_position(set));
     for _ in 0..PASSES_MAX {
-        let since = oldest_position(set);
-        let claims = ConflictIndex::of(set);
-        let history = CommitHistory::gather(shared, escalated_claims).await?;
-        let now = history.position();
-        if let Some(verdict) = history.examine(move |it| claims.find_rival(it, since)).await {
+        let (since, claims) = (oldest_position(set), Probes::of(set));
+        let evidence = Evidence::gather(shared, listings).await?;
+        let now = evidence.position();
+        if let Some(verdict) = evidence.examine(move |it| claims.find_rival(it, since)).await {
             return Ok(Some(verdict));
         }
         set.snapshot = set.snapshot.max(now);
@@ -55,24 +54,24 @@ pub async fn revalidate(
 }
 
 /// For each claim that a write set would lose to, from which position, and its own claim's number.
-struct ConflictIndex(FxHashMap<Claim, (Position, u32)>);
+struct Probes(FxHashMap<Claim, (Position, u32)>);
 
-impl ConflictIndex {
+impl Probes {
     fn of(set: &WriteSet) -> Self {
         let checks = set.checks.iter().map(|&check| (set.snapshot, check));
-        let mut index = FxHashMap::default();
+        let mut probes = FxHashMap::default();
         for (number, (since, claim)) in (0..).zip(set.all_claims().chain(checks)) {
             for rival in claim.rivals() {
-                let entry = index.entry(rival).or_insert((since, number));
-                *entry = (since, number).min(*entry);
+                let probe = probes.entry(rival).or_insert((since, number));
+                *probe = (since, number).min(*probe);
             }
         }
-        Self(index)
+        Self(probes)
     }
 
-    fn find_rival(&self, history: &CommitHistory, since: Position) -> Option<Verdict> {
+    fn find_rival(&self, evidence: &Evidence, since: Position) -> Option<Verdict> {
         let writes_table = |table| self.0.contains_key(&Claim::exclusive(table));
-        let found = history.search(since, writes_table, |rival, winner| {
+        let found = evidence.search(since, writes_table, |rival, winner| {
             let &(_, claim) = self.0.get(&rival).filter(|(since, _)| winner > *since)?;
             Some(Verdict::Conflict { claim, key: rival.key(), winner })
         });

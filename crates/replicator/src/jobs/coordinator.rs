@@ -8,28 +8,24 @@ use rustc_hash::FxHashMap;
 
 use super::{Job, JobCommand, JobError, JobStatus, Vote};
 
-/// A job is aborted once its origin has not served for this long, or too few members to decide it.
-const ABSENCE_MAX: Duration = Duration::from_secs(2);
+/// A job is aborted once its origin has not served for this long.
+const ORIGIN_ABSENCE: Duration = Duration::from_secs(2);
 
 /// How long the other members are waited for, once some are ready.
-struct VoteTimeout {
+struct Patience {
     /// A multiple of the time that those took.
     factor: u32,
     least: Duration,
 }
 
 /// A majority and one more are ready. The job then commits.
-const WITH_ONE_TO_SPARE: VoteTimeout = VoteTimeout { factor: 1, least: Duration::from_secs(5) };
+const WITH_ONE_TO_SPARE: Patience = Patience { factor: 1, least: Duration::from_secs(5) };
 
 /// A bare majority is. The job then commits too, and one more crash would stop the group for a while.
-const WITH_A_MAJORITY: VoteTimeout = VoteTimeout { factor: 2, least: Duration::from_secs(15) };
+const WITH_A_MAJORITY: Patience = Patience { factor: 2, least: Duration::from_secs(15) };
 
 /// Only a minority is. The job is then aborted, which frees its tables.
-const WITH_A_MINORITY: VoteTimeout = VoteTimeout { factor: 10, least: Duration::from_secs(20) };
-
-/// None is, and the time is that which the transaction took on its origin. Pacing can stretch that
-/// sixteenfold. The job is then aborted too.
-const WITH_NONE: VoteTimeout = VoteTimeout { factor: 200, least: Duration::from_secs(60) };
+const WITH_A_MINORITY: Patience = Patience { factor: 10, least: Duration::from_secs(60) };
 
 /// After a longer gap between two looks, what this member knew of the others is out of date.
 const LOOK_GAP_MAX: Duration = Duration::from_secs(1);
@@ -51,18 +47,11 @@ pub struct GroupView {
 struct Timers {
     first_seen: Duration,
     origin_served_at: Duration,
-    /// When a majority last had voted, or could.
-    had_voters_at: Duration,
-    /// Since when no member has waited for a reader.
-    unhindered_since: Duration,
     /// Since when one more member than the quorum has been ready, the quorum has, and any has.
-    spare_ready_since: Option<Duration>,
-    quorum_ready_since: Option<Duration>,
-    any_ready_since: Option<Duration>,
+    ready_since: [Option<Duration>; 3],
     proposed_at: Option<Duration>,
 }
 
-/// Keeps the timers of the open jobs, and says which to commit or abort.
 #[derive(Default)]
 pub struct Coordinator {
     timers: FxHashMap<JobId, Timers>,
@@ -84,33 +73,21 @@ impl Coordinator {
             let timers = self.timers.entry(job.id()).or_insert(Timers {
                 first_seen: now,
                 origin_served_at: now,
-                had_voters_at: now,
-                unhindered_since: now,
-                spare_ready_since: None,
-                quorum_ready_since: None,
-                any_ready_since: None,
+                ready_since: [None; 3],
                 proposed_at: None,
             });
             if was_away || group.online.contains(&job.origin) || group.lagging.contains(&job.origin)
             {
                 timers.origin_served_at = now;
             }
-            let serving = group.online.iter().chain(&group.lagging);
-            let may_yet_vote = serving.filter(|it| job.votes.get(it) != Some(&Vote::Ready)).count();
-            if was_away || job.ready_count() + may_yet_vote >= job.quorum {
-                timers.had_voters_at = now;
+            for (since, count) in timers.ready_since.iter_mut().zip([job.quorum + 1, job.quorum, 1])
+            {
+                *since = (job.ready_count() >= count).then(|| since.unwrap_or(now));
             }
-            let track = |since: Option<_>, count| {
-                (job.ready_count() >= count).then(|| since.unwrap_or(now))
-            };
-            timers.spare_ready_since = track(timers.spare_ready_since, job.quorum + 1);
-            timers.quorum_ready_since = track(timers.quorum_ready_since, job.quorum);
-            timers.any_ready_since = track(timers.any_ready_since, 1);
             // A reader is waited for, and its member then needs time to do the work.
             let is_waiting = |member| job.votes.get(member) == Some(&Vote::WaitingForLock);
             if was_away || group.online.iter().any(is_waiting) {
-                timers.any_ready_since = None;
-                timers.unhindered_since = now;
+                timers.ready_since[2] = None;
             }
             if timers.proposed_at.is_none_or(|at| now - at >= REPEAT_AFTER)
                 && let Some(decision) = timers.decide(now, job, group)
@@ -122,7 +99,6 @@ impl Coordinator {
         due
     }
 
-    /// A job as status shows it.
     pub fn describe(&self, now: Duration, job: &Job) -> JobStatus {
         let first_seen = self.timers.get(&job.id()).map_or(now, |it| it.first_seen);
         JobStatus {
@@ -140,7 +116,7 @@ impl Timers {
     fn decide(&self, now: Duration, job: &Job, group: &GroupView) -> Option<JobCommand<'static>> {
         let is_from_earlier_life =
             job.origin == group.me && job.waiter.incarnation != group.incarnation;
-        if is_from_earlier_life || now - self.origin_served_at > ABSENCE_MAX {
+        if is_from_earlier_life || now - self.origin_served_at > ORIGIN_ABSENCE {
             return Some(JobCommand::Abort(JobError::origin_lost(job.origin)));
         }
         if group.is_disk_short && job.source.fragments.is_some() {
@@ -148,22 +124,15 @@ impl Timers {
         }
         let vote_of = |member| job.votes.get(member).copied().unwrap_or(Vote::Working);
         let mut votes = group.online.iter().map(vote_of);
-        let has_run_out = |since: Option<Duration>, VoteTimeout { factor, least }| {
+        let has_run_out = |since: Option<Duration>, Patience { factor, least }| {
             since.is_some_and(|since| now - since >= least.max((since - self.first_seen) * factor))
         };
-        let limit =
-            |took_ms| WITH_NONE.least.max(Duration::from_millis(took_ms) * WITH_NONE.factor);
-        let is_endless =
-            job.spec.took_ms.is_some_and(|it| now - self.unhindered_since >= limit(it));
-        if now - self.had_voters_at > ABSENCE_MAX
-            || self.quorum_ready_since.is_none()
-                && has_run_out(self.any_ready_since, WITH_A_MINORITY)
-            || job.ready_count() == 0 && is_endless
-        {
+        let [spare, majority, minority] = self.ready_since;
+        if majority.is_none() && has_run_out(minority, WITH_A_MINORITY) {
             return Some(JobCommand::Abort(JobError::too_few_ready()));
         }
-        let is_overdue = has_run_out(self.spare_ready_since, WITH_ONE_TO_SPARE)
-            || has_run_out(self.quorum_ready_since, WITH_A_MAJORITY);
+        let is_overdue =
+            has_run_out(spare, WITH_ONE_TO_SPARE) || has_run_out(majority, WITH_A_MAJORITY);
         // A member that waits for a reader is waited for, as one PostgreSQL would wait.
         let may_go = |vote| vote == Vote::Ready || is_overdue && vote == Vote::Working;
         (job.ready_count() >= job.quorum && votes.all(may_go)).then_some(JobCommand::Commit)
@@ -172,7 +141,7 @@ impl Timers {
 
 #[cfg(test)]
 mod tests {
-    use super::super::open_jobs::tests::Log;
+    use super::super::board::tests::Log;
     use super::*;
 
     /// Looks ten times a second as member 2, and says in which second it first decides what.
@@ -187,7 +156,7 @@ mod tests {
         };
         let mut coordinator = Coordinator::default();
         (0..1000).map(|tenths| Duration::from_millis(100 * tenths)).find_map(|now| {
-            let (_, decision) = coordinator.due(now, log.open_jobs.open(), &group).pop()?;
+            let (_, decision) = coordinator.due(now, log.board.open(), &group).pop()?;
             Some((now.as_secs(), decision))
         })
     }
@@ -208,18 +177,14 @@ mod tests {
 
     #[test]
     fn a_job_that_a_majority_never_finishes_is_aborted() {
-        let abort = |second| Some((second, JobCommand::Abort(JobError::too_few_ready())));
-        assert_eq!(first_decision(&with_ready(&[1, 2]), &[1, 2]), abort(2));
-        assert_eq!(first_decision(&with_ready(&[]), &[1, 2]), abort(2));
+        let abort = Some((60, JobCommand::Abort(JobError::too_few_ready())));
+        assert_eq!(first_decision(&with_ready(&[1, 2]), &[1, 2]), abort);
         let mut log = with_ready(&[1, 2]);
-        assert_eq!(first_decision(&log, &[1, 2, 3]), abort(20));
+        assert_eq!(first_decision(&log, &[1, 2, 3]), abort);
         log.vote(3, Vote::WaitingForLock);
         assert_eq!(first_decision(&log, &[1, 2, 3]), None);
         // Nobody knows how long it should take.
-        let mut log = with_ready(&[]);
-        assert_eq!(first_decision(&log, &[1, 2, 3]), None);
-        log.spec().took_ms = Some(400);
-        assert_eq!(first_decision(&log, &[1, 2, 3]), abort(80));
+        assert_eq!(first_decision(&with_ready(&[]), &[1, 2, 3]), None);
     }
 
     #[test]

@@ -1,37 +1,33 @@
 //! Jobs: transactions that commit in two phases, so that they can neither fail in an applier nor
 //! hold up the commits behind them. `README.md` has the argument.
 
+mod board;
 mod coordinator;
-mod open_jobs;
 mod origin;
 mod pacing;
 mod pieces;
-mod session;
+mod reclaim;
 mod spool;
 mod throttle;
 mod upload;
-mod vacuum;
-mod worker;
 
 use std::collections::BTreeMap;
 
+pub use board::{Board, Ending, Job, Proposer, Source};
 pub use coordinator::{Coordinator, GroupView};
 use interlock_certifier::Bulk;
-use interlock_link::{BackendReply, Canceler};
+use interlock_link::{Answer, Canceler};
 use interlock_writeset::{Claim, JobId, MemberId, codec};
-pub use open_jobs::{CommandOrigin, Job, JobEnd, JobSource, OpenJobs};
 pub use origin::run;
 pub use pacing::Pacing;
 pub use pieces::Pieces;
 use serde::{Deserialize, Serialize};
-pub use session::{Interruption, JobSession, WorkerBackend};
 pub use spool::sweep_spools;
 pub use throttle::Feedback;
-pub use worker::{WorkerContext, Workers};
 
-use crate::command::{CommandId, LogCommand};
-use crate::state::ReplicatorState;
-use crate::{CommitError, ServiceState};
+use crate::command::{Command, Ticket};
+use crate::shared::Shared;
+use crate::{CommitError, Standing};
 
 /// Longer texts in an error are cut, since every member logs and keeps them.
 const ERROR_TEXT_BYTES_MAX: usize = 2048;
@@ -79,13 +75,12 @@ pub enum Boundary {
     EndOfJob,
 }
 
-/// The command that opens a job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prepare<'a> {
     #[serde(serialize_with = "codec::as_bytes")]
     pub write_set: &'a [u8],
-    /// Answered when the job ends. The command's own id is answered at once, which frees its room.
-    pub waiter: CommandId,
+    /// Answered when the job ends. The command's own ticket is answered at once, which frees its room.
+    pub waiter: Ticket,
     /// The members that were online. The job commits with the last of their votes.
     pub participants: Vec<MemberId>,
     /// It never commits with fewer ready members than this.
@@ -95,7 +90,6 @@ pub struct Prepare<'a> {
     pub bytes_to_follow: Option<u64>,
 }
 
-/// How far one member has got with its trial of a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Vote {
@@ -116,21 +110,18 @@ pub struct JobError {
 }
 
 impl JobError {
-    /// Makes an error, and cuts texts that are too long.
     pub fn new(sqlstate: &str, message: &str, detail: Option<&str>) -> Self {
         let cut = |text: &str| text[..text.floor_char_boundary(ERROR_TEXT_BYTES_MAX)].to_owned();
         Self { sqlstate: sqlstate.into(), message: cut(message), detail: detail.map(cut) }
     }
 
-    /// The error for a job that its client or an operator has canceled.
     pub fn canceled() -> Self {
         Self::new("57014", "canceling statement due to user request", None)
     }
 
-    /// `lock_timeout` has run out, during a wait for this job or else for a gate.
-    pub(crate) fn lock_timeout(behind: Option<JobId>) -> Self {
-        let detail = behind.map(|job| format!("It waited for job {job}."));
-        Self::new("55P03", "canceling statement due to lock timeout", detail.as_deref())
+    fn timed_out(behind: JobId) -> Self {
+        let detail = format!("It waited for job {behind}.");
+        Self::new("55P03", "canceling statement due to lock timeout", Some(&detail))
     }
 
     fn disk_short(member: MemberId) -> Self {
@@ -140,7 +131,7 @@ impl JobError {
     }
 
     fn too_few_ready() -> Self {
-        let detail = "Too few members finished trying it in time.";
+        let detail = "Too few members finished trying it, long after the first had.";
         Self::new("40001", "transaction was rolled back by the group", Some(detail))
     }
 
@@ -197,16 +188,15 @@ pub struct JobStatus {
 }
 
 /// Proposes to abort an open job. Its last vote may still come first.
-pub fn cancel(shared: &ReplicatorState, id: JobId, by: Canceler) -> BackendReply {
-    let failed =
-        |sqlstate: &str, message| BackendReply::Failed { sqlstate: sqlstate.into(), message };
+pub fn cancel(shared: &Shared, id: JobId, by: Canceler) -> Answer {
+    let failed = |sqlstate: &str, message| Answer::Failed { sqlstate: sqlstate.into(), message };
     let spec = shared.jobs.borrow().iter().find(|job| job.id() == id).map(|job| job.spec.clone());
     let Some(spec) = spec else { return failed("42704", format!("job {id} is not open")) };
     if spec.role != by.role && !by.is_superuser && (spec.is_administrator || !by.may_signal) {
         return failed("42501", format!("permission denied to cancel job {id}"));
     }
-    shared.propose_unanswered(LogCommand::Job(id, JobCommand::Abort(JobError::canceled())));
-    BackendReply::Done
+    shared.announce(Command::Job(id, JobCommand::Abort(JobError::canceled())));
+    Answer::Done
 }
 
 impl JobStatus {
@@ -223,20 +213,19 @@ impl JobStatus {
 }
 
 /// Proposes the decisions that are due. Flow control calls it at every tick.
-pub fn coordinate(shared: &ReplicatorState) {
+pub fn coordinate(shared: &Shared) {
     let jobs = shared.jobs.borrow().clone();
-    if !jobs.is_empty() && shared.service_state() == ServiceState::Online {
+    if !jobs.is_empty() && shared.standing() == Standing::Online {
         let group = GroupView { is_disk_short: is_disk_short(shared), ..shared.group_view() };
         let due = shared.coordinator.lock().due(shared.now(), &jobs, &group);
-        due.into_iter()
-            .for_each(|(job, decision)| shared.propose_unanswered(LogCommand::Job(job, decision)));
+        due.into_iter().for_each(|(job, decision)| shared.announce(Command::Job(job, decision)));
     }
 }
 
 /// Whether the log has outgrown its retention by more than the disk has left.
-fn is_disk_short(shared: &ReplicatorState) -> bool {
+fn is_disk_short(shared: &Shared) -> bool {
     let excess =
-        shared.peer.log_stats().size_bytes.saturating_sub(shared.config.log_retention_bytes);
+        shared.peer.log_figures().size_bytes.saturating_sub(shared.config.log_retention_bytes);
     let free = || {
         nix::sys::statvfs::statvfs(&shared.config.log_dir)
             .map(|it| it.blocks_available() * it.fragment_size())
@@ -244,8 +233,7 @@ fn is_disk_short(shared: &ReplicatorState) -> bool {
     excess > 0 && free().is_ok_and(|free| free < excess)
 }
 
-/// The open jobs, as status shows them.
-pub fn describe(shared: &ReplicatorState) -> Vec<JobStatus> {
+pub fn describe(shared: &Shared) -> Vec<JobStatus> {
     let coordinator = shared.coordinator.lock();
     shared.jobs.borrow().iter().map(|job| coordinator.describe(shared.now(), job)).collect()
 }

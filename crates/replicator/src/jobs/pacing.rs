@@ -9,9 +9,8 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 
-use super::throttle::{Feedback, Throttle, ThrottleSample};
-use crate::ServiceState;
-use crate::state::ReplicatorState;
+use super::throttle::{Feedback, Throttle, Window};
+use crate::shared::Shared;
 
 /// Longer work counts as only this long. It was probably a wait, and a pause must end soon once
 /// the share has risen.
@@ -20,13 +19,12 @@ const WORK_MAX: Duration = Duration::from_millis(100);
 /// How long a backend works between two pauses within one statement.
 const SLICE: Duration = Duration::from_millis(10);
 
-/// A backend sleeps for a little longer than this after each signal. See `extension/src/tuning/pacing.rs`.
+/// A backend sleeps for a little longer than this after each signal. See `extension/src/pacing.rs`.
 const SIGNAL_PERIOD: Duration = Duration::from_millis(2);
 
 /// A statement that ends sooner is never paused.
 const STATEMENT_GRACE: Duration = Duration::from_millis(100);
 
-/// Slows jobs down on this member while ordinary commits are delayed.
 #[derive(Default)]
 pub struct Pacing {
     /// The number of this member's commits in the window, and the sum of their latencies.
@@ -39,29 +37,25 @@ pub struct Pacing {
 }
 
 impl Pacing {
-    /// Records the latency of an ordinary commit.
     pub fn note_commit(&self, latency: Duration) {
         let mut commits = self.commits.lock();
         *commits = (commits.0 + 1, commits.1 + latency);
     }
 
-    /// Notes that a client waits for a job's lock, and takes it to do so for this long.
+    /// A client waits for a job's lock, and is taken to do so for this long.
     pub fn note_waiter(&self, period: Duration) {
         *self.awaited_until.lock() = Some(Instant::now() + period);
     }
 
     /// Ends the window if it is due. Returns what to tell the other members.
-    pub fn tick(&self, shared: &ReplicatorState, from_others: Feedback) -> Feedback {
+    pub fn tick(&self, shared: &Shared, from_others: Feedback) -> Feedback {
         let (throttle, counted) = &mut *self.throttle.lock();
         if throttle.is_due(shared.now()) {
             let (count, sum) = std::mem::take(&mut *self.commits.lock());
             let tally = *shared.tally.lock();
             let counts = [tally.commits + tally.conflicts, tally.fenced];
             let before = std::mem::replace(counted, counts);
-            // A member that is catching up has no clients for its jobs to yield to.
-            let before =
-                if shared.service_state() == ServiceState::Recovering { counts } else { before };
-            let seen = ThrottleSample {
+            let seen = Window {
                 latency: sum.checked_div(count),
                 from_others,
                 has_waiters: self.awaited_until.lock().is_some_and(|it| Instant::now() < it),

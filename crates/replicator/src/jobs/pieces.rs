@@ -7,13 +7,12 @@ use bytes::Bytes;
 use interlock_peer::{Peer, Reader};
 use interlock_writeset::{JobId, WriteSet, codec};
 
-use super::{Boundary, JobCommand, JobSource};
+use super::{Boundary, JobCommand, Source};
 use crate::Failure;
-use crate::command::LogCommand;
+use crate::command::Command;
 
 const READ_BYTES: usize = 256 << 10;
 
-/// Reads a job's changes, in pieces that can each be applied by themselves.
 pub struct Pieces {
     /// Until its changes have been yielded.
     write_set: Option<Bytes>,
@@ -38,8 +37,7 @@ fn unreadable(error: impl Display) -> Failure {
 }
 
 impl Pieces {
-    /// Starts at the job's first piece.
-    pub fn of(peer: &Peer, source: &JobSource) -> Self {
+    pub fn of(peer: &Peer, source: &Source) -> Self {
         let fragments = source.fragments.map(|fragments| FragmentReader {
             job: source.job,
             reader: peer.reader(fragments.first - 1),
@@ -70,7 +68,7 @@ impl Pieces {
         Ok(None)
     }
 
-    /// How much has been read, for a job that comes in fragments.
+    /// For a job that comes in fragments.
     pub fn percent_read(&self) -> Option<u8> {
         let fragments = self.fragments.as_ref()?;
         Some((100 * fragments.bytes_read).checked_div(fragments.bytes_in_all)? as u8)
@@ -89,8 +87,8 @@ impl FragmentReader {
                 tokio::task::yield_now().await;
                 continue;
             };
-            if let (_, _, LogCommand::Job(job, JobCommand::Changes { number, bytes, boundary })) =
-                LogCommand::decode(&command).map_err(unreadable)?
+            if let (_, Command::Job(job, JobCommand::Changes { number, bytes, boundary })) =
+                Command::decode(&command).map_err(unreadable)?
                 && job == self.job
                 && number == self.next_number
             {

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use interlock_certifier::BULK_CLAIMS_MAX;
 use interlock_changes::keys;
-use interlock_writeset::{Claim, ClaimRun, Key, Position, Spool, SpoolExtent, consolidate};
+use interlock_writeset::{Claim, ClaimRun, Extent, Key, Position, Spool, consolidate};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::JobError;
-use crate::history::CommitHistory;
+use crate::history::Evidence;
 
 /// Claims that one job reserves one by one, and that its origin holds in memory at a time.
 pub const EXACT_CLAIMS_MAX: u64 = BULK_CLAIMS_MAX as u64 / 4;
@@ -22,7 +22,7 @@ pub const EXACT_CLAIMS_MAX: u64 = BULK_CLAIMS_MAX as u64 / 4;
 /// A file that nobody has opened by then belongs to a write set that was dropped.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 
-/// An open spool. Its file has no name any more, so it goes with the last copy of this.
+/// The file has no name any more, so it goes with the last copy of this.
 #[derive(Clone)]
 pub struct SpoolReader {
     file: Arc<Unlinked>,
@@ -50,7 +50,6 @@ impl Drop for Unlinked {
 }
 
 impl SpoolReader {
-    /// Opens the spool's file, and removes its name.
     pub fn open(dir: &Path, contents: Spool) -> io::Result<Self> {
         let path = dir.join(contents.file_name());
         let file = File::options().read(true).write(true).open(&path)?;
@@ -68,8 +67,7 @@ impl SpoolReader {
         done.unwrap_or_else(|error| Err(error.into())).map_err(|error| JobError::unreadable(&error))
     }
 
-    /// Reads a part of the file. It blocks.
-    pub fn read(&self, extent: SpoolExtent) -> io::Result<Vec<u8>> {
+    pub fn read(&self, extent: Extent) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; extent.bytes as usize];
         self.file.0.read_exact_at(&mut bytes, extent.offset).map(|()| bytes)
     }
@@ -90,7 +88,7 @@ impl SpoolReader {
     }
 
     /// Checks all its claims against what has been committed since the snapshot.
-    pub fn validate(&self, history: &CommitHistory, snapshot: Position) -> Result<(), JobError> {
+    pub fn validate(&self, evidence: &Evidence, snapshot: Position) -> Result<(), JobError> {
         // Whoever claims a row claims its table too. Mostly nobody has, and no row need be compared.
         let tables = by_table(&self.contents.claims);
         let keys_of = |&table| keys::of_row_claimants(table).map(|key| (key, table));
@@ -100,7 +98,7 @@ impl SpoolReader {
             written.extend(table_of.get(&claim.key()).copied());
             None
         };
-        history.search(snapshot, |_| false, note_table).map_err(|_| JobError::too_old())?;
+        evidence.search(snapshot, |_| false, note_table).map_err(|_| JobError::too_old())?;
 
         for (&table, runs) in tables.iter().filter(|(table, _)| written.contains(table)) {
             for runs in in_portions(runs) {
@@ -112,7 +110,7 @@ impl SpoolReader {
                 };
                 let since = runs.iter().map(|run| run.since.unwrap_or(snapshot)).min();
                 let rival =
-                    history.search(since.unwrap_or(snapshot), |other| other == table, is_rival);
+                    evidence.search(since.unwrap_or(snapshot), |other| other == table, is_rival);
                 if rival.map_err(|_| JobError::too_old())?.is_some() {
                     return Err(JobError::conflict(&runs[0].table_name));
                 }
@@ -172,8 +170,7 @@ mod tests {
     use super::*;
 
     fn run(table: u64, claims: u64) -> ClaimRun {
-        let (extent, table) =
-            (SpoolExtent { offset: 0, bytes: claims * 8 }, Key::from_hash(table << 1));
+        let (extent, table) = (Extent { offset: 0, bytes: claims * 8 }, Key::from_hash(table << 1));
         ClaimRun { extent, table, table_name: String::new(), since: None }
     }
 

@@ -45,7 +45,7 @@ pub enum Feedback {
 
 /// What a member has seen since the last window.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct ThrottleSample {
+pub struct Window {
     /// The mean latency of this member's ordinary commits, if it had any.
     pub latency: Option<Duration>,
     pub from_others: Feedback,
@@ -57,7 +57,6 @@ pub struct ThrottleSample {
     pub refused: u64,
 }
 
-/// The share of time that jobs may work, and the latency that is usual.
 #[derive(Debug)]
 pub struct Throttle {
     share: f64,
@@ -69,24 +68,17 @@ pub struct Throttle {
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self {
-            share: 1.0,
-            usual: None,
-            feedback: Feedback::None,
-            judged_at: Duration::ZERO,
-            quiet_from: Duration::ZERO,
-        }
+        let (judged_at, quiet_from) = Default::default();
+        Self { share: 1.0, usual: None, feedback: Feedback::None, judged_at, quiet_from }
     }
 }
 
 impl Throttle {
-    /// Whether the present window is long enough to be judged.
     pub fn is_due(&self, now: Duration) -> bool {
         now - self.judged_at >= WINDOW
     }
 
-    /// Ends a window, and adjusts the share by what was seen in it.
-    pub fn judge(&mut self, now: Duration, seen: ThrottleSample) {
+    pub fn judge(&mut self, now: Duration, seen: Window) {
         let elapsed = now - std::mem::replace(&mut self.judged_at, now);
         let is_delayed = seen.latency.is_some_and(|it| self.compare(it, seen.has_jobs));
         let is_awaited =
@@ -123,7 +115,6 @@ impl Throttle {
         latency > limit
     }
 
-    /// What this member asks of the jobs on all members.
     pub fn feedback(&self) -> Feedback {
         self.feedback
     }
@@ -146,7 +137,7 @@ mod tests {
         now: Duration,
     }
 
-    const SELLING: ThrottleSample = ThrottleSample {
+    const SELLING: Window = Window {
         latency: Some(Duration::from_millis(3)),
         from_others: Feedback::None,
         has_waiters: false,
@@ -158,12 +149,12 @@ mod tests {
     impl Member {
         fn new() -> Self {
             let mut member = Self { throttle: Throttle::default(), now: Duration::ZERO };
-            member.run(1, |_| ThrottleSample { has_jobs: false, ..SELLING });
+            member.run(1, |_| Window { has_jobs: false, ..SELLING });
             member
         }
 
         /// Returns the job's mean share. `seen` is given the present one.
-        fn run(&mut self, seconds: u32, mut seen: impl FnMut(f64) -> ThrottleSample) -> f64 {
+        fn run(&mut self, seconds: u32, mut seen: impl FnMut(f64) -> Window) -> f64 {
             let shares = (0..20 * seconds).map(|_| {
                 self.now += 50 * MS;
                 self.throttle.judge(self.now, seen(self.throttle.share));
@@ -175,7 +166,7 @@ mod tests {
 
     #[test]
     fn a_job_that_delays_nobody_runs_at_full_speed() {
-        for seen in [SELLING, ThrottleSample { latency: None, certified: 0, ..SELLING }] {
+        for seen in [SELLING, Window { latency: None, certified: 0, ..SELLING }] {
             let mut member = Member::new();
             member.run(2, |_| seen);
             assert_eq!(member.throttle.pause_after(100 * MS), Duration::ZERO);
@@ -190,7 +181,7 @@ mod tests {
             let share = Member::new().run(3600, |share| {
                 queue = (queue + 50.0 * (share - room)).max(0.0);
                 longest = longest.max(queue);
-                ThrottleSample { latency: Some(MS.mul_f64(3.0 + queue)), ..SELLING }
+                Window { latency: Some(MS.mul_f64(3.0 + queue)), ..SELLING }
             });
             assert!(share > 0.7 * room && longest < 15.0, "{room}: {share}, {longest} ms");
         }
@@ -199,26 +190,22 @@ mod tests {
     #[test]
     fn a_member_without_clients_yields_to_those_of_the_others_but_never_stops() {
         let mut member = Member::new();
-        member.run(1, |_| ThrottleSample {
-            latency: None,
-            from_others: Feedback::SlowDown,
-            ..SELLING
-        });
+        member.run(1, |_| Window { latency: None, from_others: Feedback::SlowDown, ..SELLING });
         assert_eq!(member.throttle.pause_after(MS), 15 * MS);
     }
 
     #[test]
     fn a_delay_that_yielding_does_not_cure_becomes_the_usual_latency() {
         let mut member = Member::new();
-        member.run(10, |_| ThrottleSample { latency: Some(30 * MS), ..SELLING });
+        member.run(10, |_| Window { latency: Some(30 * MS), ..SELLING });
         assert_eq!(member.throttle.share, 1.0);
     }
 
     #[test]
     fn a_job_that_writers_wait_for_does_not_yield() {
-        let delayed = ThrottleSample { from_others: Feedback::SlowDown, ..SELLING };
-        assert_eq!(Member::new().run(1, |_| ThrottleSample { refused: 6, ..delayed }), 1.0);
-        assert_eq!(Member::new().run(1, |_| ThrottleSample { has_waiters: true, ..delayed }), 1.0);
-        assert!(Member::new().run(1, |_| ThrottleSample { refused: 1, ..delayed }) < 0.1);
+        let delayed = Window { from_others: Feedback::SlowDown, ..SELLING };
+        assert_eq!(Member::new().run(1, |_| Window { refused: 6, ..delayed }), 1.0);
+        assert_eq!(Member::new().run(1, |_| Window { has_waiters: true, ..delayed }), 1.0);
+        assert!(Member::new().run(1, |_| Window { refused: 1, ..delayed }) < 0.1);
     }
 }

@@ -7,15 +7,14 @@ use std::time::Instant;
 
 use interlock_certifier::Bulk;
 use interlock_changes::keys;
-use interlock_writeset::{Claim, JobId, Key, Position, SpoolExtent};
+use interlock_writeset::{Claim, Extent, JobId, Key, Position};
 use tokio::sync::oneshot;
 
 use super::spool::{SpoolReader, escalated_tables};
 use super::{Boundary, JobCommand, JobError};
-use crate::command::{CommandReply, LogCommand};
-use crate::history::{CommitHistory, EscalatedClaims};
-use crate::in_flight::next_command_id;
-use crate::state::ReplicatorState;
+use crate::command::{Command, Reply};
+use crate::history::{Evidence, Listings};
+use crate::shared::{Shared, next_ticket};
 
 const FRAGMENT_BYTES: u64 = 256 << 10;
 
@@ -24,22 +23,20 @@ const FRAGMENT_CLAIMS: usize = 8 << 10;
 
 const FRAGMENTS_UNDER_WAY: usize = 2;
 
-/// Proposes the claims and the changes that follow a large job's `Prepare`.
-pub struct JobUpload<'a> {
-    shared: &'a ReplicatorState,
+pub struct Upload<'a> {
+    shared: &'a Shared,
     job: JobId,
     spool: &'a SpoolReader,
     snapshot: Position,
     escalated: Vec<Key>,
     /// The claims in all other tables.
     exact: Vec<Claim>,
-    under_way: VecDeque<oneshot::Receiver<CommandReply>>,
+    under_way: VecDeque<oneshot::Receiver<Reply>>,
 }
 
-impl<'a> JobUpload<'a> {
-    /// Chooses the tables to reserve as a whole, and reads the claims in all others.
+impl<'a> Upload<'a> {
     pub async fn plan(
-        shared: &'a ReplicatorState,
+        shared: &'a Shared,
         job: JobId,
         spool: &'a SpoolReader,
         snapshot: Position,
@@ -49,11 +46,10 @@ impl<'a> JobUpload<'a> {
         let exact = spool.with(move |it| {
             it.claims(it.contents.claims.iter().filter(|run| !whole.contains(&run.table)))
         });
-        let exact = exact.await?;
-        Ok(Self { shared, job, spool, snapshot, escalated, exact, under_way: VecDeque::new() })
+        let (exact, under_way) = (exact.await?, VecDeque::new());
+        Ok(Self { shared, job, spool, snapshot, escalated, exact, under_way })
     }
 
-    /// What the job's `Prepare` must announce.
     pub fn bulk(&self) -> Bulk {
         let tables = self.escalated.iter().flat_map(|&table| keys::of_row_claimants(table));
         Bulk { claims: self.exact.len(), tables: tables.collect() }
@@ -64,21 +60,17 @@ impl<'a> JobUpload<'a> {
         self.spool.contents.pieces.iter().map(|piece| piece.bytes).sum()
     }
 
-    /// Reserves the claims, checks them against the history, and then proposes the changes.
     pub async fn send(mut self) -> Result<(), JobError> {
         for claims in std::mem::take(&mut self.exact).chunks(FRAGMENT_CLAIMS) {
             self.propose(JobCommand::Reserve(claims.to_vec())).await?;
         }
         // From here on nothing can commit that conflicts, so only the past is left to check.
         self.await_log().await?;
-        let history = CommitHistory::gather(self.shared, EscalatedClaims::Read).await?;
-        let spool = self.spool.clone();
-        let snapshot = self.snapshot;
-        history.examine(move |history| spool.validate(history, snapshot)).await?;
-        let number = self.send_changes().await?;
-        // The workers are busy with the changes meanwhile.
+        let evidence = Evidence::gather(self.shared, Listings::Read).await?;
+        let (spool, snapshot) = (self.spool.clone(), self.snapshot);
+        evidence.examine(move |evidence| spool.validate(evidence, snapshot)).await?;
         self.list_claims().await?;
-        self.propose(JobCommand::Changes { number, bytes: &[], boundary: Boundary::EndOfJob }).await
+        self.send_changes().await
     }
 
     /// Logs the claims in escalated tables, against which other long transactions will be checked.
@@ -93,24 +85,23 @@ impl<'a> JobUpload<'a> {
         Ok(())
     }
 
-    /// Returns the number of fragments.
-    async fn send_changes(&mut self) -> Result<u64, JobError> {
+    async fn send_changes(&mut self) -> Result<(), JobError> {
         let spool = self.spool;
-        let mut number = 0;
-        for (extent, boundary) in spool.contents.pieces.iter().flat_map(|&it| fragments_of(it)) {
+        let fragments = spool.contents.pieces.iter().flat_map(|&piece| fragments_of(piece));
+        let last = (Extent::default(), Boundary::EndOfJob);
+        for (number, (extent, boundary)) in (0..).zip(fragments.chain([last])) {
             let bytes = &spool.with(move |it| it.read(extent)).await?;
             self.propose(JobCommand::Changes { number, bytes, boundary }).await?;
-            number += 1;
         }
-        Ok(number)
+        Ok(())
     }
 
     async fn propose(&mut self, command: JobCommand<'_>) -> Result<(), JobError> {
         let began = Instant::now();
         self.await_all_but(FRAGMENTS_UNDER_WAY - 1).await?;
         self.shared.pacing.pause(began).await;
-        let command = LogCommand::Job(self.job, command);
-        let (command, reply) = self.shared.register(next_command_id(), command, None).await?;
+        let command = Command::Job(self.job, command);
+        let (command, reply) = self.shared.enroll(next_ticket(), command, None).await?;
         self.shared.peer.propose(command);
         self.under_way.push_back(reply);
         Ok(())
@@ -132,11 +123,11 @@ impl<'a> JobUpload<'a> {
     }
 }
 
-fn fragments_of(piece: SpoolExtent) -> impl Iterator<Item = (SpoolExtent, Boundary)> {
+fn fragments_of(piece: Extent) -> impl Iterator<Item = (Extent, Boundary)> {
     (0..piece.bytes).step_by(FRAGMENT_BYTES as usize).map(move |start| {
         let bytes = FRAGMENT_BYTES.min(piece.bytes - start);
         let is_last = start + bytes == piece.bytes;
         let boundary = if is_last { Boundary::EndOfPiece } else { Boundary::None };
-        (SpoolExtent { offset: piece.offset + start, bytes }, boundary)
+        (Extent { offset: piece.offset + start, bytes }, boundary)
     })
 }

@@ -10,27 +10,25 @@ const CRASHES_MAX: u32 = 3;
 /// What was being applied when replicators ended. It outlives them, in the member's memory.
 #[derive(Debug, Default)]
 pub struct Crashes {
-    under_way: Option<RangeInclusive<Position>>,
+    suspects: Option<RangeInclusive<Position>>,
     /// How often exactly these were under way.
     count: u32,
 }
 
 impl Crashes {
-    /// Notes the commits that were under way when a replicator ended.
     pub(crate) fn record(&mut self, under_way: RangeInclusive<Position>) {
-        let is_same = self.under_way.as_ref() == Some(&under_way);
+        let is_same = self.suspects.as_ref() == Some(&under_way);
         self.count = if is_same { self.count + 1 } else { 1 };
-        self.under_way = Some(under_way);
+        self.suspects = Some(under_way);
     }
 
     /// The commits that should now be applied one by one.
-    pub(crate) fn under_way(&self) -> Option<RangeInclusive<Position>> {
-        self.under_way.clone()
+    pub(crate) fn suspects(&self) -> Option<RangeInclusive<Position>> {
+        self.suspects.clone()
     }
 
-    /// Whether this commit was alone under way so often that it is not tried again.
     pub(crate) fn is_culprit(&self, position: Position) -> bool {
-        self.count >= CRASHES_MAX && self.under_way == Some(position..=position)
+        self.count >= CRASHES_MAX && self.suspects == Some(position..=position)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Voiding: the last resort for a commit that no member can apply. `README.md` has the argument.
 //!
-//! `rule` decides, as a function of the log. The apply loop's part is in `apply::failed_batch`.
+//! `rule` decides, as a function of the log. The apply loop's part is in `apply::stuck`.
 
 mod crashes;
 #[cfg(test)]
@@ -10,9 +10,9 @@ mod state;
 
 pub use crashes::Crashes;
 use interlock_writeset::{MemberId, Position, TransactionId};
-pub use rule::FailureReports;
+pub use rule::Reports;
 use serde::{Deserialize, Serialize};
-pub use state::{StuckCommit, StuckState, VoidError, Voiding, force, log_departures};
+pub use state::{Impasse, StuckCommit, VoidError, Voiding, force, log_departures};
 
 /// What members put in the log about voiding. These are stored: add variants at the end only.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,9 +22,9 @@ pub enum VoidCommand {
     /// This member is no longer in the group.
     Leave(MemberId),
     /// The proposer cannot apply this commit, and will not try again before its next `Start`.
-    Report(FailureReport),
+    Report(Report),
     /// An operator has accepted the loss.
-    Force(ForceVoid),
+    Force(Force),
 }
 
 /// A commit that is voided, or would be.
@@ -34,16 +34,14 @@ pub struct Victim {
     pub name: Option<TransactionId>,
 }
 
-/// A member's word that it cannot apply a commit.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct FailureReport {
+pub struct Report {
     pub victim: Victim,
     pub error: String,
 }
 
-/// An operator's order to void a commit.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ForceVoid {
+pub struct Force {
     pub position: Position,
     /// The later commits that saw it, on a member that did apply it. They are voided with it.
     pub dependents: Vec<Victim>,
@@ -71,7 +69,6 @@ impl Void {
         self.victims[0].position
     }
 
-    /// The commit at `position`, if this voids it.
     pub fn victim_at(&self, position: Position) -> Option<Victim> {
         let found = self.victims.binary_search_by_key(&position, |victim| victim.position);
         found.ok().map(|at| self.victims[at])
@@ -88,7 +85,7 @@ impl Void {
 
 /// What a [`VoidCommand`] came to, if the apply loop must know of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum VoidEvent {
+pub enum Event {
     Started(u64),
     Voided(Void),
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use interlock_writeset::{MemberId, Position};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::{FailureReport, FailureReports, ForceVoid, Victim, VoidCommand, VoidEvent};
+use super::{Event, Force, Report, Reports, Victim, VoidCommand};
 
 const MEMBERS: usize = 3;
 
@@ -40,7 +40,7 @@ enum Data {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Member {
-    start_id: u64,
+    life: u64,
     start: Option<Position>,
     data: Data,
     is_removed: bool,
@@ -48,7 +48,7 @@ struct Member {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 enum Proposal {
-    Start { member: usize, start_id: u64 },
+    Start { member: usize, life: u64 },
     Report(usize),
     Leave(usize),
     Force,
@@ -56,7 +56,7 @@ enum Proposal {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
-    reports: FailureReports,
+    reports: Reports,
     last: Position,
     commit: Option<Position>,
     void: Option<Decision>,
@@ -81,7 +81,7 @@ struct Decision {
 enum Action {
     Commit,
     Log(Proposal),
-    QuorumRtt(usize, Data),
+    Reach(usize, Data),
     Answer { member: usize, past_void: bool },
     Restart { member: usize, keeps_commit: bool },
     Remove(usize),
@@ -105,13 +105,13 @@ impl Group {
             || data == Data::Failed && self.has(Weakness::TriesAgainAfterReporting);
         // A member that was removed gets no further entries, but may work off those that it has.
         if state.commit.is_some() && may_try {
-            actions.push(Action::QuorumRtt(member, Data::Applied));
+            actions.push(Action::Reach(member, Data::Applied));
             if start.is_some() || self.has(Weakness::ReportsBeforeItsStartIsLogged) {
-                actions.push(Action::QuorumRtt(member, Data::Failed));
+                actions.push(Action::Reach(member, Data::Failed));
             }
         }
         if state.void.is_some() && matches!(data, Data::Untried | Data::Failed) {
-            actions.push(Action::QuorumRtt(member, Data::Skipped));
+            actions.push(Action::Reach(member, Data::Skipped));
         }
         if data == Data::Applied {
             // Serving takes an applied start, and the void's own position takes its confirmation.
@@ -134,7 +134,7 @@ impl Group {
     fn log(&self, state: &mut State, proposal: Proposal) {
         let id = |member: usize| MemberId(member as u64);
         let position = state.commit.unwrap_or_default();
-        let report = VoidCommand::Report(FailureReport {
+        let report = VoidCommand::Report(Report {
             victim: Victim { position, name: None },
             error: String::new(),
         });
@@ -142,20 +142,16 @@ impl Group {
         // A change that is to be ignored is dated back to before everything.
         let unless = |weakness| if self.has(weakness) { Position(0) } else { state.last };
         let (at, from, command) = match proposal {
-            Proposal::Start { member, start_id } => {
-                (unless(Weakness::IgnoresRestarts), member, VoidCommand::Start(start_id))
+            Proposal::Start { member, life } => {
+                (unless(Weakness::IgnoresRestarts), member, VoidCommand::Start(life))
             }
             Proposal::Leave(member) => {
                 (unless(Weakness::IgnoresDepartures), 0, VoidCommand::Leave(id(member)))
             }
             Proposal::Report(member) => (state.last, member, report.clone()),
             Proposal::Force => {
-                let force = ForceVoid {
-                    position,
-                    dependents: Vec::new(),
-                    read_through: state.last,
-                    quorum: 2,
-                };
+                let force =
+                    Force { position, dependents: Vec::new(), read_through: state.last, quorum: 2 };
                 (state.last, 0, VoidCommand::Force(force))
             }
         };
@@ -165,10 +161,10 @@ impl Group {
             event = event.or((0..MEMBERS).find_map(forged));
         }
         match event {
-            Some(VoidEvent::Started(start_id)) if state.members[from].start_id == start_id => {
+            Some(Event::Started(life)) if state.members[from].life == life => {
                 state.members[from].start = Some(state.last);
             }
-            Some(VoidEvent::Voided(void)) => {
+            Some(Event::Voided(void)) => {
                 assert_eq!(state.void, None, "a commit was voided twice");
                 state.void = Some(Decision { at: void.at, is_forced: void.is_forced });
             }
@@ -185,8 +181,8 @@ impl Model for Group {
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
         (0..MEMBERS - 1)
-            .for_each(|member| self.log(&mut state, Proposal::Start { member, start_id: 0 }));
-        state.in_flight.insert(Proposal::Start { member: MEMBERS - 1, start_id: 0 });
+            .for_each(|member| self.log(&mut state, Proposal::Start { member, life: 0 }));
+        state.in_flight.insert(Proposal::Start { member: MEMBERS - 1, life: 0 });
         vec![state]
     }
 
@@ -211,7 +207,7 @@ impl Model for Group {
                 state.in_flight.remove(&proposal);
                 self.log(&mut state, proposal);
             }
-            Action::QuorumRtt(member, data) => {
+            Action::Reach(member, data) => {
                 state.members[member].data = data;
                 state.in_flight.extend((data == Data::Failed).then_some(Proposal::Report(member)));
             }
@@ -220,11 +216,10 @@ impl Model for Group {
                 state.has_diverged |= past_void;
             }
             Action::Restart { member, keeps_commit } => {
-                let Member { start_id, data, .. } = state.members[member];
+                let Member { life, data, .. } = state.members[member];
                 let data = if keeps_commit && data == Data::Applied { data } else { Data::Untried };
-                state.members[member] =
-                    Member { start_id: start_id + 1, data, ..Member::default() };
-                state.in_flight.insert(Proposal::Start { member, start_id: start_id + 1 });
+                state.members[member] = Member { life: life + 1, data, ..Member::default() };
+                state.in_flight.insert(Proposal::Start { member, life: life + 1 });
                 state.faults += 1;
             }
             Action::Remove(member) => {

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use interlock_writeset::{MemberId, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{FailureReport, ForceVoid, Void, VoidCommand, VoidEvent};
+use super::{Event, Force, Report, Void, VoidCommand};
 
 /// Who could have shown a commit to a client, and who has said that it cannot apply one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct FailureReports {
+pub struct Reports {
     /// Every member that has logged a start, and has not left since. No other serves clients.
     members: BTreeSet<MemberId>,
     /// The last start or departure. A commit before it may have been applied and acknowledged by
@@ -23,13 +23,12 @@ pub struct FailureReports {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Filed {
-    report: FailureReport,
+    report: Report,
     /// The last commit that may have seen the reported one. Until there is a report, any may have.
     last_dependent: Position,
 }
 
-impl FailureReports {
-    /// The members that have logged a start and have not left.
+impl Reports {
     pub fn members(&self) -> &BTreeSet<MemberId> {
         &self.members
     }
@@ -52,18 +51,13 @@ impl FailureReports {
     }
 
     /// Consumes the command that member `from` has logged at position `at`.
-    pub fn decide(
-        &mut self,
-        at: Position,
-        from: MemberId,
-        command: VoidCommand,
-    ) -> Option<VoidEvent> {
+    pub fn decide(&mut self, at: Position, from: MemberId, command: VoidCommand) -> Option<Event> {
         match command {
-            VoidCommand::Start(start_id) => {
+            VoidCommand::Start(life) => {
                 self.members.insert(from);
                 self.reports.remove(&from);
                 self.changed_at = at;
-                Some(VoidEvent::Started(start_id))
+                Some(Event::Started(life))
             }
             VoidCommand::Leave(member) => {
                 if self.members.remove(&member) {
@@ -72,12 +66,12 @@ impl FailureReports {
                 }
                 None
             }
-            VoidCommand::Report(report) => self.file(at, from, report).map(VoidEvent::Voided),
-            VoidCommand::Force(force) => self.force(at, force).map(VoidEvent::Voided),
+            VoidCommand::Report(report) => self.file(at, from, report).map(Event::Voided),
+            VoidCommand::Force(force) => self.force(at, force).map(Event::Voided),
         }
     }
 
-    fn file(&mut self, at: Position, from: MemberId, report: FailureReport) -> Option<Void> {
+    fn file(&mut self, at: Position, from: MemberId, report: Report) -> Option<Void> {
         let position = report.victim.position;
         if position <= self.settled_through || !self.members.contains(&from) {
             return None;
@@ -87,8 +81,8 @@ impl FailureReports {
         (is_unanimous && self.is_provable(position)).then(|| self.void(at, position))
     }
 
-    fn force(&mut self, at: Position, force: ForceVoid) -> Option<Void> {
-        let ForceVoid { position, dependents, read_through, quorum } = force;
+    fn force(&mut self, at: Position, force: Force) -> Option<Void> {
+        let Force { position, dependents, read_through, quorum } = force;
         // The oldest report has watched the commits for longest.
         let last_dependent = self.on(position).map(|(_, filed)| filed.last_dependent).min()?;
         if self.on(position).count() < quorum || last_dependent > read_through {
@@ -101,7 +95,7 @@ impl FailureReports {
 
     fn void(&mut self, at: Position, position: Position) -> Void {
         let (_, filed) = self.on(position).next().expect("a void follows a report");
-        let FailureReport { victim, error } = filed.report.clone();
+        let Report { victim, error } = filed.report.clone();
         self.settled_through = position;
         self.reports.retain(|_, filed| filed.report.victim.position > position);
         Void { at, victims: vec![victim], error, is_forced: false }
@@ -119,12 +113,12 @@ mod tests {
     use crate::voiding::Victim;
 
     /// Three members that started at positions 1 to 3, and a commit at 4 that fails.
-    struct Log(FailureReports, Position);
+    struct Log(Reports, Position);
     const FAILING: Victim = Victim { position: Position(4), name: None };
 
     impl Log {
         fn new() -> Self {
-            let mut log = Self(FailureReports::default(), Position(0));
+            let mut log = Self(Reports::default(), Position(0));
             (1..=3).for_each(|member| drop(log.append(member, VoidCommand::Start(0))));
             log.commit(0);
             log
@@ -132,7 +126,7 @@ mod tests {
 
         fn append(&mut self, from: u64, command: VoidCommand) -> Option<Void> {
             self.1 = self.1.next();
-            let VoidEvent::Voided(void) = self.0.decide(self.1, MemberId(from), command)? else {
+            let Event::Voided(void) = self.0.decide(self.1, MemberId(from), command)? else {
                 return None;
             };
             Some(void)
@@ -144,17 +138,14 @@ mod tests {
         }
 
         fn report(&mut self, from: u64) -> Option<Void> {
-            self.append(
-                from,
-                VoidCommand::Report(FailureReport { victim: FAILING, error: "no".into() }),
-            )
+            self.append(from, VoidCommand::Report(Report { victim: FAILING, error: "no".into() }))
         }
 
         fn force(&mut self, read_through: Position) -> Option<Void> {
             let (position, dependents) = (FAILING.position, Vec::new());
             self.append(
                 1,
-                VoidCommand::Force(ForceVoid { position, dependents, read_through, quorum: 2 }),
+                VoidCommand::Force(Force { position, dependents, read_through, quorum: 2 }),
             )
         }
     }

@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::{ForceVoid, VoidCommand};
-use crate::command::LogCommand;
-use crate::state::ReplicatorState;
+use super::{Force, VoidCommand};
+use crate::command::Command;
+use crate::shared::Shared;
 
 /// A void that needs no operator takes milliseconds, and clients are not turned away meanwhile.
 const GRACE: Duration = Duration::from_secs(1);
@@ -43,13 +43,12 @@ pub struct StuckCommit {
 
 /// A commit that this member cannot apply, and the order that would void it now.
 #[derive(Clone)]
-pub struct StuckState {
+pub struct Impasse {
     pub since: Duration,
     pub commit: StuckCommit,
-    pub order: ForceVoid,
+    pub order: Force,
 }
 
-/// Why an operator's order to void a commit was refused, or had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VoidError {
     #[error("this member is not stuck at position {0}")]
@@ -62,11 +61,10 @@ pub enum VoidError {
     NoEffect,
 }
 
-/// This member's view of voiding, which other threads read.
 pub struct Voiding {
     /// Whether this replicator's `Start` is applied.
     pub has_started: watch::Sender<bool>,
-    pub stuck_state: watch::Sender<Option<StuckState>>,
+    pub impasse: watch::Sender<Option<Impasse>>,
     /// The commit that was last voided for failing.
     pub last_voided: watch::Sender<Position>,
     /// The members that the log counts as able to serve.
@@ -79,7 +77,7 @@ impl Default for Voiding {
     fn default() -> Self {
         Self {
             has_started: watch::Sender::default(),
-            stuck_state: watch::Sender::default(),
+            impasse: watch::Sender::default(),
             last_voided: watch::Sender::default(),
             members: Mutex::default(),
             failed_after: AtomicU64::new(u64::MAX),
@@ -90,12 +88,11 @@ impl Default for Voiding {
 impl Voiding {
     /// Whether a commit has held this member up for so long that it should stop serving.
     pub fn is_stuck(&self, now: Duration) -> bool {
-        self.stuck_state.borrow().as_ref().is_some_and(|it| now >= it.since + GRACE)
+        self.impasse.borrow().as_ref().is_some_and(|it| now >= it.since + GRACE)
     }
 
-    /// The commit that this member cannot apply, if there is one.
     pub fn stuck_commit(&self) -> Option<StuckCommit> {
-        self.stuck_state.borrow().as_ref().map(|it| it.commit.clone())
+        self.impasse.borrow().as_ref().map(|it| it.commit.clone())
     }
 
     /// Tells the appliers of all later batches to give up, or with `None` ends that.
@@ -111,18 +108,18 @@ impl Voiding {
 
 /// Logs the departure of members that were removed. Only the leader calls it, since its view of
 /// the membership is never behind the log that it has read.
-pub fn log_departures(shared: &ReplicatorState, group: &PeerStatus) {
+pub fn log_departures(shared: &Shared, group: &PeerStatus) {
     let mut members = shared.voiding.members.lock();
     for member in members.extract_if(.., |member| !group.addresses.contains_key(member)) {
-        shared.propose_unanswered(LogCommand::Void(VoidCommand::Leave(member)));
+        shared.announce(Command::Void(VoidCommand::Leave(member)));
     }
 }
 
 /// Voids the commit at `position` on an operator's word. Returns how many commits went.
-pub async fn force(shared: &ReplicatorState, position: Position) -> Result<usize, VoidError> {
-    let stuck_state = shared.voiding.stuck_state.borrow().clone();
-    let stuck_state = stuck_state.filter(|it| it.commit.position == position);
-    let StuckState { commit, order, .. } = stuck_state.ok_or(VoidError::NotStuck(position))?;
+pub async fn force(shared: &Shared, position: Position) -> Result<usize, VoidError> {
+    let impasse = shared.voiding.impasse.borrow().clone();
+    let impasse = impasse.filter(|it| it.commit.position == position);
+    let Impasse { commit, order, .. } = impasse.ok_or(VoidError::NotStuck(position))?;
     let others = shared.monitor.lock().others(shared.now());
     let mut running = others.iter().filter(|it| it.silent_for < HEARD_LATELY).map(|it| it.member);
     if let Some(member) = running.find(|member| !commit.reported.contains(member)) {
@@ -134,7 +131,7 @@ pub async fn force(shared: &ReplicatorState, position: Position) -> Result<usize
     }
     let count = 1 + order.dependents.len();
     let mut voided = shared.voiding.last_voided.subscribe();
-    shared.propose_unanswered(LogCommand::Void(VoidCommand::Force(order)));
+    shared.announce(Command::Void(VoidCommand::Force(order)));
     let done =
         tokio::time::timeout(FORCE_WAIT_MAX, voided.wait_for(|&last| last >= position)).await;
     done.map(|_| count).map_err(|_| VoidError::NoEffect)

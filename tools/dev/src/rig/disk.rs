@@ -41,11 +41,7 @@ impl DevGroup {
         let words = [disk.flush_delay_ms, disk.failure.map_or(0, |failure| failure as u32)];
         // In place, because running processes have it mapped.
         let mut file = File::options().write(true).open(self.member_dir(id).join("disk"))?;
-        file.write_all(words.map(u32::to_ne_bytes).as_flattened())?;
-        let delay = disk.flush_delay_ms;
-        let delay = (delay > 0).then(|| format!("each flush is delayed by {delay} ms"));
-        let failure = disk.failure.map(|it| format!("its log's {it:?} fail").to_lowercase());
-        self.declare_fault(id, "disk", [delay, failure])
+        Ok(file.write_all(words.map(u32::to_ne_bytes).as_flattened())?)
     }
 
     pub(crate) fn rig_disk(&self, id: MemberId) -> Result<()> {

@@ -33,11 +33,7 @@ impl DevGroup {
         );
         let path = self.link_path(id);
         fs::write(path.with_extension("new"), serde_json::to_vec(&link)?)?;
-        fs::rename(path.with_extension("new"), path)?;
-        let Link { delay_ms, bytes_per_s } = link;
-        let delay = (delay_ms > 0).then(|| format!("its link is delayed by {delay_ms} ms"));
-        let cap = bytes_per_s.map(|cap| format!("its link carries {cap} bytes a second"));
-        self.declare_fault(id, "link", [delay, cap])
+        Ok(fs::rename(path.with_extension("new"), path)?)
     }
 
     pub(super) fn link(&self, id: MemberId) -> Link {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use interlock_changes::keys;
 use interlock_link::{
-    Lock, LockMode, LockRefusal, LockRelease, LockReply, LockRequest, LockScope, WaitPolicy,
+    Lock, LockAnswer, LockMode, LockRefusal, LockRelease, LockRequest, LockScope, WaitPolicy,
 };
 use interlock_locks::Proxy;
 use interlock_writeset::{
@@ -29,7 +29,6 @@ pub struct Surface<'a> {
     pub proxy: &'a mut Proxy<Waiter>,
     pub local_holder: &'a mut Option<usize>,
     pub rows: &'a [u64; ROWS],
-    pub visible: Position,
     pub rules: Rules,
 }
 
@@ -53,7 +52,6 @@ enum State {
     },
 }
 
-/// A simulated backend, and the transaction that it is running.
 #[derive(Debug, Default)]
 pub struct Client {
     index: usize,
@@ -100,7 +98,6 @@ impl Client {
         matches!((&self.state, self.steps.last()), (State::Running, Some(Step::LocalLock)))
     }
 
-    /// Begins a transaction, takes its next step, or gives up a wait.
     pub fn step(&mut self, at: &mut Surface) {
         if at.world.now() < self.busy_until {
             return;
@@ -108,7 +105,7 @@ impl Client {
         match self.state {
             State::Idle if at.rules.is_open => self.begin(at),
             State::Running => self.run(at),
-            State::Asking(_) if at.rules.is_impatient && at.world.rng.below(200) == 0 => {
+            State::Asking(_) if at.rules.is_impatient && at.world.dice.below(200) == 0 => {
                 at.world.tally.add("canceled waits", 1);
                 self.roll_back(at);
             }
@@ -118,34 +115,30 @@ impl Client {
 
     fn begin(&mut self, at: &mut Surface) {
         use LockMode::*;
-        let rng = &mut at.world.rng;
-        let mut rows: Vec<_> = (0..rng.within(1..=4)).map(|_| rng.below(ROWS)).collect();
+        let dice = &mut at.world.dice;
+        let mut rows: Vec<_> = (0..dice.within(1..=4)).map(|_| dice.below(ROWS)).collect();
         if at.rules.is_ordered {
             rows.sort_unstable();
             rows.dedup();
         }
         let mut rest = &rows[..];
         while !rest.is_empty() {
-            let (some, more) = rest.split_at(rng.below(rest.len()) + 1);
+            let (some, more) = rest.split_at(dice.below(rest.len()) + 1);
             let lock = |&row: &usize| {
                 let mode = match row < ADVISORY_ROWS {
-                    true => rng.pick(&[AdvisoryShared, AdvisoryExclusive]),
-                    false => {
-                        rng.pick(&[KeyShare, Share, NoKeyUpdate, Update, WriteNoKey, WriteKey])
-                    }
+                    true => dice.pick(&[AdvisoryShared, AdvisoryExclusive]),
+                    false => dice.pick(&[KeyShare, Share, NoKeyUpdate, Update]),
                 };
                 Lock { key: Key::from_hash((row as u64) << 32), mode }
             };
-            let (locks, skip) = (
-                some.iter().map(lock).collect(),
-                WaitPolicy::Skip { granted_max: 2, seen: at.visible, snapshot: at.visible },
-            );
+            let (locks, skip) =
+                (some.iter().map(lock).collect(), WaitPolicy::Skip { granted_max: 2 });
             self.steps
-                .push(Step::Lock(locks, if rng.percent(20) { skip } else { WaitPolicy::Block }));
+                .push(Step::Lock(locks, if dice.percent(20) { skip } else { WaitPolicy::Block }));
             rest = more;
         }
-        if rng.percent(10) {
-            let place = if at.rules.is_ordered { 0 } else { rng.below(self.steps.len() + 1) };
+        if dice.percent(10) {
+            let place = if at.rules.is_ordered { 0 } else { dice.below(self.steps.len() + 1) };
             self.steps.insert(place, Step::LocalLock);
         }
         self.steps.reverse();
@@ -164,19 +157,18 @@ impl Client {
                 at.proxy.acquire(request, Some((self.index, number)));
                 self.state = State::Asking(locks);
             }
-            None => match self.registration.filter(|_| at.world.rng.percent(85)) {
+            None => match self.registration.filter(|_| at.world.dice.percent(85)) {
                 Some(registration) => self.hand_off(at, registration),
                 None => self.roll_back(at),
             },
         }
     }
 
-    /// Handles the answer to its request `number`.
-    pub fn hear(&mut self, at: &mut Surface, number: u64, answer: LockReply) {
+    pub fn hear(&mut self, at: &mut Surface, number: u64, answer: LockAnswer) {
         let State::Asking(locks) = &self.state else { return };
         match answer {
             _ if number != self.last_request => {}
-            LockReply::Granted(grant)
+            LockAnswer::Granted(grant)
                 if self.registration.is_none_or(|it| it == grant.registration) =>
             {
                 at.world.tally.add("grants after a wait", grant.has_waited.into());
@@ -185,9 +177,9 @@ impl Client {
                     self.registration = Some(grant.registration);
                 }
                 self.state = State::Running;
-                self.busy_until = at.world.now() + at.world.rng.up_to(Duration::from_millis(6));
+                self.busy_until = at.world.now() + at.world.dice.up_to(Duration::from_millis(6));
             }
-            LockReply::Refused(LockRefusal::Deadlock(cycle)) => {
+            LockAnswer::Refused(LockRefusal::Deadlock(cycle)) => {
                 assert!(!at.rules.is_ordered, "a deadlock was found where there is none: {cycle}");
                 let is_local = cycle.contains("local");
                 at.world
@@ -203,7 +195,7 @@ impl Client {
     }
 
     fn roll_back(&mut self, at: &mut Surface) {
-        if at.world.rng.percent(20) {
+        if at.world.dice.percent(20) {
             at.proxy.exited(self.pid());
             self.serial += 1;
         } else {
@@ -223,7 +215,7 @@ impl Client {
         (self.state, self.registration) = (State::Idle, None);
         self.steps.clear();
         self.granted.clear();
-        self.busy_until = world.now() + world.rng.up_to(Duration::from_millis(150));
+        self.busy_until = world.now() + world.dice.up_to(Duration::from_millis(150));
     }
 
     fn hand_off(&mut self, at: &mut Surface, registration: Registration) {
@@ -240,7 +232,7 @@ impl Client {
         }
         let (mut increments, mut late_claims) = (Vec::new(), Vec::new());
         for &(Lock { key, mode }, visible, value) in &self.granted {
-            let claims = match mode.without_write() {
+            let claims = match mode {
                 LockMode::KeyShare => vec![Claim::shared(keys::reference(key))],
                 LockMode::Share | LockMode::AdvisoryShared => vec![Claim::shared(key)],
                 LockMode::Update => {
@@ -253,7 +245,7 @@ impl Client {
             }
             late_claims.extend(claims.into_iter().map(|claim| (visible, claim)));
         }
-        let name = at.world.rng.next_u64();
+        let name = at.world.dice.roll();
         let set = WriteSet {
             late_claims,
             locks: Some(held).filter(|_| at.rules.bug != Some(LockBug::NoFencing)),
@@ -262,8 +254,8 @@ impl Client {
         };
         at.world.propose_lock_command(at.member, &codec::encode(&Command::Write(Box::new(set))));
         if at.rules.bug == Some(LockBug::EarlyRelease) {
-            at.proxy.release(LockRelease::of_write_set(&held, true));
-        } else if at.world.rng.percent(10) {
+            at.proxy.release(LockRelease::of_write_set(&held));
+        } else if at.world.dice.percent(10) {
             at.proxy.exited(self.pid());
         }
         at.local_holder.take_if(|holder| *holder == self.index);
@@ -271,14 +263,12 @@ impl Client {
         self.state = State::HandedOff { name, held, is_decided: false };
     }
 
-    /// Records that some member has read the verdicts on the transactions `names`.
     pub fn note_decided(&mut self, names: &[u64]) {
         if let State::HandedOff { name, is_decided, .. } = &mut self.state {
             *is_decided |= names.contains(name);
         }
     }
 
-    /// Ends its transaction if `outcome` is the verdict on it.
     pub fn hear_verdict(&mut self, world: &mut World, proxy: &mut Proxy<Waiter>, outcome: Decided) {
         if let State::HandedOff { name, held, .. } = self.state
             && name == outcome.0

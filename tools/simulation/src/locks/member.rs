@@ -1,11 +1,11 @@
-//! One incarnation of a member: the real proxy, manager and certifier, and a stand-in for their shell.
+//! One life of a member: the real proxy, manager and certifier, and a stand-in for their shell.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use interlock_certifier::{Certifier, RosterCommand};
-use interlock_link::{LockListing, LockRelease, LockReply};
-use interlock_locks::{LocalWait, Manager, Note, Proxy, ProxyObservation, TICK};
+use interlock_link::{LockAnswer, LockListing, LockRelease};
+use interlock_locks::{LocalWait, Manager, Note, Proxy, Surroundings, TICK};
 use interlock_writeset::{MemberId, Position, Verdict, WriteSet, codec};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,6 @@ const CLIENTS: usize = 3;
 /// A member that has not been heard for this many ticks is taken to be down, as by flow control.
 const SILENT_TICKS: u32 = 14;
 
-/// What the simulation of locks puts in the log.
 #[derive(Serialize, Deserialize)]
 pub enum Command<'a> {
     Roster(RosterCommand),
@@ -31,7 +30,6 @@ pub type Waiter = Option<(usize, u64)>;
 /// A transaction's name, and its verdict.
 pub type Decided = (u64, Verdict);
 
-/// One incarnation of a member, with its clients.
 pub struct Member {
     id: u64,
     pub life: u64,
@@ -39,15 +37,12 @@ pub struct Member {
     pub certifier: Certifier,
     proxy: Proxy<Waiter>,
     manager: Option<Manager>,
-    /// The manager's read index: how many commands some member had read when it was taken.
-    read_index: Option<Position>,
     pub clients: Vec<Client>,
     /// The client that has this member's one local lock.
     local_holder: Option<usize>,
     /// The counters as certified, and as visible.
     certified_rows: [u64; ROWS],
     visible_rows: [u64; ROWS],
-    visible: Position,
     /// Commands that are certified, each with when it is visible and what that brings.
     applying: VecDeque<(Duration, Position, [u64; ROWS], Option<Decided>)>,
     apply_time: Duration,
@@ -67,14 +62,12 @@ impl Member {
             certifier: Certifier::default(),
             proxy: Proxy::new(MemberId(id), life),
             manager: None,
-            read_index: None,
             clients: (0..CLIENTS).map(Client::new).collect(),
             local_holder: None,
             certified_rows: [0; ROWS],
             visible_rows: [0; ROWS],
-            visible: Position(0),
             applying: VecDeque::new(),
-            apply_time: Duration::from_millis(world.rng.pick(&[0, 4, 30])),
+            apply_time: Duration::from_millis(world.dice.pick(&[0, 4, 30])),
             decided: Vec::new(),
             next_tick: world.now(),
             silent_ticks: BTreeMap::new(),
@@ -102,13 +95,6 @@ impl Member {
 
         let mut notes: Vec<_> = std::iter::from_fn(|| self.proxy.next_note()).collect();
         if let Some(manager) = &mut self.manager {
-            if self.read_index.take_if(|index| *index <= self.certifier.position()).is_some() {
-                manager.date_releases(self.certifier.position());
-            }
-            if manager.wants_read_index() {
-                let read = world.running().into_iter().map(|id| world.lock_commands(id).len());
-                self.read_index = Some(Position(read.max().unwrap_or(0) as u64));
-            }
             manager.flush(&self.certifier, |to, note| notes.push((to, note)));
         }
         for (to, note) in notes {
@@ -142,9 +128,7 @@ impl Member {
         self.proxy.follow(roster);
         match (&mut self.manager, self.proxy.managed_epoch()) {
             (Some(manager), Some(epoch)) if manager.epoch() == epoch => manager.follow(roster),
-            (manager, epoch) => {
-                (*manager, self.read_index) = (epoch.map(|it| Manager::new(it, roster)), None);
-            }
+            (manager, epoch) => *manager = epoch.map(|epoch| Manager::new(epoch, roster)),
         }
     }
 
@@ -161,8 +145,7 @@ impl Member {
             self.certified_rows[row] += 1;
         }
         if let (Some(manager), Some(held)) = (&mut self.manager, &set.locks) {
-            let release = LockRelease::of_write_set(held, verdict == Verdict::Commit);
-            manager.release(held.registration, &release);
+            manager.release(held.registration, &LockRelease::of_write_set(held));
         }
         self.decided.push(name);
         (name, verdict)
@@ -185,7 +168,7 @@ impl Member {
         let is_up = |member: MemberId| {
             member.0 == self.id || self.silent_ticks.get(&member.0) < Some(&SILENT_TICKS)
         };
-        let own = self.proxy.tick(ProxyObservation {
+        let own = self.proxy.tick(Surroundings {
             is_online,
             is_leader: status.leader == Some(MemberId(self.id)),
             is_manager_up: self.proxy.manager().is_some_and(is_up),
@@ -208,7 +191,7 @@ impl Member {
         let now = world.now();
         while let Some((_, position, rows, outcome)) = self.applying.pop_front_if(|it| it.0 <= now)
         {
-            (self.visible_rows, self.visible) = (rows, position);
+            self.visible_rows = rows;
             self.proxy.set_applied(position);
             for (client, outcome) in self.clients.iter_mut().filter_map(|it| Some((it, outcome?))) {
                 client.hear_verdict(world, &mut self.proxy, outcome);
@@ -229,14 +212,13 @@ impl Member {
             self.proxy.report_waits(probe, &waiters.filter_map(wait).collect::<Vec<_>>());
         }
         let answers = self.proxy.take_answers();
-        let has_granted = answers.iter().any(|it| matches!(it.1, LockReply::Granted(_)));
+        let has_granted = answers.iter().any(|it| matches!(it.1, LockAnswer::Granted(_)));
         let mut surface = Surface {
             world,
             member: self.id,
             proxy: &mut self.proxy,
             local_holder: &mut self.local_holder,
             rows: &self.visible_rows,
-            visible: self.visible,
             rules,
         };
         for answer in answers {
@@ -244,7 +226,7 @@ impl Member {
                 (Some((index, number)), answer) => {
                     self.clients[index].hear(&mut surface, number, answer)
                 }
-                (None, LockReply::Listing(rows)) => self.listing = Some(rows),
+                (None, LockAnswer::Listing(rows)) => self.listing = Some(rows),
                 (None, answer) => panic!("a listing was answered with {answer:?}"),
             }
         }
@@ -252,7 +234,6 @@ impl Member {
         has_granted
     }
 
-    /// Asks for a listing of the lock table, which arrives in `listing`.
     pub fn list(&mut self) {
         self.proxy.list(None);
     }

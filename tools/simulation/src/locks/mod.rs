@@ -1,5 +1,5 @@
 //! The real lock manager on top of a simulated group. Its commands go through that group's log, its
-//! notes through that group's conditions, and its members die and pause with that group's processes.
+//! notes through that group's weather, and its members die and pause with that group's processes.
 
 mod client;
 mod member;
@@ -61,7 +61,6 @@ impl Network {
     }
 }
 
-/// The lock managers, proxies and clients of a whole group.
 pub struct Locking {
     rules: Rules,
     members: BTreeMap<u64, Member>,
@@ -72,7 +71,7 @@ pub struct Locking {
 
 impl Locking {
     pub fn new(world: &mut World, bug: Option<LockBug>) -> Self {
-        let is_ordered = world.rng.percent(40);
+        let is_ordered = world.dice.percent(40);
         Self {
             rules: Rules { bug, is_ordered, is_open: true, is_impatient: true },
             members: BTreeMap::new(),
@@ -81,7 +80,6 @@ impl Locking {
         }
     }
 
-    /// Runs the group and its clients for `duration`.
     pub fn run_for(&mut self, world: &mut World, duration: Duration) {
         let end = world.now() + duration;
         while world.now() < end {
@@ -151,13 +149,34 @@ impl Locking {
         }
     }
 
-    /// Cuts the power of a member, whose registration must then end within `limit`.
-    pub fn expect_eviction(&mut self, world: &mut World, victim: u64, limit: Duration) {
+    /// Cuts the power of a member, whose registration must then end within `limit`. That takes a
+    /// commit. So if `others` are still without a leader near the end of it, as when late votes have
+    /// stretched their timeouts, the time counts from when they have one.
+    pub fn expect_eviction(
+        &mut self,
+        world: &mut World,
+        victim: u64,
+        others: &[u64],
+        limit: Duration,
+    ) {
         world.cut_power(victim);
-        self.run_for(world, limit);
-        let stands = self.front.1.registrations().any(|(member, _)| member == MemberId(victim));
-        assert!(!stands, "the locks of member {victim} have not fallen:{}", self.describe());
-        world.tally.add("locks of dead members that fell in time", 1);
+        let (died_at, mut counts_from) = (world.now(), world.now());
+        while self.front.1.registrations().any(|(member, _)| member == MemberId(victim)) {
+            let is_led =
+                world.leader().is_some() && others.iter().all(|&it| world.status(it).has_quorum);
+            if !is_led && world.now() > died_at + limit * 4 / 5 {
+                counts_from = world.now().min(died_at + 30 * limit);
+            }
+            assert!(
+                world.now() < counts_from + limit,
+                "the locks of {victim} stand: {:?}",
+                self.front
+            );
+            self.run_for(world, STEP);
+        }
+        let is_late = world.now() > died_at + limit;
+        world.tally.add("locks of dead leaders that waited for a slow election", is_late.into());
+        world.tally.add("locks of dead members that fell in time", (!is_late).into());
     }
 
     /// Once the clients have stopped, the table must be empty.

@@ -42,7 +42,7 @@ pub struct Restarts {
     pub witness: Witness,
     #[arg(long, default_value_t = 3)]
     pub members: usize,
-    /// Only the first few members campaign. The rest are interchangeable.
+    /// Only the first few members stand for election. The rest are interchangeable.
     #[arg(long, default_value_t = 2)]
     pub candidates: usize,
     #[arg(long, default_value_t = 2)]
@@ -53,10 +53,9 @@ pub struct Restarts {
     pub restarts: u8,
 }
 
-/// One step of the model.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    Campaign(usize),
+    Stand(usize),
     Vote {
         voter: usize,
         candidate: usize,
@@ -70,7 +69,7 @@ pub enum Action {
         leader: usize,
         suspect: usize,
     },
-    CheckAllVoters(usize),
+    CallRoll(usize),
     Answer {
         leader: usize,
         member: usize,
@@ -112,7 +111,7 @@ impl Model for Restarts {
                 Role::Leader(Leadership { vetted, .. }) => {
                     let leader = index;
                     let is_unvetted = state.members.iter().any(|it| it.suspect_since > *vetted);
-                    actions.extend(is_unvetted.then_some(Action::CheckAllVoters(leader)));
+                    actions.extend(is_unvetted.then_some(Action::CallRoll(leader)));
                     actions.extend(others.clone().map(|member| Action::Answer { leader, member }));
                     actions
                         .extend((stored.log.len() < self.entries).then_some(Action::Write(leader)));
@@ -122,7 +121,7 @@ impl Model for Restarts {
                 }
             }
             if index < self.candidates && stored.term < self.terms {
-                actions.push(Action::Campaign(index));
+                actions.push(Action::Stand(index));
             }
             for term in (0..=stored.term).filter(|_| state.restarts < self.restarts) {
                 for reboots in [false, true] {
@@ -137,12 +136,11 @@ impl Model for Restarts {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
         match action {
-            Action::Campaign(candidate) => next.campaign(candidate),
+            Action::Stand(candidate) => next.stand(candidate),
             Action::Vote { voter, candidate } => next.vote(voter, candidate)?,
             Action::Write(leader) => next.write(leader),
-            Action::CheckAllVoters(leader) => {
-                next.members[leader].leadership()?.all_voter_check =
-                    Some((state.restarts, 1 << leader));
+            Action::CallRoll(leader) => {
+                next.members[leader].leadership()?.roll_call = Some((state.restarts, 1 << leader));
             }
             Action::Answer { leader, member } => next.answer(leader, member)?,
             Action::Replicate { leader, follower } => next.replicate(leader, follower)?,
@@ -168,7 +166,6 @@ impl Model for Restarts {
 const SAFE: &str = "one leader a term, and no commit contradicts another";
 const HEALS: &str = "a member that forgot something is cleared";
 
-/// The result of checking the model.
 pub struct Verdict {
     pub states: usize,
     /// Steps that break a promise, if any can.
@@ -178,7 +175,6 @@ pub struct Verdict {
 }
 
 impl Restarts {
-    /// Explores every state that the model can reach.
     pub fn check(self, threads: usize) -> Verdict {
         let checker =
             self.checker().symmetry_fn(State::canonical).threads(threads).spawn_dfs().join();

@@ -7,7 +7,6 @@ use super::{Rule, Witness};
 /// A term, and how many restarts there had been when it was written.
 type Entry = (u8, u8);
 
-/// What a member has on disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stored {
     pub term: u8,
@@ -15,7 +14,6 @@ pub struct Stored {
     pub log: Vec<Entry>,
 }
 
-/// A member's role. A candidate has its votes so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Role {
     #[default]
@@ -24,19 +22,17 @@ pub enum Role {
     Leader(Leadership),
 }
 
-/// What a leader knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Leadership {
     /// How much of the log each member has acknowledged.
     pub acks: Vec<(usize, Trust)>,
     pub commit: usize,
-    /// An all-voter check under way: how many restarts came before it, and one bit for each answer.
-    pub all_voter_check: Option<(u8, u8)>,
-    /// Members that started no later than this restart have been through an all-voter check.
+    /// A roll call under way: how many restarts came before it, and one bit for each answer.
+    pub roll_call: Option<(u8, u8)>,
+    /// Members that started no later than this restart have been through a roll call.
     pub vetted: Option<u8>,
 }
 
-/// One member of the model.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Member {
     pub stored: Stored,
@@ -46,7 +42,6 @@ pub struct Member {
     pub forgetful: bool,
 }
 
-/// The whole group, and the history by which it is judged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     pub members: Vec<Member>,
@@ -79,22 +74,20 @@ impl Member {
 
     fn enter(&mut self, term: u8) {
         if term > self.stored.term {
-            self.stored.term = term;
-            self.stored.voted = false;
-            self.role = Role::Follower;
+            (self.stored.term, self.stored.voted, self.role) = (term, false, Role::Follower);
         }
     }
 }
 
 impl State {
-    /// Members that cannot campaign are interchangeable, so one order of them stands for all.
+    /// Members that cannot stand are interchangeable, so one order of them stands for all.
     pub fn canonical(&self) -> Self {
         let seen_by = |index: usize| -> Vec<_> {
             let view = |member: &Member| match &member.role {
                 Role::Follower => (None, None, None),
                 Role::Candidate(votes) => (votes[index], None, None),
                 Role::Leader(it) => {
-                    (None, Some(it.acks[index]), it.all_voter_check.map(|call| call.1 >> index & 1))
+                    (None, Some(it.acks[index]), it.roll_call.map(|call| call.1 >> index & 1))
                 }
             };
             self.members.iter().map(view).collect()
@@ -109,9 +102,9 @@ impl State {
             match &mut member.role {
                 Role::Follower => {}
                 Role::Candidate(votes) => *votes = reorder(votes, &order),
-                Role::Leader(Leadership { acks, all_voter_check, .. }) => {
+                Role::Leader(Leadership { acks, roll_call, .. }) => {
                     *acks = reorder(acks, &order);
-                    if let Some((_, answers)) = all_voter_check {
+                    if let Some((_, answers)) = roll_call {
                         *answers =
                             order.iter().rfold(0, |bits, index| bits << 1 | *answers >> index & 1);
                     }
@@ -121,17 +114,14 @@ impl State {
         Self { members, committed: self.committed.clone(), ..*self }
     }
 
-    /// `candidate` enters a new term and votes for itself.
-    pub fn campaign(&mut self, candidate: usize) {
+    pub fn stand(&mut self, candidate: usize) {
         let mut votes = vec![None; self.members.len()];
         let member = &mut self.members[candidate];
         member.enter(member.stored.term + 1);
         votes[candidate] = Some(member.trust());
-        member.stored.voted = true;
-        member.role = Role::Candidate(votes);
+        (member.stored.voted, member.role) = (true, Role::Candidate(votes));
     }
 
-    /// `voter` votes for `candidate`, who leads if that makes a quorum.
     pub fn vote(&mut self, voter: usize, candidate: usize) -> Option<()> {
         let Stored { term, log, .. } = self.members[candidate].stored.clone();
         let rank = |log: &[Entry]| (log.last().map(|entry| entry.0), log.len());
@@ -155,13 +145,11 @@ impl State {
         Some(())
     }
 
-    /// `leader` appends an entry.
     pub fn write(&mut self, leader: usize) {
         let stored = &mut self.members[leader].stored;
         stored.log.push((stored.term, self.restarts));
     }
 
-    /// `follower` takes the log of `leader`, who commits what is then on a quorum.
     pub fn replicate(&mut self, leader: usize, follower: usize) -> Option<()> {
         let Stored { term, log, .. } = self.members[leader].stored.clone();
         let member = &mut self.members[follower];
@@ -171,8 +159,7 @@ impl State {
         let Leadership { acks, commit, vetted, .. } = self.members[leader].leadership()?;
         let [trust, own_trust] =
             since.map(|since| if since <= *vetted { Trust::Trusted } else { Trust::Suspect });
-        acks[follower] = (log.len(), trust);
-        acks[leader] = (log.len(), own_trust);
+        (acks[follower], acks[leader]) = ((log.len(), trust), (log.len(), own_trust));
         let holders =
             |length: usize| acks.iter().filter(move |ack| ack.0 >= length).map(|ack| ack.1);
         let is_committed =
@@ -185,21 +172,18 @@ impl State {
         Some(())
     }
 
-    /// `member` answers the all-voter check of `leader`.
     pub fn answer(&mut self, leader: usize, member: usize) -> Option<()> {
         let (term, everyone) = (self.members[leader].stored.term, (1 << self.members.len()) - 1);
         self.members[member].follow(term)?;
         let leadership = self.members[leader].leadership()?;
-        let (restarts, answers) = leadership.all_voter_check.as_mut()?;
+        let (restarts, answers) = leadership.roll_call.as_mut()?;
         *answers |= 1 << member;
         if *answers == everyone {
-            leadership.vetted = Some(*restarts);
-            leadership.all_voter_check = None;
+            (leadership.vetted, leadership.roll_call) = (Some(*restarts), None);
         }
         Some(())
     }
 
-    /// `suspect` is cleared, if `rule` allows it.
     pub fn clear(&mut self, leader: usize, suspect: usize, rule: Rule) -> Option<()> {
         let (Member { stored, role, .. }, member) = (&self.members[leader], &self.members[suspect]);
         let Role::Leader(Leadership { commit, .. }) = *role else { return None };
@@ -215,12 +199,10 @@ impl State {
         (is_cleared && holds).then(|| {
             let member = &mut self.members[suspect];
             self.healed |= member.forgetful;
-            member.suspect_since = None;
-            member.forgetful = false;
+            (member.suspect_since, member.forgetful) = (None, false);
         })
     }
 
-    /// A member restarts with its disk as of `term`, and with only the first `entries` of its log.
     pub fn restart(
         &mut self,
         index: usize,
@@ -234,8 +216,7 @@ impl State {
         let before = member.stored.clone();
         member.stored.log.truncate(entries);
         if term < before.term {
-            member.stored.term = term;
-            member.stored.voted = false;
+            (member.stored.term, member.stored.voted) = (term, false);
         }
         member.forgetful |= member.stored != before;
         member.role = Role::Follower;

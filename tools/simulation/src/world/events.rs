@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_consensus::{Index, Membership, MessageBody, NodeOutput, PeerMessage, Trust};
+use interlock_consensus::{Body, Index, Membership, Message, Output, Trust};
 use interlock_logstore::LogError;
 use interlock_writeset::MemberId;
 
@@ -13,13 +13,12 @@ use super::transfer::{Database, Progress};
 use crate::process::Process;
 use crate::{Bug, fuzz};
 
-const MAINTENANCE_EVERY: Duration = Duration::from_millis(600);
+const CHORES_EVERY: Duration = Duration::from_millis(600);
 const STRAGGLER_DELAY: Duration = Duration::from_secs(4);
 
 /// Far more than a sound group ever has under way. Members that have diverged can get there.
 const EVENTS_MAX: usize = 200_000;
 
-/// Something that is due to happen to a member.
 pub enum Event {
     /// For whichever process runs there by then.
     Message {
@@ -33,12 +32,11 @@ pub enum Event {
     Local(u64, Local),
 }
 
-/// An event from a member's own timers, disk or clients.
 pub enum Local {
     Timer,
     Flushed,
     Fetched(Index),
-    Maintenance,
+    Chores,
     /// Requests from clients who called while the member was paused.
     Write(usize),
     Read,
@@ -47,29 +45,26 @@ pub enum Local {
 }
 
 impl World {
-    /// Makes `event` happen to member `id` after `delay`.
     pub(super) fn schedule(&mut self, delay: Duration, id: u64, event: Event) {
         assert!(self.events.len() < EVENTS_MAX, "messages multiply without end");
         self.scheduled += 1;
         self.events.insert((self.now + delay, self.scheduled), (id, event));
     }
 
-    /// Makes `local` happen after `delay`, unless member `id` has restarted by then.
     pub(super) fn schedule_local(&mut self, delay: Duration, id: u64, local: Local) {
         if let Some(process) = self.process(id) {
             self.schedule(delay, id, Event::Local(process.incarnation, local));
         }
     }
 
-    /// Delivers an event that is due, or puts it off while the member is paused.
-    pub(super) fn handle(&mut self, id: u64, event: Event) {
+    pub(super) fn happen(&mut self, id: u64, event: Event) {
         let Some(process) = self.process(id) else { return };
         if process.paused_until > self.now {
             return self.schedule(process.paused_until - self.now, id, event);
         }
         match event {
             Event::Message { from, bytes } => {
-                let Some(message) = PeerMessage::decode(&bytes) else { return };
+                let Some(message) = Message::decode(&bytes) else { return };
                 if self.trace {
                     let text = format!("{:?} {:?}", message.trust, message.body);
                     println!("{:>12.6?} {id} <- {from} {text:.160}", self.now);
@@ -86,12 +81,12 @@ impl World {
             }
             Event::Local(_, Local::Flushed) => self.flush(id),
             Event::Local(_, Local::Fetched(from)) => {
-                let read = process.log.segments().read(from, 2048);
+                let read = process.log.shelf().read(from, 2048);
                 self.tally.add("reads from disk for followers", 1);
                 let entries = self.unless_damaged(id, from, read).unwrap_or_default();
                 self.order(id, |node| node.fetched(entries));
             }
-            Event::Local(_, Local::Maintenance) => self.do_maintenance(id),
+            Event::Local(_, Local::Chores) => self.do_chores(id),
             Event::Local(_, Local::Write(padding_bytes)) => self.write(id, padding_bytes),
             Event::Local(_, Local::Read) => self.read(id),
             Event::Local(_, Local::Transfer(search, _)) if search != process.search => {}
@@ -99,7 +94,6 @@ impl World {
         }
     }
 
-    /// Runs `action` on a member, polls its core, carries out the output and checks the promises.
     pub(super) fn act(&mut self, id: u64, action: impl FnOnce(&mut Process)) {
         let now = self.now;
         let machine = self.machines.get_mut(&id);
@@ -115,18 +109,16 @@ impl World {
         action(process);
         let counts_copy = self.bug == Some(Bug::CopyCounts) && machine.database == Database::Torn;
         process.node.set_holds_state(process.recipient.holds_state() || counts_copy);
-        let NodeOutput { messages, writes, fetch, committed, read } = process.node.poll();
+        let Output { messages, writes, fetch, committed, read } = process.node.poll();
         process.writes.extend(writes);
         let status = process.node.status();
-        if !status.suspect && process.recipient.holds_state() {
-            machine.forgetful = false;
-        }
+        machine.forgetful &= status.suspect || !process.recipient.holds_state();
         let is_cleared = mem::replace(&mut process.was_suspect, status.suspect) && !status.suspect;
         let is_whole = !matches!(machine.database, Database::Missing | Database::Torn)
             && machine.checkpoint.index >= process.node.base();
 
         let mut applied = Ok(());
-        if self.conditions.garble_percent == 0 {
+        if self.weather.garble_percent == 0 {
             assert!(is_whole || !is_cleared, "member {id} is counted without a database");
             // A sole voter leads before its term is flushed, but tells nobody until it is.
             if status.leader == Some(MemberId(id)) && process.node.membership().voters.len() > 1 {
@@ -138,11 +130,11 @@ impl World {
         }
         let has_committed = status.leader == Some(MemberId(id))
             && process.node.commit_index() > commit
-            && self.conditions.garble_percent == 0;
+            && self.weather.garble_percent == 0;
         machine.logged = process.node.last_index();
-        let unapplied = process.state_machine.index + 1;
+        let unapplied = process.ledger.index + 1;
 
-        let flush = machine.flush.unwrap_or(self.conditions.flush);
+        let flush = machine.flush.unwrap_or(self.weather.flush);
         let starts_flush = process.flushing.is_empty() && !process.writes.is_empty();
         if starts_flush {
             process.flushing = mem::take(&mut process.writes);
@@ -157,7 +149,7 @@ impl World {
         for local in
             starts_flush.then_some(Local::Flushed).into_iter().chain(fetch.map(Local::Fetched))
         {
-            let delay = self.rng.up_to(flush);
+            let delay = self.dice.up_to(flush);
             self.schedule_local(delay, id, local);
         }
         messages.into_iter().for_each(|(to, message)| self.transmit(id, to.0, message));
@@ -167,47 +159,46 @@ impl World {
         self.unless_damaged(id, unapplied, applied);
     }
 
-    fn transmit(&mut self, from: u64, to: u64, mut message: PeerMessage) {
+    fn transmit(&mut self, from: u64, to: u64, mut message: Message) {
         self.tally.add("messages", 1);
-        if self.cuts.contains(&(from, to)) || self.rng.percent(self.conditions.loss_percent) {
+        if self.cuts.contains(&(from, to)) || self.dice.percent(self.weather.loss_percent) {
             return;
         }
-        if let (Some(Bug::SuspectsVote), MessageBody::VoteGranted { .. })
-        | (Some(Bug::SuspectsAcknowledge), MessageBody::AppendAccepted { .. }) =
-            (self.bug, &message.body)
+        if let (Some(Bug::SuspectsVote), Body::Grant { .. })
+        | (Some(Bug::SuspectsAcknowledge), Body::Appended { .. }) = (self.bug, &message.body)
         {
             message.trust = Trust::Trusted;
         }
-        if let (Some(Bug::LogAloneCounts), MessageBody::AppendAccepted { holds_state, .. }) =
+        if let (Some(Bug::LogAloneCounts), Body::Appended { holds_state, .. }) =
             (self.bug, &mut message.body)
         {
             *holds_state = true;
         }
         let mut bytes = message.encode().concat();
-        if self.rng.percent(self.conditions.garble_percent) {
+        if self.dice.percent(self.weather.garble_percent) {
             self.tally.add("garbled messages", 1);
-            fuzz::garble(&mut bytes, &mut self.rng);
+            fuzz::garble(&mut bytes, &mut self.dice);
         }
         let bytes = Bytes::from(bytes);
         let ends = [from, to].into_iter().filter_map(|id| self.machines.get(&id));
         let links: Duration = ends.map(|machine| machine.delay).sum();
-        for _ in 0..=u8::from(self.rng.percent(self.conditions.repeat_percent)) {
-            let straggles = self.rng.percent(self.conditions.straggler_percent);
+        for _ in 0..=u8::from(self.dice.percent(self.weather.repeat_percent)) {
+            let straggles = self.dice.percent(self.weather.straggler_percent);
             let delay =
-                self.rng.up_to(if straggles { STRAGGLER_DELAY } else { self.conditions.latency });
+                self.dice.up_to(if straggles { STRAGGLER_DELAY } else { self.weather.latency });
             self.schedule(delay + links, to, Event::Message { from, bytes: bytes.clone() });
         }
     }
 
     /// When each copy of a note arrives. It may be lost, repeated or late, like a message.
     pub(crate) fn delays_of_note(&mut self, from: u64, to: u64) -> Vec<Duration> {
-        if self.cuts.contains(&(from, to)) || self.rng.percent(self.conditions.loss_percent) {
+        if self.cuts.contains(&(from, to)) || self.dice.percent(self.weather.loss_percent) {
             return Vec::new();
         }
-        let copies = 0..=u8::from(self.rng.percent(self.conditions.repeat_percent));
+        let copies = 0..=u8::from(self.dice.percent(self.weather.repeat_percent));
         let delay = |_| {
-            let straggles = self.rng.percent(self.conditions.straggler_percent);
-            self.rng.up_to(if straggles { STRAGGLER_DELAY } else { self.conditions.latency })
+            let straggles = self.dice.percent(self.weather.straggler_percent);
+            self.dice.up_to(if straggles { STRAGGLER_DELAY } else { self.weather.latency })
         };
         copies.map(delay).collect()
     }
@@ -239,17 +230,17 @@ impl World {
             "member {id} cannot read {index}: {:?}",
             read.err()
         );
-        let segments = machine.process.as_ref()?.log.segments().clone();
-        if segments.trim_damage(index, machine.checkpoint.index).is_ok_and(|is_gone| is_gone) {
+        let shelf = machine.process.as_ref()?.log.shelf().clone();
+        if shelf.trim_damage(index, machine.checkpoint.index).is_ok_and(|is_gone| is_gone) {
             self.note("corrupt segments trimmed", id);
-            self.order(id, |node| node.trimmed(segments.base()));
+            self.order(id, |node| node.trimmed(shelf.base()));
         } else {
             // Healing turns the log into an old copy, which takes room in the budget for those.
-            let has_others = Membership::committed_in(&segments.metadata()).voters.len() > 1;
+            let has_others = Membership::committed_in(&shelf.outline()).voters.len() > 1;
             if has_others && self.may_forget(id) {
                 self.machines.get_mut(&id)?.forgetful = true;
                 self.note("corrupt segments abandoned", id);
-                let _ = segments.abandon_from(index);
+                let _ = shelf.abandon_from(index);
             }
             self.kill(id);
         }
@@ -257,24 +248,24 @@ impl World {
     }
 
     /// Takes a checkpoint, trims the log, and looks whether the database still follows the log.
-    fn do_maintenance(&mut self, id: u64) {
-        let delay = self.rng.up_to(MAINTENANCE_EVERY);
-        self.schedule_local(delay, id, Local::Maintenance);
+    fn do_chores(&mut self, id: u64) {
+        let delay = self.dice.up_to(CHORES_EVERY);
+        self.schedule_local(delay, id, Local::Chores);
         let Some(machine) = self.machines.get_mut(&id) else { return };
         let Some(process) = &machine.process else { return };
         if process.is_applying {
-            machine.checkpoint = process.state_machine.clone();
+            machine.checkpoint = process.ledger.clone();
         }
-        let segments = process.log.segments().clone();
+        let shelf = process.log.shelf().clone();
         let is_stranded = process.is_applying && process.node.status().needs_state;
         loop {
-            match segments.maintain(machine.checkpoint.index) {
+            match shelf.tend(machine.checkpoint.index) {
                 Ok(true) => {}
                 Ok(false) => break,
                 Err(_) => return self.stop_for_disk(id),
             }
         }
-        self.order(id, |node| node.trimmed(segments.base()));
+        self.order(id, |node| node.trimmed(shelf.base()));
         if is_stranded {
             self.begin_search(id);
         }

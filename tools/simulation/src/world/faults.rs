@@ -7,22 +7,22 @@ use std::time::Duration;
 
 use interlock_consensus::transfer::Recipient;
 use interlock_consensus::{Node, Timing};
-use interlock_logstore::{Continuity, DiskEvidence, Log, LogError, OpenedLog, Repair};
+use interlock_logstore::{Continuity, Evidence, Log, LogError, Opened, Repair};
 use interlock_writeset::MemberId;
 
 use super::events::{Event, Local};
 use super::transfer::Database;
 use super::{GROUP, LastLife, Machine, World};
+use crate::ledger::Ledger;
 use crate::memory::Memory;
 use crate::process::Process;
-use crate::state_machine::StateMachine;
 use crate::{Bug, MemoryDisk};
 
 /// A copy of all that a member stores. The default is an empty disk.
 #[derive(Default)]
 pub struct Backup {
     disk: MemoryDisk,
-    checkpoint: StateMachine,
+    checkpoint: Ledger,
     database: Database,
     /// Only for [`Bug::WitnessOnDisk`].
     memory: Memory,
@@ -36,38 +36,35 @@ impl World {
             return;
         }
         let disk = Arc::new(machine.disk.clone());
-        let evidence = DiskEvidence {
+        let evidence = Evidence {
             member: Some(MemberId(id)),
             witness: Some(Box::new(machine.memory.clone())),
             state: machine.files().own_checkpoint(),
             never_rolled_back: self.never_rolled_back && machine.database != Database::Missing,
         };
-        let opened = Log::open_with(disk, GROUP, self.conditions.limits, evidence, |_| true);
-        let OpenedLog { log, repair, mut continuity } = match opened {
+        let opened = Log::open_with(disk, GROUP, self.weather.limits, evidence, |_| true);
+        let Opened { log, repair, mut continuity } = match opened {
             Err(LogError::Io(_)) => return machine.disk.fail_after(None),
             opened => opened.expect("a log opens after any crash"),
         };
         if matches!(repair, Some(Repair::Corruption { .. })) {
             assert!(machine.disk.was_tampered_with(), "a crash of {id} was taken for corruption");
         }
-        let incarnation = self.rng.next_u64();
-        let metadata = log.segments().metadata();
+        let incarnation = self.dice.roll();
+        let outline = log.shelf().outline();
         let is_fooled = machine.last_life.is_some_and(|last| match self.bug {
-            Some(Bug::WitnessIgnoresLog) => {
-                !last.was_suspect && last.hard_state == metadata.hard_state
-            }
-            Some(Bug::SuspectResumes) => !last.is_disk_swapped && metadata.last() > 0,
+            Some(Bug::WitnessIgnoresLog) => !last.was_suspect && last.ballot == outline.ballot,
+            Some(Bug::SuspectResumes) => !last.is_disk_swapped && outline.last() > 0,
             _ => false,
         });
         if is_fooled {
             continuity = Continuity::Current;
         }
-        let mut node =
-            Node::new(MemberId(id), incarnation, metadata, continuity, Timing::default());
-        let mut state_machine = machine.checkpoint.clone();
+        let mut node = Node::new(MemberId(id), incarnation, outline, continuity, Timing::default());
+        let mut ledger = machine.checkpoint.clone();
         match self.bug {
             Some(Bug::NoSuspects) => node.vouch(),
-            Some(Bug::HistoryNotSaved) => state_machine.forget_history(),
+            Some(Bug::HistoryNotSaved) => ledger.forget_history(),
             _ => {}
         }
         let was_suspect = node.status().suspect;
@@ -76,7 +73,7 @@ impl World {
             incarnation,
             node,
             log,
-            state_machine,
+            ledger,
             recipient: Recipient::new(incarnation),
             is_applying: false,
             search: 0,
@@ -98,7 +95,7 @@ impl World {
         self.tally.add("starts with a current disk", u64::from(continuity == Continuity::Current));
         self.tally.add("torn tails repaired", u64::from(repair == Some(Repair::TornTail)));
         self.schedule_local(Duration::ZERO, id, Local::Timer);
-        self.schedule_local(Duration::ZERO, id, Local::Maintenance);
+        self.schedule_local(Duration::ZERO, id, Local::Chores);
     }
 
     /// The process dies, perhaps in the middle of a write, and its connections close.
@@ -107,7 +104,7 @@ impl World {
             self.note("kills", id);
             for other in self.running() {
                 if !self.cuts.contains(&(id, other)) {
-                    self.schedule(self.conditions.latency, other, Event::Disconnected { from: id });
+                    self.schedule(self.weather.latency, other, Event::Disconnected { from: id });
                 }
             }
         }
@@ -118,7 +115,7 @@ impl World {
         self.halt(id);
         self.note("power cuts", id);
         let machine = self.machines.entry(id).or_default();
-        machine.disk.cut_power(&mut self.rng);
+        machine.disk.cut_power(&mut self.dice);
         machine.memory = Memory::default();
         machine.last_life = None;
     }
@@ -127,26 +124,24 @@ impl World {
         let Machine { disk, memory, last_life, process, .. } = self.machines.entry(id).or_default();
         let Some(mut process) = process.take() else { return false };
         if !disk.is_failing() {
-            disk.fail_after(Some(self.rng.within(0..=6)));
+            disk.fail_after(Some(self.dice.within(0..=6)));
             memory.die_with(Some(disk.clone()));
             let _ = process.log.write(mem::take(&mut process.flushing));
             memory.die_with(None);
         }
-        let (hard_state, was_suspect) =
-            (process.log.segments().metadata().hard_state, process.node.status().suspect);
-        *last_life = Some(LastLife { hard_state, was_suspect, is_disk_swapped: false });
+        let (ballot, was_suspect) =
+            (process.log.shelf().outline().ballot, process.node.status().suspect);
+        *last_life = Some(LastLife { ballot, was_suspect, is_disk_swapped: false });
         disk.fail_after(None);
         true
     }
 
-    /// Freezes the process of `id` for `duration`.
     pub fn pause(&mut self, id: u64, duration: Duration) {
         let until = self.now + duration;
         self.process_mut(id).into_iter().for_each(|process| process.paused_until = until);
         self.note("pauses", id);
     }
 
-    /// Copies the disk of `id`, for [`Self::restore`].
     pub fn back_up(&mut self, id: u64) -> Backup {
         let machine = self.machines.entry(id).or_default();
         Backup {
@@ -179,10 +174,10 @@ impl World {
         self.kill(id);
         let machine = self.machines.entry(id).or_default();
         let segments = machine.disk.segments();
-        let Some(name) = segments.get(self.rng.below(segments.len().max(1))) else { return };
+        let Some(name) = segments.get(self.dice.below(segments.len().max(1))) else { return };
         machine.forgetful = true;
         machine.disk.tamper(name, |bytes| {
-            let at = self.rng.below(bytes.len());
+            let at = self.dice.below(bytes.len());
             bytes[at] ^= 1;
         });
         self.note("bits flipped", id);
@@ -194,18 +189,15 @@ impl World {
         others.count() < self.forgetful_max
     }
 
-    /// Makes the disk of `id` fail within its next few operations.
     pub fn fail_disk_soon(&mut self, id: u64) {
-        let operations = self.rng.within(0..=12);
+        let operations = self.dice.within(0..=12);
         self.machines.entry(id).or_default().disk.fail_after(Some(operations));
     }
 
-    /// Makes the disk of `id` work again.
     pub fn mend_disk(&mut self, id: u64) {
         self.machines.entry(id).or_default().disk.fail_after(None);
     }
 
-    /// Sets how long the flushes of `id` take. `None` goes back to the run's conditions.
     pub fn set_flush(&mut self, id: u64, flush: Option<Duration>) {
         self.machines.entry(id).or_default().flush = flush;
     }
@@ -223,14 +215,12 @@ impl World {
         }
     }
 
-    /// Cuts the two sides off from each other, both ways.
     pub fn partition(&mut self, side: &[u64], other_side: &[u64]) {
         self.tally.add("partitions", 1);
         self.cut(side, other_side);
         self.cut(other_side, side);
     }
 
-    /// Ends all partitions.
     pub fn heal(&mut self) {
         self.cuts.clear();
         self.note("heals", 0);

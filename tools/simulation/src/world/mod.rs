@@ -10,17 +10,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use faults::Backup;
-use interlock_consensus::{Index, Membership, Node, NodeStatus};
-use interlock_logstore::{HardState, Log};
+use interlock_consensus::{Index, Membership, Node, Status};
+use interlock_logstore::{Ballot, Log};
 use interlock_writeset::MemberId;
 
 use self::events::{Event, Local};
 use self::transfer::Database;
+use crate::ledger::{Ledger, ROWS};
 use crate::memory::Memory;
 use crate::oracle::Oracle;
 use crate::process::Process;
-use crate::state_machine::{ROWS, StateMachine};
-use crate::{Bug, Conditions, MemoryDisk, Rng, Tally};
+use crate::{Bug, Dice, MemoryDisk, Tally, Weather};
 
 const GROUP: u128 = 1;
 
@@ -28,7 +28,7 @@ const GROUP: u128 = 1;
 #[derive(Default)]
 struct Machine {
     disk: MemoryDisk,
-    checkpoint: StateMachine,
+    checkpoint: Ledger,
     database: Database,
     /// Lost in a power cut, like `last_life`, but not when the disk is swapped.
     memory: Memory,
@@ -39,7 +39,7 @@ struct Machine {
     forgetful: bool,
     /// Where its log ended when it last ran.
     logged: Index,
-    /// In place of the run's usual time.
+    /// In place of the weather's.
     flush: Option<Duration>,
     /// Added to every message that it sends or receives.
     delay: Duration,
@@ -48,15 +48,14 @@ struct Machine {
 /// How the last process ended. Only planted bugs look at it.
 #[derive(Clone, Copy)]
 struct LastLife {
-    hard_state: HardState,
+    ballot: Ballot,
     was_suspect: bool,
     is_disk_swapped: bool,
 }
 
-/// A simulated group, with its network, its disks and its clock.
 pub struct World {
-    pub rng: Rng,
-    pub conditions: Conditions,
+    pub dice: Dice,
+    pub weather: Weather,
     pub tally: Tally,
     /// Prints every event.
     pub trace: bool,
@@ -79,10 +78,10 @@ pub struct World {
 
 impl World {
     /// Founds a group of members 1 to `founders`, and starts them.
-    pub fn new(seed: u64, founders: u64, conditions: Conditions, bug: Option<Bug>) -> Self {
+    pub fn new(seed: u64, founders: u64, weather: Weather, bug: Option<Bug>) -> Self {
         let mut world = Self {
-            rng: Rng::new(seed),
-            conditions,
+            dice: Dice::new(seed),
+            weather,
             tally: Tally::default(),
             trace: false,
             transfers: true,
@@ -100,9 +99,8 @@ impl World {
         for id in 1..=founders {
             let disk =
                 if bug == Some(Bug::NoFlush) { MemoryDisk::lying() } else { MemoryDisk::default() };
-            let (mut log, _) =
-                Log::open(Arc::new(disk.clone()), GROUP, conditions.limits, |_| false)
-                    .expect("an empty disk opens");
+            let (mut log, _) = Log::open(Arc::new(disk.clone()), GROUP, weather.limits, |_| false)
+                .expect("an empty disk opens");
             log.write([Membership::of_voters(&members).founding_write()]).expect("the disk works");
             world
                 .machines
@@ -116,7 +114,6 @@ impl World {
         self.now
     }
 
-    /// The members whose process runs, paused or not.
     pub fn running(&self) -> Vec<u64> {
         self.machines.keys().copied().filter(|&id| self.process(id).is_some()).collect()
     }
@@ -137,7 +134,7 @@ impl World {
         &self.process(id).expect("the member runs").node
     }
 
-    pub fn status(&self, id: u64) -> NodeStatus {
+    pub fn status(&self, id: u64) -> Status {
         self.node(id).status()
     }
 
@@ -147,27 +144,22 @@ impl World {
         self.running().into_iter().filter(leads).max_by_key(|&id| self.status(id).term)
     }
 
-    /// The last entry that `id` has applied.
     pub fn applied(&self, id: u64) -> Index {
-        self.process(id).map_or(0, |process| process.state_machine.index)
+        self.process(id).map_or(0, |process| process.ledger.index)
     }
 
-    /// How many transactions have committed in what `id` has applied.
     pub fn commits(&self, id: u64) -> u64 {
-        self.process(id).map_or(0, |process| process.state_machine.commits)
+        self.process(id).map_or(0, |process| process.ledger.commits)
     }
 
-    /// The last entry that any member has applied.
     pub fn acknowledged(&self) -> Index {
         self.oracle.acknowledged()
     }
 
-    /// How many terms have had a leader.
     pub fn elections(&self) -> u64 {
         self.oracle.elections()
     }
 
-    /// How many changes of membership have been applied.
     pub fn memberships(&self) -> u64 {
         self.oracle.memberships
     }
@@ -198,10 +190,10 @@ impl World {
         if self.is_paused(id) {
             return self.schedule_local(Duration::ZERO, id, Local::Write(padding_bytes));
         }
-        let row = self.rng.below(ROWS);
+        let row = self.dice.below(ROWS);
         self.act(id, |process| {
-            let Process { state_machine, incarnation, proposed, .. } = process;
-            process.node.propose(state_machine.raise(*incarnation, *proposed, row, padding_bytes));
+            let Process { ledger, incarnation, proposed, .. } = process;
+            process.node.propose(ledger.raise(*incarnation, *proposed, row, padding_bytes));
             *proposed += 1;
         });
     }
@@ -212,18 +204,14 @@ impl World {
 
     pub(crate) fn propose_lock_command(&mut self, id: u64, command: &[u8]) {
         self.act(id, |process| {
-            process.node.propose(StateMachine::wrap(
-                process.incarnation,
-                process.proposed,
-                command,
-            ));
+            process.node.propose(Ledger::wrap(process.incarnation, process.proposed, command));
             process.proposed += 1;
         });
     }
 
     /// Those that `id` has read from the log.
     pub(crate) fn lock_commands(&self, id: u64) -> &[(MemberId, Bytes)] {
-        self.process(id).map_or(&[], |process| &process.state_machine.lock_commands)
+        self.process(id).map_or(&[], |process| &process.ledger.lock_commands)
     }
 
     /// Starts a synchronized read on `id`.
@@ -243,7 +231,6 @@ impl World {
         });
     }
 
-    /// Runs the events of the next `duration`.
     pub fn run_for(&mut self, duration: Duration) {
         self.run_until(duration, |_| false);
     }
@@ -258,7 +245,7 @@ impl World {
             };
             let ((at, _), (id, event)) = next.remove_entry();
             self.now = at;
-            self.handle(id, event);
+            self.happen(id, event);
         }
         true
     }

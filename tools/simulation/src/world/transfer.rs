@@ -4,15 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use interlock_consensus::LogBase;
-use interlock_consensus::transfer::{
-    ASK_AGAIN, DatabaseActivity, DatabaseFiles, RecipientStep, TransferView, Willingness,
-};
+use interlock_consensus::transfer::{ASK_AGAIN, Activity, Files, Step, View, Willingness};
 use interlock_writeset::MemberId;
 
 use super::events::Local;
 use super::{Machine, World};
 use crate::Bug;
-use crate::state_machine::StateMachine;
+use crate::ledger::Ledger;
 
 /// When the real shell gives up on a member that is cut off or paused.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -31,11 +29,10 @@ pub enum Database {
     Torn,
 }
 
-/// A donor's database, and the base of the log that goes with it.
 pub struct Offer {
     donor: u64,
     incarnation: u64,
-    state_machine: StateMachine,
+    ledger: Ledger,
     base: LogBase,
 }
 
@@ -51,8 +48,8 @@ pub enum Progress {
 }
 
 impl Machine {
-    pub(super) fn files(&self) -> DatabaseFiles {
-        DatabaseFiles {
+    pub(super) fn files(&self) -> Files {
+        Files {
             has_database: self.database != Database::Missing,
             is_copy: matches!(self.database, Database::Copied | Database::Torn),
             is_sealed: false,
@@ -128,8 +125,7 @@ impl World {
         let files = machine.files();
         let Some(process) = &mut machine.process else { return };
         process.recipient.examine(files, process.node.base());
-        process.is_applying = false;
-        process.search += 1;
+        (process.is_applying, process.search) = (false, process.search + 1);
         self.later(Duration::ZERO, id, Progress::Tick);
     }
 
@@ -138,7 +134,6 @@ impl World {
         self.schedule_local(delay, id, Local::Transfer(search, progress));
     }
 
-    /// Takes the next step in the search of `id` for a database.
     pub(super) fn go_on_searching(&mut self, id: u64, progress: Progress) {
         let now = self.now;
         match progress {
@@ -167,8 +162,8 @@ impl World {
                 process.recipient.accept_copy();
             }
             match process.recipient.step(now, &view) {
-                RecipientStep::Wait => return self.later(ASK_AGAIN / 4, id, Progress::Tick),
-                RecipientStep::Ask(MemberId(other)) => {
+                Step::Wait => return self.later(ASK_AGAIN / 4, id, Progress::Tick),
+                Step::Ask(MemberId(other)) => {
                     let answer = self.reaches(id, other).then(|| self.willingness(other));
                     let is_refused = self.process(other).is_none();
                     let delay = match answer.is_some() || is_refused {
@@ -177,14 +172,13 @@ impl World {
                     };
                     self.later(delay, id, Progress::Answered(other, answer));
                 }
-                RecipientStep::Fetch { donor: MemberId(donor), offer_wait_max } => {
+                Step::Fetch { donor: MemberId(donor), offer_wait_max } => {
                     process.search += 1;
                     let delay = self.delay(id, donor);
                     return self.later(delay, id, Progress::Requested(donor, offer_wait_max));
                 }
-                RecipientStep::Use => {
-                    process.is_applying = true;
-                    process.search += 1;
+                Step::Use => {
+                    (process.is_applying, process.search) = (true, process.search + 1);
                     self.machines.entry(id).or_default().database = Database::Own;
                     return self.act(id, |_| {});
                 }
@@ -203,16 +197,16 @@ impl World {
         }
         let (gives, is_online) = (self.willingness(donor).gives(), self.is_online(donor));
         let process = self.process_mut(donor).expect("it was reached");
-        let Some(base) = process.node.base_at(process.state_machine.index).filter(|_| gives) else {
+        let Some(base) = process.node.base_at(process.ledger.index).filter(|_| gives) else {
             return self.begin_search(id);
         };
         process.giving_until = now + COPY_TIME_MAX / 2;
-        let (incarnation, state_machine) = (process.incarnation, process.state_machine.clone());
+        let (incarnation, ledger) = (process.incarnation, process.ledger.clone());
         self.tally.add("offers from members that are not online", u64::from(!is_online));
         self.later(
             delay,
             id,
-            Progress::Offered(Box::new(Offer { donor, incarnation, state_machine, base })),
+            Progress::Offered(Box::new(Offer { donor, incarnation, ledger, base })),
         );
     }
 
@@ -223,11 +217,10 @@ impl World {
         if !process.recipient.accept_offer(offer.base.index, &view) {
             return self.later(ASK_AGAIN, id, Progress::Failed(offer.donor));
         }
-        machine.database = Database::Missing;
-        machine.checkpoint = offer.state_machine.clone();
+        (machine.database, machine.checkpoint) = (Database::Missing, offer.ledger.clone());
         let mut is_installed = false;
         self.order(id, |node| is_installed = node.install(offer.base.clone()).is_ok());
-        let delay = self.rng.up_to(COPY_TIME_MAX);
+        let delay = self.dice.up_to(COPY_TIME_MAX);
         let donor = offer.donor;
         self.later(
             delay,
@@ -240,7 +233,7 @@ impl World {
         let donor = self.process(offer.donor).filter(|it| it.incarnation == offer.incarnation);
         if !donor.is_some_and(|donor| donor.is_applying) || !self.reaches(id, offer.donor) {
             self.note("transfers cut short", id);
-            let worth = self.rng.up_to(2 * COPY_TIME_MAX);
+            let worth = self.dice.up_to(2 * COPY_TIME_MAX);
             self.act(id, |process| process.recipient.resume_from(MemberId(offer.donor), worth));
             return self.later(Duration::ZERO, id, Progress::Failed(offer.donor));
         }
@@ -250,13 +243,13 @@ impl World {
         }
         let machine = self.machines.entry(id).or_default();
         machine.database = Database::Own;
-        machine.process.as_mut().expect("it has got here").state_machine = offer.state_machine;
+        machine.process.as_mut().expect("it has got here").ledger = offer.ledger;
         self.note("state transfers", id);
         self.begin_search(id);
     }
 
     /// A member connects to all that its own log names.
-    fn view(&self, id: u64) -> TransferView {
+    fn view(&self, id: u64) -> View {
         let calls = |&other: &u64| {
             other != id
                 && self.node(other).membership().addresses.contains_key(&MemberId(id))
@@ -276,10 +269,10 @@ impl World {
     fn willingness(&self, id: u64) -> Willingness {
         let process = self.process(id).expect("it was reached");
         let activity = match process.is_applying {
-            false => DatabaseActivity::Down,
-            true if self.is_online(id) => DatabaseActivity::Online,
-            true if self.bug == Some(Bug::OnlyOnlineDonors) => DatabaseActivity::Changing,
-            true => DatabaseActivity::Applying(process.state_machine.index),
+            false => Activity::Down,
+            true if self.is_online(id) => Activity::Online,
+            true if self.bug == Some(Bug::OnlyOnlineDonors) => Activity::Changing,
+            true => Activity::Applying(process.ledger.index),
         };
         Willingness::of(activity, self.now < process.giving_until, &process.node.transfer_view([]))
     }
@@ -295,7 +288,6 @@ impl World {
 
     fn delay(&mut self, id: u64, other: u64) -> Duration {
         let ends = [id, other].into_iter().filter_map(|id| self.machines.get(&id));
-        ends.map(|machine| machine.delay).sum::<Duration>()
-            + self.rng.up_to(self.conditions.latency)
+        ends.map(|machine| machine.delay).sum::<Duration>() + self.dice.up_to(self.weather.latency)
     }
 }

@@ -57,10 +57,10 @@ fn a_leader_that_can_send_but_not_hear_is_replaced_within_a_second() {
 }
 
 #[test]
-fn a_leadership_transfer_costs_a_few_round_trips() {
-    let transfer_leadership =
-        |world: &mut World, all: &[u64]| world.order(all[0], |node| node.transfer_leadership(None));
-    assert!(longest_pause(transfer_leadership) < 20 * MILLISECOND);
+fn a_hand_over_costs_a_few_round_trips() {
+    let hand_over =
+        |world: &mut World, all: &[u64]| world.order(all[0], |node| node.hand_over(None));
+    assert!(longest_pause(hand_over) < 20 * MILLISECOND);
 }
 
 #[test]

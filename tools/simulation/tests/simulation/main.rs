@@ -10,7 +10,7 @@ mod transfers;
 
 use std::time::Duration;
 
-use interlock_simulation::{Bug, Conditions, World};
+use interlock_simulation::{Bug, Weather, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -19,7 +19,7 @@ const TELLINGS: u64 = 20;
 
 /// A settled group with a few commits, and its members with the leader first.
 fn group(seed: u64, size: u64, bug: Option<Bug>) -> (World, Vec<u64>) {
-    let mut world = World::new(seed, size, Conditions::calm(), bug);
+    let mut world = World::new(seed, size, Weather::calm(), bug);
     let mut members: Vec<u64> = (1..=size).collect();
     settle(&mut world, &members);
     let leader = world.leader().unwrap();

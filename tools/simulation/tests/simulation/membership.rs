@@ -1,13 +1,13 @@
 //! Growing, shrinking, and going on without a majority.
 
-use interlock_consensus::MembershipChange;
+use interlock_consensus::Change;
 use interlock_simulation::{Backup, World};
 use interlock_writeset::MemberId;
 
 use crate::{SECOND, TELLINGS, assert_stalled, commit, group};
 
 /// Repeats a request, as the real shell does, until there are `voters` voters.
-fn insist(world: &mut World, through: u64, change: &MembershipChange, voters: usize) {
+fn insist(world: &mut World, through: u64, change: &Change, voters: usize) {
     for _ in 0..200 {
         world.order(through, |node| node.change(change.clone()));
         world.write(through, 0);
@@ -26,16 +26,11 @@ fn a_group_grows_from_one_to_nine_and_shrinks_to_a_different_one() {
         let all: Vec<u64> = (1..=9).collect();
         for member in 2..=9 {
             world.start(member);
-            insist(
-                &mut world,
-                1,
-                &MembershipChange::Add(MemberId(member), String::new()),
-                member as usize,
-            );
+            insist(&mut world, 1, &Change::Add(MemberId(member), String::new()), member as usize);
         }
         commit(&mut world, &all);
         for member in 1..=8 {
-            insist(&mut world, 9, &MembershipChange::Remove(MemberId(member)), 9 - member as usize);
+            insist(&mut world, 9, &Change::Remove(MemberId(member)), 9 - member as usize);
             commit(&mut world, &all[member as usize..]);
         }
     }
@@ -46,7 +41,7 @@ fn a_removal_that_would_leave_no_working_majority_is_not_made() {
     let (mut world, all) = group(0, 3, None);
     world.cut_power(all[2]);
     world.run_for(SECOND);
-    world.order(all[0], |node| node.change(MembershipChange::Remove(MemberId(all[1]))));
+    world.order(all[0], |node| node.change(Change::Remove(MemberId(all[1]))));
     commit(&mut world, &all[..2]);
     assert_eq!(world.memberships(), 0);
 }
@@ -75,7 +70,7 @@ fn a_forced_recovery_keeps_the_longest_log_and_shuts_the_others_out() {
         world.transfers = true;
         world.restore(all[0], &Backup::default());
         world.start(all[0]);
-        insist(&mut world, all[4], &MembershipChange::Add(MemberId(all[0]), String::new()), 3);
+        insist(&mut world, all[4], &Change::Add(MemberId(all[0]), String::new()), 3);
     }
 }
 
@@ -87,12 +82,7 @@ fn a_founder_whose_disk_dates_from_when_it_was_alone_heeds_the_others() {
         let backup = world.back_up(1);
         for member in 2..=3 {
             world.start(member);
-            insist(
-                &mut world,
-                1,
-                &MembershipChange::Add(MemberId(member), String::new()),
-                member as usize,
-            );
+            insist(&mut world, 1, &Change::Add(MemberId(member), String::new()), member as usize);
         }
         commit(&mut world, &[1, 2, 3]);
         world.restore(1, &backup);

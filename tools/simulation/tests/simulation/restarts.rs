@@ -1,6 +1,6 @@
 //! Members that come back with the disk that they had, and need not be suspects.
 
-use interlock_consensus::{Node, QuorumWait};
+use interlock_consensus::{Node, Waiting};
 use interlock_simulation::{Backup, World};
 use interlock_writeset::MemberId;
 
@@ -14,7 +14,7 @@ fn a_bare_majority_goes_on_after_all_its_processes_crash_in_the_middle_of_writes
         let up = &all[..3];
         for _ in 0..3 {
             up.iter().for_each(|&member| world.write(member, 0));
-            let moment = world.rng.up_to(SECOND / 500);
+            let moment = world.dice.up_to(SECOND / 500);
             world.run_for(moment);
             up.iter().for_each(|&member| world.kill(member));
             up.iter().for_each(|&member| world.start(member));
@@ -84,7 +84,7 @@ fn nobody_is_advised_to_vouch_for_a_wiped_member_and_it_takes_no_other_members_w
     assert_stalled(&mut world, &all[1..]);
     for &member in &all[1..] {
         let (absent, incomplete) = (vec![MemberId(all[0])], vec![MemberId(all[1])]);
-        assert_eq!(world.status(member).waiting, Some(QuorumWait::Data { absent, incomplete }));
+        assert_eq!(world.status(member).waiting, Some(Waiting::Data { absent, incomplete }));
     }
 }
 
@@ -99,7 +99,7 @@ fn a_suspect_that_is_cut_off_from_everyone_only_ever_waits_for_a_majority() {
     world.partition(&all[1..2], &all);
     world.run_until(5 * SECOND, |world| {
         let waiting = world.status(all[1]).waiting;
-        assert!(matches!(waiting, None | Some(QuorumWait::Majority { .. })), "{waiting:?}");
+        assert!(matches!(waiting, None | Some(Waiting::Majority { .. })), "{waiting:?}");
         false
     });
 }

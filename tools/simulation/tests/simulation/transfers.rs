@@ -1,6 +1,6 @@
 //! Who takes a database from whom, and when a member makes do with its own.
 
-use interlock_consensus::QuorumWait;
+use interlock_consensus::Waiting;
 use interlock_simulation::Backup;
 
 use crate::{SECOND, TELLINGS, commit, group, settle};
@@ -60,5 +60,5 @@ fn a_survivor_of_a_majority_of_empty_disks_says_that_it_takes_a_forced_recovery(
     all[1..].iter().for_each(|&member| world.restore(member, &Backup::default()));
     all.iter().for_each(|&member| world.start(member));
     world.run_for(10 * SECOND);
-    assert!(matches!(world.status(all[0]).waiting, Some(QuorumWait::Recovery { .. })));
+    assert!(matches!(world.status(all[0]).waiting, Some(Waiting::Recovery { .. })));
 }

@@ -19,7 +19,6 @@ pub fn check_error_codes(history: &History, findings: &mut Findings) {
         let is_allowed = match error.code.as_str() {
             "40001" | "25006" | "53000" | "57P03" => true,
             "40P01" => transaction.statements().any(|it| matches!(it, Statement::Booking(_))),
-            "55000" => history.upgrades_postgres && transaction.schema_changes().next().is_some(),
             "08007" => transaction.is_in_doubt(),
             code => code.starts_with("23") || error.is_farewell(),
         };

@@ -9,32 +9,28 @@ use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, AlterTableType, Oid};
 
 use super::steps;
-use crate::capture::transaction;
-use crate::pg::backend::as_role;
-use crate::pg::catalog::{self, Class, resolve};
-use crate::pg::compat;
-use crate::pg::error::fail;
-use crate::pg::tree::{self, Tree, c_text, str_of};
-use crate::pg::utility::Utility;
-use crate::schema::claims::{self, fences};
-use crate::schema::record::{self, alter_table, targets};
-use crate::schema::replay::redefined;
+use crate::error::fail;
+use crate::hooks::Utility;
+use crate::schema::catalog::{self, Class, resolve};
+use crate::schema::tree::{self, Tree, c_text, word};
+use crate::schema::{alter_table, claims, fences, redefined, statement, targets};
+use crate::{compat, transaction};
 
 /// A partition and its table.
-struct PartitionPair {
+struct Pair {
     parent: Class,
     partition: Class,
 }
 
-impl PartitionPair {
+impl Pair {
     /// What a concurrent detach or a `FINALIZE` names, if that is a permanent table and its partition.
     fn named_by(tree: Tree) -> Option<Self> {
         let detaches = alter_table::of_kind(tree, AlterTableType::AT_DetachPartition);
-        let command = detaches.iter().find_map(|it| it.def().get::<pg_sys::PartitionCmd>());
-        let name = command.filter(|it| it.concurrent).map(|it| it.name());
+        let command = detaches.iter().find_map(|it| Tree(it.def).get::<pg_sys::PartitionCmd>());
+        let name = command.filter(|it| it.concurrent).map(|it| Tree::of(it.name));
         let partition =
             name.and_then(resolve).or_else(|| finalized_by(tree)).and_then(Class::of)?;
-        let parent = resolve(tree.get::<pg_sys::AlterTableStmt>()?.relation())?;
+        let parent = resolve(Tree::of(tree.get::<pg_sys::AlterTableStmt>()?.relation))?;
         let sql = c"SELECT inhrelid FROM pg_inherits WHERE (inhparent, inhrelid) = ($1[1], $1[2])";
         let is_child = !catalog::query(sql, &[parent, partition.0.oid]).is_empty();
         let parent = Class::of(parent).filter(|it| it.is(pg_sys::RELKIND_PARTITIONED_TABLE))?;
@@ -55,30 +51,28 @@ impl PartitionPair {
 /// The partition that a `DETACH PARTITION ... FINALIZE` names.
 pub fn finalized_by(tree: Tree) -> Option<Oid> {
     let command = alter_table::of_kind(tree, AlterTableType::AT_DetachPartitionFinalize).pop()?;
-    resolve(command.def().get::<pg_sys::PartitionCmd>()?.name())
+    resolve(Tree::of(Tree(command.def).get::<pg_sys::PartitionCmd>()?.name))
 }
 
 /// Whether this is a statement for [`run`]. All other forms are local, or end in an error.
 pub fn is_concurrent(tree: Tree) -> bool {
-    PartitionPair::named_by(tree).is_some()
+    Pair::named_by(tree).is_some()
 }
 
-/// Runs a client's `DETACH PARTITION ... CONCURRENTLY` or `FINALIZE`.
 pub fn run(utility: &Utility) {
-    let tree = utility.tree();
+    let tree = Tree(utility.node());
     // SAFETY: these only raise an error or return. The last checks that the user owns the table.
     unsafe {
         pg_sys::PreventCommandIfReadOnly(c"ALTER TABLE".as_ptr());
         let command = c"ALTER TABLE ... DETACH CONCURRENTLY".as_ptr();
         pg_sys::PreventInTransactionBlock(utility.is_top_level(), command);
-        pg_sys::AlterTableLookupRelation(tree.as_ptr(), pg_sys::AccessShareLock as _);
+        pg_sys::AlterTableLookupRelation(tree.0.cast(), pg_sys::AccessShareLock as _);
     }
     if finalized_by(tree).is_none() {
-        mark_pending(tree);
+        mark(tree);
     }
-    let Some(pair) = PartitionPair::named_by(tree) else { claims::lose_to_schema_change() };
-    let names = pair.names();
-    let snapshot = transaction::visible_position();
+    let Some(pair) = Pair::named_by(tree) else { claims::lose_to_schema_change() };
+    let (names, snapshot) = (pair.names(), transaction::visible_position());
     let job = Some(transaction::job_spec("ALTER TABLE"));
     let set = WriteSet { snapshot, job, ..WriteSet::default() };
     if !steps::commit(Schema::AwaitReaders(names.to_vec()), set) {
@@ -88,17 +82,17 @@ pub fn run(utility: &Utility) {
 }
 
 /// Hides the partition from new queries on every member, unless that has been done.
-fn mark_pending(tree: Tree) {
-    let family = |it: &PartitionPair| catalog::family(it.partition.0.oid);
-    let referrers = |it: &PartitionPair| -> Vec<Oid> {
+fn mark(tree: Tree) {
+    let family = |it: &Pair| catalog::family(it.partition.0.oid);
+    let referrers = |it: &Pair| -> Vec<Oid> {
         targets::referencing(&family(it)).into_iter().flat_map(catalog::family).collect()
     };
-    fences::raise_before_lock(PartitionPair::named_by(tree).iter().flat_map(referrers));
+    fences::ahead_of_lock(Pair::named_by(tree).iter().flat_map(referrers));
     let seen = claims::settled_position();
-    let Some(pair) = PartitionPair::named_by(tree) else { claims::lose_to_schema_change() };
+    let Some(pair) = Pair::named_by(tree) else { claims::lose_to_schema_change() };
     match pair.pending() {
         Some(pending) if pending.0.oid == pair.partition.0.oid => return,
-        Some(pending) => fail_prerequisite(format!(
+        Some(pending) => not_now(format!(
             "partition \"{}\" already pending detach in partitioned table \"{}\"",
             pending.name().relation,
             pair.parent.name()
@@ -113,8 +107,7 @@ fn mark_pending(tree: Tree) {
     let mut late_claims = footprint.claims(seen);
     let referrers = catalog::replicated(referrers(&pair));
     late_claims.extend(referrers.iter().map(|it| (seen, Claim::exclusive(it.name().key()))));
-    let fence = transaction::fence();
-    let job = Some(transaction::job_spec("ALTER TABLE"));
+    let (fence, job) = (transaction::fence(), Some(transaction::job_spec("ALTER TABLE")));
     let set = WriteSet { snapshot: seen, late_claims, fence, job, ..WriteSet::default() };
     let [parent, partition] = pair.names();
     if !steps::commit(Schema::BeginDetach { parent, partition }, set) {
@@ -122,18 +115,16 @@ fn mark_pending(tree: Tree) {
     }
 }
 
-fn fail_prerequisite(message: String) -> ! {
+fn not_now(message: String) -> ! {
     fail(PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE, message)
 }
 
 /// Raises PostgreSQL's errors for a default partition, and for rows that others refer to.
-fn check(pair: &PartitionPair) {
+fn check(pair: &Pair) {
     let sql =
         c"SELECT partdefid FROM pg_partitioned_table WHERE partrelid = $1[1] AND partdefid <> 0";
     if !catalog::query(sql, &[pair.parent.0.oid]).is_empty() {
-        fail_prerequisite(
-            "cannot detach partitions concurrently when a default partition exists".into(),
-        );
+        not_now("cannot detach partitions concurrently when a default partition exists".into());
     }
     let partition = catalog::open(pair.partition.0.oid, pg_sys::AccessShareLock);
     let sql = c"SELECT unnest(ARRAY[oid, conrelid, conindid]) FROM pg_constraint
@@ -158,14 +149,16 @@ fn check(pair: &PartitionPair) {
 fn finalize(utility: &Utility, names: &[Name; 2]) {
     // SAFETY: the names are C strings.
     let [parent, partition] = names.each_ref().map(|name| unsafe {
-        str_of(pg_sys::quote_qualified_identifier(c_text(&name.schema), c_text(&name.relation)))
+        word(pg_sys::quote_qualified_identifier(c_text(&name.schema), c_text(&name.relation)))
     });
-    let text = format!("ALTER TABLE {parent} DETACH PARTITION {partition} FINALIZE");
-    // SAFETY: the tree is used only within this transaction.
-    let planned = tree::plan_for(unsafe { tree::parse(&text) }.expect("it is one statement"));
+    let source = c_text(&format!("ALTER TABLE {parent} DETACH PARTITION {partition} FINALIZE"));
+    let statement = tree::statement_of(tree::parse(source).expect("it is one statement"));
+    let planned = tree::make::<pg_sys::PlannedStmt>(|it| {
+        (it.commandType, it.utilityStmt) = (pg_sys::CmdType::CMD_UTILITY, statement.0);
+    });
     // SAFETY: a transaction is running. After an error, the abort pops the snapshot.
     unsafe { pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot()) };
-    record::define(&Utility { planned, source: c_text(&text), ..*utility });
+    statement::define(&Utility { planned: planned.0.cast(), source, ..*utility });
     // SAFETY: pushed above.
     unsafe { pg_sys::PopActiveSnapshot() };
 }
@@ -182,22 +175,18 @@ pub fn without_second_wait(tree: Tree, run: impl FnOnce()) {
         pg_sys::PushCopiedSnapshot(pg_sys::GetActiveSnapshot());
         let copy = &mut *pg_sys::GetActiveSnapshot();
         let oldest = pg_sys::GetOldestNonRemovableTransactionId(catalog::null());
-        copy.xmin = oldest.into_inner().wrapping_sub(1).into();
-        copy.suboverflowed = false;
+        (copy.xmin, copy.suboverflowed) = (oldest.into_inner().wrapping_sub(1).into(), false);
         run();
         pg_sys::PopActiveSnapshot();
     }
-    if let Some(bound) = bound {
-        // SAFETY: the constraint was made in this statement's memory context.
-        add_check(partition, unsafe { Tree::from_raw(bound) });
-    }
+    bound.into_iter().for_each(|bound| add_check(partition, bound));
 }
 
 /// A partition's bound, as the `CHECK` constraint that PostgreSQL leaves on a table which it has
 /// detached concurrently. There is none if another constraint implies it, or if it holds an OID.
-fn bound_to_keep(partition: Oid) -> Option<*mut pg_sys::Node> {
+fn bound_to_keep(partition: Oid) -> Option<Tree> {
     let parent = catalog::open(compat::pending_detach_from(partition)?, pg_sys::AccessShareLock);
-    if compat::partition_key(&parent).is_by_hash {
+    if compat::partition_key(&parent).strategy == pg_sys::PARTITION_STRATEGY_HASH {
         return None;
     }
     let partition = catalog::open(partition, pg_sys::AccessShareLock);
@@ -207,8 +196,11 @@ fn bound_to_keep(partition: Oid) -> Option<*mut pg_sys::Node> {
         let bound = pg_sys::eval_const_expressions(catalog::null(), bound.cast()).cast();
         let is_implied = pg_sys::PartConstraintImpliedByRelConstraint(partition.as_ptr(), bound);
         (!is_implied).then(|| {
-            let expression = pg_sys::nodeToString(pg_sys::make_ands_explicit(bound).cast());
-            tree::make(|it| compat::proven_check(it, expression))
+            tree::make::<pg_sys::Constraint>(|it| {
+                it.contype = pg_sys::ConstrType::CONSTR_CHECK;
+                it.cooked_expr = pg_sys::nodeToString(pg_sys::make_ands_explicit(bound).cast());
+                (it.initially_valid, it.skip_validation, it.location) = (true, true, -1);
+            })
         })
     }
 }
@@ -216,8 +208,7 @@ fn bound_to_keep(partition: Oid) -> Option<*mut pg_sys::Node> {
 /// Adds a constraint that is known to hold. Whoever detaches a partition need not own it.
 fn add_check(table: Oid, constraint: Tree) {
     let command = tree::make::<pg_sys::AlterTableCmd>(|it| {
-        it.subtype = AlterTableType::AT_AddConstraint;
-        it.def = constraint.as_ptr();
+        (it.subtype, it.def) = (AlterTableType::AT_AddConstraint, constraint.0);
     });
     // SAFETY: the table is locked, and of the statement only the commands and `inh` are read.
     unsafe {
@@ -225,16 +216,13 @@ fn add_check(table: Oid, constraint: Tree) {
         let class = Class::of(table).expect("it is locked");
         let alter = tree::make::<pg_sys::AlterTableStmt>(|it| {
             it.relation = pg_sys::makeRangeVar(catalog::null(), c_text(&class.name().relation), -1);
-            it.cmds = tree::list_of(command);
+            it.cmds = tree::append(catalog::null(), command);
         });
-        let source = c"".as_ptr();
-        let mut context = pg_sys::AlterTableUtilityContext {
-            relid: table,
-            queryString: source,
-            ..Default::default()
-        };
-        as_role(class.0.relowner, pg_sys::SECURITY_RESTRICTED_OPERATION, || {
-            pg_sys::AlterTable(alter.cast(), pg_sys::AccessExclusiveLock as _, &mut context);
+        let (relid, source) = (table, c"".as_ptr());
+        let mut context =
+            pg_sys::AlterTableUtilityContext { relid, queryString: source, ..Default::default() };
+        statement::as_role(class.0.relowner, pg_sys::SECURITY_RESTRICTED_OPERATION, || {
+            pg_sys::AlterTable(alter.0.cast(), pg_sys::AccessExclusiveLock as _, &mut context);
         });
     }
 }

@@ -4,15 +4,13 @@ use interlock_changes::schema::IndexStep;
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, ObjectType, Oid};
 
-use super::{index, steps};
-use crate::data::table::IndexStage;
-use crate::pg::catalog::{self, Class};
-use crate::pg::compat;
-use crate::pg::error::{fail, refuse};
-use crate::pg::tree::{Tree, c_text};
-use crate::pg::utility::Utility;
-use crate::schema::claims;
-use crate::schema::record::targets::Targets;
+use super::{Stage, steps};
+use crate::error::{fail, refuse};
+use crate::hooks::Utility;
+use crate::schema::catalog::{self, Class};
+use crate::schema::targets::Targets;
+use crate::schema::tree::{Tree, c_text};
+use crate::schema::{claims, index};
 
 /// Whether this drops an existing index of a replicated table concurrently. All other forms lock
 /// nothing that is replicated, or end in an error.
@@ -26,15 +24,14 @@ fn target(tree: Tree) -> Option<Oid> {
     (index.is(pg_sys::RELKIND_INDEX) && table.is_replicated()).then_some(index.0.oid)
 }
 
-/// Runs a client's `DROP INDEX CONCURRENTLY`, one step after another.
 pub fn drop_index(utility: &Utility) {
     // SAFETY: it only raises an error or returns.
     unsafe { pg_sys::PreventCommandIfReadOnly(c"DROP INDEX".as_ptr()) };
     index::check_concurrently(utility);
     claims::settled_position();
-    let Some(index) = target(utility.tree()) else { claims::lose_to_schema_change() };
+    let Some(index) = target(Tree(utility.node())) else { claims::lose_to_schema_change() };
     check_rights(index);
-    if IndexStage::of(index) == IndexStage::Spare {
+    if Stage::of(index) == Stage::Spare {
         refuse(
             "cannot drop an index that belongs to a REINDEX CONCURRENTLY",
             "It goes by itself once that has ended.",
@@ -42,8 +39,8 @@ pub fn drop_index(utility: &Utility) {
     }
     // A `REINDEX` or a rewrite may make it valid again, and a constraint then rely on it.
     let check_again = || {
-        if IndexStage::of(index) != IndexStage::Unfilled {
-            steps::fail_concurrent_change();
+        if Stage::of(index) != Stage::Unfilled {
+            steps::interfered();
         }
         check_dependencies(index);
     };
@@ -69,12 +66,15 @@ fn check_dependencies(index: Oid) {
     }
 }
 
-/// Raises an error unless the user owns the index or its schema.
+/// The owner of an index may drop it, and so may the owner of its schema.
 fn check_rights(index: Oid) {
     let Some(class) = Class::of(index) else { claims::lose_to_schema_change() };
     // SAFETY: catalog look-ups, and an error.
     unsafe {
-        if !compat::owns_relation(index) && !compat::owns_schema(class.0.relnamespace) {
+        let user = pg_sys::GetUserId();
+        if !pg_sys::pg_class_ownercheck(index, user)
+            && !pg_sys::pg_namespace_ownercheck(class.0.relnamespace, user)
+        {
             let (denied, name) = (pg_sys::AclResult::ACLCHECK_NOT_OWNER, class.name().relation);
             pg_sys::aclcheck_error(denied, ObjectType::OBJECT_INDEX, c_text(&name));
         }

@@ -1,21 +1,17 @@
-//! Changes that are made while a table's writers go on: the `CONCURRENTLY` forms, `REINDEX`,
-//! `VACUUM` and `ANALYZE`.
+//! The `CONCURRENTLY` forms, which change a table's indexes or partitions while its writers go on.
 //!
-//! PostgreSQL's own `CONCURRENTLY` forms commit several times, so they cannot be handed off. Ours
-//! are sequences of small jobs, which the client's backend submits one after another. README.md
-//! explains each.
+//! PostgreSQL's own commit several times, so they cannot be handed off. Ours are sequences of small
+//! jobs, which the client's backend submits one after another. README.md has the argument.
 
-mod attempts;
 pub mod detach;
 mod drop;
-pub mod index;
-pub mod maintenance;
 mod rebuild;
 pub mod reindex;
 pub mod sort;
+mod stage;
 pub mod steps;
 pub mod unique;
-pub mod worker;
 
 pub use self::drop::{drop_index, is_concurrent_drop};
+pub use self::stage::Stage;
 pub use self::steps::apply;

@@ -5,41 +5,38 @@
 
 use pgrx::pg_sys::{self, ObjectType, Oid, ReindexObjectType, SysCacheIdentifier};
 
-use super::{index, steps, worker};
-use crate::data::table::IndexStage;
-use crate::pg::backend::as_role;
-use crate::pg::catalog::{self, Class, null, resolve};
-use crate::pg::compat;
-use crate::pg::tree::{TreeNode, c_text, str_of};
-use crate::schema::claims::{self, fences};
+use super::{Stage, steps};
+use crate::schema::catalog::{self, Class, null, resolve};
+use crate::schema::tree::{Tree, c_text, word};
+use crate::schema::{claims, fences, index, worker};
 
 /// How often the exchange of the files waits for the table's users, in the hope that no new ones
 /// have come by then. After that it rolls the new ones back.
-const UNFORCED_TRIES_MAX: usize = 3;
+const PATIENT_TRIES: usize = 3;
 
 /// The indexes that a statement asks for, if the user may rebuild them. `None` leaves the statement
 /// to PostgreSQL, which then raises an error, or rebuilds a temporary index in place.
-pub fn indexes_for(request: TreeNode<pg_sys::ReindexStmt>) -> Option<Vec<Oid>> {
+pub fn indexes_for(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
     use ReindexObjectType::*;
     // SAFETY: catalog look-ups, and errors. The name is the statement's own.
     let tables = unsafe {
+        let user = pg_sys::GetUserId();
         match request.kind {
             REINDEX_OBJECT_INDEX | REINDEX_OBJECT_TABLE => {
-                let target = resolve(request.relation()).and_then(Class::of)?;
+                let target = resolve(Tree::of(request.relation)).and_then(Class::of)?;
                 let is_index = target.is(pg_sys::RELKIND_INDEX)
                     || target.is(pg_sys::RELKIND_PARTITIONED_INDEX);
                 let is_ours = !target.is_temporary() && !pg_sys::IsCatalogRelationOid(target.0.oid);
                 let kinds = [b'r', b'p', b'm', b't'];
                 let is_table = kinds.into_iter().any(|kind| target.is(kind));
                 let is_index_wanted = request.kind == REINDEX_OBJECT_INDEX;
-                let is_right_kind = if is_index_wanted { is_index } else { is_table };
-                if !is_ours || !is_right_kind {
+                if !is_ours || !if is_index_wanted { is_index } else { is_table } {
                     return None;
                 }
                 let kind =
                     if is_index { ObjectType::OBJECT_INDEX } else { ObjectType::OBJECT_TABLE };
-                let verdict = compat::check_maintenance(target.0.oid);
-                pg_sys::aclcheck_error(verdict, kind, c_text(&target.name().relation));
+                let is_owner = pg_sys::pg_class_ownercheck(target.0.oid, user);
+                require_owner(is_owner, kind, &target.name().relation);
                 let mut family = catalog::family(target.0.oid);
                 if is_index {
                     family
@@ -50,20 +47,19 @@ pub fn indexes_for(request: TreeNode<pg_sys::ReindexStmt>) -> Option<Vec<Oid>> {
             }
             REINDEX_OBJECT_SCHEMA => {
                 let schema = pg_sys::get_namespace_oid(request.name, false);
-                let is_owner = compat::owns_schema(schema);
-                require_owner(is_owner, ObjectType::OBJECT_SCHEMA, request.name());
+                let is_owner = pg_sys::pg_namespace_ownercheck(schema, user);
+                require_owner(is_owner, ObjectType::OBJECT_SCHEMA, word(request.name));
                 catalog::query_oids(
                     c"SELECT oid FROM pg_class WHERE relnamespace = $1[1]",
                     &[schema],
                 )
             }
             REINDEX_OBJECT_DATABASE => {
-                let name = str_of(pg_sys::get_database_name(pg_sys::MyDatabaseId));
-                // From 16 on, the name may be left out.
-                if !request.name.is_null() && name != request.name() {
+                let name = word(pg_sys::get_database_name(pg_sys::MyDatabaseId));
+                if name != word(request.name) {
                     return None;
                 }
-                let is_owner = compat::owns_database();
+                let is_owner = pg_sys::pg_database_ownercheck(pg_sys::MyDatabaseId, user);
                 require_owner(is_owner, ObjectType::OBJECT_DATABASE, name);
                 catalog::query_oids(c"SELECT oid FROM pg_class WHERE relkind <> 't'", &[])
             }
@@ -74,7 +70,7 @@ pub fn indexes_for(request: TreeNode<pg_sys::ReindexStmt>) -> Option<Vec<Oid>> {
 }
 
 fn require_owner(is_owner: bool, kind: ObjectType::Type, name: &str) {
-    if !is_owner && !compat::maintains_all() {
+    if !is_owner {
         // SAFETY: it only raises an error.
         unsafe {
             pg_sys::aclcheck_error(pg_sys::AclResult::ACLCHECK_NOT_OWNER, kind, c_text(name))
@@ -84,7 +80,7 @@ fn require_owner(is_owner: bool, kind: ObjectType::Type, name: &str) {
 
 /// The indexes of these tables and of their TOAST tables, but for those that PostgreSQL skips.
 fn indexes_of(mut tables: Vec<Oid>) -> Vec<Oid> {
-    tables.retain(|&it| !crate::pg::catalog::is_founding(it));
+    tables.retain(|&it| !crate::values::is_founding(it));
     let sql =
         c"SELECT indexrelid FROM pg_class t JOIN pg_index ON indrelid IN (t.oid, t.reltoastrelid)
                 WHERE t.oid = ANY ($1) AND relkind <> 'p' AND relpersistence = 'p' ORDER BY 1";
@@ -104,7 +100,7 @@ fn indexes_of(mut tables: Vec<Oid>) -> Vec<Oid> {
 
 /// Rebuilds one index, in several transactions. After an error the worker drops the spare.
 pub fn rebuild(index: Oid) {
-    index::restart_transaction();
+    index::start_afresh();
     let table = catalog::table_of(index);
     let mode = pg_sys::ShareUpdateExclusiveLock as _;
     // SAFETY: any OID may be locked. An abort releases the lock too.
@@ -113,14 +109,12 @@ pub fn rebuild(index: Oid) {
         pg_sys::LockRelationIdForSession(&mut lock, mode);
         // It may have been dropped meanwhile, or be on its way out.
         claims::settled_position();
-        let is_wanted = |it: pg_sys::FormData_pg_index| {
-            it.indisvalid || IndexStage::of(index) == IndexStage::Settled
-        };
-        if index::flags(index).is_some_and(is_wanted) && IndexStage::of(index) != IndexStage::Spare
-        {
+        let is_wanted =
+            |it: pg_sys::FormData_pg_index| it.indisvalid || Stage::of(index) == Stage::Settled;
+        if index::flags(index).is_some_and(is_wanted) && Stage::of(index) != Stage::Spare {
             let spare = build_spare(table, index);
-            (0..).find(|&tries| try_exchange(table, index, spare, tries >= UNFORCED_TRIES_MAX));
-            index::restart_transaction();
+            (0..).find(|&tries| try_exchange(table, index, spare, tries >= PATIENT_TRIES));
+            index::start_afresh();
         }
         pg_sys::UnlockRelationIdForSession(&mut lock, mode);
     }
@@ -134,7 +128,7 @@ fn build_spare(table: Oid, index: Oid) -> Oid {
         let with_snapshot = |run: &mut dyn FnMut()| {
             pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
             run();
-            index::restart_transaction();
+            index::start_afresh();
         };
         let mut spare = Oid::INVALID;
         with_snapshot(&mut || {
@@ -145,9 +139,9 @@ fn build_spare(table: Oid, index: Oid) -> Oid {
             as_owner(table, || {
                 spare = pg_sys::index_concurrently_create_copy(heap, index, space, name)
             });
-            IndexStage::Spare.set(spare);
+            Stage::Spare.set(spare);
             // The worker waits for this lock, and then watches the spare until it is gone.
-            claims::lock_schema_commits(pg_sys::ExclusiveLock);
+            claims::lock_replay(pg_sys::ExclusiveLock);
             worker::wake();
         });
         steps::await_lockers(table, pg_sys::ShareLock);
@@ -166,11 +160,10 @@ fn build_spare(table: Oid, index: Oid) -> Oid {
     }
 }
 
-/// Runs `run` as the table's owner. Copying an index evaluates the calls on constants in its
-/// expressions.
+/// Copying an index folds the calls in its expressions.
 fn as_owner(table: Oid, run: impl FnOnce()) {
     let owner = Class::of(table).expect("it is locked").0.relowner;
-    let restricted = || as_role(owner, pg_sys::SECURITY_RESTRICTED_OPERATION, run);
+    let restricted = || crate::schema::as_role(owner, pg_sys::SECURITY_RESTRICTED_OPERATION, run);
     catalog::with_settings(&[], restricted);
 }
 
@@ -180,17 +173,17 @@ fn try_exchange(table: Oid, index: Oid, spare: Oid, is_forced: bool) -> bool {
     let owner =
         catalog::query_oids(c"SELECT oid FROM pg_class WHERE reltoastrelid = $1[1]", &[table]);
     let tables = [owner, vec![table]].concat();
-    index::restart_transaction();
+    index::start_afresh();
     let mode = pg_sys::AccessExclusiveLock;
     tables.iter().for_each(|&it| fences::await_holders(it, mode));
     let lock = |&table: &Oid| {
-        if is_forced || fences::uses_gates() {
+        if is_forced {
             return steps::lock_by_force(table, mode);
         }
         // An applier would take the lock away. The fence holds its writers up, and aborts none.
         let is_free = fences::lasting_holders(table, mode).is_empty();
         is_free && {
-            fences::raise_after_lock([table]);
+            fences::behind_lock([table]);
             steps::lock_briefly(table, mode)
         }
     };
@@ -216,8 +209,7 @@ fn exchange_files(index: Oid, spare: Oid) {
         let [one, other] =
             rows.map(|row| &mut *pg_sys::GETSTRUCT(row).cast::<pg_sys::FormData_pg_class>());
         std::mem::swap(&mut one.relfilenode, &mut other.relfilenode);
-        one.relpages = other.relpages;
-        one.reltuples = other.reltuples;
+        (one.relpages, one.reltuples) = (other.relpages, other.reltuples);
         for row in rows {
             pg_sys::CatalogTupleUpdate(classes.as_ptr(), &mut (*row).t_self, row);
         }

@@ -7,39 +7,35 @@
 use interlock_changes::schema::Schema;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
-use super::{index, maintenance, rebuild, steps, unique};
-use crate::capture::transaction;
-use crate::data::table::IndexStage;
-use crate::pg::backend::Local;
-use crate::pg::catalog::{self, Class, resolve};
-use crate::pg::compat;
-use crate::pg::error::refuse;
-use crate::pg::tree::{Tree, option_is_on};
-use crate::pg::utility::Utility;
-use crate::schema::claims::fences;
-use crate::schema::record::alter_table;
-use crate::schema::record::targets::Targets;
+use super::{Stage, rebuild, steps, unique};
+use crate::backend::Local;
+use crate::error::refuse;
+use crate::hooks::Utility;
+use crate::schema::catalog::{self, Class, resolve};
+use crate::schema::targets::Targets;
+use crate::schema::tree::{Tree, each, option_is_on};
+use crate::schema::{alter_table, fences, index, maintenance};
+use crate::transaction;
 
 /// PostgreSQL is running a `REINDEX`.
 static IS_RUNNING: Local<bool> = Local::new(false);
 
-/// Runs a client's `REINDEX`, and then has the other members try their unfinished indexes again.
 pub fn run(utility: &Utility) {
-    let tree = utility.tree();
+    let tree = Tree(utility.node());
     let request = tree.get::<pg_sys::ReindexStmt>().expect("chosen by its tag");
-    let is_concurrent = option_is_on(request.params(), "concurrently");
+    let is_concurrent = option_is_on(request.params, "concurrently");
     if let Some(index) = abandoned_target(utility) {
         return unique::complete(index);
     }
-    let is_temporary = Targets::of(tree).persistence().temporary;
+    let is_temporary = Targets::of(tree).places().temporary;
     if let Some(indexes) = is_concurrent.then(|| rebuild::indexes_for(request)).flatten() {
         let command = c"REINDEX CONCURRENTLY".as_ptr();
         // SAFETY: it only raises an error or returns.
         unsafe { pg_sys::PreventInTransactionBlock(utility.is_top_level(), command) };
-        transaction::around_ddl(|| indexes.into_iter().for_each(rebuild::rebuild));
+        transaction::excused(|| indexes.into_iter().for_each(rebuild::rebuild));
     } else {
-        fences::raise_before_lock(Targets::of(tree).families());
-        let run = || fences::across_commits(|| transaction::around_ddl(|| utility.run()));
+        fences::ahead_of_lock(Targets::of(tree).families());
+        let run = || fences::across_commits(|| transaction::excused(|| utility.run()));
         IS_RUNNING.during(true, run);
         refuse_if_ahead_of_log();
     }
@@ -51,13 +47,13 @@ pub fn run(utility: &Utility) {
 /// The index that a `REINDEX INDEX` names, if its build or its drop was abandoned, and this
 /// statement can go on with it.
 fn abandoned_target(utility: &Utility) -> Option<Oid> {
-    let request = utility.tree().get::<pg_sys::ReindexStmt>()?;
-    let index = resolve(request.relation())?;
+    let request = Tree(utility.node()).get::<pg_sys::ReindexStmt>()?;
+    let index = resolve(Tree::of(request.relation))?;
     // SAFETY: these only read the transaction's state and the catalogs.
     let is_possible = unsafe {
         request.kind == pg_sys::ReindexObjectType::REINDEX_OBJECT_INDEX
-            && IndexStage::of(index).awaits_log()
-            && compat::owns_relation(index)
+            && Stage::of(index).awaits_log()
+            && pg_sys::pg_class_ownercheck(index, pg_sys::GetUserId())
             && !pg_sys::XactReadOnly
     };
     is_possible.then(|| {
@@ -68,8 +64,7 @@ fn abandoned_target(utility: &Utility) -> Option<Oid> {
     })
 }
 
-/// Refuses to commit a `REINDEX` that has made an index valid ahead of the log. It is called before
-/// each commit of a client's, since `REINDEX` commits on its way.
+/// Called before each commit of a client's, since `REINDEX` commits on its way.
 pub fn before_commit() {
     // SAFETY: a transaction is running.
     let own_id = || unsafe { pg_sys::GetTopTransactionIdIfAny() };
@@ -89,8 +84,7 @@ fn is_changed_by_us(index: Oid) -> bool {
 fn refuse_if_ahead_of_log() {
     // SAFETY: a transaction is running.
     unsafe { pg_sys::CommandCounterIncrement() };
-    let changed =
-        IndexStage::find(IndexStage::awaits_log).into_iter().find(|&it| is_changed_by_us(it));
+    let changed = Stage::find(Stage::awaits_log).into_iter().find(|&it| is_changed_by_us(it));
     if let Some(index) = changed.and_then(Class::of) {
         refuse(
             format!("cannot reindex unfinished index \"{}\" this way", index.name().relation),
@@ -101,7 +95,7 @@ fn refuse_if_ahead_of_log() {
 
 /// The spares on this member.
 pub fn spares() -> Vec<Oid> {
-    IndexStage::find(|stage| stage == IndexStage::Spare)
+    Stage::find(|stage| stage == Stage::Spare)
 }
 
 /// Drops a spare that a failed `REINDEX` has left, without making anybody wait. It does nothing
@@ -109,17 +103,17 @@ pub fn spares() -> Vec<Oid> {
 pub fn drop_if_abandoned(spare: Oid) {
     let table = catalog::table_of(spare);
     let is_abandoned = || {
-        index::restart_transaction();
+        index::start_afresh();
         let lock = pg_sys::ShareUpdateExclusiveLock as _;
         // SAFETY: any OID may be locked.
         let is_locked = unsafe { pg_sys::ConditionalLockRelationOid(table, lock) };
-        is_locked && IndexStage::of(spare) == IndexStage::Spare
+        is_locked && Stage::of(spare) == Stage::Spare
     };
     if !is_abandoned() {
         return;
     }
     index::set_valid(spare, false);
-    index::set_maintained(spare, false);
+    index::edit(spare, |it| (it.indisready, it.indislive) = (false, false));
     if is_abandoned() {
         steps::await_lockers(table, pg_sys::AccessExclusiveLock);
         steps::delete(spare);
@@ -129,7 +123,7 @@ pub fn drop_if_abandoned(spare: Oid) {
 /// Drops the spares that a statement would turn into lasting indexes, by copying or rebuilding them.
 pub fn before_replay(tree: Tree) {
     let mut tables = copied_tables(tree);
-    if alter_table::rebuilds_column(tree) {
+    if !alter_table::of_kind(tree, pg_sys::AlterTableType::AT_AlterColumnType).is_empty() {
         tables.extend(Targets::of(tree).families());
     }
     drop_spares_of(&tables);
@@ -140,7 +134,7 @@ pub fn drop_all_spares() {
     drop_spares_of(&spares().into_iter().map(catalog::table_of).collect::<Vec<_>>());
 }
 
-/// Drops the spares of these tables. In a replay this cancels any `REINDEX` of them.
+/// In a replay this cancels any `REINDEX` of these tables.
 fn drop_spares_of(tables: &[Oid]) {
     if tables.is_empty() {
         return;
@@ -158,12 +152,11 @@ fn drop_spares_of(tables: &[Oid]) {
 /// The tables whose indexes a statement copies with `LIKE`.
 fn copied_tables(tree: Tree) -> Vec<Oid> {
     if let Some(schema) = tree.get::<pg_sys::CreateSchemaStmt>() {
-        return schema.schemaElts().items().flat_map(copied_tables).collect();
+        return each(schema.schemaElts).flat_map(copied_tables).collect();
     }
-    let elements =
-        tree.get::<pg_sys::CreateStmt>().into_iter().flat_map(|it| it.tableElts().items());
+    let elements = tree.get::<pg_sys::CreateStmt>().into_iter().flat_map(|it| each(it.tableElts));
     let likes = elements.filter_map(Tree::get::<pg_sys::TableLikeClause>);
     let indexes = pg_sys::TableLikeOption::CREATE_TABLE_LIKE_INDEXES;
     let copies = likes.filter(|it| it.options & indexes != 0);
-    copies.filter_map(|it| resolve(it.relation())).collect()
+    copies.filter_map(|it| resolve(Tree::of(it.relation))).collect()
 }

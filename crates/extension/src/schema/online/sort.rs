@@ -6,14 +6,26 @@ use std::ffi::c_void;
 use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, Oid};
 use pgrx::{PgRelation, pg_guard};
 
-use super::index;
-use crate::data::table::Entry;
-use crate::pg::backend::{Local, Scratch, as_role};
-use crate::pg::catalog::{self, null};
-use crate::pg::rethrow;
-use crate::pg::sys::unguarded;
+use crate::backend::{Local, Scratch};
+use crate::passage;
+use crate::schema::catalog::{self, null};
+use crate::schema::{as_role, index};
+use crate::table::Entry;
 
 type Sort = *mut pg_sys::Tuplesortstate;
+
+// Declared again, because pgrx's wrappers would strip the constraint's name from the error.
+unsafe extern "C-unwind" {
+    fn tuplesort_putindextuplevalues(
+        sort: Sort,
+        index: pg_sys::Relation,
+        place: pg_sys::ItemPointer,
+        values: *mut Datum,
+        nulls: *mut bool,
+    );
+    fn tuplesort_performsort(sort: Sort);
+    fn tuplesort_getindextuple(sort: Sort, forward: bool) -> pg_sys::IndexTuple;
+}
 
 /// The sort that is being fed. PostgreSQL's callbacks have no room for it.
 static FED: Local<Sort> = Local::new(std::ptr::null_mut());
@@ -45,11 +57,9 @@ fn sort(
             0,
         );
         FED.during(sort, scan);
-        rethrow::call(|| unguarded::tuplesort_performsort(sort));
+        passage::call(|| tuplesort_performsort(sort));
         // Sorted runs on disk meet only as they are read.
-        while let Some(entry) =
-            rethrow::call(|| unguarded::tuplesort_getindextuple(sort, true)).as_mut()
-        {
+        while let Some(entry) = passage::call(|| tuplesort_getindextuple(sort, true)).as_mut() {
             pgrx::check_for_interrupts!();
             take(entry);
         }
@@ -60,8 +70,6 @@ fn sort(
     as_role(owner, pg_sys::SECURITY_RESTRICTED_OPERATION, || index::as_for_rows(table, run));
 }
 
-/// Adds an entry to the running sort.
-///
 /// # Safety
 /// It is called from a [`sort`]'s scan, with an entry for that index.
 unsafe fn feed(
@@ -72,18 +80,12 @@ unsafe fn feed(
 ) {
     let sort = FED.get();
     // SAFETY: as the caller promises.
-    unsafe {
-        rethrow::call(|| {
-            unguarded::tuplesort_putindextuplevalues(sort, index, place, values, nulls)
-        })
-    };
+    unsafe { passage::call(|| tuplesort_putindextuplevalues(sort, index, place, values, nulls)) };
 }
 
 /// Raises `23505` if the index is unique, and the transaction's snapshot sees two rows with the same
 /// key. It reads only the table, and waits for no writer.
 pub fn check_unique(index: Oid) {
-    /// # Safety
-    /// As for [`feed`].
     #[pg_guard]
     unsafe extern "C-unwind" fn on_row(
         index: pg_sys::Relation,
@@ -108,7 +110,7 @@ pub fn check_unique(index: Oid) {
             let info = pg_sys::BuildIndexInfo(keys);
             (*info).ii_Concurrent = true;
             let scan = (*table.rd_tableam).index_build_range_scan.expect("a heap can be scanned");
-            rethrow::call(|| {
+            passage::call(|| {
                 scan(heap, keys, info, true, false, false, 0, all, Some(on_row), null(), null())
             });
         };
@@ -126,7 +128,7 @@ pub fn check_unique(index: Oid) {
 pub fn insert_in_order(table: &PgRelation, index: &PgRelation, scan: impl FnOnce()) {
     let memory = Scratch::new();
     let scan = || {
-        let _redirect = InsertRedirect::begin(index);
+        let _diversion = Diversion::begin(index);
         scan();
     };
     // SAFETY: the entry was formed for this index, and a B-tree does not read the `IndexInfo`.
@@ -153,15 +155,13 @@ pub fn insert_in_order(table: &PgRelation, index: &PgRelation, scan: impl FnOnce
 }
 
 /// While this lasts, what this backend inserts into an index goes to [`feed`] instead.
-struct InsertRedirect<'a> {
+struct Diversion<'a> {
     index: &'a PgRelation,
     insert: pg_sys::aminsert_function,
 }
 
-impl<'a> InsertRedirect<'a> {
+impl<'a> Diversion<'a> {
     fn begin(index: &'a PgRelation) -> Self {
-        /// # Safety
-        /// As for [`feed`].
         #[pg_guard]
         #[allow(clippy::too_many_arguments)]
         unsafe extern "C-unwind" fn on_insert(
@@ -183,7 +183,7 @@ impl<'a> InsertRedirect<'a> {
     }
 }
 
-impl Drop for InsertRedirect<'_> {
+impl Drop for Diversion<'_> {
     fn drop(&mut self) {
         // SAFETY: the index is still open.
         unsafe { (*(*self.index.as_ptr()).rd_indam).aminsert = self.insert };

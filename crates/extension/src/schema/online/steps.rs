@@ -6,37 +6,28 @@ use std::time::Duration;
 use interlock_changes::footprint::{Footprint, Subject};
 use interlock_changes::schema::{IndexStep, Name, Schema};
 use interlock_changes::{Change, keys};
-use interlock_link::{Attempt, BackendRpc, Report};
+use interlock_link::{Ask, Attempt, Report};
 use interlock_writeset::{Claim, Position, Verdict, WriteSet};
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
-use super::{index, worker};
-use crate::capture::{lock_client, transaction};
-use crate::data::table::{IndexStage, Table};
-use crate::pg::catalog::{self, Class};
-use crate::pg::error::fail;
-use crate::pg::lock_queue::relation_tag;
-use crate::pg::subtransaction::Subtransaction;
-use crate::pg::{compat, link};
-use crate::schema::claims::fences::{self, OnBusy};
-use crate::schema::claims::{self, lock_transfer};
-use crate::schema::replay::resend;
+use super::Stage;
+use crate::apply::relation_tag;
+use crate::error::fail;
+use crate::schema::catalog::{self, Class};
+use crate::schema::subtransaction::Subtransaction;
+use crate::schema::{claims, fences, index, resend, worker};
+use crate::table::Table;
+use crate::{compat, link, session, transaction};
 
-/// How often a step is submitted before the client is told. It loses only to other schema changes.
+/// A step loses only to other schema changes. It is submitted this often before the client is told.
 const TRIES_MAX: usize = 100;
 
 /// How long readers and writers may queue behind one try at a lock.
-const QUEUE_TIME_MAX: Duration = Duration::from_millis(50);
+const QUEUE_TIME_MAX: &str = "50ms";
 
-/// Likewise for the first try behind gates. Past the longer time, it queues for good.
-const GATE_TIME_MIN: Duration = Duration::from_millis(250);
-const GATE_TIME_MAX: Duration = Duration::from_secs(60);
-
-/// How often [`lock_by_force`] rolls a table's holders back before it gives up.
 const FORCED_TRIES_MAX: usize = 5;
 
-/// How long a writer that has handed off is given to reach the log.
 const HAND_OFF_GRACE: Duration = Duration::from_millis(250);
 
 /// Commits one step, as a job of its own. The running transaction is ended, and another begun.
@@ -45,44 +36,35 @@ pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
     for _ in 0..TRIES_MAX {
         let table = catalog::table_of(index);
         if step == IndexStep::Restart {
-            fences::raise_before_lock([table]);
-        } else if step == IndexStep::Enforce && fences::uses_gates() {
-            // Any writer in flight would lose to it.
-            lock_at_gates(table, pg_sys::ShareLock);
+            fences::ahead_of_lock([table]);
         }
         let seen = claims::settled_position();
-        let (Some(class), Some(table)) = (Class::of(index), Class::of(table)) else {
-            fail_concurrent_change()
-        };
+        let (Some(class), Some(table)) = (Class::of(index), Class::of(table)) else { interfered() };
         check();
-        let name = class.name();
-        let late_claims = claims_of(step, &class, &table, seen);
+        let (name, late_claims) = (class.name(), claims_of(step, &class, &table, seen));
         let job = Some(transaction::job_spec(label(step)));
         let fence = transaction::fence();
         let set = WriteSet { snapshot: seen, late_claims, fence, job, ..WriteSet::default() };
         if commit(Schema::Index { index: name, step }, set) {
             // From now on the gateway must not run the client's statement again.
-            return link::tell_gateway(&Report::IndexLogged);
+            return session::tell_gateway(&Report::IndexLogged);
         }
     }
-    fail_concurrent_change()
+    interfered()
 }
 
 /// Ends the running transaction, submits a job, and says whether that committed. The backend holds
 /// no lock or snapshot meanwhile, and has begun another transaction afterwards.
 pub fn commit(change: Schema, set: WriteSet) -> bool {
-    if set.fence.is_some() {
-        lock_transfer::offer_if_locking();
-    }
-    fences::across_commits(index::restart_transaction);
-    let verdict = claims::commit_separately(&Change::Schema(change), set);
-    index::restart_transaction();
+    fences::across_commits(index::start_afresh);
+    let verdict = claims::commit_apart(&Change::Schema(change), set);
+    index::start_afresh();
     claims::settled_position();
     verdict == Verdict::Commit
 }
 
 /// Raises the error for an index that somebody else changed between two steps.
-pub fn fail_concurrent_change() -> ! {
+pub fn interfered() -> ! {
     fail(
         PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
         "could not finish, because the index or its table was changed concurrently",
@@ -97,8 +79,7 @@ fn label(step: IndexStep) -> &'static str {
     }
 }
 
-/// The claims of a step. A step shares its table as a writer does, so it excludes only other
-/// changes to the table.
+/// A step shares its table as a writer does, so it excludes only other changes to the table.
 fn claims_of(
     step: IndexStep,
     index: &Class,
@@ -133,8 +114,7 @@ fn claims_of(
     claims
 }
 
-/// Whether the index is part of what its table's reference keys are made of. Without a primary key,
-/// a row's reference key is made of the columns of all unique indexes.
+/// Without a primary key, a row's reference key is made of the columns of all unique indexes.
 fn shapes_reference_keys(index: Oid, table: Oid) -> bool {
     let relation = catalog::open(table, pg_sys::AccessShareLock);
     // SAFETY: the table is open and locked.
@@ -157,14 +137,13 @@ pub fn apply(name: &Name, step: IndexStep, attempt: Attempt) {
         // Only a courtesy. Those whom it does not wait for lose by their claim.
         IndexStep::Enforce if attempt == Attempt::Trial => await_writers(table),
         IndexStep::Enforce => {}
-        IndexStep::Validate if IndexStage::of(index) == IndexStage::Filled => mark_validated(index),
-        IndexStep::Validate => leave_to_worker(index),
-        IndexStep::ValidateEmptied => mark_validated(index),
+        IndexStep::Validate => validate(index, Stage::of(index) == Stage::Filled),
+        IndexStep::ValidateEmptied => validate(index, true),
         IndexStep::Invalidate => invalidate(index),
         IndexStep::AwaitReaders => await_lockers(table, pg_sys::AccessExclusiveLock),
         IndexStep::Disable => {
             invalidate(index);
-            index::set_maintained(index, false);
+            index::edit(index, |it| (it.indisready, it.indislive) = (false, false));
         }
         IndexStep::Drop => delete(index),
     }
@@ -179,60 +158,32 @@ pub fn await_writers_everywhere(table: Name) {
     let _ = commit(Schema::AwaitWriters(table), set);
 }
 
-/// Does this member's part of [`await_writers_everywhere`]. Only a trial waits.
 pub fn apply_await_writers(table: &Name, attempt: Attempt) {
     catalog::find(table).filter(|_| attempt == Attempt::Trial).into_iter().for_each(await_writers);
 }
 
 /// Fences a table and locks it, for a statement that must not keep others queued. Whoever holds it
-/// for longer than a moment is rolled back, unless there are gates. Returns false if even that did not
-/// free it.
+/// for longer than a moment is rolled back. Returns false if even that did not free it.
 pub fn lock_by_force(table: Oid, mode: u32) -> bool {
-    if fences::uses_gates() && Class::of(table).is_some_and(|it| it.is_lockable()) {
-        lock_at_gates(table, mode);
-        return true;
-    }
-    fences::raise_after_lock([table]);
+    fences::behind_lock([table]);
     (0..FORCED_TRIES_MAX).any(|_| {
-        let before = compat::lock_holders(table, mode);
-        let seen_at = crate::pg::backend::now();
+        let (before, seen_at) = (compat::lock_holders(table, mode), crate::backend::now());
         if lock_briefly(table, mode) {
             return true;
         }
         let holders = compat::lock_holders(table, mode).into_iter();
         let pids = holders.filter(|it| before.contains(it)).map(|it| it.pid).collect();
-        link::call(&BackendRpc::RollBack { pids, seen_at_nanos: seen_at.as_nanos() as u64 });
+        link::ask(&Ask::RollBack { pids, seen_at_nanos: seen_at.as_nanos() as u64 });
         false
     })
 }
 
-/// Queues for a lock on every member, for twice as long at each try. In between it stops nobody.
-fn lock_at_gates(table: Oid, mode: u32) {
-    let lock = || drop(fences::lock_everywhere(&[(table, mode)], OnBusy::Wait));
-    let mut timeout = GATE_TIME_MIN;
-    while lock_client::timeout().is_none_or(|limit| timeout < limit) && timeout < GATE_TIME_MAX {
-        if within(timeout, lock) {
-            return;
-        }
-        for _ in 0..timeout.as_millis() {
-            std::thread::sleep(Duration::from_millis(1));
-            pgrx::check_for_interrupts!();
-        }
-        timeout *= 2;
-    }
-    lock();
-}
-
 /// Queues for a lock for a moment only, and says whether it was granted.
 pub fn lock_briefly(table: Oid, mode: u32) -> bool {
-    within(QUEUE_TIME_MAX, || drop(catalog::open(table, mode)))
-}
-
-/// Says whether `lock` got its locks with this `lock_timeout`.
-fn within(timeout: Duration, lock: impl Fn()) -> bool {
     PgTryBuilder::new(AssertUnwindSafe(|| {
         let subtransaction = Subtransaction::begin();
-        catalog::with_settings(&[("lock_timeout", &timeout.as_millis().to_string())], &lock);
+        let lock = || drop(catalog::open(table, mode));
+        catalog::with_settings(&[("lock_timeout", QUEUE_TIME_MAX)], lock);
         subtransaction.keep();
         true
     }))
@@ -277,23 +228,21 @@ pub fn delete(index: Oid) {
     }
 }
 
-/// Gives a disabled index an empty file, and has writers maintain it again.
 fn restart(table: Oid, index: Oid) {
     let relation = catalog::open(table, pg_sys::ShareLock);
     compat::set_new_file(&catalog::open(index, pg_sys::AccessExclusiveLock));
-    index::set_maintained(index, true);
+    index::edit(index, |it| (it.indisready, it.indislive) = (true, true));
     resend::without_calls(|| index::as_for_rows(&relation, || index::build_empty(table, index)));
     invalidate(index);
 }
 
-/// Adds the older rows to an index. A failure aborts a trial. Once the step has committed, it costs
-/// this member only the index.
+/// A failure aborts a trial. Once the step has committed, it costs this member only the index.
 fn fill(index: Oid, attempt: Attempt) {
     let run = || {
         index::add_older_rows(index);
         // The new version of this row tells writers which snapshots are too old to be trusted.
         index::edit(index, |it| it.indcheckxmin = true);
-        IndexStage::Filled.set(index);
+        Stage::Filled.set(index);
     };
     if attempt == Attempt::Trial {
         return run();
@@ -303,29 +252,21 @@ fn fill(index: Oid, attempt: Attempt) {
         subtransaction.keep();
     });
     if let Err(error) = outcome {
-        IndexStage::Flawed.set(index);
+        Stage::Flawed.set(index);
         index::report_invalid(index, &error);
     }
 }
 
-fn mark_validated(index: Oid) {
-    index::set_valid(index, true);
-    IndexStage::Settled.set(index);
-}
-
-/// The log has validated an index that lacks entries on this member. It stays invalid here until
-/// the maintenance worker can finish it.
-fn leave_to_worker(index: Oid) {
-    index::set_valid(index, false);
-    IndexStage::Settled.set(index);
-    worker::retry_indexes();
+fn validate(index: Oid, is_complete: bool) {
+    index::set_valid(index, is_complete);
+    Stage::Settled.set(index);
+    if !is_complete {
+        worker::retry_indexes();
+    }
 }
 
 fn invalidate(index: Oid) {
     index::set_valid(index, false);
-    index::edit(index, |it| {
-        it.indisclustered = false;
-        it.indisreplident = false;
-    });
-    IndexStage::Unfilled.set(index);
+    index::edit(index, |it| (it.indisclustered, it.indisreplident) = (false, false));
+    Stage::Unfilled.set(index);
 }

@@ -6,13 +6,12 @@ use interlock_changes::schema::{IndexStep, Schema};
 use pgrx::pg_sys::{Oid, SysCacheIdentifier, TransactionId};
 use pgrx::{PgSqlErrorCode, PgTryBuilder};
 
-use super::{index, sort, steps};
-use crate::capture::transaction;
-use crate::data::table::IndexStage;
-use crate::pg::catalog::{self, Class};
-use crate::pg::subtransaction::Subtransaction;
-use crate::schema::record::effects::observe;
-use crate::schema::replay::resend;
+use super::{Stage, sort, steps};
+use crate::schema::catalog::{self, Class};
+use crate::schema::subtransaction::Subtransaction;
+use crate::schema::watch::watch;
+use crate::schema::{index, resend};
+use crate::transaction;
 
 /// Makes an index valid that awaits the log, at whichever stage it was left.
 pub fn complete(index: Oid) {
@@ -22,21 +21,20 @@ pub fn complete(index: Oid) {
     }
     // This first look fails early, and shows whether the other members can compute the entries.
     resend::forget_folded(vec![index]);
-    if transaction::around_ddl(|| observe(|| check_or_disable(index))).left_sandbox {
+    if transaction::excused(|| watch(|| check_or_disable(index))).left_sandbox {
         return index::send_entries(index, || {
             sort::check_unique(index);
-            let index = Class::of(index).unwrap_or_else(|| steps::fail_concurrent_change()).name();
+            let index = Class::of(index).unwrap_or_else(|| steps::interfered()).name();
             Some(Schema::Index { index, step: IndexStep::ValidateEmptied })
         });
     }
     steps::submit(index, IndexStep::Fill, || {
-        require(IndexStage::of(index).awaits_log() && !is_disabled())
+        require(Stage::of(index).awaits_log() && !is_disabled())
     });
 
     // Every member's index must stay complete from here until it is valid.
     let filled = version(index);
-    let is_untouched =
-        || require(IndexStage::of(index) == IndexStage::Filled && version(index) == filled);
+    let is_untouched = || require(Stage::of(index) == Stage::Filled && version(index) == filled);
     steps::submit(index, IndexStep::Enforce, is_untouched);
     check_or_disable(index);
     steps::submit(index, IndexStep::Validate, is_untouched);
@@ -44,7 +42,7 @@ pub fn complete(index: Oid) {
 
 fn require(is_as_expected: bool) {
     if !is_as_expected {
-        steps::fail_concurrent_change();
+        steps::interfered();
     }
 }
 
@@ -66,7 +64,7 @@ fn check_or_disable(index: Oid) {
         subtransaction.keep();
     }))
     .catch_when(PgSqlErrorCode::ERRCODE_UNIQUE_VIOLATION, |error| {
-        steps::submit(index, IndexStep::Disable, || require(IndexStage::of(index).awaits_log()));
+        steps::submit(index, IndexStep::Disable, || require(Stage::of(index).awaits_log()));
         error.rethrow()
     })
     .execute();

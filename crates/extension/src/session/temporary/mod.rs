@@ -1,23 +1,24 @@
 //! Temporary objects. They pin the backend, and a hand-off rolls back changes to them.
 //!
-//! So a transaction that changes them commits in place. [`TemporaryChanges`] keeps their files through the
+//! So a transaction that changes them commits in place. [`Changes`] keeps their files through the
 //! rollback, and after the verdict makes their catalog rows and their tuples those of a local
 //! transaction. No statement is run again, and every object keeps its OID. `../README.md` has the argument.
 
-mod catalog_copy;
 mod files;
+mod image;
 mod references;
 mod tuples;
 
 use pgrx::pg_sys::{self, Oid};
 
-use self::catalog_copy::{CatalogCopy, Object};
+use self::image::{Image, Object};
 use self::references::References;
 use self::tuples::Writers;
-use crate::pg::backend::Local;
-use crate::pg::catalog::{self, Class};
-use crate::pg::compat;
-use crate::pg::utility::Utility;
+use crate::backend::Local;
+use crate::compat;
+use crate::hooks::Utility;
+use crate::schema::catalog::{self, Class};
+use crate::schema::tree::Tree;
 
 /// Whether the last commit left any object, and whether the committing transaction leaves any.
 static COMMITTED: Local<bool> = Local::new(false);
@@ -27,7 +28,6 @@ static PENDING: Local<Option<bool>> = Local::new(None);
 /// that in no catalog, and forgets it at a rollback.
 static EMPTIED_ON_COMMIT: Local<Vec<Oid>> = Local::new(Vec::new());
 
-/// Whether the session had any temporary object at its last commit.
 pub fn any() -> bool {
     COMMITTED.get()
 }
@@ -35,9 +35,15 @@ pub fn any() -> bool {
 /// Removes PostgreSQL's check of `temp_buffers`, which turns down a change once the backend has
 /// used a temporary table, even for another client. The number is read only at that first use.
 pub fn allow_any_buffer_count() {
-    let setting = crate::pg::settings::builtin(c"temp_buffers").cast::<pg_sys::config_int>();
+    let setting = crate::settings::builtin(c"temp_buffers").cast::<pg_sys::config_int>();
     // SAFETY: the setting is of this kind, and its check leaves nothing for an assign hook.
     unsafe { (*setting).check_hook = None };
+}
+
+/// Has the objects counted again at commit.
+pub fn touch() {
+    // SAFETY: a plain global, whose only other effect is on two-phase commit.
+    unsafe { pg_sys::MyXactFlags |= pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32 };
 }
 
 fn is_touched() -> bool {
@@ -45,9 +51,9 @@ fn is_touched() -> bool {
     unsafe { pg_sys::MyXactFlags & pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32 != 0 }
 }
 
-/// Runs a `CREATE TABLE` or `CREATE TABLE AS`, and notes a table that is `ON COMMIT DELETE ROWS`.
+/// Wraps `CREATE TABLE` and `CREATE TABLE AS`.
 pub fn around_creation(utility: &Utility, run: impl FnOnce()) {
-    let tree = utility.tree();
+    let tree = Tree(utility.node());
     // SAFETY: `CREATE TABLE AS` always says into what.
     let into = tree.get::<pg_sys::CreateTableAsStmt>().map(|it| unsafe { &*it.into });
     let target = tree.get::<pg_sys::CreateStmt>().map(|it| (it.relation, it.oncommit));
@@ -65,14 +71,12 @@ pub fn around_creation(utility: &Utility, run: impl FnOnce()) {
     EMPTIED_ON_COMMIT.with(|tables| tables.extend(created));
 }
 
-/// Finds out whether the commit leaves any temporary object.
 pub fn before_local_commit() {
     if is_touched() {
         PENDING.set(Some(any_after_commit()));
     }
 }
 
-/// Takes that answer over, if the transaction committed.
 pub fn after_transaction(committed: bool) {
     EMPTIED_ON_COMMIT.with(Vec::clear);
     if let Some(any) = PENDING.with(Option::take).filter(|_| committed) {
@@ -104,12 +108,7 @@ fn any_after_commit() -> bool {
 fn has_written_catalogs() -> bool {
     let mut found = false;
     // SAFETY: only compares the number.
-    let is_catalog = |table| unsafe { pg_sys::IsCatalogRelationOid(table) };
-    compat::written_tables(|table, _| {
-        if is_catalog(table) {
-            found = true;
-        }
-    });
+    compat::written_tables(|table, _| found |= unsafe { pg_sys::IsCatalogRelationOid(table) });
     found
 }
 
@@ -146,7 +145,7 @@ impl Schemas {
 }
 
 /// What a transaction has done to its session's temporary objects.
-pub struct TemporaryChanges {
+pub struct Changes {
     /// Unless it has changed only rows.
     definitions: Option<Definitions>,
     writers: Writers,
@@ -155,27 +154,27 @@ pub struct TemporaryChanges {
 }
 
 struct Definitions {
-    copy: CatalogCopy,
+    image: Image,
     references: References,
     emptied_on_commit: Vec<Oid>,
 }
 
-impl TemporaryChanges {
+impl Changes {
     /// Reads them from the committing transaction, if there are any.
     pub fn save() -> Option<Self> {
         let schemas = Schemas::own().filter(|_| have_changed())?;
         let mut tables = written_tables();
         let definitions = has_written_catalogs().then(|| {
-            let copy = with_snapshot(|| CatalogCopy::read(schemas));
+            let image = with_snapshot(|| Image::read(schemas));
             // A rewrite fills its new file under another OID, or without counting the rows.
-            let heaps = copy.classes().filter(is_heap).map(|class| class.0.oid);
+            let heaps = image.classes().filter(is_heap).map(|class| class.0.oid);
             tables.extend(heaps.filter(|&table| {
                 compat::has_file_of_this_transaction(&catalog::open(table, pg_sys::AccessShareLock))
             }));
-            let references = with_snapshot(|| References::of(&copy));
+            let references = with_snapshot(|| References::of(&image));
             let mut emptied_on_commit = EMPTIED_ON_COMMIT.with(std::mem::take);
             emptied_on_commit.retain(|&table| Class::of(table).is_some());
-            Definitions { references, copy, emptied_on_commit }
+            Definitions { references, image, emptied_on_commit }
         });
         Some(Self { definitions, writers: Writers::current(), tables })
     }
@@ -184,20 +183,20 @@ impl TemporaryChanges {
     /// must follow, unless the backend exits.
     pub fn preserve_files(&self) {
         if let Some(definitions) = &self.definitions {
-            files::preserve(&definitions.copy);
+            files::preserve(&definitions.image);
         }
     }
 
     /// Makes them the changes of the running transaction, which must commit.
     pub fn restore(self) {
-        crate::pg::backend::note_temporary_access();
-        if let Some(Definitions { copy, references, emptied_on_commit }) = self.definitions {
+        touch();
+        if let Some(Definitions { image, references, emptied_on_commit }) = self.definitions {
             let former = with_snapshot(|| {
                 references.lock_and_check();
-                files::check(&copy);
-                copy.restore()
+                files::check(&image);
+                image.restore()
             });
-            files::keep_only(&copy, &former);
+            files::keep_only(&image, &former);
             for table in emptied_on_commit {
                 let action = pg_sys::OnCommitAction::ONCOMMIT_DELETE_ROWS;
                 // SAFETY: the table exists again, and its first entry went with the rollback.
@@ -209,14 +208,13 @@ impl TemporaryChanges {
 
     /// Finishes their rollback. A transaction must be running.
     pub fn discard(self) {
-        if let Some(Definitions { copy, .. }) = self.definitions {
-            files::keep_only(&with_snapshot(|| CatalogCopy::read(copy.schemas)), &copy);
+        if let Some(Definitions { image, .. }) = self.definitions {
+            files::keep_only(&with_snapshot(|| Image::read(image.schemas)), &image);
         }
     }
 }
 
-/// Runs `run` with an active snapshot, without which the TOASTed values of a catalog row may not be
-/// used.
+/// A catalog row can have TOASTed values, which may be used only while a snapshot is active.
 fn with_snapshot<R>(run: impl FnOnce() -> R) -> R {
     // SAFETY: a transaction is running. After an error, its abort pops the snapshot.
     unsafe {

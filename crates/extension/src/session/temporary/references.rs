@@ -1,7 +1,7 @@
 //! The permanent objects on which a session's temporary objects depend.
 //!
 //! Between the rollback and the verdict, no catalog shows the new dependencies, so a schema change
-//! can break them. It can also cascade to an older object, which the copy would then bring back.
+//! can break them. It can also cascade to an older object, which the image would then bring back.
 //! So all of them are checked again afterwards.
 
 use std::collections::BTreeSet;
@@ -9,14 +9,11 @@ use std::collections::BTreeSet;
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Oid};
 
-use super::catalog_copy::{
-    CatalogCopy, Object, PG_CLASS, PG_DEPEND, PG_INHERITS, PG_SHDEPEND, PG_TYPE,
-};
-use crate::pg::error::{fail, refuse};
-use crate::pg::sys;
-use crate::pg::{catalog, compat};
+use super::image::{Image, Object, PG_CLASS, PG_DEPEND, PG_INHERITS, PG_SHDEPEND, PG_TYPE};
+use crate::compat;
+use crate::error::{fail, refuse};
+use crate::schema::catalog;
 
-/// The permanent objects and columns that must still be there after the verdict.
 #[derive(Default)]
 pub struct References {
     objects: BTreeSet<Object>,
@@ -33,30 +30,25 @@ struct Column {
 }
 
 impl References {
-    /// Lists what the copied objects depend on. It refuses the transaction if its own rollback
-    /// would break one.
-    pub fn of(copy: &CatalogCopy) -> Self {
+    /// Refuses the transaction if its own rollback would break one.
+    pub fn of(image: &Image) -> Self {
         let mut references = Self::default();
-        for row in &copy.rows {
+        for row in &image.rows {
             let object = match row.catalog {
-                PG_DEPEND => row.object_at(sys::Anum_pg_depend_refclassid),
-                PG_SHDEPEND => row.object_at(sys::Anum_pg_shdepend_refclassid),
-                PG_INHERITS => {
-                    Object { catalog: PG_CLASS, id: row.number_at(sys::Anum_pg_inherits_inhparent) }
-                }
+                PG_DEPEND => row.object_at(4),
+                PG_SHDEPEND => row.object_at(5),
+                PG_INHERITS => Object { catalog: PG_CLASS, id: row.number_at(2) },
                 _ => continue,
             };
-            if copy.objects.contains(&object) {
+            if image.objects.contains(&object) {
                 continue;
             }
             if row.is_new && (row.catalog == PG_INHERITS || is_tentative(object)) {
                 refuse_dependency();
             }
-            if row.catalog == PG_DEPEND && object.catalog == PG_CLASS {
-                let column = row.number_at(sys::Anum_pg_depend_refobjsubid) as i32;
-                if column > 0 {
-                    references.add_column(object.id.into(), column as i16, true);
-                }
+            if row.catalog == PG_DEPEND && object.catalog == PG_CLASS && row.number_at(6) as i32 > 0
+            {
+                references.add_column(object.id.into(), row.number_at(6) as i16, true);
             }
             references.add(object);
         }

@@ -8,13 +8,13 @@ use pgrx::PgRelation;
 use pgrx::pg_sys::{self, HeapTupleHeaderData, Oid, TransactionId};
 use rustc_hash::FxHashSet;
 
-use crate::pg::catalog;
+use crate::schema::catalog;
 
 /// The ids of a transaction and of its subtransactions that were not rolled back.
 pub struct Writers(FxHashSet<u32>);
 
 impl Writers {
-    /// Those of the running transaction. No subtransaction may be open.
+    /// No subtransaction may be open.
     pub fn current() -> Self {
         let mut children = std::ptr::null_mut();
         // SAFETY: PostgreSQL points `children` at as many ids as it says.
@@ -37,14 +37,12 @@ impl Writers {
             let heir = pg_sys::GetTopTransactionId();
             for block in 0..page_count(&table) {
                 let buffer = pg_sys::ReadBuffer(table.as_ptr(), block);
-                let page = pg_sys::BufferGetPage(buffer);
-                let mut is_changed = false;
+                let (page, mut is_changed) = (pg_sys::BufferGetPage(buffer), false);
                 for offset in 1..=pg_sys::PageGetMaxOffsetNumber(page) {
                     let item = pg_sys::PageGetItemId(page, offset);
-                    if (*item).lp_flags() == pg_sys::LP_NORMAL
-                        && self.restamp(&mut *pg_sys::PageGetItem(page, item).cast(), heir)
-                    {
-                        is_changed = true;
+                    if (*item).lp_flags() == pg_sys::LP_NORMAL {
+                        is_changed |=
+                            self.restamp(&mut *pg_sys::PageGetItem(page, item).cast(), heir);
                     }
                 }
                 if is_changed {
@@ -55,8 +53,7 @@ impl Writers {
         }
     }
 
-    /// Puts `heir` in a tuple's header where they had inserted or deleted it, and returns whether
-    /// they had. Their row locks stay released.
+    /// Returns whether they had inserted or deleted the tuple. Their row locks stay released.
     fn restamp(&self, tuple: &mut HeapTupleHeaderData, heir: TransactionId) -> bool {
         let has = |bits: u32| u32::from(tuple.t_infomask) & bits != 0;
         let has_deleter = !has(pg_sys::HEAP_XMAX_INVALID | pg_sys::HEAP_XMAX_LOCK_ONLY);
@@ -85,7 +82,6 @@ impl Writers {
     }
 }
 
-/// The number of pages in a table's main fork.
 pub fn page_count(table: &PgRelation) -> u32 {
     // SAFETY: the table is open.
     unsafe {

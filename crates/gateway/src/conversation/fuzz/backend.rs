@@ -26,7 +26,7 @@ pub struct ModelBackend {
     /// The message that it has begun to read, and the replies that it has not flushed.
     reading: Vec<u8>,
     unflushed: Vec<u8>,
-    status: TransactionStatus,
+    status: Status,
     statements: HashMap<Vec<u8>, String>,
     portals: HashMap<Vec<u8>, String>,
     /// The texts of the transaction's writes, which stand for its write set.
@@ -44,7 +44,7 @@ impl ModelBackend {
             socket_bytes,
             reading: Vec::new(),
             unflushed: Vec::new(),
-            status: TransactionStatus::Idle,
+            status: Status::Idle,
             statements: HashMap::new(),
             portals: HashMap::new(),
             writes: Vec::new(),
@@ -70,7 +70,7 @@ impl ModelBackend {
             rest = &rest[length..];
         }
         rest.is_empty()
-            && self.status == TransactionStatus::Idle
+            && self.status == Status::Idle
             && self.work.is_none()
             && self.writes.is_empty()
             && self.outgoing.len() + self.unflushed.len() == 0
@@ -151,16 +151,12 @@ impl ModelBackend {
                 self.put(CLOSE_COMPLETE, b"");
             }
             Request::FunctionCall { .. } => {
-                assert_eq!(
-                    self.status,
-                    TransactionStatus::Idle,
-                    "a session was adopted in a transaction"
-                );
+                assert_eq!(self.status, Status::Idle, "a session was adopted in a transaction");
                 self.put(b'V', &[0xff; 4]);
                 self.ready();
             }
             Request::Sync => {
-                if self.status == TransactionStatus::Idle && !self.writes.is_empty() {
+                if self.status == Status::Idle && !self.writes.is_empty() {
                     self.hand_off("");
                 }
                 self.ready();
@@ -172,7 +168,7 @@ impl ModelBackend {
     }
 
     fn refuses(&self, text: &str) -> bool {
-        self.status == TransactionStatus::FailedBlock && !matches!(text, "COMMIT" | "ROLLBACK")
+        self.status == Status::FailedBlock && !matches!(text, "COMMIT" | "ROLLBACK")
     }
 
     fn parse(&mut self, name: &[u8], text: String) {
@@ -230,13 +226,11 @@ impl ModelBackend {
         match tag {
             _ if text.contains("bad") => return self.fail("22012"),
             _ if text.contains("conflict") => return self.fail("40001"),
-            "BEGIN" => self.status = TransactionStatus::InBlock,
-            "COMMIT" if self.status != TransactionStatus::FailedBlock => {
-                self.status = TransactionStatus::Idle
-            }
+            "BEGIN" => self.status = Status::InBlock,
+            "COMMIT" if self.status != Status::FailedBlock => self.status = Status::Idle,
             "COMMIT" | "ROLLBACK" => {
                 tag = "ROLLBACK";
-                self.status = TransactionStatus::Idle;
+                self.status = Status::Idle;
                 self.writes.clear();
             }
             "SELECT" => {
@@ -245,8 +239,7 @@ impl ModelBackend {
             }
             _ => self.writes.push(text.to_owned()),
         }
-        let commits =
-            self.status == TransactionStatus::Idle && (self.is_in_query || tag == "COMMIT");
+        let commits = self.status == Status::Idle && (self.is_in_query || tag == "COMMIT");
         if commits && !self.writes.is_empty() {
             self.hand_off(tag);
         } else {
@@ -277,8 +270,8 @@ impl ModelBackend {
         self.flush();
         self.writes.clear();
         self.portals.clear();
-        if self.status == TransactionStatus::InBlock {
-            self.status = TransactionStatus::FailedBlock;
+        if self.status == Status::InBlock {
+            self.status = Status::FailedBlock;
         }
         self.skips_until_sync = true;
     }
@@ -291,7 +284,7 @@ impl ModelBackend {
 
     fn ready(&mut self) {
         self.skips_until_sync = false;
-        if self.status == TransactionStatus::Idle {
+        if self.status == Status::Idle {
             self.portals.clear();
         }
         put_ready_for_query(&mut self.unflushed, self.status);

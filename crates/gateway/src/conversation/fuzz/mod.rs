@@ -1,8 +1,8 @@
 //! Runs conversations against model backends that are slow, full or deaf to cancels, with the bytes
 //! moved in random pieces and the shell's interruptions at random moments.
 //!
-//! It checks that no conversation spins or hangs, that a backend is at rest whenever it goes back
-//! to the pool, that clients get only their own rows, and that no write commits twice.
+//! It checks that no conversation spins or hangs, that a backend is at rest whenever it goes back to
+//! the pool, that clients get only their own rows, and that no write commits twice.
 //! `INTERLOCK_FUZZ=100` runs a hundred times as many seeds, and `INTERLOCK_SEED=7` only that one.
 
 mod backend;
@@ -63,7 +63,7 @@ struct Client {
 /// What the clients share.
 struct World {
     random: StdRng,
-    idle: Vec<(ModelBackend, Box<BackendState>)>,
+    idle: Vec<(ModelBackend, Box<Backend>)>,
     committed: HashSet<String>,
 }
 
@@ -72,14 +72,14 @@ impl World {
         available.min(*[1, 7, 300, 16 << 10, 64 << 10].choose(&mut self.random).expect("sizes"))
     }
 
-    fn take_backend(&mut self) -> (ModelBackend, Box<BackendState>) {
+    fn take_backend(&mut self) -> (ModelBackend, Box<Backend>) {
         let socket_bytes = *[64, 4 << 10, 200 << 10].choose(&mut self.random).expect("sizes");
         self.idle
             .pop()
-            .unwrap_or_else(|| (ModelBackend::new(socket_bytes), Box::new(BackendState::new())))
+            .unwrap_or_else(|| (ModelBackend::new(socket_bytes), Box::new(Backend::new())))
     }
 
-    fn verdict_on(&mut self, write_set: &[u8]) -> Result<Verdict, CommitError> {
+    fn certify(&mut self, write_set: &[u8]) -> Result<Verdict, CommitError> {
         let outcome = match self.random.random_range(0..8) {
             0 | 1 => return Ok(Verdict::SnapshotTooOld),
             2 => Err(CommitError::Unknown),
@@ -99,8 +99,7 @@ impl Client {
             settings_bytes: 1,
             parsing: 0,
             consistency: None,
-            locking: number % 2 == 1,
-            read_committed: number % 2 == 1,
+            locking: false,
             retries: random.random_range(0..3),
             pinned: random.random_ratio(1, 8),
         };
@@ -117,18 +116,11 @@ impl Client {
         }
     }
 
-    /// Advances the conversation as the shell does after every input. A free backend is lent at
-    /// once.
+    /// Advances the conversation as the shell does after every input. A free backend is lent at once.
     fn settle(&mut self, world: &mut World) {
-        let service_state = ServiceState::Online;
-        let conditions = MemberConditions {
-            now: NOW,
-            service_state,
-            readable: true,
-            fresh: true,
-            has_current_schema: true,
-            drain: Drain::No,
-        };
+        let standing = Standing::Online;
+        let conditions =
+            Conditions { now: NOW, standing, readable: true, fresh: true, drain: Drain::No };
         self.conversation.quantum.renew();
         for _ in 0..LEASES_MAX {
             match self.conversation.advance(&conditions) {
@@ -150,11 +142,7 @@ impl Client {
     fn lease(&mut self, world: &mut World) {
         let (model, backend) = world.take_backend();
         self.backend = Some(model);
-        let only_prepares = self.conversation.can_prepare_apart();
         self.conversation.lease(backend);
-        if only_prepares {
-            self.conversation.give_back_after_preparing();
-        }
     }
 
     fn release(&mut self, world: &mut World) {
@@ -202,9 +190,7 @@ impl Client {
         match conversation.need {
             Need::Barrier => conversation.synchronized(conversation.received()),
             Need::Backend => self.lease(world),
-            Need::Verdict => {
-                conversation.on_verdict(world.verdict_on(&conversation.write_set()), NOW)
-            }
+            Need::Verdict => conversation.decided(world.certify(&conversation.write_set()), NOW),
             _ if conversation.quantum.is_exhausted() => conversation.quantum.grant(),
             _ => return false,
         }
@@ -242,7 +228,7 @@ impl Client {
             2 | 3 => conversation.evict(),
             4 | 5 => conversation.displace(),
             6 | 7 => conversation.cancel(),
-            8 | 9 => conversation.mark_long(),
+            8 | 9 => conversation.linger(),
             10 if conversation.need == Need::Backend => _ = conversation.shed(),
             11 => {
                 self.has_hung_up = true;

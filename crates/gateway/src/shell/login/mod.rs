@@ -1,6 +1,5 @@
 //! From a new connection to a session: TLS, the startup packet, SCRAM, and the session's settings.
 
-mod address;
 mod encryption;
 mod password;
 mod session;
@@ -10,31 +9,29 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_link::{Consistency, served_databases};
-use interlock_replicator::ServiceState;
-use interlock_wire::backend::{Authentication, put_backend_key_data};
-use interlock_wire::scram::ChannelBinding;
+use interlock_link::Consistency;
+use interlock_replicator::Standing;
+use interlock_wire::backend::put_backend_key_data;
+use interlock_wire::scram::Channel;
 use interlock_wire::startup::{Opening, Startup};
 use interlock_wire::{Diagnostic, Severity, Violation};
 use ring::digest::Digest;
-use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
-use self::address::check_address;
-pub use self::encryption::ClientStream;
-use self::encryption::{negotiate, read_opening};
+pub use self::encryption::Stream;
+use self::encryption::negotiate;
 use self::password::authenticate;
-pub use self::session::SessionCache;
-use self::session::{OpenedSession, open_session};
+pub use self::session::Openings;
+use self::session::{Opened, open_session};
 use super::balance::Placement;
-use super::client_log::ClientEvent;
-use super::event_loop::{ClientSlot, EventLoop};
+use super::event_loop::{EventLoop, Seat};
 use super::lease::PoolRole;
-use super::roles::RoleAttributes;
-use super::{Attachment, Counted, GatewayShared, now};
+use super::roles::Role;
+use super::{Attachment, Counted, Shared, now};
 use crate::conversation::Drain;
 use crate::errors;
-use crate::pool::ThrottleDecision;
+use crate::pool::Entry;
 
 /// PostgreSQL cuts longer names short.
 const NAME_BYTES_MAX: usize = 63;
@@ -46,90 +43,61 @@ const RESERVED_CLIENTS: usize = 8;
 /// by those that this member has. So an operator can look at a member that is stalled.
 const LOCAL_LOGIN_PATIENCE: Duration = Duration::from_secs(1);
 
-/// A new connection.
-pub enum Arrival {
-    Network(std::net::TcpStream),
-    /// From the member itself. It needs no password, and has no address for the rules to check.
-    Trusted(DuplexStream),
-}
-
-/// A client that has logged in.
+/// A client that is in, and has been told so up to its cancel key.
 pub struct Admitted<'a> {
-    pub stream: ClientStream,
-    /// The end of the login, to go out in one write with the session's settings.
-    pub greeting: Vec<u8>,
-    pub admission: Admission<'a>,
-}
-
-/// What a successful login gives its client.
-pub struct Admission<'a> {
+    pub stream: Stream,
     pub attachment: Arc<Attachment>,
     pub role: PoolRole,
-    pub opened: OpenedSession,
+    pub opened: Opened,
     pub placement: Placement,
-    pub connection: CountedConnection<'a>,
+    /// The end of the login, to go out in one write with the session's settings.
+    pub greeting: Vec<u8>,
+    pub places: (Counted<'a>, RolePlace<'a>),
 }
 
-/// Counts a client against the member's and its role's limits on connections, until it is dropped.
-pub struct CountedConnection<'a> {
-    _of_member: Counted<'a>,
-    _of_role: RoleConnection<'a>,
-}
-
-enum LoginFailure {
+enum Failure {
     /// There is nobody to tell, or nothing to say.
     Silent,
     Refused(Diagnostic),
 }
 
-impl From<io::Error> for LoginFailure {
+impl From<io::Error> for Failure {
     fn from(_: io::Error) -> Self {
         Self::Silent
     }
 }
 
-impl From<Violation> for LoginFailure {
+impl From<Violation> for Failure {
     fn from(violation: Violation) -> Self {
         refuse("08P01", violation.to_string())
     }
 }
 
-fn refuse(sqlstate: &str, message: impl Into<String>) -> LoginFailure {
-    LoginFailure::Refused(Diagnostic::new(sqlstate, message))
+fn refuse(sqlstate: &str, message: impl Into<String>) -> Failure {
+    Failure::Refused(Diagnostic::new(sqlstate, message))
 }
 
-/// Refuses a login with 57P03, after which drivers with several hosts go on to the next.
-fn not_now(state: impl std::fmt::Display) -> LoginFailure {
+/// Drivers with several hosts go on to the next after this code.
+fn not_now(state: impl std::fmt::Display) -> Failure {
     let error = Diagnostic::new("57P03", format!("this member is {state}"));
-    LoginFailure::Refused(error.hint("Connect to another member."))
+    Failure::Refused(error.hint("Connect to another member."))
 }
 
-/// Takes a new connection through its login. Returns nothing if it was refused, has gone, or was
-/// only a cancel request.
-pub async fn log_in(slot: &ClientSlot, arrival: Arrival) -> Option<Admitted<'_>> {
-    let is_trusted = matches!(arrival, Arrival::Trusted(_));
-    let (mut stream, end_point, opening) = match arrival {
-        Arrival::Network(socket) => {
-            negotiate(slot, TcpStream::from_std(socket).ok()?).await.ok()?
-        }
-        Arrival::Trusted(mut stream) => {
-            let opening = read_opening(&mut stream).await;
-            (Box::new(stream) as ClientStream, None, opening)
-        }
-    };
-    let channel = ChannelBinding { end_point: end_point.as_ref().map(Digest::as_ref) };
+pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
+    let (mut stream, end_point, opening) = negotiate(&seat.home.shared, socket).await.ok()?;
+    let channel = Channel { end_point: end_point.as_ref().map(Digest::as_ref) };
     let mut greeting = Vec::new();
     let outcome = match opening {
         Ok(Opening::Cancel(key)) => {
-            slot.event_loop.cancel(key).await;
+            seat.home.cancel(key).await;
             return None;
         }
         Ok(Opening::Startup(startup)) => {
-            admit(slot, &mut stream, is_trusted, channel, &startup, &mut greeting).await
+            admit(seat, &mut stream, channel, &startup, &mut greeting).await
         }
         Ok(Opening::Unsupported { major, minor }) => Err(refuse(
             "0A000",
-            format!("unsupported frontend protocol {major}.{minor}: server supports 3.0 to 3.2"),
+            format!("unsupported frontend protocol {major}.{minor}: server supports 3.0 to 3.0"),
         )),
         Ok(Opening::Tls | Opening::Gss) => {
             Err(refuse("08P01", "encryption was negotiated already"))
@@ -137,15 +105,14 @@ pub async fn log_in(slot: &ClientSlot, arrival: Arrival) -> Option<Admitted<'_>>
         Err(failure) => Err(failure),
     };
     match outcome {
-        Ok(admission) => {
-            slot.event_loop.stats().logins += 1;
-            put_backend_key_data(&mut greeting, slot.cancel_key());
-            Some(Admitted { stream, greeting, admission })
+        Ok((attachment, role, opened, placement, places)) => {
+            seat.home.stats().logins += 1;
+            put_backend_key_data(&mut greeting, seat.cancel_key());
+            Some(Admitted { stream, attachment, role, opened, placement, greeting, places })
         }
-        Err(LoginFailure::Silent) => None,
-        Err(LoginFailure::Refused(error)) => {
-            slot.event_loop.stats().logins_refused += 1;
-            slot.log_error(ClientEvent::refusal(&error), &error);
+        Err(Failure::Silent) => None,
+        Err(Failure::Refused(error)) => {
+            seat.home.stats().logins_refused += 1;
             error.put(&mut greeting, Severity::Fatal);
             stream.write_all(&greeting).await.ok()?;
             stream.shutdown().await.ok()?;
@@ -154,32 +121,28 @@ pub async fn log_in(slot: &ClientSlot, arrival: Arrival) -> Option<Admitted<'_>>
     }
 }
 
-/// Authenticates a client, checks its rights and the limits, and opens its session. `out` is left
-/// with what is still to be written, whatever the outcome.
+type Admission<'a> = (Arc<Attachment>, PoolRole, Opened, Placement, (Counted<'a>, RolePlace<'a>));
+
+/// `out` is left with what is still to be written, whatever the outcome.
 async fn admit<'a>(
-    slot: &'a ClientSlot,
-    stream: &mut ClientStream,
-    is_trusted: bool,
-    channel: ChannelBinding<'_>,
+    seat: &'a Seat,
+    stream: &mut Stream,
+    channel: Channel<'_>,
     startup: &Startup,
     out: &mut Vec<u8>,
-) -> Result<Admission<'a>, LoginFailure> {
-    let shared = &*slot.event_loop.shared;
+) -> Result<Admission<'a>, Failure> {
+    let shared = &*seat.home.shared;
     startup.negotiate(out);
-    if startup.takes_long_secret() {
-        slot.lengthen_cancel_key();
-    }
     let name = |key| startup.get(key).filter(|name| !name.is_empty()).map(truncate);
     let user = name("user")
         .ok_or(refuse("28000", "no PostgreSQL user name specified in startup packet"))?;
     let database = name("database").unwrap_or_else(|| user.clone());
-    slot.mailbox.origin.borrow_mut().name(&user, &database, name("application_name"));
     if startup
         .get("replication")
         .is_some_and(|it| ![&b"false"[..], b"off", b"no", b"0"].contains(&it))
     {
         let error = Diagnostic::new("0A000", "cannot open a replication connection");
-        return Err(LoginFailure::Refused(error.hint("Add a member to the group instead.")));
+        return Err(Failure::Refused(error.hint("Add a member to the group instead.")));
     }
     // Only the extension reads settings, so this is a guess that keeps most refusals cheap.
     let may_be_local = mentions(startup, "local");
@@ -187,10 +150,10 @@ async fn admit<'a>(
         .inspect_err(|_| shared.balance.balancer.lock().note_fault(now()))?;
     let placement = Placement::new(shared, startup);
     if placement.is_redirected(shared) {
-        slot.event_loop.stats().logins_redirected += 1;
-        return Err(LoginFailure::Refused(errors::redirected()));
+        seat.home.stats().logins_redirected += 1;
+        return Err(Failure::Refused(errors::redirected()));
     }
-    pass_login_throttle(&slot.event_loop, &user).await?;
+    pass_door(&seat.home, &user).await?;
 
     let terminations = attachment.terminations.count();
     let current = attachment.roles.look_up(&user);
@@ -204,59 +167,41 @@ async fn admit<'a>(
         None => attachment.roles.look_up_stale(&user).await,
     };
     let account = account.ok_or_else(|| not_now("starting up"))?;
-    let role = if is_trusted {
-        Authentication::Ok.put(out);
-        account
-            .role
-            .as_ref()
-            .ok_or_else(|| refuse("28000", format!("role \"{user}\" does not exist")))?
-    } else {
-        check_address(slot, &account)?;
-        authenticate(stream, channel, &user, &account, out).await?
-    };
+    let role = authenticate(stream, channel, &user, &account, out).await?;
     check_rights(shared, &user, &database, role)?;
     let reserved = if role.is_superuser { RESERVED_CLIENTS } else { 0 };
-    let counted = Counted::under(shared.config.limits.clients_max + reserved, &shared.clients);
-    let connection = CountedConnection {
-        _of_member: counted.ok_or_else(|| refuse("53300", "sorry, too many clients already"))?,
-        _of_role: RoleConnection::take(shared, &user, role)?,
-    };
+    let place = Counted::under(shared.config.limits.clients_max + reserved, &shared.clients);
+    let place = place.ok_or_else(|| refuse("53300", "sorry, too many clients already"))?;
+    let role_place = RolePlace::take(shared, &user, role)?;
 
-    slot.mailbox.identity.log_in(role.oid, terminations);
+    seat.mailbox.presence.log_in(role.oid, terminations);
     // The right to become another role may be revoked at any moment.
     let changes_role = role.may_change_role
         || ["role", "authorization"].iter().any(|word| mentions(startup, word));
 
     let mut hasher = DefaultHasher::new();
-    (attachment.number, role.oid, &user, &database, &role.defaults_version).hash(&mut hasher);
-    let role = PoolRole {
-        id: PoolRole::id_of(&user),
-        name: user,
-        oid: role.oid,
-        database,
-        key: hasher.finish(),
-        is_superuser: role.is_superuser,
-    };
-    let mut opened = open_session(slot, &role, startup, !changes_role).await?;
+    (attachment.number, role.oid, &user, &role.defaults_version).hash(&mut hasher);
+    let role = PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser);
+    let mut opened = open_session(seat, &role, startup, !changes_role).await?;
     let local = opened.session.consistency == Some(Consistency::Local);
     if is_stale && !local {
         return Err(not_now("stalled"));
     }
-    if check_service_state(shared, &attachment, local)? != ServiceState::Online {
+    if check_standing(shared, &attachment, local)? != Standing::Online {
         // This is how libpq tells where to go with `target_session_attrs=read-write`.
         opened.parameters.set(b"default_transaction_read_only", b"on");
     }
-    Ok(Admission { attachment, role, opened, placement, connection })
+    Ok((attachment, role, opened, placement, (place, role_place)))
 }
 
-async fn pass_login_throttle(event_loop: &EventLoop, user: &str) -> Result<(), LoginFailure> {
-    let entry = event_loop.pool.borrow_mut().throttle_decision(PoolRole::id_of(user), now());
-    if let ThrottleDecision::After(wait) | ThrottleDecision::RefusedAfter(wait) = entry {
+async fn pass_door(home: &EventLoop, user: &str) -> Result<(), Failure> {
+    let entry = home.pool.borrow_mut().login_entry(PoolRole::id_of(user), now());
+    if let Entry::After(wait) | Entry::RefusedAfter(wait) = entry {
         tokio::time::sleep(wait).await;
     }
     match entry {
-        ThrottleDecision::Now | ThrottleDecision::After(_) => Ok(()),
-        ThrottleDecision::RefusedAfter(_) => Err(LoginFailure::Refused(errors::overloaded())),
+        Entry::Now | Entry::After(_) => Ok(()),
+        Entry::RefusedAfter(_) => Err(Failure::Refused(errors::overloaded())),
     }
 }
 
@@ -269,65 +214,50 @@ fn truncate(name: &[u8]) -> String {
     name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned()
 }
 
-fn serving_attachment(
-    shared: &GatewayShared,
-    local: bool,
-) -> Result<Arc<Attachment>, LoginFailure> {
+fn serving_attachment(shared: &Shared, local: bool) -> Result<Arc<Attachment>, Failure> {
     let attachment = shared.attachment.read().clone().ok_or_else(|| not_now("starting up"))?;
-    check_service_state(shared, &attachment, local)?;
+    check_standing(shared, &attachment, local)?;
     Ok(attachment)
 }
 
-fn check_service_state(
-    shared: &GatewayShared,
+fn check_standing(
+    shared: &Shared,
     attachment: &Attachment,
     local: bool,
-) -> Result<ServiceState, LoginFailure> {
-    match attachment.replicator.service_state() {
+) -> Result<Standing, Failure> {
+    match attachment.replicator.standing() {
         _ if shared.drain() != Drain::No => Err(not_now("shutting down")),
-        service_state
-            if service_state == ServiceState::Online
-                || local && attachment.replicator.readable() =>
-        {
-            Ok(service_state)
+        standing if standing == Standing::Online || local && attachment.replicator.readable() => {
+            Ok(standing)
         }
-        service_state => Err(not_now(service_state)),
+        standing => Err(not_now(standing)),
     }
 }
 
-fn check_rights(
-    shared: &GatewayShared,
-    user: &str,
-    database: &str,
-    role: &RoleAttributes,
-) -> Result<(), LoginFailure> {
+fn check_rights(shared: &Shared, user: &str, database: &str, role: &Role) -> Result<(), Failure> {
     if !role.can_log_in {
         Err(refuse("28000", format!("role \"{user}\" is not permitted to log in")))
-    } else if !served_databases(&shared.config.database).any(|it| it == database) {
+    } else if database != shared.config.database {
         let error = Diagnostic::new("3D000", format!("database \"{database}\" does not exist"));
-        let detail = format!("This group's database is \"{}\".", shared.config.database);
-        Err(LoginFailure::Refused(error.detail(detail)))
-    } else if !role.databases.iter().any(|it| it == database) {
+        let detail = format!("This group's one database is \"{}\".", shared.config.database);
+        Err(Failure::Refused(error.detail(detail)))
+    } else if !role.can_connect {
         let error =
             Diagnostic::new("42501", format!("permission denied for database \"{database}\""));
-        Err(LoginFailure::Refused(error.detail("User does not have CONNECT privilege.")))
+        Err(Failure::Refused(error.detail("User does not have CONNECT privilege.")))
     } else {
         Ok(())
     }
 }
 
 /// Counts a client against its role's connection limit, on this member, until it is dropped.
-struct RoleConnection<'a> {
-    shared: &'a GatewayShared,
+pub struct RolePlace<'a> {
+    shared: &'a Shared,
     oid: u32,
 }
 
-impl<'a> RoleConnection<'a> {
-    fn take(
-        shared: &'a GatewayShared,
-        user: &str,
-        role: &RoleAttributes,
-    ) -> Result<Self, LoginFailure> {
+impl<'a> RolePlace<'a> {
+    fn take(shared: &'a Shared, user: &str, role: &Role) -> Result<Self, Failure> {
         let mut counts = shared.clients_by_role.lock();
         if role.connections_max.is_some_and(|limit| counts.get(&role.oid).unwrap_or(&0) >= &limit) {
             return Err(refuse("53300", format!("too many connections for role \"{user}\"")));
@@ -337,7 +267,7 @@ impl<'a> RoleConnection<'a> {
     }
 }
 
-impl Drop for RoleConnection<'_> {
+impl Drop for RolePlace<'_> {
     fn drop(&mut self) {
         let mut counts = self.shared.clients_by_role.lock();
         match counts.get_mut(&self.oid) {

@@ -1,32 +1,31 @@
 //! The SCRAM exchange.
 
 use interlock_wire::backend::Authentication;
-use interlock_wire::scram::{self, ChannelBinding, Exchange};
+use interlock_wire::scram::{self, Channel, Exchange};
 use interlock_wire::{Fields, Frame, HEADER_BYTES, Violation};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{ClientStream, LoginFailure, refuse};
-use crate::shell::roles::{Credentials, RoleAttributes};
+use super::{Failure, Stream, refuse};
+use crate::shell::roles::{Account, Role};
 
 /// Several times what an honest SCRAM message takes.
 const SASL_BYTES_MAX: usize = 1024;
 
-/// Checks the client's password, and returns its role. The last messages are left in `out`.
 pub(super) async fn authenticate<'a>(
-    stream: &mut ClientStream,
-    channel: ChannelBinding<'_>,
+    stream: &mut Stream,
+    channel: Channel<'_>,
     user: &str,
-    account: &'a Credentials,
+    account: &'a Account,
     out: &mut Vec<u8>,
-) -> Result<&'a RoleAttributes, LoginFailure> {
+) -> Result<&'a Role, Failure> {
     let failed = |failure| match failure {
-        scram::ScramError::Malformed | scram::ScramError::Mechanism => {
+        scram::Failure::Malformed | scram::Failure::Mechanism => {
             refuse("08P01", failure.to_string())
         }
-        scram::ScramError::Downgraded | scram::ScramError::OtherChannel => {
+        scram::Failure::Downgraded | scram::Failure::OtherChannel => {
             refuse("28000", failure.to_string())
         }
-        scram::ScramError::WrongPassword => {
+        scram::Failure::WrongPassword => {
             refuse("28P01", format!("password authentication failed for user \"{user}\""))
         }
     };
@@ -41,8 +40,7 @@ pub(super) async fn authenticate<'a>(
             .map_err(failed)?;
     let proof = ask(stream, Authentication::SaslContinue(&challenge), out).await?;
     let signature = exchange.finish(&proof).map_err(failed)?;
-    let role = account.role.as_ref().filter(|_| account.has_password);
-    let role = role.ok_or_else(|| failed(scram::ScramError::WrongPassword))?;
+    let role = account.role.as_ref().ok_or_else(|| failed(scram::Failure::WrongPassword))?;
     Authentication::SaslFinal(&signature).put(out);
     Authentication::Ok.put(out);
     Ok(role)
@@ -50,10 +48,10 @@ pub(super) async fn authenticate<'a>(
 
 /// Sends a step of the exchange after what is in `out`, and returns the body of the answer.
 async fn ask(
-    stream: &mut ClientStream,
+    stream: &mut Stream,
     step: Authentication<'_>,
     out: &mut Vec<u8>,
-) -> Result<Vec<u8>, LoginFailure> {
+) -> Result<Vec<u8>, Failure> {
     step.put(out);
     stream.write_all(&std::mem::take(out)).await?;
     stream.flush().await?;

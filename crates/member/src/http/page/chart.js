@@ -3,23 +3,12 @@
 
 const CHART_MARGIN = { left: 52, right: 4, top: 6, bottom: 18 };
 
-/** The time axis starts short, so that a group that has just started already shows a shape. */
-const CHART_SPANS_SECONDS = [30, 60, 120, 240, 600];
+/** The time axis starts short, so that a page just opened already shows a shape. */
+const CHART_SPANS_SECONDS = [30, 60, 120, 300];
 
 function formatNumber(value) {
   if (value == null) return "–";
   return value.toLocaleString("en-GB", { maximumFractionDigits: value < 10 ? 1 : 0 });
-}
-
-function formatBytes(bytes) {
-  if (bytes == null) return "–";
-  const power = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
-  return `${formatNumber(bytes / 1024 ** power)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
-}
-
-function formatSeconds(seconds) {
-  const [size, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
-  return `${Math.max(0, Math.round(seconds / size))} ${unit}`;
 }
 
 /**
@@ -42,7 +31,7 @@ function drawChart(figure, samples, series) {
     shapes.push(shape("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, formatNumber(value)));
   }
   for (const [age, anchor] of [[span, "start"], [span / 2, "middle"], [0, "end"]]) {
-    shapes.push(shape("text", { x: x(age), y: height - 2, "text-anchor": anchor }, age ? `${formatSeconds(age)} ago` : "now"));
+    shapes.push(shape("text", { x: x(age), y: height - 2, "text-anchor": anchor }, age ? `${age} s ago` : "now"));
   }
 
   const labels = series.map(({ name, value }, index) => {

@@ -1,4 +1,4 @@
-//! The live status page. It is static, and shows nothing that `/group` and `/history` do not tell anyone.
+//! The live status page. It is static, and shows nothing that `/group` does not tell anyone.
 
 use bytes::Bytes;
 use interlock_gateway::Histogram;
@@ -13,10 +13,8 @@ pub fn file(path: &str) -> Option<(&'static str, Bytes)> {
         "/" => ("text/html; charset=utf-8", include_str!("index.html").into()),
         "/page.css" => ("text/css; charset=utf-8", include_str!("page.css").into()),
         "/chart.js" => (SCRIPT, include_str!("chart.js").into()),
-        "/page.js" => (SCRIPT, include_str!("page.js").into()),
-        "/history.js" => {
-            let bounds = Histogram::BOUNDS_MICROS;
-            let script = include_str!("history.js");
+        "/page.js" => {
+            let (bounds, script) = (Histogram::BOUNDS_MICROS, include_str!("page.js"));
             (SCRIPT, format!("const LATENCY_BOUNDS_MICROS = {bounds:?};\n{script}").into())
         }
         _ => return None,

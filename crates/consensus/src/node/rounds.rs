@@ -1,0 +1,102 @@
+//! The leader's rounds: when the proposals that have gathered go into the log, all together.
+//!
+//! An idle leader starts a round at once. A busy one waits until the round before is committed,
+//! so that one append carries many proposals and the news of that commit.
+
+use std::mem;
+use std::time::Duration;
+
+use interlock_logstore::Entry;
+use interlock_writeset::MemberId;
+
+use super::Node;
+use crate::proposal::Head;
+use crate::store::to_raft;
+use crate::{Body, Index, Parcel};
+
+/// The next round does not wait longer than this for the one before, so that a slow network or
+/// disk costs its delay once and not twice.
+const OVERLAP_AFTER: Duration = Duration::from_millis(2);
+
+/// A round with this many commands shows a load at which saving work beats answering sooner.
+const BUSY_ROUND_COMMANDS: usize = 12;
+
+/// Proposals that may wait for a round. Past it they are dropped, and their members resend them.
+const GATHERED_BYTES_MAX: usize = 256 << 20;
+
+#[derive(Default)]
+pub struct Rounds {
+    gathered: Vec<Entry>,
+    gathered_bytes: usize,
+    started_at: Duration,
+    was_busy: bool,
+    /// The member whose proposal ended the last round.
+    last_proposer: Option<MemberId>,
+    /// The commit index that the followers have been told.
+    announced: Index,
+}
+
+impl Node {
+    pub(super) fn accept_proposals(&mut self, from: MemberId, parcels: Vec<Parcel>) {
+        let Some(rounds) = self.leading.as_mut().map(|leading| &mut leading.rounds) else { return };
+        if !self.membership.addresses.contains_key(&from)
+            || rounds.gathered_bytes > GATHERED_BYTES_MAX
+        {
+            return;
+        }
+        for parcel in parcels {
+            let entry = Entry { head: parcel.head, body: parcel.body, ..Entry::default() };
+            rounds.gathered_bytes += entry.weight_bytes();
+            rounds.gathered.push(entry);
+        }
+    }
+
+    pub(super) fn round_due(&self) -> Option<Duration> {
+        let rounds = &self.leading.as_ref()?.rounds;
+        let has_work = !rounds.gathered.is_empty() || self.proposer.has_unsent();
+        // A successor must be able to catch up.
+        if !has_work || self.raft.lead_transferee.is_some() || self.disk.is_backed_up() {
+            return None;
+        }
+        let overlap =
+            if self.commit() < self.last_index() { OVERLAP_AFTER } else { Duration::ZERO };
+        Some(rounds.started_at + overlap)
+    }
+
+    pub(super) fn run_round(&mut self) {
+        let (due, commit, term) = (self.round_due(), self.commit(), self.term());
+        let is_settled = commit == self.last_index();
+        let Some(rounds) = self.leading.as_mut().map(|leading| &mut leading.rounds) else { return };
+        for write in self.disk.pending.iter_mut().take_while(|write| write.last <= commit) {
+            write.overtaken_at.get_or_insert(self.now);
+        }
+        if due.is_some_and(|due| due <= self.now) {
+            let mut entries = mem::take(&mut rounds.gathered);
+            entries.extend(self.proposer.take_unsent(self.now));
+            let commands = entries.iter().filter_map(|entry| Head::peek_proposal(&entry.head));
+            let was_busy = commands.map(|id| id.3).sum::<usize>() >= BUSY_ROUND_COMMANDS;
+            let last = entries.last().and_then(|entry| Head::peek_proposal(&entry.head));
+            *rounds = Rounds {
+                started_at: self.now,
+                was_busy,
+                last_proposer: last.map(|id| id.0),
+                announced: commit,
+                ..Rounds::default()
+            };
+            self.append(entries);
+        } else if rounds.announced < commit && (due.is_none() || !is_settled && !rounds.was_busy) {
+            rounds.announced = commit;
+            // Each message takes a while to send, and most followers have nobody waiting for it.
+            let (waiting, mut others) = (rounds.last_proposer, self.others());
+            others.sort_by_key(|&other| Some(other) != waiting);
+            others.into_iter().for_each(|to| self.send(to, Body::Commit { term, commit }));
+        }
+    }
+
+    pub(super) fn append(&mut self, entries: Vec<Entry>) {
+        let mut entries: Vec<_> = entries.into_iter().map(to_raft).collect();
+        assert!(self.raft.append_entry(&mut entries), "raft-rs was given no limit to enforce");
+        self.settle();
+        self.others().into_iter().for_each(|member| self.send_backlog(member));
+    }
+}

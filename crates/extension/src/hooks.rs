@@ -1,0 +1,550 @@
+//! Every PostgreSQL hook, installed once. Each calls into the modules in plain sequence.
+
+use std::ffi::{c_char, c_int, c_void};
+
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{SubXactEvent, XactEvent};
+use pgrx::{pg_guard, pg_sys};
+
+use crate::backend::Local;
+use crate::locks::{read_ahead, rerun, select_ahead};
+use crate::passage;
+use crate::settings::{is_background, is_client};
+use crate::transaction::{self, hand_off, in_place};
+use crate::values::oid_watch;
+use crate::{convoy, executors, link, locks, memory, position, session, wal_writer};
+use crate::{sandbox, schema, sequences, small_tables};
+
+/// The hooks that other libraries installed before ours.
+#[derive(Clone, Copy)]
+struct Previous {
+    process_utility: pg_sys::ProcessUtility_hook_type,
+    executor_start: pg_sys::ExecutorStart_hook_type,
+    executor_run: pg_sys::ExecutorRun_hook_type,
+    executor_end: pg_sys::ExecutorEnd_hook_type,
+    object_access: pg_sys::object_access_hook_type,
+    analyzed: pg_sys::post_parse_analyze_hook_type,
+    planner: pg_sys::planner_hook_type,
+    relation_info: pg_sys::get_relation_info_hook_type,
+    needs_call_hook: pg_sys::needs_fmgr_hook_type,
+    call_hook: pg_sys::fmgr_hook_type,
+    log: pg_sys::emit_log_hook_type,
+    memory_request: pg_sys::shmem_request_hook_type,
+    memory_startup: pg_sys::shmem_startup_hook_type,
+}
+
+static PREVIOUS: Local<Previous> = Local::new(Previous {
+    process_utility: None,
+    executor_start: None,
+    executor_run: None,
+    executor_end: None,
+    object_access: None,
+    analyzed: None,
+    planner: None,
+    relation_info: None,
+    needs_call_hook: None,
+    call_hook: None,
+    log: None,
+    memory_request: None,
+    memory_startup: None,
+});
+
+// Declared again, because pgrx's wrappers would strip an error that passes through them.
+unsafe extern "C-unwind" {
+    fn standard_ProcessUtility(
+        planned: *mut pg_sys::PlannedStmt,
+        source: *const c_char,
+        read_only_tree: bool,
+        context: pg_sys::ProcessUtilityContext::Type,
+        params: pg_sys::ParamListInfo,
+        environment: *mut pg_sys::QueryEnvironment,
+        destination: *mut pg_sys::DestReceiver,
+        completion: *mut pg_sys::QueryCompletion,
+    );
+    fn standard_planner(
+        query: *mut pg_sys::Query,
+        source: *const c_char,
+        options: c_int,
+        params: pg_sys::ParamListInfo,
+    ) -> *mut pg_sys::PlannedStmt;
+    fn standard_ExecutorStart(query: *mut pg_sys::QueryDesc, flags: c_int);
+    fn standard_ExecutorRun(
+        query: *mut pg_sys::QueryDesc,
+        direction: pg_sys::ScanDirection::Type,
+        count: u64,
+        once: bool,
+    );
+}
+
+pub fn install() {
+    // SAFETY: the postmaster is loading libraries, which is when hooks are to be set.
+    unsafe {
+        PREVIOUS.set(Previous {
+            process_utility: pg_sys::ProcessUtility_hook,
+            executor_start: pg_sys::ExecutorStart_hook,
+            executor_run: pg_sys::ExecutorRun_hook,
+            executor_end: pg_sys::ExecutorEnd_hook,
+            object_access: pg_sys::object_access_hook,
+            analyzed: pg_sys::post_parse_analyze_hook,
+            planner: pg_sys::planner_hook,
+            relation_info: pg_sys::get_relation_info_hook,
+            needs_call_hook: pg_sys::needs_fmgr_hook,
+            call_hook: pg_sys::fmgr_hook,
+            log: pg_sys::emit_log_hook,
+            memory_request: pg_sys::shmem_request_hook,
+            memory_startup: pg_sys::shmem_startup_hook,
+        });
+        pg_sys::ProcessUtility_hook = Some(process_utility);
+        pg_sys::ExecutorStart_hook = Some(executor_start);
+        pg_sys::object_access_hook = Some(object_access);
+        pg_sys::post_parse_analyze_hook = Some(analyzed);
+        pg_sys::planner_hook = Some(planner);
+        pg_sys::get_relation_info_hook = Some(relation_info);
+        pg_sys::needs_fmgr_hook = Some(needs_call_hook);
+        pg_sys::fmgr_hook = Some(call_hook);
+        pg_sys::emit_log_hook = Some(log);
+        pg_sys::ExecutorRun_hook = Some(executor_run);
+        pg_sys::ExecutorEnd_hook = Some(executor_end);
+        pg_sys::shmem_request_hook = Some(memory_request);
+        pg_sys::shmem_startup_hook = Some(memory_startup);
+        pg_sys::RegisterXactCallback(Some(transaction_event), std::ptr::null_mut());
+        pg_sys::RegisterResourceReleaseCallback(Some(resources_released), std::ptr::null_mut());
+        pg_sys::RegisterSubXactCallback(Some(subtransaction_event), std::ptr::null_mut());
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn memory_request() {
+    if let Some(next) = PREVIOUS.get().memory_request {
+        // SAFETY: it was installed to be called at this point.
+        unsafe { pg_guard_ffi_boundary(|| next()) };
+    }
+    position::request_memory();
+    crate::last_change::request_memory();
+    crate::busy_rows::request_memory();
+    wal_writer::request_memory();
+    crate::hand_offs::request_memory();
+    sequences::request_memory();
+    schema::request_memory();
+    memory::prepare_place();
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn memory_startup() {
+    if let Some(next) = PREVIOUS.get().memory_startup {
+        // SAFETY: it was installed to be called at this point.
+        unsafe { pg_guard_ffi_boundary(|| next()) };
+    }
+    position::attach_memory();
+    crate::last_change::attach_memory();
+    crate::busy_rows::attach_memory();
+    wal_writer::attach_memory();
+    crate::hand_offs::attach_memory();
+    sequences::attach_memory();
+    schema::attach_memory();
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn relation_info(
+    root: *mut pg_sys::PlannerInfo,
+    table: pg_sys::Oid,
+    is_parent: bool,
+    relation: *mut pg_sys::RelOptInfo,
+) {
+    // SAFETY: the planner has just filled in `relation`, which is one of `root`'s.
+    unsafe {
+        if let Some(next) = PREVIOUS.get().relation_info {
+            pg_guard_ffi_boundary(|| next(root, table, is_parent, relation));
+        }
+        sandbox::before_table();
+        schema::keep_user_code_in_process(table, &mut *relation);
+        small_tables::allow_for_growth(&*(*root).parse, &mut *relation);
+    }
+}
+
+/// One utility statement on its way to being run. The pointers live as long as the hook's call.
+#[derive(Clone, Copy)]
+pub struct Utility {
+    pub planned: *mut pg_sys::PlannedStmt,
+    pub source: *const c_char,
+    pub read_only_tree: bool,
+    pub context: pg_sys::ProcessUtilityContext::Type,
+    pub params: pg_sys::ParamListInfo,
+    pub environment: *mut pg_sys::QueryEnvironment,
+    pub destination: *mut pg_sys::DestReceiver,
+    pub completion: *mut pg_sys::QueryCompletion,
+}
+
+impl Utility {
+    /// The parse tree.
+    pub fn node(&self) -> *mut pg_sys::Node {
+        // SAFETY: PostgreSQL always passes a planned statement.
+        unsafe { (*self.planned).utilityStmt }
+    }
+
+    pub fn tag(&self) -> pg_sys::NodeTag {
+        // SAFETY: a utility statement always has a parse tree.
+        unsafe { (*self.node()).type_ }
+    }
+
+    pub fn is_top_level(&self) -> bool {
+        self.context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL
+    }
+
+    /// The same statement, with a parse tree that may be changed.
+    pub fn with_own_tree(&self) -> Self {
+        // SAFETY: PostgreSQL always passes a planned statement.
+        let planned = unsafe { pg_sys::copyObjectImpl(self.planned.cast()) }.cast();
+        Self { planned, read_only_tree: false, ..*self }
+    }
+
+    /// Lets PostgreSQL run the statement.
+    pub fn run(&self) {
+        let Self { planned, source, read_only_tree, context, .. } = *self;
+        let Self { params, environment, destination, completion, .. } = *self;
+        // SAFETY: these are the arguments that the hook was called with.
+        unsafe {
+            let next = PREVIOUS.get().process_utility.unwrap_or(standard_ProcessUtility);
+            passage::call(|| {
+                next(
+                    planned,
+                    source,
+                    read_only_tree,
+                    context,
+                    params,
+                    environment,
+                    destination,
+                    completion,
+                )
+            });
+        }
+    }
+}
+
+#[allow(clippy::too_many_arguments)]
+unsafe extern "C-unwind" fn process_utility(
+    planned: *mut pg_sys::PlannedStmt,
+    source: *const c_char,
+    read_only_tree: bool,
+    context: pg_sys::ProcessUtilityContext::Type,
+    params: pg_sys::ParamListInfo,
+    environment: *mut pg_sys::QueryEnvironment,
+    destination: *mut pg_sys::DestReceiver,
+    completion: *mut pg_sys::QueryCompletion,
+) {
+    let utility = Utility {
+        planned,
+        source,
+        read_only_tree,
+        context,
+        params,
+        environment,
+        destination,
+        completion,
+    };
+    convoy::mark_unfit();
+    let run = || {
+        transaction::read_committed::before_statement();
+        // A read-only tree belongs to a cached plan, which is freed if the statement aborts a
+        // transaction, as a procedure may. PostgreSQL would make this copy anyway.
+        let utility = if read_only_tree { utility.with_own_tree() } else { utility };
+        transaction::statement::around_utility(&utility, || {
+            sandbox::before_utility();
+            session::around_utility(&utility, || schema::run(&utility));
+        });
+    };
+    // SAFETY: this is the outermost Rust frame, and it owns nothing.
+    unsafe { passage::hook(run) };
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn object_access(
+    access: pg_sys::ObjectAccessType::Type,
+    catalog: pg_sys::Oid,
+    object: pg_sys::Oid,
+    part: c_int,
+    argument: *mut c_void,
+) {
+    if let Some(next) = PREVIOUS.get().object_access {
+        // SAFETY: these are the arguments that the hook was called with.
+        unsafe { pg_guard_ffi_boundary(|| next(access, catalog, object, part, argument)) };
+    }
+    if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE && is_client() {
+        session::before_function(object);
+        convoy::before_function(object);
+        executors::before_function(object);
+        rerun::before_function(object);
+    }
+    if catalog == pg_sys::AuthIdRelationId {
+        session::on_role_access(access, object);
+    }
+    if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE {
+        schema::before_function(object);
+        sandbox::before_function(object);
+    }
+    schema::on_object_access(access, catalog, object, part);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
+    // SAFETY: this is the argument that the hook was called with.
+    let asks = |next: unsafe extern "C-unwind" fn(_) -> bool| unsafe {
+        pg_guard_ffi_boundary(|| next(function))
+    };
+    // Inlining passes no other hook, and reads the body by the session's settings and clock.
+    executors::before_function(function);
+    schema::note_call(function);
+    schema::event_triggers::is_of_interest(function)
+        || sandbox::needs_hook(function)
+        || oid_watch::forbids_inlining(function)
+        || PREVIOUS.get().needs_call_hook.is_some_and(asks)
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn call_hook(
+    event: pg_sys::FmgrHookEventType::Type,
+    function: *mut pg_sys::FmgrInfo,
+    private: *mut pg_sys::Datum,
+) {
+    // SAFETY: these are the arguments that the hook was called with.
+    unsafe {
+        if let Some(next) = PREVIOUS.get().call_hook {
+            pg_guard_ffi_boundary(|| next(event, function, private));
+        }
+        schema::event_triggers::on_call(event, (*function).fn_oid);
+        sandbox::on_call(event, &mut *function, &mut *private);
+    }
+}
+
+/// An error comes here only if nothing has caught it, and before the abort.
+#[pg_guard]
+unsafe extern "C-unwind" fn log(report: *mut pg_sys::ErrorData) {
+    // SAFETY: this is the argument that the hook was called with.
+    unsafe {
+        if (*report).elevel == pgrx::PgLogLevel::ERROR as c_int {
+            session::on_uncaught_error((*report).sqlerrcode);
+        }
+        if let Some(next) = PREVIOUS.get().log {
+            pg_guard_ffi_boundary(|| next(report));
+        }
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn analyzed(
+    state: *mut pg_sys::ParseState,
+    query: *mut pg_sys::Query,
+    jumble: *mut pg_sys::JumbleState,
+) {
+    // SAFETY: these are the arguments that the hook was called with.
+    unsafe {
+        if let Some(next) = PREVIOUS.get().analyzed {
+            pg_guard_ffi_boundary(|| next(state, query, jumble));
+        }
+        session::after_analysis();
+        transaction::statement::before_rules((*state).p_sourcetext, (*query).commandType);
+    }
+}
+
+unsafe extern "C-unwind" fn planner(
+    query: *mut pg_sys::Query,
+    source: *const c_char,
+    options: c_int,
+    params: pg_sys::ParamListInfo,
+) -> *mut pg_sys::PlannedStmt {
+    // SAFETY: these are the arguments that the hook was called with. This frame owns nothing, so
+    // an error in the planner may jump over it.
+    unsafe {
+        let query = pg_sys::panic::pgrx_extern_c_guard(|| sequences::identity::redirect(query));
+        let is_marked = pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::examine(query, source));
+        let plan =
+            PREVIOUS.get().planner.unwrap_or(standard_planner)(query, source, options, params);
+        if is_marked {
+            pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::mark(plan));
+        }
+        plan
+    }
+}
+
+unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags: c_int) {
+    // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
+    unsafe {
+        passage::hook(|| {
+            sandbox::before_plan(&*(*query).plannedstmt);
+            session::before_query();
+            crate::rows::foreign_keys::read_own_snapshot(&mut *query);
+            transaction::read_committed::before_statement();
+            schema::widened::before_plan(&*(*query).plannedstmt);
+            rerun::before_start(query);
+            let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
+            if keeps_executors() {
+                passage::call(|| executors::start(&mut *query, flags, |query| build(query, flags)));
+            } else {
+                passage::call(|| build(query, flags));
+            }
+            if flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int != 0 {
+                return;
+            }
+            if is_client() {
+                schema::snapshots::check_query(&*query);
+            }
+            if transaction::is_capturing() {
+                transaction::guard::check_plan((*query).plannedstmt);
+                transaction::abandoned::prepare(query);
+                convoy::after_executor_start(query);
+            } else if is_background() {
+                transaction::guard::check_plan((*query).plannedstmt);
+            }
+        });
+    }
+}
+
+unsafe extern "C-unwind" fn executor_run(
+    query: *mut pg_sys::QueryDesc,
+    direction: pg_sys::ScanDirection::Type,
+    count: u64,
+    once: bool,
+) {
+    let next = PREVIOUS.get().executor_run.unwrap_or(standard_ExecutorRun);
+    let is_last = once || count == 0;
+    // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
+    unsafe {
+        let execute = move |query| {
+            let run = || next(query, direction, count, once);
+            select_ahead::around_run(query, count, is_last, || {
+                read_ahead::around_run(query, count, run)
+            })
+        };
+        if rerun::before_run(query, direction, is_last) {
+            passage::hook(|| rerun::run(query, execute));
+        } else {
+            execute(query);
+        }
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn executor_end(query: *mut pg_sys::QueryDesc) {
+    // SAFETY: this is the argument that the hook was called with.
+    unsafe {
+        transaction::statement::at_executor_end(query);
+        match PREVIOUS.get().executor_end {
+            Some(next) => pg_guard_ffi_boundary(|| next(query)),
+            None if keeps_executors() && pg_guard_ffi_boundary(|| executors::park(&mut *query)) => {
+            }
+            None => pg_sys::standard_ExecutorEnd(query),
+        }
+    }
+}
+
+/// A convoy and a schema change must see each executor being built, and so may a library that was
+/// loaded before this one.
+fn keeps_executors() -> bool {
+    let Previous { executor_start, executor_end, object_access, .. } = PREVIOUS.get();
+    let is_alone = executor_start.is_none() && executor_end.is_none() && object_access.is_none();
+    is_alone && is_client() && !convoy::is_running() && !schema::is_watching()
+}
+
+/// Not guarded itself: the rollback after a hand-off is on the hot path, and jumping from a frame
+/// that owns nothing spares it the cost of unwinding.
+unsafe extern "C-unwind" fn transaction_event(event: XactEvent::Type, _: *mut c_void) {
+    // SAFETY: this is the outermost Rust frame, and it owns nothing.
+    unsafe {
+        if pg_sys::panic::pgrx_extern_c_guard(|| on_transaction_event(event)) {
+            hand_off::roll_back();
+        }
+    }
+}
+
+/// Returns whether the transaction was handed off.
+fn on_transaction_event(event: XactEvent::Type) -> bool {
+    if event == XactEvent::XACT_EVENT_PRE_COMMIT && !is_client() {
+        session::terminate::note_locked_out();
+    }
+    match event {
+        XactEvent::XACT_EVENT_PRE_COMMIT if is_client() => {
+            session::on_commit_begun();
+            transaction::doom::check();
+            schema::before_client_commit();
+            sequences::private::ship_changed();
+            schema::claims::before_commit();
+            schema::claim_weak_locks();
+            session::before_commit();
+            if !hand_off::is_needed() {
+                transaction::read_committed::release_snapshot();
+                session::before_local_commit();
+            } else if in_place::is_in_procedure() || session::Kept::is_needed() {
+                in_place::commit();
+            } else {
+                link::send_report(&hand_off::encode(session::before_hand_off(), None));
+                schema::fences::on_hand_off();
+                locks::handed_off();
+                return true;
+            }
+        }
+        XactEvent::XACT_EVENT_PRE_COMMIT if is_background() => {
+            transaction::guard::check(transaction::guard::Occasion::Commit { ran_ddl: true });
+        }
+        XactEvent::XACT_EVENT_PRE_PREPARE => hand_off::refuse_to_prepare(),
+        XactEvent::XACT_EVENT_COMMIT => {
+            in_place::at_commit();
+            session::terminate::at_commit();
+            position::at_commit();
+            transaction::end();
+            if !schema::fences::outlasts_commit() {
+                locks::end();
+            }
+            schema::on_transaction_end();
+            session::after_transaction(true);
+            convoy::after_transaction();
+        }
+        XactEvent::XACT_EVENT_ABORT => {
+            position::at_abort();
+            transaction::abandoned::at_abort();
+            transaction::end();
+            locks::end();
+            schema::on_transaction_end();
+            session::after_transaction(false);
+            convoy::after_transaction();
+        }
+        _ => {}
+    }
+    false
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn resources_released(
+    phase: pg_sys::ResourceReleasePhase::Type,
+    has_committed: bool,
+    is_top_level: bool,
+    _argument: *mut c_void,
+) {
+    if is_top_level && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
+        position::after_locks_released(has_committed);
+        session::before_next_transaction();
+    }
+    if phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
+        locks::confirm_releases();
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn subtransaction_event(
+    event: SubXactEvent::Type,
+    id: pg_sys::SubTransactionId,
+    _parent: pg_sys::SubTransactionId,
+    _argument: *mut c_void,
+) {
+    match event {
+        SubXactEvent::SUBXACT_EVENT_START_SUB => transaction::savepoint(),
+        SubXactEvent::SUBXACT_EVENT_COMMIT_SUB => transaction::release_savepoint(),
+        SubXactEvent::SUBXACT_EVENT_ABORT_SUB => {
+            transaction::roll_back_to_savepoint();
+            locks::roll_back_to(id);
+            schema::on_savepoint_rollback(id);
+            session::after_savepoint_rollback(id);
+            convoy::after_savepoint_rollback();
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,207 @@
+//! Makes every client's transaction run under snapshot isolation, unless `interlock.locking` is on.
+//! READ COMMITTED is then real, and the default.
+//!
+//! All ways to choose a level, from `BEGIN` to a startup packet, end in one of two settings. So
+//! the rule sits in their check hooks, which may change a value or turn it down. What the client
+//! asked for is remembered, since a program for READ COMMITTED needs more protection.
+//! It is also what `SHOW` says: a pool that reads the level and sets it again must ask for nothing new.
+
+use std::ffi::{c_char, c_int, c_void};
+
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{self, GucSource};
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
+
+use crate::backend::Local;
+use crate::settings::{builtin, is_client, reject};
+
+const SNAPSHOT_ISOLATION: c_int = pg_sys::XACT_REPEATABLE_READ as c_int;
+const READ_COMMITTED: c_int = pg_sys::XACT_READ_COMMITTED as c_int;
+
+static LOCKING: GucSetting<bool> = GucSetting::<bool>::new(false);
+
+/// Whether this process, which serves no client, has chosen its own default level.
+static HAS_OWN_DEFAULT: Local<bool> = Local::new(false);
+
+/// PostgreSQL's own check of `transaction_isolation`.
+static CHECK_TIMING: Local<pg_sys::GucEnumCheckHook> = Local::new(None);
+
+/// Holds `default_transaction_isolation` as it was set, in place of PostgreSQL's own variable. So
+/// it follows rollbacks, and travels with the session, like any setting. The server's own
+/// configuration asks for nothing.
+static mut ASKED_BY_DEFAULT: c_int = READ_COMMITTED;
+
+static DEFAULT: Local<*const pg_sys::config_enum> = Local::new(std::ptr::null());
+
+/// The level that the running transaction has named, if it has.
+static ASKED: Local<Option<c_int>> = Local::new(None);
+
+pub fn enforce() {
+    GucRegistry::define_bool_guc(
+        c"interlock.locking",
+        c"Has writers wait for one another across the group, and makes READ COMMITTED real.",
+        c"It is set with ALTER DATABASE, and holds for the sessions that begin afterwards.",
+        &LOCKING,
+        GucContext::Userset,
+        GucFlags::default(),
+    );
+    // SAFETY: these settings are of these kinds, and the postmaster is still starting.
+    unsafe {
+        let [default, current] = [c"default_transaction_isolation", c"transaction_isolation"]
+            .map(|name| &mut *builtin(name).cast::<pg_sys::config_enum>());
+        default.check_hook = Some(check_default);
+        current.show_hook = Some(show_current);
+        CHECK_TIMING.set(current.check_hook.replace(check_current));
+        for setting in [&mut *default, current] {
+            setting.boot_val = SNAPSHOT_ISOLATION;
+            setting.reset_val = SNAPSHOT_ISOLATION;
+            *setting.variable = SNAPSHOT_ISOLATION;
+        }
+        default.variable = &raw mut ASKED_BY_DEFAULT;
+        default.assign_hook = Some(assign_default);
+        (default.boot_val, default.reset_val) = (READ_COMMITTED, READ_COMMITTED);
+        DEFAULT.set(default);
+        let locking = &mut *builtin(c"interlock.locking").cast::<pg_sys::config_bool>();
+        locking.check_hook = Some(check_locking);
+        locking.assign_hook = Some(assign_locking);
+    }
+}
+
+pub fn holds() -> bool {
+    // SAFETY: a plain global.
+    unsafe { pg_sys::XactIsoLevel == SNAPSHOT_ISOLATION }
+}
+
+/// Whether this client's writes take locks in the group.
+pub fn is_locking() -> bool {
+    LOCKING.get() && is_client()
+}
+
+/// Whether each statement of this client's transaction has a snapshot of its own.
+pub fn is_read_committed() -> bool {
+    is_locking() && !holds()
+}
+
+/// The level that a transaction gets for the one that it has asked for.
+fn granted(asked: c_int, is_locking: bool) -> c_int {
+    if is_locking { asked } else { SNAPSHOT_ISOLATION }
+}
+
+/// Whether the transaction, its session, its role or the database has asked for REPEATABLE READ.
+pub fn asked_for_repeatable_read() -> bool {
+    // SAFETY: a plain global.
+    ASKED.get().unwrap_or(unsafe { ASKED_BY_DEFAULT }) == SNAPSHOT_ISOLATION
+}
+
+/// Whether the transaction has one snapshot, though it expects READ COMMITTED.
+pub fn stands_in_for_read_committed() -> bool {
+    holds() && !asked_for_repeatable_read()
+}
+
+pub fn after_transaction() {
+    ASKED.set(None);
+}
+
+/// Autovacuum and the member itself choose their level, but nobody does for a client.
+fn is_own_choice(source: GucSource::Type) -> bool {
+    !is_client() && source >= GucSource::PGC_S_CLIENT
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn check_default(
+    level: *mut c_int,
+    _extra: *mut *mut c_void,
+    source: GucSource::Type,
+) -> bool {
+    HAS_OWN_DEFAULT.set(is_own_choice(source));
+    // SAFETY: PostgreSQL passes the value being set.
+    let level = unsafe { &mut *level };
+    let is_allowed = is_allowed(*level, source);
+    if source < GucSource::PGC_S_GLOBAL {
+        *level = READ_COMMITTED;
+    }
+    is_allowed
+}
+
+fn is_allowed(level: c_int, source: GucSource::Type) -> bool {
+    is_own_choice(source)
+        || level != pg_sys::XACT_SERIALIZABLE as c_int
+        || reject(
+            c"cannot use isolation level SERIALIZABLE in a group",
+            c"The strongest level is snapshot isolation. Use SELECT ... FOR UPDATE or a constraint against write skew.",
+        )
+}
+
+/// A writer that takes no locks makes their holders fail, so no session chooses for itself.
+#[pg_guard]
+unsafe extern "C-unwind" fn check_locking(
+    _is_on: *mut bool,
+    _extra: *mut *mut c_void,
+    source: GucSource::Type,
+) -> bool {
+    use GucSource::{PGC_S_DATABASE, PGC_S_DEFAULT, PGC_S_TEST};
+    // A parallel worker copies every setting of its leader, whose source may be any in an applier.
+    !is_client()
+        || [PGC_S_DEFAULT, PGC_S_DATABASE, PGC_S_TEST].contains(&source)
+        || reject(
+            c"cannot set interlock.locking for only some sessions",
+            c"Use ALTER DATABASE ... SET interlock.locking.",
+        )
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn assign_locking(is_on: bool, _extra: *mut c_void) {
+    if is_client() {
+        // SAFETY: plain globals.
+        unsafe { pg_sys::DefaultXactIsoLevel = granted(ASKED_BY_DEFAULT, is_on) };
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn assign_default(level: c_int, _extra: *mut c_void) {
+    let level = if HAS_OWN_DEFAULT.get() { level } else { granted(level, is_locking()) };
+    // SAFETY: a plain global.
+    unsafe { pg_sys::DefaultXactIsoLevel = level };
+}
+
+/// Shows the level that a client has asked for, though it may get a stronger one. PostgreSQL does
+/// the same for READ UNCOMMITTED.
+#[pg_guard]
+unsafe extern "C-unwind" fn show_current() -> *const c_char {
+    // SAFETY: plain globals. The record lives as long as the process, and the level is one of its values.
+    unsafe {
+        let is_replaced = is_client() && !is_locking();
+        let level = if is_replaced {
+            ASKED.get().unwrap_or(ASKED_BY_DEFAULT)
+        } else {
+            pg_sys::XactIsoLevel
+        };
+        pg_sys::config_enum_lookup_by_value(DEFAULT.get().cast_mut(), level)
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn check_current(
+    level: *mut c_int,
+    extra: *mut *mut c_void,
+    source: GucSource::Type,
+) -> bool {
+    // SAFETY: these are the arguments that the hook was called with.
+    unsafe {
+        let asked = *level;
+        if !is_allowed(asked, source) {
+            return false;
+        }
+        if !is_own_choice(source) {
+            *level = granted(asked, is_locking());
+        }
+        // A value that is only being stored has nothing to do with the running transaction.
+        if source == GucSource::PGC_S_TEST {
+            return true;
+        }
+        if source == GucSource::PGC_S_SESSION {
+            ASKED.set(Some(asked));
+        }
+        CHECK_TIMING.get().is_none_or(|check| pg_guard_ffi_boundary(|| check(level, extra, source)))
+    }
+}

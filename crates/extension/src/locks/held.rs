@@ -1,0 +1,120 @@
+//! The row locks that the running transaction holds in the group, so that it asks for each once.
+
+use indexmap::IndexMap;
+use interlock_link::{Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
+use interlock_writeset::Position;
+use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
+use pgrx::pg_sys::{self, SubTransactionId};
+use rustc_hash::FxBuildHasher;
+
+use crate::backend::Local;
+use crate::convoy;
+use crate::error::fail;
+
+/// In the order in which they were granted, each with the subtransaction that asked. The member's
+/// share of the lock table bounds it.
+static HELD: Local<IndexMap<Lock, SubTransactionId, FxBuildHasher>> =
+    Local::new(IndexMap::with_hasher(FxBuildHasher));
+
+static LAST_CONFLICT: Local<Position> = Local::new(Position(0));
+
+/// A moment in the transaction, to which its locks can be released.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    held: usize,
+    last_ask: u64,
+}
+
+/// What came of asking for some locks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    /// It had them all, or must go on without them.
+    Unasked,
+    Granted,
+    /// Another transaction has one, and it was not to wait.
+    Refused,
+}
+
+pub fn count() -> usize {
+    HELD.with(|held| held.len())
+}
+
+/// A position after which no commit conflicts with a lock that this backend has been granted.
+pub fn last_conflict() -> Position {
+    LAST_CONFLICT.get()
+}
+
+/// Whether it holds this lock, or a stronger one.
+pub fn covers(lock: Lock) -> bool {
+    use LockMode::*;
+    let strong_enough: &[_] = match lock.mode {
+        KeyShare => &[Update, NoKeyUpdate, Share, KeyShare],
+        Share => &[Update, NoKeyUpdate, Share],
+        NoKeyUpdate => &[Update, NoKeyUpdate],
+        mode => &[mode],
+    };
+    HELD.with(|held| strong_enough.iter().any(|&mode| held.contains_key(&Lock { mode, ..lock })))
+}
+
+/// Asks for those of `locks` that it lacks, in order. Afterwards `locks` holds only those.
+pub fn acquire(locks: &mut Vec<Lock>, may_wait: bool) -> Outcome {
+    locks.retain(|&lock| !covers(lock));
+    let mut outcome = Outcome::Unasked;
+    for locks in locks.chunks(LOCKS_PER_REQUEST_MAX) {
+        let skip = WaitPolicy::Skip { granted_max: locks.len() as u32 };
+        // A convoy that waited with its earlier riders' locks could deadlock where no rider would.
+        let policy = if may_wait && !convoy::is_following() { WaitPolicy::Block } else { skip };
+        let Ok(grant) = super::acquire(locks, policy) else { break };
+        add(locks, &grant);
+        if grant.granted.len() < locks.len() {
+            if may_wait {
+                fail(ERRCODE_LOCK_NOT_AVAILABLE, "cannot wait for a lock within a convoy");
+            }
+            return Outcome::Refused;
+        }
+        outcome = Outcome::Granted;
+    }
+    outcome
+}
+
+/// Takes the first `count` of `locks` that are free, and returns their indexes, unless it could not ask.
+pub fn acquire_free(locks: &[Lock], count: usize) -> Option<Vec<u32>> {
+    let policy = WaitPolicy::Skip { granted_max: count as u32 };
+    let grant = (!locks.is_empty()).then(|| super::acquire(locks, policy).ok())??;
+    add(locks, &grant);
+    Some(grant.granted)
+}
+
+/// Notes what a request for `locks` has got.
+pub fn add(locks: &[Lock], grant: &Grant) {
+    // SAFETY: a transaction is running.
+    let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    LAST_CONFLICT.with(|last| *last = grant.last_conflict.max(*last));
+    HELD.with(|held| {
+        for &at in &grant.granted {
+            held.entry(locks[at as usize]).or_insert(subtransaction);
+        }
+    });
+}
+
+pub fn mark() -> Mark {
+    Mark { held: count(), last_ask: super::last_ask() }
+}
+
+/// Releases the locks that were granted since `mark`, which is of the running subtransaction.
+pub fn release_since(mark: Mark) {
+    if count() > mark.held {
+        HELD.with(|held| held.truncate(mark.held));
+        super::release_after(mark.last_ask);
+    }
+}
+
+/// Forgets the locks that end with this subtransaction, or with the transaction if it is 0.
+pub fn roll_back_to(subtransaction: SubTransactionId) {
+    HELD.with(|held| {
+        held.truncate(held.partition_point(|_, &asker| asker < subtransaction));
+        if subtransaction == 0 {
+            held.shrink_to(LOCKS_PER_REQUEST_MAX);
+        }
+    });
+}

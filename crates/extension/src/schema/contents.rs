@@ -1,0 +1,258 @@
+//! Statements that replace what a table holds. Their triggers and queries run once, here; the
+//! other members get the outcome.
+
+use interlock_changes::schema::{Name, Schema, Statement};
+use interlock_changes::{Change, keys};
+use interlock_writeset::Claim;
+use pgrx::PgRelation;
+use pgrx::pg_sys::{self, Oid};
+
+use super::catalog::{self, Class, null};
+use super::footprint::{self, Mark, Trace};
+use super::statement::{self, push};
+use super::targets::{self, Targets};
+use super::text::{describe, source_text};
+use super::tree::Tree;
+use super::watch::{Effects, watch};
+use super::{claims, fences, index, refusals, resend, table_locks, temporary};
+use crate::backend::Local;
+use crate::error::refuse;
+use crate::hooks::Utility;
+use crate::table::LockKeys;
+use crate::{compat, rows, sequences, transaction};
+
+/// A statement is filling a relation, and will be logged only when it has.
+static FILLING: Local<bool> = Local::new(false);
+
+/// The tables that `LOCK TABLE` has closed to readers since the transaction's last schema change.
+static LOCKED: Local<Vec<Name>> = Local::new(Vec::new());
+
+/// The modes below `SHARE` that the transaction's `LOCK TABLE` statements have used, a bit for each.
+static WEAK_MODES: Local<u32> = Local::new(0);
+
+pub fn is_filling() -> bool {
+    FILLING.get()
+}
+
+/// Locks that conflict on this member must conflict across members too.
+pub fn lock(utility: &Utility) {
+    let tree = Tree(utility.node());
+    let mode = tree.get::<pg_sys::LockStmt>().map_or(0, |lock| lock.mode as u32);
+    if mode < pg_sys::ShareLock {
+        WEAK_MODES.with(|modes| *modes |= 1 << mode);
+        return utility.run();
+    }
+    let foothold = fences::clear_the_way(tree, &Targets::of(tree));
+    utility.run();
+    foothold.release();
+    let locked = catalog::locked_against_writers();
+    if mode == pg_sys::AccessExclusiveLock {
+        let tables = Targets::of(tree).families().into_iter().filter(|it| locked.contains(it));
+        // Parents come first, as in a query, which reads its list of partitions under that lock.
+        let tables = tables.filter_map(Class::of).filter(Class::is_lockable);
+        let names: Vec<Name> = tables.map(|it| it.name()).collect();
+        LOCKED.with(|pending| {
+            pending.retain(|name| !names.contains(name));
+            pending.extend(names);
+        });
+    }
+    // Locking a view locks its tables too.
+    fences::behind_lock(locked.iter().copied());
+    table_locks::note_locked(&catalog::lockable(locked), &[]);
+}
+
+/// Claims the locks that let writers pass, unless the transaction only reads, as `pg_dump` does.
+pub fn before_commit() {
+    let modes = WEAK_MODES.get();
+    if modes != 0 && transaction::has_changes() {
+        (1..pg_sys::ShareLock).filter(|mode| modes & (1 << mode) != 0).for_each(claim_locks);
+    }
+}
+
+pub fn on_transaction_end() {
+    WEAK_MODES.set(0);
+    forget_locks();
+}
+
+/// Claims every relation that is locked in a weak `mode`, whether or not it holds rows. The claims are
+/// checked from the snapshot, since that is what the holder goes on to read.
+fn claim_locks(mode: u32) {
+    let locked = catalog::locked_at_least(mode).into_iter();
+    for class in catalog::lockable(locked.filter(|&it| catalog::holds_lock(it, mode))) {
+        let name = class.name();
+        transaction::claim(Claim::shared(LockKeys::named(&name).shared_by(mode)), &name.relation);
+        // The only weak mode that conflicts with itself.
+        if mode == pg_sys::ShareUpdateExclusiveLock {
+            transaction::claim(Claim::exclusive(keys::maintenance(name.key())), &name.relation);
+        }
+    }
+}
+
+/// Has the replay take the locks of `LOCK TABLE` before the schema change that is pushed next.
+/// Otherwise it could go from a weaker lock to a stronger one where its author did not, and
+/// deadlock with a reader that goes on to write. A transaction without a schema change sends none.
+pub fn push_locks() {
+    for table in LOCKED.with(std::mem::take) {
+        transaction::push(&Change::Schema(Schema::Lock(table)));
+    }
+}
+
+/// Called when locks may have been released, and their tables' names may no longer hold.
+pub fn forget_locks() {
+    LOCKED.with(Vec::clear);
+}
+
+pub fn apply_lock(name: &Name) {
+    // The lock outlasts the open table.
+    drop(catalog::open_named(name, pg_sys::AccessExclusiveLock));
+}
+
+fn run_watched(utility: &Utility) -> Effects {
+    statement::refuse_if_nested(Tree(utility.node()));
+    transaction::excused(|| watch(|| utility.run()))
+}
+
+pub fn truncate(utility: &Utility) {
+    let tree = Tree(utility.node());
+    let foothold = fences::clear_the_way(tree, &Targets::of(tree));
+    let tables = catalog::replicated(run_watched(utility).truncated);
+    foothold.release();
+    if tables.is_empty() {
+        return;
+    }
+    if tables.iter().any(|table| transaction::has_uncut_rows(table.0.oid)) {
+        refuse(
+            "cannot replicate a TRUNCATE whose trigger writes to a table being truncated",
+            "Write those rows in a statement of their own.",
+        );
+    }
+    push_truncations(&tables);
+    // Rows that a trigger put back can have been cut already, ahead of the truncation.
+    tables.iter().for_each(|table| rows::capture_all(table.0.oid));
+    sequences::private::note_changed(&catalog::locked_against_writers());
+    claims::claim_locked(&[]);
+}
+
+pub fn push_truncations(tables: &[Class]) {
+    tables.iter().for_each(|table| push(Schema::Truncate(table.name())));
+}
+
+/// `CREATE TABLE AS`, `SELECT INTO` and `CREATE MATERIALIZED VIEW`.
+pub fn create_as(utility: &Utility) {
+    let tree = Tree(utility.node());
+    if let Some(name) = targets::filled_by(tree).filter(|_| !targets::creates_temporary(tree)) {
+        footprint::wait_for_related(&name, tree);
+    }
+    let (seen, mark) = (claims::settled_position(), Mark::now());
+    let created = FILLING.during(true, || run_watched(utility)).created;
+    let Some(class) = catalog::replicated(created.iter().copied()).pop() else {
+        return;
+    };
+    let table = class.0.oid;
+    statement::refuse_unlogged();
+
+    let is_view = class.is(pg_sys::RELKIND_MATVIEW);
+    let text = if is_view { source_text(utility) } else { definition_of(table) };
+    let mention = if is_view { temporary::mentioned_in(&text, tree) } else { None };
+    if mention.is_some() || has_temporary_column_type(table) {
+        statement::refuse_temporary(tree, mention);
+    }
+    if is_view {
+        refusals::check_numbered_objects(&text);
+    }
+    transaction::excused(|| rows::attach(table));
+    let mut trace = Trace::since(mark, seen, claims::take_covered(), &text, tree, &[]);
+    let outline = Some(trace.outline.clone());
+    push(Schema::Statement(Box::new(Statement { outline, ..describe(text, tree) })));
+    if is_view {
+        push(Schema::Refresh { view: class.name(), populated: class.0.relispopulated });
+    }
+    rows::capture_all(table);
+    claims::claim_footprint(&mut trace);
+    claims::claim_locked(&created);
+}
+
+fn has_temporary_column_type(table: Oid) -> bool {
+    let sql = c"
+        SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+        LEFT JOIN pg_collation c ON c.oid = attcollation
+        WHERE attrelid = $1[1] AND pg_my_temp_schema() IN (typnamespace, collnamespace)";
+    !catalog::query(sql, &[table]).is_empty()
+}
+
+/// The query may have parameters or read temporary tables, so its text cannot travel.
+fn definition_of(table: Oid) -> String {
+    let sql = c"
+        SELECT format('CREATE TABLE %s (%s) USING %I%s', c.oid::regclass, columns, amname,
+                      ' WITH (' || options || ')')
+        FROM pg_class c JOIN pg_am ON pg_am.oid = relam,
+        LATERAL (
+            SELECT string_agg(format('%I %s%s', attname, qualified, collated), ', ' ORDER BY attnum)
+            FROM pg_attribute, format_type(atttypid, atttypmod) qualified,
+            LATERAL (SELECT ' COLLATE ' || nullif(attcollation, 0)::regcollation) _(collated)
+            WHERE attrelid = c.oid AND attnum > 0) a(columns),
+        LATERAL (
+            SELECT string_agg(format('%s%I = %L', prefix, option_name, option_value), ', ')
+            FROM (VALUES ('', c.oid), ('toast.', c.reltoastrelid)) parts(prefix, part)
+            JOIN pg_class ON oid = part, pg_options_to_table(reloptions)) o(options)
+        WHERE c.oid = $1[1]";
+    catalog::query(sql, &[table]).pop().expect("the table was just created")
+}
+
+pub fn refresh(utility: &Utility) {
+    let tree = Tree(utility.node());
+    // SAFETY: a plain global. The concurrent form's scratch tables are gone when it ends.
+    let flags = unsafe { pg_sys::MyXactFlags };
+    fences::ahead_of_lock(Targets::of(tree).relations);
+    // The rows of an older snapshot could replace those of a refresh that has committed since.
+    let _ = transaction::snapshot::advance();
+    FILLING.during(true, || run_watched(utility));
+    // SAFETY: as above.
+    unsafe { pg_sys::MyXactFlags &= flags | !(pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32) };
+    let Some(view) = catalog::replicated(Targets::of(tree).relations).pop() else {
+        refuse("cannot replicate a temporary materialized view", "Use a temporary table.")
+    };
+    push(Schema::Refresh { view: view.name(), populated: view.0.relispopulated });
+    rows::capture_all(view.0.oid);
+    claims::claim_locked(&[]);
+}
+
+pub fn apply_truncate(name: &Name) {
+    discard_storage(&catalog::open_named(name, pg_sys::AccessExclusiveLock));
+}
+
+fn discard_storage(table: &PgRelation) {
+    compat::set_new_file(table);
+    // SAFETY: the table is open and locked exclusively; these are the steps of `TRUNCATE`.
+    unsafe {
+        let toast = (*table.rd_rel).reltoastrelid;
+        if toast != Oid::INVALID {
+            compat::set_new_file(&catalog::open(toast, pg_sys::AccessExclusiveLock));
+        }
+        let flags = pg_sys::REINDEX_REL_PROCESS_TOAST as _;
+        index::as_for_rows(table, || {
+            let options = &mut pg_sys::ReindexParams::default();
+            resend::without_calls(|| pg_sys::reindex_relation(table.oid(), flags, options));
+        });
+        pg_sys::pgstat_count_truncate(table.as_ptr());
+    }
+}
+
+/// Rows are deleted one by one, so that readers are not disturbed and never find the view empty.
+pub fn apply_refresh(name: &Name, populated: bool) {
+    let view = catalog::open_named(name, pg_sys::ExclusiveLock);
+    // SAFETY: the view is open and locked against other writers, and stored as a heap.
+    unsafe {
+        let scan = pg_sys::table_beginscan(view.as_ptr(), pg_sys::GetActiveSnapshot(), 0, null());
+        let forward = pg_sys::ScanDirection::ForwardScanDirection;
+        while let Some(row) = pg_sys::heap_getnext(scan, forward).as_mut() {
+            pg_sys::simple_heap_delete(view.as_ptr(), &mut row.t_self);
+        }
+        pg_sys::table_endscan(scan);
+        if (*view.rd_rel).relispopulated != populated {
+            // An older snapshot would find it empty, where it should be unreadable or full.
+            pg_sys::LockRelationOid(view.oid(), pg_sys::AccessExclusiveLock as _);
+            compat::set_populated(&view, populated);
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! The background worker that does what would hold up an applier for too long: finishing indexes,
+//! dropping spare ones, and vacuuming and analyzing on another member's advice. It changes no replicated data.
+
+use std::panic::AssertUnwindSafe;
+use std::time::Duration;
+
+use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
+use pgrx::pg_sys::panic::CaughtError;
+use pgrx::pg_sys::{self, Oid};
+use pgrx::{
+    PGRXSharedMemory, PgLwLock, PgSharedMemoryInitialization, PgSqlErrorCode, PgTryBuilder,
+    pg_guard,
+};
+
+use super::catalog::{Class, null};
+use super::online::reindex;
+use super::tree::{self, Tree, c_text};
+use super::{claims, index};
+use crate::settings::DATABASE;
+use crate::{compat, sandbox};
+
+/// Tables waiting their turn. Further advice is dropped, and autovacuum gets to them later.
+const CHORES_MAX: usize = 4096;
+
+/// How often the spare indexes of a `REINDEX CONCURRENTLY` are looked at, in case it has failed.
+const SPARES_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Chore {
+    pub table: Oid,
+    pub vacuum: bool,
+    pub analyze: bool,
+}
+
+struct Inbox {
+    chores: [Option<Chore>; CHORES_MAX],
+    latch: *mut pg_sys::Latch,
+    /// There may be new work. The latch cannot say so: any wait for a lock resets it.
+    is_woken: bool,
+    /// Indexes that could not be finished deserve another try.
+    retries_indexes: bool,
+}
+
+// SAFETY: plain data, and a pointer into shared memory, which all backends map at one address.
+unsafe impl PGRXSharedMemory for Inbox {}
+
+// SAFETY: the name is ours alone.
+static INBOX: PgLwLock<Inbox> = unsafe { PgLwLock::new(c"interlock_chores") };
+
+pub fn request_memory() {
+    // SAFETY: called from the hook that is meant for it.
+    unsafe { INBOX.on_shmem_request() };
+}
+
+pub fn attach_memory() {
+    // SAFETY: called from the hook that is meant for it.
+    unsafe {
+        INBOX.on_shmem_startup(Inbox {
+            chores: [None; CHORES_MAX],
+            latch: null(),
+            is_woken: false,
+            retries_indexes: false,
+        })
+    };
+}
+
+pub fn register() {
+    if DATABASE.get().is_some() {
+        BackgroundWorkerBuilder::new("interlock maintenance")
+            .set_library("interlock")
+            .set_function("interlock_maintenance")
+            .enable_spi_access()
+            .set_start_time(BgWorkerStartTime::RecoveryFinished)
+            .set_restart_time(Some(Duration::from_secs(1)))
+            .load();
+    }
+}
+
+pub fn request(chore: Chore) {
+    if let Some(free) = INBOX.exclusive().chores.iter_mut().find(|slot| slot.is_none()) {
+        *free = Some(chore);
+    }
+    wake();
+}
+
+pub fn retry_indexes() {
+    INBOX.exclusive().retries_indexes = true;
+    wake();
+}
+
+pub fn wake() {
+    INBOX.exclusive().is_woken = true;
+    let latch = INBOX.share().latch;
+    if !latch.is_null() {
+        // SAFETY: latches stay in shared memory for good, and setting a stale one is harmless.
+        unsafe { pg_sys::SetLatch(latch) };
+    }
+}
+
+#[unsafe(no_mangle)]
+#[pg_guard]
+pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
+    connect();
+    // An index that failed here would fail again, until someone has seen to it and run REINDEX.
+    let mut failed = Vec::new();
+    loop {
+        INBOX.exclusive().is_woken = false;
+        if std::mem::take(&mut INBOX.exclusive().retries_indexes) {
+            failed.clear();
+        }
+        let chores: Vec<Chore> =
+            INBOX.exclusive().chores.iter_mut().filter_map(Option::take).collect();
+        let (mut indexes, mut spares) = (Vec::new(), Vec::new());
+        persist(|| {
+            // Whoever woke us may not have committed yet.
+            claims::settled_position();
+            (indexes, spares) = (index::unfinished(&[]), reindex::spares());
+        });
+        for index in indexes {
+            if !failed.contains(&index) && !persist(|| sandbox::confine(|| index::finish(index))) {
+                failed.push(index);
+            }
+        }
+        for &spare in &spares {
+            persist(|| reindex::drop_if_abandoned(spare));
+        }
+        for chore in chores {
+            persist(|| vacuum(chore));
+        }
+        sleep_until_woken((!spares.is_empty()).then_some(SPARES_PERIOD));
+    }
+}
+
+fn sleep_until_woken(limit: Option<Duration>) {
+    let timeout = if limit.is_some() { pg_sys::WL_TIMEOUT } else { 0 };
+    let events = (pg_sys::WL_LATCH_SET | pg_sys::WL_EXIT_ON_PM_DEATH | timeout) as _;
+    let millis = limit.map_or(-1, |it| it.as_millis() as _);
+    loop {
+        // SAFETY: every backend has a latch.
+        unsafe { pg_sys::ResetLatch(pg_sys::MyLatch) };
+        pgrx::check_for_interrupts!();
+        if INBOX.share().is_woken {
+            return;
+        }
+        // SAFETY: as above.
+        let cause = unsafe {
+            pg_sys::WaitLatch(pg_sys::MyLatch, events, millis, pg_sys::PG_WAIT_EXTENSION)
+        };
+        if cause as u32 & pg_sys::WL_TIMEOUT != 0 {
+            return;
+        }
+    }
+}
+
+fn connect() {
+    let database = DATABASE.get().expect("the worker is registered only with a database");
+    compat::serve_sigterm_at_interrupts();
+    // SAFETY: this is a background worker's usual start.
+    unsafe {
+        pg_sys::BackgroundWorkerUnblockSignals();
+        crate::settings::ignore_stored_settings();
+        for (name, value) in [
+            (c"search_path", c"pg_catalog, pg_temp"),
+            (c"default_transaction_isolation", c"read committed"),
+            (c"default_transaction_read_only", c"off"),
+            (c"lock_timeout", c"0"),
+        ] {
+            let (context, source) =
+                (pg_sys::GucContext::PGC_SUSET, pg_sys::GucSource::PGC_S_OVERRIDE);
+            pg_sys::SetConfigOption(name.as_ptr(), value.as_ptr(), context, source);
+        }
+        pg_sys::BackgroundWorkerInitializeConnection(database.as_ptr(), null(), 0);
+        // VACUUM keeps its list of tables there, across its transactions.
+        let (parent, name) = (pg_sys::TopMemoryContext, c"interlock maintenance".as_ptr());
+        pg_sys::PortalContext =
+            pg_sys::AllocSetContextCreateInternal(parent, name, 0, 8 << 10, 8 << 20);
+        INBOX.exclusive().latch = pg_sys::MyLatch;
+    }
+}
+
+/// Runs `work` in a transaction, again whenever an applier cancels it. Says whether it succeeded.
+fn persist(mut work: impl FnMut()) -> bool {
+    loop {
+        let mut work = AssertUnwindSafe(&mut work);
+        // SAFETY: each round starts outside a transaction, and ends the one it starts.
+        let outcome = PgTryBuilder::new(move || unsafe {
+            pg_sys::SetCurrentStatementStartTimestamp();
+            pg_sys::StartTransactionCommand();
+            pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+            pg_sys::CurrentMemoryContext = pg_sys::PortalContext;
+            (*work)();
+            if pg_sys::ActiveSnapshotSet() {
+                pg_sys::PopActiveSnapshot();
+            }
+            pg_sys::CommitTransactionCommand();
+            pg_sys::pgstat_report_stat(true);
+            Ok(())
+        })
+        .catch_others(|error| match &error {
+            CaughtError::PostgresError(it) => Err((it.sql_error_code(), it.message().to_owned())),
+            _ => error.rethrow(),
+        })
+        .execute();
+        // SAFETY: as above.
+        unsafe {
+            pg_sys::AbortCurrentTransaction();
+            pg_sys::CurrentMemoryContext = pg_sys::TopMemoryContext;
+            pg_sys::MemoryContextReset(pg_sys::PortalContext);
+        }
+        match outcome {
+            Ok(()) => return true,
+            Err((PgSqlErrorCode::ERRCODE_QUERY_CANCELED, _)) => {}
+            Err((PgSqlErrorCode::ERRCODE_T_R_DEADLOCK_DETECTED, _)) => {}
+            Err((_, message)) => {
+                pgrx::log!("could not complete maintenance: {message}");
+                return false;
+            }
+        }
+    }
+}
+
+fn vacuum(chore: Chore) {
+    let Some(name) = Class::of(chore.table).map(|table| table.name()) else { return };
+    let command = match (chore.vacuum, chore.analyze) {
+        (false, _) => "ANALYZE",
+        // Shrinking the file takes a lock that would stall the appliers.
+        (true, false) => "VACUUM (TRUNCATE false)",
+        (true, true) => "VACUUM (TRUNCATE false, ANALYZE)",
+    };
+    // SAFETY: the text is one `VacuumStmt`, which we run at the top level of our transaction.
+    unsafe {
+        let table =
+            pg_sys::quote_qualified_identifier(c_text(&name.schema), c_text(&name.relation));
+        let raw = tree::parse(c_text(&format!("{command} {}", tree::word(table))));
+        let Tree(statement) = tree::statement_of(raw.expect("one statement"));
+        pg_sys::ExecVacuum(pg_sys::make_parsestate(null()), statement.cast(), true);
+    }
+}

@@ -1,0 +1,133 @@
+//! The end of a client's transaction: its write set goes to the member, and it rolls back.
+
+use interlock_changes::keys;
+use interlock_link::{HAND_OFF_SQLSTATE, HandOff, Report, Resume, Session, Waiter};
+use interlock_writeset::{Claim, JobSpec, Position, WriteSet, codec};
+use pgrx::pg_sys;
+
+use super::guard::{self, Occasion};
+use super::statement::{IN_UTILITY, LAST};
+use super::{EXCUSED, KEPT_BYTES_MAX, Transaction, encode_events, has_changes, name, with};
+use crate::error::{self, refuse};
+use crate::{compat, convoy, isolation, position};
+
+/// Whether the transaction that is about to commit must be certified. Refuses it if it can be
+/// neither certified nor committed here.
+pub fn is_needed() -> bool {
+    // SAFETY: a transaction is running. Without an id it has written nothing.
+    let has_written = unsafe { pg_sys::GetTopTransactionIdIfAny() } != pg_sys::InvalidTransactionId;
+    if has_written {
+        // Only the first transaction of a `VACUUM` or a `REINDEX` saw it begin.
+        guard::check(Occasion::Commit { ran_ddl: EXCUSED.get() || with(|it| it.ran_ddl) });
+    }
+    let is_needed = has_changes() || name().is_some();
+    if is_needed && IN_UTILITY.get() && !super::in_place::is_in_procedure() {
+        refuse(
+            "cannot commit replicated changes from within a maintenance command",
+            "Make those changes in a transaction of their own.",
+        );
+    }
+    is_needed
+}
+
+pub fn refuse_to_prepare() -> ! {
+    refuse(
+        "cannot prepare a transaction in a group",
+        "Use COMMIT, which is atomic across all members.",
+    )
+}
+
+/// Turns the transaction into the report that hands it off.
+pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
+    super::check_late_locks();
+    let snapshot = position::of_transaction();
+    assert!(
+        isolation::holds() || isolation::is_locking(),
+        "a client's transaction escaped snapshot isolation"
+    );
+    // Names in the write set must be no older than that position.
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::AcceptInvalidationMessages() };
+    encode_events();
+    crate::schema::table_locks::claim_used();
+    for lock in with(|it| std::mem::take(&mut it.lock_claims)) {
+        if isolation::is_read_committed() {
+            // Its statements saw the earlier holders' commits, and a lost lock fails it anyway.
+            super::claim_from(Position::FUTURE_RESERVED, lock, "pg_locks");
+        } else {
+            super::claim(lock, "pg_locks");
+        }
+    }
+    // Even a job that is merely large may wait, with its locks, for another that waits for readers.
+    let job = with(Transaction::take_job_spec);
+    let job = job.map(|spec| JobSpec { running: super::begin_wait_for_workers(), ..spec });
+    let (is_job, locks) = (job.is_some(), crate::locks::held());
+
+    let (write_set, tables) = with(|it| {
+        it.claims.push(Claim::shared(keys::SCHEMA_EPOCH));
+        let set = WriteSet {
+            snapshot,
+            newest: position::newest(),
+            claims: std::mem::take(&mut it.claims),
+            late_claims: it.late_claims.iter().map(|&(from, claim, _)| (from, claim)).collect(),
+            checks: convoy::take_checks(),
+            name: it.name,
+            fence: it.fence,
+            locks,
+            alone: it.alone,
+            job,
+            changes: &it.changes,
+        };
+        let mut bytes =
+            Vec::with_capacity(it.changes.len() + size_of_val(set.claims.as_slice()) + 64);
+        codec::encode_into(&set, &mut bytes);
+        it.claims = set.claims;
+        // The report is one more copy, and a large transaction should not hold three.
+        it.changes.clear();
+        it.changes.shrink_to(KEPT_BYTES_MAX);
+
+        // The epoch belongs to no table, so it is blamed on the last.
+        let mut tables = std::mem::take(&mut it.tables);
+        match tables.last_mut() {
+            Some((length, _)) => *length += 1,
+            None => tables.push((1, "".into())),
+        }
+        tables.extend(it.late_claims.iter().map(|(_, _, table)| (1, table.clone())));
+        (bytes, tables)
+    });
+    if is_job {
+        crate::schema::lock_transfer::offer();
+    }
+    super::abandoned::forget();
+    let last = LAST.get();
+    let (tag, chain) = (last.tag(), last.chain.map(|chain| chain.begin()));
+    codec::encode(&Report::HandOff(HandOff {
+        write_set: &write_set,
+        is_job,
+        fence: with(|it| it.fence),
+        locks,
+        // A job may wait for the locks of the very transactions that would wait for it.
+        xid: if is_job { None } else { crate::hand_offs::mark() },
+        tables: tables.iter().map(|(length, table)| (*length, &**table)).collect(),
+        resume: Resume { tag: &tag, rest_at: last.rest_at, chain: chain.as_deref() },
+        session,
+        waiter,
+    }))
+}
+
+/// Raises the error that rolls the transaction back. It is never logged. Nor is it sent, when
+/// ReadyForQuery is sure to follow: an error is flushed on its own, which wakes the gateway twice.
+///
+/// # Safety
+/// As for [`error::jump`].
+pub unsafe fn roll_back() {
+    // SAFETY: as the caller promises. No query string means a Sync or a FunctionCall.
+    unsafe {
+        let is_ready_next = pg_sys::debug_query_string.is_null()
+            || LAST.get().is_simple
+            || compat::next_message() == Some(b'S');
+        let audience =
+            if is_ready_next { error::Audience::Nobody } else { error::Audience::Client };
+        error::jump(error::sqlstate(HAND_OFF_SQLSTATE), c"transaction was handed off", audience);
+    }
+}

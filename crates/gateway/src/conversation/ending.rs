@@ -1,0 +1,347 @@
+//! Transactions that do not simply run to their end.
+//!
+//! Whether a transaction is handed off, pre-empted, refused or abandoned by its client, the first
+//! step is the same: its backend is *unwound* to idle, unseen by the client. Then the cursor goes
+//! back to the message that was cut short, which is answered, failed, or run again with its unit.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use interlock_wire::backend::Status;
+use interlock_wire::frontend::{Request, Target};
+use interlock_wire::{Diagnostic, Severity};
+
+use super::buffers::Place;
+use super::forward::POISON;
+use super::hand_off::HandedOff;
+use super::replies::Reply;
+use super::transaction::{Doom, Unit};
+use super::{Conversation, Need, Phase, Skip, Transaction};
+use crate::sql::{Head, Kind};
+use crate::stats::Loss;
+use crate::{Cause, errors};
+
+/// A unit whose attempts have taken this much processor time is not run again.
+const WORK_MAX: Duration = Duration::from_secs(5);
+
+/// The client is told when an attempt that took this long is run again.
+const NOTICE_AFTER: Duration = Duration::from_secs(1);
+
+/// What follows once the backend is idle.
+pub enum Ending {
+    Submit(HandedOff),
+    Abort(Abort),
+    Close,
+}
+
+pub struct Abort {
+    /// The first message that has not been answered, if the client is waiting for one.
+    at: Option<u64>,
+    cause: Option<Cause>,
+    error: Diagnostic,
+    /// Whether the client is left inside a transaction block.
+    in_block: bool,
+    /// The client has already had an error for this transaction.
+    told: bool,
+    /// The backend is down to the gateway's own ROLLBACK, which must not be interrupted.
+    rolling_back: bool,
+}
+
+impl Conversation {
+    /// An applier waits for the transaction that the backend was running at `seen_at`.
+    pub fn preempt(&mut self, seen_at: Duration, table: Option<&str>, now: Duration) {
+        if let Transaction::Running(running) = &self.transaction
+            && running.began <= seen_at
+            && running.spared_until <= now
+        {
+            self.roll_back(Cause::Preempted, errors::preempted(table));
+        }
+    }
+
+    /// The pool needs the backend for someone else.
+    pub fn evict(&mut self) {
+        if self.is_running() {
+            self.roll_back(Cause::Evicted, errors::evicted());
+        }
+    }
+
+    /// Like [`Self::evict`], for a transaction that only waits for a lock, and may be run again.
+    pub fn displace(&mut self) {
+        if self.is_running() {
+            self.roll_back(Cause::Displaced, errors::evicted());
+        }
+    }
+
+    /// Whether the work in hand is being run again.
+    pub fn is_retrying(&self) -> bool {
+        self.unit.as_ref().is_some_and(|unit| unit.retries > 0)
+    }
+
+    /// Interrupts the backend. The transaction is not given up before the backend has answered,
+    /// because it may have ended already, and a commit of temporary rows or of settings stands.
+    fn roll_back(&mut self, cause: Cause, error: Diagnostic) {
+        let only_adopts =
+            self.expected.len() == 1 && matches!(self.expected[0].reply, Reply::Adopt);
+        if matches!(self.phase, Phase::Serving) && !only_adopts {
+            self.running().doom.get_or_insert_with(|| Box::new(Doom { cause, error }));
+            if !self.expected.is_empty() {
+                self.stall();
+            }
+        } else if cause != Cause::Preempted && self.waiter().is_some_and(|it| it.is_procedure) {
+            // It holds no lock now, but would go on holding its backend after the verdict.
+            self.running().doom = Some(Box::new(Doom { cause, error }));
+        }
+        self.interrupt_again();
+    }
+
+    /// Starts to roll a doomed transaction back if the backend has nothing to answer, or cannot
+    /// answer until the client does something. Returns whether it did.
+    pub(super) fn stop_waiting_for_interrupt(&mut self) -> bool {
+        if !self.is_doomed() {
+            return false;
+        }
+        let at = self.expected.front().map(|expected| expected.at);
+        // Its COMMIT or ROLLBACK has run, so it holds no lock, and only a Sync is still to come.
+        if at.is_none() && self.bound_ending.is_none() {
+            let running = self.running();
+            let has_ended = running.closing && !running.errored;
+            running.doom.take_if(|doom| has_ended && doom.cause == Cause::Preempted);
+        }
+        let begins = self.expected.iter().any(|it| matches!(it.reply, Reply::Begin { .. }));
+        (at.is_none() || self.is_copying() || self.is_output_full())
+            && self.abort_if_doomed(at, begins)
+    }
+
+    /// Starts to roll the transaction back if it is doomed, and returns whether it was. The
+    /// arguments are those of [`Self::abort`].
+    pub(super) fn abort_if_doomed(&mut self, at: Option<u64>, in_block: bool) -> bool {
+        if !self.is_doomed() {
+            return false;
+        }
+        let Doom { cause, error } = *self.running().doom.take().expect("just seen");
+        self.abort(at, Some(cause), error, in_block);
+        true
+    }
+
+    fn is_doomed(&self) -> bool {
+        matches!(self.phase, Phase::Serving)
+            && matches!(&self.transaction, Transaction::Running(it) if it.doom.is_some())
+    }
+
+    /// A signal is lost if it reaches the backend between two messages.
+    pub(super) fn interrupt_again(&mut self) {
+        self.interrupt |= match &self.phase {
+            Phase::Unwinding(ending) => {
+                matches!(**ending, Ending::Close | Ending::Abort(Abort { rolling_back: false, .. }))
+            }
+            _ => self.is_doomed(),
+        };
+    }
+
+    /// The client has asked to cancel. Once there is a write set, it is too late.
+    pub fn cancel(&mut self) {
+        match (&mut self.phase, self.need) {
+            (Phase::Riding(ride), _) => ride.is_canceled = true,
+            (Phase::Serving, Need::Barrier | Need::Backend) => {
+                self.refuse(None, |_| errors::canceled())
+            }
+            (Phase::Serving, _) if !self.expected.is_empty() => {
+                self.show();
+                self.interrupt = true;
+            }
+            (Phase::Unwinding(ending), _) => match &mut **ending {
+                Ending::Abort(_) => self.show(),
+                Ending::Submit(handed_off) => handed_off.is_canceled = true,
+                _ => {}
+            },
+            (Phase::Certifying(handed_off), _) => handed_off.is_canceled = true,
+            _ => {}
+        }
+    }
+
+    /// Fails the message at the cursor, which has not been sent, and its transaction with it.
+    pub(super) fn turn_away(&mut self, kind: Kind, cause: Option<Cause>, error: Diagnostic) {
+        // What follows a BEGIN must not be run as if it stood alone.
+        let in_block = matches!(self.transaction, Transaction::Deferred) || kind.begins_block();
+        if self.is_running() {
+            self.abort(Some(self.cursor.at), cause, error, in_block);
+        } else if !self.retry(cause, &error) {
+            self.fail(self.cursor.at, error, in_block);
+        }
+        self.need = Need::Nothing;
+    }
+
+    /// Starts to roll the running transaction back. `in_block` covers a BEGIN that the backend
+    /// may never get to.
+    pub(super) fn abort(
+        &mut self,
+        at: Option<u64>,
+        cause: Option<Cause>,
+        error: Diagnostic,
+        in_block: bool,
+    ) {
+        let told = self.running().errored || at.is_none() && self.running().is_in_failed_block;
+        let error = self.committed().qualify(error);
+        let abort = Abort { at, cause, error, in_block, told, rolling_back: false };
+        self.phase = Phase::Unwinding(Box::new(Ending::Abort(abort)));
+    }
+
+    /// Takes the next step towards an idle backend. `None` means that it is there.
+    pub(super) fn unwind(&mut self) -> Option<Need> {
+        if self.running().copying {
+            self.end_copy(Request::CopyFail { reason: b"the transaction is being rolled back" });
+        }
+        if !self.expected.is_empty() {
+            self.stall();
+        } else if self.running().unsynced {
+            // Sync alone would commit an implicit transaction.
+            POISON.put(&mut self.backend().outgoing.bytes);
+            self.send(Request::Sync, Reply::Sync);
+        } else if self.backend().status != Status::Idle {
+            if let Phase::Unwinding(ending) = &mut self.phase
+                && let Ending::Abort(abort) = &mut **ending
+            {
+                (abort.in_block, abort.rolling_back) = (true, true);
+            }
+            self.interrupt = false;
+            self.send(Request::Query { text: b"ROLLBACK" }, Reply::Query { empty: false });
+        } else {
+            self.conclude();
+            return None;
+        }
+        Some(Need::Nothing)
+    }
+
+    fn conclude(&mut self) {
+        let Phase::Unwinding(mut ending) = std::mem::replace(&mut self.phase, Phase::Serving)
+        else {
+            unreachable!("only an unwinding concludes");
+        };
+        if let (Ending::Abort(abort), true) = (&mut *ending, self.running().index_logged) {
+            // 40001 would say that nothing happened, and invite a second index.
+            abort.error = errors::index_left_building();
+        }
+        let query_is_ending = self.running().query_is_ending;
+        let parameters = self.backend().parameters.clone();
+        (self.transaction, self.interrupt) = (Transaction::None, false);
+        match *ending {
+            Ending::Submit(mut handed_off) => {
+                handed_off.parameters = parameters;
+                self.phase = Phase::Certifying(handed_off);
+            }
+            Ending::Abort(abort) => {
+                self.parameters = parameters;
+                self.conclude_abort(abort, query_is_ending);
+            }
+            Ending::Close => self.phase = Phase::Closed,
+        }
+    }
+
+    fn conclude_abort(&mut self, abort: Abort, query_is_ending: bool) {
+        let Abort { at, cause, error, in_block, told, .. } = abort;
+        if self.retry(cause, &error) {
+            return;
+        }
+        let can_wait = matches!(cause, Some(Cause::Preempted)) && in_block;
+        match at {
+            // Only ReadyForQuery was still owed.
+            Some(at) if told => (self.cursor, self.skip) = (Place::start_of(at), Skip::Answered),
+            // It is served again without a backend. A COMMIT then fails and ends the block, a
+            // ROLLBACK succeeds, and after a batch that only prepares the error is still to come.
+            Some(at)
+                if self.is_part_of_ending(at, query_is_ending)
+                    || can_wait && self.only_prepares(self.input.from(at)) =>
+            {
+                self.rewind(Place::start_of(at));
+                self.transaction = Transaction::Doomed { error: Box::new(error), in_block };
+                return self.show();
+            }
+            Some(at) => return self.fail(at, error, in_block),
+            None if told => {}
+            None => {
+                self.transaction = Transaction::Doomed { error: Box::new(error), in_block };
+                return self.show();
+            }
+        }
+        if in_block {
+            self.transaction = Transaction::Failed(Box::new(error));
+        }
+    }
+
+    /// Whether the message at `at` parses, binds, describes or runs a COMMIT or a ROLLBACK.
+    fn is_part_of_ending(&mut self, at: u64, query_is_ending: bool) -> bool {
+        // A later Parse may have replaced the statement that it names.
+        self.statements.undo_from(at);
+        let Ok(Some((request, _))) = Request::first(self.input.from(at), self.message_bytes_max)
+        else {
+            return false;
+        };
+        match request {
+            Request::Query { .. } => query_is_ending,
+            Request::Parse { text, .. } => Head::of(text).alone().ends_block(),
+            Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name)) => {
+                self.statements.get(name).is_some_and(|statement| statement.kind.ends_block())
+            }
+            Request::Execute { portal, .. } | Request::Describe(Target::Portal(portal)) => {
+                self.ending_in(portal).is_some()
+            }
+            _ => false,
+        }
+    }
+
+    /// Adds to what the running unit has cost. Only long statements are measured.
+    pub fn charge(&mut self, elapsed: Duration, work: Duration) {
+        if let Some(unit) = &mut self.unit {
+            unit.elapsed += elapsed;
+            unit.work += work;
+        }
+    }
+
+    pub(super) fn can_retry(&self) -> bool {
+        let is_allowed = |unit: &Unit| unit.retries < self.session.retries && unit.work < WORK_MAX;
+        self.unit.as_ref().is_some_and(is_allowed)
+    }
+
+    /// Counts a loss, and goes back to the start of the unit if that is allowed.
+    pub(super) fn retry(&mut self, cause: Option<Cause>, error: &Diagnostic) -> bool {
+        let Some(cause) = cause else { return false };
+        let retried = cause.invites_retry() && self.can_retry();
+        self.count_loss(cause, error.table.clone(), retried);
+        if retried && let Some(unit) = &mut self.unit {
+            unit.retries += 1;
+            self.output.retract(unit.output_before);
+            let elapsed = std::mem::take(&mut unit.elapsed);
+            if elapsed >= NOTICE_AFTER {
+                errors::running_again(error, elapsed).put(&mut self.output.bytes, Severity::Notice);
+                self.output.show();
+                unit.output_before = 0;
+            }
+            // A rollback does not take back what the attempt drew from sequences.
+            if let Some(before) = unit.session.as_ref().filter(|it| it.state != self.session.state)
+            {
+                self.session = Rc::new(self.session.with_sequence_memory(before.sequence_memory()));
+            }
+            self.bound_ending = None;
+            self.transaction =
+                if unit.deferred { Transaction::Deferred } else { Transaction::None };
+            let start = unit.start;
+            self.rewind(start);
+        }
+        retried
+    }
+
+    pub(super) fn count_loss(&mut self, cause: Cause, table: Option<String>, retried: bool) {
+        self.losses.push(Loss { cause, table, retried });
+    }
+
+    /// Answers the message at `at` with an error. No backend has the transaction any more.
+    pub(super) fn fail(&mut self, at: u64, error: Diagnostic, in_block: bool) {
+        self.rewind(Place::start_of(at));
+        self.skip = Skip::Failed;
+        self.bound_ending = None;
+        error.put(&mut self.output.bytes, Severity::Error);
+        self.show();
+        self.transaction =
+            if in_block { Transaction::Failed(Box::new(error)) } else { Transaction::None };
+    }
+}

@@ -1,0 +1,236 @@
+//! A client's side of a convoy: a whole transaction is lifted off the tape, run elsewhere, and
+//! comes back as replies.
+
+use std::rc::Rc;
+
+use interlock_link::Session;
+use interlock_replicator::CommitError;
+use interlock_wire::backend::{BIND_COMPLETE, NO_DATA, PARSE_COMPLETE, put_command_complete};
+use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target};
+use interlock_wire::put_message;
+
+use super::buffers::Place;
+use super::local::is_empty_bind;
+use super::statements::{Form, Statement};
+use super::{Conversation, Need, Phase, Skip, Transaction};
+use crate::sql::{self, Control, Head, Kind};
+use crate::{Cause, errors};
+
+/// A longer transaction runs alone.
+const TRIP_BYTES_MAX: usize = 16 << 10;
+
+/// A transaction that has lost this often runs alone, where only its own writes can lose.
+const RIDES_MAX: u32 = 3;
+
+/// A transaction in a form that any loop can run.
+#[derive(Clone, Default)]
+pub struct Trip {
+    /// Extended-query messages with no Sync. Named statements go by [`name_of`] their form.
+    pub(super) messages: Vec<u8>,
+    pub(super) statements: Vec<(Box<[u8]>, Form)>,
+    pub(super) executes: usize,
+    /// The client sent a Query, and does not expect what only the extended protocol says.
+    pub(super) is_simple: bool,
+    pub(super) sequence_memory: Vec<u8>,
+}
+
+/// What became of a trip.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// The sequence memory is empty if it has not changed.
+    Committed {
+        replies: Vec<u8>,
+        sequence_memory: Vec<u8>,
+    },
+    Lost,
+    /// It did not commit, and must be run alone. If it fails there too, that error is a true one.
+    Alone,
+    /// Likewise, and so must others like it.
+    Unfit,
+    Unknown,
+}
+
+/// What the conversation keeps meanwhile.
+#[derive(Default)]
+pub struct Ride {
+    /// The Query, or the Sync that ends the transaction.
+    end: u64,
+    /// The client's unnamed statement afterwards, if that changes.
+    unnamed: Option<Option<Rc<Statement>>>,
+    /// The replies to the client's COMMIT, which the convoy does not run.
+    closing: Vec<u8>,
+    pub(super) is_canceled: bool,
+}
+
+pub(super) fn name_of(form: &Form) -> Vec<u8> {
+    format!("{:x}", u128::from_le_bytes(form.digest)).into_bytes()
+}
+
+/// The messages that run one statement.
+struct Leg<'a> {
+    statement: Rc<Statement>,
+    parse: Option<Request<'a>>,
+    values: &'a [u8],
+    is_described: bool,
+    execute: Request<'a>,
+}
+
+impl Conversation {
+    pub fn session(&self) -> &Session {
+        &self.session
+    }
+
+    /// If the transaction that needs a backend has arrived whole and may ride, takes it. The
+    /// conversation then needs [`Self::alight`].
+    pub fn board(&mut self) -> Option<Trip> {
+        let unit = self.unit.as_ref().filter(|it| it.start == self.cursor && !it.runs_alone)?;
+        // So that a convoy's loss is never the one that its client is told of.
+        if unit.retries >= RIDES_MAX.min(self.session.retries) || self.cursor.skip > 0 {
+            return None;
+        }
+        let (mut trip, ride) = match (&self.transaction, self.ahead().next()?.0) {
+            (Transaction::None, Request::Query { text }) => self.simple_trip(text)?,
+            (Transaction::None, _) => self.extended_trip(false)?,
+            (Transaction::Deferred, _) if self.begin.is_none() => self.extended_trip(true)?,
+            _ => return None,
+        };
+        trip.sequence_memory = self.session.sequence_memory().to_vec();
+        (self.phase, self.need) = (Phase::Riding(Box::new(ride)), Need::Convoy);
+        Some(trip)
+    }
+
+    fn simple_trip(&self, text: &[u8]) -> Option<(Trip, Ride)> {
+        let is_query = matches!(Head::of(text).kind, Kind::Select | Kind::Modify);
+        if !is_query || text.len() > TRIP_BYTES_MAX || !sql::is_one_statement(text) {
+            return None;
+        }
+        let mut trip = Trip { executes: 1, is_simple: true, ..Trip::default() };
+        let requests = [
+            Request::Parse { name: b"", text, types: NO_TYPES },
+            Request::Bind { portal: b"", statement: b"", values: NO_VALUES },
+            Request::Describe(Target::Portal(b"")),
+            Request::Execute { portal: b"", rows_max: 0 },
+        ];
+        requests.into_iter().for_each(|request| request.put(&mut trip.messages));
+        Some((trip, Ride { end: self.cursor.at, unnamed: Some(None), ..Ride::default() }))
+    }
+
+    fn extended_trip(&self, mut in_block: bool) -> Option<(Trip, Ride)> {
+        let (mut trip, mut ride) =
+            (Trip::default(), Ride { end: self.cursor.at, ..Ride::default() });
+        let mut requests = Vec::new();
+        let ends = self.ahead().any(|(request, length)| {
+            if request != Request::Sync {
+                requests.push(request);
+                ride.end += length as u64;
+            }
+            request == Request::Sync
+        });
+        if !ends || ride.end - self.cursor.at > TRIP_BYTES_MAX as u64 {
+            return None;
+        }
+        let mut rest = requests.strip_suffix(&[Request::Flush]).unwrap_or(&requests);
+        while !rest.is_empty() {
+            let leg = self.leg(&mut rest)?;
+            if leg.parse.is_some() {
+                ride.unnamed = Some(Some(leg.statement.clone()));
+            }
+            match leg.statement.kind {
+                Kind::Select | Kind::Modify => trip.add(&leg)?,
+                Kind::Control(Control::Commit { chain: false }) if in_block && rest.is_empty() => {
+                    (ride.closing, in_block) = (leg.replies_to_commit()?, false);
+                }
+                _ => return None,
+            }
+        }
+        (!in_block && trip.executes > 0).then_some((trip, ride))
+    }
+
+    /// Only this order of messages is sure to use no statement or portal of another rider.
+    fn leg<'a>(&self, rest: &mut &[Request<'a>]) -> Option<Leg<'a>> {
+        let mut take = |wanted: fn(&Request) -> bool| {
+            rest.first().copied().filter(wanted).inspect(|_| *rest = &rest[1..])
+        };
+        let parse = take(|it| matches!(it, Request::Parse { name: b"", .. }));
+        let bind = take(|it| matches!(it, Request::Bind { portal: b"", .. }))?;
+        let is_described = take(|it| *it == Request::Describe(Target::Portal(b""))).is_some();
+        let execute = take(|it| matches!(it, Request::Execute { portal: b"", .. }))?;
+        let Request::Bind { statement: name, values, .. } = bind else { return None };
+        let statement = match (parse, name) {
+            (Some(Request::Parse { text, types, .. }), b"") => Rc::new(Statement::new(text, types)),
+            (None, [_, ..]) => self.statements.get(name)?.clone(),
+            _ => return None,
+        };
+        Some(Leg { statement, parse, values, is_described, execute })
+    }
+
+    pub fn is_ride_canceled(&self) -> bool {
+        matches!(&self.phase, Phase::Riding(ride) if ride.is_canceled)
+    }
+
+    pub fn alight(&mut self, arrival: Arrival) {
+        let Phase::Riding(ride) = std::mem::replace(&mut self.phase, Phase::Serving) else {
+            unreachable!("only a rider arrives");
+        };
+        match arrival {
+            Arrival::Committed { replies, sequence_memory } => {
+                self.output.bytes.extend(replies.iter().chain(&ride.closing));
+                self.show();
+                if !sequence_memory.is_empty() {
+                    self.session = Rc::new(self.session.with_sequence_memory(&sequence_memory));
+                }
+                if let Some(unnamed) = ride.unnamed {
+                    self.statements.set(self.cursor.at, b"", unnamed);
+                }
+                (self.first, self.transaction) = (false, Transaction::None);
+                (self.cursor, self.skip) = (Place::start_of(ride.end), Skip::Answered);
+            }
+            Arrival::Unknown => {
+                (self.first, self.synchronized_before) = (true, 0);
+                self.count_loss(Cause::Unknown, None, false);
+                self.fail(self.cursor.at, errors::no_verdict(CommitError::Unknown), false);
+            }
+            _ if ride.is_canceled => self.refuse(None, |_| errors::canceled()),
+            Arrival::Lost => self.unit.iter_mut().for_each(|unit| unit.retries += 1),
+            Arrival::Alone | Arrival::Unfit => {
+                self.unit.iter_mut().for_each(|unit| unit.runs_alone = true);
+            }
+        }
+    }
+}
+
+impl Trip {
+    fn add(&mut self, leg: &Leg) -> Option<()> {
+        let mut name = Vec::new();
+        if let Some(parse) = leg.parse {
+            parse.put(&mut self.messages);
+        } else {
+            let form = leg.statement.form.get()?;
+            name = name_of(form);
+            self.statements.push((leg.statement.text.clone(), form.clone()));
+        }
+        Request::Bind { portal: b"", statement: &name, values: leg.values }.put(&mut self.messages);
+        if leg.is_described {
+            Request::Describe(Target::Portal(b"")).put(&mut self.messages);
+        }
+        leg.execute.put(&mut self.messages);
+        self.executes += 1;
+        Some(())
+    }
+}
+
+impl Leg<'_> {
+    fn replies_to_commit(&self) -> Option<Vec<u8>> {
+        if *self.statement.declared != *NO_TYPES || is_empty_bind(self.values) != Ok(true) {
+            return None;
+        }
+        let mut out = Vec::new();
+        let (parsed, described) = (self.parse.map(|_| PARSE_COMPLETE), self.is_described);
+        for tag in [parsed, Some(BIND_COMPLETE), described.then_some(NO_DATA)].into_iter().flatten()
+        {
+            put_message(&mut out, tag, &[]);
+        }
+        put_command_complete(&mut out, "COMMIT");
+        Some(out)
+    }
+}

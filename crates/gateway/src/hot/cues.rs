@@ -1,0 +1,119 @@
+//! What can be known of a transaction before it runs: its first statements, and their values.
+
+use std::hash::{Hash, Hasher};
+
+use interlock_wire::{Fields, Violation};
+use rustc_hash::FxHasher;
+
+/// Cues of one transaction. Later statements and values go unnoticed.
+const CUES_MAX: usize = 32;
+
+/// How much of a statement or a value is looked at.
+const PREFIX_BYTES_MAX: usize = 1024;
+
+/// A hash of a statement's shape, or of that with one of its values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Cue {
+    /// The OID of the login role. A role gets turns only at rows that it has been seen to write,
+    /// and cannot spoil what is known about another's statements by sending the same ones.
+    role: u32,
+    hash: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cues(Vec<Cue>);
+
+impl Cues {
+    /// `values` are those of a Bind, if there is one. Literals count as values too, since many
+    /// drivers write parameters into the text.
+    pub fn add(&mut self, role: u32, text: &[u8], values: &[u8]) {
+        let (shape, mut found) = split(prefix(text));
+        // PostgreSQL will complain about a malformed Bind.
+        let _ = parameters(values, &mut found);
+        let of_value = |(place, value): (usize, &[u8])| {
+            let mut hasher = FxHasher::default();
+            (shape, place, prefix(value)).hash(&mut hasher);
+            hasher.finish()
+        };
+        for hash in std::iter::once(shape).chain(found.into_iter().enumerate().map(of_value)) {
+            let cue = Cue { role, hash };
+            if !self.is_full() && !self.0.contains(&cue) {
+                self.0.push(cue);
+            }
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() == CUES_MAX
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The first is the shape of the first statement.
+    pub fn iter(&self) -> impl Iterator<Item = Cue> {
+        self.0.iter().copied()
+    }
+}
+
+fn prefix(bytes: &[u8]) -> &[u8] {
+    &bytes[..bytes.len().min(PREFIX_BYTES_MAX)]
+}
+
+/// A hash of the text without its literals, and those.
+fn split(mut text: &[u8]) -> (u64, Vec<&[u8]>) {
+    let (mut shape, mut literals) = (FxHasher::default(), Vec::new());
+    let in_word = |byte: &&u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 128..);
+    while let [first, rest @ ..] = text {
+        let length = match first {
+            b'\'' => rest.iter().position(|&byte| byte == b'\'').map_or(text.len(), |end| end + 2),
+            _ => text.iter().take_while(in_word).count().max(1),
+        };
+        let token;
+        (token, text) = text.split_at(length);
+        if *first == b'\'' || first.is_ascii_digit() {
+            literals.push(token);
+        } else {
+            shape.write(token);
+        }
+    }
+    (shape.finish(), literals)
+}
+
+fn parameters<'a>(values: &'a [u8], found: &mut Vec<&'a [u8]>) -> Result<(), Violation> {
+    let mut fields = Fields(values);
+    let formats = fields.u16()?;
+    fields.take(2 * usize::from(formats))?;
+    for _ in 0..usize::from(fields.u16()?).min(CUES_MAX) {
+        // A null has a negative length.
+        let length = (fields.u32()? as i32).max(0);
+        found.push(fields.take(length as usize)?);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn shared(one: (&str, &[u8]), other: (&str, &[u8])) -> usize {
+        let [one, other] = [one, other].map(|(text, values)| {
+            let mut cues = Cues::default();
+            cues.add(1, text.as_bytes(), values);
+            cues
+        });
+        one.iter().filter(|cue| other.0.contains(cue)).count()
+    }
+
+    #[test]
+    fn statements_share_a_cue_for_their_shape_and_for_each_equal_value() {
+        assert_eq!(shared(("SELECT f(1, 'a b')", b""), ("SELECT f(1, 'c')", b"")), 2);
+        assert_eq!(shared(("SELECT f(1, 2)", b""), ("SELECT f(2, 1)", b"")), 1);
+        assert_eq!(shared(("SELECT f1(1)", b""), ("SELECT f2(1)", b"")), 0);
+        let (seven, eight) = (b"\0\0\0\x01\0\0\0\x017\0\0", b"\0\0\0\x01\0\0\0\x018\0\0");
+        assert_eq!(shared(("SELECT f($1)", seven), ("SELECT f($1)", seven)), 2);
+        assert_eq!(shared(("SELECT f($1)", seven), ("SELECT f($1)", eight)), 1);
+        assert_eq!(shared(("SELECT 'open", &seven[..6]), ("SELECT '", b"")), 1);
+    }
+}

@@ -1,0 +1,92 @@
+//! When to fence off what a batch writes. It touches so many rows that some small transaction
+//! always gets to one of them first, though none of them is hot.
+
+use interlock_link::{Abandoned, BATCH_ROWS_MIN};
+use interlock_writeset::{Claim, Key, Mode};
+
+/// A fence around a table stops all its writers, so one loss, which may be chance, is not enough.
+const TABLE_LOSSES_MIN: u32 = 2;
+
+/// As many as one fence holds. A larger batch is fenced in part.
+const ROWS_MAX: usize = 1 << 16;
+
+/// What one connection's run of losses has shown.
+#[derive(Default)]
+pub struct Siege {
+    losses: u32,
+    rows: Vec<Key>,
+    tables: Option<Abandoned>,
+}
+
+/// What to fence off for a batch.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Enclosure {
+    /// It has written these, and so could have kept them locked.
+    Rows(Vec<Key>),
+    /// Those of these tables that its role has the right to lock.
+    Tables(Abandoned),
+}
+
+impl Siege {
+    pub fn has_begun(&self) -> bool {
+        self.losses > 0
+    }
+
+    /// `claims` are none if the transaction did not get as far as its commit.
+    pub fn lost(&mut self, claims: &[Claim]) {
+        self.losses += 1;
+        let written = || claims.iter().filter(|it| it.mode() == Mode::Exclusive);
+        if written().count() >= BATCH_ROWS_MIN {
+            self.rows = written().map(|it| it.key()).take(ROWS_MAX).collect();
+        }
+    }
+
+    /// A batch was rolled back while it wrote these tables. Its rows are lost with it.
+    pub fn abandoned(&mut self, tables: Abandoned) {
+        self.tables = Some(tables);
+    }
+
+    /// What to fence off for the next try. Rows do for one try: if the batch loses behind that
+    /// fence, it writes other rows each time.
+    pub fn take_enclosure(&mut self) -> Option<Enclosure> {
+        match std::mem::take(&mut self.rows) {
+            rows if !rows.is_empty() => Some(Enclosure::Rows(rows)),
+            _ if self.losses >= TABLE_LOSSES_MIN => self.tables.clone().map(Enclosure::Tables),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TABLE: Key = Key::from_hash(0);
+
+    fn writes(rows: usize) -> Vec<Claim> {
+        let rows = (1..=rows as u64).map(|row| Claim::exclusive(Key::from_hash(2 * row)));
+        rows.chain([Claim::shared(TABLE)]).collect()
+    }
+
+    #[test]
+    fn a_small_transaction_is_never_fenced() {
+        let mut siege = Siege::default();
+        for _ in 0..100 {
+            siege.lost(&writes(BATCH_ROWS_MIN - 1));
+            assert_eq!(siege.take_enclosure(), None);
+        }
+    }
+
+    #[test]
+    fn a_batch_gets_its_rows_if_they_are_known_and_its_tables_if_it_keeps_losing() {
+        let mut siege = Siege::default();
+        let tables = Abandoned { role: 1, tables: vec![(2, TABLE)] };
+        siege.abandoned(tables.clone());
+        siege.lost(&[]);
+        assert_eq!(siege.take_enclosure(), None);
+        siege.lost(&writes(1000));
+        assert!(matches!(siege.take_enclosure(), Some(Enclosure::Rows(it)) if it.len() == 1000));
+        siege.lost(&[]);
+        assert_eq!(siege.take_enclosure(), Some(Enclosure::Tables(tables)));
+    }
+}

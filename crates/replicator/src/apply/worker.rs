@@ -1,0 +1,303 @@
+//! The backend that runs one job on this member: it tries the job, votes, and commits it in turn.
+//!
+//! There is one path for every case. A member that reaches a job's commit without having tried it,
+//! or after losing its trial, does the work there and then.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use interlock_link::{Attempt, Changes, Fragment};
+use interlock_writeset::{JobId, JobSpec};
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+use super::applier::Retries;
+use super::blockers::Blockers;
+use super::job_session::{Interruption, JobSession, Spares};
+use super::schedule::Batch;
+use crate::Failure;
+use crate::command::Command;
+use crate::jobs::{Job, JobCommand, JobError, Pieces, Source, Vote};
+use crate::postgres::SqlError;
+use crate::shared::Shared;
+
+/// A trial that took less than this is cheap to repeat, after an error that may pass.
+const BRIEF: Duration = Duration::from_millis(100);
+
+/// Tries at a trial that fails at once, or keeps having to give way, before the job is aborted.
+const TRIALS_MAX: u32 = 4;
+/// Tries at getting a backend, which take four seconds in all.
+const CONNECTS_MAX: u32 = 20;
+const RETRY_STEP: Duration = Duration::from_millis(20);
+
+const WAITERS_PERIOD: Duration = Duration::from_millis(100);
+const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
+
+/// What all workers of a member share.
+pub struct Workshop {
+    pub shared: Arc<Shared>,
+    pub blockers: Arc<Blockers>,
+    pub spares: Spares,
+}
+
+/// The workers of the jobs that this member has tried, or is trying.
+pub struct Workers {
+    workshop: Arc<Workshop>,
+    running: FxHashMap<JobId, Worker>,
+}
+
+impl Workers {
+    pub fn new(shared: Arc<Shared>, blockers: Arc<Blockers>) -> Self {
+        let workshop = Arc::new(Workshop { shared, blockers, spares: Spares::default() });
+        let _ = workshop.shared.early_workers.workshop.set(Arc::downgrade(&workshop));
+        Self { workshop, running: FxHashMap::default() }
+    }
+
+    /// Starts to try a job, unless that has been done. Everything before it must be applied.
+    pub fn start_trial(&mut self, job: &Job) {
+        self.running.entry(job.id()).or_insert_with(|| {
+            Worker::start(self.workshop.clone(), job.source.clone(), job.spec.clone())
+        });
+    }
+
+    pub fn workshop(&self) -> Arc<Workshop> {
+        self.workshop.clone()
+    }
+
+    pub fn roll_back(&mut self, job: JobId) {
+        self.running.remove(&job);
+    }
+
+    /// Commits a job as this batch, after doing whatever is left of it.
+    pub fn commit(
+        &mut self,
+        source: Source,
+        batch: Batch,
+    ) -> impl Future<Output = Result<(), Failure>> + use<> {
+        let started = self.running.remove(&source.job);
+        let mut worker = started
+            .unwrap_or_else(|| Worker::start(self.workshop.clone(), source, JobSpec::default()));
+        worker.turn.send_replace(Some(batch));
+        async move { worker.end().await }
+    }
+}
+
+/// Dropping it rolls the job back here.
+struct Worker {
+    turn: watch::Sender<Option<Batch>>,
+    task: JoinHandle<Result<(), Failure>>,
+}
+
+impl Worker {
+    fn start(workshop: Arc<Workshop>, source: Source, spec: JobSpec) -> Self {
+        let (turn, ordered) = watch::channel(None);
+        let run = Run { workshop, source, spec, turn: ordered };
+        Self { turn, task: tokio::spawn(run.work()) }
+    }
+
+    async fn end(&mut self) -> Result<(), Failure> {
+        (&mut self.task).await.expect("a worker panicked")
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct Run {
+    workshop: Arc<Workshop>,
+    source: Source,
+    spec: JobSpec,
+    /// Set once the job has committed in the log, and all before it is applied.
+    turn: watch::Receiver<Option<Batch>>,
+}
+
+impl Run {
+    async fn work(mut self) -> Result<(), Failure> {
+        let mut tried = self.try_and_vote().await;
+        let batch = self.await_turn().await;
+        let (mut retries, mut attempt) = (Retries::default(), Attempt::Decided);
+        loop {
+            let committed = async {
+                let mut session = match tried.take() {
+                    Some(session) => session,
+                    None => self.replay(attempt).await?,
+                };
+                session.commit(&batch).await
+            };
+            match committed.await {
+                Ok(()) => return Ok(()),
+                Err(Interruption::GaveWay) => {}
+                Err(Interruption::Error(error)) => {
+                    retries.after(&batch, &error, &self.workshop.blockers).await?;
+                    attempt = Attempt::Retry;
+                }
+                Err(Interruption::NoBackend(failure) | Interruption::Failure(failure)) => {
+                    return Err(failure);
+                }
+            }
+        }
+    }
+
+    /// Returns the finished trial, if it is still there when the job's turn comes.
+    async fn try_and_vote(&mut self) -> Option<JobSession> {
+        for trial in 1.. {
+            if self.turn.borrow().is_some() {
+                break;
+            }
+            let began = Instant::now();
+            let replayed = self.replay(Attempt::Trial).await;
+            let is_brief = began.elapsed() < BRIEF;
+            let error = match replayed {
+                Ok(mut session) => {
+                    self.propose(JobCommand::Vote(Vote::Ready));
+                    tokio::select! {
+                        biased;
+                        _ = self.await_turn() => return Some(session),
+                        () = session.lost() => {}
+                    }
+                    // Whatever needed its lock may have changed what the vote vouched for.
+                    self.propose(JobCommand::Vote(Vote::Working));
+                    (trial >= TRIALS_MAX).then(|| self.explain(Interruption::GaveWay))
+                }
+                Err(Interruption::GaveWay) if trial < TRIALS_MAX => None,
+                // If PostgreSQL is down, this member is about to leave service, and so has no vote.
+                Err(Interruption::NoBackend(_)) if trial < CONNECTS_MAX => None,
+                // An index build, for one, may meet a row that was deleted only a moment ago.
+                Err(Interruption::Error(error))
+                    if trial < TRIALS_MAX && is_brief && !error.is_timeout() =>
+                {
+                    None
+                }
+                Err(interruption) => Some(self.explain(interruption)),
+            };
+            if let Some(error) = error {
+                tracing::info!("job {} failed here: {error} ({})", self.source.job, error.sqlstate);
+                self.propose(JobCommand::Abort(error));
+                break;
+            }
+            tokio::time::sleep(RETRY_STEP * trial).await;
+        }
+        None
+    }
+
+    async fn await_turn(&mut self) -> Batch {
+        let turn = self.turn.wait_for(Option::is_some).await.map(|turn| turn.clone());
+        // Otherwise the worker was dropped, and this task is about to be.
+        let Ok(Some(batch)) = turn else { return std::future::pending().await };
+        batch
+    }
+
+    /// Runs the job's changes in a transaction that stays open.
+    async fn replay(&self, attempt: Attempt) -> Result<JobSession, Interruption> {
+        // Once the job has committed, its worker waits for nobody.
+        let spec = if attempt == Attempt::Trial { &self.spec } else { &JobSpec::default() };
+        let (workshop, turn) = (self.workshop.clone(), self.turn.clone());
+        let begun = JobSession::begin(workshop, self.source.clone(), turn, spec).await;
+        let mut session = begun.map_err(Interruption::NoBackend)?;
+        let pid = session.pid();
+        tokio::select! {
+            biased;
+            replayed = self.replay_pieces(&mut session, attempt) => replayed.map(|()| session),
+            failure = self.look_for_waiters(pid) => Err(failure.into()),
+        }
+    }
+
+    async fn replay_pieces(
+        &self,
+        session: &mut JobSession,
+        attempt: Attempt,
+    ) -> Result<(), Interruption> {
+        let mut pieces = Pieces::of(&self.workshop.shared.peer, &self.source);
+        let mut reported_at = Instant::now();
+        loop {
+            let piece = tokio::select! {
+                biased;
+                () = session.lost() => return Err(Interruption::GaveWay),
+                piece = pieces.next() => piece?,
+            };
+            let Some(changes) = piece else { return Ok(()) };
+            let (began, pid) = (Instant::now(), session.pid());
+            let fragment = Fragment { changes: Changes(&changes), attempt };
+            tokio::select! {
+                biased;
+                replayed = session.replay(&fragment) => replayed?,
+                never = self.slow_down(pid) => match never {},
+            }
+            if pieces.percent_read().is_some() {
+                tokio::select! {
+                    biased;
+                    () = session.lost() => return Err(Interruption::GaveWay),
+                    () = self.until_due(self.workshop.shared.pacing.pause(began)) => {}
+                }
+            }
+            if let Some(percent) = pieces.percent_read()
+                && attempt == Attempt::Trial
+                && reported_at.elapsed() >= PROGRESS_PERIOD
+            {
+                reported_at = Instant::now();
+                self.propose(JobCommand::Progress(percent));
+            }
+        }
+    }
+
+    /// A job that keeps clients waiting must not be slowed down.
+    async fn look_for_waiters(&self, pid: i32) -> Failure {
+        loop {
+            tokio::time::sleep(WAITERS_PERIOD).await;
+            match self.workshop.blockers.is_waited_for(pid).await {
+                Ok(true) => self.workshop.shared.pacing.note_waiter(3 * WAITERS_PERIOD),
+                Ok(false) => {}
+                Err(failure) => return failure,
+            }
+        }
+    }
+
+    /// Lets a long statement yield to other commits.
+    async fn slow_down(&self, pid: i32) -> Infallible {
+        self.until_due(async { match self.workshop.shared.pacing.slow_down(pid).await {} }).await;
+        std::future::pending().await
+    }
+
+    /// Yields only until the job's turn comes. From then on, all other commits wait for it.
+    async fn until_due(&self, yielding: impl Future<Output = ()>) {
+        let mut turn = self.turn.clone();
+        tokio::select! {
+            biased;
+            _ = turn.wait_for(Option::is_some) => {}
+            () = yielding => {}
+        }
+    }
+
+    fn explain(&self, interruption: Interruption) -> JobError {
+        let member = self.workshop.shared.config.member;
+        let place = format!("It failed on member {member}, and was rolled back on all members.");
+        match interruption {
+            Interruption::Error(SqlError { code, text, detail, .. }) => {
+                let detail = detail.map_or(place.clone(), |detail| format!("{detail}\n{place}"));
+                JobError::new(&code, &text, Some(&detail))
+            }
+            Interruption::GaveWay => {
+                let message = "could not serialize access due to commits that need its locks";
+                JobError::new("40001", message, Some(&place))
+            }
+            // The job may have caused it, and would then do the same to every member at every start.
+            Interruption::NoBackend(failure) | Interruption::Failure(failure) => {
+                let message = "transaction was rolled back because a member failed while trying it";
+                JobError::new(
+                    "40001",
+                    message,
+                    Some(&format!("Member {member} reports: {failure}.")),
+                )
+            }
+        }
+    }
+
+    fn propose(&self, command: JobCommand) {
+        self.workshop.shared.announce(Command::Job(self.source.job, command));
+    }
+}

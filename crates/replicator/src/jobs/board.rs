@@ -1,0 +1,293 @@
+//! The open jobs and their votes. Like the certifier, this is a function of the log alone.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use interlock_certifier::Certifier;
+use interlock_peer::Index;
+use interlock_writeset::{
+    JobId, JobSpec, MemberId, Position, Registration, Verdict, WriteSet, codec,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{JobCommand, JobError, Prepare, Vote};
+use crate::command::Caller;
+
+/// What a worker needs to run a job.
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub job: JobId,
+    /// All commits before this position must be visible before the job is tried.
+    pub prepared_at: Position,
+    /// Encoded. It holds the changes, unless those follow in fragments.
+    pub write_set: Bytes,
+    pub fragments: Option<Fragments>,
+}
+
+/// Spares comparing a megabyte of write set.
+impl PartialEq for Source {
+    fn eq(&self, other: &Self) -> bool {
+        self.prepared_at == other.prepared_at
+    }
+}
+
+/// Where in the log a large job's changes lie. No member keeps them in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fragments {
+    /// No entry before this one holds any.
+    pub first: Index,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    pub source: Source,
+    pub spec: JobSpec,
+    pub origin: MemberId,
+    /// Who waits for its end.
+    pub waiter: Caller,
+    pub quorum: usize,
+    /// Every participant, and any other member that has voted.
+    pub votes: BTreeMap<MemberId, Vote>,
+    pub progress: BTreeMap<MemberId, u8>,
+    /// The entries that list claims of it.
+    listed_in: RangeInclusive<Index>,
+    /// The registration of its advisory locks, if it has any. It is aborted when that ends.
+    advisory_locks: Option<Registration>,
+}
+
+impl Job {
+    pub fn id(&self) -> JobId {
+        self.source.job
+    }
+
+    pub fn ready_count(&self) -> usize {
+        self.votes.values().filter(|&&vote| vote == Vote::Ready).count()
+    }
+}
+
+/// The end of a job, or its refusal.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Ending {
+    pub job: JobId,
+    pub waiter: Caller,
+    pub outcome: Result<Verdict, JobError>,
+    /// Set if it commits.
+    pub source: Option<Source>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Board {
+    /// Oldest first. The certifier bounds their number.
+    open: Vec<Job>,
+}
+
+/// Who proposed a command, and where it lies.
+#[derive(Clone, Copy)]
+pub struct Proposer {
+    pub member: MemberId,
+    pub incarnation: u64,
+    pub index: Index,
+}
+
+impl Board {
+    pub fn open(&self) -> &[Job] {
+        &self.open
+    }
+
+    /// The first entry of the log that an open job still needs.
+    pub fn first_needed(&self) -> Option<Index> {
+        self.open.iter().filter_map(|job| Some(job.source.fragments?.first)).min()
+    }
+
+    /// Consumes one command, and one of the certifier's positions. Commands about a job that has
+    /// ended change nothing, so the first decision in the log stands. Returns the jobs that it ends.
+    pub fn decide(
+        &mut self,
+        certifier: &mut Certifier,
+        from: Proposer,
+        job: JobId,
+        command: JobCommand,
+    ) -> Result<Vec<Ending>, codec::Malformed> {
+        let commits = match (command, self.open.iter_mut().find(|it| it.id() == job)) {
+            (JobCommand::Prepare(prepare), None) => {
+                return self.prepare(certifier, from, job, prepare).map(Vec::from_iter);
+            }
+            (JobCommand::Vote(vote), Some(open)) => {
+                open.votes.insert(from.member, vote);
+                open.ready_count() >= open.quorum.max(open.votes.len())
+            }
+            (JobCommand::Commit, Some(open)) => open.ready_count() >= open.quorum,
+            (JobCommand::Abort(error), Some(_)) => {
+                certifier.advance();
+                return Ok(Vec::from_iter(self.abort(certifier, job, Err(error))));
+            }
+            (JobCommand::Reserve(claims), Some(_)) => {
+                let refusal = certifier.reserve(job, &claims).err();
+                let ending = refusal.and_then(|verdict| self.abort(certifier, job, Ok(verdict)));
+                return Ok(Vec::from_iter(ending));
+            }
+            (JobCommand::List(_), Some(open)) => {
+                open.listed_in = *open.listed_in.start()..=from.index;
+                false
+            }
+            (JobCommand::Progress(percent), Some(open)) => {
+                open.progress.insert(from.member, percent);
+                false
+            }
+            (JobCommand::Prepare(_) | JobCommand::Changes { .. }, Some(_)) | (_, None) => false,
+        };
+        let Some(Job { source, waiter, listed_in, .. }) =
+            commits.then(|| self.remove(job)).flatten()
+        else {
+            certifier.advance();
+            return Ok(Vec::new());
+        };
+        let mut endings =
+            vec![Ending { job, waiter, outcome: Ok(Verdict::Commit), source: Some(source) }];
+        for (loser, verdict) in certifier.commit(job, listed_in) {
+            endings.extend(self.abort(certifier, loser, Ok(verdict)));
+        }
+        Ok(endings)
+    }
+
+    /// Ends a job without a commit. It takes no position.
+    pub fn abort(
+        &mut self,
+        certifier: &mut Certifier,
+        job: JobId,
+        outcome: Result<Verdict, JobError>,
+    ) -> Option<Ending> {
+        certifier.abort(job);
+        self.remove(job).map(|it| Ending { job, waiter: it.waiter, outcome, source: None })
+    }
+
+    /// Aborts the jobs whose advisory locks the roster no longer has. It takes no position.
+    pub fn abort_evicted(&mut self, certifier: &mut Certifier) -> Vec<Ending> {
+        let has_ended = |registration| certifier.roster().member_with(registration).is_none();
+        let evicted = self.open.iter().filter(|job| job.advisory_locks.is_some_and(has_ended));
+        let evicted: Vec<_> = evicted.map(Job::id).collect();
+        let abort = |job| self.abort(certifier, job, Ok(Verdict::LocksLost));
+        evicted.into_iter().filter_map(abort).collect()
+    }
+
+    fn prepare(
+        &mut self,
+        certifier: &mut Certifier,
+        from: Proposer,
+        job: JobId,
+        prepare: Prepare,
+    ) -> Result<Option<Ending>, codec::Malformed> {
+        let set: WriteSet = codec::decode(prepare.write_set)?;
+        let waiter = Caller { incarnation: from.incarnation, ticket: prepare.waiter };
+        if let Err(verdict) = certifier.prepare(job, &set, prepare.bulk) {
+            return Ok(Some(Ending { job, waiter, outcome: Ok(verdict), source: None }));
+        }
+        self.open.push(Job {
+            source: Source {
+                job,
+                prepared_at: certifier.position(),
+                write_set: Bytes::copy_from_slice(prepare.write_set),
+                fragments: prepare
+                    .bytes_to_follow
+                    .map(|bytes| Fragments { first: from.index, bytes }),
+            },
+            spec: set.job.unwrap_or_default(),
+            origin: from.member,
+            waiter,
+            quorum: prepare.quorum,
+            votes: prepare.participants.into_iter().map(|it| (it, Vote::Working)).collect(),
+            progress: BTreeMap::new(),
+            listed_in: from.index..=from.index,
+            advisory_locks: set.locks.filter(|it| it.includes_advisory).map(|it| it.registration),
+        });
+        Ok(None)
+    }
+
+    fn remove(&mut self, job: JobId) -> Option<Job> {
+        Some(self.open.remove(self.open.iter().position(|it| it.id() == job)?))
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+    use crate::command::Ticket;
+
+    const JOB: JobId = JobId(7);
+
+    #[derive(Default)]
+    pub struct Log {
+        pub board: Board,
+        certifier: Certifier,
+    }
+
+    impl Log {
+        /// With a job from member 1 that these members take part in.
+        pub fn prepared(participants: &[u64], quorum: usize) -> Self {
+            let mut log = Self::default();
+            let write_set = &codec::encode(&WriteSet::default());
+            let participants = participants.iter().copied().map(MemberId).collect();
+            let prepare = Prepare {
+                write_set,
+                waiter: Ticket(0),
+                participants,
+                quorum,
+                bulk: <_>::default(),
+                bytes_to_follow: None,
+            };
+            assert_eq!(log.append(1, JobCommand::Prepare(prepare)), None);
+            log
+        }
+
+        /// Returns the job's outcome, if this command ends it.
+        pub fn append(
+            &mut self,
+            by: u64,
+            command: JobCommand,
+        ) -> Option<Result<Verdict, JobError>> {
+            let before = self.certifier.position();
+            let from = Proposer { member: MemberId(by), incarnation: by, index: 1 };
+            let ending = self.board.decide(&mut self.certifier, from, JOB, command).unwrap().pop();
+            assert_eq!(self.certifier.position(), before.next());
+            ending.map(|it| it.outcome)
+        }
+
+        pub fn vote(&mut self, by: u64, vote: Vote) -> Option<Result<Verdict, JobError>> {
+            self.append(by, JobCommand::Vote(vote))
+        }
+    }
+
+    #[test]
+    fn a_job_commits_with_the_last_vote_and_one_that_was_withdrawn_does_not_count() {
+        let mut log = Log::prepared(&[1, 2, 3], 2);
+        assert_eq!(log.vote(1, Vote::Ready), None);
+        assert_eq!(log.vote(2, Vote::Ready), None);
+        assert_eq!(log.vote(2, Vote::Working), None);
+        assert_eq!(log.vote(3, Vote::Ready), None);
+        assert_eq!(log.vote(2, Vote::Ready), Some(Ok(Verdict::Commit)));
+    }
+
+    #[test]
+    fn nothing_commits_a_job_that_too_few_have_tried() {
+        let mut log = Log::prepared(&[1], 2);
+        assert_eq!(log.vote(1, Vote::Ready), None);
+        assert_eq!(log.append(1, JobCommand::Commit), None);
+        assert_eq!(log.vote(3, Vote::Ready), Some(Ok(Verdict::Commit)));
+    }
+
+    #[test]
+    fn the_first_decision_stands() {
+        let abort = || JobCommand::Abort(JobError::canceled());
+        let mut log = Log::prepared(&[1, 2, 3], 1);
+        log.vote(1, Vote::Ready);
+        assert_eq!(log.append(3, abort()), Some(Err(JobError::canceled())));
+        assert_eq!(log.append(2, JobCommand::Commit), None);
+
+        let mut log = Log::prepared(&[1, 2, 3], 1);
+        log.vote(1, Vote::Ready);
+        assert_eq!(log.append(2, JobCommand::Commit), Some(Ok(Verdict::Commit)));
+        assert_eq!(log.append(3, abort()), None);
+    }
+}

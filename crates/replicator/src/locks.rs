@@ -1,0 +1,492 @@
+//! Connects the lock manager's cores to the log, the other members and this member's callers.
+//! See `crates/locks/README.md`.
+
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use interlock_certifier::Roster;
+use interlock_link::{
+    Lock, LockAnswer, LockAsk, LockMode, LockRefusal, LockRelease, LockRequest, LockScope,
+    WaitPolicy,
+};
+use interlock_locks::{LocalWait, Manager, Note, Proxy, Surroundings};
+use interlock_peer::{Index, Peer, Vigil};
+use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration, codec};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::command::Command;
+use crate::hand_offs::HandOffs;
+use crate::ledger::Ledger;
+use crate::postgres::Connection;
+use crate::shared::{Shared, next_ticket};
+use crate::{CommitError, Failure, JobError, Standing};
+
+/// The peer channel that the lock manager's notes travel on.
+const LOCK_CHANNEL: u8 = 3;
+
+/// Notes to this member's own manager that may wait for it. Further ones are sent again later.
+const OWN_NOTES_MAX: usize = 1024;
+
+/// A member whose connections have been closed for this many ticks has probably exited. It need
+/// not be waited for as long as one that is silent.
+const DISCONNECTED_TICKS_MAX: u32 = 5;
+
+/// How long a commit's answer waits for the manager to confirm that its locks are free.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Each backend that waits in PostgreSQL's lock manager, followed by one that it waits for.
+const LOCAL_WAITS_SQL: &str = "
+    SELECT unnest(ARRAY[waiter, blocker])
+      FROM pg_stat_get_activity(NULL), coalesce(leader_pid, pid) waiter,
+           unnest(pg_blocking_pids(waiter)) blocker
+     WHERE wait_event_type = 'Lock'";
+
+type Waiter = oneshot::Sender<LockAnswer>;
+
+/// This member's proxy. Any thread may call it.
+pub struct Locks {
+    proxy: Mutex<Proxy<Waiter>>,
+    member: MemberId,
+    peer: Peer,
+    own_notes: mpsc::Sender<Note>,
+    probes: watch::Sender<u64>,
+    /// What the holder of each key that is held as `Running` waits for.
+    workers: Mutex<Vec<(Key, Awaited)>>,
+    pub hand_offs: Arc<HandOffs>,
+    /// A backend has been granted a lock after a wait, since flow control last looked.
+    pub has_waited: AtomicBool,
+}
+
+impl Locks {
+    pub fn new(member: MemberId, peer: Peer) -> (Arc<Self>, Inbox) {
+        let (own_notes, own) = mpsc::channel(OWN_NOTES_MAX);
+        let inbox = Inbox { own, others: peer.listen(LOCK_CHANNEL) };
+        let locks = Self {
+            proxy: Mutex::new(Proxy::new(member, rand::random())),
+            member,
+            peer,
+            own_notes,
+            probes: watch::Sender::default(),
+            workers: Mutex::default(),
+            hand_offs: Arc::default(),
+            has_waited: AtomicBool::new(false),
+        };
+        (Arc::new(locks), inbox)
+    }
+
+    /// Calls the proxy, and then sends its notes and its answers.
+    fn with<R>(&self, call: impl FnOnce(&mut Proxy<Waiter>) -> R) -> R {
+        let mut proxy = self.proxy.lock();
+        let result = call(&mut proxy);
+        // Sent under the lock, so that they leave in order.
+        while let Some((manager, note)) = proxy.next_note() {
+            if manager == self.member {
+                let _ = self.own_notes.try_send(note);
+            } else {
+                self.tell(manager, &note);
+            }
+        }
+        let (answers, probe) = (proxy.take_answers(), proxy.take_probe());
+        drop(proxy);
+        answers.into_iter().for_each(|(waiter, answer)| drop(waiter.send(answer)));
+        probe.map(|probe| self.probes.send_replace(probe));
+        result
+    }
+
+    fn tell(&self, to: MemberId, note: &Note) {
+        self.peer.tell(Some(to), LOCK_CHANNEL, codec::encode(note).into());
+    }
+
+    /// Makes the call at once, even if its answer is never awaited.
+    fn ask<Call: FnOnce(&mut Proxy<Waiter>, Waiter)>(
+        &self,
+        call: Call,
+    ) -> impl Future<Output = LockAnswer> + use<Call> {
+        let (waiter, answer) = oneshot::channel();
+        self.with(|proxy| call(proxy, waiter));
+        async { answer.await.unwrap_or(LockAnswer::Refused(LockRefusal::Lost)) }
+    }
+
+    fn release_and_confirm(&self, release: LockRelease) -> impl Future<Output = LockAnswer> {
+        self.ask(|proxy, waiter| {
+            proxy.release(release);
+            proxy.confirm(waiter);
+        })
+    }
+
+    pub fn backend_exited(&self, pid: i32) {
+        self.with(|proxy| proxy.exited(pid));
+    }
+
+    /// Keeps a write set's locks for as long as the result lives. Fails if they are lost.
+    pub fn keep(self: &Arc<Self>, held: HeldLocks) -> Result<KeptLocks, CommitError> {
+        if self.with(|proxy| proxy.keep(&held)) {
+            return Ok(KeptLocks { locks: self.clone(), held });
+        }
+        let message = "could not serialize access because its locks were lost";
+        Err(JobError::new("40001", message, None).into())
+    }
+
+    /// Releases the locks of a write set that has its verdict, even if it will be submitted again:
+    /// a waiter for them may be what its obstacle waits for.
+    pub async fn release_decided(&self, held: Option<HeldLocks>) {
+        let Some(held) = held else { return };
+        let release = LockRelease::of_write_set(&held);
+        if held.confirms_release {
+            let _ = tokio::time::timeout(CONFIRMATION_PATIENCE, self.release_and_confirm(release))
+                .await;
+        } else {
+            self.with(|proxy| proxy.release(release));
+        }
+    }
+
+    /// Tells the search for deadlocks, for as long as the result lives, that whoever holds `key`
+    /// as `Running` cannot end before backend `pid` has.
+    pub fn add_worker(self: &Arc<Self>, key: Key, pid: i32) -> WorkerEdge {
+        self.add_edge((key, Awaited::Worker(pid)))
+    }
+
+    /// Likewise, for the worker on this member of the job that holds `other`.
+    pub fn add_job_wait(self: &Arc<Self>, key: Key, other: Key) -> WorkerEdge {
+        self.add_edge((key, Awaited::Job(other)))
+    }
+
+    fn add_edge(self: &Arc<Self>, edge: (Key, Awaited)) -> WorkerEdge {
+        self.workers.lock().push(edge);
+        WorkerEdge { locks: self.clone(), edge }
+    }
+
+    fn worker_waits(&self) -> Vec<LocalWait<i32>> {
+        let edges = self.workers.lock();
+        let pid_of = |awaited| match awaited {
+            Awaited::Worker(pid) => Some(pid),
+            Awaited::Job(_) => None,
+        };
+        let resolve = |&(key, awaited)| {
+            let of_job = || {
+                edges.iter().filter(|it| Awaited::Job(it.0) == awaited).find_map(|it| pid_of(it.1))
+            };
+            Some(LocalWait::Worker { key, worker: pid_of(awaited).or_else(of_job)? })
+        };
+        edges.iter().filter_map(resolve).collect()
+    }
+}
+
+/// The locks of a transaction that has been handed off. They end when the last of these is dropped.
+pub struct KeptLocks {
+    locks: Arc<Locks>,
+    held: HeldLocks,
+}
+
+impl Drop for KeptLocks {
+    fn drop(&mut self) {
+        self.locks.with(|proxy| proxy.let_go(&self.held));
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Awaited {
+    Worker(i32),
+    Job(Key),
+}
+
+pub struct WorkerEdge {
+    locks: Arc<Locks>,
+    edge: (Key, Awaited),
+}
+
+impl Drop for WorkerEdge {
+    fn drop(&mut self) {
+        self.locks.workers.lock().retain(|&it| it != self.edge);
+    }
+}
+
+/// Answers a backend. The proxy hears of the ask when this is first polled.
+pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
+    let (locks, standing) = (&shared.locks, shared.standing());
+    let timeout = match ask {
+        LockAsk::Acquire { timeout, .. } | LockAsk::AwaitVerdict { timeout, .. } => timeout,
+        _ => None,
+    };
+    let answer = async {
+        match ask {
+            // A member that is cut off must assume that the others have taken its locks.
+            LockAsk::Registration => {
+                let serves = matches!(standing, Standing::Online | Standing::Lagging);
+                LockAnswer::Registration(locks.proxy.lock().registration().filter(|_| serves))
+            }
+            // With no manager in reach, asks would pile up in the proxy.
+            LockAsk::Release(release) if standing != Standing::Online => {
+                locks.with(|proxy| proxy.release(release));
+                LockAnswer::Released
+            }
+            _ if standing != Standing::Online => refusal(standing),
+            LockAsk::Acquire { request, .. } => acquire(shared, request).await,
+            LockAsk::Release(release) => locks.release_and_confirm(release).await,
+            LockAsk::List => locks.ask(Proxy::list).await,
+            LockAsk::AwaitVerdict { xid, .. } => {
+                LockAnswer::Decided(!locks.hand_offs.await_verdict(xid).await)
+            }
+            LockAsk::IsDecided { xid } => {
+                LockAnswer::Decided(locks.hand_offs.is_decided(xid).await)
+            }
+        }
+    };
+    let expiry = async { tokio::time::sleep(timeout.unwrap_or_default()).await };
+    tokio::select! {
+        biased;
+        answer = answer => answer,
+        standing = shared.out_of_service() => refusal(standing),
+        () = expiry, if timeout.is_some() => LockAnswer::Refused(LockRefusal::TimedOut),
+    }
+}
+
+async fn acquire(shared: &Shared, request: LockRequest) -> LockAnswer {
+    let is_advisory = request.locks.iter().any(|lock| lock.mode.is_advisory());
+    let is_backend = request.owner.pid != 0;
+    let answer = shared.locks.ask(|proxy, waiter| proxy.acquire(request, waiter));
+    // An advisory lock may guard anything, so its holder must see all that was acknowledged.
+    if is_advisory {
+        shared.barrier().await;
+    }
+    let mut answer = answer.await;
+    if let LockAnswer::Granted(grant) = &mut answer {
+        grant.visible = grant.visible.max(shared.applied.borrow().position);
+        shared.locks.has_waited.fetch_or(is_backend && grant.has_waited, Relaxed);
+    }
+    answer
+}
+
+fn refusal(standing: Standing) -> LockAnswer {
+    let error = CommitError::Refused(standing);
+    let (sqlstate, message) = (error.sqlstate().into(), error.to_string());
+    LockAnswer::Refused(LockRefusal::Failed { sqlstate, message })
+}
+
+/// The right to be the next to try for some hot rows. It ends when this is dropped, and the manager
+/// takes it away after about 100 ms.
+pub struct Turn {
+    shared: Arc<Shared>,
+    owner: LockOwner,
+    /// The registration that it was granted under, and whether it had to wait.
+    grant: Option<(Registration, bool)>,
+}
+
+impl Turn {
+    pub(crate) async fn take(shared: &Arc<Shared>, keys: &[Key]) -> Result<Self, CommitError> {
+        let owner = LockOwner { pid: 0, serial: next_ticket().0 };
+        let locks = keys.iter().map(|&key| Lock { key, mode: LockMode::Turn }).collect();
+        let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
+        let request = LockRequest { owner, number: 0, scope, policy, locks };
+        // Made before the wait, so that giving that up leaves the queue.
+        let mut turn = Self { shared: shared.clone(), owner, grant: None };
+        match answer(shared, LockAsk::Acquire { request, timeout: None }).await {
+            LockAnswer::Granted(grant) => turn.grant = Some((grant.registration, grant.has_waited)),
+            _ => return Err(CommitError::Refused(shared.standing())),
+        }
+        Ok(turn)
+    }
+
+    /// Whether others were ahead in the queue, which shows that the row is still hot.
+    pub fn contended(&self) -> bool {
+        self.grant.is_some_and(|(_, has_waited)| has_waited)
+    }
+
+    /// Keeps the caller's thread awake, and those that its commit will pass through, if a queue is
+    /// waiting for them and they have nothing else to do.
+    pub fn hurry(&self, own: &Vigil) {
+        if self.contended() && self.shared.is_log_quiet.load(Relaxed) {
+            [own, self.shared.peer.vigil(), &self.shared.vigil].into_iter().for_each(Vigil::call);
+        }
+    }
+
+    /// The command that ends it at its place in the log, which is right behind its write set.
+    pub(crate) fn end_in_log(&self) -> Option<Bytes> {
+        let end = |(registration, _)| Command::Release(registration, self.release());
+        self.grant.map(|grant| end(grant).encode(next_ticket()))
+    }
+
+    fn release(&self) -> LockRelease {
+        LockRelease {
+            owner: self.owner,
+            scope: LockScope::Transaction,
+            requests: 0..=0,
+            is_barrier: false,
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.shared.locks.with(|proxy| proxy.release(self.release()));
+    }
+}
+
+/// The notes that arrive for this member.
+pub struct Inbox {
+    own: mpsc::Receiver<Note>,
+    others: mpsc::Receiver<(MemberId, Bytes)>,
+}
+
+/// The part that runs on the thread that reads the log, because a grant needs the certifier.
+pub struct LockService {
+    shared: Arc<Shared>,
+    inbox: Inbox,
+    manager: Option<Manager>,
+    /// The read index that the manager has asked for, while it is on its way and once it is known.
+    reading: Option<Pin<Box<dyn Future<Output = Index> + Send + Sync>>>,
+    read_index: Option<Index>,
+    /// For how many ticks each member has had no connection to this one.
+    disconnected_ticks: BTreeMap<MemberId, u32>,
+}
+
+impl LockService {
+    pub fn new(shared: Arc<Shared>, inbox: Inbox, roster: &Roster) -> Self {
+        let mut service = Self {
+            shared,
+            inbox,
+            manager: None,
+            reading: None,
+            read_index: None,
+            disconnected_ticks: BTreeMap::new(),
+        };
+        service.follow(roster);
+        service
+    }
+
+    /// Takes in a change of the roster.
+    pub fn follow(&mut self, roster: &Roster) {
+        let managed = self.shared.locks.with(|proxy| {
+            proxy.follow(roster);
+            proxy.managed_epoch()
+        });
+        match &mut self.manager {
+            Some(manager) if Some(manager.epoch()) == managed => manager.follow(roster),
+            manager => {
+                *manager = managed.map(|epoch| Manager::new(epoch, roster));
+                (self.reading, self.read_index) = (None, None);
+            }
+        }
+    }
+
+    /// Takes in a release that the log holds.
+    pub fn release(&mut self, registration: Registration, release: &LockRelease) {
+        self.manager.iter_mut().for_each(|manager| manager.release(registration, release));
+    }
+
+    /// Waits for a note or a read index, and takes it in. Canceling it loses none.
+    pub async fn hear(&mut self) {
+        let me = self.shared.config.member;
+        let reading = self.reading.as_mut();
+        tokio::select! {
+            Some(index) = async { Some(reading?.await) } => {
+                (self.reading, self.read_index) = (None, Some(index));
+            }
+            Some(note) = self.inbox.own.recv() => self.take(me, Ok(note)),
+            Some((from, bytes)) = self.inbox.others.recv() => self.take(from, codec::decode(&bytes)),
+        }
+    }
+
+    /// Takes in the notes that have arrived, so that a busy log cannot starve them.
+    pub fn take_notes(&mut self) {
+        let me = self.shared.config.member;
+        for _ in 0..self.inbox.own.len() {
+            let Ok(note) = self.inbox.own.try_recv() else { break };
+            self.take(me, Ok(note));
+        }
+        for _ in 0..self.inbox.others.len() {
+            let Ok((from, bytes)) = self.inbox.others.try_recv() else { break };
+            self.take(from, codec::decode(&bytes));
+        }
+    }
+
+    fn take(&mut self, from: MemberId, note: Result<Note, codec::Malformed>) {
+        match (note, &mut self.manager) {
+            (Ok(note), _) if !note.is_for_manager() => self.shared.locks.with(|it| it.hear(note)),
+            (Ok(note), Some(manager)) => manager.hear(from, note),
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self) {
+        let (shared, me) = (&*self.shared, self.shared.config.member);
+        shared.hear_gossip();
+        let members: Vec<_> = shared.peer.status().borrow().addresses.keys().copied().collect();
+        let ticks = |member| self.disconnected_ticks.get(&member).map_or(1, |ticks| ticks + 1);
+        let disconnected = members.into_iter().filter(|&it| !shared.peer.is_connected(it));
+        self.disconnected_ticks = disconnected.map(|member| (member, ticks(member))).collect();
+        let is_up = |member| {
+            let is_connected = self.disconnected_ticks.get(&member) < Some(&DISCONNECTED_TICKS_MAX);
+            let standing = || shared.monitor.lock().standing_of(shared.now(), member);
+            member == me
+                || is_connected && matches!(standing(), Some(Standing::Online | Standing::Lagging))
+        };
+        let manager = shared.locks.proxy.lock().manager();
+        let seen = Surroundings {
+            is_online: shared.standing() == Standing::Online,
+            is_leader: shared.peer.status().borrow().leader == Some(me),
+            is_manager_up: manager.is_some_and(is_up),
+        };
+        if shared.standing() == Standing::Lagging {
+            shared.locks.with(Proxy::give_up_row_locks);
+        }
+        let own = shared.locks.with(|proxy| proxy.tick(seen));
+        // A manager that is cut off hears nobody. Its proposals would land when it is back.
+        let is_in_touch = shared.has_leader.load(Relaxed);
+        let evictions = self.manager.as_mut().filter(|_| is_in_touch).map(|it| it.tick(is_up));
+        for command in own.into_iter().chain(evictions.into_iter().flatten()) {
+            shared.announce(Command::Roster(command));
+        }
+    }
+
+    /// Sends the manager's notes, and answers the grants that waited for `applied`.
+    pub fn flush(&mut self, ledger: &Ledger, applied: Position) {
+        let locks = &self.shared.locks;
+        if let Some(manager) = &mut self.manager {
+            if self.read_index.take_if(|index| *index <= ledger.index).is_some() {
+                manager.date_releases(ledger.stored);
+            }
+            if manager.wants_read_index() {
+                let peer = self.shared.peer.clone();
+                self.reading = Some(Box::pin(async move { peer.read_index().await }));
+            }
+            manager.flush(&ledger.certifier, |to, note| match to == locks.member {
+                true => locks.with(|proxy| proxy.hear(note)),
+                false => locks.tell(to, &note),
+            });
+        }
+        locks.with(|proxy| proxy.set_applied(applied));
+    }
+}
+
+/// Answers the manager's probes with the waits within this member. If PostgreSQL does not tell, the
+/// next probe tries again.
+pub async fn report_waits(shared: Arc<Shared>) -> Result<(), Failure> {
+    let mut probes = shared.locks.probes.subscribe();
+    let mut connection = None;
+    while probes.changed().await.is_ok() {
+        let probe = *probes.borrow_and_update();
+        let asked = async {
+            let mut open = match connection.take() {
+                Some(open) => open,
+                None => Connection::open(&shared.config).await?,
+            };
+            let pids = open.column(LOCAL_WAITS_SQL).await?;
+            connection = Some(open);
+            Ok::<Vec<i32>, Failure>(pids)
+        };
+        let pids =
+            asked.await.inspect_err(|error| tracing::debug!("could not list waits: {error}"));
+        let wait = |&[waiter, blocker]: &[i32; 2]| LocalWait::Backend { waiter, blocker };
+        let mut waits: Vec<_> = pids.unwrap_or_default().as_chunks().0.iter().map(wait).collect();
+        waits.extend(shared.locks.worker_waits());
+        shared.locks.with(|proxy| proxy.report_waits(probe, &waits));
+    }
+    Ok(())
+}
