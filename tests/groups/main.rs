@@ -6,6 +6,7 @@ mod data;
 mod ddl;
 mod faults;
 mod interleavings;
+mod open;
 mod operations;
 mod tools;
 mod transactions;

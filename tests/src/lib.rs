@@ -16,8 +16,10 @@
 //! ```
 //!
 //! `cargo test -p interlock-tests topic::` runs one topic, and builds the executable and the
-//! extension first. With `INTERLOCK_KEEP=1`, a failed test leaves its group running.
+//! extension first. With `INTERLOCK_KEEP=1`, a failed test leaves its group running. With
+//! `INTERLOCK_EXECUTABLE`, the tests run against another build, such as one that lacks a fix.
 
+mod defects;
 mod group;
 mod load;
 mod machine;
@@ -32,6 +34,7 @@ use std::fmt::Debug;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+pub use defects::{expect_open, script_shows_bug};
 pub use group::{Death, Group};
 pub use interlock_dev::MemberId;
 pub use interlock_member::{StallCause, State, Status};

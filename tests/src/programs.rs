@@ -14,6 +14,9 @@ use crate::PATIENCE;
 /// The `interlock` executable, built with its extension in the profile of these tests.
 pub fn executable() -> &'static Path {
     static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
+        if let Some(other) = std::env::var_os("INTERLOCK_EXECUTABLE") {
+            return other.into();
+        }
         let test = std::env::current_exe().expect("a process knows its executable");
         let profile_dir = test.ancestors().nth(2).expect("tests are in target/PROFILE/deps");
         // `make test` has just built both.
