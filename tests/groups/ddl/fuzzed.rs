@@ -20,8 +20,12 @@ fn setting_a_columns_storage_does_not_make_its_trigram_index_crash_appliers() {
     session.fails("ALTER TABLE station ALTER name SET STORAGE MAIN, ADD id serial", "0A000");
     session.run("ALTER TABLE station ALTER name SET STORAGE MAIN");
     session.run("INSERT INTO station VALUES ('York')");
+    // The backend's cached description of the index must be mended too, for the same transaction.
+    group.synchronized(2).run(
+        "ALTER TABLE station ALTER name SET STORAGE EXTENDED; UPDATE station SET name = 'Leeds'",
+    );
     for id in group.members() {
-        assert_eq!(group.synchronized(id).value("SELECT name FROM station"), "York");
+        assert_eq!(group.synchronized(id).value("SELECT name FROM station"), "Leeds");
         assert_eq!(group.status(id).failures, 0);
     }
 }

@@ -29,21 +29,22 @@ pub fn restore_plain_keys(tree: Tree) {
     // SAFETY: an `AlterTableStmt` always names a relation.
     let tables =
         if unsafe { (*statement.relation).inh } { catalog::family(table) } else { vec![table] };
-    for index in tables.into_iter().flat_map(indexes_of) {
-        let index = catalog::open(index, pg_sys::AccessShareLock);
-        for key in misstored_keys(&index) {
-            if !is_all_it_does {
-                // A rewrite in the same statement may have built the index wrongly already.
-                refuse(
-                    format!(
-                        "cannot combine SET STORAGE with other changes, because of index \"{}\"",
-                        index.name()
-                    ),
-                    "Set the storage in a statement of its own.",
-                );
-            }
-            set_plain(index.oid(), key);
+    for oid in tables.into_iter().flat_map(indexes_of) {
+        let index = catalog::open(oid, pg_sys::AccessShareLock);
+        let keys = misstored_keys(&index);
+        if !keys.is_empty() && !is_all_it_does {
+            // A rewrite in the same statement may have built the index wrongly already.
+            refuse(
+                format!(
+                    "cannot combine SET STORAGE with other changes, because of index \"{}\"",
+                    index.name()
+                ),
+                "Set the storage in a statement of its own.",
+            );
         }
+        // PostgreSQL does not read the columns of an open index again when they change.
+        drop(index);
+        keys.into_iter().for_each(|key| set_plain(oid, key));
     }
 }
 

@@ -1,0 +1,9 @@
+# Work that was set aside
+
+After `ed69019` came rolling upgrades, PostgreSQL 16 to 18, recovery to a point in time, `interlock eject`, pg_cron, a view of clients, address rules, much speed work,
+and a restructuring of the whole server. CI refused it for [one unsteady test](bugs/peer-tests-share-an-address.md). By then a review had found over 140 bugs in
+`ed69019`, and we chose to mend those and add nothing.
+
+Its single commits are gone. Its last tree is kept as **`b1fc1ab`**, and `446fd6b` restores that of `ed69019` on top. `git show b1fc1ab:CHANGELOG.md` says what it holds.
+
+It also mended or listed some bugs that `ed69019` has. Its files have been moved and split, so each fix was made again here, with a file in [bugs/](bugs/README.md).
