@@ -197,9 +197,8 @@ fn outrun_the_log(group: &Group, members: &[u64]) {
     let passed = group.status(members[0]).log.last;
     let session = group.session(members[0]);
     wait_until("the logs are trimmed", || {
-        let _ = session.try_run(
-            "INSERT INTO bulk SELECT repeat(md5(n::text), 30) FROM generate_series(1, 500) n",
-        );
+        session
+            .run("INSERT INTO bulk SELECT repeat(md5(n::text), 30) FROM generate_series(1, 500) n");
         members.iter().all(|&id| group.status(id).log.base > passed)
     });
 }

@@ -23,7 +23,7 @@ const LANES: usize = 4;
 const CONFLICTS_SHOWN_MAX: usize = 30;
 
 /// A slow statement that is taken for blocked overlaps the next one, as none does in the reference.
-/// So an outcome is held against the group when it comes again with far more patience.
+/// Such a run is played again with far more patience, to show that this is what happened.
 const PROBABLY_BLOCKED: Blocked = Blocked::After(Duration::from_millis(100));
 const SURELY_BLOCKED: Blocked = Blocked::After(Duration::from_millis(1500));
 
@@ -61,8 +61,8 @@ subjects! {
 struct Tally {
     runs: usize,
     without_conflict: usize,
-    /// Outcomes that PostgreSQL lacks, and that did not come again.
-    unrepeated: usize,
+    /// Runs that prove nothing, because a statement that was only slow was taken for blocked.
+    misplayed: usize,
     wrong: Vec<String>,
     /// The stories of the first few runs that met a conflict.
     conflicts: Vec<String>,
@@ -93,9 +93,9 @@ fn check(text: &str, is_locking: bool, percent_without_conflict_min: usize) {
             });
         }
     });
-    let Tally { runs, without_conflict, unrepeated, wrong, conflicts } = tally.into_inner();
+    let Tally { runs, without_conflict, misplayed, wrong, conflicts } = tally.into_inner();
     let counts = format!("{runs} runs, {without_conflict} without a conflict");
-    println!("{counts}, {} wrong, {unrepeated} unrepeated", wrong.len());
+    println!("{counts}, {} wrong, {misplayed} misplayed", wrong.len());
     assert!(wrong.is_empty(), "{}", wrong.join("\n\n"));
     let is_enough = 100 * without_conflict >= percent_without_conflict_min * runs;
     assert!(is_enough, "only {counts}. Among the others:\n\n{}", conflicts.join("\n\n"));
@@ -158,15 +158,16 @@ impl Checker<'_> {
                 continue;
             }
             let again = lane.play(subject, pair, order, SURELY_BLOCKED);
-            match is_possible(&again.outcome) {
-                Ok(()) => {
-                    println!("Did not come again: {}", describe(pair, is_apart, &run, []));
-                    tally.lock().unrepeated += 1;
-                }
-                Err(known) => {
-                    tally.lock().wrong.push(describe(pair, is_apart, &again, &known));
-                    reported.insert(again.outcome);
-                }
+            let judged = if run.was_impatient_beside(&again) {
+                println!("Misplayed: {}", describe(pair, is_apart, &run, []));
+                tally.lock().misplayed += 1;
+                again
+            } else {
+                run
+            };
+            if let Err(known) = is_possible(&judged.outcome) {
+                tally.lock().wrong.push(describe(pair, is_apart, &judged, &known));
+                reported.insert(judged.outcome);
             }
         }
     }

@@ -35,8 +35,18 @@ pub struct Run {
     /// How often a client got `40001`, and how often `40P01`.
     pub conflicts: usize,
     pub deadlocks: usize,
+    /// For each client, the places in the story at which it was taken for blocked.
+    pub waits: [Vec<usize>; 2],
     /// The statements and their answers, in the order in which they came.
     pub story: Vec<String>,
+}
+
+impl Run {
+    /// Whether a statement was taken for blocked that `patient` did not wait for at that place.
+    pub fn was_impatient_beside(&self, patient: &Self) -> bool {
+        let mut clients = self.waits.iter().zip(&patient.waits);
+        clients.any(|(waits, real)| waits.iter().any(|place| !real.contains(place)))
+    }
 }
 
 /// How to tell a statement that is blocked from one that is slow.
@@ -104,6 +114,7 @@ impl Lane {
         }
         let conflicts = clients.iter().map(|it| it.conflicts).sum();
         let deadlocks = clients.iter().map(|it| it.retries - it.conflicts).sum();
+        let waits = clients.each_ref().map(|it| it.waits.clone());
         let answers = clients.map(Client::into_answers);
         let contents = eventually(|| self.keepers[1].try_run(CONTENTS));
         let without_markup = |table: &String| {
@@ -111,7 +122,7 @@ impl Lane {
             texts.collect::<String>()
         };
         let contents = contents.iter().map(without_markup).collect();
-        Run { outcome: Outcome { answers, contents }, conflicts, deadlocks, story }
+        Run { outcome: Outcome { answers, contents }, conflicts, deadlocks, waits, story }
     }
 }
 
@@ -133,6 +144,7 @@ struct Client<'a> {
     answers: Vec<String>,
     conflicts: usize,
     retries: usize,
+    waits: Vec<usize>,
     /// The transactions that have taken the session's advisory lock, or tried to.
     lockers: BTreeSet<usize>,
 }
@@ -154,6 +166,7 @@ impl<'a> Client<'a> {
             answers: vec![String::new(); program.transactions.len()],
             conflicts: 0,
             retries: 0,
+            waits: Vec::new(),
             lockers: BTreeSet::new(),
         }
     }
@@ -219,7 +232,7 @@ impl<'a> Client<'a> {
                 }),
             };
             if is_blocked {
-                return;
+                return self.waits.push(story.len());
             }
         }
         if let Some((statement, sql, pending)) = self.running.take() {

@@ -10,7 +10,12 @@ use interlock_tests::{
 };
 use serde_json::Value;
 
+/// The machine is shared with other tests, so how long buyers wait says nothing.
 fn bench(group: &Group, arguments: &str) -> Output {
+    bench_strictly(group, &format!("{arguments} --any-speed"))
+}
+
+fn bench_strictly(group: &Group, arguments: &str) -> Output {
     let mut command = Command::new(executable());
     command.arg("bench").args(arguments.split(' ')).args(["--services=4", "--clients=6", "--json"]);
     run(command.arg("--dir").arg(group.dir()).current_dir(group.dir()))
@@ -94,6 +99,27 @@ fn the_audit_misses_no_lost_payment() {
     output.fails_with("did not pass");
 }
 
+#[test]
+fn a_run_whose_sales_stop_does_not_pass() {
+    let group = Group::start(1);
+    let output = thread::scope(|scope| {
+        let bench = scope.spawn(|| bench_strictly(&group, "sale --seconds=20 --rate=50"));
+        let session = group.session(1);
+        let has_sold = || session.try_run("TABLE tollgate.payment").is_ok_and(|it| !it.is_empty());
+        wait_until("sales have begun", has_sold);
+        // The pause itself, which orders nothing.
+        group.pause(1);
+        thread::sleep(Duration::from_secs(7));
+        group.resume(1);
+        bench.join().unwrap()
+    });
+    let report: Value = serde_json::from_str(&output.stdout).unwrap();
+    let mut findings = report["audit"].as_array().unwrap().iter();
+    let pauses = findings.find(|it| it["claim"] == "the load never paused for over 5 s").unwrap();
+    assert_ne!(pauses["violations"], 0);
+    output.fails_with("did not pass");
+}
+
 const WORKLOADS: [&str; 7] =
     ["seat", "two-round-trips", "first-free", "legs", "accounts", "quota", "advisory"];
 
@@ -138,7 +164,7 @@ fn every_workload_passes_its_audit_at_read_committed_unless_its_tables_are_damag
         session.run("DROP SCHEMA IF EXISTS tollgate CASCADE");
         let mut command = Command::new(executable());
         command.args(["bench", "--urls", &plain.url, "--workload", workload, "--json"]);
-        command.args(["--services=1", "--clients=6", "--seconds=3", "--rate=1000"]);
+        command.args(["--services=1", "--clients=6", "--seconds=3", "--rate=1000", "--any-speed"]);
         command.current_dir(dir.path());
         command
     };

@@ -8,6 +8,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 use tokio_postgres::Error;
 
 use crate::railway::Railway;
+use crate::selling::Selling;
 use crate::stream::{Arrivals, Meter};
 use crate::workload::{Till, Wish, Workload};
 
@@ -40,6 +41,7 @@ pub struct Clerk<'a> {
 
 enum Failure {
     Conflict,
+    Deadlock,
     Shed,
     /// The member will not take this now, and did not commit it.
     Refused,
@@ -56,10 +58,11 @@ impl From<Error> for Failure {
             return if is_lost { Self::LostContact } else { Self::Unexpected(error.to_string()) };
         };
         match answer.code().code() {
-            "40001" | "40P01" => Self::Conflict,
+            "40001" => Self::Conflict,
+            "40P01" => Self::Deadlock,
             "53000" | "53300" => Self::Shed,
-            "25006" | "57P03" => Self::Refused,
-            code if code.starts_with("08") || code.starts_with("57") => Self::LostContact,
+            "25006" | "57P01" | "57P03" => Self::Refused,
+            "08000" | "08003" | "08006" | "08007" => Self::LostContact,
             code => Self::Unexpected(format!("{code} {}", answer.message())),
         }
     }
@@ -120,7 +123,14 @@ impl<'a> Clerk<'a> {
                     self.meter.0.lock().record_commit(self.member, start);
                     break counted_from.unwrap_or(arrival);
                 }
-                Err(Failure::Conflict) => {
+                // Inserts under an exclusion constraint can deadlock in PostgreSQL too.
+                Err(Failure::Deadlock)
+                    if !matches!(self.railway.options.workload, Selling::Legs) =>
+                {
+                    self.meter.0.lock().record_error("40P01 deadlock detected".to_owned());
+                    tries += 1;
+                }
+                Err(Failure::Conflict | Failure::Deadlock) => {
                     self.meter.0.lock().tally.aborts += 1;
                     tries += 1;
                 }

@@ -15,6 +15,7 @@ use crate::password::set_stretching;
 use crate::railway::{Options, Railway, SEATS_PER_SERVICE};
 use crate::report::{Figures, Report, grouped};
 use crate::scenario::{Pace, Scenario, Shape};
+use crate::service::audit_service;
 use crate::{chart, long_work, run};
 
 /// The closed loop that finds the peak. Its first second is left out, while pools and caches fill.
@@ -64,6 +65,9 @@ pub struct BenchArgs {
     /// Rows of the largest load in a scenario of long work. Its other steps take a quarter or a twentieth
     #[arg(long, default_value_t = 20_000_000, value_parser = value_parser!(u64).range(20..=2_000_000_000))]
     rows: u64,
+    /// Pass although buyers were kept waiting or turned away, as on a machine that is busy with other work
+    #[arg(long)]
+    any_speed: bool,
     /// Where to write the chart [default: SCENARIO.svg]
     #[arg(long)]
     chart: Option<PathBuf>,
@@ -183,6 +187,9 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
     eprintln!("Auditing");
     let mut findings = runtime.block_on(audit(&railways))?;
     findings.extend(audit_logs(groups));
+    if !args.any_speed {
+        findings.extend(audit_service(scenario, &recording));
+    }
     findings.extend(
         failed_steps
             .map(|violations| Finding { claim: "every step of the work succeeded", violations }),

@@ -19,6 +19,7 @@ mod report;
 mod run;
 mod scenario;
 mod selling;
+mod service;
 mod stage;
 mod stream;
 mod tally;

@@ -218,6 +218,16 @@ impl Scenario {
         matches!(self, Self::LongWork | Self::HotBesideLongWork)
     }
 
+    /// Whether it locks the tables that are being sold from, as a rewrite does in PostgreSQL too.
+    pub fn pauses_its_load(self) -> bool {
+        self == Self::LongWork
+    }
+
+    /// Whether it offers more than the group can take, on purpose.
+    pub fn overloads(self) -> bool {
+        self.pauses_its_load() || matches!(self, Self::Overload | Self::SlowMajority)
+    }
+
     /// Whether it does things to members, which takes a group of `interlock dev`.
     pub fn has_faults(self) -> bool {
         self.fault().is_some()

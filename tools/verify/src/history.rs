@@ -237,6 +237,12 @@ impl Transaction {
             && error.as_ref().is_none_or(|error| error.code == "08007" || error.is_farewell())
     }
 
+    /// Whether the client gave up without having had a row, a tag or an error.
+    pub fn met_only_silence(&self) -> bool {
+        matches!(self.ending, Ending::Failed { error: None, .. })
+            && self.steps.iter().all(|step| step.seen.is_none())
+    }
+
     pub fn error(&self) -> Option<&ServerError> {
         match &self.ending {
             Ending::Failed { error, .. } => error.as_ref(),

@@ -134,8 +134,16 @@ impl Order<'_> {
         }
         for mut run in clients.into_values() {
             run.sort_by_key(|&at| self.transactions[at].began);
-            for (&earlier, &later) in run.iter().zip(&run[1..]) {
-                if applies(&self.transactions[earlier], &self.transactions[later]) {
+            let mut last_heard = None;
+            for later in run {
+                let earlier = last_heard;
+                // One that met only silence may run after its client has gone on, as on PostgreSQL.
+                if !self.transactions[later].met_only_silence() {
+                    last_heard = Some(later);
+                }
+                if let Some(earlier) = earlier
+                    && applies(&self.transactions[earlier], &self.transactions[later])
+                {
                     let acknowledged = self.transactions[earlier].is_acknowledged_write();
                     let from = if acknowledged { commit(earlier) } else { snapshot(earlier) };
                     self.graph.add_edge(from, snapshot(later), Reason::Promised(promise));

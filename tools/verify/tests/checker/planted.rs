@@ -178,6 +178,26 @@ fn a_client_went_back_in_time() {
     }
 }
 
+/// The receipt of T1 shows that it ran after T2, which its client sent later.
+#[test]
+fn only_a_transaction_that_met_silence_may_run_after_its_client_has_gone_on() {
+    for (ending, read_first, anomalies) in [
+        (SILENCE, false, &[][..]),
+        (error("08007"), false, &[ContradictionAfterFailover]),
+        (SILENCE, true, &[ContradictionAfterFailover]),
+    ] {
+        let mut story = Story::default();
+        let steps = read_first.then(|| read(Y, 0, 0)).into_iter().chain([write(X, 1, 2)]);
+        story.commit(steps.collect::<Vec<_>>()).ending = ending;
+        let next = story.commit([write(X, 0, 0)]);
+        (next.client, next.connection) = (1, 1);
+        let mut history =
+            story.finish(|tables| tables.cells[0] = Version { cell: X, number: 2, writer: 1 });
+        history.transactions[0].steps.last_mut().unwrap().seen = None;
+        assert_eq!(interlock_verify::check::check(&history).anomalies(), anomalies);
+    }
+}
+
 #[test]
 fn a_client_missed_its_own_commit() {
     let mut story = one_write();
