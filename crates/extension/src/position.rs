@@ -329,10 +329,15 @@ fn recover(_: pg_sys::FunctionCallInfo) -> Datum {
 
 fn flush(_: pg_sys::FunctionCallInfo) -> Datum {
     require_applier("interlock.flush()");
+    make_durable().0.into()
+}
+
+/// Flushes the WAL of all commits up to the visible position, and returns that.
+pub fn make_durable() -> Position {
     let position = visible();
     // SAFETY: this is where a record ends, and it was stored before the position was.
     unsafe { pg_sys::XLogFlush(shared().commit_end.load(SeqCst)) };
-    position.0.into()
+    position
 }
 
 fn position(_: pg_sys::FunctionCallInfo) -> Datum {

@@ -264,3 +264,29 @@ fn a_gist_index_that_splits_without_end_stops_growing_and_holds_up_no_member() {
     });
     assert!(group.members().into_iter().all(|id| group.status(id).failures == 0));
 }
+
+#[test]
+fn a_concurrent_build_that_crashes_postgresql_is_given_up_and_the_group_comes_back() {
+    let group = Group::start(3);
+    // It takes its argument for a pointer, as PostGIS's `spgist_geometry_ops_nd` crashes on a NaN.
+    group.superuser(1).run(
+        "CREATE FUNCTION crash(int8) RETURNS int AS 'textlen' LANGUAGE internal IMMUTABLE STRICT",
+    );
+    group.run("CREATE TABLE t (n int8); INSERT INTO t VALUES (8)");
+    let built = group.session(1).try_run("CREATE INDEX CONCURRENTLY i ON t (crash(n))");
+    assert!(built.is_err());
+    let is_idle = "SELECT wait_event = 'Extension' FROM pg_stat_activity
+                   WHERE backend_type = 'interlock maintenance'";
+    for id in group.members() {
+        let crashes = || group.log(id).matches("PostgreSQL crashed: ").count();
+        wait_until("it has crashed three times", || crashes() >= 3);
+        wait_until("its worker rests", || {
+            let superuser = Session::connect(&group.superuser_url(id));
+            superuser.and_then(|it| it.try_run(is_idle)).is_ok_and(|rows| rows == ["t"])
+        });
+    }
+    group.wait_online(&[1, 2, 3]);
+    assert!(sessions(&group).iter().all(|it| it.value(VALIDITY) == "f"));
+    group.run("DROP INDEX i; INSERT INTO t VALUES (9)");
+    group.assert_identical();
+}

@@ -3,6 +3,7 @@
 
 mod alter_table;
 mod announcement;
+mod attempts;
 pub mod catalog;
 pub mod claims;
 mod contents;

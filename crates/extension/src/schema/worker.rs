@@ -15,7 +15,7 @@ use pgrx::{
 use super::catalog::{Class, null};
 use super::online::reindex;
 use super::tree::{self, Tree, c_text};
-use super::{claims, index};
+use super::{attempts, claims, index};
 use crate::settings::DATABASE;
 use crate::{compat, sandbox};
 
@@ -101,6 +101,7 @@ pub fn wake() {
 #[pg_guard]
 pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
     connect();
+    attempts::watch_exit();
     // An index that failed here would fail again, until someone has seen to it and run REINDEX.
     let mut failed = Vec::new();
     loop {
@@ -115,9 +116,11 @@ pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
             // Whoever woke us may not have committed yet.
             claims::settled_position();
             (indexes, spares) = (index::unfinished(&[]), reindex::spares());
+            attempts::keep_only(&indexes);
         });
         for index in indexes {
-            if !failed.contains(&index) && !persist(|| sandbox::confine(|| index::finish(index))) {
+            let build = || persist(|| sandbox::confine(|| index::finish(index)));
+            if !failed.contains(&index) && !attempts::unless_it_crashes(index, build) {
                 failed.push(index);
             }
         }
