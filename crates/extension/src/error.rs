@@ -56,7 +56,11 @@ pub unsafe fn jump(code: i32, message: &std::ffi::CStr, audience: Audience) {
         if audience == Audience::Nobody {
             pg_sys::whereToSendOutput = pg_sys::CommandDest::DestNone;
         }
+        // What is not logged is no failure, so `exit_on_error` must not make it fatal.
+        let exits_on_error = pg_sys::ExitOnAnyError;
+        pg_sys::ExitOnAnyError &= audience == Audience::ClientAndLog;
         errstart(PgLogLevel::ERROR as c_int, std::ptr::null());
+        pg_sys::ExitOnAnyError = exits_on_error;
         (pg_sys::log_min_messages, pg_sys::whereToSendOutput) = before;
         errcode(code);
         errmsg_internal(c"%s".as_ptr(), message.as_ptr());

@@ -473,7 +473,10 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
             if !hand_off::is_needed() {
                 transaction::read_committed::release_snapshot();
                 session::before_local_commit();
-            } else if in_place::is_in_procedure() || session::Kept::is_needed() {
+            } else if in_place::is_in_procedure()
+                || session::Kept::is_needed()
+                || transaction::statement::has_rest_to_keep()
+            {
                 in_place::commit();
             } else {
                 link::send_report(&hand_off::encode(session::before_hand_off(), None));

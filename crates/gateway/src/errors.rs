@@ -115,8 +115,24 @@ pub fn interrupted_after_commit() -> Diagnostic {
         .detail("Some or all of its work has committed.")
 }
 
+/// In place of any reason for closing a session, since each would say that nothing has committed.
+pub fn closed_after_commit() -> Diagnostic {
+    Diagnostic::new("08007", "terminating connection before its last commit was fully answered")
+        .detail("The transaction may or may not have committed.")
+        .hint("Ask any member with interlock.outcome().")
+}
+
 pub fn canceled() -> Diagnostic {
     Diagnostic::new("57014", "canceling statement due to user request")
+}
+
+pub fn is_cancel(error: &Diagnostic) -> bool {
+    &*error.sqlstate == "57014"
+}
+
+pub fn rolled_back_by_cancel() -> Diagnostic {
+    Diagnostic::new("40001", "transaction was rolled back when a statement was canceled")
+        .hint(RETRY)
 }
 
 pub fn index_left_building() -> Diagnostic {

@@ -8,7 +8,6 @@ pub enum Kind {
     Control(Control),
     /// A BEGIN that only PostgreSQL can judge.
     OtherBegin,
-    RollbackToSavepoint,
     /// SET, SHOW and the like, with no statement after it, so nothing is read.
     Setting,
     Copy,
@@ -80,6 +79,61 @@ impl Head {
     }
 }
 
+/// A statement that drivers send by themselves, and that cannot fail in a sound transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Housekeeping {
+    Empty,
+    Savepoint,
+    Release,
+    RollbackTo,
+    /// Of one name, or of all.
+    Deallocate(Option<Vec<u8>>),
+    Close(Option<Vec<u8>>),
+}
+
+impl Housekeeping {
+    /// The first statement of a string, and where the others begin, if there are any.
+    pub fn first(text: &[u8]) -> Option<(Self, Option<usize>)> {
+        let mut words = Words(text);
+        words.skip_empty_statements();
+        let housekeeping = words.housekeeping().filter(|_| words.at_end())?;
+        words.skip_empty_statements();
+        Some((housekeeping, (!words.0.is_empty()).then(|| text.len() - words.0.len())))
+    }
+
+    pub fn alone(text: &[u8]) -> Option<Self> {
+        Self::first(text).and_then(|(it, rest_at)| rest_at.is_none().then_some(it))
+    }
+
+    pub fn tag(&self) -> &'static str {
+        match self {
+            Self::Empty => "",
+            Self::Savepoint => "SAVEPOINT",
+            Self::Release => "RELEASE",
+            Self::RollbackTo => "ROLLBACK",
+            Self::Deallocate(Some(_)) => "DEALLOCATE",
+            Self::Deallocate(None) => "DEALLOCATE ALL",
+            Self::Close(Some(_)) => "CLOSE CURSOR",
+            Self::Close(None) => "CLOSE CURSOR ALL",
+        }
+    }
+}
+
+/// Whether a string does nothing but tidy a session, as a pool does when it takes a connection back.
+/// Such a string reads no table, and opens no transaction block.
+pub fn only_resets(text: &[u8]) -> bool {
+    let mut words = Words(text);
+    loop {
+        words.skip_empty_statements();
+        if words.0.is_empty() {
+            return true;
+        }
+        if !words.reset() {
+            return false;
+        }
+    }
+}
+
 /// Whether parsing may turn a literal in `text` into the current time.
 pub fn may_read_the_clock(text: &[u8]) -> bool {
     text.split(|&byte| byte == b'\'').skip(1).any(|literal| {
@@ -104,16 +158,10 @@ pub fn asks_if_read_only(text: &[u8]) -> bool {
 
 /// The name in a `DEALLOCATE` of one statement, unless it is spelled with escapes.
 pub fn deallocated_name(text: &[u8]) -> Option<Vec<u8>> {
-    let mut words = Words(text);
-    if !words.take("deallocate prepare") && !words.take("deallocate") {
-        return None;
+    match Housekeeping::alone(text)? {
+        Housekeeping::Deallocate(name) => name,
+        _ => None,
     }
-    let mut name = words.word().to_ascii_lowercase();
-    if let ([], [b'"', quoted @ ..]) = (&*name, words.0) {
-        let end = quoted.iter().position(|&byte| byte == b'"')?;
-        (name, words.0) = (quoted[..end].to_vec(), &quoted[end + 1..]);
-    }
-    (!name.is_empty() && words.at_end()).then_some(name)
 }
 
 /// The text that is still to be read.
@@ -141,11 +189,7 @@ impl<'a> Words<'a> {
         } else if is(&["commit", "end"]) {
             self.ending().map_or(Kind::Other, |chain| Kind::Control(Control::Commit { chain }))
         } else if is(&["rollback", "abort"]) {
-            match self.ending() {
-                Some(chain) => Kind::Control(Control::Rollback { chain }),
-                None if self.take("to") => Kind::RollbackToSavepoint,
-                None => Kind::Other,
-            }
+            self.ending().map_or(Kind::Other, |chain| Kind::Control(Control::Rollback { chain }))
         } else if is(&["copy"]) {
             Kind::Copy
         } else if is(&["set", "reset", "show", "discard", "deallocate"]) && self.is_last() {
@@ -153,6 +197,89 @@ impl<'a> Words<'a> {
         } else {
             Kind::Other
         }
+    }
+
+    fn housekeeping(&mut self) -> Option<Housekeeping> {
+        if self.0.is_empty() {
+            Some(Housekeeping::Empty)
+        } else if self.take("savepoint") {
+            self.name().map(|_| Housekeeping::Savepoint)
+        } else if self.take("release") {
+            self.skip_unless_last("savepoint");
+            self.name().map(|_| Housekeeping::Release)
+        } else if self.take("rollback") {
+            self.skip_noise();
+            self.take("to").then(|| self.skip_unless_last("savepoint"))?;
+            self.name().map(|_| Housekeeping::RollbackTo)
+        } else if self.take("deallocate") {
+            self.skip_unless_last("prepare");
+            self.name_or_all().map(Housekeeping::Deallocate)
+        } else if self.take("close") {
+            self.name_or_all().map(Housekeeping::Close)
+        } else {
+            None
+        }
+    }
+
+    /// Reads a statement of [`only_resets`], up to its end.
+    fn reset(&mut self) -> bool {
+        const COMMANDS: [&str; 6] = ["set", "reset", "discard", "deallocate", "unlisten", "close"];
+        if COMMANDS.iter().any(|it| self.take(it)) {
+            return self.skip_to_end().is_some();
+        }
+        if ["rollback", "abort", "commit", "end"].iter().any(|it| self.take(it)) {
+            return self.ending() == Some(false);
+        }
+        self.take("select")
+            && (!self.take("pg_catalog") || self.take_sign(b'.'))
+            && self.take("pg_advisory_unlock_all")
+            && self.take_sign(b'(')
+            && self.take_sign(b')')
+            && self.at_end()
+    }
+
+    /// Gives up at whatever PostgreSQL might read otherwise: a backslash, or a dollar sign.
+    fn skip_to_end(&mut self) -> Option<()> {
+        while !self.at_end() {
+            let length = match self.0 {
+                [quote @ (b'\'' | b'"'), rest @ ..] => rest.iter().position(|it| it == quote)? + 2,
+                [b'$', ..] | [b'/', b'*', ..] => return None,
+                _ => 1,
+            };
+            let (token, rest) = self.0.split_at(length);
+            (!token.contains(&b'\\')).then(|| self.0 = rest)?;
+        }
+        Some(())
+    }
+
+    fn name_or_all(&mut self) -> Option<Option<Vec<u8>>> {
+        if self.take("all") { Some(None) } else { self.name().map(Some) }
+    }
+
+    fn name(&mut self) -> Option<Vec<u8>> {
+        let mut name = self.word().to_ascii_lowercase();
+        let is_bare = !name.is_empty();
+        while !is_bare && let [b'"', quoted @ ..] = self.0 {
+            let end = quoted.iter().position(|&byte| byte == b'"')?;
+            // Two quotes in a row stand for one.
+            let is_doubled = quoted.get(end + 1) == Some(&b'"');
+            name.extend(&quoted[..end + usize::from(is_doubled)]);
+            self.0 = &quoted[end + 1..];
+        }
+        (!name.is_empty()).then_some(name)
+    }
+
+    /// Reads an optional key word, which may also be the name that ends the statement.
+    fn skip_unless_last(&mut self, word: &str) {
+        let mut ahead = *self;
+        if ahead.take(word) && !ahead.at_end() {
+            *self = ahead;
+        }
+    }
+
+    fn take_sign(&mut self, sign: u8) -> bool {
+        self.skip_blanks();
+        self.0.strip_prefix(&[sign]).map(|rest| self.0 = rest).is_some()
     }
 
     /// SERIALIZABLE is left to the extension, which may refuse it.
@@ -272,7 +399,7 @@ mod tests {
             ("commit and no chain;", commit(false)),
             ("COMMIT PREPARED 'a'", Kind::Other),
             ("COMMIT; SELECT 1", Kind::Other),
-            ("ROLLBACK WORK TO a", Kind::RollbackToSavepoint),
+            ("ROLLBACK WORK TO a", Kind::Other),
             ("SET a = 1; -- b", Kind::Setting),
             ("SET a = 1; SELECT 1", Kind::Other),
             (";COPY t FROM STDIN", Kind::Copy),
@@ -283,6 +410,45 @@ mod tests {
             assert_eq!(Head::of(text.as_bytes()).alone(), kind, "{text}");
         }
         assert_eq!(Head::of(b"ROLLBACK; BEGIN").rest_at, Some(10));
+    }
+
+    #[test]
+    fn housekeeping_is_recognized_only_in_full() {
+        use Housekeeping::*;
+        let name = |it: &str| Some(it.as_bytes().to_vec());
+        let cases = [
+            ("/* ping */;", Some((Empty, None))),
+            ("SAVEPOINT \"s;1\";DEALLOCATE a", Some((Savepoint, Some(16)))),
+            ("release savepoint", Some((Release, None))),
+            ("ROLLBACK WORK TO SAVEPOINT a;", Some((RollbackTo, None))),
+            ("DEALLOCATE PREPARE \"A\"\"b\"", Some((Deallocate(name("A\"b")), None))),
+            ("DEALLOCATE Prepare", Some((Deallocate(name("prepare")), None))),
+            ("CLOSE ALL", Some((Close(None), None))),
+            ("ROLLBACK", None),
+            ("SAVEPOINT a b", None),
+            ("SAVEPOINT \"a", None),
+        ];
+        for (text, expected) in cases {
+            assert_eq!(Housekeeping::first(text.as_bytes()), expected, "{text}");
+        }
+    }
+
+    #[test]
+    fn nothing_that_reads_or_writes_passes_for_a_reset() {
+        let resets = [
+            "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;",
+            "ROLLBACK; SET a = 'b; DELETE FROM t'; DISCARD ALL",
+        ];
+        let others = [
+            "SELECT pg_advisory_unlock_all() FROM t",
+            "RESET ALL; DELETE FROM t",
+            "SET a = E'\\''; DELETE FROM t; --'",
+            "SET a = $$'$$; DELETE FROM t; --'",
+            "SET a = 1 /* ' */; DELETE FROM t; --'",
+            "COMMIT AND CHAIN",
+        ];
+        resets.iter().for_each(|it| assert!(only_resets(it.as_bytes()), "{it}"));
+        others.iter().for_each(|it| assert!(!only_resets(it.as_bytes()), "{it}"));
     }
 
     #[test]

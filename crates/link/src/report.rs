@@ -107,7 +107,8 @@ pub struct Resume<'a> {
     /// The tag of the last statement that ran, such as `COMMIT` or `UPDATE 1`. The gateway
     /// supplies it if PostgreSQL had not yet sent that statement's CommandComplete.
     pub tag: &'a str,
-    /// Where statements that were skipped begin, in bytes of the query string as the client sent it.
+    /// Where statements that were skipped begin, in bytes of the query string. A backend whose copy
+    /// of the string may differ from the client's commits in place instead.
     pub rest_at: Option<u32>,
     /// For `COMMIT AND CHAIN`, the statement that begins the next transaction.
     pub chain: Option<&'a str>,

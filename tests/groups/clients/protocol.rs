@@ -95,7 +95,8 @@ fn a_preempted_transaction_fails_at_its_next_statement_for_good() {
     overtake(&group);
     assert_eq!(idle.exchange(&[Sync]), "Z:T");
     assert_eq!(idle.query("SELECT 1"), "E:40001, Z:E");
-    assert_eq!(idle.query("ROLLBACK TO a"), "E:40001, Z:E");
+    assert_eq!(idle.query("ROLLBACK TO a"), "C:ROLLBACK, Z:T");
+    assert_eq!(idle.query("SELECT 1"), "E:40001, Z:E");
     assert_eq!(idle.exchange(&[parse("", "SELECT 1"), bind(""), EXECUTE, Sync]), "E:25P02, Z:E");
     assert_eq!(idle.query("ROLLBACK; SELECT n FROM t"), "C:ROLLBACK, T:n, D:100, C:SELECT 1, Z:I");
 
@@ -106,8 +107,8 @@ fn a_preempted_transaction_fails_at_its_next_statement_for_good() {
     // A savepoint keeps the lock through an error.
     idle.query(&format!("{hold}; SELECT 1 / 0"));
     overtake(&group);
-    assert_eq!(idle.query("ROLLBACK TO a"), "E:40001, Z:E");
-    assert_eq!(idle.query("COMMIT"), "C:ROLLBACK, Z:I");
+    assert_eq!(idle.query("ROLLBACK TO a"), "C:ROLLBACK, Z:T");
+    assert_eq!(idle.query("COMMIT"), "E:40001, Z:I");
 
     // An implicit transaction that has not had its Sync.
     idle.send(&[pipeline(&["UPDATE t SET n = -1"]), vec![Flush]].concat());

@@ -8,6 +8,7 @@ use pgrx::pg_sys::{self, CmdType, CommandTag, NodeTag};
 use super::{cut, guard, is_capturing, with};
 use crate::backend::{Local, text};
 use crate::hooks::Utility;
+use crate::settings::builtin;
 use crate::{isolation, session};
 
 #[derive(Clone, Copy)]
@@ -186,14 +187,47 @@ pub unsafe fn rest_at(utility: &Utility) -> Option<u32> {
         let planned = &*utility.planned;
         let end = (planned.stmt_len > 0).then(|| planned.stmt_location + planned.stmt_len + 1)?;
         let rest = CStr::from_ptr(utility.source.add(end as usize));
-        if holds_no_statement(rest.to_bytes()) {
-            return None;
-        }
-        let sent = pg_sys::pg_server_to_client(utility.source, end).cast_const();
-        Some(if sent == utility.source {
-            end as u32
-        } else {
-            CStr::from_ptr(sent).count_bytes() as u32
+        (!holds_no_statement(rest.to_bytes())).then_some(end as u32)
+    }
+}
+
+/// Whether the query string goes on after this commit, and the gateway could not send the rest again
+/// with the same meaning. The backend then waits for the verdict, and runs what it has already parsed.
+pub fn has_rest_to_keep() -> bool {
+    let Some(rest_at) = LAST.get().rest_at else { return false };
+    // SAFETY: the COMMIT that ends at `rest_at` is part of the running Query, whose text has parsed.
+    unsafe {
+        let rest = CStr::from_ptr(pg_sys::debug_query_string.add(rest_at as usize));
+        !is_read_as_sent(rest) || needs_implicit_block(rest)
+    }
+}
+
+/// Whether the string has the very bytes that the client sent, and its rest would be lexed as before.
+fn is_read_as_sent(rest: &CStr) -> bool {
+    // SAFETY: records live as long as the process. The flag lasts until the next ReadyForQuery.
+    let has_changed =
+        |name| unsafe { (*builtin(name)).status } & pg_sys::GUC_NEEDS_REPORT as i32 != 0;
+    // SAFETY: both only read globals.
+    let is_converted = unsafe { pg_sys::pg_get_client_encoding() != pg_sys::GetDatabaseEncoding() };
+    !is_converted
+        && !has_changed(c"client_encoding")
+        && !has_changed(c"standard_conforming_strings")
+        && !rest.to_bytes().contains(&b'\\')
+}
+
+/// A statement that is sent alone has no implicit transaction block, and a utility can tell.
+unsafe fn needs_implicit_block(rest: &CStr) -> bool {
+    use NodeTag::*;
+    // SAFETY: it has parsed before, under the same settings. The list holds raw statements.
+    unsafe {
+        let parsed = pg_sys::raw_parser(rest.as_ptr(), pg_sys::RawParseMode::RAW_PARSE_DEFAULT);
+        parsed.as_ref().is_some_and(|list| {
+            let first = (*(*list.elements).ptr_value.cast::<pg_sys::RawStmt>()).stmt;
+            let is_plain = matches!(
+                (*first).type_,
+                T_SelectStmt | T_InsertStmt | T_UpdateStmt | T_DeleteStmt | T_MergeStmt
+            );
+            list.length == 1 && !is_plain
         })
     }
 }

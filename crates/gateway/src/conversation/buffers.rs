@@ -1,5 +1,7 @@
 //! The bytes from the client, which can be read again, and those for it, which can be taken back.
 
+use std::ops::Range;
+
 use interlock_wire::Frame;
 
 /// What an idle client's buffer may keep allocated.
@@ -82,11 +84,36 @@ pub struct Outbox {
     pub bytes: Vec<u8>,
     written: usize,
     shown: usize,
+    /// A message that is not shown, nor anything after it, until it is released or withdrawn.
+    withheld: Option<Range<usize>>,
 }
 
 impl Outbox {
     pub fn show(&mut self) {
-        self.shown = self.bytes.len();
+        self.shown = self.withheld.as_ref().map_or(self.bytes.len(), |it| it.start);
+    }
+
+    /// Withholds the last `length` bytes, which have not been shown.
+    pub fn withhold(&mut self, length: usize) {
+        self.withheld = Some(self.bytes.len() - length..self.bytes.len());
+    }
+
+    pub fn release(&mut self) {
+        self.withheld = None;
+    }
+
+    pub fn withdraw(&mut self) {
+        if let Some(withheld) = self.withheld.take() {
+            self.bytes.drain(withheld);
+        }
+    }
+
+    /// Lets what came after the withheld message go ahead of it.
+    pub fn overtake(&mut self) {
+        if let Some(withheld) = self.withheld.take() {
+            self.bytes[withheld.start..].rotate_left(withheld.len());
+            self.withhold(withheld.len());
+        }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -96,6 +123,7 @@ impl Outbox {
     /// Takes back all but the first `keep` bytes that are held.
     pub fn retract(&mut self, keep: usize) {
         self.bytes.truncate(self.shown + keep);
+        self.withheld = None;
     }
 
     pub fn writable(&self) -> &[u8] {
@@ -107,6 +135,9 @@ impl Outbox {
         if self.written >= self.bytes.len() / 2 {
             self.bytes.drain(..self.written);
             self.shown -= self.written;
+            if let Some(withheld) = &mut self.withheld {
+                *withheld = withheld.start - self.written..withheld.end - self.written;
+            }
             self.written = 0;
         }
     }

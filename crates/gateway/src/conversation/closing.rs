@@ -27,12 +27,13 @@ impl Conversation {
         self.moving == Move::Done
     }
 
-    /// Closes the session if it is due to move and has nothing to lose: no transaction, no state
-    /// that pins a backend, and no reply that is still to be written. Returns whether it did.
-    pub(super) fn move_if_due(&mut self) -> bool {
-        if self.moving != Move::Due || !self.is_between_transactions() {
-            return false;
-        }
+    pub(super) fn is_due_to_move(&self) -> bool {
+        self.moving == Move::Due
+    }
+
+    /// Closes a session that is between transactions if it has nothing to lose: no state that pins
+    /// a backend, and no reply that is still to be written. Returns whether it did.
+    pub(super) fn move_if_free(&mut self) -> bool {
         let is_answered = self.expected.is_empty() && self.output.bytes.is_empty();
         if self.session.pinned || !is_answered {
             self.moving = Move::No;
@@ -109,8 +110,13 @@ impl Conversation {
                 unknown = errors::interrupted_after_commit();
                 error.and(Some(&unknown))
             }
+            _ if self.may_have_committed => {
+                unknown = errors::closed_after_commit();
+                error.and(Some(&unknown))
+            }
             _ => error,
         };
+        self.output.withdraw();
         self.show();
         if let Some(error) = error {
             error.put(&mut self.output.bytes, Severity::Fatal);

@@ -32,6 +32,7 @@ impl Conversation {
         let session = Rc::new(Session { retries: 0, ..session.clone() });
         let mut convoy = Self::new(Vec::new(), session, Parameters::default(), usize::MAX, unique);
         convoy.output = Default::default();
+        convoy.is_convoy = true;
         convoy.synchronized_before = u64::MAX;
 
         let board = Statement::new(BOARD_SQL.as_bytes(), BOARD_TYPES);

@@ -8,16 +8,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use interlock_wire::backend::Status;
-use interlock_wire::frontend::{Request, Target};
+use interlock_wire::frontend::Request;
 use interlock_wire::{Diagnostic, Severity};
 
 use super::buffers::Place;
 use super::forward::POISON;
 use super::hand_off::HandedOff;
 use super::replies::Reply;
-use super::transaction::{Doom, Unit};
+use super::transaction::{Doom, QueryProgress, Unit};
 use super::{Conversation, Need, Phase, Skip, Transaction};
-use crate::sql::{Head, Kind};
+use crate::sql::Kind;
 use crate::stats::Loss;
 use crate::{Cause, errors};
 
@@ -140,6 +140,7 @@ impl Conversation {
 
     /// The client has asked to cancel. Once there is a write set, it is too late.
     pub fn cancel(&mut self) {
+        self.is_canceled |= !self.expected.is_empty();
         match (&mut self.phase, self.need) {
             (Phase::Riding(ride), _) => ride.is_canceled = true,
             (Phase::Serving, Need::Barrier | Need::Backend) => {
@@ -160,13 +161,22 @@ impl Conversation {
     }
 
     /// Fails the message at the cursor, which has not been sent, and its transaction with it.
-    pub(super) fn turn_away(&mut self, kind: Kind, cause: Option<Cause>, error: Diagnostic) {
+    pub(super) fn turn_away(
+        &mut self,
+        kind: Kind,
+        is_housekeeping: bool,
+        cause: Option<Cause>,
+        error: Diagnostic,
+    ) {
         // What follows a BEGIN must not be run as if it stood alone.
         let in_block = matches!(self.transaction, Transaction::Deferred) || kind.begins_block();
         if self.is_running() {
             self.abort(Some(self.cursor.at), cause, error, in_block);
         } else if !self.retry(cause, &error) {
-            self.fail(self.cursor.at, error, in_block);
+            match in_block && is_housekeeping {
+                true => self.doom(error, in_block),
+                false => self.fail(self.cursor.at, error, in_block),
+            }
         }
         self.need = Need::Nothing;
     }
@@ -221,7 +231,7 @@ impl Conversation {
             // 40001 would say that nothing happened, and invite a second index.
             abort.error = errors::index_left_building();
         }
-        let query_is_ending = self.running().query_is_ending;
+        let query = self.running().query;
         let parameters = self.backend().parameters.clone();
         (self.transaction, self.interrupt) = (Transaction::None, false);
         match *ending {
@@ -231,13 +241,13 @@ impl Conversation {
             }
             Ending::Abort(abort) => {
                 self.parameters = parameters;
-                self.conclude_abort(abort, query_is_ending);
+                self.conclude_abort(abort, query);
             }
             Ending::Close => self.phase = Phase::Closed,
         }
     }
 
-    fn conclude_abort(&mut self, abort: Abort, query_is_ending: bool) {
+    fn conclude_abort(&mut self, abort: Abort, query: Option<QueryProgress>) {
         let Abort { at, cause, error, in_block, told, .. } = abort;
         if self.retry(cause, &error) {
             return;
@@ -246,46 +256,28 @@ impl Conversation {
         match at {
             // Only ReadyForQuery was still owed.
             Some(at) if told => (self.cursor, self.skip) = (Place::start_of(at), Skip::Answered),
-            // It is served again without a backend. A COMMIT then fails and ends the block, a
-            // ROLLBACK succeeds, and after a batch that only prepares the error is still to come.
-            Some(at)
-                if self.is_part_of_ending(at, query_is_ending)
-                    || can_wait && self.only_prepares(self.input.from(at)) =>
-            {
+            // After a batch that only prepares, the error is still to come.
+            Some(at) if can_wait && self.only_prepares(self.input.from(at)) => {
                 self.rewind(Place::start_of(at));
-                self.transaction = Transaction::Doomed { error: Box::new(error), in_block };
-                return self.show();
+                return self.doom(error, in_block);
             }
-            Some(at) => return self.fail(at, error, in_block),
+            Some(at) => return self.lose(at, query, error, in_block),
             None if told => {}
-            None => {
-                self.transaction = Transaction::Doomed { error: Box::new(error), in_block };
-                return self.show();
-            }
+            None => return self.doom(error, in_block),
         }
         if in_block {
             self.transaction = Transaction::Failed(Box::new(error));
         }
     }
 
-    /// Whether the message at `at` parses, binds, describes or runs a COMMIT or a ROLLBACK.
-    fn is_part_of_ending(&mut self, at: u64, query_is_ending: bool) -> bool {
-        // A later Parse may have replaced the statement that it names.
-        self.statements.undo_from(at);
-        let Ok(Some((request, _))) = Request::first(self.input.from(at), self.message_bytes_max)
-        else {
-            return false;
-        };
-        match request {
-            Request::Query { .. } => query_is_ending,
-            Request::Parse { text, .. } => Head::of(text).alone().ends_block(),
-            Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name)) => {
-                self.statements.get(name).is_some_and(|statement| statement.kind.ends_block())
+    /// The message at `at` has lost its transaction. It fails, or is served again without a backend.
+    fn lose(&mut self, at: u64, query: Option<QueryProgress>, error: Diagnostic, in_block: bool) {
+        match self.place_to_go_on(at, query, in_block) {
+            Some(place) => {
+                self.rewind(place);
+                self.doom(error, in_block);
             }
-            Request::Execute { portal, .. } | Request::Describe(Target::Portal(portal)) => {
-                self.ending_in(portal).is_some()
-            }
-            _ => false,
+            None => self.fail(at, error, in_block),
         }
     }
 
@@ -321,10 +313,10 @@ impl Conversation {
             {
                 self.session = Rc::new(self.session.with_sequence_memory(before.sequence_memory()));
             }
-            self.bound_ending = None;
             self.transaction =
                 if unit.deferred { Transaction::Deferred } else { Transaction::None };
             let start = unit.start;
+            self.forget_block();
             self.rewind(start);
         }
         retried
@@ -338,8 +330,13 @@ impl Conversation {
     pub(super) fn fail(&mut self, at: u64, error: Diagnostic, in_block: bool) {
         self.rewind(Place::start_of(at));
         self.skip = Skip::Failed;
-        self.bound_ending = None;
-        error.put(&mut self.output.bytes, Severity::Error);
+        (self.bound_ending, self.bound_housekeeping) = (None, None);
+        self.output.withdraw();
+        // 40001 would have the client run again what it has just asked to stop.
+        match self.is_canceled && &*error.sqlstate == "40001" && !self.may_have_committed {
+            true => errors::canceled().put(&mut self.output.bytes, Severity::Error),
+            false => error.put(&mut self.output.bytes, Severity::Error),
+        }
         self.show();
         self.transaction =
             if in_block { Transaction::Failed(Box::new(error)) } else { Transaction::None };

@@ -11,6 +11,7 @@ use super::backend::{ADOPT_OID, OPEN_SESSION_OID, Slot};
 use super::preparing::Resolved;
 use super::replies::{Expected, Reply};
 use super::requests::{Message, Step};
+use super::transaction::QueryProgress;
 use super::{Conversation, Need, Running, Transaction};
 use crate::errors;
 use crate::sql::{self, Kind};
@@ -28,7 +29,7 @@ impl Conversation {
             if !self.expected.is_empty() {
                 return self.stall();
             }
-            self.turn_away(Kind::Other, None, errors::forbidden_function());
+            self.turn_away(Kind::Other, false, None, errors::forbidden_function());
             return Step::Again;
         }
         if !self.is_running() {
@@ -66,7 +67,9 @@ impl Conversation {
                 }
             }
             Request::Describe(Target::Portal(_)) => self.send(request, Reply::Describe),
-            Request::Execute { .. } => {
+            Request::Execute { portal, .. } => {
+                let running = self.running();
+                running.closing |= running.ending_portal.take_if(|it| **it == *portal).is_some();
                 self.running().executed = true;
                 self.send(request, Reply::Execute);
                 if self.running().copy_bound {
@@ -101,6 +104,7 @@ impl Conversation {
         self.transaction =
             Transaction::Running(Running { began: now, deferred, ..Running::default() });
         self.adopt();
+        self.send_closures();
         match self.begin.take() {
             _ if !deferred => {}
             None => {
@@ -187,7 +191,8 @@ impl Conversation {
         self.note_statement(message.head.alone(), now);
         self.statements.set(message.at, b"", None);
         self.running().has_unnamed = false;
-        self.running().query_is_ending = self.cursor.skip == 0 && message.head.kind.ends_block();
+        self.running().query = Some(QueryProgress { start: self.cursor, completed: 0 });
+        self.running().only_resets = sql::only_resets(text);
         let blanks = vec![b' '; self.cursor.skip];
         let is_unknown = message.head.kind == Kind::Setting
             && sql::deallocated_name(text).is_some_and(|name| self.statements.get(&name).is_none());
@@ -197,10 +202,17 @@ impl Conversation {
     }
 
     fn use_statement(&mut self, name: &[u8], message: Message, now: Duration) {
-        if let Request::Bind { portal, values, .. } = message.request {
+        if let Request::Bind { portal, statement, values } = message.request {
             self.note_statement(message.head.kind, now);
+            let running = self.running();
+            running.ending_portal.take_if(|it| **it == *portal);
+            if message.head.kind.ends_block() {
+                running.ending_portal = Some(portal.into());
+            }
             self.running().copy_bound |= message.head.kind == Kind::Copy;
-            let reply = Reply::Bind { ending: message.head.kind.ending() };
+            let housekeeping =
+                self.statements.get(statement).filter(|it| it.housekeeping.is_some()).cloned();
+            let reply = Reply::Bind { ending: message.head.kind.ending(), housekeeping };
             self.send(Request::Bind { portal, statement: name, values }, reply);
         } else {
             self.send(Request::Describe(Target::Statement(name)), Reply::Describe);

@@ -156,6 +156,8 @@ impl Conversation {
             unreachable!("a verdict comes only while it is needed");
         };
         let hand_off = handed_off.report();
+        self.may_have_committed |=
+            matches!(outcome, Ok(Verdict::Commit) | Err(CommitError::Unknown));
         let (cause, error) = match outcome {
             Ok(Verdict::Commit) => {
                 return match hand_off.waiter {
@@ -197,6 +199,7 @@ impl Conversation {
     /// Makes up for what the rollback cut short, and carries on after the commit.
     fn resume(&mut self, handed_off: &HandedOff, hand_off: HandOff, now: Duration) {
         let HandOff { mut resume, session, .. } = hand_off;
+        self.output.release();
         if matches!(handed_off.cut_short, CutShort::Query | CutShort::Execute) {
             put_command_complete(&mut self.output.bytes, resume.tag);
         } else {
@@ -208,7 +211,7 @@ impl Conversation {
         }
         self.show();
         self.first = false;
-        self.bound_ending = None;
+        self.forget_block();
         // A Query has dropped the unnamed statement; that stays, and only later messages are undone.
         self.statements.undo_from(handed_off.at + 1);
         (self.cursor, self.skip) = match resume.rest_at {

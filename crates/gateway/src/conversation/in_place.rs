@@ -75,6 +75,7 @@ impl Conversation {
         now: Duration,
     ) {
         self.wake(waiter, Waiter::COMMITTED);
+        self.output.release();
         self.show();
         self.first = false;
         let Running { began, committed, .. } = self.running();

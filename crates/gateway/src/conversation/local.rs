@@ -16,7 +16,11 @@ use crate::sql::{Control, Kind};
 impl Conversation {
     /// `None` if the message must go to a backend. No transaction is running on one.
     pub(super) fn answer_locally(&mut self, message: Message) -> Option<Step> {
+        if let Some(step) = self.keep_house(message) {
+            return Some(step);
+        }
         let rolled_back = self.is_rolled_back();
+        let has_failed = matches!(self.transaction, Transaction::Failed(_));
         match message.request {
             Request::Flush => self.show(),
             Request::Sync => match self.transaction {
@@ -28,14 +32,14 @@ impl Conversation {
                 match target {
                     Target::Statement(name) => self.statements.set(message.at, name, None),
                     Target::Portal(name) => {
-                        drop(self.bound_ending.take_if(|it| *it.portal == *name))
+                        self.bound_ending.take_if(|it| *it.portal == *name);
+                        self.bound_housekeeping.take_if(|it| *it.portal == *name);
                     }
                 }
                 self.reply(backend::CLOSE_COMPLETE);
             }
             Request::Describe(Target::Statement(name))
-                if matches!(self.transaction, Transaction::Failed(_))
-                    && let Some(types) = self.statements.types_if_rowless(name) =>
+                if has_failed && let Some(types) = self.statements.types_if_rowless(name) =>
             {
                 put_message(&mut self.output.bytes, backend::PARAMETER_DESCRIPTION, &[&types]);
                 self.reply(backend::NO_DATA);
@@ -52,7 +56,7 @@ impl Conversation {
                     return Some(Step::Again);
                 }
             }
-            Request::Query { .. } if rolled_back && message.head.kind == Kind::Empty => {
+            Request::Query { .. } if has_failed && message.head.kind == Kind::Empty => {
                 self.reply(backend::EMPTY_QUERY_RESPONSE);
                 self.ready();
             }
@@ -67,7 +71,7 @@ impl Conversation {
         Some(Step::Consumed(message.length))
     }
 
-    fn is_rolled_back(&self) -> bool {
+    pub(super) fn is_rolled_back(&self) -> bool {
         matches!(self.transaction, Transaction::Doomed { .. } | Transaction::Failed(_))
     }
 
@@ -85,29 +89,16 @@ impl Conversation {
     fn control(&mut self, control: Control, message: Message) -> Option<Step> {
         match message.request {
             Request::Parse { name, text, types: NO_TYPES } => {
-                let statement = Statement::new(text, NO_TYPES);
-                if name.is_empty() {
-                    statement.rowless_types.get_or_init(|| NO_TYPES.into());
-                } else {
-                    if self.statements.get(name).is_some() || self.statements.is_full() {
-                        return None;
-                    }
-                    statement.form.get_or_init(|| statement.describe(NO_TYPES, &[], 0));
-                }
-                self.statements.set(message.at, name, Some(Rc::new(statement)));
-                self.reply(backend::PARSE_COMPLETE);
+                self.parse_locally(message.at, name, text)?;
             }
-            Request::Describe(Target::Statement(name)) => {
-                self.parameterless(name)?;
-                put_message(&mut self.output.bytes, backend::PARAMETER_DESCRIPTION, &[NO_TYPES]);
-                self.reply(backend::NO_DATA);
-            }
+            Request::Describe(Target::Statement(name)) => self.describe_locally(name)?,
             // A named portal outlives its BEGIN.
             Request::Bind { portal: [_, ..], .. } if matches!(control, Control::Begin { .. }) => {
                 return None;
             }
             Request::Bind { portal, statement, values } if self.is_rolled_back() => {
                 self.parameterless(statement).filter(|_| is_empty_bind(values) == Ok(true))?;
+                self.bound_housekeeping.take_if(|it| *it.portal == *portal);
                 self.bound_ending = Some(BoundEnding { portal: portal.into(), control });
                 self.reply(backend::BIND_COMPLETE);
             }
@@ -126,6 +117,29 @@ impl Conversation {
             _ => return None,
         }
         Some(Step::Consumed(message.length))
+    }
+
+    /// Parses a statement that has no parameters and returns no rows.
+    pub(super) fn parse_locally(&mut self, at: u64, name: &[u8], text: &[u8]) -> Option<()> {
+        let statement = Statement::new(text, NO_TYPES);
+        if name.is_empty() {
+            statement.rowless_types.get_or_init(|| NO_TYPES.into());
+        } else {
+            if self.statements.get(name).is_some() || self.statements.is_full() {
+                return None;
+            }
+            statement.form.get_or_init(|| statement.describe(NO_TYPES, &[], 0));
+        }
+        self.statements.set(at, name, Some(Rc::new(statement)));
+        self.reply(backend::PARSE_COMPLETE);
+        Some(())
+    }
+
+    pub(super) fn describe_locally(&mut self, name: &[u8]) -> Option<()> {
+        self.parameterless(name)?;
+        put_message(&mut self.output.bytes, backend::PARAMETER_DESCRIPTION, &[NO_TYPES]);
+        self.reply(backend::NO_DATA);
+        Some(())
     }
 
     /// A transaction that may still get a backend must have its portals there, so the gateway takes
@@ -167,7 +181,13 @@ impl Conversation {
                 self.begin = (!plain).then(|| Begin { text: text.into(), chained: false });
                 (tag, true)
             }
-            (Control::Commit { .. }, Transaction::Doomed { error, .. }) => {
+            // Drivers take the tag ROLLBACK for success, and may have swallowed the first error.
+            (
+                Control::Commit { .. },
+                Transaction::Doomed { error, .. } | Transaction::Failed(error),
+            ) if !(errors::is_cancel(error)
+                && matches!(self.transaction, Transaction::Failed(_))) =>
+            {
                 self.fail(message.at, Diagnostic::clone(error), false);
                 return false;
             }
@@ -177,23 +197,18 @@ impl Conversation {
         if let Some(begin) = &mut self.begin {
             begin.chained = !matches!(control, Control::Begin { .. });
         }
-        self.bound_ending = None;
+        self.forget_block();
         self.transaction = if in_block { Transaction::Deferred } else { Transaction::None };
         put_command_complete(&mut self.output.bytes, tag);
         true
     }
 
-    /// Fails a message of a transaction that has been rolled back. Its savepoints are gone too,
-    /// and going back to one gets the first error again, which a retry loop will recognize.
+    /// Fails a message of a transaction that has been rolled back.
     fn reject(&mut self, message: Message) -> Step {
         match std::mem::replace(&mut self.transaction, Transaction::None) {
             Transaction::Doomed { error, in_block } => self.fail(message.at, *error, in_block),
             Transaction::Failed(cause) => {
-                let error = match message.head.kind {
-                    Kind::RollbackToSavepoint => Diagnostic::clone(&cause),
-                    _ => errors::in_failed_block(),
-                };
-                self.fail(message.at, error, false);
+                self.fail(message.at, errors::in_failed_block(), false);
                 self.transaction = Transaction::Failed(cause);
             }
             _ => unreachable!("only a transaction that was rolled back rejects messages"),
@@ -201,7 +216,7 @@ impl Conversation {
         Step::Again
     }
 
-    fn reply(&mut self, tag: u8) {
+    pub(super) fn reply(&mut self, tag: u8) {
         put_message(&mut self.output.bytes, tag, &[]);
     }
 }

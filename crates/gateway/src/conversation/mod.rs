@@ -5,8 +5,8 @@
 //!   gives that backend the statements they name.
 //! - `replies` matches what the backend says with what was sent.
 //! - `hand_off` takes a commit to its verdict. `in_place` is for a backend that waits for it.
-//! - `ending` rolls a transaction back under its client, and runs a unit again. `postponing` chooses
-//!   when a pre-empted client is told, and `closing` ends the conversation.
+//! - `ending` rolls a transaction back under its client, and runs a unit again. `postponing` and
+//!   `housekeeping` choose when its client is told, and `closing` ends the conversation.
 //! - `preview`, `trip` and `convoy` are for transactions that want a hot row.
 
 mod backend;
@@ -18,6 +18,7 @@ mod forward;
 #[cfg(test)]
 mod fuzz;
 mod hand_off;
+mod housekeeping;
 mod in_place;
 mod local;
 mod postponing;
@@ -49,6 +50,7 @@ pub use trip::{Arrival, Trip};
 use self::buffers::{Outbox, Place, Tape};
 use self::ending::Ending;
 use self::hand_off::HandedOff;
+use self::housekeeping::{BoundHousekeeping, Closures};
 use self::in_place::Wakeup;
 use self::quantum::Quantum;
 use self::replies::{Expected, Reply};
@@ -140,7 +142,17 @@ pub struct Conversation {
     /// The BEGIN to send for a deferred transaction, unless it is a plain one.
     begin: Option<Begin>,
     bound_ending: Option<BoundEnding>,
+    bound_housekeeping: Option<BoundHousekeeping>,
+    /// Whether the transaction block may have a savepoint to go back to.
+    has_savepoint: bool,
+    closures: Closures,
     unit: Option<Unit>,
+    /// Since the last ReadyForQuery, a transaction has committed or may have.
+    may_have_committed: bool,
+    /// Since the last ReadyForQuery, the client has asked to cancel what it had sent.
+    is_canceled: bool,
+    /// It has no client, and its replies are dealt out to its riders.
+    is_convoy: bool,
     /// The error of a doomed transaction, while another stands in for it to prepare statements.
     postponed: Option<Box<Diagnostic>>,
 
@@ -155,6 +167,8 @@ pub struct Conversation {
     first: bool,
     /// Messages that start before this had arrived when the last barrier began.
     synchronized_before: u64,
+    /// The message that goes ahead although its barrier has failed, since it only resets the session.
+    barrier_waived_at: Option<u64>,
 
     backend: Option<Box<Backend>>,
     /// The backend has come for the message at the cursor, and is not to be released unused.
@@ -198,7 +212,13 @@ impl Conversation {
             transaction: Transaction::None,
             begin: None,
             bound_ending: None,
+            bound_housekeeping: None,
+            has_savepoint: false,
+            closures: Closures::default(),
             unit: None,
+            may_have_committed: false,
+            is_canceled: false,
+            is_convoy: false,
             postponed: None,
             session,
             parameters,
@@ -207,6 +227,7 @@ impl Conversation {
             unique,
             first: true,
             synchronized_before: 0,
+            barrier_waived_at: None,
             backend: None,
             just_leased: false,
             expected: VecDeque::new(),
@@ -268,7 +289,10 @@ impl Conversation {
     /// What is kept of all that the client has sent, or has yet to read.
     pub fn held_bytes(&self) -> usize {
         let arriving = self.backend.as_ref().map_or(0, |backend| backend.partial.len());
-        self.input.len() + self.statements.bytes() + arriving + self.output.bytes.len()
+        let begin = self.begin.as_ref().map_or(0, |begin| begin.text.len());
+        let bound = self.bound_housekeeping.as_ref().map_or(0, |it| it.statement.bytes());
+        let kept = self.session.state.len() + begin + bound + self.closures.bytes.len();
+        self.input.len() + self.statements.bytes() + arriving + self.output.bytes.len() + kept
     }
 
     pub fn for_client(&mut self) -> &mut Outbox {
@@ -403,6 +427,8 @@ impl Conversation {
 
     /// Sends ReadyForQuery, after which the client has seen everything.
     fn ready(&mut self) {
+        self.output.release();
+        (self.may_have_committed, self.is_canceled) = (false, false);
         if self.parameters != self.parameters_told {
             self.parameters.put_news(&self.parameters_told, &mut self.output.bytes);
             self.parameters_told = self.parameters.clone();
@@ -414,10 +440,16 @@ impl Conversation {
             Transaction::Failed(_) => Status::FailedBlock,
         };
         if status == Status::Idle {
-            self.bound_ending = None;
+            self.forget_block();
+            self.begin = None;
         }
         put_ready_for_query(&mut self.output.bytes, status);
         self.show();
+    }
+
+    /// The transaction has ended, and its portals and savepoints with it.
+    fn forget_block(&mut self) {
+        (self.bound_ending, self.bound_housekeeping, self.has_savepoint) = (None, None, false);
     }
 
     /// Lets the client see what has been held back, which ends the unit.

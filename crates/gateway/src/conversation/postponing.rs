@@ -19,7 +19,8 @@ impl Conversation {
         if !is_doomed && self.postponed.is_none() {
             return None;
         }
-        if message.request == Request::Sync {
+        let needs_no_backend = is_doomed && self.housekeeping_in(message.request).is_some();
+        if message.request == Request::Sync || needs_no_backend {
             return None;
         }
         if prepares(message.request) && self.only_prepares(message.following) {

@@ -9,6 +9,7 @@ use interlock_wire::{Diagnostic, Frame, Severity, Violation, diagnostic_field, p
 use interlock_writeset::codec;
 
 use super::backend::{SLOT_PREFIX, Slot};
+use super::housekeeping::BoundHousekeeping;
 use super::in_place::Committed;
 use super::statements::Statement;
 use super::{BoundEnding, Conversation, Phase, Skip, Transaction};
@@ -34,6 +35,7 @@ pub enum Reply {
     },
     Bind {
         ending: Option<Control>,
+        housekeeping: Option<Rc<Statement>>,
     },
     Describe,
     Execute,
@@ -109,6 +111,7 @@ impl Conversation {
             (Err(_), _) => self.terminate(&errors::backend_lost()),
         }
         if self.output.held_bytes() > HELD_BYTES_MAX && matches!(self.phase, Phase::Serving) {
+            self.output.overtake();
             self.show();
         }
     }
@@ -153,6 +156,9 @@ impl Conversation {
                     self.show();
                 }
             }
+            // The gateway has sent that itself, for statements that it has long forgotten.
+            Report::Deallocate(_)
+                if self.expected.front().is_some_and(|it| matches!(it.reply, Reply::Adopt)) => {}
             Report::Deallocate(name) => {
                 let name = name.map(str::as_bytes);
                 if name.is_none_or(|name| name.starts_with(SLOT_PREFIX)) {
@@ -204,8 +210,12 @@ impl Conversation {
                 *types = frame.body().into();
             }
         } else if reply.is_for_client() {
+            let ends_execute = ended && matches!(reply, Reply::Execute);
             if serving {
                 self.output.bytes.extend_from_slice(frame.bytes());
+                if ends_execute && self.may_stand_for_commit(frame) {
+                    self.output.withhold(frame.bytes().len());
+                }
             }
             match tag {
                 COMMAND_COMPLETE => self.on_command(frame.fields().string()?),
@@ -222,7 +232,9 @@ impl Conversation {
         if ended {
             let at = self.expected[0].at;
             match self.pop_expected() {
-                Reply::Bind { ending } if serving => self.on_bound(at, ending),
+                Reply::Bind { ending, housekeeping } if serving => {
+                    self.on_bound(at, ending, housekeeping);
+                }
                 Reply::Prepare(preparation) => self.on_prepared(*preparation, frame.body()),
                 Reply::Parse { statement, types } => {
                     if tag == NO_DATA {
@@ -239,44 +251,74 @@ impl Conversation {
         Ok(())
     }
 
+    /// Whether the last reply to an Execute may be the last before a Sync commits. Some drivers take
+    /// that for success, since PostgreSQL sends it only once the commit is done.
+    fn may_stand_for_commit(&self, frame: Frame) -> bool {
+        let has_ended =
+            self.committed().is_unanswered || matches!(frame.body(), b"COMMIT\0" | b"ROLLBACK\0");
+        let execute = self.input.from(self.expected[0].at);
+        let Ok(Some(execute_frame)) = Frame::first(execute, usize::MAX) else { return false };
+        let following = &execute[execute_frame.bytes().len()..];
+        let may_be_sync = following.first().is_none_or(|&tag| tag == b'S')
+            || following.starts_with(b"H\0\0\0\x04S\0\0\0\x04");
+        may_be_sync && !has_ended && !self.is_convoy
+    }
+
     fn pop_expected(&mut self) -> Reply {
         let expected = self.expected.pop_front().expect("the caller has looked at it");
         self.running().stalled &= !self.expected.is_empty();
         expected.reply
     }
 
-    /// Keeps track of which portal holds a COMMIT or ROLLBACK.
-    fn on_bound(&mut self, at: u64, ending: Option<Control>) {
-        if (ending.is_some() || self.bound_ending.is_some())
+    /// Keeps track of which portal holds a COMMIT or ROLLBACK, and which holds housekeeping.
+    fn on_bound(&mut self, at: u64, ending: Option<Control>, housekeeping: Option<Rc<Statement>>) {
+        let is_known = self.bound_ending.is_some() || self.bound_housekeeping.is_some();
+        if (ending.is_some() || housekeeping.is_some() || is_known)
             && let Ok(Some((Request::Bind { portal, .. }, _))) =
                 Request::first(self.input.from(at), self.message_bytes_max)
         {
             let other = self.bound_ending.take().filter(|it| *it.portal != *portal);
             let bound = ending.map(|control| BoundEnding { portal: portal.into(), control });
             self.bound_ending = bound.or(other);
+            let other = self.bound_housekeeping.take().filter(|it| *it.portal != *portal);
+            let bound = housekeeping
+                .map(|statement| BoundHousekeeping { portal: portal.into(), statement });
+            self.bound_housekeeping = bound.or(other);
         }
     }
 
     fn on_command(&mut self, tag: &[u8]) {
         self.running().committed.is_unanswered = false;
         self.running().is_in_failed_block = false;
+        if self.is_serving() {
+            self.running().query.iter_mut().for_each(|query| query.completed += 1);
+        }
         match tag {
             b"SET" | b"RESET" => self.unsettle(),
+            b"SAVEPOINT" => self.has_savepoint |= self.is_serving(),
             b"COMMIT" | b"ROLLBACK" => {
                 self.running().has_snapshot = false;
                 // Something has ended for good, and must not happen twice.
                 if self.is_serving() {
-                    self.running().query_is_ending = false;
+                    // ROLLBACK TO has the same tag.
+                    if tag == b"COMMIT" || self.is_executing_ending() {
+                        self.forget_block();
+                    }
                     self.bound_ending = None;
                     self.show();
                 }
             }
             _ if matches!(tag.get(..6), Some(b"SELECT" | b"INSERT" | b"UPDATE" | b"DELETE")) => {
                 self.running().has_snapshot = true;
-                self.first &= !self.is_serving();
+                self.first &= !self.is_serving() || self.running().only_resets;
             }
             _ => {}
         }
+    }
+
+    fn is_executing_ending(&self) -> bool {
+        let request = Request::first(self.input.from(self.expected[0].at), self.message_bytes_max);
+        matches!(request, Ok(Some((Request::Execute { portal, .. }, _))) if self.ending_in(portal).is_some())
     }
 
     fn unsettle(&mut self) {
@@ -324,7 +366,7 @@ impl Conversation {
         running.has_snapshot &= !running.closing;
         (running.errored, running.closing) = (false, false);
         running.is_in_failed_block = status == Status::FailedBlock;
-        running.committed = Committed::default();
+        (running.committed, running.only_resets) = (Committed::default(), false);
         if status == Status::Idle {
             self.transaction = Transaction::None;
         }
@@ -386,6 +428,11 @@ impl Conversation {
         if was_preparing && field(b'C') != Some(b"25P02") {
             self.describe_parameters(at);
         }
+        // PostgreSQL itself sends the tag before the error of a deferred constraint.
+        match conflict || field(b'R') == Some(b"interlock") {
+            true => self.output.withdraw(),
+            false => self.output.release(),
+        }
         match refusal {
             Some(error) => error.put(&mut self.output.bytes, Severity::Error),
             None => self.output.bytes.extend_from_slice(frame.bytes()),
@@ -410,6 +457,7 @@ impl Conversation {
             return self.terminate(&Diagnostic::decode(frame.body()));
         }
         if self.is_serving() && !self.abort_if_doomed(None, false) {
+            self.output.release();
             self.output.bytes.extend_from_slice(frame.bytes());
             self.show();
             self.running().errored = true;

@@ -32,6 +32,12 @@ pub struct Message<'a> {
 }
 
 impl Message<'_> {
+    /// Whether it is a Sync, or a Flush just before one.
+    fn is_sync(&self) -> bool {
+        self.request == Request::Sync
+            || self.request == Request::Flush && self.following.starts_with(b"S\0\0\0\x04")
+    }
+
     /// JDBC and older libpq ask this to find a server that takes writes, and PostgreSQL does not
     /// know that this member will refuse them.
     fn admit_to_being_read_only(&mut self) {
@@ -91,7 +97,10 @@ impl Conversation {
     }
 
     fn step(&mut self, input: &Tape, conditions: &Conditions) -> Step {
-        if self.is_dismissed && (self.skip != Skip::Answered || self.is_output_full()) {
+        let ends_batch =
+            !self.is_running() && input.from(self.cursor.at).starts_with(b"S\0\0\0\x04");
+        let is_answering = self.skip == Skip::Answered || self.may_have_committed && ends_batch;
+        if self.is_dismissed && (!is_answering || self.is_output_full()) {
             self.close(Some(&errors::terminated()));
             return Step::Again;
         }
@@ -109,14 +118,14 @@ impl Conversation {
         if !self.quantum.pay(message.at, self.cost_of(message)) {
             return Step::Wait(Need::Nothing);
         }
+        if !message.is_sync() {
+            self.output.release();
+        }
         if let Some(step) = self.pass_over(message).or_else(|| self.postpone(message)) {
             return step;
         }
-        if conditions.drain >= Drain::Refusing && self.is_between_transactions() {
-            return self.close_in_turn(Some(errors::shutting_down()));
-        }
-        if self.move_if_due() {
-            return Step::Again;
+        if let Some(step) = self.send_away(message, conditions) {
+            return step;
         }
         if !self.is_running()
             && let Some(step) = self.answer_locally(message)
@@ -134,6 +143,41 @@ impl Conversation {
             return Step::Wait(Need::Backend);
         }
         self.forward(message, conditions.now)
+    }
+
+    /// Closes the session in place of a new transaction, if its client is to go to another member.
+    fn send_away(&mut self, message: Message, conditions: &Conditions) -> Option<Step> {
+        let is_refusing = conditions.drain >= Drain::Refusing;
+        if !is_refusing && !self.is_due_to_move()
+            || !self.is_between_transactions()
+            || message.is_sync()
+            || self.only_resets(message)
+        {
+            return None;
+        }
+        if is_refusing {
+            return Some(self.close_in_turn(Some(errors::shutting_down())));
+        }
+        self.move_if_free().then_some(Step::Again)
+    }
+
+    /// Whether a message outside any transaction only resets the session. A pool sends that when it
+    /// takes a connection back, and raises any error for the sale before it. So it is never turned away.
+    fn only_resets(&self, message: Message) -> bool {
+        let text = match message.request {
+            Request::Query { text } | Request::Parse { text, .. } => text,
+            Request::Bind { statement, .. } if let Some(it) = self.statements.get(statement) => {
+                &it.text
+            }
+            _ => return false,
+        };
+        matches!(self.transaction, Transaction::None) && sql::only_resets(text)
+    }
+
+    /// Other messages than a Query leave their snapshot to whatever follows them.
+    fn may_go_unsynchronized(&self, message: Message) -> bool {
+        let is_query = matches!(message.request, Request::Query { .. });
+        (is_query || message.head.kind == Kind::Setting) && self.only_resets(message)
     }
 
     fn message<'a>(&self, input: &'a Tape) -> Result<Option<Message<'a>>, Violation> {
@@ -195,6 +239,7 @@ impl Conversation {
             && self.unit.is_none()
             && self.skip == Skip::Nothing
             && self.cursor.skip == 0
+            && !self.may_have_committed
     }
 
     /// Ends the conversation once the messages before this one have had their replies.
@@ -225,7 +270,7 @@ impl Conversation {
             // PostgreSQL too ignores what is left of a COPY that failed.
             (Skip::UntilSync, _) | (_, CopyData(_) | CopyDone | CopyFail { .. }) => {}
             // Passing this Flush on would only cost the unit its chance of being run again.
-            (_, Flush) if message.following.starts_with(b"S\0\0\0\x04") => {}
+            (_, Flush) if message.is_sync() => {}
             (_, Query { .. }) if finished => self.ready(),
             _ => return None,
         }
@@ -265,7 +310,8 @@ impl Conversation {
         let may_take_another = self.session.consistency == Some(Consistency::Synchronized)
             && (self.session.locking
                 || matches!(message.request, Query { text } if sql::may_hold_several(text)));
-        if takes_none || has_one && !may_take_another {
+        let is_waived = self.barrier_waived_at == Some(message.at) && self.only_resets(message);
+        if takes_none || is_waived || has_one && !may_take_another {
             return None;
         }
         let wants_barrier = match self.session.consistency {
@@ -282,26 +328,41 @@ impl Conversation {
             return needs_barrier.then_some(Step::Wait(Need::Barrier));
         }
         let local = self.session.consistency == Some(Consistency::Local) && conditions.readable;
-        if local || kind == Kind::Setting {
+        if local || kind == Kind::Setting || self.may_go_unsynchronized(message) {
             return None;
         }
         let error = errors::unavailable(conditions.standing, kind == Kind::Select);
-        self.turn_away(kind, Some(Cause::Unavailable), error);
+        let is_housekeeping = self.housekeeping_in(message.request).is_some();
+        self.turn_away(kind, is_housekeeping, Some(Cause::Unavailable), error);
         Some(Step::Again)
+    }
+
+    /// The barrier that a message waits for has failed.
+    pub fn miss_barrier(&mut self, standing: Standing) {
+        let message = self.message(&self.input).ok().flatten();
+        if message.is_some_and(|it| self.may_go_unsynchronized(it)) {
+            self.barrier_waived_at = Some(self.cursor.at);
+            return;
+        }
+        let error = |kind| errors::unavailable(standing, kind == Kind::Select);
+        self.refuse(Some(Cause::Unavailable), error);
     }
 
     /// Fails the message that waits for a barrier or a backend.
     pub fn refuse(&mut self, cause: Option<Cause>, error: impl FnOnce(Kind) -> Diagnostic) {
         let message = self.message(&self.input).ok().flatten();
-        let kind = message.expect("a need comes from a whole message").head.alone();
-        self.turn_away(kind, cause, error(kind));
+        let message = message.expect("a need comes from a whole message");
+        let (kind, housekeeping) = (message.head.alone(), self.housekeeping_in(message.request));
+        self.turn_away(kind, housekeeping.is_some(), cause, error(kind));
     }
 
     /// The message that waits for a backend has lost its place in the queue. It gets 53000 only if
     /// nothing of it has run. Returns false if it must queue again instead.
     pub fn shed(&mut self) -> bool {
-        // An earlier statement of this query string may have committed.
-        if self.cursor.skip > 0 {
+        let message = self.message(&self.input).ok().flatten();
+        // An earlier statement of this query string or batch may have committed.
+        let is_under_way = self.cursor.skip > 0 || self.may_have_committed;
+        if is_under_way || message.is_some_and(|it| self.only_resets(it)) {
             return false;
         }
         let has_run = self.unit.as_ref().is_some_and(|unit| unit.retries > 0 || unit.runs_alone);
@@ -364,6 +425,7 @@ impl Conversation {
             self.input.shrink();
             self.output.shrink();
             self.statements.shrink();
+            self.backend.iter_mut().for_each(|backend| backend.shrink());
             self.expected.shrink_to(16);
         }
     }

@@ -5,10 +5,11 @@ use std::collections::HashMap;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use interlock_wire::frontend::NO_TYPES;
 use interlock_wire::{Fields, Violation};
 use ring::digest;
 
-use crate::sql::{self, Head, Kind};
+use crate::sql::{self, Head, Housekeeping, Kind};
 
 /// The text of one client's statements. Past it, Parse fails with 54000.
 const STATEMENT_BYTES_MAX: usize = 64 << 20;
@@ -30,6 +31,7 @@ pub struct Statement {
     /// The parameter types as the client declared them.
     pub declared: Box<[u8]>,
     pub kind: Kind,
+    pub housekeeping: Option<Housekeeping>,
     /// Set for a named statement once PostgreSQL has described it.
     pub form: OnceCell<Form>,
     /// The parameter types of the unnamed statement, once it is known to return no rows.
@@ -58,6 +60,7 @@ impl Statement {
             text: text.into(),
             declared: declared.into(),
             kind,
+            housekeeping: Housekeeping::alone(text).filter(|_| declared == NO_TYPES),
             form: OnceCell::new(),
             rowless_types: OnceCell::new(),
         }

@@ -182,7 +182,7 @@ fn replies_are_held_until_the_last_try() {
         assert_eq!(it.client_gets(), "");
         it.decide(Ok(Verdict::SnapshotTooOld));
     }
-    assert_eq!(it.client_gets(), "1 2 D C E40001 ZI");
+    assert_eq!(it.client_gets(), "1 2 D E40001 ZI");
 }
 
 #[test]
@@ -446,4 +446,110 @@ fn only_what_has_never_run_is_told_that_it_was_shed() {
     Request::Query { text: b"ROLLBACK; UPDATE" }.put(&mut bytes);
     it.conversation.receive_from_client(&bytes);
     assert!(queues(&mut it) && !it.conversation.shed() && queues(&mut it));
+}
+
+#[test]
+fn housekeeping_that_is_hit_by_a_preemption_succeeds_and_the_commit_fails() {
+    let tags = ["CSAVEPOINT", "CDEALLOCATE", "CRELEASE"];
+    for answered in 0..tags.len() {
+        let mut it = Script::in_block();
+        it.query("SAVEPOINT a; DEALLOCATE b; RELEASE a");
+        tags[..answered].iter().for_each(|tag| _ = it.backend_says(tag));
+        it.preempt();
+        it.backend_gets();
+        it.backend_says("E57014");
+        it.fail_block();
+        assert_eq!(it.client_gets(), "C C C ZT");
+        it.query("COMMIT");
+        assert_eq!(it.client_gets(), "E40001 ZI");
+    }
+    let replies = ["1 t n", "2", "n", "CROLLBACK"];
+    for answered in 0..=replies.len() {
+        let mut it = Script::in_block();
+        it.query("SAVEPOINT a");
+        it.backend_says("CSAVEPOINT ZT");
+        it.client_gets();
+        it.client_sends(&[&extended("ROLLBACK TO a")[..], &[Request::Sync]].concat());
+        replies[..answered].iter().for_each(|reply| _ = it.backend_says(reply));
+        it.preempt();
+        it.backend_gets();
+        it.backend_says("E57014");
+        it.fail_block();
+        assert_eq!(it.client_gets(), "1 2 n C ZT", "{answered} answered");
+        it.query("COMMIT");
+        assert_eq!(it.client_gets(), "E40001 ZI");
+    }
+}
+
+#[test]
+fn no_way_of_closing_denies_a_commit_whose_sync_is_still_to_come() {
+    let committed = || {
+        let mut it = Script::in_block();
+        it.client_sends(&extended("COMMIT"));
+        it.backend_gets();
+        it.backend_says("1 t n 2 n i EIL000");
+        it.backend_gets();
+        assert_eq!(it.backend_says("ZI"), Need::Verdict);
+        it.decide(Ok(Verdict::Commit));
+        assert_eq!(it.client_gets(), "1 2 n C");
+        it
+    };
+    type Closing = fn(&mut Script);
+    let closings: [(Closing, &str); 5] = [
+        (|it| it.conditions.drain = Drain::Refusing, "ZI"),
+        (|it| it.conditions.drain = Drain::Closing, "ZI E57P01"),
+        (|it| it.conversation.move_on(), "ZI"),
+        (|it| it.conversation.dismiss(), "ZI E57P01"),
+        (|it| it.conversation.terminate(&errors::shutting_down()), "E08007"),
+    ];
+    for (close, expected) in closings {
+        let mut it = committed();
+        close(&mut it);
+        it.client_sends(&[Request::Sync]);
+        assert_eq!(it.client_gets(), expected);
+    }
+}
+
+#[test]
+fn a_reset_is_neither_shed_nor_sent_away_and_does_not_count_as_the_first_read() {
+    let (mut it, mut bytes) = (Script::new(None), Vec::new());
+    Request::Query { text: b"SELECT pg_advisory_unlock_all(); RESET ALL" }.put(&mut bytes);
+    it.conversation.receive_from_client(&bytes);
+    it.conditions.drain = Drain::Refusing;
+    assert_eq!(it.need(), Need::Barrier);
+    it.conversation.miss_barrier(Standing::Online);
+    assert_eq!(it.conversation.advance(&it.conditions), Need::Backend);
+    assert!(!it.conversation.shed());
+    it.backend_gets();
+    it.backend_says("CSELECT CRESET ZI");
+    assert_eq!(it.client_gets(), "C C ZI");
+    it.conditions.drain = Drain::No;
+    assert_eq!(it.query("SELECT"), Need::Barrier);
+}
+
+#[test]
+fn a_cancel_is_not_answered_with_an_invitation_to_retry() {
+    let mut it = Script::local();
+    it.query("UPDATE");
+    it.backend_gets();
+    it.conversation.cancel();
+    it.backend_says("i ZI");
+    it.decide(Ok(Verdict::SnapshotTooOld));
+    assert_eq!(it.client_gets(), "E57014 ZI");
+}
+
+#[test]
+fn what_follows_a_commit_that_was_bound_early_passes_a_barrier() {
+    let mut it = Script::new(Some(Consistency::Synchronized));
+    let bind = Request::Bind { portal: b"c", statement: b"", values: NO_VALUES };
+    it.query("BEGIN");
+    it.client_sends(&[&[extended("COMMIT")[0], bind], &STATEMENT[..], &[Request::Sync]].concat());
+    it.backend_says("2 CBEGIN 1 t n 2");
+    it.pass_barrier();
+    it.backend_gets();
+    it.backend_says("1 t n 2 CUPDATE ZT");
+    let commit = Request::Execute { portal: b"c", rows_max: 0 };
+    it.client_sends(&[&[commit], &STATEMENT[..], &[Request::Sync]].concat());
+    assert_eq!(it.backend_gets(), "E H");
+    assert_eq!(it.backend_says("CCOMMIT"), Need::Barrier);
 }

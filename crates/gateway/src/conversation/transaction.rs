@@ -23,7 +23,8 @@ pub enum Transaction {
         error: Box<Diagnostic>,
         in_block: bool,
     },
-    /// It has been rolled back, and the client knows. Only ending the block is allowed.
+    /// It has been rolled back, and the client knows. It may only end the block, or go back to a
+    /// savepoint, after which the transaction is doomed again.
     Failed(Box<Diagnostic>),
 }
 
@@ -46,6 +47,13 @@ pub struct BoundEnding {
     pub control: Control,
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct QueryProgress {
+    pub start: Place,
+    /// How many statements from there on have had their tags passed on to the client.
+    pub completed: usize,
+}
+
 #[derive(Default)]
 pub struct Running {
     /// No later than its first message was written.
@@ -58,8 +66,12 @@ pub struct Running {
     pub has_snapshot: bool,
     /// The last statement sent was COMMIT or ROLLBACK.
     pub closing: bool,
-    /// The Query that was sent last begins with COMMIT or ROLLBACK, which has not completed.
-    pub query_is_ending: bool,
+    /// The portal to which a COMMIT or ROLLBACK was bound last. Other statements may run before it.
+    pub ending_portal: Option<Box<[u8]>>,
+    /// Of the Query that was sent last.
+    pub query: Option<QueryProgress>,
+    /// That Query only resets the session, and may have passed no barrier.
+    pub only_resets: bool,
     /// It has been interrupted, and the backend has yet to show where that stopped it.
     pub doom: Option<Box<Doom>>,
     /// It is left alone until then, being about to end by itself.

@@ -172,6 +172,7 @@ impl Conversation {
         let Phase::Riding(ride) = std::mem::replace(&mut self.phase, Phase::Serving) else {
             unreachable!("only a rider arrives");
         };
+        self.may_have_committed |= matches!(arrival, Arrival::Committed { .. } | Arrival::Unknown);
         match arrival {
             Arrival::Committed { replies, sequence_memory } => {
                 self.output.bytes.extend(replies.iter().chain(&ride.closing));

@@ -28,8 +28,7 @@ use super::turns::Contender;
 use super::{Attachment, now};
 use crate::conversation::{Backend, Conditions, Conversation, Need};
 use crate::pool::{HEAD_COUNT_PERIOD, Purpose, RoleId};
-use crate::sql::Kind;
-use crate::{Cause, Stage, errors};
+use crate::{Stage, errors};
 
 /// How long a client that is being closed may take to read its last bytes.
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(2);
@@ -151,8 +150,7 @@ impl<'a> Client<'a> {
                     match self.during(Need::Barrier, Box::pin(replicator.synchronize())).await {
                         Some(Ok(())) => self.conversation.synchronized(received),
                         Some(Err(Unavailable(standing))) => {
-                            let error = |kind| errors::unavailable(standing, kind == Kind::Select);
-                            self.conversation.refuse(Some(Cause::Unavailable), error);
+                            self.conversation.miss_barrier(standing)
                         }
                         None => {}
                     }

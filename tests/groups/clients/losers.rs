@@ -1,0 +1,143 @@
+//! A transaction that has lost never looks committed, whatever its driver sends by itself. The
+//! programs in `tests/applications/losers` take a seat, say "ready", and wait for a line.
+
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use interlock_tests::requests::*;
+use interlock_tests::{Group, Raw, State};
+use tokio_postgres::config::Host;
+
+const TAKE_SEAT: &str = "UPDATE seat SET buyer = 'ann'";
+
+fn box_office() -> Group {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE seat (id int PRIMARY KEY, buyer text); INSERT INTO seat VALUES (1);
+         CREATE TABLE booking (seat int)",
+    );
+    group
+}
+
+/// Returns once member 1 has applied a rival's commit, and so has pre-empted whoever held the seat.
+fn lose_the_seat(group: &Group) {
+    group.session(2).run("UPDATE seat SET buyer = 'bob'");
+    assert_eq!(group.synchronized(1).value("SELECT buyer FROM seat"), "bob");
+}
+
+/// What a program says after it has lost its seat.
+fn told(group: &Group, interpreter: &[&str], file: &str, arguments: &[&str]) -> String {
+    let login: tokio_postgres::Config = group.url(1).parse().unwrap();
+    let Host::Tcp(host) = &login.get_hosts()[0] else { panic!("not a TCP address") };
+    let mut program = Command::new(interpreter[0])
+        .args(&interpreter[1..])
+        .arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("applications/losers").join(file))
+        .args(arguments)
+        .env("PGHOST", host)
+        .env("PGPORT", login.get_ports()[0].to_string())
+        .env("PGDATABASE", login.get_dbname().unwrap())
+        .env("PGUSER", login.get_user().unwrap())
+        .env("PGPASSWORD", String::from_utf8_lossy(login.get_password().unwrap()).as_ref())
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(program.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(lines.next().as_deref(), Some("ready"), "{file}");
+    lose_the_seat(group);
+    program.stdin.take().unwrap().write_all(b"\n").unwrap();
+    let said = lines.collect::<Vec<_>>().join("\n");
+    program.wait().unwrap();
+    said
+}
+
+#[test]
+fn every_driver_reports_the_conflict() {
+    let group = box_office();
+    let python = ["/usr/bin/python3", "-B", "-u"];
+    let java = ["java", "-cp", "/usr/share/java/postgresql.jar"];
+    let said = [
+        told(&group, &python, "with_django.py", &[]),
+        told(&group, &python, "with_psycopg.py", &[]),
+        told(&group, &python, "with_odbc.py", &[]),
+        told(&group, &["php"], "with_pdo.php", &[]),
+        told(&group, &["perl"], "with_dbd_pg.pl", &[]),
+        told(&group, &java, "WithJdbc.java", &["commit"]),
+    ];
+    assert_eq!(said, ["40001"; 6]);
+    assert_eq!(told(&group, &java, "WithJdbc.java", &["rollback"]), "rolled back");
+    assert_eq!(group.synchronized(1).number("SELECT count(*) FROM booking"), 0);
+}
+
+fn extended(client: &mut Raw, statements: &[&str]) -> String {
+    client.exchange(&[pipeline(statements), vec![Sync]].concat())
+}
+
+#[test]
+fn housekeeping_succeeds_and_the_error_waits_for_a_statement_or_the_commit() {
+    let group = box_office();
+    let mut client = Raw::connect(&group.url(1));
+    client.exchange(&[parse("a", "SELECT 1"), Sync]);
+    client.query(&format!("BEGIN; {TAKE_SEAT}; SAVEPOINT s"));
+    lose_the_seat(&group);
+    assert_eq!(
+        client.query("SAVEPOINT t; DEALLOCATE a; CLOSE c; RELEASE t"),
+        "C:SAVEPOINT, C:DEALLOCATE, C:CLOSE CURSOR, C:RELEASE, Z:T"
+    );
+    assert_eq!(extended(&mut client, &["", "SAVEPOINT t"]), "1, 2, I, 1, 2, C:SAVEPOINT, Z:T");
+    assert_eq!(client.query("RELEASE t; SELECT 1"), "C:RELEASE, E:40001, Z:E");
+    assert_eq!(client.query("SAVEPOINT t"), "E:25P02, Z:E");
+    assert_eq!(extended(&mut client, &["ROLLBACK TO s"]), "1, 2, C:ROLLBACK, Z:T");
+    assert_eq!(client.query("SELECT 1"), "E:40001, Z:E");
+    assert_eq!(client.query("COMMIT"), "E:40001, Z:I");
+    assert_eq!(client.exchange(&[parse("a", "SELECT 2"), Sync]), "1, Z:I");
+}
+
+#[test]
+fn what_a_lost_transaction_closes_on_a_pinned_backend_is_gone() {
+    let group = box_office();
+    let mut client = Raw::connect(&group.url(1));
+    let define = "PREPARE p AS SELECT 1; DECLARE c CURSOR WITH HOLD FOR SELECT 1";
+    for closing in ["DEALLOCATE p; CLOSE c", "DEALLOCATE ALL; CLOSE ALL"] {
+        assert_eq!(client.query(define), "C:PREPARE, C:DECLARE CURSOR, Z:I");
+        client.query(&format!("BEGIN; {TAKE_SEAT}"));
+        lose_the_seat(&group);
+        assert!(client.query(closing).ends_with("Z:T"));
+        assert_eq!(client.query("ROLLBACK"), "C:ROLLBACK, Z:I");
+    }
+    assert_eq!(client.query("EXECUTE p"), "E:26000, Z:I");
+    assert_eq!(client.query("FETCH c"), "E:34000, Z:I");
+}
+
+#[test]
+fn an_empty_query_does_not_confirm_a_lost_write() {
+    let group = box_office();
+    let mut client = Raw::connect(&group.url(1));
+    client.send(&[pipeline(&[TAKE_SEAT]), vec![Flush]].concat());
+    assert_eq!(client.replies_through("C"), "1, 2, C:UPDATE 1");
+    lose_the_seat(&group);
+    assert_eq!(client.query(";"), "E:40001, Z:I");
+}
+
+#[test]
+fn a_member_that_is_cut_off_fails_neither_a_savepoint_nor_a_reset_and_confirms_no_write() {
+    let group = box_office();
+    group.run("ALTER DATABASE interlock SET interlock.locking = on");
+    let [mut seller, mut pooled, mut lone] = [(); 3].map(|()| Raw::connect(&group.url(1)));
+    seller.query("BEGIN; INSERT INTO booking VALUES (1); SAVEPOINT s");
+    lone.query("SET interlock.consistency = local");
+    group.partition(&[1]);
+    let reset = "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;";
+    let done = "C:CLOSE CURSOR ALL, C:UNLISTEN, C:RESET, Z:I";
+    assert!(pooled.query(reset).ends_with(done), "while the barrier fails");
+    group.wait_for_state(1, State::Minority);
+    assert!(pooled.query(reset).ends_with(done));
+    assert_eq!(pooled.query("SELECT * FROM seat"), "E:57P03, Z:I");
+
+    assert_eq!(seller.query("ROLLBACK TO s; RELEASE s"), "C:ROLLBACK, C:RELEASE, Z:T");
+    let answer = seller.query("COMMIT");
+    assert!(["E:25006, Z:I", "E:40001, Z:I"].contains(&&*answer), "{answer}");
+    let answer = extended(&mut lone, &["INSERT INTO booking VALUES (2)"]);
+    assert!(answer.contains("E:") && !answer.contains("C:"), "{answer}");
+}

@@ -1,0 +1,53 @@
+//! What follows a COMMIT in a query string runs once, and means what it meant when the string arrived.
+
+use interlock_tests::requests::Request;
+use interlock_tests::{Group, Raw};
+
+#[test]
+fn the_rest_of_a_string_is_read_as_it_was_when_it_arrived() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE payment (note text)");
+    let stored = |encoding, text: &[u8]| {
+        let mut client = Raw::try_connect(&group.url(1), &[("client_encoding", encoding)]).unwrap();
+        let answer = client.exchange(&[Request::Query { text }]);
+        assert!(!answer.contains("E:"), "{answer}");
+        group.run("WITH gone AS (DELETE FROM payment RETURNING note) SELECT * FROM gone ORDER BY 1")
+    };
+    let pay = "INSERT INTO payment VALUES ('b');COMMIT;";
+    let then = |note| format!("BEGIN;{pay}INSERT INTO payment VALUES ('{note}')");
+
+    let shifted = format!("SET client_encoding = LATIN1; /* {} */", "é".repeat(pay.len()));
+    assert_eq!(stored("UTF8", (shifted + &then("é")).as_bytes()), ["b", "é"]);
+    let escaping = format!("SET standard_conforming_strings = off; {}", then("c:\\new"));
+    assert_eq!(stored("UTF8", escaping.as_bytes()), ["b", "c:\\new"]);
+
+    // The numero sign has two spellings in EUC_JP, of three bytes and of two.
+    let rest = b"; DELETE FROM payment; --'); COMMIT;";
+    let signs = b"\x8f\xa2\xf1".repeat(rest.len());
+    let quoted = [b"BEGIN; INSERT INTO payment VALUES ('", &signs[..], rest, b" SELECT 1"].concat();
+    assert_eq!(stored("EUC_JP", &quoted).len(), 1);
+}
+
+#[test]
+fn a_lone_statement_after_a_commit_is_still_in_an_implicit_block() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE payment (note text)");
+    let mut client = Raw::connect(&group.url(1));
+    let mut after_commit =
+        |sql| client.query(&format!("BEGIN; INSERT INTO payment VALUES ('a'); COMMIT; {sql}"));
+    let committed = "C:BEGIN, C:INSERT 0 1, C:COMMIT";
+    assert_eq!(after_commit("LOCK payment"), format!("{committed}, C:LOCK TABLE, Z:I"));
+    assert_eq!(after_commit("VACUUM payment"), format!("{committed}, E:25001, Z:I"));
+}
+
+#[test]
+fn a_session_that_exits_on_errors_can_write() {
+    let group = Group::start(1);
+    let session = group.session(1);
+    session.run("CREATE TABLE payment (note text)");
+    session.run("SET exit_on_error = on");
+    session.run("INSERT INTO payment VALUES ('a')");
+    session.run("BEGIN; INSERT INTO payment VALUES ('b'); COMMIT; SELECT 1");
+    assert_eq!(session.number("SELECT count(*) FROM payment"), 2);
+    assert!(session.try_run("SELECT 1 / 0").is_err() && session.try_run("SELECT 1").is_err());
+}
