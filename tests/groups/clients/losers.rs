@@ -22,8 +22,8 @@ fn box_office() -> Group {
 
 /// Returns once member 1 has applied a rival's commit, and so has pre-empted whoever held the seat.
 fn lose_the_seat(group: &Group) {
-    group.session(2).run("UPDATE seat SET buyer = 'bob'");
-    assert_eq!(group.synchronized(1).value("SELECT buyer FROM seat"), "bob");
+    let rival = group.session(2).value("UPDATE seat SET buyer = gen_random_uuid() RETURNING buyer");
+    assert_eq!(group.synchronized(1).value("SELECT buyer FROM seat"), rival);
 }
 
 /// What a program says after it has lost its seat.

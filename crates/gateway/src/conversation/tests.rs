@@ -553,3 +553,14 @@ fn what_follows_a_commit_that_was_bound_early_passes_a_barrier() {
     assert_eq!(it.backend_gets(), "E H");
     assert_eq!(it.backend_says("CCOMMIT"), Need::Barrier);
 }
+
+#[test]
+fn a_session_that_is_terminated_while_in_doubt_is_not_told_that_nothing_has_committed() {
+    let mut it = Script::local();
+    it.query("UPDATE");
+    it.backend_gets();
+    it.backend_says("i ZI");
+    it.conversation.dismiss();
+    it.decide(Err(CommitError::Unknown));
+    assert_eq!(it.client_gets(), "E08007 E08007");
+}

@@ -1,0 +1,11 @@
+# A statement that had been canceled got `40001`, and was run again by its client's retry loop
+
+**State:** mended
+
+**Cause.** A cancel ends the unit. If it came too late to stop the statement, and that then lost, the client got the conflict.
+
+**Fix.** Until the next ReadyForQuery the gateway says `57014` in place of its `40001`, unless something has committed since the last one.
+
+**Test.** `a_cancel_is_not_answered_with_an_invitation_to_retry`.
+
+**Cost.** None.

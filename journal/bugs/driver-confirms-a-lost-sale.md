@@ -1,0 +1,22 @@
+# Drivers confirmed sales that had lost, and were not stored
+
+**State:** mended
+
+**Scripts:** commit-succeeds-after-an-ignored-deallocate.py, django-confirms-a-sale-that-it-rolled-back.py, django-loses-a-sale-with-locking-on.py,
+empty-query-confirms-a-lost-write.py, jdbc-commit-succeeds-after-autosave-caught-a-conflict.py, jdbc-rollback-throws-with-autosave.py,
+odbc-confirms-a-lost-sale.py, perl-commits-a-payment-without-its-booking.py, psycopg-is-stuck-after-a-savepoint-fails.py
+
+**How it showed.** Under contention Django, psycopg 3, PDO and DBD::Pg lost from 0.1 to 6% of the sales that they confirmed, or stored half of one.
+
+**Cause.** When the gateway had rolled a transaction back, its error went to whatever message came next. Drivers send savepoint commands,
+`DEALLOCATE` and pings by themselves, and ignore their errors. They then sent `ROLLBACK` in silence, or took `COMMIT`'s tag `ROLLBACK` for success.
+
+**Fix.** `conversation/housekeeping.rs`. In such a block those statements succeed, alone or in a string, by either protocol, and also if one was
+in flight or could not get its barrier or its backend. The error waits for a real statement, is due again after `ROLLBACK TO`, and always fails the `COMMIT`.
+`DEALLOCATE` and `CLOSE` take effect, also on a pinned backend. An empty query no longer confirms an implicit transaction that has lost.
+
+**Tests.** `clients/losers.rs`, with six real drivers, and `housekeeping_that_is_hit_by_a_preemption_succeeds_and_the_commit_fails`.
+`a_preempted_transaction_fails_at_its_next_statement_for_good` asserted that `ROLLBACK TO` fails and that `COMMIT` then says `ROLLBACK`, which was the bug.
+It now asserts that the next statement and the `COMMIT` fail.
+
+**Cost.** None in speed. In a lost transaction a savepoint's or a cursor's name is not checked. `make test` needs PHP, DBD::Pg and ODBC.
