@@ -236,6 +236,12 @@ impl<W> Proxy<W> {
         true
     }
 
+    /// Whether a write set's owner has locked any row or table.
+    pub fn has_rows(&self, held: &HeldLocks) -> bool {
+        let holdings = self.accounts.get(&held.owner).into_iter().flat_map(|it| &it.holdings);
+        holdings.flat_map(|it| &it.locks).any(|it| matches!(kind(it.mode), Kind::Row | Kind::Table))
+    }
+
     /// Undoes a [`keep`](Self::keep) that succeeded. The last one releases the transaction's locks.
     pub fn let_go(&mut self, held: &HeldLocks) {
         let Some(account) = self.account_of(held) else { return };

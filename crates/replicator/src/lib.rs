@@ -139,7 +139,7 @@ impl Replicator {
         let set = decode(&write_set)?;
         if set.job.is_some() {
             drop(turn);
-            return Box::pin(self.commit_job(&write_set, std::future::pending())).await;
+            return Box::pin(self.commit_job(&write_set, None, std::future::pending())).await;
         }
         let held = set.locks;
         let locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
@@ -196,12 +196,13 @@ impl Replicator {
     pub async fn commit_job(
         &self,
         write_set: &[u8],
+        trial_timeout: Option<Duration>,
         cancel: impl Future<Output = ()>,
     ) -> Result<Verdict, CommitError> {
         let set = decode(write_set)?;
         let held = set.locks;
         let _locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
-        let verdict = jobs::run(&self.shared, set, cancel).await;
+        let verdict = jobs::run(&self.shared, set, trial_timeout, cancel).await;
         if verdict != Err(CommitError::Unknown) {
             self.shared.locks.release_decided(held).await;
         }

@@ -133,6 +133,11 @@ impl Locks {
         Err(JobError::new("40001", message, None).into())
     }
 
+    /// Whether a write set's owner has locked any row or table.
+    pub fn has_rows(&self, held: HeldLocks) -> bool {
+        self.with(|proxy| proxy.has_rows(&held))
+    }
+
     /// Releases the locks of a write set that has its verdict, even if it will be submitted again:
     /// a waiter for them may be what its obstacle waits for.
     pub async fn release_decided(&self, held: Option<HeldLocks>) {

@@ -3,9 +3,11 @@
 //! A reader keeps a job open for as long as a test likes, because the job waits for its lock.
 
 use interlock_replicator::{JobStatus, Vote};
+use interlock_tests::requests::query;
 use interlock_tests::{
-    Group, Load, MemberId, Pending, Session, block_on, eventually, interlock, wait_until,
+    Group, Load, MemberId, Pending, Raw, Session, block_on, eventually, interlock, wait_until,
 };
+use interlock_wire::frontend::Request;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -336,6 +338,67 @@ fn a_job_reserves_nothing_while_too_few_members_could_vote() {
     assert!(jobs(&group, 1).is_empty() && !load.is_answered());
     group.slow(2, 0);
     load.wait().unwrap();
+}
+
+#[test]
+fn a_job_does_not_keep_its_row_locks_while_too_few_members_could_vote() {
+    let group = Group::start(3);
+    group.run(TIMETABLE);
+    let (loader, seller) = (group.session(1), group.local(1));
+    group.slow(2, 1);
+    let lagging = "SELECT count(*) FROM interlock.members WHERE id = 2 AND state = 'lagging'";
+    let mut sales = 0;
+    wait_until("member 2 is far behind", || {
+        for _ in 0..100 {
+            sales += u32::from(seller.try_run("INSERT INTO timetable DEFAULT VALUES").is_ok());
+        }
+        sales >= 500 && seller.number(lagging) == 1
+    });
+    group.stop(3);
+    let online =
+        "SELECT count(*) FROM interlock.members WHERE state = 'online' AND silent_for < '2 s'";
+    wait_until("member 1 alone is online", || seller.number(online) == 1);
+
+    let lock = "SELECT FROM timetable WHERE id = 1 FOR UPDATE";
+    let load = "INSERT INTO timetable SELECT -generate_series(1, 5000)";
+    eventually(|| loader.try_run(&format!("ROLLBACK; BEGIN; {lock}; {load}")));
+    loader.fails("COMMIT", "40001");
+    eventually(|| seller.try_run(lock));
+}
+
+#[test]
+fn a_job_ends_when_its_client_has_said_goodbye() {
+    let group = Group::start(3);
+    group.wait_until_acquainted();
+    group.run(TIMETABLE);
+    let (reader, mut changer) = (reading(&group, 3), Raw::connect(&group.url(1)));
+    changer.send(&[query(CHANGE)]);
+    wait_until_held_up_by(&group, 3);
+    changer.send(&[Request::Terminate]);
+    drop(changer);
+    wait_until("the job has ended", || jobs(&group, 3).is_empty());
+    reader.run("COMMIT");
+    assert_timetable(&group, UNCHANGED);
+}
+
+#[test]
+fn statement_timeout_ends_a_job_that_no_member_finishes() {
+    let group = Group::start(3);
+    group.run(&format!(
+        "{TIMETABLE};
+         CREATE FUNCTION endless_if_repeated(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+         DECLARE stack text; BEGIN
+             GET DIAGNOSTICS stack = PG_CONTEXT;
+             WHILE stack NOT LIKE '%inline_code_block%' LOOP END LOOP;
+             RETURN id;
+         END $$"
+    ));
+    let changer = group.synchronized(1);
+    changer.run("SET statement_timeout = '2s'");
+    let index = "DO $$ BEGIN CREATE INDEX ON timetable (endless_if_repeated(id)); END $$";
+    changer.fails(index, "57014");
+    group.run(CHANGE);
+    assert_timetable(&group, CHANGED);
 }
 
 /// The same rule applies to five members of which one is dead: only a bare majority is ready.

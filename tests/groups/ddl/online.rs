@@ -432,3 +432,31 @@ fn a_primary_key_is_moved_to_a_wider_column_under_load() {
     assert_everywhere(&group, "SELECT DISTINCT pg_typeof(id) FROM load_account", &["bigint"]);
     load.finish(&group);
 }
+
+#[test]
+fn a_pending_detach_is_finalized_although_the_parent_has_gained_a_column() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE sale (line int, gone int, day int) PARTITION BY LIST (line);
+         ALTER TABLE sale DROP gone;
+         CREATE TABLE north PARTITION OF sale FOR VALUES IN (1) PARTITION BY LIST (day);
+         CREATE TABLE monday (day int, line int); ALTER TABLE north ATTACH PARTITION monday FOR VALUES IN (2)",
+    );
+    let (changer, reader) = (group.synchronized(1), group.synchronized(3));
+    reader.run("BEGIN; SELECT FROM north");
+    let detach = changer.send("ALTER TABLE north DETACH PARTITION monday CONCURRENTLY");
+    wait_for_vote_of_third(&group, Vote::WaitingForLock);
+    cancel(&changer);
+    assert_eq!(detach.wait().unwrap_err().code, "57014");
+    reader.run("ROLLBACK");
+
+    group.run("ALTER TABLE sale ADD channel text");
+    group.run("ALTER TABLE north DETACH PARTITION monday FINALIZE");
+    group.run("INSERT INTO monday (line, day) VALUES (1, 2)");
+    for outside in ["(2, 2)", "(1, 1)"] {
+        group
+            .synchronized(2)
+            .fails(&format!("INSERT INTO monday (line, day) VALUES {outside}"), "23514");
+    }
+    group.assert_identical();
+}

@@ -173,10 +173,33 @@ pub fn partition_key(table: &PgRelation) -> &PartitionKey {
         .expect("the table is partitioned")
 }
 
-/// The conditions that all rows of a partition meet.
-pub fn partition_bound(partition: &PgRelation) -> *mut pg_sys::List {
-    // SAFETY: the relation is open.
-    unsafe { pg_guard_ffi_boundary(|| RelationGetPartitionQual(partition.as_ptr())) }
+/// The conditions that all rows of a partition meet, which is being detached from `parent`.
+///
+/// PostgreSQL's own function wants a match for every column of the parent, and such a partition
+/// does not get those that are added meanwhile. No bound can name one of them.
+pub fn detaching_partition_bound(parent: &PgRelation, partition: &PgRelation) -> *mut pg_sys::List {
+    // SAFETY: both relations are open, and a partition has a bound. The map has an entry for each
+    // of the parent's columns.
+    unsafe {
+        let cache = pg_sys::SysCacheIdentifier::RELOID as _;
+        let row = pg_sys::SearchSysCache1(cache, partition.oid().into());
+        let column = pg_sys::Anum_pg_class_relpartbound as _;
+        let text = pg_sys::SysCacheGetAttr(cache, row, column, &mut false);
+        let spec = pg_sys::stringToNode(pg_sys::text_to_cstring(text.cast_mut_ptr()));
+        pg_sys::ReleaseSysCache(row);
+        let own = pg_sys::get_qual_from_partbound(parent.as_ptr(), spec.cast());
+        let inherited = pg_guard_ffi_boundary(|| RelationGetPartitionQual(parent.as_ptr()));
+
+        let columns = super::attributes(parent.rd_att);
+        let map = pg_sys::make_attrmap(columns.len() as _);
+        for (at, column) in columns.iter().enumerate() {
+            *(*map).attnums.add(at) =
+                pg_sys::get_attnum(partition.oid(), column.attname.data.as_ptr());
+        }
+        let bound = pg_sys::list_concat(inherited, own).cast();
+        pg_sys::map_variable_attnos(bound, 1, 0, map, (*partition.rd_rel).reltype, &mut false)
+            .cast()
+    }
 }
 
 pub fn set_populated(view: &PgRelation, populated: bool) {

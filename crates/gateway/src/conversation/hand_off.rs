@@ -145,6 +145,11 @@ impl Conversation {
         matches!(&self.phase, Phase::Certifying(handed_off) if handed_off.is_job)
     }
 
+    pub fn trial_timeout(&self) -> Option<Duration> {
+        let Phase::Certifying(handed_off) = &self.phase else { return None };
+        handed_off.report().trial_timeout_ms.map(Duration::from_millis)
+    }
+
     pub fn is_commit_canceled(&self) -> bool {
         self.is_dismissed
             || matches!(&self.phase, Phase::Certifying(handed_off) if handed_off.is_canceled)

@@ -96,6 +96,7 @@ impl Script {
                         waiter: None,
                         write_set: b"set",
                         is_job: false,
+                        trial_timeout_ms: None,
                         fence: None,
                         tables: Vec::new(),
                         resume,

@@ -440,6 +440,11 @@ impl<'a> Client<'a> {
         true
     }
 
+    /// Whether the client has closed its side of the connection.
+    pub(super) fn has_left(&self) -> bool {
+        !self.reading
+    }
+
     fn read_client(&mut self, cx: &mut Context) -> bool {
         let wanted = self.reading && self.conversation.wants_client_bytes();
         let Some(stream) = self.stream.as_mut().filter(|_| wanted) else { return false };

@@ -3,13 +3,19 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
+use std::time::Duration;
 
 use interlock_replicator::CommitError;
 use interlock_writeset::Verdict;
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
 use super::client::Client;
 use crate::conversation::Need;
+
+/// A client may send its `COMMIT` and a goodbye together, and that commits if nothing is in its way.
+/// After this long its job is canceled, since nobody is left who could do that.
+const GRACE_AFTER_GOODBYE: Duration = Duration::from_secs(5);
 
 impl Client<'_> {
     /// Returns nothing if the client no longer needs the verdict, which aborts the job.
@@ -18,13 +24,19 @@ impl Client<'_> {
         write_set: &[u8],
     ) -> Option<Result<Verdict, CommitError>> {
         let (replicator, cancel) = (&self.attachment.replicator, Notify::new());
-        let mut commit = pin!(replicator.commit_job(write_set, cancel.notified()));
+        let timeout = self.conversation.trial_timeout();
+        let mut commit = pin!(replicator.commit_job(write_set, timeout, cancel.notified()));
+        let mut grace = None;
         poll_fn(|cx| {
             if let Poll::Ready(outcome) = commit.as_mut().poll(cx) {
                 return Poll::Ready(Some(outcome));
             }
             let other_need = self.poll_until_not(Need::Verdict, cx);
-            if self.conversation.is_commit_canceled() {
+            let is_abandoned = self.has_left() && {
+                let grace = grace.get_or_insert_with(|| Box::pin(sleep(GRACE_AFTER_GOODBYE)));
+                grace.as_mut().poll(cx).is_ready()
+            };
+            if is_abandoned || self.conversation.is_commit_canceled() {
                 cancel.notify_one();
             }
             other_need.map(|_| None)

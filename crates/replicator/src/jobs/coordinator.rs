@@ -11,6 +11,9 @@ use super::{Job, JobCommand, JobError, JobStatus, Vote};
 /// A job is aborted once its origin has not served for this long.
 const ORIGIN_ABSENCE: Duration = Duration::from_secs(2);
 
+/// And once too few members have served for this long to give it a majority of votes.
+const VOTERS_ABSENCE: Duration = Duration::from_secs(4);
+
 /// How long the other members are waited for, once some are ready.
 struct Patience {
     /// A multiple of the time that those took.
@@ -47,6 +50,8 @@ pub struct GroupView {
 struct Timers {
     first_seen: Duration,
     origin_served_at: Duration,
+    /// When a majority last was ready, or in service to become so.
+    had_voters_at: Duration,
     /// Since when one more member than the quorum has been ready, the quorum has, and any has.
     ready_since: [Option<Duration>; 3],
     proposed_at: Option<Duration>,
@@ -73,12 +78,18 @@ impl Coordinator {
             let timers = self.timers.entry(job.id()).or_insert(Timers {
                 first_seen: now,
                 origin_served_at: now,
+                had_voters_at: now,
                 ready_since: [None; 3],
                 proposed_at: None,
             });
             if was_away || group.online.contains(&job.origin) || group.lagging.contains(&job.origin)
             {
                 timers.origin_served_at = now;
+            }
+            let serving = group.online.iter().chain(&group.lagging);
+            let may_yet_vote = serving.filter(|it| job.votes.get(it) != Some(&Vote::Ready)).count();
+            if was_away || job.ready_count() + may_yet_vote >= job.quorum {
+                timers.had_voters_at = now;
             }
             for (since, count) in timers.ready_since.iter_mut().zip([job.quorum + 1, job.quorum, 1])
             {
@@ -118,6 +129,9 @@ impl Timers {
             job.origin == group.me && job.waiter.incarnation != group.incarnation;
         if is_from_earlier_life || now - self.origin_served_at > ORIGIN_ABSENCE {
             return Some(JobCommand::Abort(JobError::origin_lost(job.origin)));
+        }
+        if now - self.had_voters_at > VOTERS_ABSENCE {
+            return Some(JobCommand::Abort(JobError::too_few_voters()));
         }
         if group.is_disk_short && job.source.fragments.is_some() {
             return Some(JobCommand::Abort(JobError::disk_short(group.me)));
@@ -178,13 +192,19 @@ mod tests {
     #[test]
     fn a_job_that_a_majority_never_finishes_is_aborted() {
         let abort = Some((60, JobCommand::Abort(JobError::too_few_ready())));
-        assert_eq!(first_decision(&with_ready(&[1, 2]), &[1, 2]), abort);
         let mut log = with_ready(&[1, 2]);
         assert_eq!(first_decision(&log, &[1, 2, 3]), abort);
         log.vote(3, Vote::WaitingForLock);
         assert_eq!(first_decision(&log, &[1, 2, 3]), None);
         // Nobody knows how long it should take.
         assert_eq!(first_decision(&with_ready(&[]), &[1, 2, 3]), None);
+    }
+
+    #[test]
+    fn a_job_that_too_few_members_could_vote_on_is_aborted_soon() {
+        let abort = Some((4, JobCommand::Abort(JobError::too_few_voters())));
+        assert_eq!(first_decision(&with_ready(&[1, 2]), &[1, 2]), abort);
+        assert_eq!(first_decision(&with_ready(&[]), &[1, 2]), abort);
     }
 
     #[test]

@@ -135,6 +135,16 @@ impl JobError {
         Self::new("40001", "transaction was rolled back by the group", Some(detail))
     }
 
+    fn too_few_voters() -> Self {
+        let detail = "Too few members were in service to try it, and it kept others waiting.";
+        Self::new("40001", "transaction was rolled back by the group", Some(detail))
+    }
+
+    fn trials_timed_out() -> Self {
+        let detail = "No member finished repeating the transaction.";
+        Self::new("57014", "canceling statement due to statement timeout", Some(detail))
+    }
+
     fn conflict(table: &str) -> Self {
         let detail = format!(
             "Another transaction committed a conflicting change to table \"{table}\" first."

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use super::reclaim::reclaim;
 use super::spool::SpoolReader;
 use super::upload::Upload;
-use super::{JobCommand, JobError, Prepare};
+use super::{Job, JobCommand, JobError, Prepare, Vote};
 use crate::CommitError;
 use crate::command::{Command, Reply};
 use crate::history::{self, Listings};
@@ -21,11 +21,19 @@ const REVALIDATIONS_MAX: u32 = 3;
 
 const VOTERS_POLL: Duration = Duration::from_millis(50);
 
+/// How long a job that keeps others off some rows waits for enough members to vote on it.
+const VOTERS_WAIT_MAX: Duration = Duration::from_secs(4);
+
+/// Added to a trial's timeout, for starting the workers and logging their votes.
+const TRIAL_OVERHEAD: Duration = Duration::from_secs(5);
+
 /// Puts a write set to the vote, and returns its verdict once that is visible here. While another
 /// job is in its way, it waits and tries again. `cancel` asks for an abort, which may come too late.
+/// So does `trial_timeout`, if it passes while no member is ready and none waits for a reader.
 pub async fn run(
     shared: &Shared,
     mut set: WriteSet<'_>,
+    trial_timeout: Option<Duration>,
     cancel: impl Future<Output = ()>,
 ) -> Result<Verdict, CommitError> {
     let lock_timeout_ms = set.job.as_ref().map_or(0, |spec| spec.lock_timeout_ms);
@@ -44,7 +52,7 @@ pub async fn run(
     }
     loop {
         let prepared = async {
-            await_voters(shared).await?;
+            await_voters(shared, &set).await?;
             if revalidations > 0 || history::is_too_old(shared, &set) {
                 let verdict = history::revalidate(shared, &mut set, Listings::Read).await?;
                 if let Some(verdict) = verdict {
@@ -57,7 +65,7 @@ pub async fn run(
             Ok(job) => job,
             Err(verdict) => return Ok(verdict),
         };
-        match job.end(cancel.as_mut()).await? {
+        match job.end(trial_timeout, cancel.as_mut()).await? {
             Verdict::SnapshotTooOld if revalidations < REVALIDATIONS_MAX => revalidations += 1,
             Verdict::Reserved { job: other, .. } => {
                 revalidations = 0;
@@ -86,15 +94,35 @@ fn quorum(shared: &Shared) -> usize {
 }
 
 /// Sales need only a majority that stores the log. A job that could not get its votes would keep
-/// its tables from them, so it waits outside.
-async fn await_voters(shared: &Shared) -> Result<(), CommitError> {
+/// its tables from them, so it waits outside. One whose fence or locks do that even there gives up.
+async fn await_voters(shared: &Shared, set: &WriteSet<'_>) -> Result<(), CommitError> {
+    let began = shared.now();
+    let is_in_the_way =
+        || set.fence.is_some() || set.locks.is_some_and(|it| shared.locks.has_rows(it));
     while shared.group_view().online.len() < quorum(shared) {
+        if shared.now() - began > VOTERS_WAIT_MAX && is_in_the_way() {
+            return Err(JobError::too_few_voters().into());
+        }
         tokio::select! {
             () = tokio::time::sleep(VOTERS_POLL) => {}
             standing = shared.out_of_service() => return Err(CommitError::Refused(standing)),
         }
     }
     Ok(())
+}
+
+/// Returns once the job has been tried for that long, with no member ready or waiting for a reader.
+async fn trials_time_out(shared: &Shared, id: JobId, timeout: Option<Duration>) {
+    let Some(timeout) = timeout else { return std::future::pending().await };
+    let is_fruitless =
+        |job: &Job| job.id() == id && job.votes.values().all(|&it| it == Vote::Working);
+    let mut since = shared.now();
+    while shared.now() - since < timeout + TRIAL_OVERHEAD {
+        tokio::time::sleep(VOTERS_POLL).await;
+        if !shared.jobs.borrow().iter().any(is_fruitless) {
+            since = shared.now();
+        }
+    }
 }
 
 /// Tells the search for deadlocks that this job waits for the workers of another.
@@ -155,6 +183,7 @@ impl<'a> Open<'a> {
     /// Sends what follows the write set, and waits for the log's decision.
     async fn end(
         mut self,
+        trial_timeout: Option<Duration>,
         cancel: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<Verdict, CommitError> {
         let upload = self.upload.take();
@@ -168,6 +197,7 @@ impl<'a> Open<'a> {
             biased;
             reply = &mut self.ending => return self.conclude(reply),
             () = cancel => JobError::canceled(),
+            () = trials_time_out(self.shared, self.id, trial_timeout) => JobError::trials_timed_out(),
             Err(error) = failure => error,
         };
         // Only the log can say whether the abort came in time.

@@ -192,7 +192,7 @@ fn bound_to_keep(partition: Oid) -> Option<Tree> {
     let partition = catalog::open(partition, pg_sys::AccessShareLock);
     // SAFETY: the partition is open, and its bound is a list of conditions.
     unsafe {
-        let bound = compat::partition_bound(&partition);
+        let bound = compat::detaching_partition_bound(&parent, &partition);
         let bound = pg_sys::eval_const_expressions(catalog::null(), bound.cast()).cast();
         let is_implied = pg_sys::PartConstraintImpliedByRelConstraint(partition.as_ptr(), bound);
         (!is_implied).then(|| {

@@ -259,6 +259,7 @@ impl ModelBackend {
             resume,
             session: None,
             is_job: false,
+            trial_timeout_ms: None,
             fence: None,
         };
         self.put(REPORT_MESSAGE_TYPE, &codec::encode(&Report::HandOff(hand_off)));
