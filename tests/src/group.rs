@@ -173,6 +173,17 @@ impl Group {
         eventually(|| Session::connect(&self.superuser_url(id)))
     }
 
+    /// A connection that changes one member's database behind the group's back.
+    #[track_caller]
+    pub fn backdoor(&self, id: u64) -> Session {
+        let (socket, port) = (self.data_dir(id).join("run"), self.superuser(id).value("SHOW port"));
+        let login = "user=interlock_system dbname=interlock options='-c interlock.applier=on'";
+        let url = format!("host={} port={port} {login}", socket.display());
+        let session = Session::connect(&url).expect("the private socket takes the member's role");
+        session.run("SET search_path = public");
+        session
+    }
+
     /// A superuser's connection that may read from a member that is behind or cut off.
     #[track_caller]
     pub fn operator(&self, id: u64) -> Session {

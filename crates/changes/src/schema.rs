@@ -113,6 +113,8 @@ pub struct Outline {
     pub made_up: Vec<Name>,
     /// The keys of the first few subjects that it changed.
     pub changed: Vec<Key>,
+    /// If it made up names for several indexes: each, with a hash of its definition.
+    pub namesakes: Vec<(Name, Key)>,
 }
 
 impl Outline {
@@ -124,6 +126,7 @@ impl Outline {
             digest: all.map(Key::bits).fold(0, u64::wrapping_add),
             made_up: taken.iter().filter(|it| looks_made_up(&it.relation)).cloned().collect(),
             changed: Vec::new(),
+            namesakes: Vec::new(),
         }
     }
 }

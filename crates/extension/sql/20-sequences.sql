@@ -14,28 +14,3 @@ SET oid = new, probin = 'interlock', prosrc = 'interlock_' || symbol,
     prolang = (SELECT oid FROM pg_language WHERE lanname = 'c')
 FROM moved WHERE oid = old;
 
--- A database that existed before may hold expressions that call them by their old OIDs, such as
--- every serial column's default. They would draw values that no other member knows of. A stored
--- tree is text in which nothing that a user wrote has a bare space.
-CREATE CAST (text AS pg_node_tree) WITHOUT FUNCTION;
-
-DO $$
-DECLARE
-    stored record;
-BEGIN
-    FOR stored IN
-        SELECT attrelid::regclass AS catalog, attname, format(':funcid %s ', old) AS old,
-               format(':funcid %s ', new) AS new
-        FROM pg_attribute,
-             (VALUES (1574, 9901), (1575, 9902), (1576, 9903), (1765, 9904), (2559, 9905)) moved(old, new)
-        WHERE atttypid = 'pg_node_tree'::regtype AND attrelid < 10000
-    LOOP
-        EXECUTE format(
-            'UPDATE %1$s SET %2$I = replace(%2$I, $1, $2)::pg_node_tree WHERE strpos(%2$I, $1) > 0',
-            stored.catalog, stored.attname) USING stored.old, stored.new;
-    END LOOP;
-END
-$$;
-
-DROP CAST (text AS pg_node_tree);
-

@@ -294,6 +294,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     // Inlining passes no other hook, and reads the body by the session's settings and clock.
     executors::before_function(function);
     schema::note_call(function);
+    session::libraries::before_look_up(function);
     schema::event_triggers::is_of_interest(function)
         || sandbox::needs_hook(function)
         || oid_watch::forbids_inlining(function)
@@ -387,6 +388,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             }
             if is_client() {
                 schema::snapshots::check_query(&*query);
+                crate::rows::routing::omit_detaching(&*query);
             }
             if transaction::is_capturing() {
                 transaction::guard::check_plan((*query).plannedstmt);

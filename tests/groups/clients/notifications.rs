@@ -116,3 +116,33 @@ fn a_change_of_leader_neither_loses_nor_repeats_a_notification() {
     assert_eq!(distinct.len(), all.len());
     assert!(!acknowledged.is_empty() && acknowledged.iter().all(|it| distinct.contains(it)));
 }
+
+#[test]
+fn a_parallel_worker_fails_where_its_notification_would_be_lost() {
+    let group = Group::start(1);
+    let session = group.session(1);
+    session.run(
+        "CREATE FUNCTION remind() RETURNS int PARALLEL SAFE LANGUAGE plpgsql
+         AS $$ BEGIN PERFORM pg_notify('reminder', ''); RETURN 1; END $$",
+    );
+    session.run("SET max_parallel_workers_per_gather = 1; SET force_parallel_mode = on");
+    session.fails("SELECT remind()", "25000");
+}
+
+#[test]
+fn code_in_c_notifies_every_member() {
+    let group = Group::start(2);
+    group.run(
+        "CREATE EXTENSION tcn; CREATE TABLE fare (id int PRIMARY KEY);
+         CREATE TRIGGER tell AFTER INSERT ON fare FOR EACH ROW
+         EXECUTE FUNCTION triggered_change_notification()",
+    );
+    let listeners = [1, 2].map(|id| group.session(id));
+    listeners.iter().for_each(|it| _ = it.run("LISTEN tcn; LISTEN marker"));
+    group.run("BEGIN; SAVEPOINT s; INSERT INTO fare VALUES (1); ROLLBACK TO s; INSERT INTO fare VALUES (2); COMMIT");
+    group.run("NOTIFY marker");
+    for listener in listeners {
+        wait_until("the marker has come", || listener.notifications().contains(&"marker:".into()));
+        assert_eq!(listener.notifications(), [r#"tcn:"fare",I,"id"='2'"#, "marker:"]);
+    }
+}

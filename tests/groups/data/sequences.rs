@@ -166,3 +166,60 @@ fn a_range_that_is_reserved_under_a_lock_holds_no_value_that_was_drawn() {
     }
     assert_eq!(loader.value("SELECT count(*), count(DISTINCT number) FROM ticket"), "540|540");
 }
+
+#[test]
+fn a_range_that_is_reserved_in_two_steps_or_under_a_rows_lock_holds_no_value_that_was_drawn() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (number serial); CREATE TABLE gate AS SELECT 1 AS id");
+    let (loader, seller) = (group.synchronized(1), group.synchronized(2));
+    let by_row = ("ROLLBACK; BEGIN; SELECT FROM gate FOR UPDATE", "COMMIT");
+    let by_session = ("SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock_all()");
+    for (lock, unlock) in [by_session, by_row].repeat(3) {
+        // The loader's member is left with part of a lease, and the seller's draws beyond it.
+        for session in [&loader, &seller] {
+            session.run("INSERT INTO ticket SELECT FROM generate_series(1, 40)");
+        }
+        let attempt = || {
+            loader.run(lock);
+            let first = loader.number("SELECT nextval('ticket_number_seq')");
+            loader.try_run(&format!("SELECT setval('ticket_number_seq', {first} + 9)"))?;
+            loader.run(&format!("INSERT INTO ticket SELECT generate_series({first}, {first} + 9)"));
+            loader.try_run(unlock)
+        };
+        attempt().or_else(|_| attempt()).unwrap();
+    }
+    assert_eq!(loader.value("SELECT count(*), count(DISTINCT number) FROM ticket"), "540|540");
+}
+
+#[test]
+fn whoever_has_altered_a_sequence_sees_every_number_that_is_sold() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (number serial); INSERT INTO ticket DEFAULT VALUES");
+    let (operator, clerk) = (group.synchronized(1), group.synchronized(2));
+    let renumber = "SELECT setval('ticket_number_seq', max(number)) FROM ticket";
+    for sale_ends_first in [true, false] {
+        clerk.run("BEGIN; INSERT INTO ticket DEFAULT VALUES");
+        operator.run("BEGIN; ALTER SEQUENCE ticket_number_seq RESTART");
+        if sale_ends_first {
+            clerk.run("COMMIT");
+            operator.run(&format!("{renumber}; COMMIT"));
+        } else {
+            operator.run(renumber);
+            clerk.fails("COMMIT", "40001");
+            operator.run("COMMIT");
+        }
+        clerk.run("INSERT INTO ticket DEFAULT VALUES");
+    }
+    assert_eq!(clerk.run("TABLE ticket ORDER BY 1"), ["1", "2", "3", "4"]);
+}
+
+#[test]
+fn the_temporary_sequence_of_another_session_is_out_of_reach() {
+    let group = Group::start(3);
+    let (owner, other) = (group.session(1), group.superuser(1));
+    owner.run("CREATE TEMP SEQUENCE own");
+    for call in ["setval(oid, 1000)", "nextval(oid)"] {
+        other.fails(&format!("SELECT {call} FROM pg_class WHERE relname = 'own'"), "0A000");
+    }
+    assert_eq!(owner.number("SELECT nextval('own')"), 1);
+}

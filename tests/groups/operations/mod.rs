@@ -3,6 +3,7 @@
 mod alerts;
 mod certificates;
 mod haproxy;
+mod import;
 mod operator;
 mod stalls;
 mod status_page;

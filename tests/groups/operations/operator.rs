@@ -201,7 +201,7 @@ fn what_root_does_for_a_member_belongs_to_the_owner_of_its_settings() {
 }
 
 /// Runs one of PostgreSQL's own programs, as the owner of `dir`.
-fn plain_postgres(dir: &Path, program: &str, arguments: &[&str], script: &str) {
+pub(super) fn plain_postgres(dir: &Path, program: &str, arguments: &[&str], script: &str) {
     let bin_dir = run(Command::new("pg_config").arg("--bindir")).succeeds();
     let owner = fs::metadata(dir).unwrap();
     let mut shell = Command::new("sh");

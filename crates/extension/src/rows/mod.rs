@@ -9,6 +9,7 @@ mod encode;
 pub mod foreign_keys;
 pub mod locks;
 mod lookalikes;
+pub mod routing;
 pub mod speculation;
 mod trigger;
 

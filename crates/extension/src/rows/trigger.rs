@@ -9,8 +9,7 @@ use pgrx::{PgBox, PgSqlErrorCode};
 use super::{Action, Event};
 use crate::backend::triggers;
 use crate::error::fail;
-use crate::schema::catalog::{self, Class};
-use crate::table::{Table, place_of};
+use crate::table::place_of;
 use crate::{sql_function, transaction};
 
 sql_function!("interlock_capture", capture);
@@ -34,26 +33,11 @@ unsafe fn capture(call: pg_sys::FunctionCallInfo) -> Datum {
             && transaction::is_capturing()
             && (*(*(*data).tg_relation).rd_rel).relispartition
         {
-            refuse_if_routed_to_detaching((*data).tg_relation);
+            super::routing::check_copied_row((*data).tg_relation);
         }
         transaction::note(Event::new((*(*data).tg_relation).rd_id, Action::Wrote(write)));
     }
     Datum::null()
-}
-
-/// Under snapshot isolation PostgreSQL routes rows to a partition that is being detached, although
-/// queries of its parent no longer see it. This gives the error of `READ COMMITTED` instead.
-///
-/// # Safety
-/// `partition` is open and locked.
-unsafe fn refuse_if_routed_to_detaching(partition: pg_sys::Relation) {
-    // SAFETY: as the caller promises.
-    let parent = unsafe { Table::of(partition) }.detaching_from;
-    let parent = parent.filter(|&it| catalog::holds_lock(it, pg_sys::RowExclusiveLock));
-    if let Some(name) = parent.and_then(Class::of).map(|it| it.name().relation) {
-        let message = format!("no partition of relation \"{name}\" found for row");
-        fail(PgSqlErrorCode::ERRCODE_CHECK_VIOLATION, message);
-    }
 }
 
 sql_function!("interlock_enlist", enlist);

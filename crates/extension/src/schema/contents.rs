@@ -144,7 +144,13 @@ pub fn create_as(utility: &Utility) {
         footprint::wait_for_related(&name, tree);
     }
     let (seen, mark) = (claims::settled_position(), Mark::now());
-    let created = FILLING.during(true, || run_watched(utility)).created;
+    statement::refuse_if_nested(tree);
+    // No cut may follow the statement: the rows that its triggers wrote may name its table.
+    let created = transaction::excused(|| {
+        let created = FILLING.during(true, || watch(|| utility.run())).created;
+        created.iter().for_each(|&table| rows::attach(table));
+        created
+    });
     let Some(class) = catalog::replicated(created.iter().copied()).pop() else {
         return;
     };
@@ -160,7 +166,6 @@ pub fn create_as(utility: &Utility) {
     if is_view {
         refusals::check_numbered_objects(&text);
     }
-    transaction::excused(|| rows::attach(table));
     let mut trace = Trace::since(mark, seen, claims::take_covered(), &text, tree, &[]);
     let outline = Some(trace.outline.clone());
     push(Schema::Statement(Box::new(Statement { outline, ..describe(text, tree) })));

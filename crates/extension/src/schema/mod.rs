@@ -11,6 +11,7 @@ pub mod event_triggers;
 mod extensions;
 pub mod fences;
 mod footprint;
+mod imported;
 mod in_flight;
 mod index;
 mod index_storage;
@@ -18,6 +19,7 @@ mod kinds;
 pub mod lock_transfer;
 mod maintenance;
 mod online;
+mod order;
 mod outcome;
 mod races;
 mod redefined;
@@ -71,7 +73,12 @@ pub fn attach_memory() {
 pub fn run(utility: &Utility) {
     // Asked first, because a `CALL` that ends its transaction may free its own tree.
     let alters_table = utility.tag() == pg_sys::NodeTag::T_AlterTableStmt;
-    dispatch(utility);
+    let changes_type = alter_table::reads_constraints_by_snapshot(Tree(utility.node()));
+    if changes_type {
+        order::by_creation(|| dispatch(utility))
+    } else {
+        dispatch(utility)
+    }
     if alters_table {
         index_storage::restore_plain_keys(Tree(utility.node()));
     }
@@ -103,7 +110,8 @@ fn run_as(kind: Kind, utility: &Utility) {
         Kind::Local => utility.run(),
         Kind::Copy => {
             snapshots::check_copy(Tree(utility.node()));
-            sequences::identity::copy(utility);
+            let copy = Tree(utility.node()).get();
+            crate::rows::routing::around_copy(copy, || sequences::identity::copy(utility));
         }
         Kind::Lock => contents::lock(utility),
         Kind::Vacuum => maintenance::vacuum(utility),

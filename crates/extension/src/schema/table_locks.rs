@@ -61,7 +61,12 @@ fn locks<R>(use_it: impl FnOnce(&mut Locks) -> R) -> R {
 /// Notes the tables that the transaction has locked against writers, which must be fenced by now.
 pub fn note_locked(locked: &[Class], created: &[Oid]) {
     locks(|it| it.created.extend(created));
-    for table in locked.iter().filter(|it| !it.is(pg_sys::RELKIND_SEQUENCE)) {
+    for table in locked {
+        if table.is(pg_sys::RELKIND_SEQUENCE) {
+            let keys = LockKeys::named(&table.name());
+            note_keys(table.0.oid, &keys, [keys.drawers()]);
+            continue;
+        }
         let holds = |&mode: &u32| catalog::holds_lock(table.0.oid, mode);
         let strongest =
             [pg_sys::AccessExclusiveLock, pg_sys::ExclusiveLock].into_iter().find(holds);
@@ -71,12 +76,16 @@ pub fn note_locked(locked: &[Class], created: &[Oid]) {
 
 /// Notes one lock, of `SHARE` mode or stronger, under the name that these keys stand for.
 pub fn note(table: Oid, keys: &LockKeys, mode: u32) {
+    note_keys(table, keys, keys.excluded_by(mode));
+}
+
+fn note_keys(table: Oid, keys: &LockKeys, excluded: impl IntoIterator<Item = Key>) {
     if locks(|it| it.created.contains(&table)) {
         return;
     }
     // SAFETY: a transaction is running.
     let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
-    for key in keys.excluded_by(mode) {
+    for key in excluded {
         // Until rows are used, it does not matter who has read the table before this commit.
         let (since, stage) = match key == keys.writers {
             true if STATEMENT_READ_STALE.get() => (snapshot_for(table), Stage::Unused),

@@ -163,6 +163,24 @@ pub fn evict(schema: Oid) {
         let terminate = c"SELECT pg_terminate_backend($1[1]::int4, 1000)";
         catalog::query(terminate, &[Oid::from(pid as u32)]);
     }
+    clear(schema);
+}
+
+/// Drops what a crash or a state transfer has left in a temporary schema, unless a session uses it.
+pub fn clear_if_orphaned(schema: Oid) {
+    let (catalog, lock) = (pg_sys::NamespaceRelationId, pg_sys::AccessExclusiveLock as _);
+    // SAFETY: any OID may be locked and looked up. A session takes this lock to move in.
+    let is_orphaned = unsafe {
+        pg_sys::ConditionalLockDatabaseObject(catalog, schema, 0, lock)
+            && pg_sys::checkTempNamespaceStatus(schema)
+                == pg_sys::TempNamespaceStatus::TEMP_NAMESPACE_IDLE
+    };
+    if is_orphaned {
+        clear(schema);
+    }
+}
+
+fn clear(schema: Oid) {
     let object = pg_sys::ObjectAddress {
         classId: pg_sys::NamespaceRelationId,
         objectId: schema,

@@ -1,5 +1,5 @@
 //! The background worker that does what would hold up an applier for too long: finishing indexes,
-//! dropping spare ones, and vacuuming and analyzing on another member's advice. It changes no replicated data.
+//! dropping spare ones and orphaned temporary objects, and vacuuming and analyzing on another member's advice. It changes no replicated data.
 
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use pgrx::{
 use super::catalog::{Class, null};
 use super::online::reindex;
 use super::tree::{self, Tree, c_text};
-use super::{attempts, claims, index};
+use super::{attempts, claims, index, temporary};
 use crate::settings::DATABASE;
 use crate::{compat, sandbox};
 
@@ -102,6 +102,7 @@ pub fn wake() {
 pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
     connect();
     attempts::watch_exit();
+    clear_orphaned_schemas();
     // An index that failed here would fail again, until someone has seen to it and run REINDEX.
     let mut failed = Vec::new();
     loop {
@@ -131,6 +132,15 @@ pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
             persist(|| vacuum(chore));
         }
         sleep_until_woken((!spares.is_empty()).then_some(SPARES_PERIOD));
+    }
+}
+
+/// Autovacuum would drop only the tables. A view or a function that is left forbids schema changes.
+fn clear_orphaned_schemas() {
+    let mut schemas = Vec::new();
+    persist(|| schemas = temporary::occupied_schemas());
+    for schema in schemas {
+        persist(|| temporary::clear_if_orphaned(schema));
     }
 }
 

@@ -10,11 +10,12 @@ use interlock_writeset::{Claim, Position, Verdict, WriteSet};
 use pgrx::pg_sys::{self, Oid};
 use pgrx::{PGRXSharedMemory, PgLwLock, PgRelation, PgSharedMemoryInitialization, PgSqlErrorCode};
 
+use super::draws::{self, Draw};
 use super::{class_of, limits, private, stored};
-use crate::backend::{Local, now, random};
+use crate::backend::{now, random};
 use crate::error::fail;
 use crate::schema::{claims, table_locks};
-use crate::transaction;
+use crate::{session, transaction};
 
 /// Sequences in use at once, in sets of [`WAYS`]. Past it the oldest lease goes, leaving a gap.
 const SETS: usize = 256;
@@ -42,9 +43,6 @@ unsafe impl PGRXSharedMemory for Leases {}
 
 // SAFETY: the name is ours alone.
 static LEASES: PgLwLock<Leases> = unsafe { PgLwLock::new(c"interlock_leases") };
-
-/// The sequence that the transaction last drew from, and the value.
-static LAST_DRAWN: Local<Option<(Oid, i64)>> = Local::new(None);
 
 pub fn request_memory() {
     // SAFETY: called from the hook that is meant for it.
@@ -77,26 +75,21 @@ impl Leases {
 /// The next value; none if the sequence had to be made private to this transaction instead.
 pub fn draw(sequence: &PgRelation) -> Option<i64> {
     // Whoever has locked the other users out expects a value past all that they drew.
-    if last_drawn(sequence).is_none() && table_locks::holds_any() && !has_newest_lease(sequence) {
+    // Under a session's lock, `setval` may build on it in a later transaction, too late for a retry.
+    let is_under_lock = table_locks::holds_any() || session::has_advisory_locks();
+    let is_first = || draws::last(sequence).is_none_or(|it| !it.is_under_lock);
+    if is_under_lock && is_first() && !has_newest_lease(sequence) {
         void(sequence.oid());
     }
     let value = draw_or_lease(sequence)?;
-    LAST_DRAWN.set(Some((sequence.oid(), value)));
+    draws::note(sequence, Draw { value, is_under_lock });
     Some(value)
-}
-
-fn last_drawn(sequence: &PgRelation) -> Option<i64> {
-    LAST_DRAWN.get().filter(|&(it, _)| it == sequence.oid()).map(|(_, value)| value)
 }
 
 /// Whether no other member has leased values beyond this one's.
 fn has_newest_lease(sequence: &PgRelation) -> bool {
     let mark = stored(sequence);
     LEASES.exclusive().lease(sequence).is_some_and(|it| mark == (it.last(), true))
-}
-
-pub fn on_transaction_end() {
-    LAST_DRAWN.set(None);
 }
 
 fn draw_or_lease(sequence: &PgRelation) -> Option<i64> {
@@ -160,15 +153,16 @@ fn lease_more(sequence: &PgRelation) -> i64 {
 /// `setval` for the whole group. As on one server, a rollback does not undo it. False if the
 /// sequence had to be made private to this transaction instead.
 pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> bool {
-    // `setval(nextval + n)` under an advisory lock reserves a range, which other members may have used.
+    // `setval(nextval + n)` under an advisory lock or a row's reserves a range, which other members may have used.
     // Leasing afresh under every such lock would cost each sale a commit, so only the retry does.
-    if transaction::has_held_advisory_lock()
-        && last_drawn(sequence).is_some_and(|drawn| drawn != last_value)
+    if (transaction::has_held_advisory_lock() || transaction::has_changes())
+        && draws::last(sequence).is_some_and(|drawn| drawn.value != last_value)
         && !has_newest_lease(sequence)
     {
         void(sequence.oid());
         give_up(sequence);
     }
+    draws::set_last(sequence, None);
     if private::take_if_out_of_reach(sequence) {
         return false;
     }

@@ -1,6 +1,7 @@
 //! Sequences that never repeat a committed value, whichever member draws it.
 //! README.md has the argument.
 
+mod draws;
 pub mod identity;
 mod leases;
 pub mod memory;
@@ -11,7 +12,8 @@ use interlock_changes::schema::Sequence;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
-pub use self::leases::{attach_memory, on_transaction_end, request_memory};
+pub use self::draws::{claim as claim_draws, on_transaction_end};
+pub use self::leases::{attach_memory, request_memory};
 use crate::error::fail;
 use crate::schema::catalog::{self, Class};
 use crate::schema::snapshots;
@@ -68,6 +70,10 @@ fn require(sequence: &PgRelation, any_of: u32) {
 /// Whether other transactions, on any member, draw from this same state.
 fn is_shared(sequence: &PgRelation, function: &std::ffi::CStr) -> bool {
     refuse_in_background("a change to a sequence");
+    if class_of(sequence).is_temporary() && !sequence.rd_islocaltemp {
+        let code = PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED;
+        fail(code, "cannot access temporary tables of other sessions");
+    }
     let is_shared = is_client() && !sequence.rd_islocaltemp && !private::is_private(sequence);
     if is_shared {
         // SAFETY: both only raise an error or return.

@@ -10,6 +10,7 @@ mod consistency;
 mod functions;
 mod identity;
 mod kept;
+pub mod libraries;
 pub mod notify;
 mod pins;
 mod plans;

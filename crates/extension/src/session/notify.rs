@@ -3,7 +3,10 @@
 use std::ffi::CString;
 
 use interlock_changes::{Change, Notification};
-use pgrx::PgSqlErrorCode::{ERRCODE_INVALID_PARAMETER_VALUE, ERRCODE_PROGRAM_LIMIT_EXCEEDED};
+use pgrx::PgSqlErrorCode::{
+    ERRCODE_INVALID_PARAMETER_VALUE, ERRCODE_INVALID_TRANSACTION_STATE,
+    ERRCODE_PROGRAM_LIMIT_EXCEEDED,
+};
 use pgrx::pg_sys;
 use rustc_hash::FxHashSet;
 
@@ -38,6 +41,10 @@ static PENDING: Local<Vec<Pending>> = Local::new(Vec::new());
 static HAS_ROOM: Local<Option<bool>> = Local::new(None);
 
 pub(super) fn record(channel: &str, payload: &str) {
+    // SAFETY: a plain global.
+    if unsafe { pg_sys::ParallelWorkerNumber } >= 0 {
+        fail(ERRCODE_INVALID_TRANSACTION_STATE, "cannot send notifications from a parallel worker");
+    }
     // Where a schema change is replayed, what it notified arrives as a change of its own.
     if !is_client() {
         return;

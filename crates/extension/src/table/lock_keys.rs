@@ -45,6 +45,11 @@ impl LockKeys {
         })
     }
 
+    /// For a sequence, the key that is shared by those who draw from it. Leases claim its own key.
+    pub fn drawers(&self) -> Key {
+        self.row_lockers
+    }
+
     /// The key that a lock of `ROW EXCLUSIVE` mode or a weaker one shares.
     pub fn shared_by(&self, mode: u32) -> Key {
         match mode {

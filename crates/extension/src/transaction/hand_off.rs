@@ -62,6 +62,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     unsafe { pg_sys::AcceptInvalidationMessages() };
     encode_events();
     crate::schema::table_locks::claim_used();
+    crate::sequences::claim_draws();
     for lock in with(|it| std::mem::take(&mut it.lock_claims)) {
         if isolation::is_read_committed() {
             // Its statements saw the earlier holders' commits, and a lost lock fails it anyway.

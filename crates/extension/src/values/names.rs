@@ -8,8 +8,8 @@ use pgrx::pg_sys::{self, Datum, Oid};
 use super::{Purpose, is_founding, mismatch, well_formed};
 
 use crate::error::refuse;
-use crate::schema::as_role;
 use crate::schema::catalog::with_settings;
+use crate::schema::{Stage, as_role};
 
 /// A name must be spelled alike in every session, since it may identify a row.
 const SPELLING: [(&str, &str); 2] =
@@ -70,6 +70,9 @@ impl Kind {
 
     /// Whether an existing object is this member's alone, or has a name made from an OID.
     fn is_local(self, object: Oid) -> bool {
+        if self.catalog == pg_sys::RelationRelationId && Stage::of(object) == Stage::Spare {
+            return true;
+        }
         let address =
             pg_sys::ObjectAddress { classId: self.catalog, objectId: object, objectSubId: 0 };
         // SAFETY: catalog look-ups.
@@ -105,7 +108,8 @@ impl Kind {
             Purpose::CompareHere => name.into_owned().into(),
             Purpose::Store => refuse(
                 format!("cannot replicate a reference to object {name}"),
-                "Temporary objects, TOAST tables and unused OIDs mean nothing on other members.",
+                "Temporary objects, TOAST tables, the copies that REINDEX CONCURRENTLY makes and \
+                 unused OIDs mean nothing on other members.",
             ),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tokio_postgres::{Client, Error};
+use tokio_postgres::{Client, Error, SimpleQueryMessage};
 
 /// For each object, by name, a text that is equal exactly where the object is.
 pub type Digests = BTreeMap<String, String>;
@@ -22,6 +22,11 @@ const TABLES: &str = "SELECT c.oid::regclass::text FROM pg_class c \
     WHERE relkind IN ('r', 'm') AND relispopulated AND relpersistence = 'p' \
     AND nspname NOT IN ('pg_catalog', 'information_schema', 'interlock')";
 
+/// For each sequence, a statement that reads its name and its state, and keeps no lock.
+const SEQUENCES: &str = "SELECT format('SELECT %L, concat_ws('' '', last_value, is_called) FROM %s; \
+    ROLLBACK TO unlocked;', 'sequence ' || oid::regclass, oid::regclass) FROM pg_class \
+    WHERE relkind = 'S' AND relpersistence = 'p'";
+
 pub struct Examiner {
     client: Client,
     tables: Vec<String>,
@@ -35,8 +40,8 @@ impl Examiner {
         Ok(Self { client, tables: Vec::new(), digests: Digests::new() })
     }
 
-    /// Takes the snapshot, and does the two things that a snapshot does not make safe to do
-    /// later: definitions are printed from the newest catalog, and a table that is truncated or
+    /// Takes the snapshot, and does the things that a snapshot does not make safe to do later:
+    /// definitions are printed from the newest catalog, a sequence is written in place, and a table that is truncated or
     /// rewritten looks empty to an older snapshot.
     pub async fn freeze(&mut self) -> Result<(), Error> {
         self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
@@ -48,6 +53,18 @@ impl Examiner {
         self.client.batch_execute(&locks.collect::<String>()).await?;
         let objects = self.client.query(SCHEMA, &[]).await?;
         self.digests.extend(objects.iter().map(|row| (row.get(0), row.get(1))));
+        self.read_sequences().await
+    }
+
+    async fn read_sequences(&mut self) -> Result<(), Error> {
+        let reads = self.client.query(SEQUENCES, &[]).await?;
+        let reads: String = reads.iter().map(|row| row.get::<_, &str>(0)).collect();
+        for message in self.client.simple_query(&format!("SAVEPOINT unlocked; {reads}")).await? {
+            if let SimpleQueryMessage::Row(row) = message {
+                let [name, state] = [0, 1].map(|at| row.get(at).unwrap_or_default().to_owned());
+                self.digests.insert(name, state);
+            }
+        }
         Ok(())
     }
 

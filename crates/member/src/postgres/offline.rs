@@ -21,6 +21,16 @@ impl Postgres {
         run_to_end(command.env("TZ", "UTC"), "").map(drop)
     }
 
+    /// Compares a backup's files with its manifest, and reads the WAL that it needs.
+    pub fn verify_backup(&self) -> Result<()> {
+        let mut command = self.program("pg_verifybackup", Signal::SIGKILL);
+        // These are not used, and so may have been edited, or added as some systems keep them apart.
+        for settings in ["postgresql.conf", "pg_hba.conf", "pg_ident.conf", "conf.d"] {
+            command.args(["--ignore", settings]);
+        }
+        run_to_end(command.arg("--quiet").arg(self.dir.shared_path(INCOMING)), "").map(drop)
+    }
+
     /// Runs a script with PostgreSQL in single-user mode, after any recovery that is due. A
     /// command ends at a semicolon and an empty line. Returns the values that it selected.
     pub fn run_script(&self, database: &str, script: &str) -> Result<Vec<String>> {

@@ -15,6 +15,14 @@ const SURVEY: &str = include_str!("survey.sql");
 const TABLES: &str = "SELECT oid FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p'
     AND relnamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema', 'interlock')";
 
+/// Lists what `CREATE` would have refused in a group, as obstacles. It needs the extension.
+const REFUSALS: &str = "
+    CREATE FUNCTION pg_temp.obstacle(oid) RETURNS text AS 'interlock', 'interlock_obstacle' LANGUAGE c STRICT;\n
+    SELECT format('!%s: %s', pg_describe_object(tableoid, oid, 0), obstacle)
+    FROM (SELECT tableoid, oid, pg_temp.obstacle(oid) FROM pg_class
+          WHERE relkind IN ('i', 'I', 'p') AND oid >= 16384 AND relpersistence = 'p'
+          OFFSET 0) _ WHERE obstacle <> ''";
+
 /// Whatever tied the copy to the server it came from.
 const TIES: [&str; 4] =
     ["standby.signal", "recovery.signal", "postgresql.auto.conf", "backup_manifest"];
@@ -32,20 +40,29 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
         // Made afresh, so that all of it is given to PostgreSQL's user below.
         files::remove(&incoming)?;
         files::copy_tree(source, &incoming)?;
+        if is_untouched_backup(&incoming) {
+            dir.make_private(INCOMING)?;
+            postgres.verify_backup().map_err(|why| refuse(&format!("it is damaged: {why}")))?;
+        }
         TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
         files::remove(&incoming.join("pg_replslot"))?;
         files::make_dir(&incoming.join("pg_replslot"), 0o700)?;
         dir.make_private(INCOMING)?;
 
         let run = |script: &str| postgres.run_script(&config.database, script);
-        let findings = run(SURVEY)?;
-        let obstacles: Vec<_> = findings.iter().filter_map(|it| it.strip_prefix('!')).collect();
-        if !obstacles.is_empty() {
-            return Err(refuse(&format!("\n  {}", obstacles.join("\n  "))));
-        }
+        let survey = |script: &str| {
+            let findings = run(script)?;
+            let obstacles: Vec<_> = findings.iter().filter_map(|it| it.strip_prefix('!')).collect();
+            match obstacles.is_empty() {
+                true => Ok(findings),
+                false => Err(refuse(&format!("\n  {}", obstacles.join("\n  ")))),
+            }
+        };
+        let findings = survey(SURVEY)?;
         if run("SELECT 1 FROM pg_extension WHERE extname = 'interlock'")?.is_empty() {
             run(&format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION"))?;
             run(EXTENSION_SQL)?;
+            survey(REFUSALS)?;
             // One transaction each, because there may be more tables than room for locks.
             let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
             run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
@@ -54,6 +71,12 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
         run("UPDATE interlock.applied SET position = 0")?;
         Ok(findings)
     })
+}
+
+/// A server that has run on a backup renames its label, and leaves a manifest that no longer fits.
+fn is_untouched_backup(dir: &Path) -> bool {
+    let has = |name| dir.join(name).exists();
+    has("backup_manifest") && (has("backup_label") || !has("backup_label.old"))
 }
 
 fn obstacle_in_files(source: &Path) -> Option<&'static str> {

@@ -5,9 +5,47 @@ SELECT finding FROM (
                   getdatabaseencoding())
     WHERE getdatabaseencoding() <> 'UTF8'
   UNION ALL
-    SELECT format('!table %s is unlogged, so a crash would empty it on one member; '
-                  'ALTER it SET LOGGED or drop it', oid::regclass)
-    FROM pg_class WHERE relkind = 'r' AND relpersistence = 'u'
+    SELECT format('!%s is unlogged, so a crash would reset it on one member; '
+                  'ALTER it SET LOGGED or drop it', pg_describe_object(tableoid, oid, 0))
+    FROM pg_class WHERE relkind IN ('r', 'S') AND relpersistence = 'u'
+  UNION ALL
+    SELECT format('!table %s has access method %I, and only the heap is replicated', c.oid::regclass, amname)
+    FROM pg_class c JOIN pg_am m ON m.oid = relam
+    WHERE relkind IN ('r', 'm') AND amhandler <> 'heap_tableam_handler'::regproc
+  UNION ALL
+    SELECT format('!event trigger %I would fire on every member; ALTER it ENABLE or DISABLE', evtname)
+    FROM pg_event_trigger WHERE evtenabled IN ('A', 'R')
+  UNION ALL
+    SELECT format('!trigger %I on %s has a name that is kept for internal triggers; rename it',
+                  tgname, tgrelid::regclass)
+    FROM pg_trigger WHERE NOT tgisinternal AND tgname ~ '^(interlock_capture|RI_ConstraintTrigger)_'
+  UNION ALL
+    SELECT format('!range type %s has a subtype_diff that is not written in C; define it without',
+                  rngtypid::regtype)
+    FROM pg_range JOIN pg_proc p ON p.oid = rngsubdiff JOIN pg_language l ON l.oid = prolang
+    WHERE lanname NOT IN ('internal', 'c')
+  UNION ALL
+    SELECT format('!function %s is built-in %s under another name, and would act on one member only; '
+                  'write it in SQL', p.oid::regprocedure, prosrc)
+    FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+    WHERE p.oid >= 16384 AND lanname = 'internal'
+      AND prosrc ~ '^(nextval_oid|setval3?_oid|currval_oid|lastval|pg_notify|pg_(try_)?advisory_.*)$'
+  UNION ALL
+    SELECT format('!the database has setting %s, which every member would need the files for; RESET it',
+                  setting)
+    FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+    WHERE datname = current_database() AND setrole = 0 AND setting ~* '^\w+_preload_libraries='
+  UNION ALL
+    SELECT format('!role %s has setting %s, which only the database may have; RESET it',
+                  setrole::regrole, setting)
+    FROM pg_db_role_setting, unnest(setconfig) setting
+    WHERE setrole <> 0 AND setting ~* '^interlock\.locking='
+  UNION ALL
+    -- In a group's own backup, an invalid index has a record of how far it got.
+    SELECT format('!index %s is invalid, and members would finish it apart; REINDEX it or drop it', oid::regclass)
+    FROM pg_index JOIN pg_class ON oid = indexrelid
+    WHERE NOT indisvalid AND relkind = 'i' AND relpersistence = 'p'
+      AND NOT EXISTS (SELECT FROM pg_extension WHERE extname = 'interlock')
   UNION ALL
     SELECT format('!subscription %I would write behind the group''s back; drop it', subname)
     FROM pg_subscription

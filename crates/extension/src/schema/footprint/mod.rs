@@ -1,6 +1,7 @@
 //! Finds what a statement has read and written in the catalogs, so that it conflicts only with
 //! changes to those. README.md, beside this directory, has the argument.
 
+mod namesakes;
 mod reach;
 mod rows;
 mod subjects;
@@ -111,8 +112,9 @@ impl Trace {
             |row: &Row| removed.iter().all(|it| (it.catalog, it.oid(1)) != (ROLE, row.oid(1)));
         let creates_role = added.iter().any(|row| row.catalog == ROLE && is_new(row));
         let changed = footprint.written.iter().take(waiting::LOCKS_MAX).map(Subject::key).collect();
+        let namesakes = namesakes::of(&edit.difference);
         Self {
-            outline: Outline { changed, ..edit.outline() },
+            outline: Outline { changed, namesakes, ..edit.outline() },
             footprint,
             seen,
             covered,
@@ -158,6 +160,7 @@ pub fn before_replay(outline: &Outline) -> Mark {
 
 /// Fails a replay that has not taken the names that its origin did, or depends on other objects.
 pub fn verify(mark: Mark, outline: &Outline) {
+    namesakes::align(&outline.namesakes, || Edit::since(mark).difference);
     if Edit::since(mark).outline().digest != outline.digest {
         claims::lose_to_schema_change();
     }
@@ -232,7 +235,9 @@ impl Edit {
     fn outline(&mut self) -> Outline {
         let [taken, freed] = self.names();
         let needed = self.subjects_of(self.dependencies());
-        Outline::new(&taken, &freed, &needed)
+        let outline = Outline::new(&taken, &freed, &needed);
+        let foreign_keys = namesakes::digest_of_foreign_keys(&self.difference);
+        Outline { digest: outline.digest.wrapping_add(foreign_keys), ..outline }
     }
 }
 

@@ -107,6 +107,8 @@ fn claims_of(
     let aborted = match step {
         Enforce => Some(keys::unchecked(table_key)),
         Restart => Some(table_key),
+        // A write set in flight may hold its name, as a `regclass` value.
+        Drop => Some(keys::CATALOG),
         Disable if shapes_reference_keys(index.0.oid, table.0.oid) => Some(table_key),
         _ => None,
     };

@@ -1,0 +1,95 @@
+//! Has other libraries, such as `tcn`, notify the group.
+//!
+//! Code in C calls `Async_Notify`, where PostgreSQL has no hook, and the rollback at the hand-off
+//! would throw its notifications away. So each library's link to that function is pointed at ours.
+
+use std::ffi::{c_char, c_int, c_void};
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
+use rustc_hash::{FxBuildHasher, FxHashSet};
+
+use super::notify;
+use crate::backend::{Local, text};
+use crate::constant;
+use crate::schema::catalog;
+
+/// The files that hold functions which this backend has come to call.
+static KNOWN: Local<FxHashSet<String>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
+
+/// PostgreSQL is about to look up a function that is not built in.
+pub fn before_look_up(function: Oid) {
+    let Some(file) = file_of(function) else { return };
+    if file == "interlock" || KNOWN.with(|known| known.contains(&file)) {
+        return;
+    }
+    let name = crate::schema::tree::c_text(&file);
+    // SAFETY: PostgreSQL is about to load this file itself. Every library has this function.
+    let inside = unsafe {
+        pg_sys::load_external_function(name, c"Pg_magic_func".as_ptr(), true, catalog::null())
+    };
+    for link in links_of(inside.addr()) {
+        // SAFETY: it holds the address of a function with the same signature as ours.
+        if let Err(error) = unsafe { constant::replace(link, (notify_group as *const ()).addr()) } {
+            pgrx::error!("could not intercept the notifications of library \"{file}\": {error}");
+        }
+    }
+    KNOWN.with(|known| known.insert(file));
+}
+
+/// The library of a function in C.
+fn file_of(function: Oid) -> Option<String> {
+    catalog::function(function).filter(|it| it.prolang == catalog::C_LANGUAGE)?;
+    let cache = SysCacheIdentifier::PROCOID;
+    // SAFETY: the row is pinned while its column, which is text, is copied.
+    catalog::with_row(cache, function, |row| unsafe {
+        let (column, mut is_null) = (pg_sys::Anum_pg_proc_probin as _, false);
+        let file = pg_sys::SysCacheGetAttr(cache as _, row, column, &mut is_null);
+        (!is_null).then(|| text(pg_sys::text_to_cstring(file.cast_mut_ptr())).to_owned())
+    })?
+}
+
+/// The words that lead to `Async_Notify` in the data of the library that holds this address.
+/// PostgreSQL has all links resolved as it loads a library.
+fn links_of(address: usize) -> Vec<*const usize> {
+    unsafe extern "C-unwind" {
+        fn Async_Notify(channel: *const c_char, payload: *const c_char);
+    }
+    type Search = (usize, Vec<*const usize>);
+    unsafe extern "C" fn visit(
+        it: *mut libc::dl_phdr_info,
+        _: usize,
+        search: *mut c_void,
+    ) -> c_int {
+        // SAFETY: the loader describes a library, whose segments are mapped and readable.
+        unsafe {
+            let (it, (address, links)) = (&*it, &mut *search.cast::<Search>());
+            let headers = std::slice::from_raw_parts(it.dlpi_phdr, it.dlpi_phnum.into());
+            let segments = headers.iter().filter(|it| it.p_type == libc::PT_LOAD).map(|header| {
+                let start = (it.dlpi_addr + header.p_vaddr) as usize;
+                (start..start + header.p_filesz as usize, header.p_flags & libc::PF_W != 0)
+            });
+            let own = (notify_group as *const ()).addr();
+            let holds = |address| segments.clone().any(|it| it.0.contains(address));
+            if holds(&*address) && !holds(&own) {
+                let word = size_of::<usize>();
+                let data = segments.filter(|it| it.1).map(|it| it.0);
+                let words = data.flat_map(|it| it.start.div_ceil(word)..it.end / word);
+                let words = words.map(|at| std::ptr::with_exposed_provenance::<usize>(at * word));
+                links.extend(words.filter(|&it| *it == (Async_Notify as *const ()).addr()));
+            }
+        }
+        0
+    }
+    let mut search: Search = (address, Vec::new());
+    // SAFETY: `search` outlives the call.
+    unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
+    search.1
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn notify_group(channel: *const c_char, payload: *const c_char) {
+    // SAFETY: each is a C string, or null.
+    let [channel, payload] = [channel, payload].map(|it| unsafe { it.as_ref().map(|_| text(it)) });
+    notify::record(channel.unwrap_or_default(), payload.unwrap_or_default());
+}

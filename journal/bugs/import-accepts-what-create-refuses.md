@@ -1,0 +1,16 @@
+# An imported database sold a seat twice, and repeated ticket numbers
+
+**State:** mended
+
+**Scripts:** `imported-hash-partitions-break-a-primary-key.py`, `imported-unlogged-sequence-repeats-numbers.py`
+
+**How it showed.** `init --from` accepted partitions by the hash of an enum, and an unlogged sequence.
+
+**Cause.** The refusals ran only on new objects.
+
+**Fix.** Every imported index and partitioned table passes the very checks that `CREATE` runs (`schema/imported.rs`). The survey names the rest: unlogged sequences, other table access methods,
+event triggers that fire on replicas, reserved names of triggers, a `subtype_diff` in SQL, aliases of the functions that we replace, settings that a group refuses, and invalid indexes.
+
+**Test.** `operations::import::what_a_group_would_not_create_is_not_imported`.
+
+**Cost.** Such a database must be changed before it is imported. `init` reads each table that has an index with a limit on its values.

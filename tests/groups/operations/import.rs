@@ -1,0 +1,124 @@
+//! `interlock init --from`: what a database keeps as it becomes a group's, and what is refused.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use interlock_tests::{Group, Machine, MemberId, Output, State, interlock, run, scratch_dir};
+
+use super::operator::plain_postgres;
+
+/// Runs `init` on a plain PostgreSQL whose superuser has run `sql`.
+fn import(sql: &str) -> (Machine, Output) {
+    let scratch = scratch_dir();
+    let plain = scratch.path().join("plain");
+    fs::create_dir(&plain).unwrap();
+    fs::set_permissions(&plain, fs::Permissions::from_mode(0o700)).unwrap();
+    if nix::unistd::geteuid().is_root() {
+        run(Command::new("chown").arg("postgres:").arg(&plain)).succeeds();
+    }
+    plain_postgres(&plain, "initdb", &["--no-sync", "--encoding=UTF8", "--locale=C"], "");
+    // Until a server has run, single-user mode would give out the OIDs of built-in objects.
+    plain_postgres(&plain, "pg_resetwal", &["-o", "16384", plain.to_str().unwrap()], "");
+    let owner = "CREATE ROLE app LOGIN PASSWORD 'secret';\n\nCREATE DATABASE interlock OWNER app";
+    for (database, script) in [("postgres", owner), ("interlock", sql)] {
+        let arguments = ["--single", "-j", "-F", "-c", "exit_on_error=on", database];
+        plain_postgres(&plain, "postgres", &arguments, script);
+    }
+    let machine = Machine::bare();
+    let output = machine.init(&["--from", plain.to_str().unwrap()]);
+    (machine, output)
+}
+
+fn start(sql: &str) -> Machine {
+    let (mut machine, output) = import(sql);
+    output.succeeds();
+    machine.start();
+    machine.wait_for_state(State::Online);
+    machine
+}
+
+#[test]
+fn what_called_a_function_that_we_replace_calls_ours() {
+    let machine = start(
+        "SET ROLE app; CREATE TABLE booking (seat serial PRIMARY KEY);
+         CREATE RULE tell AS ON INSERT TO booking DO ALSO SELECT pg_notify('sold', 'one');
+         CREATE VIEW free AS SELECT seat FROM booking WHERE pg_try_advisory_xact_lock(seat);
+         CREATE FUNCTION kick(pid int) RETURNS bool RETURN pg_terminate_backend(pid);
+         CREATE OPERATOR ## (FUNCTION = nextval, RIGHTARG = regclass);
+         CREATE VIEW drawn AS SELECT ## 'booking_seat_seq'",
+    );
+    let session = machine.session("secret");
+    session.run("LISTEN sold");
+    session.run("INSERT INTO booking DEFAULT VALUES");
+    assert_eq!(
+        session.run("TABLE free; TABLE drawn; SELECT ## 'booking_seat_seq'"),
+        ["1", "2", "3"]
+    );
+    assert_eq!(session.run("SELECT lastval(); SELECT kick(1)"), ["3", "f"]);
+    interlock_tests::wait_until("it is heard", || session.notifications() == ["sold:one"]);
+    machine.interlock(&["check"]).succeeds();
+}
+
+#[test]
+fn every_role_has_the_rights_that_it_had() {
+    let machine = start(
+        "ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO app;
+         ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO app;
+         ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC;
+         REVOKE EXECUTE ON FUNCTION pg_notify, pg_terminate_backend, pg_advisory_lock(int8) FROM PUBLIC;
+         GRANT EXECUTE ON FUNCTION pg_advisory_lock(int8) TO app",
+    );
+    let app = machine.session("secret");
+    for forbidden in [
+        "TABLE interlock.voided",
+        "TABLE interlock.applied",
+        "CREATE TABLE interlock.own ()",
+        "SELECT pg_notify('a', 'b')",
+        "SELECT pg_terminate_backend(1)",
+    ] {
+        app.fails(forbidden, "42501");
+    }
+    app.run("SELECT pg_advisory_lock(1), pg_advisory_unlock(1), interlock.position()");
+    assert_eq!(app.number("SELECT count(*) FROM pg_default_acl WHERE defaclrole = 10"), 3);
+    let granted = "SELECT objid::regprocedure FROM pg_shdepend WHERE classid = 'pg_proc'::regclass";
+    assert_eq!(app.value(granted), "pg_advisory_lock(bigint)");
+}
+
+#[test]
+fn what_a_group_would_not_create_is_not_imported() {
+    let refusal = |sql, names: &[&str]| {
+        let output = import(sql).1;
+        names.iter().for_each(|name| assert!(output.stderr.contains(name), "{name}: {output:?}"));
+        output.fails_with("cannot found a group");
+    };
+    refusal(
+        "CREATE UNLOGGED SEQUENCE ticket_number;
+         CREATE FUNCTION note() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+         CREATE EVENT TRIGGER noting ON ddl_command_end EXECUTE FUNCTION note();
+         ALTER EVENT TRIGGER noting ENABLE ALWAYS",
+        &["sequence public.ticket_number is unlogged", "event trigger noting would fire"],
+    );
+    refusal(
+        "CREATE TYPE route AS ENUM ('north');
+         CREATE TABLE booking (route route) PARTITION BY HASH (route);
+         CREATE TABLE registry (it regclass, fare numeric); CREATE UNIQUE INDEX by_oid ON registry ((it::oid::int8));
+         CREATE INDEX by_fare ON registry USING brin (fare numeric_minmax_multi_ops)",
+        &["table public.booking: cannot partition", "index public.by_oid", "index public.by_fare"],
+    );
+}
+
+#[test]
+fn a_damaged_backup_is_not_restored() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE booking AS SELECT generate_series(1, 1000) AS seat");
+    group.superuser(1).run("CHECKPOINT");
+    let file = group.session(1).value("SELECT pg_relation_filepath('booking')");
+    let machine = Machine::bare();
+    let (backup, config) = (machine.path("backup"), group.dev().config_path(MemberId(1)));
+    let backup_name = backup.to_str().unwrap();
+    interlock(&["backup", backup_name, "--config", config.to_str().unwrap()]).succeeds();
+    // No checksum of a page shows that a table has lost its end.
+    fs::File::options().write(true).open(backup.join(file)).unwrap().set_len(8192).unwrap();
+    machine.init(&["--from", backup_name]).fails_with("it is damaged");
+}
