@@ -22,6 +22,8 @@ pub struct Machine {
     member: Option<Child>,
     /// Where the operator keeps the key of the group that this machine has joined.
     authority_key: OnceLock<PathBuf>,
+    /// A directory of compiled locales, which come before the system's.
+    pub locales: Option<PathBuf>,
     _reservation: Reservation,
 }
 
@@ -33,7 +35,14 @@ impl Machine {
         let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
         let dir = dir.prefix("interlock-test-").permissions(private).tempdir();
         let dir = dir.expect("could not create a temporary directory");
-        Self { dir, ports, member: None, authority_key: OnceLock::new(), _reservation: reservation }
+        Self {
+            dir,
+            ports,
+            member: None,
+            authority_key: OnceLock::new(),
+            locales: None,
+            _reservation: reservation,
+        }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -58,6 +67,7 @@ impl Machine {
     fn command(&self) -> Command {
         let mut command = Command::new(executable());
         command.env("INTERLOCK_CONFIG", self.path("interlock.toml")).current_dir(self.dir.path());
+        command.envs(self.locales.as_ref().map(|path| ("LOCPATH", path)));
         command
     }
 

@@ -100,6 +100,8 @@ pub struct Statement {
     pub digests: Vec<Digest>,
     /// The extensions that it created or updated, each with the version that it left.
     pub extensions: Vec<(String, String)>,
+    /// The locales and time zones that it depends on, each with its fingerprint at the origin.
+    pub locales: Vec<(String, String)>,
     /// What it did to the catalogs. A statement that only sets a role's login has none.
     pub outline: Option<Outline>,
 }

@@ -11,6 +11,8 @@ use crate::error::{fail, refuse};
 pub static DATABASE: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 pub static MEMBER_ID: GucSetting<i32> = GucSetting::<i32>::new(0);
 pub static WRITE_SET_KB_MAX: GucSetting<i32> = GucSetting::<i32>::new(64 << 20);
+/// PostgreSQL's queue holds 8 GB. The rest is room for what comes while a listener is being ended.
+pub static LISTENER_LAG_KB_MAX: GucSetting<i32> = GucSetting::<i32>::new(6 << 20);
 pub static PORTABLE_TYPES: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 static APPLIER: GucSetting<bool> = GucSetting::<bool>::new(false);
 static LOAD_BALANCE: GucSetting<LoadBalance> = GucSetting::<LoadBalance>::new(LoadBalance::Auto);
@@ -52,6 +54,16 @@ pub fn define() {
         i32::MAX,
         GucContext::Postmaster,
         GucFlags::default(),
+    );
+    GucRegistry::define_int_guc(
+        c"interlock.listener_lag_max",
+        c"The most notifications that may wait for one listener. Past it, its session is ended.",
+        c"",
+        &LISTENER_LAG_KB_MAX,
+        64,
+        6 << 20,
+        GucContext::Sighup,
+        GucFlags::UNIT_KB,
     );
     GucRegistry::define_int_guc(
         c"interlock.write_set_max",

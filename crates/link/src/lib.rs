@@ -17,6 +17,7 @@
 
 mod ask;
 mod batch;
+mod locales;
 mod lock;
 mod report;
 
@@ -25,6 +26,7 @@ pub use ask::{
     SessionAsk,
 };
 pub use batch::{Attempt, Batch, Changes, Fragment};
+pub use locales::LOCALES_IN_USE_SQL;
 pub use lock::{
     Grant, LOCK_SOCKET_NAME, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockListing,
     LockMode, LockRefusal, LockRelease, LockRequest, LockScope, WaitPolicy,

@@ -221,16 +221,17 @@ impl Supervisor {
         self.start_postgres().await?;
         let server = self.server.as_mut().expect("PostgreSQL has started");
         let replicating = async {
+            crate::locales::check(&member).await?;
             let config = wiring::replicator(&member);
             let replicator =
                 match Replicator::start(config, peer.clone(), wiring::hooks(&member)).await {
                     Ok(replicator) => replicator,
-                    Err(failure) => return failure,
+                    Err(failure) => return Ok(failure),
                 };
             member.replace_replicator(Some(replicator.clone()));
             member.gateway.attach(replicator.clone());
             member.serve();
-            replicator.failed().await
+            Ok::<_, Error>(replicator.failed().await)
         };
         let silent = |silent| match silent {
             true => member.enter(State::Stopped, "PostgreSQL is not answering"),
@@ -240,7 +241,10 @@ impl Supervisor {
             cause = server.ended() => postgres_trouble("PostgreSQL crashed", cause),
             hang = watch_for_hang(&member.postgres, silent) => Trouble::Passing(hang),
             never = space_checkpoints(&member.postgres, &member.config) => match never {},
-            failure = replicating => self.replicator_trouble(&failure),
+            failure = replicating => match failure {
+                Ok(failure) => self.replicator_trouble(&failure),
+                Err(error) => Trouble::Passing(error.to_string()),
+            },
         })
     }
 

@@ -146,3 +146,17 @@ fn code_in_c_notifies_every_member() {
         assert_eq!(listener.notifications(), [r#"tcn:"fare",I,"id"='2'"#, "marker:"]);
     }
 }
+
+#[test]
+fn a_listener_that_lets_notifications_pile_up_is_ended_and_the_others_miss_none() {
+    let group = Group::start_with(1, &["postgres.settings.interlock.listener_lag_max=64"]);
+    let [sender, eager, stuck] = [(); 3].map(|()| group.session(1));
+    eager.run("LISTEN sold");
+    stuck.run("LISTEN sold");
+    stuck.run("BEGIN; SELECT 1");
+    for count in 1..=20 {
+        sender.run("SELECT pg_notify('sold', repeat('x', 7900))");
+        wait_until("it has been heard", || eager.notifications().len() == count);
+    }
+    wait_until("the other is ended", || stuck.client().is_closed());
+}

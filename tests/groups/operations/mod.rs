@@ -4,6 +4,7 @@ mod alerts;
 mod certificates;
 mod haproxy;
 mod import;
+mod locales;
 mod operator;
 mod stalls;
 mod status_page;

@@ -5,6 +5,7 @@
 
 mod btree;
 mod copy;
+mod listeners;
 mod parser;
 mod relations;
 mod statistics;
@@ -15,6 +16,7 @@ use pgrx::pg_sys::{self, Oid};
 
 pub use self::btree::*;
 pub use self::copy::*;
+pub use self::listeners::listeners_behind;
 pub use self::parser::*;
 pub use self::relations::*;
 pub use self::statistics::*;

@@ -109,13 +109,15 @@ pub fn create_concurrently(utility: &Utility) {
         refusals::check_operator_classes(&[index]);
         refusals::check_numbered_objects(&text);
         let trace = Trace::since(mark, seen, footprint::Covered::default(), &text, tree, &[]);
-        Some((Class::of(index)?.name(), Class::of(catalog::table_of(index))?.name(), trace))
+        let locales = super::locales::fingerprints_for(&text, &[index]);
+        let table = Class::of(catalog::table_of(index))?.name();
+        Some((Class::of(index)?.name(), table, trace, locales))
     };
-    let Some((index, table, trace)) = rehearse() else { return };
+    let Some((index, table, trace, locales)) = rehearse() else { return };
 
     let mut late_claims = trace.claims();
     late_claims.push((seen, Claim::exclusive(table.key())));
-    let statement = Statement { outline: Some(trace.outline), ..describe(text, tree) };
+    let statement = Statement { outline: Some(trace.outline), locales, ..describe(text, tree) };
     let change = Change::Schema(Schema::Statement(Box::new(statement)));
     let (snapshot, fence) = (seen, transaction::fence());
     let job = Some(transaction::job_spec("CREATE INDEX"));

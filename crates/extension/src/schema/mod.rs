@@ -16,6 +16,7 @@ mod in_flight;
 mod index;
 mod index_storage;
 mod kinds;
+mod locales;
 pub mod lock_transfer;
 mod maintenance;
 mod online;

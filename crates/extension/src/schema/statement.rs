@@ -96,6 +96,7 @@ pub fn define(utility: &Utility) {
     statement.outline = trace.as_ref().map(|it| it.outline.clone());
     statement.extensions = installed.map(|it| it.changes(original)).unwrap_or_default();
     roles::conceal_password(&mut statement, parsed);
+    statement.locales = super::locales::fingerprints_for(&statement.text, &effects.created);
     let reloaded = record_values(&mut statement, original, &targets, before, &effects);
     push_with_rows(statement, &reloaded, &effects);
 

@@ -54,6 +54,7 @@ pub fn describe(text: String, tree: Tree) -> Statement {
             skips_calls: false,
             digests: Vec::new(),
             extensions: Vec::new(),
+            locales: Vec::new(),
             outline: None,
         }
     }

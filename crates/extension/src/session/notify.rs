@@ -13,16 +13,12 @@ use rustc_hash::FxHashSet;
 use super::unbound;
 use crate::backend::Local;
 use crate::error::fail;
-use crate::settings::is_client;
-use crate::transaction;
+use crate::settings::{LISTENER_LAG_KB_MAX, is_client};
+use crate::{compat, transaction};
 
 /// PostgreSQL's limits. They are checked here because an entry that certifies must apply.
 const CHANNEL_BYTES_MAX: usize = pg_sys::NAMEDATALEN as usize - 1;
 const PAYLOAD_BYTES_MAX: usize = (pg_sys::BLCKSZ - pg_sys::NAMEDATALEN - 128) as usize - 1;
-
-/// How full PostgreSQL's 8 GB queue may get behind a listener that does not read. Past this the
-/// member drops notifications, since a full queue would stop its applier.
-const QUEUE_SHARE_MAX: f64 = 0.75;
 
 /// What one transaction's notifications may take. Every member holds them in memory.
 const PENDING_BYTES_MAX: usize = 256 << 20;
@@ -37,8 +33,8 @@ struct Pending {
 
 static PENDING: Local<Vec<Pending>> = Local::new(Vec::new());
 
-/// Whether the queue had room when this applier's transaction first looked.
-static HAS_ROOM: Local<Option<bool>> = Local::new(None);
+/// Whether this applier's transaction has looked at the queue.
+static HAS_MADE_ROOM: Local<bool> = Local::new(false);
 
 pub(super) fn record(channel: &str, payload: &str) {
     // SAFETY: a plain global.
@@ -76,7 +72,7 @@ pub(super) fn roll_back_to(savepoint: pg_sys::SubTransactionId) {
 
 pub(super) fn clear() {
     PENDING.set(Vec::new());
-    HAS_ROOM.set(None);
+    HAS_MADE_ROOM.set(false);
 }
 
 pub(super) fn add_to_write_set() {
@@ -99,24 +95,20 @@ pub(super) fn add_to_write_set() {
 pub fn apply(notification: &Notification) {
     let string = |text| CString::new(text).expect("text from PostgreSQL holds no NUL");
     let (channel, payload) = (string(notification.channel), string(notification.payload));
-    if has_room() {
-        // SAFETY: it copies its strings.
-        unsafe { unbound::Async_Notify(channel.as_ptr(), payload.as_ptr()) };
+    // Once in a transaction, since nothing enters the queue before the commit.
+    if !HAS_MADE_ROOM.with(|it| std::mem::replace(it, true)) {
+        make_room();
     }
+    // SAFETY: it copies its strings.
+    unsafe { unbound::Async_Notify(channel.as_ptr(), payload.as_ptr()) };
 }
 
-/// Looks once in a transaction, since nothing enters the queue before the commit.
-fn has_room() -> bool {
-    let has_room = HAS_ROOM.get().unwrap_or_else(|| {
-        // SAFETY: the function takes no arguments.
-        let usage =
-            unsafe { pgrx::direct_function_call::<f64>(pg_sys::pg_notification_queue_usage, &[]) };
-        let is_full = usage.is_some_and(|usage| usage > QUEUE_SHARE_MAX);
-        if is_full {
-            pgrx::warning!("dropped a notification, because a listener has let the queue fill up");
-        }
-        !is_full
-    });
-    HAS_ROOM.set(Some(has_room));
-    has_room
+/// Ends the listeners that are too far behind. They would fill PostgreSQL's 8 GB queue, and so stop
+/// the applier. A closed connection is how a listener learns that it may have missed something.
+fn make_room() {
+    for pid in compat::listeners_behind(LISTENER_LAG_KB_MAX.get() as u64 * 1024) {
+        pgrx::log!("ending process {pid}, which has let its notifications pile up");
+        // SAFETY: it is a backend's, which takes this signal as the order to end its session.
+        unsafe { libc::kill(pid, libc::SIGTERM) };
+    }
 }

@@ -196,6 +196,8 @@ pub struct Postgres {
     pub user: Option<String>,
     /// Unset, the library beside the executable or in `/usr/lib/interlock`.
     pub extension: Option<PathBuf>,
+    /// Rebuild all indexes at a start, if this machine's locales differ from the database's.
+    pub reindex_for_locales: bool,
     /// Laid over the settings that the member derives.
     pub settings: BTreeMap<String, toml::Value>,
 }

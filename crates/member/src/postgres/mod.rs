@@ -86,7 +86,7 @@ impl Postgres {
     pub fn program_as_caller(&self, name: &str, farewell: Signal) -> Command {
         let mut command = Command::new(self.bin_dir.join(name));
         // PG* variables and the locale would make members differ.
-        let kept = ["PATH", "LD_LIBRARY_PATH", "LD_PRELOAD"];
+        let kept = ["PATH", "LD_LIBRARY_PATH", "LD_PRELOAD", "LOCPATH"];
         command.env_clear().envs(std::env::vars_os().filter(|(n, _)| kept.iter().any(|k| n == k)));
         // In a group of its own, so that Ctrl-C reaches the member alone, which then drains.
         command.current_dir("/").process_group(0).stdin(Stdio::null());

@@ -40,14 +40,13 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
         // Made afresh, so that all of it is given to PostgreSQL's user below.
         files::remove(&incoming)?;
         files::copy_tree(source, &incoming)?;
-        if is_untouched_backup(&incoming) {
-            dir.make_private(INCOMING)?;
-            postgres.verify_backup().map_err(|why| refuse(&format!("it is damaged: {why}")))?;
-        }
-        TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
         files::remove(&incoming.join("pg_replslot"))?;
         files::make_dir(&incoming.join("pg_replslot"), 0o700)?;
         dir.make_private(INCOMING)?;
+        if is_untouched_backup(&incoming) {
+            postgres.verify_backup().map_err(|why| refuse(&format!("it is damaged: {why}")))?;
+        }
+        TIES.iter().try_for_each(|name| files::remove(&incoming.join(name)))?;
 
         let run = |script: &str| postgres.run_script(&config.database, script);
         let survey = |script: &str| {
