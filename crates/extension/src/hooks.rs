@@ -111,6 +111,7 @@ pub fn install() {
         pg_sys::RegisterResourceReleaseCallback(Some(resources_released), std::ptr::null_mut());
         pg_sys::RegisterSubXactCallback(Some(subtransaction_event), std::ptr::null_mut());
     }
+    schema::renames::watch();
 }
 
 #[pg_guard]

@@ -10,9 +10,10 @@ use std::ffi::{c_char, c_int, c_void};
 
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, GucSource};
-use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard};
 
 use crate::backend::Local;
+use crate::error::fail;
 use crate::settings::{builtin, is_client, reject};
 
 const SNAPSHOT_ISOLATION: c_int = pg_sys::XACT_REPEATABLE_READ as c_int;
@@ -33,6 +34,8 @@ static mut ASKED_BY_DEFAULT: c_int = READ_COMMITTED;
 
 static DEFAULT: Local<*const pg_sys::config_enum> = Local::new(std::ptr::null());
 
+static CURRENT: Local<*mut pg_sys::config_enum> = Local::new(std::ptr::null_mut());
+
 /// The level that the running transaction has named, if it has.
 static ASKED: Local<Option<c_int>> = Local::new(None);
 
@@ -51,6 +54,8 @@ pub fn enforce() {
             .map(|name| &mut *builtin(name).cast::<pg_sys::config_enum>());
         default.check_hook = Some(check_default);
         current.show_hook = Some(show_current);
+        current.assign_hook = Some(assign_current);
+        CURRENT.set(current);
         CHECK_TIMING.set(current.check_hook.replace(check_current));
         for setting in [&mut *default, current] {
             setting.boot_val = SNAPSHOT_ISOLATION;
@@ -152,8 +157,27 @@ unsafe extern "C-unwind" fn check_locking(
 #[pg_guard]
 unsafe extern "C-unwind" fn assign_locking(is_on: bool, _extra: *mut c_void) {
     if is_client() {
-        // SAFETY: plain globals.
-        unsafe { pg_sys::DefaultXactIsoLevel = granted(ASKED_BY_DEFAULT, is_on) };
+        // SAFETY: plain globals. The record lives as long as the process.
+        unsafe {
+            pg_sys::DefaultXactIsoLevel = granted(ASKED_BY_DEFAULT, is_on);
+            (*CURRENT.get()).reset_val = granted(READ_COMMITTED, is_on);
+        }
+    }
+}
+
+/// Keeps a transaction at the level that it has begun to work at, since its claims depend on that.
+/// A reset passes no check hook. A rollback also comes here, but not from a live transaction.
+#[pg_guard]
+unsafe extern "C-unwind" fn assign_current(level: c_int, _extra: *mut c_void) {
+    // SAFETY: these only read the transaction's state.
+    let is_too_late = unsafe {
+        level != pg_sys::XactIsoLevel
+            && pg_sys::IsTransactionState()
+            && (pg_sys::FirstSnapshotSet || pg_sys::IsSubTransaction())
+    };
+    if is_too_late && is_client() {
+        let message = "cannot reset the isolation level after a query or a savepoint";
+        fail(PgSqlErrorCode::ERRCODE_ACTIVE_SQL_TRANSACTION, message);
     }
 }
 

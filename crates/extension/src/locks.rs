@@ -55,6 +55,12 @@ struct State {
     has_advisory_locks: bool,
     /// The transaction is failing because its snapshot misses the last holder of one of them.
     is_late: bool,
+    /// When the client's message began that last asked for locks, and its first request.
+    message: (pg_sys::TimestampTz, u64),
+    /// The transaction is failing before its client has heard of the grants from this request on.
+    unheard_from: Option<u64>,
+    /// When the client's message began for which the locks were last found to stand.
+    checked_in: pg_sys::TimestampTz,
     /// How many requests hold locks for the session.
     session_requests: usize,
     /// The last release, until it is known to be done.
@@ -69,6 +75,9 @@ static STATE: Local<State> = Local::new(State {
     first_requests: Vec::new(),
     has_advisory_locks: false,
     is_late: false,
+    message: (0, 0),
+    unheard_from: None,
+    checked_in: 0,
     session_requests: 0,
     unconfirmed: None,
 });
@@ -98,11 +107,11 @@ fn last_ask() -> u64 {
     STATE.with(|state| state.last_ask)
 }
 
-/// Releases what the transaction has asked for since [`last_ask`] gave this number.
+/// Gives back, unused, what the transaction has asked for since [`last_ask`] gave this number.
 fn release_after(ask: u64) {
     STATE.with(|state| {
         state.first_requests.retain(|&(_, first)| first <= ask);
-        state.release(LockScope::Transaction, ask + 1..=state.last_ask);
+        state.release(LockScope::Transaction, ask + 1..=state.last_ask, false);
     });
 }
 
@@ -138,7 +147,7 @@ pub fn acquire_for_session(lock: Lock, policy: WaitPolicy) -> Option<(u64, Grant
 pub fn release_for_session(number: u64) {
     STATE.with(|state| {
         state.session_requests -= 1;
-        state.release(LockScope::Session, number..=number);
+        state.release(LockScope::Session, number..=number, true);
     });
 }
 
@@ -163,13 +172,16 @@ fn try_request(
     struct Open(LockScope, u64);
     impl Drop for Open {
         fn drop(&mut self) {
-            STATE.with(|state| state.release(self.0, self.1..=self.1));
+            STATE.with(|state| state.release(self.0, self.1..=self.1, false));
         }
     }
 
     let sent = STATE.with(|state| {
         let (owner, number, locks) = (state.owner(), state.last_ask + 1, locks.to_vec());
         let request = LockRequest { owner, number, scope, policy, locks };
+        if state.message.0 != message_start() {
+            state.message = (message_start(), number);
+        }
         state.send(&LockAsk::Acquire { request, timeout })
     });
     let number = sent.unwrap_or_else(|error| lose_connection(error));
@@ -220,7 +232,7 @@ fn raise_refusal(refusal: LockRefusal) -> ! {
 }
 
 /// A session cannot be told that it lost a lock in any other way than PostgreSQL's own: it ends.
-fn raise_lost() -> ! {
+pub fn raise_lost() -> ! {
     let detail = "This member lost touch with its group.";
     if STATE.with(|state| state.session_requests > 0) {
         let message = "terminating connection because its advisory lock was lost";
@@ -241,18 +253,50 @@ fn lose_connection(error: io::Error) -> ! {
     if holds_any { raise_lost() } else { fail_to_reach_member(error) }
 }
 
-/// Raises an error if the group may have taken this backend's advisory locks away. A write set is
-/// checked by the certifier too, but a client may act on a lock without writing.
-pub fn check_not_lost() {
+fn message_start() -> pg_sys::TimestampTz {
+    // SAFETY: it only reads a global.
+    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
+}
+
+/// Raises an error if the group may have taken any of this backend's locks away. A client may act
+/// on a lock without writing, and takes a statement's success to mean that it still has it.
+///
+/// Unless the check `is_exact`, it goes by as much of the log as the member has read. That is
+/// enough after a barrier, and before a verdict.
+pub fn check_not_lost(is_exact: bool) {
     let ask = |state: &mut State| {
-        let must_ask = state.session_requests > 0 || state.has_advisory_locks && state.holds_any();
-        must_ask.then(|| (state.send(&LockAsk::Registration), state.registration))
+        state.holds_any().then(|| {
+            let owner = state.owner();
+            (state.send(&LockAsk::Registration { owner, is_exact }), state.registration)
+        })
     };
     let Some((sent, granted_under)) = STATE.with(ask) else { return };
     let answer = wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error)));
     if granted_under.is_none() || answer != LockAnswer::Registration(granted_under) {
         raise_lost();
     }
+}
+
+/// Checks the locks that are older than the client's message, once for each message. A convoy's
+/// riders hear nothing before its verdict.
+pub fn before_statement(has_passed_barrier: bool) {
+    if STATE.with(|state| state.checked_in != message_start()) && !crate::convoy::is_running() {
+        check_not_lost(!has_passed_barrier);
+        STATE.with(|state| state.checked_in = message_start());
+    }
+}
+
+/// What a write set that is sent apart from the transaction must name, so that it loses if the
+/// backend's locks are lost. Its owner is nobody's, so its verdict releases none.
+pub fn registration() -> Option<HeldLocks> {
+    let owner = LockOwner { pid: std::process::id() as i32, serial: 0 };
+    held().map(|held| HeldLocks {
+        registration: held.registration,
+        owner,
+        last_request: 0,
+        confirms_release: false,
+        includes_advisory: false,
+    })
 }
 
 /// The locks that are held and wanted in the whole group.
@@ -316,8 +360,13 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
         let kept = state.first_requests.partition_point(|&(it, _)| it < subtransaction);
         if let Some(&(_, first)) = state.first_requests.get(kept) {
             state.first_requests.truncate(kept);
-            state.release(LockScope::Transaction, first..=state.last_ask);
+            let last = state.last_ask;
+            if let Some(unheard) = state.unheard_from {
+                state.release(LockScope::Transaction, unheard.max(first)..=last, false);
+            }
+            state.release(LockScope::Transaction, first..=last, !crate::convoy::is_running());
         }
+        state.unheard_from = None;
     });
 }
 
@@ -336,6 +385,14 @@ pub fn end() {
 /// release made the next waiter late too, a queue of them would never commit.
 pub fn note_late() {
     STATE.with(|state| state.is_late = true);
+}
+
+/// The client's statement is about to fail, because it got a lock too late for its snapshot. The
+/// client has done nothing under that statement's locks, so they make no other waiter late.
+pub fn note_unheard() {
+    STATE.with(|state| {
+        state.unheard_from = Some(state.message.1).filter(|_| state.message.0 == message_start());
+    });
 }
 
 /// Waits a while until the group knows of the releases so far, because our client may next tell
@@ -367,10 +424,14 @@ impl State {
     }
 
     /// If it cannot be sent, the connection is gone, and so are the locks.
-    fn release(&mut self, scope: LockScope, requests: RangeInclusive<u64>) {
+    fn release(&mut self, scope: LockScope, requests: RangeInclusive<u64>, were_used: bool) {
         if self.connection.is_some() {
-            let release =
-                LockRelease { owner: self.owner(), scope, requests, is_barrier: !self.is_late };
+            let release = LockRelease {
+                owner: self.owner(),
+                scope,
+                requests,
+                is_barrier: were_used && !self.is_late,
+            };
             self.unconfirmed = self.send(&LockAsk::Release(release)).ok();
         }
     }

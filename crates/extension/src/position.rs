@@ -143,6 +143,16 @@ pub fn of_statement() -> Position {
     })
 }
 
+/// The newest position whose schema changes have all been announced to other backends' caches.
+pub fn announced() -> Position {
+    before_unannounced(visible())
+}
+
+/// The position before a schema change that is committing, and has not yet been announced.
+pub fn announcing_after() -> Option<Position> {
+    Some(shared().announced.load(SeqCst)).filter(|&it| it != u64::MAX).map(Position)
+}
+
 /// A transaction may have worked with stale caches, and must then count as concurrent.
 fn before_unannounced(seen: Position) -> Position {
     seen.min(Position(shared().announced.load(SeqCst)))

@@ -104,19 +104,19 @@ pub struct LockRelease {
     pub owner: LockOwner,
     pub scope: LockScope,
     pub requests: RangeInclusive<u64>,
-    /// The next holder of an advisory lock among these must see all that was acknowledged before
-    /// now. Not so if a write set has claimed them, or if their transaction came too late to use them.
+    /// The next holder of one of these must see all that was acknowledged before now. Not so if a
+    /// commit has claimed them, or if their client can have done nothing under them.
     pub is_barrier: bool,
 }
 
 impl LockRelease {
     /// Ends the locks that last as long as a write set.
-    pub fn of_write_set(held: &HeldLocks) -> Self {
+    pub fn of_write_set(held: &HeldLocks, has_committed: bool) -> Self {
         Self {
             owner: held.owner,
             scope: LockScope::Transaction,
             requests: 0..=held.last_request,
-            is_barrier: false,
+            is_barrier: !has_committed,
         }
     }
 
@@ -134,8 +134,12 @@ pub enum LockAsk {
     },
     /// Answered with [`LockAnswer::Released`] once the lock manager has done it.
     Release(LockRelease),
-    /// Answered with [`LockAnswer::Registration`].
-    Registration,
+    /// Answered with [`LockAnswer::Registration`]. If it `is_exact`, the member first reads the log
+    /// as far as that reaches now, since it may have been evicted without its knowing.
+    Registration {
+        owner: LockOwner,
+        is_exact: bool,
+    },
     /// Answered with [`LockAnswer::Listing`].
     List,
     /// Answered once the verdict on the hand-off of this transaction of PostgreSQL's is visible.
@@ -157,7 +161,7 @@ pub enum LockAnswer {
     /// The request must be released, since it may keep some locks or still be in a queue.
     Refused(LockRefusal),
     Released,
-    /// The member's registration, unless it must assume that it has lost its locks.
+    /// The member's registration, unless the owner must assume that it has lost a lock.
     Registration(Option<Registration>),
     Listing(Vec<LockListing>),
     Decided(bool),
@@ -181,10 +185,11 @@ pub struct Grant {
     /// conflicts with a granted row lock, and the commit of any holder that it waited for. For an
     /// advisory lock it includes every commit that was acknowledged before.
     pub visible: Position,
-    /// None of those commits lies after this position, which may be much earlier. For an advisory
-    /// lock they are those acknowledged before its last release, and [`Position::FUTURE`] if that
-    /// was a moment ago.
+    /// None of those commits lies after this position, which may be much earlier.
     pub last_conflict: Position,
+    /// It covers all that was acknowledged before one of these locks was last released, other than
+    /// by a commit that claims it. It is no later than `last_conflict`.
+    pub released: Position,
     /// Whether another owner was in the way.
     pub has_waited: bool,
     /// If earlier grants named another, their locks are lost.

@@ -37,6 +37,11 @@ pub enum Report<'a> {
     Abandoned(Abandoned),
     /// The statement of a [`Waiter`] has been canceled, or has timed out. It goes on waiting.
     Canceled,
+    /// The running transaction has asked for synchronized reads, which the session has not.
+    Synchronized,
+    /// Whether the running statement's success would tell its client that it holds a lock or listens,
+    /// for which the session must keep this backend.
+    Pinning(bool),
 }
 
 /// What a batch was writing when it was rolled back, or what a migration had read before its lock.

@@ -213,7 +213,12 @@ impl Manager {
         // A member may have applied a commit, and released its locks, before it is certified here.
         let latest =
             self.links.values().map(|it| it.applied).fold(certifier.position(), Position::max);
-        for Decision { party, request, has_waited, outcome } in self.table.decisions.drain(..) {
+        for decision in std::mem::take(&mut self.table.decisions) {
+            let Some(released) = self.last_release(&decision) else {
+                self.table.decisions.push(decision);
+                continue;
+            };
+            let Decision { party, request, has_waited, outcome } = decision;
             let link = self.links.get_mut(&party.member).expect("parties go with their link");
             let (owner, number) = (party.owner, request.number);
             link.channel.send(match outcome {
@@ -224,14 +229,8 @@ impl Manager {
                         let known = is_known.then(|| last_commit(certifier, lock, link.applied));
                         known.flatten().unwrap_or(latest)
                     });
-                    let after = after.max().unwrap_or_default();
-                    let last_conflict = match request.locks[..] {
-                        [lock] if lock.mode.is_advisory() => {
-                            self.table.releases.last_conflict(party, lock)
-                        }
-                        _ => after,
-                    };
-                    ToProxy::Granted { owner, number, granted, has_waited, after, last_conflict }
+                    let after = after.fold(released, Position::max);
+                    ToProxy::Granted { owner, number, granted, has_waited, after, released }
                 }
                 Err(cycle) => ToProxy::Deadlock { owner, number, cycle },
             });
@@ -242,6 +241,18 @@ impl Manager {
                 send(member, Note { epoch, registration, body: Body::ToProxy(packet) });
             }
         }
+    }
+
+    /// A position that covers all that was acknowledged before the granted locks were last
+    /// released. The grant must wait while there is none.
+    fn last_release(
+        &self,
+        Decision { party, request, outcome, .. }: &Decision,
+    ) -> Option<Position> {
+        outcome.iter().flatten().try_fold(Position::default(), |latest, &index| {
+            let lock = request.locks[index as usize];
+            Some(latest.max(self.table.releases.last_conflict(*party, lock)?))
+        })
     }
 }
 
@@ -262,5 +273,59 @@ fn last_commit(certifier: &Certifier, lock: Lock, applied: Position) -> Option<P
             Some(last(Claim::exclusive(row))?.max(last(Claim::exclusive(reference()))?))
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlock_link::{LockAnswer, LockScope, WaitPolicy};
+    use interlock_writeset::{Key, LockOwner};
+
+    use super::*;
+    use crate::Proxy;
+
+    const MEMBER: MemberId = MemberId(1);
+
+    /// Passes notes both ways until there are none, and returns the answers.
+    fn exchange(proxy: &mut Proxy<()>, manager: &mut Manager, log: &Certifier) -> Vec<LockAnswer> {
+        manager.flush(log, |_, note| proxy.hear(note));
+        while let Some((_, note)) = proxy.next_note() {
+            manager.hear(MEMBER, note);
+            manager.flush(log, |_, note| proxy.hear(note));
+        }
+        proxy.take_answers().into_iter().map(|((), answer)| answer).collect()
+    }
+
+    /// The manager may be behind, so what it has certified is not enough.
+    #[test]
+    fn a_grant_waits_for_all_that_was_acknowledged_before_the_last_release() {
+        for mode in [LockMode::AdvisoryExclusive, LockMode::Update, LockMode::StrongTable] {
+            let (mut log, mut proxy) = (Certifier::default(), Proxy::new(MEMBER, 1));
+            log.change_roster(MEMBER, RosterCommand::Register { life: 1 });
+            let registration = log.roster().registration_of(MEMBER, 1).unwrap();
+            log.change_roster(MEMBER, RosterCommand::TakeOver { registration, from: None });
+            proxy.follow(log.roster());
+            proxy.set_applied(log.position());
+            let mut manager = Manager::new(log.position(), log.roster());
+            let (scope, policy) = (LockScope::Transaction, WaitPolicy::Block);
+            let [first, next] = [1, 2].map(|pid| LockOwner { pid, serial: 1 });
+            for owner in [first, next] {
+                let locks = vec![Lock { key: Key::from_hash(2), mode }];
+                proxy.acquire(LockRequest { owner, number: 1, scope, policy, locks }, ());
+            }
+            let mut answers = exchange(&mut proxy, &mut manager, &log);
+            assert!(manager.wants_read_index());
+            manager.date_releases(log.position());
+            answers.extend(exchange(&mut proxy, &mut manager, &log));
+            assert_eq!(answers.len(), 1);
+
+            proxy.release(LockRelease { owner: first, scope, requests: 1..=1, is_barrier: true });
+            assert_eq!(exchange(&mut proxy, &mut manager, &log), []);
+            assert!(manager.wants_read_index());
+            manager.date_releases(Position(9));
+            assert_eq!(exchange(&mut proxy, &mut manager, &log), []);
+            proxy.set_applied(Position(9));
+            assert!(matches!(proxy.take_answers()[..], [((), LockAnswer::Granted(_))]));
+        }
     }
 }

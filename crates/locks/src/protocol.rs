@@ -64,7 +64,7 @@ pub enum ToProxy {
         has_waited: bool,
         /// The owner must not go on before this position is visible.
         after: Position,
-        last_conflict: Position,
+        released: Position,
     },
     Deadlock {
         owner: LockOwner,

@@ -42,6 +42,8 @@ struct Account<W> {
     /// The last request whose locks they keep.
     last_kept: u64,
     has_exited: bool,
+    /// A request whose locks were given up without its owner's knowing, until it ends that request.
+    given_up: Option<u64>,
 }
 
 impl<W> Default for Account<W> {
@@ -53,6 +55,7 @@ impl<W> Default for Account<W> {
             keepers: 0,
             last_kept: 0,
             has_exited: false,
+            given_up: None,
         }
     }
 }
@@ -107,6 +110,11 @@ impl<W> Proxy<W> {
         self.registration
     }
 
+    /// Whether an owner believes that it has locks which were given up.
+    pub fn has_given_up(&self, owner: LockOwner) -> bool {
+        self.accounts.get(&owner).is_some_and(|it| it.given_up.is_some())
+    }
+
     /// The epoch, if this very process is its manager.
     pub fn managed_epoch(&self) -> Option<Position> {
         let is_ours = |epoch: &Epoch| epoch.manager == self.member && self.registration.is_some();
@@ -138,9 +146,11 @@ impl<W> Proxy<W> {
         }
     }
 
-    /// Forgets all holdings. A request of an owner that had none is simply made again.
+    /// Forgets all holdings and their keepers. A request of an owner that had neither is simply made again.
     fn lose_all(&mut self) {
-        let lost = self.accounts.extract_if(|_, it| !it.holdings.is_empty() || it.open.is_none());
+        let lost = self
+            .accounts
+            .extract_if(|_, it| !it.holdings.is_empty() || it.keepers > 0 || it.given_up.is_some());
         let waiters = lost.filter_map(|(_, account)| account.open).map(|(_, waiter)| waiter);
         for waiter in waiters.chain(self.pending.drain(..).map(|it| it.waiter)) {
             self.answers.push((waiter, LockAnswer::Refused(LockRefusal::Lost)));
@@ -173,6 +183,7 @@ impl<W> Proxy<W> {
 
     pub fn release(&mut self, release: LockRelease) {
         let Some(account) = self.accounts.get_mut(&release.owner) else { return };
+        account.given_up.take_if(|number| release.covers(LockScope::Transaction, *number));
         let withdrawn = account.open.take_if(|(it, _)| release.covers(it.scope, it.number));
         let ended = account.holdings.extract_if(.., |it| release.covers(it.scope, it.number));
         let count: usize = ended.map(|it| it.locks.len()).sum();
@@ -184,7 +195,7 @@ impl<W> Proxy<W> {
         }
     }
 
-    /// Releases the row locks of all running transactions, which go on under their claims alone.
+    /// Releases the row locks of all running transactions, which fail at their next statement.
     /// For a member that refuses their commits anyway, and whose backends may be frozen.
     pub fn give_up_row_locks(&mut self) {
         let is_on_rows = |it: &Holding| it.locks.iter().any(|lock| kind(lock.mode) == Kind::Row);
@@ -197,15 +208,21 @@ impl<W> Proxy<W> {
                 owner,
                 scope: LockScope::Transaction,
                 requests,
-                is_barrier: false,
+                is_barrier: true,
             }));
         }
-        releases.into_iter().for_each(|release| self.release(release));
+        for release in releases {
+            let (owner, first) = (release.owner, *release.requests.start());
+            let earlier = self.accounts.get(&owner).and_then(|it| it.given_up);
+            self.release(release);
+            self.accounts.entry(owner).or_default().given_up = earlier.or(Some(first));
+        }
     }
 
     fn forget_if_idle(&mut self, owner: LockOwner) {
-        let is_idle =
-            |it: &Account<W>| it.holdings.is_empty() && it.open.is_none() && it.keepers == 0;
+        let is_idle = |it: &Account<W>| {
+            it.holdings.is_empty() && it.open.is_none() && it.keepers == 0 && it.given_up.is_none()
+        };
         if self.accounts.get(&owner).is_some_and(is_idle) {
             self.accounts.remove(&owner);
         }
@@ -248,7 +265,7 @@ impl<W> Proxy<W> {
         account.keepers -= 1;
         let kept = HeldLocks { last_request: account.last_kept, ..*held };
         match (account.keepers, account.has_exited) {
-            (0, false) => self.release(LockRelease::of_write_set(&kept)),
+            (0, false) => self.release(LockRelease::of_write_set(&kept, false)),
             (0, true) => self.release_all(held.owner),
             _ => {}
         }
@@ -281,11 +298,12 @@ impl<W> Proxy<W> {
         }
         for message in self.channel.receive(packet) {
             match message {
-                ToProxy::Granted { owner, number, granted, has_waited, after, last_conflict } => {
+                ToProxy::Granted { owner, number, granted, has_waited, after, released } => {
                     let grant = Grant {
                         granted,
                         visible: after,
-                        last_conflict,
+                        last_conflict: after,
+                        released,
                         has_waited,
                         registration: note.registration,
                     };
@@ -412,5 +430,30 @@ mod tests {
         };
         assert!(!proxy.keep(&held));
         assert!(proxy.keep(&HeldLocks { includes_advisory: false, ..held }));
+    }
+
+    #[test]
+    fn a_write_set_from_before_an_eviction_keeps_no_later_lock_of_its_backend() {
+        let (member, mut certifier) = (MemberId(1), Certifier::default());
+        certifier.change_roster(member, RosterCommand::Register { life: 1 });
+        let mut proxy = Proxy::<()>::new(member, 1);
+        proxy.follow(certifier.roster());
+        let (registration, owner) =
+            (proxy.registration().unwrap(), LockOwner { pid: 1, serial: 1 });
+        let held = HeldLocks {
+            registration,
+            owner,
+            last_request: 1,
+            confirms_release: false,
+            includes_advisory: false,
+        };
+        assert!(proxy.keep(&held));
+        let (scope, policy) = (LockScope::Session, interlock_link::WaitPolicy::Block);
+        proxy.acquire(LockRequest { owner, number: 2, scope, policy, locks: Vec::new() }, ());
+        certifier.change_roster(member, RosterCommand::Evict(registration));
+        proxy.follow(certifier.roster());
+        proxy.let_go(&held);
+        proxy.exited(owner.pid);
+        assert!(proxy.accounts.is_empty());
     }
 }

@@ -1,4 +1,4 @@
-//! When each advisory lock was last released.
+//! When each lock was last released, other than by a commit that claims it.
 //!
 //! A client may hold a lock on one connection and write through another. No write set then claims
 //! the lock, yet its next holder must see all that was acknowledged before the release. To find out
@@ -6,7 +6,8 @@
 
 use std::collections::VecDeque;
 
-use interlock_link::{Lock, LockMode};
+use interlock_link::Lock;
+use interlock_link::LockMode::{self, *};
 use interlock_writeset::Position;
 use rustc_hash::FxHashMap;
 
@@ -17,6 +18,19 @@ use crate::table::Party;
 /// as later than it was.
 const LOCKS_MAX: usize = 1 << 16;
 const ROUNDS_MAX: usize = 1 << 18;
+
+/// The modes under which a client can do work. Turns and waits for a job guard nothing.
+const GUARDS: [LockMode; 9] = [
+    KeyShare,
+    Share,
+    NoKeyUpdate,
+    Update,
+    TableShared,
+    TableExclusive,
+    AdvisoryShared,
+    AdvisoryExclusive,
+    StrongTable,
+];
 
 /// Rounds count from 1. Zero stands for never.
 type Round = u64;
@@ -47,6 +61,9 @@ pub struct Releases {
 
 impl Releases {
     pub fn record(&mut self, by: Party, lock: Lock) {
+        if !GUARDS.contains(&lock.mode) {
+            return;
+        }
         let last = self.find(lock);
         let other_round = last.map_or(0, |it| if it.by == by { it.other_round } else { it.round });
         self.newer.insert(lock, Release { by, round: self.closed + 1, other_round });
@@ -80,18 +97,19 @@ impl Releases {
     }
 
     /// A position that covers every commit that was acknowledged before another party released a
-    /// lock that conflicts with this one.
-    pub fn last_conflict(&self, party: Party, wanted: Lock) -> Position {
-        let modes = [LockMode::AdvisoryShared, LockMode::AdvisoryExclusive].into_iter();
-        let rivals = modes.filter(|&mode| conflicts(mode, wanted.mode));
+    /// lock that conflicts with this one. There is none until that release is dated.
+    pub fn last_conflict(&self, party: Party, wanted: Lock) -> Option<Position> {
+        if !GUARDS.contains(&wanted.mode) {
+            return Some(Position::default());
+        }
+        let rivals = GUARDS.into_iter().filter(|&mode| conflicts(mode, wanted.mode));
         let releases = rivals.filter_map(|mode| self.find(Lock { mode, ..wanted }));
         let rounds = releases.map(|it| if it.by == party { it.other_round } else { it.round });
         match rounds.fold(self.floor, Round::max) {
-            0 => Position::default(),
-            round if round > self.dated => Position::FUTURE,
+            0 => Some(Position::default()),
             round => {
-                let age = (self.dated - round) as usize;
-                self.positions[(self.positions.len() - 1).saturating_sub(age)]
+                let age = self.dated.checked_sub(round)? as usize;
+                Some(self.positions[(self.positions.len() - 1).saturating_sub(age)])
             }
         }
     }
@@ -123,13 +141,13 @@ mod tests {
         releases.record(party(2), lock(0));
         assert!(!releases.close_round());
         releases.date(Position(7));
-        assert_eq!(releases.last_conflict(party(2), lock(0)), Position(7));
-        assert_eq!(releases.last_conflict(party(3), lock(0)), Position::FUTURE);
-        assert_eq!(releases.last_conflict(party(3), lock(1)), Position(0));
+        assert_eq!(releases.last_conflict(party(2), lock(0)), Some(Position(7)));
+        assert_eq!(releases.last_conflict(party(3), lock(0)), None);
+        assert_eq!(releases.last_conflict(party(3), lock(1)), Some(Position(0)));
 
         (1..=2 * LOCKS_MAX).for_each(|key| releases.record(party(1), lock(key)));
         assert!(releases.close_round());
         releases.date(Position(9));
-        assert_eq!(releases.last_conflict(party(3), lock(0)), Position(9));
+        assert_eq!(releases.last_conflict(party(3), lock(0)), Some(Position(9)));
     }
 }

@@ -355,7 +355,7 @@ impl Table {
         let Some(held) = self.held.get_mut(&party) else { return };
         for Held { lock, .. } in held.extract_if(.., |held| goes(held)) {
             self.entries.entry(resource(lock)).or_default().remove_holder(party, lock.mode);
-            if is_barrier && lock.mode.is_advisory() {
+            if is_barrier {
                 self.releases.record(party, lock);
             }
             self.changed.push(resource(lock));

@@ -98,8 +98,10 @@ impl Ledger {
                 let set: WriteSet = codec::decode(encoded)?;
                 let certified = self.certifier.certify(&set);
                 effect.reply = Some(Reply::Verdict(certified.verdict));
-                effect.release =
-                    set.locks.map(|held| (held.registration, LockRelease::of_write_set(&held)));
+                effect.release = set.locks.map(|held| {
+                    let has_committed = certified.verdict == Verdict::Commit;
+                    (held.registration, LockRelease::of_write_set(&held, has_committed))
+                });
                 // A commit that only locked rows is applied too. Until snapshots have moved past
                 // it, every writer of those rows would lose to it.
                 effect.task = (certified.verdict == Verdict::Commit).then(|| {

@@ -151,7 +151,7 @@ impl Replicator {
             self.propose(write_set, turn, locks).await?
         };
         drop(rows);
-        self.shared.locks.release_decided(held).await;
+        self.shared.locks.release_decided(held, verdict == Verdict::Commit).await;
         if matches!(verdict, Verdict::Fenced { .. } | Verdict::Reserved { .. }) {
             self.hold_back(verdict).await;
         }
@@ -204,7 +204,7 @@ impl Replicator {
         let _locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
         let verdict = jobs::run(&self.shared, set, trial_timeout, cancel).await;
         if verdict != Err(CommitError::Unknown) {
-            self.shared.locks.release_decided(held).await;
+            self.shared.locks.release_decided(held, verdict == Ok(Verdict::Commit)).await;
         }
         let verdict = verdict?;
         self.hold_back(verdict).await;

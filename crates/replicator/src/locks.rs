@@ -56,6 +56,8 @@ pub struct Locks {
     peer: Peer,
     own_notes: mpsc::Sender<Note>,
     probes: watch::Sender<u64>,
+    /// How far into the log the proxy has followed the roster.
+    followed: watch::Sender<Index>,
     /// What the holder of each key that is held as `Running` waits for.
     workers: Mutex<Vec<(Key, Awaited)>>,
     pub hand_offs: Arc<HandOffs>,
@@ -73,6 +75,7 @@ impl Locks {
             peer,
             own_notes,
             probes: watch::Sender::default(),
+            followed: watch::Sender::default(),
             workers: Mutex::default(),
             hand_offs: Arc::default(),
             has_waited: AtomicBool::new(false),
@@ -140,9 +143,9 @@ impl Locks {
 
     /// Releases the locks of a write set that has its verdict, even if it will be submitted again:
     /// a waiter for them may be what its obstacle waits for.
-    pub async fn release_decided(&self, held: Option<HeldLocks>) {
+    pub async fn release_decided(&self, held: Option<HeldLocks>, has_committed: bool) {
         let Some(held) = held else { return };
-        let release = LockRelease::of_write_set(&held);
+        let release = LockRelease::of_write_set(&held, has_committed);
         if held.confirms_release {
             let _ = tokio::time::timeout(CONFIRMATION_PATIENCE, self.release_and_confirm(release))
                 .await;
@@ -214,6 +217,9 @@ impl Drop for WorkerEdge {
 
 /// Answers a backend. The proxy hears of the ask when this is first polled.
 pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
+    if let LockAsk::Registration { owner, is_exact } = ask {
+        return LockAnswer::Registration(registration(shared, owner, is_exact).await);
+    }
     let (locks, standing) = (&shared.locks, shared.standing());
     let timeout = match ask {
         LockAsk::Acquire { timeout, .. } | LockAsk::AwaitVerdict { timeout, .. } => timeout,
@@ -221,11 +227,7 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
     };
     let answer = async {
         match ask {
-            // A member that is cut off must assume that the others have taken its locks.
-            LockAsk::Registration => {
-                let serves = matches!(standing, Standing::Online | Standing::Lagging);
-                LockAnswer::Registration(locks.proxy.lock().registration().filter(|_| serves))
-            }
+            LockAsk::Registration { .. } => unreachable!("it was answered above"),
             // With no manager in reach, asks would pile up in the proxy.
             LockAsk::Release(release) if standing != Standing::Online => {
                 locks.with(|proxy| proxy.release(release));
@@ -249,6 +251,27 @@ pub async fn answer(shared: &Shared, ask: LockAsk) -> LockAnswer {
         answer = answer => answer,
         standing = shared.out_of_service() => refusal(standing),
         () = expiry, if timeout.is_some() => LockAnswer::Refused(LockRefusal::TimedOut),
+    }
+}
+
+/// The registration under which an owner's locks stand, if they all do.
+async fn registration(shared: &Shared, owner: LockOwner, is_exact: bool) -> Option<Registration> {
+    let (mut standings, mut followed) =
+        (shared.standings.subscribe(), shared.locks.followed.subscribe());
+    let caught_up = async {
+        if is_exact {
+            let index = shared.peer.read_index().await;
+            let _ = followed.wait_for(|&it| it >= index).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        // A member that is cut off must assume that the others have taken its locks.
+        _ = standings.wait_for(|it| !matches!(it, Standing::Online | Standing::Lagging)) => None,
+        () = caught_up => {
+            let proxy = shared.locks.proxy.lock();
+            proxy.registration().filter(|_| !proxy.has_given_up(owner))
+        }
     }
 }
 
@@ -467,6 +490,7 @@ impl LockService {
             });
         }
         locks.with(|proxy| proxy.set_applied(applied));
+        locks.followed.send_if_modified(|it| std::mem::replace(it, ledger.index) != ledger.index);
     }
 }
 

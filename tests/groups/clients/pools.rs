@@ -56,6 +56,28 @@ fn only_half_of_the_backends_can_be_kept_between_transactions() {
 }
 
 #[test]
+fn a_session_that_cannot_keep_its_backend_is_not_told_that_it_has_a_lock_or_listens() {
+    let group = group_with_backends(4);
+    let mut keepers = clients(&group, 2);
+    keepers.iter_mut().for_each(|it| assert_eq!(it.query("LISTEN seats"), "C:LISTEN, Z:I"));
+    for sql in [
+        "SELECT pg_try_advisory_lock(1)",
+        "BEGIN; SELECT pg_advisory_lock(2)",
+        "INSERT INTO t SELECT 1 FROM pg_advisory_lock(3)",
+        "LISTEN seats",
+    ] {
+        let mut client = Raw::connect(&group.url(1));
+        client.send(&[query(sql)]);
+        let replies = client.replies_through("Z").replace("C:BEGIN", "");
+        assert!(replies.ends_with("E:53300, closed") && !replies.contains("C:"), "{replies}");
+    }
+    // A lock that ends with its statement needs no backend afterwards.
+    let session = group.session(1);
+    session.run("SELECT pg_advisory_lock(4), pg_advisory_unlock(4)");
+    assert!(session.run("TABLE t").is_empty());
+}
+
+#[test]
 fn a_crowd_is_shed_before_it_runs_and_a_few_hundred_wait() {
     const SPARED: usize = 512;
     let group = group_with_backends(2);

@@ -629,3 +629,25 @@ fn a_rider_leaves_no_session_lock_behind_in_its_convoy() {
     assert_eq!(group.session(1).value("SELECT pg_try_advisory_lock(1)"), "t");
     assert!(rider.unwrap_err().message.contains("in a convoy"));
 }
+
+#[test]
+fn a_rider_skips_a_row_that_is_locked_on_any_member() {
+    let group = start(
+        "CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job VALUES (1), (2);
+         CREATE FUNCTION take(OUT mine int) LANGUAGE plpgsql AS 'BEGIN
+            UPDATE train SET sold = sold + 1 WHERE id = 1;
+            SELECT id INTO mine FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED; END'",
+    );
+    let worker = group.synchronized(1);
+    worker.run("BEGIN; SELECT FROM job WHERE id = 1 FOR UPDATE");
+    let client = |_, member, goes_on: &dyn Fn() -> bool| {
+        let (session, mut taken) = (group.session(member), Vec::new());
+        while goes_on() {
+            taken.extend(unless_lost(session.try_run("SELECT take()")).into_iter().flatten());
+        }
+        taken
+    };
+    let taken = crowd(client, || wait_for_followers(&group, 100));
+    assert!(!taken.contains(&"1".to_owned()));
+    worker.run("COMMIT");
+}

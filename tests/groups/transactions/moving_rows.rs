@@ -128,7 +128,7 @@ const OVERLAP: &str = "INSERT INTO zone VALUES (3, '<(0,0),1>', '[2,4)')";
 const MOVE: &str = "UPDATE zone SET version = version + 1 WHERE id = 2";
 
 #[test]
-fn an_exclusion_check_that_misses_a_moving_row_loses() {
+fn an_exclusion_check_finds_a_moving_row() {
     let stage = Stage::new();
     stage.writer.run(GATED_CIRCLE);
     let replace =
@@ -138,7 +138,7 @@ fn an_exclusion_check_that_misses_a_moving_row_loses() {
         for write in [MOVE, replace, "UPDATE zone SET id = 4 WHERE id = 2"] {
             stage.writer.run(&zones(constraint, "[1,5)"));
             let outcome = stage.overtake_check(OVERLAP, write);
-            assert_eq!(outcome.as_deref(), Some("40001"), "{constraint}\n{write}");
+            assert_eq!(outcome.as_deref(), Some("23P01"), "{constraint}\n{write}");
             stage.buyer.fails(OVERLAP, "23P01");
         }
     }
@@ -146,13 +146,13 @@ fn an_exclusion_check_that_misses_a_moving_row_loses() {
     let wide = "INSERT INTO zone VALUES (3, '<(0,0),1>', '[2,)')";
     for (legs, check) in [("[0,200)", OVERLAP), ("(,)", OVERLAP), ("[1,5)", wide)] {
         stage.writer.run(&zones(LEGS, legs));
-        assert_eq!(stage.overtake_check(check, MOVE).as_deref(), Some("40001"), "{legs}\n{check}");
+        assert_eq!(stage.overtake_check(check, MOVE).as_deref(), Some("23P01"), "{legs}\n{check}");
     }
     stage.group.assert_identical();
 }
 
 #[test]
-fn no_statement_is_believed_whose_check_missed_a_moving_row() {
+fn no_statement_gets_past_a_moving_row() {
     let stage = Stage::new();
     stage.writer.run(GATED_CIRCLE);
     let checks = [
@@ -163,14 +163,16 @@ fn no_statement_is_believed_whose_check_missed_a_moving_row() {
     ];
     for check in checks {
         stage.writer.run(&zones(LEGS, "[1,5)"));
-        assert_eq!(stage.overtake_check(&check, MOVE).as_deref(), Some("40001"), "{check}");
+        // PostgreSQL skips no row that the snapshot does not see.
+        let code = if check.ends_with("DO NOTHING") { "40001" } else { "23P01" };
+        assert_eq!(stage.overtake_check(&check, MOVE).as_deref(), Some(code), "{check}");
     }
 }
 
 /// A unique check locks the first page that could hold its value, and walks the later ones one at a
 /// time. Here old versions of a row fill many, and the new one lands on a page that it has left.
 #[test]
-fn a_unique_check_that_misses_a_moving_row_loses() {
+fn a_unique_check_finds_a_moving_row() {
     let stage = Stage::new();
     // A page holds one row, or three entries.
     stage.writer.run(
@@ -195,7 +197,7 @@ fn a_unique_check_that_misses_a_moving_row_loses() {
 
     // It is narrow, or it would fill the gap itself.
     let duplicate = "INSERT INTO seat VALUES (2, 12, 0, '', '')";
-    assert_eq!(stage.overtake_check(duplicate, update).as_deref(), Some("40001"));
+    assert_eq!(stage.overtake_check(duplicate, update).as_deref(), Some("23505"));
     stage.buyer.fails(duplicate, "23505");
 }
 
@@ -218,6 +220,16 @@ fn a_check_within_a_savepoint_does_not_miss_a_moving_row() {
     stage.group.synchronized(2).run("SELECT");
     stage.buyer.run("SAVEPOINT s; INSERT INTO zone VALUES (1); ROLLBACK TO s");
     stage.buyer.fails("INSERT INTO zone VALUES (5)", "23505");
+}
+
+/// So it must for a transaction that only tests whether a value is free, and rolls back.
+#[test]
+fn a_check_that_is_never_certified_does_not_miss_a_moving_row() {
+    let stage = Stage::new();
+    stage.writer.run(GATED_CIRCLE);
+    stage.writer.run(&zones(LEGS, "[1,5)"));
+    let probe = format!("{OVERLAP}; ROLLBACK");
+    assert_eq!(stage.overtake_check(&probe, MOVE).as_deref(), Some("23P01"));
 }
 
 /// An applier fills indexes in the order of their creation. So a row whose `stop` is 2 halts it after

@@ -258,9 +258,7 @@ unsafe extern "C-unwind" fn tuple_lock(
             *tid = first;
             heap!(tuple_lock)(relation, tid, snapshot, slot, command, mode, wait, flags, failure)
         };
-        // A convoy shows its riders nothing before it has committed.
-        let is_optimistic = || strength == Strength::KeyShare || crate::convoy::is_running();
-        if !is_captured(relation) || !is_locking && is_optimistic() {
+        if !is_captured(relation) || !is_locking && strength == Strength::KeyShare {
             return lock(wait, flags);
         }
         if !is_locking && !is_selected {
@@ -324,6 +322,10 @@ enum Row {
 /// `relation` is open, and the snapshot sees the version at `tid`.
 unsafe fn catch_up(relation: Relation, tid: pg_sys::ItemPointerData, operation: Operation) -> Row {
     if !rerun::applies() {
+        // A convoy's snapshot never moves.
+        if isolation::stands_in_for_read_committed() {
+            held::check_not_late();
+        }
         return Row::AsSeen;
     }
     // SAFETY: as the caller promises.
@@ -335,8 +337,11 @@ unsafe fn catch_up(relation: Relation, tid: pg_sys::ItemPointerData, operation: 
         }
         return if rerun::request(Missed::Change) { Row::Newest } else { Row::AsSeen };
     }
-    if held::last_conflict() > snapshot::position() && !snapshot::advance() {
-        rerun::request(Missed::Commit);
+    if held::last_conflict() > snapshot::position()
+        && !snapshot::advance()
+        && !rerun::request(Missed::Commit)
+    {
+        held::check_not_late();
     }
     Row::AsSeen
 }

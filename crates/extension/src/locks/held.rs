@@ -8,8 +8,8 @@ use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::FxBuildHasher;
 
 use crate::backend::Local;
-use crate::convoy;
 use crate::error::fail;
+use crate::{convoy, transaction};
 
 /// In the order in which they were granted, each with the subtransaction that asked. The member's
 /// share of the lock table bounds it.
@@ -17,6 +17,9 @@ static HELD: Local<IndexMap<Lock, SubTransactionId, FxBuildHasher>> =
     Local::new(IndexMap::with_hasher(FxBuildHasher));
 
 static LAST_CONFLICT: Local<Position> = Local::new(Position(0));
+
+/// The latest of the transaction's grants' [`Grant::released`].
+static LAST_RELEASE: Local<Position> = Local::new(Position(0));
 
 /// A moment in the transaction, to which its locks can be released.
 #[derive(Clone, Copy)]
@@ -42,6 +45,15 @@ pub fn count() -> usize {
 /// A position after which no commit conflicts with a lock that this backend has been granted.
 pub fn last_conflict() -> Position {
     LAST_CONFLICT.get()
+}
+
+/// Raises `40001` if the snapshot misses what the last holder of a row did through other
+/// connections. No claim would tell.
+pub fn check_not_late() {
+    if LAST_RELEASE.get() > transaction::snapshot::position() {
+        super::note_unheard();
+        transaction::raise_missed_holder();
+    }
 }
 
 /// Whether it holds this lock, or a stronger one.
@@ -90,6 +102,7 @@ pub fn add(locks: &[Lock], grant: &Grant) {
     // SAFETY: a transaction is running.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
     LAST_CONFLICT.with(|last| *last = grant.last_conflict.max(*last));
+    LAST_RELEASE.with(|last| *last = grant.released.max(*last));
     HELD.with(|held| {
         for &at in &grant.granted {
             held.entry(locks[at as usize]).or_insert(subtransaction);
@@ -114,6 +127,7 @@ pub fn roll_back_to(subtransaction: SubTransactionId) {
     HELD.with(|held| {
         held.truncate(held.partition_point(|_, &asker| asker < subtransaction));
         if subtransaction == 0 {
+            LAST_RELEASE.set(Position(0));
             held.shrink_to(LOCKS_PER_REQUEST_MAX);
         }
     });

@@ -164,7 +164,11 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
             (*(*query).estate).es_processed = (*(*again).estate).es_processed;
             end(again);
         }
+        if missed == Missed::Commit {
+            super::held::check_not_late();
+        }
         if missed == Missed::Change {
+            super::note_unheard();
             let message = "could not serialize access due to concurrent update";
             fail(ERRCODE_T_R_SERIALIZATION_FAILURE, message);
         }

@@ -4,9 +4,9 @@
 //! programs rely on it: "insert, and on a duplicate update instead" must find the row. Under one
 //! snapshot it would find none, or find a second row with a value that was freed since.
 //!
-//! At other levels the check is left alone, except within a savepoint. It can miss both versions of a
-//! row that an applier is replacing. The insert's claim makes up for that, but a rollback to the
-//! savepoint takes the claim back and leaves the answer. So there such a check starts again.
+//! At other levels the check can miss both versions of a row that an applier is replacing. The insert's
+//! claim makes up for that, but a rollback takes the claim back and leaves the answer. So there such a
+//! check starts again.
 
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::panic::{ErrorReport, pgrx_extern_c_guard};
@@ -136,9 +136,8 @@ impl Restart {
     }
 }
 
-/// Whether the transaction writes rows of this table, and either expects READ COMMITTED of its one
-/// snapshot or is within a savepoint. An index build checks its rows in the same way, and must see
-/// the newest.
+/// Whether the transaction writes rows of this table. An index build checks its rows in the same way,
+/// and must see the newest.
 ///
 /// # Safety
 /// `table` is open.
@@ -147,8 +146,7 @@ unsafe fn is_watched(table: Relation) -> bool {
     transaction::is_capturing()
         && !transaction::is_in_ddl()
         && unsafe {
-            (isolation::stands_in_for_read_committed()
-                || pg_sys::IsSubTransaction() && pg_sys::ActiveSnapshotSet())
+            (isolation::stands_in_for_read_committed() || pg_sys::ActiveSnapshotSet())
                 && (*table).rd_id.to_u32() >= pg_sys::FirstNormalObjectId
                 && pg_sys::CheckRelationLockedByMe(table, pg_sys::RowExclusiveLock as _, false)
         }

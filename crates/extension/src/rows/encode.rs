@@ -146,6 +146,10 @@ impl Encoder {
                     table.compare(&rows.old, &rows.new, &mut rows.changed);
                 }
                 let changed = old.is_some().then_some(rows.changed.as_slice());
+                // A key that is changed and changed back has held its row `FOR UPDATE` all the same.
+                if changed.is_some_and(|it| table.strength_of_update(it) == Strength::Update) {
+                    memory.run(|| claimant.lock(&rows.old, Strength::Update));
+                }
                 memory.run(|| claimant.superseded(&rows.new, changed));
                 old.into_iter().chain(new).for_each(Version::release);
                 rows.flush_if_full(table, claimant.claims);

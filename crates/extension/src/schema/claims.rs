@@ -222,11 +222,16 @@ pub fn is_out_of_reach(name: &Name) -> bool {
 /// Certifies one change apart from the running transaction, and waits until it is applied here.
 pub fn commit_apart(change: &Change, mut set: WriteSet) -> Verdict {
     set.job.iter_mut().for_each(|job| job.running = transaction::begin_wait_for_workers());
+    let is_setval = matches!(change, Change::Sequence(it) if it.voids_leases);
+    if is_setval || transaction::has_held_advisory_lock() {
+        set.locks = crate::locks::registration();
+    }
     let mut changes = Vec::new();
     change.write(&mut changes);
     let encoded = codec::encode(&WriteSet { changes: &changes, ..set });
     let ask = if matches!(change, Change::Schema(_)) { link::ask_for_commit } else { link::ask };
     match ask(&Ask::Commit(&encoded)) {
+        Answer::Verdict(Verdict::LocksLost) => crate::locks::raise_lost(),
         Answer::Verdict(verdict) => verdict,
         other => panic!("the member answered a commit with {other:?}"),
     }

@@ -27,7 +27,7 @@ static FILLING: Local<bool> = Local::new(false);
 /// The tables that `LOCK TABLE` has closed to readers since the transaction's last schema change.
 static LOCKED: Local<Vec<Name>> = Local::new(Vec::new());
 
-/// The modes below `SHARE` that the transaction's `LOCK TABLE` statements have used, a bit for each.
+/// The modes below `SHARE` that the transaction's `LOCK TABLE` and `ANALYZE` have used, a bit for each.
 static WEAK_MODES: Local<u32> = Local::new(0);
 
 pub fn is_filling() -> bool {
@@ -39,9 +39,10 @@ pub fn lock(utility: &Utility) {
     let tree = Tree(utility.node());
     let mode = tree.get::<pg_sys::LockStmt>().map_or(0, |lock| lock.mode as u32);
     if mode < pg_sys::ShareLock {
-        WEAK_MODES.with(|modes| *modes |= 1 << mode);
+        note_weak_lock(mode);
         return utility.run();
     }
+    crate::session::before_table_lock();
     let foothold = fences::clear_the_way(tree, &Targets::of(tree));
     utility.run();
     foothold.release();
@@ -59,6 +60,10 @@ pub fn lock(utility: &Utility) {
     // Locking a view locks its tables too.
     fences::behind_lock(locked.iter().copied());
     table_locks::note_locked(&catalog::lockable(locked), &[]);
+}
+
+pub fn note_weak_lock(mode: u32) {
+    WEAK_MODES.with(|modes| *modes |= 1 << mode);
 }
 
 /// Claims the locks that let writers pass, unless the transaction only reads, as `pg_dump` does.

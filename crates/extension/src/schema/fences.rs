@@ -89,6 +89,7 @@ fn raise(tables: &[Class], may_wait: bool) -> bool {
             fail(PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE, message);
         }
         has_waited |= grant.has_waited;
+        super::snapshots::require(grant.released);
     }
     // A materialized view has no writers.
     tables.retain(|(_, table)| !table.is(pg_sys::RELKIND_MATVIEW));

@@ -44,6 +44,9 @@ pub fn vacuum(utility: &Utility) {
     // Within a transaction, a later hand-off would roll back this member's statistics.
     // SAFETY: it only reads the transaction's state.
     let is_alone = utility.is_top_level() && unsafe { !pg_sys::IsTransactionBlock() };
+    if !is_alone {
+        super::contents::note_weak_lock(pg_sys::ShareUpdateExclusiveLock);
+    }
     let done_by = is_alone.then(this_member);
     advise(Schema::Maintain { tables, vacuum, analyze, done_by });
 }

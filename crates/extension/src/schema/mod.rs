@@ -25,6 +25,7 @@ mod outcome;
 mod races;
 mod redefined;
 mod refusals;
+pub mod renames;
 mod replay;
 mod resend;
 mod roles;
@@ -107,6 +108,9 @@ fn dispatch(utility: &Utility) {
 
 fn run_as(kind: Kind, utility: &Utility) {
     table_locks::before_statement();
+    if !matches!(kind, Kind::Local) {
+        renames::before_definition();
+    }
     match kind {
         Kind::Local => utility.run(),
         Kind::Copy => {
@@ -142,6 +146,7 @@ pub fn on_transaction_end() {
     fences::on_transaction_end();
     footprint::on_transaction_end();
     redefined::on_transaction_end();
+    renames::on_transaction_end();
     contents::on_transaction_end();
     snapshots::on_transaction_end();
     widened::on_transaction_end();

@@ -19,19 +19,27 @@ use crate::transaction::snapshot;
 use crate::{isolation, last_change, position};
 
 /// Relations that the transaction uses although they were redefined after its snapshot, each with
-/// the position of that change.
-static ADOPTED: Local<Vec<(Oid, Position)>> = Local::new(Vec::new());
+/// the position of that change and, if it had not used them before, the one to claim them from.
+static ADOPTED: Local<Vec<(Oid, Position, Option<Position>)>> = Local::new(Vec::new());
 
 /// The transaction has met a schema change that its snapshot could not move past. That change may
 /// have moved rows between any tables, so it may now use only those that are the same as before.
 static IS_BEHIND: Local<bool> = Local::new(false);
 
-/// The last schema change that defined a function which the transaction has called.
-static NEWEST_FUNCTION: Local<Position> = Local::new(Position(0));
+/// What the snapshot must have reached before it reads a table that has changed: the last schema
+/// change that defined a function which it has called, or the last release of a table's lock.
+static REQUIRED: Local<Position> = Local::new(Position(0));
 
 /// Notes that a function is about to be called or inlined. Its definition is always the newest.
 pub fn note_call(function: Oid) {
-    NEWEST_FUNCTION.set(NEWEST_FUNCTION.get().max(meaning_changed_at(function)));
+    require(meaning_changed_at(function));
+}
+
+/// From now on the transaction must not miss a commit up to `position`, if it expects READ COMMITTED.
+pub fn require(position: Position) {
+    if position > REQUIRED.get() && !isolation::asked_for_repeatable_read() {
+        REQUIRED.set(position);
+    }
 }
 
 /// Under `REPEATABLE READ`, PostgreSQL too pairs new definitions with old rows, and `pg_dump` must
@@ -43,12 +51,17 @@ fn meaning_changed_at(object: Oid) -> Position {
 
 /// The position from which the transaction claims this relation, if that is after its snapshot.
 pub fn adopted_at(relation: Oid) -> Option<Position> {
+    ADOPTED.with(|all| all.iter().find(|it| it.0 == relation).and_then(|it| it.2))
+}
+
+/// The last of a relation's redefinitions that the transaction has come to terms with.
+fn known_definition(relation: Oid) -> Option<Position> {
     ADOPTED.with(|all| all.iter().rfind(|it| it.0 == relation).map(|it| it.1))
 }
 
 pub fn on_transaction_end() {
     IS_BEHIND.set(false);
-    NEWEST_FUNCTION.set(Position(0));
+    REQUIRED.set(Position(0));
     ADOPTED.with(Vec::clear);
 }
 
@@ -109,11 +122,13 @@ pub fn check_copy(tree: Tree) {
 /// The relations are locked, and `reads_with` is the active or registered snapshot of their reader.
 unsafe fn check<I: Iterator<Item = Oid>>(relations: impl Fn() -> I, reads_with: Snapshot) {
     if isolation::is_read_committed() {
-        return check_own_snapshot(relations);
+        check_own_snapshot(relations);
+        // SAFETY: as the caller promises.
+        return unsafe { snapshot::note_read_with(reads_with) };
     }
     let seen = snapshot::position();
     if IS_BEHIND.get()
-        || NEWEST_FUNCTION.get() > seen
+        || REQUIRED.get() > seen
         || table_locks::watch_reads()
         || relations().any(|it| last_change::of_lock(it) > seen)
     {
@@ -153,7 +168,7 @@ fn check_own_snapshot<I: Iterator<Item = Oid>>(relations: impl Fn() -> I) {
 fn catch_up(relations: &[Class], seen: Position) {
     let redefined = relations.iter().filter_map(|class| {
         let at = last_change::of_definition(class.0.oid).max(meaning_changed_at(class.0.oid));
-        (at > adopted_at(class.0.oid).unwrap_or(seen).max(seen)).then_some((class, at))
+        (at > known_definition(class.0.oid).unwrap_or(seen).max(seen)).then_some((class, at))
     });
     let redefined: Vec<_> = redefined.collect();
     let has_new_locks = table_locks::before_use();
@@ -161,22 +176,23 @@ fn catch_up(relations: &[Class], seen: Position) {
     let would_lose = |table: Oid| {
         last_change::of_lock(table) > seen && catalog::holds_lock(table, pg_sys::RowExclusiveLock)
     };
-    let has_new_function = NEWEST_FUNCTION.get() > seen;
-    let must_move = has_new_function
-        || !redefined.is_empty()
-        || relations.iter().any(|it| would_lose(it.0.oid));
+    let misses_required = REQUIRED.get() > seen;
+    let must_move =
+        misses_required || !redefined.is_empty() || relations.iter().any(|it| would_lose(it.0.oid));
     if (has_new_locks || must_move) && snapshot::advance() {
         on_transaction_end();
         return table_locks::note_caught_up();
     }
-    IS_BEHIND.set(IS_BEHIND.get() || has_new_function);
+    IS_BEHIND.set(IS_BEHIND.get() || misses_required);
     let has_changed = |class: &Class| last_change::of_rows(class.0.oid) > seen;
     for (class, at) in redefined {
         if has_changed(class) {
             lose_to_change_of(&class.name().relation);
         }
         IS_BEHIND.set(IS_BEHIND.get() || !is_new(class));
-        ADOPTED.with(|all| all.push((class.0.oid, at)));
+        // A table is claimed from its first use, and never from a change that our caches may lack.
+        let since = (!snapshot::has_used(class.0.oid)).then(|| at.min(position::announced()));
+        ADOPTED.with(|all| all.push((class.0.oid, at, since)));
     }
     match relations.iter().find(|it| has_changed(it)) {
         Some(class) if IS_BEHIND.get() => lose_to_change_of(&class.name().relation),

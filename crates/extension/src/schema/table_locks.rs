@@ -10,9 +10,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::catalog::{self, Class};
 use super::{fences, snapshots, watch};
 use crate::backend::Local;
-use crate::last_change;
 use crate::table::LockKeys;
 use crate::transaction::{self, snapshot};
+use crate::{isolation, last_change};
 
 /// A key that the transaction will claim exclusively, for a lock that keeps writers out.
 struct Strong {
@@ -40,6 +40,8 @@ struct Locks {
     strong: FxHashMap<Key, Strong>,
     /// Nobody else can have held a lock on these.
     created: FxHashSet<Oid>,
+    /// They are to be claimed even if the transaction changes nothing.
+    make_it_a_write: bool,
 }
 
 static LOCKS: Local<Option<Locks>> = Local::new(None);
@@ -74,6 +76,14 @@ pub fn note_locked(locked: &[Class], created: &[Oid]) {
     }
 }
 
+/// Like [`note_locked`], for `REINDEX`. A hand-off would undo its work, so its locks are claimed only
+/// if the transaction has to be handed off anyway.
+pub fn note_locked_for_maintenance(locked: &[Class]) {
+    let before = locks(|it| it.make_it_a_write);
+    note_locked(locked, &[]);
+    locks(|it| it.make_it_a_write = before);
+}
+
 /// Notes one lock, of `SHARE` mode or stronger, under the name that these keys stand for.
 pub fn note(table: Oid, keys: &LockKeys, mode: u32) {
     note_keys(table, keys, keys.excluded_by(mode));
@@ -94,6 +104,7 @@ fn note_keys(table: Oid, keys: &LockKeys, excluded: impl IntoIterator<Item = Key
         };
         let lock = Strong { table, name: keys.name.clone(), savepoint, since, stage };
         let is_open = locks(|it| {
+            it.make_it_a_write = true;
             let lock = it.strong.entry(key).or_insert(lock);
             if lock.stage != Stage::Settled && key == keys.writers {
                 lock.since = lock.since.min(since);
@@ -156,9 +167,15 @@ pub fn note_caught_up() {
 }
 
 /// A statement is about to use a table that changed after the snapshot. If an earlier holder of one
-/// of our locks committed since then too, the transaction must lose. It does so now if that shows.
+/// of our locks committed since then too, the transaction must lose. It does so now, since it may
+/// never commit, and yet its client would believe what it read.
 pub fn note_stale_read() {
     STATEMENT_READ_STALE.set(watch::is_watching());
+    let lagging: Vec<_> = locks(|it| {
+        let lagging = it.strong.iter().filter(|(_, lock)| lock.stage == Stage::Lagging);
+        let from_snapshot = lagging.filter(|(_, lock)| snapshots::adopted_at(lock.table).is_none());
+        from_snapshot.map(|(&key, lock)| (Claim::exclusive(key), lock.name.clone())).collect()
+    });
     let mut lost = None;
     for_each(Stage::Lagging, |lock| {
         (lock.since, lock.stage) = (lock.since.min(snapshot_for(lock.table)), Stage::Settled);
@@ -167,6 +184,10 @@ pub fn note_stale_read() {
         }
     });
     ANY_UNSETTLED.set(false);
+    if lost.is_none() && !lagging.is_empty() && isolation::stands_in_for_read_committed() {
+        let has_rival = transaction::has_rival(lagging.iter().map(|it| it.0).collect());
+        lost = has_rival.then(|| lagging[0].1.clone());
+    }
     if let Some(table) = lost {
         transaction::abandoned::note_overtaken();
         snapshots::lose_to_change_of(&table);
@@ -181,7 +202,8 @@ fn for_each(stage: Stage, visit: impl FnMut(&mut Strong)) {
 /// Claims the strong locks. That makes the transaction a write, even if it changed nothing.
 pub fn claim_strong() {
     LOCKS.with(|locks| {
-        for (&key, lock) in locks.iter().flat_map(|it| &it.strong) {
+        let claimed = locks.iter().filter(|it| it.make_it_a_write || transaction::has_changes());
+        for (&key, lock) in claimed.flat_map(|it| &it.strong) {
             transaction::claim_from(lock.since, Claim::exclusive(key), &lock.name);
         }
     });

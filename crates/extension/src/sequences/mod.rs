@@ -94,6 +94,7 @@ fn nextval(call: FunctionCallInfo) -> Datum {
     }
     let leased = is_shared(&sequence, c"nextval()").then(|| {
         snapshots::check_sequence(&class_of(&sequence));
+        crate::transaction::snapshot::note_drawn(sequence.oid());
         leases::draw(&sequence)
     });
     let leased = leased.flatten();
@@ -216,5 +217,6 @@ pub fn apply(change: &Sequence, is_job: bool) {
     store(&sequence, change.last_value, change.is_called);
     if change.voids_leases {
         leases::void(sequence.oid());
+        crate::last_change::note_set(sequence.oid());
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use interlock_changes::keys;
-use interlock_link::{LockMode, WaitPolicy};
+use interlock_link::{LockMode, Report, WaitPolicy};
 use interlock_writeset::Claim;
 use pgrx::pg_getarg;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, LOCKMODE, LOCKTAG, LockAcquireResult};
@@ -91,6 +91,7 @@ functions! {
 sql_function!("interlock_advisory_unlock_all", unlock_all);
 fn unlock_all(_: FunctionCallInfo) -> Datum {
     claim_held();
+    locks::check_not_lost(true);
     // SAFETY: as PostgreSQL's function of this name does.
     unsafe { pg_sys::LockReleaseSession(pg_sys::USER_LOCKMETHOD as _) };
     release_all();
@@ -187,7 +188,8 @@ impl Lock {
         SESSION_LOCKS.with(|held| {
             held.insert(claim, Hold { request, lock: *self, count: 1, count_before: 0 })
         });
-        transaction::lock_granted(claim, true, grant.last_conflict);
+        super::tell_gateway(&Report::Pinning(true));
+        transaction::lock_granted(claim, true, grant.released);
         true
     }
 
@@ -200,7 +202,7 @@ impl Lock {
         // SAFETY: a transaction is running.
         let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
         TRANSACTION_LOCKS.with(|held| held.insert(self.claim(), subtransaction));
-        transaction::lock_granted(self.claim(), false, grant.last_conflict);
+        transaction::lock_granted(self.claim(), false, grant.released);
         true
     }
 
@@ -208,7 +210,7 @@ impl Lock {
         let claim = self.claim();
         if SESSION_LOCKS.with(|held| held.contains_key(&claim)) {
             transaction::claim_lock(claim);
-            locks::check_not_lost();
+            locks::check_not_lost(true);
         }
         // SAFETY: PostgreSQL warns of a lock that we do not hold.
         let was_held = unsafe { pg_sys::LockRelease(&self.tag, self.mode, true) };
@@ -220,6 +222,7 @@ impl Lock {
         if let Some(hold) = ended {
             locks::release_for_session(hold.request);
             locks::confirm_releases();
+            super::tell_gateway(&Report::Pinning(any_for_session()));
         }
         was_held
     }
@@ -285,6 +288,7 @@ pub fn release_all() {
     for hold in SESSION_LOCKS.with(std::mem::take).into_values() {
         locks::release_for_session(hold.request);
     }
+    super::tell_gateway(&Report::Pinning(false));
     locks::confirm_releases();
 }
 
@@ -293,10 +297,8 @@ pub fn forget_since(subtransaction: pg_sys::SubTransactionId) {
     TRANSACTION_LOCKS.with(|held| held.retain(|_, asker| *asker < subtransaction));
 }
 
-/// Has the transaction claim the session's locks, which may be older than it, and raises an error
-/// if the group has taken any lock away.
+/// Has the transaction claim the session's locks, which may be older than it.
 pub fn claim_held() {
     let claims: Vec<_> = SESSION_LOCKS.with(|held| held.keys().copied().collect());
     claims.into_iter().for_each(transaction::claim_lock);
-    locks::check_not_lost();
 }

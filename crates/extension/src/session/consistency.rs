@@ -1,6 +1,6 @@
 //! `interlock.consistency` and `interlock.retries`.
 //!
-//! The gateway acts on both, but it learns of a `SET` only when the backend is next idle. Until
+//! The gateway acts on both, but it may send a query before it has learned of a `SET`. Until
 //! then it is for this module to keep a synchronized read from being stale. So it is for each
 //! transaction that begins in the middle of a procedure or a query string, unseen by the gateway.
 
@@ -8,7 +8,7 @@ use std::ffi::{CStr, c_int, c_void};
 use std::ptr;
 use std::time::Duration;
 
-use interlock_link::{Answer, Ask, Consistency};
+use interlock_link::{Answer, Ask, Consistency, Report};
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode, pg_guard, pg_sys};
 
@@ -16,8 +16,8 @@ use super::settings::Settings;
 use crate::backend::Local;
 use crate::error::{fail, raise};
 use crate::settings::is_client;
-use crate::transaction::{in_place, statement};
-use crate::{isolation, link};
+use crate::transaction::{in_place, snapshot, statement};
+use crate::{isolation, link, locks};
 
 const CONSISTENCY_NAME: &CStr = c"interlock.consistency";
 const RETRIES_NAME: &CStr = c"interlock.retries";
@@ -36,6 +36,9 @@ static RETRIES: GucSetting<i32> = GucSetting::<i32>::new(20);
 
 /// Whether this transaction asked for synchronized reads, and has not yet waited for the group.
 static BARRIER_DUE: Local<bool> = Local::new(false);
+
+/// When the message began whose `SET` has waited for the group, until the next query.
+static SET_IN: Local<Option<pg_sys::TimestampTz>> = Local::new(None);
 
 /// Whether the query string goes on after the `COMMIT` or `ROLLBACK` that is ending this transaction.
 static ANOTHER_FOLLOWS: Local<bool> = Local::new(false);
@@ -114,12 +117,41 @@ fn pass_barrier() {
     BARRIER_DUE.set(false);
 }
 
-/// PostgreSQL takes the snapshot before any hook of the next statement, so the wait comes now.
+fn message_start() -> pg_sys::TimestampTz {
+    // SAFETY: it only reads a global.
+    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
+}
+
+/// PostgreSQL reads the catalogs before any hook of the next statement, so the wait comes now.
 pub fn after_set() {
-    // SAFETY: a plain global.
-    if is_barrier_due() && (isolation::is_read_committed() || unsafe { !pg_sys::FirstSnapshotSet })
-    {
+    if is_barrier_due() && (isolation::is_read_committed() || !snapshot::has_run()) {
+        super::tell_gateway(&Report::Synchronized);
         pass_barrier();
+        SET_IN.set(Some(message_start()));
+    }
+}
+
+/// A client's statement is about to read or write. Its snapshot must be no older than its barrier,
+/// and its transaction must still have its locks.
+pub fn before_statement() {
+    // SAFETY: a plain global.
+    let level = unsafe { LEVEL };
+    // This statement may have been sent while that barrier was under way.
+    if SET_IN.with(Option::take).is_some_and(|it| it != message_start()) && level == SYNCHRONIZED {
+        pass_barrier();
+        let _ = snapshot::advance();
+    }
+    snapshot::before_statement();
+    locks::before_statement(isolation::is_locking() && level != LOCAL);
+}
+
+/// A transaction that only reads raises no fence for a table's lock, and so waits here instead.
+pub fn before_table_lock() {
+    // SAFETY: plain globals.
+    if unsafe { pg_sys::XactReadOnly && LEVEL != LOCAL }
+        && isolation::stands_in_for_read_committed()
+    {
+        link::ask(&Ask::Synchronize);
     }
 }
 
@@ -137,7 +169,7 @@ fn before_late_query() {
     if is_due && isolation::is_read_committed() && unsafe { LEVEL != LOCAL } {
         pass_barrier();
         PASSED_IN.set(if is_at_commit { now } else { 0 });
-        let _ = crate::transaction::snapshot::advance();
+        let _ = snapshot::advance();
     }
 }
 
@@ -147,6 +179,9 @@ pub fn around_copy(is_from: bool, run: impl FnOnce()) {
 }
 
 pub fn before_query() {
+    if is_client() {
+        before_statement();
+    }
     before_late_query();
     if BARRIER_FAILED.get() {
         fail(PgSqlErrorCode::ERRCODE_CANNOT_CONNECT_NOW, "could not catch up with the group");
@@ -188,5 +223,6 @@ pub fn changed_client() {
 
 pub fn after_transaction() {
     PASSED_IN.set(0);
+    SET_IN.set(None);
     BARRIER_DUE.set(false);
 }

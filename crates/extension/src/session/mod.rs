@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::advisory::any_for_session as has_advisory_locks;
 pub use self::advisory::{after_statement, on_commit_begun};
-pub use self::consistency::{before_next_transaction, before_query};
+pub use self::consistency::{before_next_transaction, before_query, before_table_lock};
 pub use self::kept::Kept;
 pub use self::plans::after_analysis;
 use self::settings::Settings;
@@ -38,11 +38,11 @@ pub use self::temporary::touch as after_temporary_definition;
 use crate::backend::{Local, text};
 use crate::error::{fail, sqlstate};
 use crate::hooks::Utility;
-use crate::link;
 use crate::schema::catalog::{self, C_LANGUAGE};
 use crate::sequences::memory::{self, Memory};
 use crate::settings::is_client;
-use crate::transaction::statement;
+use crate::transaction::{self, statement};
+use crate::{link, locks};
 
 /// What travels.
 #[derive(Serialize, Deserialize)]
@@ -148,6 +148,15 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
         return run();
     }
     let node = utility.node();
+    match utility.tag() {
+        // Drivers send some of these by themselves, and ignore their errors.
+        T_TransactionStmt | T_DeallocateStmt | T_DiscardStmt | T_ClosePortalStmt
+        | T_UnlistenStmt => {}
+        T_VariableSetStmt | T_VariableShowStmt | T_PrepareStmt | T_ListenStmt => {
+            locks::before_statement(false);
+        }
+        _ => consistency::before_statement(),
+    }
     // SAFETY: the tag says which statement the node is.
     unsafe {
         match utility.tag() {
@@ -160,7 +169,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                     pins::seeded();
                 }
                 if !set.name.is_null() && text(set.name) == "TRANSACTION SNAPSHOT" {
-                    crate::transaction::snapshot::note_imported();
+                    transaction::snapshot::note_imported();
                 }
                 run();
                 consistency::after_set();
@@ -202,6 +211,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
             T_ListenStmt => {
                 run();
                 pins::listen(text((*node.cast::<pg_sys::ListenStmt>()).conditionname));
+                tell_gateway(&Report::Pinning(true));
             }
             T_UnlistenStmt => {
                 run();
@@ -295,6 +305,10 @@ pub fn on_uncaught_error(code: i32) {
 /// The transaction has reached its commit, and it is not yet decided whether to hand it off.
 pub fn before_commit() {
     advisory::claim_held();
+    // The certifier has the last word on the locks of a write set.
+    if transaction::has_changes() || transaction::has_held_advisory_lock() {
+        locks::check_not_lost(!transaction::has_changes());
+    }
     notify::add_to_write_set();
     if SETTINGS_TOUCHED.get() {
         if settings::is_seed_set() {

@@ -61,6 +61,8 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     // SAFETY: a transaction is running.
     unsafe { pg_sys::AcceptInvalidationMessages() };
     encode_events();
+    let snapshot = with(|it| it.encoded_at).map_or(snapshot, |it| it.min(snapshot));
+    crate::schema::renames::check();
     crate::schema::table_locks::claim_used();
     crate::sequences::claim_draws();
     for lock in with(|it| std::mem::take(&mut it.lock_claims)) {

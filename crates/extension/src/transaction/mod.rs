@@ -84,10 +84,12 @@ struct Transaction {
     late_claims: Vec<(Position, Claim, Rc<str>)>,
     /// Every advisory lock that it has held.
     lock_claims: BTreeSet<Claim>,
-    /// Locks that it has taken for the session, and whose last holder its snapshot may miss.
+    /// Advisory locks that it has taken, and whose last holder its snapshot may miss.
     unchecked_locks: Vec<Claim>,
     /// Those that another session released after the snapshot.
     late_locks: BTreeSet<Claim>,
+    /// Rows were encoded while the schema change after this position had yet to be announced.
+    encoded_at: Option<Position>,
     alone: bool,
     /// The command that made it a job, if one has.
     job: Option<&'static str>,
@@ -234,13 +236,19 @@ pub fn claim(claim: Claim, table: &str) {
 /// The snapshot moves past them if it can. `released_at` covers what they may have committed
 /// through other connections, with no claim on the lock.
 pub fn lock_granted(claim: Claim, is_for_session: bool, released_at: Position) {
-    if !crate::isolation::is_read_committed() && !snapshot::advance() {
-        let is_late = snapshot::position() < released_at;
-        with(|it| {
-            it.unchecked_locks.extend(is_for_session.then_some(claim));
-            it.late_locks.extend(is_late.then_some(claim));
-        });
+    if crate::isolation::is_read_committed() || snapshot::advance() {
+        return;
     }
+    let is_late = snapshot::position() < released_at;
+    let expects_newest = crate::isolation::stands_in_for_read_committed();
+    if is_late && expects_newest && !is_for_session {
+        crate::locks::note_unheard();
+        raise_missed_holder();
+    }
+    with(|it| {
+        it.unchecked_locks.extend((is_for_session || expects_newest).then_some(claim));
+        it.late_locks.extend(is_late.then_some(claim));
+    });
 }
 
 /// Raises `40001` if the snapshot is older than the last release of any of its advisory locks. The
@@ -252,7 +260,7 @@ pub fn check_late_locks() {
     }
 }
 
-/// Raises `40001` if the snapshot misses the last holder of a session's lock. A statement is about
+/// Raises `40001` if the snapshot misses the last holder of an advisory lock. A statement is about
 /// to use a table.
 ///
 /// The commit would be too late to tell: this transaction may only read, or roll back, and a later
@@ -264,6 +272,7 @@ pub fn before_use_of_table() {
 /// Raises `40001` if the snapshot misses the last holder of any of its locks. The transaction is
 /// about to do something that takes effect at once, whether it commits or not.
 pub fn before_immediate_effect() {
+    crate::locks::check_not_lost(false);
     if crate::isolation::is_read_committed() {
         return;
     }
@@ -286,14 +295,19 @@ fn check_locks(checks: Vec<Claim>) {
     if with(|it| checks.iter().any(|claim| it.late_locks.contains(claim))) {
         raise_missed_holder();
     }
-    let set = WriteSet { snapshot: snapshot::position(), checks, ..WriteSet::default() };
-    if !matches!(link::ask(&Ask::Commit(&codec::encode(&set))), Answer::Verdict(Verdict::Commit)) {
+    if has_rival(checks) {
         raise_missed_holder();
     }
     with(|it| it.unchecked_locks.clear());
 }
 
-fn raise_missed_holder() -> ! {
+/// Asks the group whether any of these claims would lose to a commit that the snapshot misses.
+pub fn has_rival(checks: Vec<Claim>) -> bool {
+    let set = WriteSet { snapshot: snapshot::position(), checks, ..WriteSet::default() };
+    !matches!(link::ask(&Ask::Commit(&codec::encode(&set))), Answer::Verdict(Verdict::Commit))
+}
+
+pub fn raise_missed_holder() -> ! {
     let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
     let message = "could not serialize access due to concurrent update";
     let detail = "Another session held one of its locks after this transaction began.";
@@ -422,6 +436,10 @@ fn encode_events() {
         Some((events, it.encoder.take().unwrap_or_default()))
     });
     let Some((mut events, mut encoder)) = pending else { return };
+    // Names in the write set must be no older than the position that it is certified from.
+    with(|it| it.encoded_at = it.encoded_at.or(crate::position::announcing_after()));
+    // SAFETY: a transaction is running.
+    unsafe { pg_sys::AcceptInvalidationMessages() };
     events.sort_unstable_by_key(|event| event.table.to_u32());
     // SAFETY: a transaction is running. Fetching a TOASTed value needs a snapshot to be active.
     unsafe { pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot()) };

@@ -9,6 +9,7 @@ use pgrx::pg_sys::{self, Oid, Snapshot};
 use rustc_hash::FxBuildHasher;
 
 use crate::backend::Local;
+use crate::schema::catalog::holds_lock;
 use crate::{compat, convoy, isolation, last_change, position};
 
 struct State {
@@ -17,6 +18,10 @@ struct State {
     /// The relations that its statements have read or written. A savepoint's rollback removes
     /// none, because the client has seen what they returned.
     used: IndexSet<Oid, FxBuildHasher>,
+    /// The sequences that it has drawn from.
+    drawn: IndexSet<Oid, FxBuildHasher>,
+    /// A statement has run with the snapshot. One that was only parsed or prepared has not.
+    has_run: bool,
     has_moved: bool,
     /// Where the snapshot was before it first moved past a schema change.
     before_schema_change: Option<Position>,
@@ -27,6 +32,8 @@ struct State {
 static STATE: Local<State> = Local::new(State {
     position: None,
     used: IndexSet::with_hasher(FxBuildHasher),
+    drawn: IndexSet::with_hasher(FxBuildHasher),
+    has_run: false,
     has_moved: false,
     before_schema_change: None,
     is_fixed: false,
@@ -48,6 +55,34 @@ pub fn position() -> Position {
         position
     })
 }
+
+/// Whether a statement has run with a snapshot, other than by being parsed or prepared.
+pub fn has_run() -> bool {
+    STATE.with(|it| it.has_run)
+}
+
+/// A statement is about to run. If it is the first, it sees all that is visible now: PostgreSQL took
+/// the snapshot when it parsed something, which may have been long before the statement's barrier.
+pub fn before_statement() {
+    // SAFETY: a plain global.
+    let is_first = unsafe { pg_sys::FirstSnapshotSet }
+        && !STATE.with(|it| std::mem::replace(&mut it.has_run, true));
+    if is_first && position::visible() > position() {
+        let _ = advance();
+    }
+}
+
+/// Notes that a query reads with this snapshot. Under READ COMMITTED it must then stay as it is,
+/// although it remains the active one for whatever that query calls. Copies inherit the mark.
+///
+/// # Safety
+/// `snapshot` is active or registered, and so a copy of PostgreSQL's own.
+pub unsafe fn note_read_with(snapshot: Snapshot) {
+    // SAFETY: as the caller promises. Only a dirty snapshot has any other use for this field.
+    unsafe { (*snapshot).speculativeToken = IS_READ_WITH };
+}
+
+const IS_READ_WITH: u32 = 1;
 
 /// Moves the snapshot to the newest visible position, unless the transaction could tell the
 /// difference. Returns whether it now sees all that is visible. It may be called in the middle of a
@@ -79,6 +114,9 @@ pub fn advance_for_rerun(used_before: usize) -> bool {
         // SAFETY: the active snapshot is a copy, in the transaction's memory.
         unsafe {
             if pg_sys::ActiveSnapshotSet() && !is_parallel {
+                if (*pg_sys::GetActiveSnapshot()).speculativeToken == IS_READ_WITH {
+                    return false;
+                }
                 compat::move_snapshot(pg_sys::GetActiveSnapshot(), pg_sys::GetLatestSnapshot());
             }
         }
@@ -120,7 +158,14 @@ pub fn advance_for_rerun(used_before: usize) -> bool {
 
 fn has_used_what_changed_after(position: Position, used_before: usize) -> bool {
     let has_changed = |table| last_change::of_rows(table) > position;
-    let mut found = STATE.with(|it| it.used.iter().take(used_before).copied().any(has_changed));
+    // PostgreSQL would have kept a migration from redefining a table whose rows are locked.
+    let is_redefined = |table| {
+        last_change::of_meaning(table) > position && holds_lock(table, pg_sys::RowShareLock)
+    };
+    let mut found = STATE.with(|it| {
+        let used = it.used.iter().take(used_before).chain(&it.drawn);
+        used.copied().any(|relation| has_changed(relation) || is_redefined(relation))
+    });
     // No plan names the partitions that rows were routed to. And a schema change can invalidate
     // rows of a table that it does not lock, as one of a domain does.
     compat::written_tables(|table, _| {
@@ -160,6 +205,18 @@ pub fn note_used(relations: impl Iterator<Item = Oid>) {
     });
 }
 
+/// Notes that a value was drawn. A transaction that began after a `setval` could not have drawn it.
+pub fn note_drawn(sequence: Oid) {
+    STATE.with(|it| it.drawn.insert(sequence));
+}
+
+/// Whether an earlier statement has read or written this relation.
+pub fn has_used(relation: Oid) -> bool {
+    let mut found = STATE.with(|it| it.used.contains(&relation));
+    compat::written_tables(|table, _| found |= table == relation);
+    found
+}
+
 /// The relations that the transaction has used.
 pub fn used() -> Vec<Oid> {
     STATE.with(|it| it.used.iter().copied().collect())
@@ -173,7 +230,9 @@ pub fn note_imported() {
 pub(super) fn forget() {
     STATE.with(|it| {
         (it.position, it.has_moved, it.is_fixed) = (None, false, false);
-        it.before_schema_change = None;
+        (it.before_schema_change, it.has_run) = (None, false);
+        it.drawn.clear();
+        it.drawn.shrink_to(KEPT_RELATIONS_MAX);
         it.used.clear();
         it.used.shrink_to(KEPT_RELATIONS_MAX);
     });

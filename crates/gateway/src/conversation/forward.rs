@@ -70,6 +70,7 @@ impl Conversation {
             Request::Execute { portal, .. } => {
                 let running = self.running();
                 running.closing |= running.ending_portal.take_if(|it| **it == *portal).is_some();
+                running.is_write_bound = false;
                 self.running().executed = true;
                 self.send(request, Reply::Execute);
                 if self.running().copy_bound {
@@ -209,6 +210,7 @@ impl Conversation {
             if message.head.kind.ends_block() {
                 running.ending_portal = Some(portal.into());
             }
+            running.is_write_bound = matches!(message.head.kind, Kind::Modify | Kind::Copy);
             self.running().copy_bound |= message.head.kind == Kind::Copy;
             let housekeeping =
                 self.statements.get(statement).filter(|it| it.housekeeping.is_some()).cloned();

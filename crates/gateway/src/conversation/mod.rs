@@ -131,6 +131,10 @@ enum Skip {
 
 pub struct Conversation {
     pub quantum: Quantum,
+    /// Whether the pool would let the session keep its backend. The shell says so before each reply,
+    /// and has the pool do so straight afterwards if it finds a promise.
+    pub may_pin: bool,
+    pub has_promised_pin: bool,
     input: Tape,
     /// The next message to serve.
     cursor: Place,
@@ -203,6 +207,8 @@ impl Conversation {
     ) -> Self {
         let mut conversation = Self {
             quantum: Quantum::unlimited(),
+            may_pin: true,
+            has_promised_pin: false,
             input: Tape::default(),
             cursor: Place::default(),
             skip: Skip::Nothing,

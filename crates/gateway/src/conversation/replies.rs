@@ -133,10 +133,25 @@ impl Conversation {
                 NOTICE_RESPONSE => self.on_notice(frame),
                 ERROR_RESPONSE => self.on_error(frame),
                 READY_FOR_QUERY => self.on_ready(frame)?,
+                COMMAND_COMPLETE | PORTAL_SUSPENDED | FUNCTION_CALL_RESPONSE
+                    if self.refuse_pin() => {}
                 _ => self.on_result(frame)?,
             }
         }
         Ok(taken)
+    }
+
+    /// A statement is about to succeed. If it needs the backend kept, this either claims that or
+    /// ends the session, and returns whether it has ended it.
+    fn refuse_pin(&mut self) -> bool {
+        let Transaction::Running(running) = &mut self.transaction else { return false };
+        let is_pinning = std::mem::take(&mut running.is_pinning) && self.is_serving();
+        self.has_promised_pin |= is_pinning;
+        let is_refused = is_pinning && !self.may_pin;
+        if is_refused {
+            self.terminate(&errors::too_many_pinned());
+        }
+        is_refused
     }
 
     fn is_serving(&self) -> bool {
@@ -145,6 +160,7 @@ impl Conversation {
 
     fn on_report(&mut self, body: &[u8]) -> Result<(), Violation> {
         match codec::decode(body).map_err(|_| Violation::Format)? {
+            Report::HandOff(_) if self.refuse_pin() => {}
             Report::HandOff(hand_off) => self.on_hand_off(body, &hand_off)?,
             Report::Session(session) => {
                 // A procedure has committed a SET, which a second run would find in force.
@@ -174,6 +190,8 @@ impl Conversation {
                 self.running().index_logged = true;
                 self.show();
             }
+            Report::Synchronized => self.running().is_synchronized = true,
+            Report::Pinning(is_pinning) => self.running().is_pinning = is_pinning,
             Report::Terminating(token) => self.termination_token = Some(token),
             Report::Canceled => {
                 if let Phase::Certifying(handed_off) = &mut self.phase {

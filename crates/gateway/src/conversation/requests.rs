@@ -302,19 +302,26 @@ impl Conversation {
     fn check_freshness(&mut self, message: Message, conditions: &Conditions) -> Option<Step> {
         use Request::*;
         let kind = message.head.alone();
-        let takes_none = matches!(message.request, Execute { .. } | Close(_) | Flush | Sync)
+        let is_write_bound =
+            matches!(&self.transaction, Transaction::Running(it) if it.is_write_bound);
+        let takes_none = matches!(message.request, Close(_) | Flush | Sync)
+            || matches!(message.request, Execute { .. }) && !is_write_bound
             || matches!(message.request, Describe(Target::Portal(_)))
             || kind.ends_block();
         let has_one =
             matches!(&self.transaction, Transaction::Running(it) if it.has_snapshot && !it.closing);
-        let may_take_another = self.session.consistency == Some(Consistency::Synchronized)
+        let consistency = match &self.transaction {
+            Transaction::Running(it) if it.is_synchronized => Some(Consistency::Synchronized),
+            _ => self.session.consistency,
+        };
+        let may_take_another = consistency == Some(Consistency::Synchronized)
             && (self.session.locking
                 || matches!(message.request, Query { text } if sql::may_hold_several(text)));
         let is_waived = self.barrier_waived_at == Some(message.at) && self.only_resets(message);
         if takes_none || is_waived || has_one && !may_take_another {
             return None;
         }
-        let wants_barrier = match self.session.consistency {
+        let wants_barrier = match consistency {
             Some(Consistency::Local) => false,
             Some(Consistency::Synchronized) => true,
             None => self.first || !conditions.fresh,
@@ -327,7 +334,7 @@ impl Conversation {
         if conditions.standing == Standing::Online {
             return needs_barrier.then_some(Step::Wait(Need::Barrier));
         }
-        let local = self.session.consistency == Some(Consistency::Local) && conditions.readable;
+        let local = consistency == Some(Consistency::Local) && conditions.readable;
         if local || kind == Kind::Setting || self.may_go_unsynchronized(message) {
             return None;
         }

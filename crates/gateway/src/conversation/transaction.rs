@@ -64,6 +64,10 @@ pub struct Running {
     pub executed: bool,
     /// A statement that takes a snapshot has completed.
     pub has_snapshot: bool,
+    /// It has asked for synchronized reads, whatever the session says.
+    pub is_synchronized: bool,
+    /// The running statement must not succeed unless the session may keep its backend.
+    pub is_pinning: bool,
     /// The last statement sent was COMMIT or ROLLBACK.
     pub closing: bool,
     /// The portal to which a COMMIT or ROLLBACK was bound last. Other statements may run before it.
@@ -76,6 +80,8 @@ pub struct Running {
     pub doom: Option<Box<Doom>>,
     /// It is left alone until then, being about to end by itself.
     pub spared_until: Duration,
+    /// A write or a COPY has been bound, and takes its snapshot when it is executed.
+    pub is_write_bound: bool,
     /// A COPY has been bound, so an Execute may turn out to read from the client.
     pub copy_bound: bool,
     /// The backend is reading COPY data.

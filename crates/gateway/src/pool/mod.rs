@@ -306,12 +306,19 @@ impl<B, C: Clone> Pool<B, C> {
         }
     }
 
-    /// Lets a session keep its backend between transactions. Half the pool may be kept like that.
+    /// Whether a session may keep its backend between transactions. Half the pool may be kept so.
+    pub fn may_pin(&self, id: LeaseId) -> bool {
+        let (lease, limit) = (&self.leases[id.0], self.limits.backends_max / 2);
+        let own = self.roles[&lease.user.role].pinned;
+        lease.pinned || Usage { own, total: self.pinned, limit }.may_grow()
+    }
+
+    /// Lets a session keep its backend between transactions, if it may.
     pub fn pin(&mut self, id: LeaseId) -> bool {
+        let may_pin = self.may_pin(id);
         let lease = &mut self.leases[id.0];
         let role = self.roles.get_mut(&lease.user.role).expect("a role with a lease is known");
-        let limit = self.limits.backends_max / 2;
-        if !lease.pinned && (Usage { own: role.pinned, total: self.pinned, limit }).may_grow() {
+        if !lease.pinned && may_pin {
             lease.pinned = true;
             self.pinned += 1;
             role.pinned += 1;

@@ -411,10 +411,14 @@ impl<'a> Client<'a> {
             return false;
         };
         let mut scratch = self.seat.home.scratch.borrow_mut();
+        self.conversation.may_pin = lease.may_pin();
         match lease.socket.process.poll_read(cx, &mut scratch) {
             Poll::Ready(Ok(count)) => self.conversation.receive_from_backend(&scratch[..count]),
             Poll::Ready(Err(_)) => self.conversation.terminate(&errors::backend_lost()),
             Poll::Pending => return false,
+        }
+        if std::mem::take(&mut self.conversation.has_promised_pin) {
+            lease.pin();
         }
         if self.conversation.is_copying() {
             lease.socket.roam();

@@ -165,6 +165,11 @@ impl Lease {
         }
     }
 
+    /// Whether [`Self::pin`] would succeed now.
+    pub fn may_pin(&self) -> bool {
+        self.place.home.pool.borrow().may_pin(self.place.id)
+    }
+
     /// Whether the session may keep the backend between its transactions.
     pub fn pin(&self) -> bool {
         self.place.home.pool.borrow_mut().pin(self.place.id)

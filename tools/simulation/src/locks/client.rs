@@ -254,7 +254,7 @@ impl Client {
         };
         at.world.propose_lock_command(at.member, &codec::encode(&Command::Write(Box::new(set))));
         if at.rules.bug == Some(LockBug::EarlyRelease) {
-            at.proxy.release(LockRelease::of_write_set(&held));
+            at.proxy.release(LockRelease::of_write_set(&held, true));
         } else if at.world.dice.percent(10) {
             at.proxy.exited(self.pid());
         }

@@ -37,6 +37,8 @@ pub struct Member {
     pub certifier: Certifier,
     proxy: Proxy<Waiter>,
     manager: Option<Manager>,
+    /// The manager's read index: how many commands some member had read when it was taken.
+    read_index: Option<Position>,
     pub clients: Vec<Client>,
     /// The client that has this member's one local lock.
     local_holder: Option<usize>,
@@ -62,6 +64,7 @@ impl Member {
             certifier: Certifier::default(),
             proxy: Proxy::new(MemberId(id), life),
             manager: None,
+            read_index: None,
             clients: (0..CLIENTS).map(Client::new).collect(),
             local_holder: None,
             certified_rows: [0; ROWS],
@@ -95,6 +98,13 @@ impl Member {
 
         let mut notes: Vec<_> = std::iter::from_fn(|| self.proxy.next_note()).collect();
         if let Some(manager) = &mut self.manager {
+            if self.read_index.take_if(|index| *index <= self.certifier.position()).is_some() {
+                manager.date_releases(self.certifier.position());
+            }
+            if manager.wants_read_index() {
+                let read = world.running().into_iter().map(|id| world.lock_commands(id).len());
+                self.read_index = Some(Position(read.max().unwrap_or(0) as u64));
+            }
             manager.flush(&self.certifier, |to, note| notes.push((to, note)));
         }
         for (to, note) in notes {
@@ -128,7 +138,9 @@ impl Member {
         self.proxy.follow(roster);
         match (&mut self.manager, self.proxy.managed_epoch()) {
             (Some(manager), Some(epoch)) if manager.epoch() == epoch => manager.follow(roster),
-            (manager, epoch) => *manager = epoch.map(|epoch| Manager::new(epoch, roster)),
+            (manager, epoch) => {
+                (*manager, self.read_index) = (epoch.map(|it| Manager::new(it, roster)), None);
+            }
         }
     }
 
@@ -145,7 +157,8 @@ impl Member {
             self.certified_rows[row] += 1;
         }
         if let (Some(manager), Some(held)) = (&mut self.manager, &set.locks) {
-            manager.release(held.registration, &LockRelease::of_write_set(held));
+            let release = LockRelease::of_write_set(held, verdict == Verdict::Commit);
+            manager.release(held.registration, &release);
         }
         self.decided.push(name);
         (name, verdict)

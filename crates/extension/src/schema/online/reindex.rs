@@ -14,7 +14,7 @@ use crate::hooks::Utility;
 use crate::schema::catalog::{self, Class, resolve};
 use crate::schema::targets::Targets;
 use crate::schema::tree::{Tree, each, option_is_on};
-use crate::schema::{alter_table, fences, index, maintenance};
+use crate::schema::{alter_table, fences, index, maintenance, table_locks};
 use crate::transaction;
 
 /// PostgreSQL is running a `REINDEX`.
@@ -38,6 +38,8 @@ pub fn run(utility: &Utility) {
         let run = || fences::across_commits(|| transaction::excused(|| utility.run()));
         IS_RUNNING.during(true, run);
         refuse_if_ahead_of_log();
+        let locked = catalog::lockable(catalog::locked_against_writers());
+        table_locks::note_locked_for_maintenance(&locked);
     }
     if !is_temporary {
         maintenance::advise(Schema::Reindexed);

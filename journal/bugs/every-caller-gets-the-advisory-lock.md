@@ -1,0 +1,17 @@
+# Every caller of `pg_try_advisory_lock` got true
+
+**State:** mended
+
+**Scripts:** `every-caller-gets-the-advisory-lock.py`
+
+**How it showed.** Once half of a member's backends were kept, the call succeeded, the session was closed with `53300`, and the lock was free for the
+next. `LISTEN` reported success in the same way.
+
+**Cause.** The limit on kept backends was checked after the replies had been sent.
+
+**Fix.** The backend reports a session's lock or a `LISTEN` ahead of the statement's end. The gateway reserves the backend before it passes that end
+on or submits a write set, or else closes the session in its place.
+
+**Test.** `a_session_that_cannot_keep_its_backend_is_not_told_that_it_has_a_lock_or_listens`, in `clients/pools.rs`.
+
+**Cost.** A new report on the link, `Pinning`. `53300` can now come within a transaction, which has then not committed.

@@ -1,0 +1,25 @@
+# A migration under a table lock lost a paid sale, and a renamed label stopped the group
+
+**State:** mended
+
+**Scripts:** `schema-swap-under-a-table-lock-loses-a-paid-sale.py`, `enum-rename-beside-sales-logs-a-commit-that-stops-the-group.py`
+
+**How it showed.** A sale that was open during a copy and a swap of schemas committed into the old table. One beside `RENAME VALUE` committed with the
+old label, which no member could apply.
+
+**Cause.** A transaction that met a redefined table claimed it only from that change, although it had written it before, and even while the change was
+missing from its caches. Rows could also be encoded with stale caches, and certified from a later position. A sibling: a statement that was parsed
+before the swap and ran after it wrote the old table.
+
+**Fix.** A table is claimed from its first use, and never from a change that has not been announced. That also makes a collision in `last_change`
+harmless, since only a table that is unused and unchanged is claimed later. Each cut reads the invalidations first, and holds the write set's position
+before a change that is still being announced. A snapshot does not move past a redefinition of a table whose rows it has locked. A writer loses if its
+table's schema was altered after it may have looked up the name (`schema/renames.rs`).
+
+**Test.** In `transactions/snapshots.rs`: `a_table_is_claimed_from_its_first_use_whatever_is_redefined_later`,
+`a_sale_that_was_parsed_before_a_swap_of_schemas_does_not_go_to_the_old_table`. No test forces the instant between a commit and its announcement; the
+second script meets it by chance.
+
+**Cost.** A transaction that is open during `ALTER SCHEMA`, and writes in that schema, gets `40001` even if it writes only afterwards.
+
+**Rejected.** Having the replay lock every table of the schema, which can fill PostgreSQL's lock table.

@@ -1,0 +1,160 @@
+//! A holder that has lost its lock cannot act on it, and the next holder sees what the last one did.
+
+use interlock_tests::{Group, Load, Session, State, wait_until};
+
+use super::row_locks::blocked;
+use super::snapshots::{PATIENT, set_locking};
+
+const ROW: &str = "SELECT FROM series FOR UPDATE";
+const NEXT: &str = "INSERT INTO ticket SELECT count(*) FROM ticket";
+
+fn start() -> Group {
+    with_tables(Group::start(3))
+}
+
+fn with_tables(group: Group) -> Group {
+    group.run("CREATE TABLE series (id int PRIMARY KEY); INSERT INTO series VALUES (1)");
+    group.run("CREATE TABLE ticket (number int); CREATE TABLE office (id int PRIMARY KEY, n int)");
+    group.run("INSERT INTO office VALUES (1, 0)");
+    group
+}
+
+#[track_caller]
+fn assert_sold_once(group: &Group) {
+    assert_eq!(group.run("SELECT count(*) - count(DISTINCT number) FROM ticket"), ["0"]);
+}
+
+#[test]
+fn a_lock_protects_what_is_written_through_another_connection_however_its_holder_ends() {
+    let group = start();
+    let [keeper, ann, bob] = [1, 1, 2].map(|id| group.synchronized(id));
+    let rival = group.synchronized(3);
+    for lock in [ROW, "LOCK series IN EXCLUSIVE MODE"] {
+        for loses_its_commit in [false, true] {
+            bob.run("BEGIN; TABLE ticket");
+            keeper.run(&format!("BEGIN; {lock}"));
+            ann.run(NEXT);
+            if loses_its_commit {
+                keeper.run("UPDATE office SET n = n + 1");
+                rival.run("UPDATE office SET n = n + 1");
+                keeper.fails("COMMIT", "40001");
+            }
+            keeper.run("ROLLBACK");
+            bob.fails(&format!("{lock}; {NEXT}; COMMIT"), "40001");
+            bob.run("ROLLBACK");
+        }
+    }
+    // A waiter that has read nothing goes on, with a newer snapshot.
+    keeper.run(&format!("BEGIN; {ROW}"));
+    let waiting = blocked(&group, &bob, &format!("BEGIN; {ROW}"));
+    ann.run(NEXT);
+    keeper.run("ROLLBACK");
+    waiting.wait().unwrap();
+    bob.run(&format!("{NEXT}; COMMIT"));
+    assert_sold_once(&group);
+}
+
+/// Its statements pass no barrier, and its member is behind.
+#[test]
+fn a_function_that_finds_a_row_free_sees_what_its_last_holder_did() {
+    let group = with_tables(Group::start_with(3, &[PATIENT]));
+    set_locking(&group, "on");
+    let [keeper, ann, bob, gate] = [1, 1, 2, 2].map(|id| group.session(id));
+    let activity = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    group.run("CREATE TABLE gate (); CREATE TABLE junk ()");
+    group.slow(2, 20);
+    // A lock that is local to his member holds him up, and brings him no commit.
+    gate.run("BEGIN READ ONLY; LOCK gate IN SHARE MODE");
+    keeper.run(&format!("BEGIN; {ROW}"));
+    let wait = "LOCK gate IN ROW EXCLUSIVE MODE";
+    let sale = bob.send(&format!("DO 'BEGIN {wait}; PERFORM FROM series FOR UPDATE; {NEXT}; END'"));
+    let observer = group.session(2);
+    wait_until("he is at the gate", || observer.number(activity) > 0);
+    (0..6).for_each(|_| drop(ann.run("INSERT INTO junk DEFAULT VALUES")));
+    ann.run(NEXT);
+    keeper.run("ROLLBACK");
+    gate.run("ROLLBACK");
+    sale.wait().unwrap();
+    assert_sold_once(&group);
+}
+
+/// Cuts member `id` off until another has got `lock`, and lets it come back.
+fn evict(group: &Group, id: u64, lock: &str) -> Session {
+    let bob = group.synchronized(group.others(&[id])[0]);
+    group.behind_the_back_of(id, || {
+        wait_until("the lock has fallen", || {
+            bob.try_run(&format!("ROLLBACK; BEGIN; {lock}")).is_ok()
+        });
+    });
+    group.wait_online(&[id]);
+    bob
+}
+
+#[test]
+fn a_holder_learns_at_its_next_statement_that_its_lock_is_gone() {
+    let group = start();
+    let id = group.follower();
+    let locks = [ROW, "SELECT pg_advisory_xact_lock(1)"];
+    let holders = locks.map(|lock| {
+        let holder = group.synchronized(id);
+        holder.run(&format!("BEGIN; {lock}"));
+        holder
+    });
+    let _bob = evict(&group, id, &locks.join(";"));
+    holders.iter().for_each(|holder| drop(holder.fails("SELECT 1", "40001")));
+}
+
+/// Her statements are waiting when her member wakes up, and it has yet to read of its eviction.
+#[test]
+fn a_member_that_was_frozen_does_not_vouch_for_its_locks() {
+    let group = start();
+    let id = group.follower();
+    let bob = group.session(group.leader());
+    let holders = [1, 2, 3, 4].map(|key| {
+        let holder = group.session(id);
+        holder.run(&format!("BEGIN; SELECT pg_advisory_lock({key})"));
+        (key, holder)
+    });
+    group.pause(id);
+    let take = "SELECT pg_advisory_xact_lock(n) FROM generate_series(1, 4) n";
+    wait_until("the locks have fallen", || bob.try_run(take).is_ok());
+    let unlocks =
+        holders.each_ref().map(|(key, it)| it.send(&format!("SELECT pg_advisory_unlock({key})")));
+    group.resume(id);
+    unlocks.into_iter().for_each(|unlock| drop(unlock.wait().unwrap_err()));
+}
+
+#[test]
+fn a_holder_is_told_when_its_member_has_given_up_its_rows() {
+    let group = start();
+    let id = group.follower();
+    let (ann, bob) = (group.synchronized(id), group.synchronized(group.leader()));
+    ann.run(&format!("BEGIN; {ROW}"));
+    let load = Load::start(&group);
+    group.slow(id, 1);
+    bob.run(&format!("BEGIN; {ROW}"));
+    group.slow(id, 0);
+    load.finish(&group);
+    group.wait_for_state(id, State::Online);
+    ann.fails("SELECT 1", "40001");
+}
+
+#[test]
+fn a_sequence_is_not_set_under_a_lock_that_was_lost() {
+    let group = start();
+    set_locking(&group, "on");
+    group.run("CREATE SEQUENCE number");
+    let id = group.follower();
+    let ann = group.session(id);
+    ann.run("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    // The lock still stands when this statement begins.
+    let wait = "WHILE NOT EXISTS (TABLE ticket) LOOP PERFORM pg_sleep(0.01); END LOOP";
+    let setting = ann.send(&format!("DO $$ BEGIN {wait}; PERFORM setval('number', 10); END $$"));
+    let (observer, sleeps) =
+        (group.session(id), "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+    wait_until("it has begun", || !observer.run(sleeps).is_empty());
+    let bob = evict(&group, id, "SELECT pg_advisory_xact_lock(1)");
+    bob.run(&format!("SELECT setval('number', 1000); {NEXT}; COMMIT"));
+    setting.wait().unwrap_err();
+    assert_eq!(bob.number("SELECT nextval('number')"), 1001);
+}

@@ -1,0 +1,254 @@
+//! A snapshot is never older than its barrier or its locks, and never moves under what has used it.
+
+use interlock_tests::requests::*;
+use interlock_tests::{Group, Raw, Session};
+use interlock_wire::frontend::NO_VALUES;
+
+use super::row_locks::blocked;
+
+const COUNT: &str = "SELECT count(*) FROM booking";
+
+/// A member that is slowed down stays in service.
+pub const PATIENT: &str = "replication.staleness_max_ms=60000";
+
+pub fn set_locking(group: &Group, value: &str) {
+    group.run(&format!("ALTER DATABASE interlock SET interlock.locking = {value}"));
+}
+
+/// Commits through member 1, and waits until member 2 shows it.
+fn commit(group: &Group, sql: &str) {
+    group.synchronized(1).run(sql);
+    group.synchronized(2).run("SELECT");
+}
+
+/// Member 2 applies slowly, so it is a little behind after each sale of five seats.
+fn with_a_slow_member() -> (Group, impl FnMut() -> i64) {
+    let group = Group::start_with(3, &[PATIENT]);
+    group.run("CREATE TABLE booking (seat int)");
+    group.slow(2, 10);
+    let (seller, mut sold) = (group.session(1), 0);
+    let sell = move || {
+        (0..5).for_each(|_| drop(seller.run("INSERT INTO booking VALUES (1)")));
+        sold += 5;
+        sold
+    };
+    (group, sell)
+}
+
+fn synchronized(group: &Group) -> Raw {
+    let mut client = Raw::connect(&group.url(2));
+    client.query("SET interlock.consistency = synchronized");
+    client
+}
+
+fn prepare(client: &mut Raw, name: &str, sql: &str) {
+    client.send(&[parse(name, sql), Flush]);
+    assert_eq!(client.replies_through("1"), "1");
+}
+
+#[test]
+fn preparing_a_statement_does_not_fix_the_snapshot() {
+    let (group, mut sell) = with_a_slow_member();
+    for begin in ["", "BEGIN"] {
+        let mut reader = synchronized(&group);
+        reader.query(begin);
+        prepare(&mut reader, "count", COUNT);
+        let sold = sell();
+        reader.send(&[bind("count"), EXECUTE, Sync]);
+        assert!(reader.replies_through("Z").starts_with(&format!("2, D:{sold},")), "{begin}");
+    }
+}
+
+#[test]
+fn a_statement_that_is_bound_early_has_its_barrier_when_it_runs() {
+    let (group, mut sell) = with_a_slow_member();
+    let mut client = synchronized(&group);
+    client.query("BEGIN; SELECT");
+    let ending = Request::Bind { portal: b"end", statement: b"commit", values: NO_VALUES };
+    client.send(&[parse("commit", "COMMIT"), ending, Sync]);
+    client.replies_through("Z");
+    let sold = sell();
+    let end = Request::Execute { portal: b"end", rows_max: 0 };
+    client.send(&[end, parse("", COUNT), bind(""), EXECUTE, Sync]);
+    assert!(client.replies_through("Z").contains(&format!("D:{sold},")));
+
+    client.send(&[parse("", "DELETE FROM booking"), bind(""), Flush]);
+    client.replies_through("2");
+    let sold = sell();
+    client.send(&[EXECUTE, Sync]);
+    assert_eq!(client.replies_through("Z"), format!("C:DELETE {sold}, Z:I"));
+}
+
+#[test]
+fn a_read_after_set_local_sees_what_was_acknowledged_after_the_set() {
+    let (group, mut sell) = with_a_slow_member();
+    for locking in ["off", "on"] {
+        set_locking(&group, locking);
+        let reader = group.session(2);
+        for level in ["auto", "local"] {
+            reader.run(&format!("SET interlock.consistency = {level}; SELECT"));
+            reader.run("BEGIN; SET LOCAL interlock.consistency = synchronized");
+            let sold = sell();
+            assert_eq!(reader.number(COUNT), sold, "{level}, with locking {locking}");
+            reader.run("COMMIT");
+        }
+    }
+}
+
+#[test]
+fn a_report_under_a_lock_is_current_or_fails() {
+    let (group, mut sell) = with_a_slow_member();
+    let reader = group.session(2);
+    reader.run("SELECT");
+    let sold = sell();
+    assert_eq!(
+        reader.number(&format!("BEGIN READ ONLY; LOCK booking IN SHARE MODE; {COUNT}")),
+        sold
+    );
+    reader.run("ROLLBACK");
+
+    group.slow(2, 0);
+    commit(&group, "CREATE TABLE office ()");
+    for lock in ["LOCK office IN EXCLUSIVE MODE", "SELECT pg_advisory_xact_lock(1)"] {
+        reader.run(&format!("BEGIN; {COUNT}"));
+        commit(&group, &format!("BEGIN; {lock}; INSERT INTO booking VALUES (1); COMMIT"));
+        reader.fails(&format!("{lock}; {COUNT}"), "40001");
+        reader.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_table_lock_in_a_function_leaves_its_callers_snapshot_alone() {
+    let group = Group::start(3);
+    set_locking(&group, "on");
+    group.run(
+        "CREATE TABLE invoice ();
+         CREATE TABLE account (id int PRIMARY KEY, balance int DEFAULT 0, note char(500) DEFAULT '');
+         INSERT INTO account SELECT generate_series(1, 100);
+         CREATE FUNCTION invoices() RETURNS bigint STABLE LANGUAGE plpgsql
+         AS 'BEGIN RETURN (SELECT count(*) FROM invoice); END';
+         CREATE FUNCTION interest(account int) RETURNS int LANGUAGE plpgsql AS 'BEGIN
+            IF account = 50 THEN
+                PERFORM pg_advisory_xact_lock_shared(1);
+                LOCK invoice IN EXCLUSIVE MODE;
+            END IF;
+            RETURN 1; END'",
+    );
+    let (clerk, other) = (group.session(1), group.session(2));
+    clerk.run("SET interlock.retries = 0");
+    other.run("SELECT pg_advisory_lock(1)");
+    let credit = "UPDATE account SET balance = balance + interest(id) + invoices()";
+    let crediting = blocked(&group, &clerk, credit);
+    other.run("UPDATE account SET note = 'moved house' WHERE id = 99");
+    other.run("SELECT pg_advisory_unlock(1)");
+    crediting.wait().unwrap();
+    assert_eq!(clerk.value("SELECT min(balance), max(balance) FROM account"), "1|1");
+}
+
+const SCHEMAS: &str = "
+    DROP SCHEMA IF EXISTS live, next, old CASCADE; DROP TYPE IF EXISTS state;
+    CREATE SCHEMA live; CREATE SCHEMA next; CREATE TYPE state AS ENUM ('paid', 'void');
+    CREATE TABLE live.booking (id int PRIMARY KEY, state state);
+    CREATE TABLE next.booking (id bigint PRIMARY KEY, state text);
+    CREATE TABLE live.payment (booking int REFERENCES live.booking);
+    CREATE TABLE next.payment (booking int)";
+const COPY: &str =
+    "LOCK live.booking IN EXCLUSIVE MODE; INSERT INTO next.booking TABLE live.booking";
+const SWAP: &str = "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live";
+const SALE: &str = "INSERT INTO live.booking VALUES (2, 'paid')";
+
+#[test]
+fn a_table_is_claimed_from_its_first_use_whatever_is_redefined_later() {
+    let group = Group::start(3);
+    let rename = "ALTER TYPE state RENAME VALUE 'void' TO 'canceled'";
+    for (change, schema) in [(SWAP, "old"), (rename, "live")] {
+        commit(&group, SCHEMAS);
+        let clerk = group.synchronized(2);
+        clerk.run(&format!("BEGIN; {SALE}"));
+        commit(&group, &format!("BEGIN; {COPY}; {change}; COMMIT"));
+        clerk.fails(&format!("INSERT INTO {schema}.payment VALUES (2); COMMIT"), "40001");
+    }
+}
+
+#[test]
+fn a_sale_that_was_parsed_before_a_swap_of_schemas_does_not_go_to_the_old_table() {
+    let group = Group::start(3);
+    for locking in ["off", "on"] {
+        set_locking(&group, locking);
+        commit(&group, SCHEMAS);
+        let mut clerk = synchronized(&group);
+        clerk.send(&[parse("", SALE), bind(""), Flush]);
+        clerk.replies_through("2");
+        commit(&group, &format!("BEGIN; {COPY}; {SWAP}; COMMIT"));
+        clerk.send(&[EXECUTE, Sync]);
+        let replies = clerk.replies_through("Z");
+        assert!(group.run("TABLE old.booking").is_empty(), "{replies}, with locking {locking}");
+        // What begins afterwards does not lose, though it changes a schema itself.
+        let migration = group.synchronized(1);
+        migration.run("SET interlock.retries = 0");
+        migration.run("ALTER SCHEMA live RENAME TO next");
+        migration.run("GRANT USAGE ON SCHEMA next TO PUBLIC; INSERT INTO next.booking VALUES (3)");
+    }
+}
+
+#[test]
+fn a_snapshot_does_not_move_past_a_setval_of_a_sequence_that_it_has_drawn_from() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE train (id int PRIMARY KEY); INSERT INTO train VALUES (1)");
+    group.run("CREATE TABLE ticket (number serial); INSERT INTO ticket DEFAULT VALUES");
+    let clerk = group.synchronized(2);
+    let reset = "LOCK ticket IN EXCLUSIVE MODE; SELECT setval('ticket_number_seq', max(number)) FROM ticket";
+    for lock in ["TABLE train FOR UPDATE", "SELECT pg_advisory_xact_lock(1)"] {
+        clerk.run("BEGIN; INSERT INTO ticket DEFAULT VALUES");
+        commit(&group, &format!("BEGIN; {reset}; COMMIT"));
+        clerk.fails(&format!("{lock}; COMMIT"), "40001");
+        clerk.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_lock_that_leaves_no_change_behind_is_claimed_all_the_same() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE line (id int PRIMARY KEY, code text UNIQUE, is_open bool);
+         CREATE TABLE booking (id int PRIMARY KEY, code text REFERENCES line (code));
+         INSERT INTO line VALUES (1, 'north', true)",
+    );
+    let clerk = group.synchronized(2);
+    for (hers, his) in [
+        ("", "UPDATE line SET code = 'spare'; UPDATE line SET code = 'north'"),
+        ("", "REINDEX TABLE booking"),
+        ("", "REINDEX INDEX booking_pkey"),
+        ("LOCK booking IN SHARE UPDATE EXCLUSIVE MODE", "ANALYZE booking"),
+    ] {
+        clerk.run(&format!("BEGIN; {hers}; INSERT INTO booking VALUES (1, 'north')"));
+        commit(&group, &format!("BEGIN; {his}; UPDATE line SET is_open = false; COMMIT"));
+        assert_eq!(clerk.try_run("COMMIT").map_err(|it| it.code), Err("40001".into()), "{his}");
+    }
+    // One that changes nothing else is not handed off, which would undo it.
+    let file = || clerk.value("SELECT pg_relation_filenode('booking_pkey')");
+    let before = file();
+    clerk.run("BEGIN; REINDEX TABLE booking; COMMIT");
+    assert_ne!(file(), before);
+}
+
+#[test]
+fn a_reset_does_not_change_the_level_of_a_running_transaction() {
+    let group = Group::start(3);
+    set_locking(&group, "on");
+    let ann = group.session(1);
+    let level = |session: &Session| session.value("SHOW transaction_isolation");
+    for reset in [
+        "RESET transaction_isolation",
+        "SET transaction_isolation TO DEFAULT",
+        "SELECT set_config('transaction_isolation', NULL, true)",
+    ] {
+        ann.run(&format!("BEGIN; SELECT; SAVEPOINT s; {reset}"));
+        assert_eq!(level(&ann), "read committed");
+        ann.run("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT; SAVEPOINT s");
+        ann.fails(reset, "25001");
+        ann.run("ROLLBACK TO s");
+        assert_eq!(level(&ann), "repeatable read");
+        ann.run("ROLLBACK");
+    }
+}
