@@ -11,6 +11,22 @@ fn sessions(group: &Group) -> Vec<Session> {
     group.members().into_iter().map(|id| group.synchronized(id)).collect()
 }
 
+/// Makes `fussy_ops`, which is `box_ops` with a `penalty` that is not PostgreSQL's own. So its
+/// overflow is an error, as that of an extension's would be.
+fn create_fussy_ops(group: &Group) {
+    group.superuser(1).run(
+        "CREATE FUNCTION fussy_penalty(internal, internal, internal) RETURNS internal
+             AS 'gist_box_penalty' LANGUAGE internal IMMUTABLE STRICT;
+         CREATE OPERATOR CLASS fussy_ops FOR TYPE box USING gist AS
+             OPERATOR 3 &&, OPERATOR 11 |>>,
+             FUNCTION 1 gist_box_consistent(internal, box, smallint, oid, internal),
+             FUNCTION 2 gist_box_union(internal, internal),
+             FUNCTION 5 fussy_penalty(internal, internal, internal),
+             FUNCTION 6 gist_box_picksplit(internal, internal),
+             FUNCTION 7 gist_box_same(box, box, internal)",
+    );
+}
+
 /// GiST computes the area around both, which overflows. Each alone is harmless. The other boxes
 /// have an area, or GiST could settle for a subtree at random before it came to the distant one.
 fn commit_two_distant_boxes(group: &Group, all: &[Session]) {
@@ -36,7 +52,8 @@ fn heal(group: &Group, all: &[Session]) {
 fn an_index_that_cannot_take_a_row_is_set_aside_until_it_can() {
     let group = Group::start(3);
     let all = sessions(&group);
-    all[0].run("CREATE TABLE t (n int, b box); CREATE INDEX i ON t USING gist (b)");
+    create_fussy_ops(&group);
+    all[0].run("CREATE TABLE t (n int, b box); CREATE INDEX i ON t USING gist (b fussy_ops)");
     commit_two_distant_boxes(&group, &all);
     for (id, session) in (1..).zip(&all) {
         session.run("SET enable_seqscan = off");
@@ -77,7 +94,8 @@ fn under_load_no_reader_misses_a_row_while_indexes_are_set_aside_and_mended() {
     let group = Group::start_with(3, &["replication.appliers=4"]);
     let (all, load, counter) = (sessions(&group), Load::start(&group), &AtomicI64::new(2000));
     let insist = |session: &Session, sql: &str| eventually(|| session.try_run(sql));
-    all[0].run("CREATE TABLE t (n int, b box); CREATE INDEX i ON t USING gist (b)");
+    create_fussy_ops(&group);
+    all[0].run("CREATE TABLE t (n int, b box); CREATE INDEX i ON t USING gist (b fussy_ops)");
     all[0].run(
         "INSERT INTO t SELECT i, box(point(i, 0), point(i + 1, 1)) FROM generate_series(1, 1000) i",
     );
@@ -116,9 +134,10 @@ fn under_load_no_reader_misses_a_row_while_indexes_are_set_aside_and_mended() {
 fn a_member_takes_no_rows_while_it_cannot_check_their_exclusion_constraint() {
     let group = Group::start(3);
     let all = sessions(&group);
+    create_fussy_ops(&group);
     all[0].run(
         "CREATE EXTENSION btree_gist;
-         CREATE TABLE t (n int, b box, CONSTRAINT i EXCLUDE USING gist (b WITH &&, n WITH =))",
+         CREATE TABLE t (n int, b box, CONSTRAINT i EXCLUDE USING gist (b fussy_ops WITH &&, n WITH =))",
     );
     commit_two_distant_boxes(&group, &all);
     all[2].fails("INSERT INTO t VALUES (0, box(point(1, 0)))", "0A000");
@@ -289,4 +308,67 @@ fn a_concurrent_build_that_crashes_postgresql_is_given_up_and_the_group_comes_ba
     assert!(sessions(&group).iter().all(|it| it.value(VALIDITY) == "f"));
     group.run("DROP INDEX i; INSERT INTO t VALUES (9)");
     group.assert_identical();
+}
+
+#[test]
+fn distant_keys_close_no_table_on_any_member() {
+    let group = Group::start(3);
+    let all = sessions(&group);
+    all[0].run(
+        "CREATE EXTENSION btree_gist;
+         CREATE TABLE t (n int, b box, CONSTRAINT i EXCLUDE USING gist (b WITH &&, n WITH =))",
+    );
+    commit_two_distant_boxes(&group, &all);
+    for (id, session) in (1..).zip(&all) {
+        // Enough to split the pages that hold them.
+        session.run(&format!(
+            "INSERT INTO t SELECT -{id} * 1000 - n, box(point(n * 1e197, 1e200 / n))
+             FROM generate_series(1, 300) n"
+        ));
+        session.fails("INSERT INTO t VALUES (-2, box(point(1e3, 1e200)))", "23P01");
+    }
+    all[1].run("REINDEX INDEX i");
+    for session in &all {
+        session.run("SET enable_seqscan = off");
+        assert_eq!(session.value(VALIDITY), "t");
+        assert_eq!(session.number("SELECT count(*) FROM t WHERE b |>> box(point(0, 1))"), 901);
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_build_over_distant_keys_succeeds_in_any_order_also_on_a_member_that_was_away() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE t AS SELECT numrange(n, n + 1) r, box(point(n, n), point(n + 0.5, n + 0.5)) b
+             FROM generate_series(1, 2000) n;
+         INSERT INTO t VALUES ('[1e400,2e400)', '(1e200,0),(1e200,1)'), ('[-2e400,-1e400)', '(0,1e200),(1,1e200)')",
+    );
+    let add =
+        "ALTER TABLE t ADD EXCLUDE USING gist (b WITH &&), ADD EXCLUDE USING gist (r WITH &&)";
+    group.behind_the_back_of(3, || {
+        eventually(|| match group.session(1).try_run(add) {
+            Err(error) if error.code != "22003" => Err(error),
+            outcome => Ok(outcome),
+        })
+        .unwrap();
+    });
+    group.assert_identical();
+    assert_eq!(group.status(3).failures, 0);
+}
+
+#[test]
+fn a_build_leaves_out_long_values_that_only_an_old_snapshot_can_see() {
+    let group = Group::start(3);
+    let all = sessions(&group);
+    all[0].run("CREATE EXTENSION btree_gist; CREATE TABLE other (); CREATE TABLE t (v text)");
+    for seed in 0..20 {
+        all[0].run(&format!("INSERT INTO t VALUES ({})", noise(seed, 3000)));
+    }
+    all[2].run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE other");
+    all[0].run("DELETE FROM t");
+    all[0].run("CREATE INDEX i ON t USING gist (v)");
+    assert_eq!(group.synchronized(3).number(PAGES), 1);
+    all[2].run("SET enable_seqscan = off");
+    assert_eq!(all[2].number("SELECT count(*) FROM t WHERE v > ''"), 20);
 }

@@ -224,18 +224,29 @@ impl Index {
         relation: Relation,
         value: impl Fn(usize) -> Option<pg_sys::Datum>,
     ) {
-        let bytes_max = self.bounds.bytes_max;
-        for &column in &self.bounds.columns {
-            // SAFETY: as the caller promises.
-            let size = value(column).map(|it| unsafe { self.types[column].expand(it).1 });
-            if let Some(bytes) = size.filter(|&bytes| bytes > bytes_max) {
-                // SAFETY: as above.
-                let name = unsafe { text((*(*relation).rd_rel).relname.data.as_ptr()) };
-                let message =
-                    format!("value size {bytes} exceeds maximum {bytes_max} for index \"{name}\"");
-                fail(PgSqlErrorCode::ERRCODE_PROGRAM_LIMIT_EXCEEDED, message);
-            }
+        // SAFETY: as the caller promises.
+        if let Some(bytes) = unsafe { self.excess(value) } {
+            // SAFETY: as above.
+            let name = unsafe { text((*(*relation).rd_rel).relname.data.as_ptr()) };
+            let bytes_max = self.bounds.bytes_max;
+            let message =
+                format!("value size {bytes} exceeds maximum {bytes_max} for index \"{name}\"");
+            fail(PgSqlErrorCode::ERRCODE_PROGRAM_LIMIT_EXCEEDED, message);
         }
+    }
+
+    /// The size of the first of an entry's values that is too large.
+    ///
+    /// # Safety
+    /// `value` gives what this index takes in each column.
+    pub(super) unsafe fn excess(
+        &self,
+        value: impl Fn(usize) -> Option<pg_sys::Datum>,
+    ) -> Option<usize> {
+        // SAFETY: as the caller promises.
+        let size =
+            |&column: &usize| value(column).map(|it| unsafe { self.types[column].expand(it).1 });
+        self.bounds.columns.iter().filter_map(size).find(|&bytes| bytes > self.bounds.bytes_max)
     }
 
     /// Whether an applier can go on without it. The others cannot fail to take an entry. A member

@@ -6,19 +6,18 @@
 //! end, and looks for no interrupt meanwhile. In case that comes about in another way, the splits
 //! that one entry may cause are limited too.
 
-use std::mem::MaybeUninit;
-
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Relation};
 use pgrx::{PgSqlErrorCode, pg_guard};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use super::Table;
+use super::{Table, gist};
 use crate::backend::{Local, text};
 use crate::compat;
 use crate::error::raise;
 use crate::settings::is_client;
+use crate::values::is_founding;
 
 /// Calls of an operator class's `picksplit` for one entry. With the longest values that we allow,
 /// an entry has added 16 pages at most.
@@ -35,6 +34,9 @@ const HANDLERS: [(u32, Handler); 3] = [
 
 /// PostgreSQL's own `aminsert`, for each of those.
 static INSERTS: Local<[pg_sys::aminsert_function; 3]> = Local::new([None; 3]);
+
+/// PostgreSQL's own `ambuild` for GiST.
+static BUILD: Local<pg_sys::ambuild_function> = Local::new(None);
 
 /// The GiST index that is taking an entry, and how many more splits that may cause.
 static ALLOWANCE: Local<Option<(Relation, u32)>> = Local::new(None);
@@ -61,7 +63,45 @@ unsafe extern "C-unwind" fn handler<const METHOD: usize>(call: FunctionCallInfo)
         let methods = HANDLERS[METHOD].1(call);
         let routine = &mut *methods.cast_mut_ptr::<pg_sys::IndexAmRoutine>();
         INSERTS.with(|inserts| inserts[METHOD] = routine.aminsert.replace(insert::<METHOD>));
+        if HANDLERS[METHOD].0 == pg_sys::F_GISTHANDLER {
+            BUILD.set(routine.ambuild.replace(build));
+        }
         methods
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn build(
+    table: Relation,
+    index: Relation,
+    info: *mut pg_sys::IndexInfo,
+) -> *mut pg_sys::IndexBuildResult {
+    let next = BUILD.get().expect("the handler has run");
+    // SAFETY: both relations are open and locked, and PostgreSQL's method gets its arguments.
+    unsafe {
+        let build = |table| pg_guard_ffi_boundary(|| next(table, index, info));
+        if (*(*table).rd_rel).relpersistence as u8 == pg_sys::RELPERSISTENCE_TEMP {
+            return build(table);
+        }
+        stand_in_for_support(index);
+        gist::within_bounds(table, index, build)
+    }
+}
+
+/// # Safety
+/// `index` is an open GiST index.
+unsafe fn stand_in_for_support(index: Relation) {
+    // SAFETY: as the caller promises. Every operator class has both functions.
+    unsafe {
+        for column in 1..=(*(*index).rd_index).indnkeyatts {
+            let support = |number: u32| pg_sys::index_getprocinfo(index, column, number as _);
+            (*support(pg_sys::GIST_PICKSPLIT_PROC)).fn_addr = Some(count_split);
+            // Finding another's address again for each call would be slow.
+            let penalty = &mut *support(pg_sys::GIST_PENALTY_PROC);
+            if is_founding(penalty.fn_oid) {
+                penalty.fn_addr = Some(gist::penalty);
+            }
+        }
     }
 }
 
@@ -97,11 +137,7 @@ unsafe extern "C-unwind" fn insert<const METHOD: usize>(
         if HANDLERS[METHOD].0 != pg_sys::F_GISTHANDLER {
             return insert();
         }
-        for column in 1..=(*(*index).rd_index).indnkeyatts {
-            let support =
-                pg_sys::index_getprocinfo(index, column, pg_sys::GIST_PICKSPLIT_PROC as _);
-            (*support).fn_addr = Some(count_split);
-        }
+        stand_in_for_support(index);
         let is_ruined = RUINED.with(|files| files.contains(&compat::file_number(index)));
         ALLOWANCE.during(Some((index, if is_ruined { 0 } else { SPLITS_MAX })), insert)
     }
@@ -110,18 +146,14 @@ unsafe extern "C-unwind" fn insert<const METHOD: usize>(
 /// Stands in for `picksplit`, which GiST calls before it changes a page, and which may fail.
 #[pg_guard]
 unsafe extern "C-unwind" fn count_split(call: FunctionCallInfo) -> Datum {
-    // SAFETY: the index is open while it has an allowance. The call record still names the real
-    // function, whose address `fmgr_info` finds.
+    // SAFETY: the index is open while it has an allowance.
     unsafe {
         match ALLOWANCE.get() {
             Some((index, 0)) => give_up(index),
             Some((index, left)) => ALLOWANCE.set(Some((index, left - 1))),
             None => {}
         }
-        let mut real = MaybeUninit::uninit();
-        pg_sys::fmgr_info((*(*call).flinfo).fn_oid, real.as_mut_ptr());
-        let real = real.assume_init().fn_addr.expect("every function has an address");
-        pg_guard_ffi_boundary(|| real(call))
+        gist::pick_split(call)
     }
 }
 

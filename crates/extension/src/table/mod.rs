@@ -2,6 +2,7 @@
 
 mod bounds;
 mod entries;
+mod gist;
 mod index;
 pub mod insert_guard;
 mod lock_keys;
