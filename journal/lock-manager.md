@@ -60,7 +60,8 @@ With locking on, the same sale ran at 0.44 to 0.6 of its rate: it takes three lo
   uncontended lock. So the manager remembers releases, and dates them by a read index that nobody waits for.
 - **The lock tick takes in gossip from a second thread.** Flow control read its clock before its lock, so gossip could be newer than "now", and a member panicked on the subtraction.
 - The simulation's first check that a dead member's locks fall within a second failed in 3 seeds of 561. In each the group had no leader for 1.7 to 5 s, because
-  late votes had stretched the timeouts. An eviction is a commit, so the check now counts from the election in such a run, and says how often: 22 of 3,869.
+  late votes had stretched the timeouts. An eviction is a commit, so we let the check count from the election in such a run: 22 of 3,869. That hid
+  [a real defect](bugs/slow-failover-after-slow-votes.md), and the check is strict again.
 
 ## A slow member in the queue
 

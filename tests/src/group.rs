@@ -72,8 +72,9 @@ impl Group {
         Self::found(members, &[], rigs)
     }
 
+    /// With both settings and rigs.
     #[track_caller]
-    fn found(members: u64, settings: &[&str], rigs: &[Rig]) -> Self {
+    pub fn found(members: u64, settings: &[&str], rigs: &[Rig]) -> Self {
         let (executable, dir) = (executable().to_owned(), scratch_dir());
         let plan = Plan {
             executable: Some(executable),

@@ -18,10 +18,12 @@ pub enum RosterCommand {
     /// Registers the proposer, and ends its former registration. The number is drawn at random for
     /// each start, so that a member does not take a registration of an earlier life for its own.
     Register { life: u64 },
-    /// Ends a registration, and so all locks under it.
-    Evict(Registration),
+    /// Ends a registration whoever proposes it. Only older logs hold this.
+    EvictUnchecked(Registration),
     /// Makes the proposer the lock manager, if this is its registration and the epoch is still this.
     TakeOver { registration: Registration, from: Option<Epoch> },
+    /// Ends a registration, and so all locks under it, if the epoch that began at this position lasts.
+    Evict { registration: Registration, epoch: Position },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +59,10 @@ impl Roster {
                     self.members.insert(proposer, (Registration(at), life));
                 }
             }
-            RosterCommand::Evict(registration) => {
+            RosterCommand::Evict { epoch, .. }
+                if self.epoch.is_none_or(|it| it.began_at != epoch) => {}
+            RosterCommand::Evict { registration, .. }
+            | RosterCommand::EvictUnchecked(registration) => {
                 self.member_with(registration).inspect(|&member| self.remove(member));
             }
             RosterCommand::TakeOver { registration, from } => {
@@ -84,12 +89,31 @@ mod tests {
     const MEMBER: MemberId = MemberId(1);
 
     #[test]
+    fn a_former_manager_evicts_nobody() {
+        let (mut roster, other) = (Roster::default(), MemberId(2));
+        let [first, second] = [1, 2].map(|at| Registration(Position(at)));
+        roster.decide(Position(1), MEMBER, RosterCommand::Register { life: 1 });
+        roster.decide(Position(2), other, RosterCommand::Register { life: 1 });
+        for (at, member, registration) in [(3, MEMBER, first), (4, other, second)] {
+            let from = roster.epoch();
+            roster.decide(Position(at), member, RosterCommand::TakeOver { registration, from });
+        }
+        let late = RosterCommand::Evict { registration: second, epoch: Position(3) };
+        roster.decide(Position(5), MEMBER, late);
+        assert_eq!(roster.member_with(second), Some(other));
+    }
+
+    #[test]
     fn a_write_set_commits_only_while_its_locks_stand() {
-        for end in
-            [RosterCommand::Evict(Registration(Position(1))), RosterCommand::Register { life: 2 }]
-        {
+        let registration = Registration(Position(1));
+        for end in [
+            RosterCommand::Evict { registration, epoch: Position(2) },
+            RosterCommand::EvictUnchecked(registration),
+            RosterCommand::Register { life: 2 },
+        ] {
             let mut certifier = Certifier::default();
             certifier.change_roster(MEMBER, RosterCommand::Register { life: 1 });
+            certifier.change_roster(MEMBER, RosterCommand::TakeOver { registration, from: None });
             let held = HeldLocks {
                 registration: certifier.roster().registration_of(MEMBER, 1).unwrap(),
                 owner: LockOwner { pid: 1, serial: 1 },

@@ -42,6 +42,10 @@ pub struct Heartbeat {
     pub pulse: u64,
     /// The leader is able to commit, and hears the receiver.
     pub working: bool,
+    /// Where the leader's log ends.
+    pub last: Index,
+    /// Echoes the receiver's last `Alive`.
+    pub awaited: Option<u64>,
 }
 
 /// A pair of an index and a term names one entry.
@@ -78,6 +82,12 @@ pub enum Body {
         needs_state: bool,
         /// How far it could answer with `Appended`, if it holds state.
         held: Option<Index>,
+        /// For how many ticks it has had heartbeats, and none of the entries that they tell of.
+        starved_ticks: u32,
+        /// The sequence of the first proposal that it has sent and not seen in the log.
+        awaited: Option<u64>,
+        /// That one is long overdue, and it asks for another leader.
+        complains: bool,
     },
     /// A `trial` is Raft's pre-vote: it changes nobody's term.
     Canvass {

@@ -14,7 +14,7 @@ use crate::{Index, Proposal};
 const PACKED_BYTES_MAX: usize = 256 << 10;
 
 /// A proposal is given time to travel at this slow rate before it is taken for lost.
-const TRAVEL_BYTES_PER_MILLISECOND: usize = 10_000;
+pub const TRAVEL_BYTES_PER_MILLISECOND: usize = 10_000;
 
 /// The caller bounds what is in flight, and with it both queues.
 pub struct Proposer {
@@ -59,6 +59,12 @@ impl Proposer {
 
     pub fn has_travelling(&self) -> bool {
         self.sent > self.logged.len()
+    }
+
+    /// The sequence and the size of the first proposal that this member's log lacks.
+    pub fn first_unlogged(&self) -> Option<(u64, usize)> {
+        let entry = self.packed.get(self.logged.len())?;
+        Some((self.sequence + self.logged.len() as u64, entry.body.len()))
     }
 
     /// Whether any proposal of this incarnation is committed.

@@ -17,7 +17,7 @@ mod table;
 
 use std::time::Duration;
 
-pub use manager::Manager;
+pub use manager::{Health, Manager};
 pub use modes::conflicts;
 pub use protocol::{LocalWait, Note};
 pub use proxy::{Proxy, Surroundings};

@@ -18,12 +18,25 @@ const DECLARATION_TICKS_MAX: u32 = 14;
 /// Or this many to acknowledge anything, although it is known to be up.
 const STALLED_TICKS_MAX: u32 = 100;
 
+/// A manager that does not hear a majority may itself be at fault. It evicts a member only after
+/// this many ticks, which outlast its consensus if it is cut off.
+const DOUBT_TICKS: u32 = 50;
+
 /// Ticks between searches for cycles that pass through waits within members.
 const PROBE_TICKS: u32 = 8;
 
 /// The rows of a listing, and of each of its messages.
 const LISTING_ROWS_MAX: usize = 16 << 10;
 const LISTING_PART_ROWS: usize = 128;
+
+/// What the group knows of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Up,
+    /// It speaks but makes no progress, so its locks may never be released.
+    Stalled,
+    Down,
+}
 
 /// The manager's view of one registered member.
 struct Link {
@@ -32,6 +45,12 @@ struct Link {
     applied: Position,
     /// The ticks since it was last heard, until it has declared what earlier managers granted it.
     undeclared_ticks: Option<u32>,
+    /// Whether to tell it of this epoch. Most members read of it before that is due.
+    must_tell: bool,
+    /// Whether it was in another member's way at the last probe.
+    is_in_the_way: bool,
+    /// For how many ticks there has been reason to evict it.
+    lost_ticks: u32,
     is_evicting: bool,
 }
 
@@ -85,6 +104,9 @@ impl Manager {
                 applied: Position::default(),
                 // One that registered in this epoch has never heard from another manager.
                 undeclared_ticks: (registration.0 < self.epoch).then_some(0),
+                must_tell: false,
+                is_in_the_way: false,
+                lost_ticks: 0,
                 is_evicting: false,
             });
         }
@@ -171,25 +193,47 @@ impl Manager {
         self.table.releases.date(last_commit);
     }
 
-    /// Returns the evictions to propose. `is_up` says whether a member is known to serve.
-    pub fn tick(&mut self, is_up: impl Fn(MemberId) -> bool) -> Vec<RosterCommand> {
+    /// Returns the evictions to propose. `hears_majority` says whether one has spoken just now.
+    pub fn tick(
+        &mut self,
+        health: impl Fn(MemberId) -> Health,
+        hears_majority: bool,
+    ) -> Vec<RosterCommand> {
         self.ticks = self.ticks.wrapping_add(1);
         self.table.expire_turns();
         if self.ticks.is_multiple_of(PROBE_TICKS) {
             self.probe();
+            self.tell_blockers();
         }
         let mut evictions = Vec::new();
         for (&member, link) in &mut self.links {
             link.channel.tick();
             link.undeclared_ticks = link.undeclared_ticks.map(|ticks| ticks + 1);
-            let is_lost = !is_up(member)
+            link.must_tell = link.undeclared_ticks > Some(1);
+            let health = health(member);
+            let is_lost = health == Health::Down
+                || health == Health::Stalled && link.is_in_the_way
                 || link.undeclared_ticks > Some(DECLARATION_TICKS_MAX)
                 || link.channel.stalled_ticks() > STALLED_TICKS_MAX;
-            if is_lost && !std::mem::replace(&mut link.is_evicting, true) {
-                evictions.push(RosterCommand::Evict(link.registration));
+            link.lost_ticks = if is_lost { link.lost_ticks + 1 } else { 0 };
+            let is_sure = link.lost_ticks > if hears_majority { 0 } else { DOUBT_TICKS };
+            if is_sure && !std::mem::replace(&mut link.is_evicting, true) {
+                let (registration, epoch) = (link.registration, self.epoch);
+                evictions.push(RosterCommand::Evict { registration, epoch });
             }
         }
         evictions
+    }
+
+    /// Tells each member whose locks another wants, so that it steps aside sooner if it is slow.
+    fn tell_blockers(&mut self) {
+        let blockers = self.table.take_members_in_the_way();
+        for (member, link) in &mut self.links {
+            link.is_in_the_way = blockers.contains(member);
+            if link.is_in_the_way {
+                link.channel.send(ToProxy::Wanted);
+            }
+        }
     }
 
     /// Asks each member for its waits, if anybody has been waiting since the last call.
@@ -236,8 +280,13 @@ impl Manager {
             });
         }
         for (&member, link) in &mut self.links {
+            let (epoch, registration) = (self.epoch, link.registration);
+            if std::mem::take(&mut link.must_tell)
+                && let Some(manager) = certifier.roster().epoch().map(|it| it.manager)
+            {
+                send(member, Note { epoch, registration, body: Body::NewManager(manager) });
+            }
             while let Some(packet) = link.channel.next_packet() {
-                let (epoch, registration) = (self.epoch, link.registration);
                 send(member, Note { epoch, registration, body: Body::ToProxy(packet) });
             }
         }
@@ -327,5 +376,24 @@ mod tests {
             proxy.set_applied(Position(9));
             assert!(matches!(proxy.take_answers()[..], [((), LockAnswer::Granted(_))]));
         }
+    }
+
+    /// At which tick member 1 first evicts member 2.
+    fn first_eviction(health: Health, hears_majority: bool) -> Option<u32> {
+        let mut certifier = Certifier::default();
+        certifier.change_roster(MemberId(2), RosterCommand::Register { life: 1 });
+        let mut manager = Manager::new(Position(0), certifier.roster());
+        (0..1000).find(|_| !manager.tick(|_| health, hears_majority).is_empty())
+    }
+
+    #[test]
+    fn a_manager_that_hears_no_majority_doubts_itself_first() {
+        assert_eq!(first_eviction(Health::Down, true), Some(0));
+        assert_eq!(first_eviction(Health::Down, false), Some(DOUBT_TICKS));
+    }
+
+    #[test]
+    fn a_stalled_member_keeps_locks_that_nobody_wants() {
+        assert_eq!(first_eviction(Health::Stalled, true), None);
     }
 }

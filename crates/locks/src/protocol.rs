@@ -1,7 +1,7 @@
 //! What a member's proxy and the lock manager say to each other.
 
 use interlock_link::{Lock, LockListing, LockRelease, LockRequest, LockScope};
-use interlock_writeset::{Key, LockOwner, Position, Registration};
+use interlock_writeset::{Key, LockOwner, MemberId, Position, Registration};
 use serde::{Deserialize, Serialize};
 
 use crate::channel::{Message, Packet};
@@ -29,6 +29,8 @@ pub enum Body {
         packet: Packet<ToManager>,
     },
     ToProxy(Packet<ToProxy>),
+    /// For a member that may be too far behind to read of this epoch in the log.
+    NewManager(MemberId),
 }
 
 /// What one request holds.
@@ -75,6 +77,8 @@ pub enum ToProxy {
     Listed(Vec<LockListing>),
     /// Asks who waits for whom within the member.
     Probe(u64),
+    /// Another member wants a lock that this one holds.
+    Wanted,
 }
 
 /// A wait that the lock table does not know of. `B` names a backend.

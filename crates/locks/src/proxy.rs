@@ -44,6 +44,8 @@ struct Account<W> {
     has_exited: bool,
     /// A request whose locks were given up without its owner's knowing, until it ends that request.
     given_up: Option<u64>,
+    /// What the log has released, though this member may not have applied that far.
+    logged_release: Option<LockRelease>,
 }
 
 impl<W> Default for Account<W> {
@@ -56,6 +58,7 @@ impl<W> Default for Account<W> {
             last_kept: 0,
             has_exited: false,
             given_up: None,
+            logged_release: None,
         }
     }
 }
@@ -73,6 +76,10 @@ pub struct Proxy<W> {
     life: u64,
     registration: Option<Registration>,
     epoch: Option<Epoch>,
+    /// The start of the latest epoch that it has known of.
+    last_epoch: Position,
+    /// It has been told of `epoch`, and has yet to read of it in the log.
+    is_ahead_of_log: bool,
     channel: Channel<ToManager>,
     applied: Position,
     accounts: FxHashMap<LockOwner, Account<W>>,
@@ -83,6 +90,7 @@ pub struct Proxy<W> {
     /// The command that was proposed since the roster last changed for this member.
     proposed: Option<RosterCommand>,
     probe: Option<u64>,
+    is_wanted: bool,
     answers: Vec<(W, LockAnswer)>,
 }
 
@@ -94,6 +102,8 @@ impl<W> Proxy<W> {
             life,
             registration: None,
             epoch: None,
+            last_epoch: Position::default(),
+            is_ahead_of_log: false,
             channel: Channel::default(),
             applied: Position::default(),
             accounts: FxHashMap::default(),
@@ -102,6 +112,7 @@ impl<W> Proxy<W> {
             confirmations: VecDeque::new(),
             proposed: None,
             probe: None,
+            is_wanted: false,
             answers: Vec::new(),
         }
     }
@@ -123,7 +134,13 @@ impl<W> Proxy<W> {
 
     /// Takes in the roster. It must see every change before any later position is applied.
     pub fn follow(&mut self, roster: &Roster) {
-        let now = (roster.registration_of(self.member, self.life), roster.epoch());
+        self.is_ahead_of_log &= roster.epoch() != self.epoch;
+        let epoch = if self.is_ahead_of_log { self.epoch } else { roster.epoch() };
+        self.switch_to((roster.registration_of(self.member, self.life), epoch));
+    }
+
+    /// Opens the channel of a registration and an epoch, and tells its manager all that is held and wanted.
+    fn switch_to(&mut self, now: (Option<Registration>, Option<Epoch>)) {
         if now == (self.registration, self.epoch) {
             return;
         }
@@ -131,9 +148,12 @@ impl<W> Proxy<W> {
             self.lose_all();
         }
         (self.registration, self.epoch) = now;
+        self.last_epoch = self.epoch.map_or(self.last_epoch, |epoch| epoch.began_at);
         (self.channel, self.proposed, self.probe) = (Channel::default(), None, None);
         for (&owner, account) in &self.accounts {
-            for holding in &account.holdings {
+            let release = account.logged_release.as_ref();
+            let stands = |it: &&Holding| !release.is_some_and(|by| by.covers(it.scope, it.number));
+            for holding in account.holdings.iter().filter(stands) {
                 self.channel.send(ToManager::Declare(owner, holding.clone()));
             }
         }
@@ -143,6 +163,16 @@ impl<W> Proxy<W> {
         }
         for (waiter, listing) in std::mem::take(&mut self.confirmations) {
             if listing.is_some() { self.list(waiter) } else { self.confirm(waiter) }
+        }
+    }
+
+    /// Takes in a release that the log holds. A later manager has read it too, so it must not be
+    /// told of those locks.
+    pub fn follow_release(&mut self, registration: Registration, release: &LockRelease) {
+        if self.registration == Some(registration)
+            && let Some(account) = self.accounts.get_mut(&release.owner)
+        {
+            account.logged_release = Some(release.clone());
         }
     }
 
@@ -198,7 +228,9 @@ impl<W> Proxy<W> {
     /// Releases the row locks of all running transactions, which fail at their next statement.
     /// For a member that refuses their commits anyway, and whose backends may be frozen.
     pub fn give_up_row_locks(&mut self) {
-        let is_on_rows = |it: &Holding| it.locks.iter().any(|lock| kind(lock.mode) == Kind::Row);
+        let is_on_rows = |it: &Holding| {
+            it.locks.iter().any(|lock| matches!(kind(lock.mode), Kind::Row | Kind::Table))
+        };
         let mut releases = Vec::new();
         for (&owner, account) in self.accounts.iter().filter(|(_, it)| it.keepers == 0) {
             // Runs of requests, so that a bulk statement's need not be released one by one.
@@ -292,6 +324,13 @@ impl<W> Proxy<W> {
     }
 
     pub fn hear(&mut self, note: Note) {
+        if let Body::NewManager(manager) = note.body
+            && self.registration == Some(note.registration)
+            && note.epoch > self.last_epoch
+        {
+            self.is_ahead_of_log = true;
+            self.switch_to((self.registration, Some(Epoch { manager, began_at: note.epoch })));
+        }
         let Body::ToProxy(packet) = note.body else { return };
         if self.address() != Some((note.epoch, note.registration)) {
             return;
@@ -331,6 +370,7 @@ impl<W> Proxy<W> {
                         .push((waiter, listing.map_or(LockAnswer::Released, LockAnswer::Listing)));
                 }
                 ToProxy::Probe(probe) => self.probe = Some(probe),
+                ToProxy::Wanted => self.is_wanted = true,
             }
         }
         self.set_applied(self.applied);
@@ -360,6 +400,11 @@ impl<W> Proxy<W> {
         for Pending { grant, waiter, .. } in self.pending.extract_if(.., |it| it.after <= applied) {
             self.answers.push((waiter, LockAnswer::Granted(Grant { visible: applied, ..grant })));
         }
+    }
+
+    /// Whether the manager has said, since the last call, that others want this member's locks.
+    pub fn take_wanted(&mut self) -> bool {
+        std::mem::take(&mut self.is_wanted)
     }
 
     /// The probe that the manager wants answered with [`report_waits`](Self::report_waits).
@@ -411,8 +456,41 @@ impl<W> Proxy<W> {
 #[cfg(test)]
 mod tests {
     use interlock_certifier::Certifier;
+    use interlock_link::{Lock, LockMode};
+    use interlock_writeset::Key;
 
     use super::*;
+
+    /// Member 1 with a lock that `mode` names, and the log that it has read.
+    fn holding(mode: LockMode) -> (Proxy<()>, Certifier, LockRelease) {
+        let (member, mut certifier) = (MemberId(1), Certifier::default());
+        certifier.change_roster(member, RosterCommand::Register { life: 1 });
+        let mut proxy = Proxy::new(member, 1);
+        proxy.follow(certifier.roster());
+        let (owner, scope) = (LockOwner { pid: 1, serial: 1 }, LockScope::Transaction);
+        let locks = vec![Lock { key: Key::from_hash(1), mode }];
+        proxy.accounts.entry(owner).or_default().holdings.push(Holding { number: 1, scope, locks });
+        (proxy.lock_count, proxy.accounts.get_mut(&owner).unwrap().lock_count) = (1, 1);
+        (proxy, certifier, LockRelease { owner, scope, requests: 0..=1, is_barrier: false })
+    }
+
+    #[test]
+    fn a_member_that_lags_gives_up_a_lock_on_all_rows_of_a_table() {
+        let (mut proxy, ..) = holding(LockMode::TableExclusive);
+        proxy.give_up_row_locks();
+        assert_eq!(proxy.lock_count, 0);
+    }
+
+    #[test]
+    fn a_new_manager_is_not_told_of_locks_that_the_log_has_released() {
+        let (mut proxy, mut certifier, release) = holding(LockMode::Update);
+        let registration = proxy.registration().unwrap();
+        proxy.follow_release(registration, &release);
+        certifier.change_roster(MemberId(1), RosterCommand::TakeOver { registration, from: None });
+        proxy.follow(certifier.roster());
+        let sent = Channel::<ToProxy>::default().receive(proxy.channel.next_packet().unwrap());
+        assert!(matches!(sent[..], [ToManager::Declared]), "{sent:?}");
+    }
 
     /// As when its backend has exited between the hand-off and the gateway's reading of it.
     #[test]
@@ -450,7 +528,7 @@ mod tests {
         assert!(proxy.keep(&held));
         let (scope, policy) = (LockScope::Session, interlock_link::WaitPolicy::Block);
         proxy.acquire(LockRequest { owner, number: 2, scope, policy, locks: Vec::new() }, ());
-        certifier.change_roster(member, RosterCommand::Evict(registration));
+        certifier.change_roster(member, RosterCommand::EvictUnchecked(registration));
         proxy.follow(certifier.roster());
         proxy.let_go(&held);
         proxy.exited(owner.pid);

@@ -1,6 +1,6 @@
 //! The table of locks: who holds what, and who is next.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
 use interlock_link::{
@@ -151,6 +151,8 @@ pub struct Table {
     held: FxHashMap<Party, Vec<Held>>,
     waiting: FxHashMap<Party, Waiting>,
     waits: u64,
+    /// Members whose locks have made another skip one, since that was last asked.
+    skipped_for: BTreeSet<MemberId>,
     /// Resources whose queues may be able to move.
     changed: Vec<Resource>,
     /// Parties that have begun to wait while they hold locks, and so may have closed a cycle.
@@ -179,6 +181,9 @@ impl Table {
             if granted.len() < granted_max as usize && self.admits(party, lock) {
                 self.hold(party, Held { number: request.number, scope: request.scope, lock });
                 granted.push(index);
+            } else if granted.len() < granted_max as usize {
+                let holder = self.foreign_holders(party, lock).next();
+                self.skipped_for.extend(holder);
             }
         }
         self.decisions.push(Decision { party, request, has_waited: false, outcome: Ok(granted) });
@@ -257,6 +262,26 @@ impl Table {
     pub fn wanted(&self, party: Party, waits: u64) -> Option<Lock> {
         let waiting = self.waiting.get(&party).filter(|it| it.since < waits)?;
         Some(waiting.request.locks[waiting.next]).filter(|lock| lock.mode != LockMode::Turn)
+    }
+
+    /// The members whose locks another member waits for, or has skipped since the last call.
+    pub fn take_members_in_the_way(&mut self) -> BTreeSet<MemberId> {
+        let mut members = std::mem::take(&mut self.skipped_for);
+        let mut seen = rustc_hash::FxHashSet::default();
+        for &party in self.waiting.keys() {
+            if let Some(lock) = self.wanted(party, u64::MAX)
+                && seen.insert((party.member, lock.key, lock.mode as u8))
+            {
+                members.extend(self.foreign_holders(party, lock));
+            }
+        }
+        members
+    }
+
+    fn foreign_holders(&self, party: Party, lock: Lock) -> impl Iterator<Item = MemberId> {
+        let entry = self.entries.get(&resource(lock)).into_iter();
+        let holders = entry.flat_map(move |it| it.conflicting_holders(party, lock.mode));
+        holders.map(|it| it.member).filter(move |&it| it != party.member)
     }
 
     /// Whom a party waits for that wants this lock.

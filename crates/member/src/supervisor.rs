@@ -278,7 +278,7 @@ impl Supervisor {
         let reason = failure.to_string();
         self.apply_failures += u32::from(matches!(failure, Failure::Apply(_)));
         match failure {
-            Failure::Log(_) | Failure::Damaged(_) => Trouble::Database(reason),
+            Failure::Log(_) | Failure::Damaged(_) | Failure::Outrun => Trouble::Database(reason),
             // If the entry is at fault and not this copy, no member is online to give another.
             Failure::Apply(_)
                 if self.apply_failures >= APPLY_FAILURES_MAX && !self.member.dir.is_full() =>

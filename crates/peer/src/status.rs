@@ -17,6 +17,9 @@ pub struct PeerStatus {
     pub has_quorum: bool,
     /// Restarted, and not yet counted in elections or commits.
     pub suspect: bool,
+    /// Its proposals do not reach the leader, although its heartbeats do.
+    #[serde(default)]
+    pub is_obstructed: bool,
     /// The log cannot bring this member up to date: it needs [`crate::Peer::install`].
     pub needs_state: bool,
     /// The log this member holds does not list it: it has been removed, or has yet to be added.
@@ -68,6 +71,7 @@ impl PeerStatus {
             term: core.term,
             has_quorum: core.has_quorum,
             suspect: core.suspect,
+            is_obstructed: core.is_obstructed,
             needs_state: core.needs_state,
             outsider,
             waiting_for,

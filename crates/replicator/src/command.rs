@@ -39,6 +39,8 @@ pub enum Command<'a> {
     Job(JobId, #[serde(borrow)] JobCommand<'a>),
     Void(VoidCommand),
     NarrowFence(FenceId, Vec<Key>),
+    /// Changes nothing, but must be applied like a commit. It shows who can still do that.
+    Pulse,
 }
 
 impl<'a> Command<'a> {

@@ -24,6 +24,12 @@ pub enum Failure {
     Missing(String),
     #[error("{0}")]
     Disk(String),
+    /// Another member's state takes less room than the log that this copy would need.
+    #[error("this member applies so slowly that its log has outgrown `log_retention`")]
+    Outrun,
+    /// Only a restart of PostgreSQL ends such a backend.
+    #[error("backends that do not exit hold up a commit on all members")]
+    HeldUp,
     #[error("the replicator was stopped")]
     Stopped,
 }

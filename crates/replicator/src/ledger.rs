@@ -163,6 +163,10 @@ impl Ledger {
                 self.certifier.advance();
                 effect.release = Some((registration, release));
             }
+            Command::Pulse => {
+                self.certifier.advance();
+                effect.task = Some(Task::Apply(Work::default()));
+            }
             Command::Mark(token) => {
                 self.certifier.advance();
                 (effect.reply, effect.task) = (Some(Reply::Done), Some(Task::Mark(token)));

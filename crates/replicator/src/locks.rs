@@ -14,7 +14,7 @@ use interlock_link::{
     Lock, LockAnswer, LockAsk, LockMode, LockRefusal, LockRelease, LockRequest, LockScope,
     WaitPolicy,
 };
-use interlock_locks::{LocalWait, Manager, Note, Proxy, Surroundings};
+use interlock_locks::{Health, LocalWait, Manager, Note, Proxy, Surroundings};
 use interlock_peer::{Index, Peer, Vigil};
 use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration, codec};
 use parking_lot::Mutex;
@@ -121,6 +121,11 @@ impl Locks {
             proxy.release(release);
             proxy.confirm(waiter);
         })
+    }
+
+    /// Whether another member has wanted this one's locks since the last call.
+    pub fn take_wanted(&self) -> bool {
+        self.proxy.lock().take_wanted()
     }
 
     pub fn backend_exited(&self, pid: i32) {
@@ -406,6 +411,7 @@ impl LockService {
     /// Takes in a release that the log holds.
     pub fn release(&mut self, registration: Registration, release: &LockRelease) {
         self.manager.iter_mut().for_each(|manager| manager.release(registration, release));
+        self.shared.locks.proxy.lock().follow_release(registration, release);
     }
 
     /// Waits for a note or a read index, and takes it in. Canceling it loses none.
@@ -449,17 +455,16 @@ impl LockService {
         let ticks = |member| self.disconnected_ticks.get(&member).map_or(1, |ticks| ticks + 1);
         let disconnected = members.into_iter().filter(|&it| !shared.peer.is_connected(it));
         self.disconnected_ticks = disconnected.map(|member| (member, ticks(member))).collect();
-        let is_up = |member| {
-            let is_connected = self.disconnected_ticks.get(&member) < Some(&DISCONNECTED_TICKS_MAX);
-            let standing = || shared.monitor.lock().standing_of(shared.now(), member);
-            member == me
-                || is_connected && matches!(standing(), Some(Standing::Online | Standing::Lagging))
+        let health = |member| match self.disconnected_ticks.get(&member) {
+            _ if member == me => Health::Up,
+            Some(DISCONNECTED_TICKS_MAX..) => Health::Down,
+            _ => health_by_gossip(shared, member),
         };
         let manager = shared.locks.proxy.lock().manager();
         let seen = Surroundings {
             is_online: shared.standing() == Standing::Online,
             is_leader: shared.peer.status().borrow().leader == Some(me),
-            is_manager_up: manager.is_some_and(is_up),
+            is_manager_up: manager.is_some_and(|it| health(it) == Health::Up),
         };
         if shared.standing() == Standing::Lagging {
             shared.locks.with(Proxy::give_up_row_locks);
@@ -467,7 +472,8 @@ impl LockService {
         let own = shared.locks.with(|proxy| proxy.tick(seen));
         // A manager that is cut off hears nobody. Its proposals would land when it is back.
         let is_in_touch = shared.has_leader.load(Relaxed);
-        let evictions = self.manager.as_mut().filter(|_| is_in_touch).map(|it| it.tick(is_up));
+        let manager = self.manager.as_mut().filter(|_| is_in_touch);
+        let evictions = manager.map(|it| it.tick(health, hears_majority(shared)));
         for command in own.into_iter().chain(evictions.into_iter().flatten()) {
             shared.announce(Command::Roster(command));
         }
@@ -492,6 +498,23 @@ impl LockService {
         locks.with(|proxy| proxy.set_applied(applied));
         locks.followed.send_if_modified(|it| std::mem::replace(it, ledger.index) != ledger.index);
     }
+}
+
+fn health_by_gossip(shared: &Shared, member: MemberId) -> Health {
+    match shared.monitor.lock().condition_of(shared.now(), member) {
+        Some(it) if it.is_stalled => Health::Stalled,
+        Some(it) if matches!(it.standing, Standing::Online | Standing::Lagging) => Health::Up,
+        _ => Health::Down,
+    }
+}
+
+fn hears_majority(shared: &Shared) -> bool {
+    let voters = shared.peer.status().borrow().voters.clone();
+    let is_heard = |&&voter: &&MemberId| {
+        voter == shared.config.member
+            || shared.peer.is_connected(voter) && shared.monitor.lock().hears(shared.now(), voter)
+    };
+    2 * voters.iter().filter(is_heard).count() > voters.len()
 }
 
 /// Answers the manager's probes with the waits within this member. If PostgreSQL does not tell, the

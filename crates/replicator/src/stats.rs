@@ -66,19 +66,31 @@ pub struct SlowApplier {
 
 /// The appliers that were looked at a moment ago.
 #[derive(Default)]
-pub(crate) struct SlowAppliers(Vec<(Duration, SlowApplier)>);
+pub(crate) struct SlowAppliers {
+    seen: Vec<(Duration, SlowApplier)>,
+    /// When one last waited for a backend that should have exited.
+    pub held_up_at: Option<Duration>,
+}
 
 impl SlowAppliers {
     /// Several times the pause between two looks.
     const MEMORY: Duration = Duration::from_millis(500);
 
     pub fn note(&mut self, now: Duration, applier: SlowApplier) {
-        self.0.retain(|(at, old)| old.pid != applier.pid && now < *at + Self::MEMORY);
-        self.0.push((now, applier));
+        self.seen.retain(|(at, old)| old.pid != applier.pid && now < *at + Self::MEMORY);
+        self.seen.push((now, applier));
+    }
+
+    pub fn is_held_up(&self, now: Duration) -> bool {
+        self.held_up_at.is_some_and(|at| now < at + Self::MEMORY)
     }
 
     fn current(&self, now: Duration) -> Vec<SlowApplier> {
-        self.0.iter().filter(|(at, _)| now < *at + Self::MEMORY).map(|(_, it)| it.clone()).collect()
+        self.seen
+            .iter()
+            .filter(|(at, _)| now < *at + Self::MEMORY)
+            .map(|(_, it)| it.clone())
+            .collect()
     }
 }
 

@@ -66,3 +66,13 @@ fn a_member_whose_flush_fails_stops_and_comes_back_right() {
 fn a_member_whose_write_fails_stops_and_comes_back_right() {
     the_log_fails(DiskFailure::Writes);
 }
+
+#[test]
+fn a_log_on_a_volume_of_its_own_fails_too() {
+    let volume = interlock_tests::scratch_dir();
+    let setting = format!("log_dir={}", volume.path().display());
+    let group = Group::found(1, &[&setting], &[Rig::Disks]);
+    set_failure(&group, 1, Some(DiskFailure::Writes));
+    let _change = group.try_session(1).map(|it| it.try_run("CREATE TABLE sale ()"));
+    wait_for_stop(&group, 1);
+}

@@ -5,6 +5,7 @@ mod failover;
 mod membership;
 mod old_disks;
 mod restarts;
+mod slow_members;
 mod state_transfer;
 mod supervision;
 mod voiding;

@@ -19,7 +19,15 @@ const FAULTS: &str = "--faults=kill,kill-majority,kill-all,stop,pause,partition,
 fn a_short_run_passes_and_its_history_can_be_checked_again() {
     let dir = scratch_dir();
     let out = dir.path().to_str().unwrap();
-    let arguments = ["verify", "--members=3", "--seconds=20", "--rate=300", "--seed=1", FAULTS];
+    let arguments = [
+        "verify",
+        "--members=3",
+        "--seconds=20",
+        "--rate=300",
+        "--seed=1",
+        "--pause-max=60",
+        FAULTS,
+    ];
     let printed =
         interlock(&[&arguments[..], &["--workloads=cells", "--out", out]].concat()).succeeds();
     assert!(printed.starts_with("seed 1\n") && printed.contains("longest pause"), "{printed}");
@@ -34,12 +42,33 @@ fn a_short_run_passes_and_its_history_can_be_checked_again() {
     recheck().fails_with("the run with seed 1 failed");
 }
 
+#[test]
+fn the_promises_hold_while_a_member_is_half_alive() {
+    let dir = scratch_dir();
+    for fault in ["large-packets", "hung-disk"] {
+        let options =
+            "--members=3 --seconds=2 --rate=100 --seed=1 --pause-max=60 --workloads=mutexes";
+        let mut arguments =
+            vec!["verify", "--faults", fault, "--out", dir.path().to_str().unwrap()];
+        arguments.extend(options.split(' '));
+        interlock(&arguments).succeeds();
+    }
+}
+
 /// Each of these faults begins with a burst of schema changes, so some are caught in their vote.
 #[test]
 fn constraints_locks_schema_changes_and_a_restore_hold_under_faults() {
     let dir = scratch_dir();
     let faults = "--faults=kill,kill-all,pause,partition,postgres-crash,stutter";
-    let arguments = ["verify", "--members=3", "--seconds=15", "--rate=500", "--seed=1", faults];
+    let arguments = [
+        "verify",
+        "--members=3",
+        "--seconds=15",
+        "--rate=500",
+        "--seed=1",
+        "--pause-max=60",
+        faults,
+    ];
     interlock(&[&arguments[..], &["--out", dir.path().to_str().unwrap()]].concat()).succeeds();
 
     let history = History::load(&dir.path().join("history.jsonl")).unwrap();
@@ -56,7 +85,15 @@ fn constraints_locks_schema_changes_and_a_restore_hold_under_faults() {
 fn with_locking_no_increment_is_lost_and_no_two_holders_commit_under_faults() {
     let dir = scratch_dir();
     let faults = "--faults=kill,kill-all,pause,partition,postgres-crash,stutter";
-    let arguments = ["verify", "--members=3", "--seconds=15", "--rate=300", "--seed=1", faults];
+    let arguments = [
+        "verify",
+        "--members=3",
+        "--seconds=15",
+        "--rate=300",
+        "--seed=1",
+        "--pause-max=60",
+        faults,
+    ];
     let rest = ["--locking", "--out", dir.path().to_str().unwrap()];
     interlock(&[&arguments[..], &rest].concat()).succeeds();
 
@@ -75,7 +112,15 @@ fn with_locking_no_increment_is_lost_and_no_two_holders_commit_under_faults() {
 fn promises_hold_when_members_crash_without_a_reboot() {
     let dir = scratch_dir();
     let faults = "--faults=crash,crash-and-roll-back";
-    let arguments = ["verify", "--members=3", "--seconds=15", "--rate=300", "--seed=1", faults];
+    let arguments = [
+        "verify",
+        "--members=3",
+        "--seconds=15",
+        "--rate=300",
+        "--seed=1",
+        "--pause-max=60",
+        faults,
+    ];
     interlock(&[&arguments[..], &["--out", dir.path().to_str().unwrap()]].concat()).succeeds();
 }
 

@@ -93,14 +93,13 @@ fn a_member_whose_holder_does_not_exit_steps_aside_and_harms_nobody_else() {
     let stopped = Stopped::new([pid]);
 
     group.session(1).run("UPDATE seat SET buyer = 'ann'");
-    let seller = group.session(3);
-    (10..200).for_each(|seat| drop(seller.run(&format!("INSERT INTO seat VALUES ({seat})"))));
     wait_until("it steps aside, and names the holder", || {
         let status = group.status(2);
         let names_holder = status.reason.is_some_and(|it| it.ends_with(&format!("by pid {pid}")));
         status.state == State::Lagging && names_holder
     });
-    seller.run("INSERT INTO seat VALUES (200)");
+    assert!(group.log(2).contains("now lagging: a backend that holds up a commit does not exit"));
+    group.session(3).run("INSERT INTO seat SELECT generate_series(10, 20)");
 
     drop(stopped);
     group.wait_online(&[2]);

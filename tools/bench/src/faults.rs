@@ -155,10 +155,10 @@ pub fn slow_link(scene: &Scene) -> Result<()> {
     let cap = ((SLOW_SHARE * sent_to_each / since.elapsed().as_secs_f64()) as u64).max(1);
 
     scene.stage.begin_phase(format!("member {id} is {LINK_DELAY_MS} ms away"));
-    group.set_link(id, Link { delay_ms: LINK_DELAY_MS, bytes_per_s: None })?;
+    group.set_link(id, Link { delay_ms: LINK_DELAY_MS, ..Link::default() })?;
     scene.at_sixth(3);
     scene.stage.begin_phase(format!("its link carries {} kB/s", grouped(cap / 1000)));
-    group.set_link(id, Link { delay_ms: 0, bytes_per_s: Some(cap) })?;
+    group.set_link(id, Link { bytes_per_s: Some(cap), ..Link::default() })?;
     scene.at_sixth(5);
     scene.stage.begin_phase("its link is mended");
     group.set_link(id, Link::default())?;

@@ -101,7 +101,7 @@ pub fn simulate_locks(seed: u64, bug: Option<LockBug>) -> Tally {
     locking.expect_progress(world, &voters, RECOVERY_MAX);
     if voters.len() >= 3 && voters.contains(&victim) {
         voters.retain(|&voter| voter != victim);
-        locking.expect_eviction(world, victim, &voters, Duration::from_secs(1));
+        locking.expect_eviction(world, victim, Duration::from_secs(1));
         locking.expect_progress(world, &voters, RECOVERY_MAX);
     }
     locking.expect_no_leak(world, voters[0]);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum, value_parser};
-use interlock_dev::{DevGroup, Plan, Setting};
+use interlock_dev::{DevGroup, Plan, Rig, Setting};
 
 use crate::check::check;
 use crate::fault::{Fault, leader_of, members_of};
@@ -45,6 +45,10 @@ pub struct Verify {
     /// Run without faults
     #[arg(long, conflicts_with = "faults")]
     no_faults: bool,
+    /// The longest pause in commits, in seconds, of the members that a fault spares. Raise it on a
+    /// machine that is too busy to keep time
+    #[arg(long, default_value_t = 8, value_name = "SECONDS")]
+    pause_max: u64,
     /// A setting for every member, as for `dev up`
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<Setting>,
@@ -75,7 +79,10 @@ impl Verify {
                 let dir =
                     std::env::temp_dir().join(format!("interlock-verify-{}", std::process::id()));
                 let settings = self.settings.clone();
-                let group = DevGroup::up(&Plan { settings, ..Plan::small(dir, self.members) })?;
+                let is_needed = |rig: &Rig| self.kinds().iter().any(|it| it.rigs().contains(rig));
+                let rigs = [Rig::Disks, Rig::Links].into_iter().filter(is_needed).collect();
+                let group =
+                    DevGroup::up(&Plan { settings, rigs, ..Plan::small(dir, self.members) })?;
                 let history = self.record(&group, seed, &out);
                 group.down().and(history)
             }
@@ -85,6 +92,14 @@ impl Verify {
 
     fn workloads(&self) -> &[Workload] {
         if self.workloads.is_empty() { Workload::value_variants() } else { &self.workloads }
+    }
+
+    fn kinds(&self) -> &[Kind] {
+        if self.faults.is_empty() && !self.no_faults {
+            Kind::value_variants()
+        } else {
+            &self.faults
+        }
     }
 
     fn record(&self, group: &DevGroup, seed: u64, out: &Path) -> Result<History> {
@@ -108,10 +123,11 @@ impl Verify {
 
     /// Any error is in the trial's history too.
     fn torment(&self, trial: &mut Trial, group: &DevGroup, seed: u64) -> Result<()> {
-        let kinds = match (self.no_faults, self.faults.is_empty()) {
-            (false, true) => Kind::value_variants().to_vec(),
-            _ => self.faults.clone(),
-        };
+        // A running group may lack a rig. A fault that was asked for by name then fails.
+        let is_possible = |kind: &Kind| kind.rigs().iter().all(|&rig| group.has_rig(rig));
+        let mut kinds = self.kinds().to_vec();
+        kinds.retain(|kind| !self.faults.is_empty() || is_possible(kind));
+        trial.limit_pauses(Duration::from_secs(self.pause_max));
         let members = members_of(group);
         if kinds.iter().any(|kind| kind.needs_disk_copies()) {
             trial.endure(group, &Fault::CopyDisk(members.clone()), Duration::ZERO)?;

@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use interlock_dev::{DevGroup, MemberId, map_in_parallel};
+use interlock_dev::{DevGroup, Disk, Link, MemberId, map_in_parallel};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use rand::Rng;
@@ -65,6 +65,10 @@ pub enum Fault {
     /// scheduler with too few cores. A race whose window is a few instructions wide is then lost.
     Stutter,
     Slow(Member),
+    /// No flush by this member or its PostgreSQL ends.
+    HangDisk(Member),
+    /// This member's link carries only small packets.
+    LoseLargePackets(Member),
     Wipe(Member),
     /// Pauses the members and copies their disks, as a snapshot of a virtual machine does.
     CopyDisk(Vec<Member>),
@@ -132,6 +136,8 @@ impl Fault {
             Self::FreezePostgres(member) => signal_postgres(group, *member, Signal::SIGSTOP),
             Self::Stutter => each(&members_of(group), |id| stutter(group, id.0)),
             Self::Slow(member) => group.slow(MemberId(*member), SLOW_APPLY_RATE),
+            Self::HangDisk(member) => group.set_disk(MemberId(*member), Disk::HUNG),
+            Self::LoseLargePackets(member) => group.set_link(MemberId(*member), Link::WRONG_MTU),
             Self::Wipe(member) => group.wipe(MemberId(*member)),
             Self::CopyDisk(members) => {
                 each(members, |id| group.pause(id))?;
@@ -194,6 +200,8 @@ impl Fault {
                 Ok(())
             }
             Self::Slow(member) => group.slow(MemberId(*member), 0),
+            Self::HangDisk(member) => group.set_disk(MemberId(*member), Disk::default()),
+            Self::LoseLargePackets(member) => group.set_link(MemberId(*member), Link::default()),
             Self::Flap(_)
             | Self::KillPostgres(_)
             | Self::KillBackend(_)
@@ -264,6 +272,8 @@ impl Fault {
             Self::KillPostgres(member)
             | Self::KillBackend(member)
             | Self::FreezePostgres(member)
+            | Self::HangDisk(member)
+            | Self::LoseLargePackets(member)
             | Self::Slow(member) => vec![*member],
             Self::Both(first, second) => [first.ailing(), second.ailing()].concat(),
             _ => Vec::new(),
@@ -312,6 +322,8 @@ impl fmt::Display for Fault {
             Self::FreezePostgres(member) => write!(f, "freeze PostgreSQL of {member}"),
             Self::Stutter => write!(f, "stop and go in every PostgreSQL"),
             Self::Slow(member) => write!(f, "slow apply on {member}"),
+            Self::HangDisk(member) => write!(f, "hang disk of {member}"),
+            Self::LoseLargePackets(member) => write!(f, "lose large packets of {member}"),
             Self::Wipe(member) => write!(f, "wipe {member}"),
             Self::CopyDisk(members) => write!(f, "pause and copy disk of {}", list(members)),
             Self::OldDisk(members) => write!(f, "put back old disk of {}", list(members)),

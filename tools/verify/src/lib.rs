@@ -12,6 +12,7 @@ mod disk;
 mod fault;
 pub mod history;
 mod nemesis;
+mod pauses;
 mod plan;
 mod sql;
 mod summary;

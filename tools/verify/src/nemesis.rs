@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
+use interlock_dev::Rig;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -12,6 +13,10 @@ use crate::fault::Fault;
 use crate::history::Member;
 
 const STORM_FAULTS: usize = 6;
+
+/// How long a fault lasts that a member must be judged for, and one that nobody mends.
+const JUDGMENT_TIME: Duration = Duration::from_secs(12);
+const LASTING_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Kind {
@@ -46,9 +51,25 @@ pub enum Kind {
     Crash,
     /// All crash in that way, and a minority comes back with old disks
     CrashAndRollBack,
+    /// A member's link carries only small packets
+    LargePackets,
+    HungDisk,
+    /// Two followers cannot hear each other
+    CutFollowers,
+    /// One of those three, slow apply or a frozen PostgreSQL, for a minute
+    Lasting,
 }
 
 impl Kind {
+    pub fn rigs(self) -> &'static [Rig] {
+        match self {
+            Self::LargePackets => &[Rig::Links],
+            Self::HungDisk => &[Rig::Disks],
+            Self::Lasting => &[Rig::Disks, Rig::Links],
+            _ => &[],
+        }
+    }
+
     pub fn needs_disk_copies(self) -> bool {
         matches!(
             self,
@@ -86,6 +107,10 @@ impl Nemesis {
         }
         let (first, minority_max) = (victims[0], (victims.len() - 1) / 2);
         let minority = victims[..rng.random_range(1..=minority_max)].to_vec();
+
+        let mut followers = victims.iter().copied().filter(|&member| Some(member) != leader);
+        let cut_followers =
+            Fault::Sever(Vec::from_iter(followers.next()), Vec::from_iter(followers.next()));
 
         let fault = match (kind, rng.random_range(0..6)) {
             (Kind::Kill, _) => Fault::Kill(minority),
@@ -132,6 +157,21 @@ impl Nemesis {
                 Fault::LoseAnswers(victims[usize::from(Some(first) == leader)])
             }
             (Kind::Stutter, _) => return Some((Fault::Stutter, Duration::ZERO)),
+            (Kind::LargePackets, _) => {
+                return Some((Fault::LoseLargePackets(first), JUDGMENT_TIME));
+            }
+            (Kind::HungDisk, _) => return Some((Fault::HangDisk(first), JUDGMENT_TIME)),
+            (Kind::CutFollowers, _) => return Some((cut_followers, JUDGMENT_TIME)),
+            (Kind::Lasting, roll) => {
+                let fault = match roll {
+                    0 => Fault::LoseLargePackets(first),
+                    1 => cut_followers,
+                    2 => Fault::Slow(first),
+                    3 => Fault::FreezePostgres(first),
+                    _ => Fault::HangDisk(first),
+                };
+                return Some((fault, LASTING_TIME));
+            }
             (Kind::Storm, _) => {
                 Fault::Storm((0..STORM_FAULTS).map(|_| gust(rng, &victims)).collect())
             }

@@ -14,6 +14,7 @@ use crate::clients::{Client, Inquirer, Role, Stage};
 use crate::connection::{Connection, Endpoint};
 use crate::fault::{Fault, leader_of, members_of};
 use crate::history::{Audit, Episode, Freshness, History, Member, Micros, Tables, Transaction};
+use crate::pauses::{Spell, long_pauses};
 use crate::sql;
 use crate::workloads::Workload;
 use crate::workloads::restore::Backup;
@@ -44,6 +45,8 @@ pub struct Trial {
     /// Whose logs to search for alarms.
     group: Option<DevGroup>,
     backup: Option<Backup>,
+    spells: Vec<Spell>,
+    pause_max: Duration,
 }
 
 pub fn endpoints(group: &DevGroup) -> Result<Vec<Endpoint>> {
@@ -136,10 +139,24 @@ impl Trial {
         let inquirer = Some(thread::spawn(|| inquirer.run()));
 
         let history = History { seed, commits_min: COMMITS_PER_EPISODE_MIN, ..History::default() };
-        let mut trial = Self { stage, clients, inquirer, history, group: None, backup: None };
+        let mut trial = Self {
+            stage,
+            clients,
+            inquirer,
+            history,
+            group: None,
+            backup: None,
+            spells: Vec::new(),
+            pause_max: PATIENCE,
+        };
         // A failure is in the history, which says more than an error could.
         let _ = trial.await_writes(&trial.members());
         Ok(trial)
+    }
+
+    /// Fails the run if the members that a fault spares commit nothing for longer than this.
+    pub fn limit_pauses(&mut self, pause_max: Duration) {
+        self.pause_max = pause_max;
     }
 
     /// Strikes, waits until `length` has passed and all spared members have committed, lifts
@@ -163,6 +180,11 @@ impl Trial {
         let name = format!("{fault} (leader {leader})");
         let result = (endured.with_context(|| format!("during {name}")))
             .and(recovered.with_context(|| format!("after {name}")));
+        self.spells.push(Spell {
+            fault: name.clone(),
+            time: in_force..lifted,
+            spared: fault.spared(&all),
+        });
         self.history.commits_min += COMMITS_PER_EPISODE_MIN;
         self.history.episodes.push(Episode {
             fault: name,
@@ -215,6 +237,8 @@ impl Trial {
             self.history.transactions.extend(client.join().expect("a client panicked"));
         }
         self.history.transactions.sort_by_key(|transaction| transaction.serial);
+        let pauses = long_pauses(&self.history.transactions, &self.spells, self.pause_max);
+        self.history.stalls.extend(pauses);
         let inquirer = self.inquirer.take().expect("only finish takes it");
         let mut inquirer = inquirer.join().expect("the inquirer panicked");
         let names = Vec::from(self.stage.questions.lock().clone());

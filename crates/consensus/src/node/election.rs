@@ -72,8 +72,10 @@ impl Node {
     pub(super) fn election_due(&self) -> Option<Duration> {
         let due = match self.leader() {
             Some(leader) if leader == self.id => return None,
-            Some(_) => self.following.heard_at + self.silence(),
-            None => self.election.stand_at,
+            Some(_) => {
+                self.following.heard_at + self.timing.silence.max(self.slowness.silence_min())
+            }
+            None => self.election.stand_at + self.progress.reluctance(self.now),
         };
         Some(due.max(self.patient_until))
     }
@@ -98,7 +100,7 @@ impl Node {
         self.membership.voters.contains(&self.id) && (!is_behind || self.survivors.is_some())
     }
 
-    /// How long a follower goes without its leader, or a leader without a quorum, before it gives up.
+    /// How long a leader goes without a quorum before it gives up.
     pub(super) fn silence(&self) -> Duration {
         self.timing.silence.max(self.slowness.timeout())
     }

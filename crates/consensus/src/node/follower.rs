@@ -64,6 +64,7 @@ impl Node {
 
     fn answer_heartbeat(&mut self, leader: MemberId, heartbeat: Heartbeat) {
         let Heartbeat { term, base: (base, base_term), pulse, working, .. } = heartbeat;
+        (self.progress.leader_last, self.progress.echoed) = (heartbeat.last, heartbeat.awaited);
         if working {
             self.working_at = Some(self.now);
             self.slowness.leader_works(self.now);
@@ -74,7 +75,13 @@ impl Node {
         let needs_state = stranded || self.trust() == Trust::Blank;
         let held =
             self.holds_state.then(|| self.following.matched.min(self.raft.raft_log.persisted));
-        self.send(leader, Body::Alive { term, pulse, needs_state, held });
+        let starved_ticks = self.progress.starved_ticks();
+        let awaited = self.proposer.first_unlogged().map(|(sequence, _)| sequence);
+        let awaited = awaited.filter(|_| self.proposer.has_travelling());
+        let complains = self.complains_of(leader);
+        let alive =
+            Body::Alive { term, pulse, needs_state, held, starved_ticks, awaited, complains };
+        self.send(leader, alive);
     }
 
     pub(super) fn tick_follower(&mut self) {

@@ -34,6 +34,10 @@ pub struct Follower {
     holds_state: bool,
     held: Index,
     advanced_at: Duration,
+    /// As it last said in `Alive`, and how often in a row it has complained there.
+    pub starved_ticks: u32,
+    awaited: Option<u64>,
+    pub complaints: u32,
 }
 
 impl Default for Follower {
@@ -46,6 +50,9 @@ impl Default for Follower {
             holds_state: false,
             held: 0,
             advanced_at: Duration::ZERO,
+            starved_ticks: 0,
+            awaited: None,
+            complaints: 0,
         }
     }
 }
@@ -167,7 +174,10 @@ impl Node {
         follower.trust = follower.trust.max(trust);
         follower.heard_at = Some(self.now);
         match body {
-            Body::Alive { pulse, needs_state, held, .. } => {
+            Body::Alive { pulse, needs_state, held, starved_ticks, awaited, complains, .. } => {
+                (follower.starved_ticks, follower.awaited) = (starved_ticks, awaited);
+                follower.complaints =
+                    if complains { follower.complaints.saturating_add(1) } else { 0 };
                 follower.holds_state = held.is_some();
                 follower.held = follower.held.max(held.unwrap_or(0));
                 follower.pulse = follower.pulse.max(pulse);
@@ -236,7 +246,7 @@ impl Node {
         }
     }
 
-    fn is_heard(&self, follower: Follower) -> bool {
+    pub(super) fn is_heard(&self, follower: Follower) -> bool {
         follower.heard_at.is_some_and(|at| self.now < at + self.silence())
     }
 
@@ -247,7 +257,9 @@ impl Node {
         let can_commit = self.can_commit();
         for member in self.others() {
             let working = can_commit && self.is_heard(self.follower(member));
-            self.send(member, Body::Heartbeat(Heartbeat { term, commit, base, pulse, working }));
+            let (last, awaited) = (self.last_index(), self.follower(member).awaited);
+            let heartbeat = Heartbeat { term, commit, base, pulse, working, last, awaited };
+            self.send(member, Body::Heartbeat(heartbeat));
         }
     }
 
@@ -262,6 +274,9 @@ impl Node {
         let silent_at = heard_at.unwrap_or(leading.since) + self.silence();
         if self.now >= silent_at.max(self.patient_until) {
             return self.resign();
+        }
+        if self.is_in_the_way() {
+            return self.make_way();
         }
         if self.now >= leading.handing_over_since + self.timing.silence {
             self.raft.abort_leader_transfer();

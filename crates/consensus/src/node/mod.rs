@@ -8,6 +8,7 @@ mod durability;
 mod election;
 mod follower;
 mod leader;
+mod progress;
 mod reads;
 mod roll_call;
 mod rounds;
@@ -86,6 +87,7 @@ pub struct Node {
     leading: Option<leader::Leading>,
     election: election::Election,
     slowness: slowness::Slowness,
+    progress: progress::Progress,
     proposer: Proposer,
     reads: reads::Asking,
     disk: durability::Durability,
@@ -136,6 +138,7 @@ impl Node {
             leading: None,
             election: election::Election::new(incarnation, timing, is_alone),
             slowness: slowness::Slowness::default(),
+            progress: progress::Progress::default(),
             proposer: Proposer::new(id, incarnation),
             reads: reads::Asking::default(),
             disk,
@@ -206,6 +209,7 @@ impl Node {
             self.tick_at = self.now + self.timing.heartbeat;
             self.tick_leader();
             self.tick_follower();
+            self.watch_progress();
             self.tick_recovery();
         }
         self.watch_leader();
@@ -329,6 +333,7 @@ impl Node {
             self.following.start_term(self.raft.term);
             self.proposer.resend();
             self.slowness.leader_lost();
+            self.progress.start_term();
             self.leading = None;
         }
         match (self.raft.state == StateRole::Leader, &self.leading) {

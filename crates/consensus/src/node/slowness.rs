@@ -19,12 +19,19 @@ const GROWTH_MAX: u32 = 8;
 /// The timeouts are short again once a leader has worked for this many of the long ones.
 const STEADY_TIMEOUTS: u32 = 4;
 
+/// A follower's wait for a silent leader is short again much sooner: once heartbeats have come for
+/// this long with no gap over [`REGULAR_GAP_MAX`]. A leader that dies then is replaced at once.
+const REGULAR_FOR: Duration = Duration::from_secs(2);
+const REGULAR_GAP_MAX: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
 pub struct Slowness {
     timeout: Duration,
     candidacy: Option<Candidacy>,
     /// Since when this member has had a working leader without a break.
     steady_since: Option<Duration>,
+    /// The first and the last of that leader's latest run of regular heartbeats.
+    regular: Option<(Duration, Duration)>,
 }
 
 /// The last time that this member asked for real votes.
@@ -38,6 +45,12 @@ impl Slowness {
     /// The least that any election timeout should be. Zero while nothing has been slow.
     pub fn timeout(&self) -> Duration {
         self.timeout
+    }
+
+    /// The least that a follower should wait for a silent leader.
+    pub fn silence_min(&self) -> Duration {
+        let is_regular = self.regular.is_some_and(|(first, last)| last >= first + REGULAR_FOR);
+        if is_regular { Duration::ZERO } else { self.timeout }
     }
 
     /// Records that this member stands in `term`, and will wait about `timeout` for votes.
@@ -56,6 +69,8 @@ impl Slowness {
     /// Records that a leader can commit. Answers that are still to come were not needed.
     pub fn leader_works(&mut self, now: Duration) {
         self.candidacy = None;
+        let run = self.regular.filter(|&(_, last)| now <= last + REGULAR_GAP_MAX);
+        self.regular = Some((run.map_or(now, |(first, _)| first), now));
         if now >= *self.steady_since.get_or_insert(now) + self.timeout * STEADY_TIMEOUTS {
             self.timeout = Duration::ZERO;
         }
@@ -63,7 +78,7 @@ impl Slowness {
 
     /// Records that a new term has begun.
     pub fn leader_lost(&mut self) {
-        self.steady_since = None;
+        (self.steady_since, self.regular) = (None, None);
     }
 }
 
@@ -79,6 +94,17 @@ mod tests {
         slowness.stood(2, SECOND, SECOND);
         slowness.answered(2, 3600 * SECOND);
         assert_eq!(slowness.timeout(), SECOND * GROWTH_MAX);
+    }
+
+    #[test]
+    fn regular_heartbeats_shorten_the_wait_for_a_leader_but_not_for_votes() {
+        let mut slowness = Slowness::default();
+        slowness.stood(2, SECOND, SECOND);
+        slowness.answered(2, 3 * SECOND);
+        (3..8).for_each(|seconds| slowness.leader_works(seconds * SECOND));
+        assert_eq!(slowness.silence_min(), 6 * SECOND);
+        (80..=100).for_each(|tenths| slowness.leader_works(tenths * SECOND / 10));
+        assert_eq!((slowness.silence_min(), slowness.timeout()), (Duration::ZERO, 6 * SECOND));
     }
 
     #[test]

@@ -14,6 +14,8 @@ pub struct Status {
     /// In touch, both ways, with a leader that can commit, or was so a moment ago.
     pub has_quorum: bool,
     pub suspect: bool,
+    /// Its proposals do not reach the leader, although its heartbeats do.
+    pub is_obstructed: bool,
     /// The log cannot bring this member up to date: it needs [`Node::install`].
     pub needs_state: bool,
     /// A forced recovery is under way.
@@ -55,6 +57,7 @@ impl Node {
             term: self.term(),
             has_quorum,
             suspect: !self.trusted,
+            is_obstructed: self.is_obstructed(),
             needs_state: self.trust() == Trust::Blank || is_stranded,
             recovering: self.survivors.is_some(),
             waiting: (!has_quorum && self.membership.voters.contains(&self.id))

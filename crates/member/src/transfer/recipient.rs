@@ -186,6 +186,7 @@ async fn fetch(
     let incoming = Arc::new(in_background(open).await?);
     // A log that reaches the checkpoint is kept. Either way, new entries pile up during the copy.
     peer.install(offer.base).await.map_err(failed("restart the log"))?;
+    peer.release(index);
 
     let (rate, figures) = (member.config.replication.transfer_rate.0, Mutex::default());
     let label = tokio::select! {

@@ -20,7 +20,7 @@ use super::{Network, Stream, tls};
 use crate::{GroupId, PeerError};
 
 const MAGIC: &[u8; 8] = b"ILOCKNET";
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 const GREETING_BYTES_MAX: u32 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

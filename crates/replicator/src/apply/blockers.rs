@@ -26,6 +26,9 @@ use crate::{Failure, SlowApplier};
 /// A backend that is still in the way after this long is terminated.
 const PATIENCE: Duration = Duration::from_millis(400);
 
+/// One that is still there after this long holds up its member, which the others no longer wait for.
+const EXIT_PATIENCE: Duration = Duration::from_millis(1500);
+
 /// A long wait for another applier means that a later batch holds what an earlier one needs.
 const APPLIER_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -179,6 +182,9 @@ impl Blockers {
             }
             if waited >= PATIENCE && !std::mem::replace(is_terminated, true) {
                 terminate(pid);
+            }
+            if waited >= EXIT_PATIENCE && precedence == Precedence::Commit {
+                self.shared.slow_appliers.lock().held_up_at = Some(self.shared.now());
             }
         }
         Ok(has_readers)

@@ -160,10 +160,12 @@ impl Schedule {
     }
 
     /// A batch has committed. So have all before it, even if their news is still on the way.
-    /// Says whether they did more than lease sequence values, as writers that are held up still do.
+    /// Says whether they did more than lease sequence values or pulse, which goes on while writers are
+    /// held up.
     pub fn committed(&mut self, upto: Position) -> bool {
         let is_lease = |work: &Work| {
-            matches!(Change::read_all(&work.changes).next(), Some(Ok(Change::Sequence(_))))
+            work.write_set.is_empty() && work.changes.is_empty()
+                || matches!(Change::read_all(&work.changes).next(), Some(Ok(Change::Sequence(_))))
         };
         let ended = self.under_way.iter().filter(|batch| batch.upto <= upto);
         let has_served = ended.flat_map(|batch| &batch.commits).any(|(_, work)| !is_lease(work));

@@ -1,6 +1,7 @@
 //! Flow control: members tell each other how far they are, and each decides for itself whether to
 //! serve and how fast to answer its writers. Nothing here bears on a verdict.
 
+mod backlog;
 mod fences;
 mod monitor;
 mod pace;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use interlock_writeset::{MemberId, codec};
 pub use monitor::{Monitor, Standing};
 
+use self::backlog::Backlog;
 use self::fences::FenceWatch;
 use self::monitor::Observation;
 use self::pace::Pace;
@@ -36,6 +38,13 @@ const LAGGING_PATIENCE: Duration = Duration::from_secs(5);
 /// How often a lagging leader tries to hand over.
 const HAND_OVER_PAUSE: Duration = Duration::from_secs(2);
 
+/// A member that others wait for logs a pulse if the log has stood still for this long. If its disk,
+/// its link or its PostgreSQL hangs, it then falls behind, and steps aside.
+const PULSE_AFTER: Duration = Duration::from_millis(800);
+
+/// If backends hold up all members for this long, one of them restarts its PostgreSQL.
+const HOLD_UP_PATIENCE: Duration = Duration::from_secs(10);
+
 pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
     let mut status = shared.peer.status();
     let mut applied = shared.applied.subscribe();
@@ -54,6 +63,9 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
         shared.has_leader.store(has_leader(&peer), Relaxed);
         let seen = Observation {
             has_waited_for_lock: shared.locks.has_waited.swap(false, Relaxed),
+            is_wanted: shared.locks.take_wanted() | control.has_fenced_others(),
+            is_held_up: shared.slow_appliers.lock().is_held_up(shared.now()),
+            is_obstructed: peer.is_obstructed,
             applied: position,
             voters: peer.voters.len(),
             has_quorum: peer.has_quorum,
@@ -62,6 +74,9 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
         };
         let leads = peer.leader == Some(shared.config.member);
         control.tick(seen, leads);
+        control.pulse();
+        control.watch_log(&peer.voters)?;
+        control.watch_hold_up()?;
         if leads {
             voiding::log_departures(&shared, &peer);
         }
@@ -143,13 +158,68 @@ struct Control {
     shared: Arc<Shared>,
     pace: Pace,
     fences: FenceWatch,
+    backlog: Backlog,
     handed_over_at: Option<Duration>,
+    /// How many write sets had been turned away at the last tick.
+    fenced: u64,
+    /// How many batches have been begun, and since when. Nothing, once a pulse is on its way.
+    quiet: (u64, Option<Duration>),
+    all_held_up_since: Option<Duration>,
 }
 
 impl Control {
     fn new(shared: Arc<Shared>) -> Self {
         let fences = FenceWatch::new(shared.config.fence_age_max);
-        Self { shared, pace: Pace::default(), fences, handed_over_at: None }
+        Self {
+            backlog: Backlog::new(shared.config.log_retention_bytes),
+            shared,
+            pace: Pace::default(),
+            fences,
+            handed_over_at: None,
+            fenced: 0,
+            quiet: (0, Some(Duration::ZERO)),
+            all_held_up_since: None,
+        }
+    }
+
+    /// Whether a fence of this member's may have turned a write set away since the last call.
+    fn has_fenced_others(&mut self) -> bool {
+        let (fenced, me) = (self.shared.tally.lock().fenced, self.shared.config.member);
+        std::mem::replace(&mut self.fenced, fenced) != fenced
+            && self.shared.fences.borrow().iter().any(|&(_, holder)| holder == me)
+    }
+
+    fn pulse(&mut self) {
+        let (shared, now) = (&self.shared, self.shared.now());
+        let batches = shared.tally.lock().batches;
+        let is_wanted = shared.monitor.lock().is_wanted();
+        if batches != self.quiet.0 || !is_wanted && self.quiet.1.is_some() {
+            self.quiet = (batches, Some(now));
+        }
+        if self.quiet.1.take_if(|since| now - *since >= PULSE_AFTER).is_some() {
+            shared.announce(Command::Pulse);
+        }
+    }
+
+    /// Gives up a database that follows the log so slowly that the log would fill the disk.
+    fn watch_log(&mut self, voters: &[MemberId]) -> Result<(), Failure> {
+        let own_bytes = self.shared.peer.log_figures().size_bytes;
+        let monitor = self.shared.monitor.lock();
+        let Some(usual_bytes) = monitor.log_bytes_of_majority(voters) else { return Ok(()) };
+        if self.backlog.has_outgrown(own_bytes, usual_bytes) && monitor.is_behind() {
+            return Err(Failure::Outrun);
+        }
+        Ok(())
+    }
+
+    fn watch_hold_up(&mut self) -> Result<(), Failure> {
+        let (now, me) = (self.shared.now(), self.shared.config.member);
+        let since = self.all_held_up_since.unwrap_or(now);
+        self.all_held_up_since = self.shared.monitor.lock().must_break_hold_up(me).then_some(since);
+        if self.all_held_up_since.is_some() && now - since > HOLD_UP_PATIENCE {
+            return Err(Failure::HeldUp);
+        }
+        Ok(())
     }
 
     fn tick(&mut self, seen: Observation, leads: bool) {
@@ -165,6 +235,7 @@ impl Control {
         shared.keep_fresh_until(monitor.fresh_until());
         let mut gossip = monitor.gossip();
         gossip.for_jobs = shared.pacing.tick(&shared, monitor.feedback_for_jobs());
+        gossip.log_bytes = shared.peer.log_figures().size_bytes;
         shared.peer.tell(None, GOSSIP_CHANNEL, codec::encode(&gossip).into());
 
         let limit = self.pace.limit(now, monitor.majority());

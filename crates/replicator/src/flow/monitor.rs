@@ -38,13 +38,28 @@ const ABSENCE: Duration = Duration::from_secs(2);
 const LAG_TRANSACTIONS_MIN: u64 = 100;
 const LARGE_ENTRY_FACTOR: u32 = 10;
 
+/// One whose locks or fences are in another member's way gets only this many times as long, since
+/// it may be why nothing more commits. While most members are troubled, it gets twice that.
+const WANTED_FACTOR: u32 = 2;
+
+/// It counts as wanted for this long after it was last told so.
+const WANTED_MEMORY: Duration = Duration::from_millis(1500);
+
+/// A member that has lagged for this long, and is still too far behind, is stalled. It then loses
+/// its fences, and its locks too if others want them.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
+
 /// A member can stay within the staleness bound and still spoil every client's latency. Time
 /// counts as strained while it trails the majority by this much, or its tick is this late.
 const STRAINED_LAG: Duration = Duration::from_millis(50);
 const STRAINED_TICK: Duration = Duration::from_millis(15);
 
-/// So does the time after the leader has said that this member is far, which it repeats sooner.
+/// So does the time after the leader has said that this member is far, which it repeats while
+/// there are commits.
 const STRAINED_WHEN_FAR: Duration = Duration::from_millis(500);
+
+/// A far member that holds others up makes those rare.
+const FAR_MEMORY: Duration = Duration::from_secs(2);
 
 /// The strained share of about this long decides: over the upper mark a member lags, if a
 /// majority is under the lower.
@@ -100,19 +115,44 @@ impl fmt::Display for Standing {
 }
 
 /// What each member tells the others at every tick.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gossip {
     standing: Standing,
     applied: Position,
     at_ease: bool,
     troubled: bool,
+    is_stalled: bool,
+    is_held_up: bool,
     pub for_jobs: Feedback,
+    pub log_bytes: u64,
+    /// What its sender has lately heard from each other member, and how long ago. So one bad link
+    /// makes nobody look absent.
+    heard: Vec<(MemberId, Duration, Condition)>,
+}
+
+/// What a member said of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    pub standing: Standing,
+    pub is_stalled: bool,
+}
+
+impl Gossip {
+    fn condition(&self) -> Condition {
+        Condition { standing: self.standing, is_stalled: self.is_stalled }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Observation {
     /// A lock has been granted here after a wait, since the last tick.
     pub has_waited_for_lock: bool,
+    /// Its locks or fences have been in another member's way, since the last tick.
+    pub is_wanted: bool,
+    /// A commit waits for a backend that was told to exit, and does not.
+    pub is_held_up: bool,
+    /// Its proposals do not reach the leader.
+    pub is_obstructed: bool,
     pub applied: Position,
     pub voters: usize,
     /// Stays set through an ordinary election.
@@ -131,6 +171,8 @@ pub struct Monitor {
     now: Duration,
     seen: Observation,
     others: BTreeMap<MemberId, (Duration, Gossip)>,
+    /// The latest that is known of each member, at first or at second hand, and when it was said.
+    conditions: BTreeMap<MemberId, (Duration, Condition)>,
     /// Behind the most advanced member, which is what a reader can notice.
     behind_front: Trail,
     behind_majority: Trail,
@@ -139,7 +181,10 @@ pub struct Monitor {
     busy: bool,
     contended_until: Duration,
     strain: f64,
-    far_until: Duration,
+    far_at: Option<Duration>,
+    wanted_until: Duration,
+    /// It has held others up by being far, and stays aside while it is far, until this time.
+    shunned_until: Duration,
     troubled_until: Duration,
     /// When this member last started, froze or was cut off. It may have missed anything until a
     /// barrier that began after then has passed.
@@ -158,13 +203,16 @@ impl Monitor {
             now: Duration::ZERO,
             seen: Observation::default(),
             others: BTreeMap::new(),
+            conditions: BTreeMap::new(),
             behind_front: Trail::default(),
             behind_majority: Trail::default(),
             rate_sample: (Position::default(), Duration::ZERO),
             busy: false,
             contended_until: Duration::ZERO,
             strain: 0.0,
-            far_until: Duration::ZERO,
+            far_at: None,
+            wanted_until: Duration::ZERO,
+            shunned_until: Duration::ZERO,
             troubled_until: Duration::ZERO,
             out_of_touch_at: Duration::ZERO,
             confirmed: false,
@@ -174,11 +222,19 @@ impl Monitor {
     }
 
     pub fn hear(&mut self, now: Duration, member: MemberId, gossip: Gossip) {
+        let own = (member, Duration::ZERO, gossip.condition());
+        for &(member, age, condition) in gossip.heard.iter().chain([&own]) {
+            let said = (now.saturating_sub(age), condition);
+            let known = self.conditions.entry(member).or_insert(said);
+            if said.0 >= known.0 {
+                *known = said;
+            }
+        }
         self.others.insert(member, (now, gossip));
     }
 
     pub fn hear_far(&mut self, now: Duration) {
-        self.far_until = now + STRAINED_WHEN_FAR;
+        self.far_at = Some(now);
     }
 
     /// A barrier that began at `began` has passed.
@@ -196,6 +252,10 @@ impl Monitor {
             (self.out_of_touch_at, self.confirmed) = (now, false);
         }
         self.others.retain(|_, (heard_at, _)| now.saturating_sub(*heard_at) < FORGIVENESS);
+        self.conditions.retain(|_, (said_at, _)| now.saturating_sub(*said_at) < FORGIVENESS);
+        if seen.is_wanted {
+            self.wanted_until = now + WANTED_MEMORY;
+        }
 
         // What is heard after a freeze may have been true since it began.
         let seen_at = if froze { then } else { now };
@@ -205,9 +265,10 @@ impl Monitor {
 
         let strained = late > STRAINED_TICK
             || self.behind_majority.age(now) >= STRAINED_LAG
-            || now < self.far_until;
+            || self.was_far_within(STRAINED_WHEN_FAR);
+        let slows_queues = self.is_wanted() && self.was_far_within(FAR_MEMORY);
         let weight = (now - then).min(QUIET_TICK).div_duration_f64(STRAIN_MEMORY);
-        self.strain += weight * (f64::from(self.busy && strained) - self.strain);
+        self.strain += weight * (f64::from(self.busy && strained || slows_queues) - self.strain);
         // Working off a backlog says nothing of how the member will do once that is gone.
         if self.standing == Standing::Recovering
             || self.behind_majority.age(now) > self.staleness_max
@@ -222,9 +283,20 @@ impl Monitor {
             let forgiven = now - self.standing_since > FORGIVENESS;
             self.probation = if forgiven { PROBATION_MIN } else { self.probation * 2 };
             self.probation = self.probation.min(PROBATION_MAX);
+            if slows_queues {
+                self.shunned_until = now + FORGIVENESS;
+            }
         }
         (self.standing, self.standing_since, self.keeping_up_since) = (standing, now, None);
         Some(reason)
+    }
+
+    fn was_far_within(&self, time: Duration) -> bool {
+        self.far_at.is_some_and(|at| self.now < at + time)
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.now < self.wanted_until
     }
 
     fn judge_rate(&mut self, front: Position) {
@@ -240,8 +312,7 @@ impl Monitor {
     }
 
     fn note_trouble(&mut self) {
-        let is_behind =
-            self.behind_majority.age(self.now) > self.staleness_max && self.is_behind_by_many();
+        let is_behind = self.is_behind() && self.is_behind_by_many();
         let is_strained = self.strain > STRAIN_HIGH;
         if matches!(self.standing, Standing::Online | Standing::Lagging)
             && (is_behind || is_strained)
@@ -253,7 +324,7 @@ impl Monitor {
     fn decide(&mut self) -> Option<(Standing, &'static str)> {
         let lag = self.behind_majority.age(self.now);
         let in_touch = self.confirmed && self.seen.has_quorum && !self.seen.suspect;
-        let caught_up = in_touch && lag <= self.staleness_max / 5;
+        let caught_up = in_touch && !self.seen.is_obstructed && lag <= self.staleness_max / 5;
         match self.standing {
             _ if self.seen.stuck => {
                 Some((Standing::Stuck, "no member is known to have applied it"))
@@ -265,6 +336,12 @@ impl Monitor {
                 Some((Standing::Minority, "no leader with a majority is in reach"))
             }
             Standing::Minority if caught_up => Some((Standing::Online, "the majority is in reach")),
+            _ if self.seen.is_obstructed => {
+                Some((Standing::Lagging, "its commits do not reach the leader"))
+            }
+            _ if self.seen.is_held_up && lag > self.staleness_max => {
+                Some((Standing::Lagging, "a backend that holds up a commit does not exit"))
+            }
             _ if self.is_too_stale(lag) => {
                 Some((Standing::Lagging, "it is further behind than the staleness bound allows"))
             }
@@ -276,8 +353,10 @@ impl Monitor {
                 Some((Standing::Lagging, "it is often late, and the majority is not"))
             }
             Standing::Lagging => {
-                let keeps_up =
-                    caught_up && (self.strain < STRAIN_LOW || !self.majority_is_at_ease());
+                let is_shunned = self.now < self.shunned_until && self.was_far_within(FAR_MEMORY);
+                let keeps_up = caught_up
+                    && !is_shunned
+                    && (self.strain < STRAIN_LOW || !self.majority_is_at_ease());
                 let since = self.keeping_up_since.unwrap_or(self.now);
                 self.keeping_up_since = keeps_up.then_some(since);
                 (keeps_up && self.now - since >= self.probation)
@@ -288,8 +367,25 @@ impl Monitor {
     }
 
     fn is_too_stale(&self, lag: Duration) -> bool {
-        let stands_out = self.is_behind_by_many() && !self.most_are_troubled();
-        lag > self.staleness_max * if stands_out { 1 } else { LARGE_ENTRY_FACTOR }
+        let factor = match (self.most_are_troubled(), self.is_wanted()) {
+            (false, _) if self.is_behind_by_many() => 1,
+            (false, true) => WANTED_FACTOR,
+            (true, true) => 2 * WANTED_FACTOR,
+            (_, false) => LARGE_ENTRY_FACTOR,
+        };
+        lag > self.staleness_max * factor
+    }
+
+    /// One that lags only because it is often late still ends its transactions by itself.
+    pub fn is_stalled(&self) -> bool {
+        self.standing == Standing::Lagging
+            && self.now - self.standing_since >= STALLED_AFTER
+            && (self.seen.is_obstructed || self.is_behind())
+    }
+
+    /// Whether it trails the majority by more than the staleness bound.
+    pub fn is_behind(&self) -> bool {
+        self.behind_majority.age(self.now) > self.staleness_max
     }
 
     fn is_behind_by_many(&self) -> bool {
@@ -315,26 +411,51 @@ impl Monitor {
         present.map(|(&member, (_, gossip))| (member, gossip))
     }
 
-    /// What another member last said of itself, or nothing if it has fallen silent. One that this
-    /// member has had no time to hear from is presumed online.
-    pub fn standing_of(&self, now: Duration, member: MemberId) -> Option<Standing> {
-        match self.others.get(&member) {
-            Some((heard_at, gossip)) if now.saturating_sub(*heard_at) < SILENCE => {
-                Some(gossip.standing)
-            }
+    /// What another member last said of itself, or nothing if nobody has heard it lately. One that
+    /// this member has had no time to hear of is presumed online.
+    pub fn condition_of(&self, now: Duration, member: MemberId) -> Option<Condition> {
+        match self.conditions.get(&member) {
+            Some(&(said_at, condition)) if now.saturating_sub(said_at) < SILENCE => Some(condition),
             // A tick that is overdue will find that it was this member that froze.
             _ => (self.now.saturating_sub(self.out_of_touch_at) < SILENCE
                 || now.saturating_sub(self.now) >= SILENCE / 2)
-                .then_some(Standing::Online),
+                .then_some(Condition { standing: Standing::Online, is_stalled: false }),
         }
     }
 
-    /// What at least half of the members present have applied.
+    pub fn standing_of(&self, now: Duration, member: MemberId) -> Option<Standing> {
+        self.condition_of(now, member).map(|it| it.standing)
+    }
+
+    /// Whether `member` has spoken to this one since any that is now silent fell so.
+    pub fn hears(&self, now: Duration, member: MemberId) -> bool {
+        self.others.get(&member).is_some_and(|it| now.saturating_sub(it.0) < SILENCE / 2)
+    }
+
+    /// What at least half of the members present have applied. Those that a client's backend holds
+    /// up are left out, unless all are: waiting would not help them.
     pub fn majority(&self) -> Position {
-        let mut applied: Vec<_> = self.present().map(|(_, it)| it.applied).collect();
-        applied.push(self.seen.applied);
-        applied.sort_unstable();
-        applied[applied.len() / 2]
+        let own = (self.seen.is_held_up, self.seen.applied);
+        let mut members: Vec<_> =
+            self.present().map(|(_, it)| (it.is_held_up, it.applied)).collect();
+        members.push(own);
+        members.sort_unstable();
+        let free = members.partition_point(|&(is_held_up, _)| !is_held_up);
+        members[if free > 0 { free } else { members.len() } / 2].1
+    }
+
+    /// The size of the longest log among the other voters that serve, if they are a majority.
+    pub fn log_bytes_of_majority(&self, voters: &[MemberId]) -> Option<u64> {
+        let serving = self
+            .present()
+            .filter(|(id, it)| it.standing == Standing::Online && voters.contains(id));
+        let sizes: Vec<_> = serving.map(|(_, it)| it.log_bytes).collect();
+        sizes.iter().copied().max().filter(|_| 2 * sizes.len() > voters.len())
+    }
+
+    /// Whether all members are held up, and this one is the first of them.
+    pub fn must_break_hold_up(&self, me: MemberId) -> bool {
+        self.seen.is_held_up && self.present().all(|(id, it)| it.is_held_up && me < id)
     }
 
     /// Until when a snapshot is known to be within the staleness bound, if nothing more is applied.
@@ -367,12 +488,18 @@ impl Monitor {
     pub fn gossip(&self) -> Gossip {
         let at_ease = self.standing == Standing::Online && self.strain < STRAIN_LOW;
         let troubled = self.now < self.troubled_until;
+        let heard = (self.others.iter())
+            .map(|(&member, (at, it))| (member, self.now.saturating_sub(*at), it.condition()));
         Gossip {
             standing: self.standing,
             applied: self.seen.applied,
             at_ease,
             troubled,
+            is_stalled: self.is_stalled(),
+            is_held_up: self.seen.is_held_up,
             for_jobs: Feedback::None,
+            log_bytes: 0,
+            heard: heard.filter(|&(_, age, _)| age < SILENCE).collect(),
         }
     }
 
@@ -401,7 +528,8 @@ impl Monitor {
 
     /// Whether a transaction that was running on `member` can no longer commit.
     pub fn is_gone(&self, now: Duration, member: MemberId) -> bool {
-        let serving = self.others.get(&member).filter(|(_, it)| it.standing != Standing::Minority);
+        let serves = |it: &Condition| it.standing != Standing::Minority && !it.is_stalled;
+        let serving = self.conditions.get(&member).filter(|(_, it)| serves(it));
         let heard_at = serving.map_or(Duration::ZERO, |&(heard_at, _)| heard_at);
         now.saturating_sub(heard_at.max(self.out_of_touch_at)) > ABSENCE
     }

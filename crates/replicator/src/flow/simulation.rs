@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use interlock_writeset::{MemberId, Position};
 
-use super::monitor::{Monitor, Observation, Standing};
+use super::monitor::{Gossip, Monitor, Observation, Standing};
 use super::pace::Pace;
 
 const OFFERED_PER_MS: u64 = 10;
@@ -124,7 +124,7 @@ impl Group {
         let (gossip, reachable) = (member.monitor.gossip(), member.reachable);
         for (to, other) in self.members.iter_mut().enumerate() {
             if to != at && reachable && other.reachable {
-                other.monitor.hear(now, MemberId(at as u64 + 1), gossip);
+                other.monitor.hear(now, MemberId(at as u64 + 1), gossip.clone());
             }
         }
     }
@@ -310,4 +310,42 @@ fn members_that_are_late_in_turn_do_not_take_turns_at_lagging() {
     };
     assert_eq!(round(&mut group), 2);
     (0..3).for_each(|_| assert_eq!(round(&mut group), 0));
+}
+
+/// Ticks a member of three, whose others keep saying `heard`. Returns when it steps aside.
+fn lags_after(heard: &Gossip, seen: Observation, far_every: Option<u32>) -> Option<Duration> {
+    let (mut monitor, mut now) = (Monitor::new(STALENESS_MAX), Duration::ZERO);
+    let caught_up = Observation { applied: Position(u64::MAX), ..seen };
+    (0..100).find_map(|tick| {
+        now += monitor.tick_period();
+        [2, 3].into_iter().for_each(|id| monitor.hear(now, MemberId(id), heard.clone()));
+        if far_every.is_some_and(|every| tick % every == 0) {
+            monitor.hear_far(now);
+        }
+        monitor.confirm(now);
+        monitor.tick(now, if tick == 0 { caught_up } else { seen });
+        (monitor.standing() == Standing::Lagging).then_some(now)
+    })
+}
+
+#[test]
+fn a_member_that_is_one_commit_behind_steps_aside_sooner_if_others_want_its_locks() {
+    let other = Group::warm().members.remove(1).monitor;
+    let applied = Position(other.others(Duration::ZERO)[0].applied.0 - 50);
+    let seen = Observation { applied, voters: 3, has_quorum: true, ..Observation::default() };
+    let seconds = |seen| lags_after(&other.gossip(), seen, None).map(|it| it.as_secs());
+    assert_eq!(seconds(seen), Some(10));
+    assert_eq!(seconds(Observation { is_wanted: true, ..seen }), Some(2));
+}
+
+/// It makes commits so rare that it is seldom granted a lock, and seldom told that it is far.
+#[test]
+fn a_far_member_whose_locks_others_want_steps_aside() {
+    let heard = Group::warm().members[1].monitor.gossip();
+    let applied = Position(u64::MAX);
+    let seen = Observation { applied, voters: 3, has_quorum: true, ..Observation::default() };
+    assert_eq!(lags_after(&heard, seen, Some(5)), None);
+    let seen = Observation { is_wanted: true, ..seen };
+    assert_eq!(lags_after(&heard, seen, None), None);
+    assert!(lags_after(&heard, seen, Some(5)).is_some_and(|it| it.as_secs() < 2));
 }

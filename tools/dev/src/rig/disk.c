@@ -17,8 +17,10 @@
 #include <unistd.h>
 
 enum { FLUSHES_FAIL = 1, WRITES_FAIL = 2 };
+enum { STEP_MS = 100 };
 
 static const volatile struct { uint32_t flush_delay_ms, failure; } *disk;
+// It is a link if the member has a `log_dir`.
 static char log_dir[PATH_MAX];
 
 // As in Linux, a write that never reached the device is reported by the next flush, and only once.
@@ -29,7 +31,7 @@ __attribute__((constructor)) static void attach(void) {
     char path[PATH_MAX];
     if (!dladdr(log_dir, &self)) abort();
     int dir_length = strrchr(self.dli_fname, '/') - self.dli_fname;
-    snprintf(log_dir, sizeof log_dir, "%.*s/data/log/", dir_length, self.dli_fname);
+    snprintf(log_dir, sizeof log_dir, "%.*s/data/log", dir_length, self.dli_fname);
     snprintf(path, sizeof path, "%.*s/disk", dir_length, self.dli_fname);
     int file = open(path, O_RDONLY);
     disk = mmap(NULL, sizeof *disk, PROT_READ, MAP_SHARED, file, 0);
@@ -39,9 +41,11 @@ __attribute__((constructor)) static void attach(void) {
 
 static bool suffers(uint32_t failure, int file) {
     if (disk->failure != failure) return false;
-    char link[32], path[PATH_MAX] = "";
+    char link[32], path[PATH_MAX] = "", real_dir[PATH_MAX];
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    return readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, log_dir, strlen(log_dir));
+    if (readlink(link, path, sizeof path - 1) <= 0 || !realpath(log_dir, real_dir)) return false;
+    size_t length = strlen(real_dir);
+    return !strncmp(path, real_dir, length) && path[length] == '/';
 }
 
 static int fail(void) {
@@ -54,9 +58,11 @@ static int flush(long call, int file) {
         has_lost_a_write = false;
         return fail();
     }
-    uint32_t ms = disk->flush_delay_ms;
-    struct timespec left = {ms / 1000, ms % 1000 * 1000000L};
-    while (ms && nanosleep(&left, &left)) {}
+    // In steps, so that a flush that hangs ends when the disk is mended.
+    for (uint32_t slept_ms = 0, ms; (ms = disk->flush_delay_ms) > slept_ms; slept_ms += STEP_MS) {
+        struct timespec left = {0, (ms - slept_ms < STEP_MS ? ms - slept_ms : STEP_MS) * 1000000L};
+        while (nanosleep(&left, &left)) {}
+    }
     return syscall(call, file);
 }
 

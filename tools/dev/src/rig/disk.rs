@@ -24,6 +24,11 @@ pub struct Disk {
     pub failure: Option<DiskFailure>,
 }
 
+impl Disk {
+    /// No flush ends until the disk is set to something else.
+    pub const HUNG: Self = Self { flush_delay_ms: 1 << 31, failure: None };
+}
+
 /// Numbered as in `disk.c`.
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum DiskFailure {

@@ -22,6 +22,14 @@ pub struct Link {
     /// The most that passes each way, for all its connections together
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub bytes_per_s: Option<u64>,
+    /// Lose larger packets, as a wrong MTU does. Each holds up all behind it on its connection
+    #[arg(long)]
+    pub packet_bytes_max: Option<usize>,
+}
+
+impl Link {
+    pub const WRONG_MTU: Self =
+        Self { delay_ms: 0, bytes_per_s: None, packet_bytes_max: Some(1400) };
 }
 
 impl DevGroup {

@@ -10,6 +10,12 @@ pub use disk::{Disk, DiskFailure};
 pub use link::Link;
 use serde::{Deserialize, Serialize};
 
+impl crate::DevGroup {
+    pub fn has_rig(&self, rig: Rig) -> bool {
+        self.site.manifest.rigs.contains(&rig)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 pub enum Rig {
     /// Members and their PostgreSQL reach the disk through a preloaded library

@@ -28,6 +28,9 @@ const CHUNKS_MAX: usize = 4096;
 /// A narrow link makes up for this much time that it lost to late timers.
 const SLACK: Duration = Duration::from_millis(5);
 
+/// A connection whose packet stays lost for this long is closed, as the members have TCP do.
+const LOSS_TIME_MAX: Duration = Duration::from_secs(3);
+
 /// One member's place in the network.
 struct Port {
     link: Link,
@@ -42,6 +45,11 @@ impl Network {
     fn set(&self, id: MemberId, link: Link) {
         let fresh = Port { link, free_at: [Instant::now(); 2] };
         self.0.lock().entry(id).or_insert(fresh).link = link;
+    }
+
+    fn loses(&self, route: [MemberId; 2], bytes: usize) -> bool {
+        let ports = self.0.lock();
+        route.iter().filter_map(|id| ports.get(id)?.link.packet_bytes_max).any(|max| bytes > max)
     }
 
     /// When a chunk will have passed its sender's and its receiver's port, and the delay after that.
@@ -118,6 +126,13 @@ async fn carry(
     let send = async move {
         let mut buffer = vec![0; CHUNK_BYTES_MAX];
         while let Ok(length @ 1..) = source.read(&mut buffer).await {
+            let sent_at = Instant::now();
+            while network.loses(route, length) {
+                if sent_at.elapsed() > LOSS_TIME_MAX {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                sleep(NEWS_EVERY).await;
+            }
             let (passed_at, delay) = network.book(route, length);
             wait_for(passed_at).await;
             let _ = wire.send((passed_at + delay, buffer[..length].to_vec())).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use interlock_certifier::{Certifier, RosterCommand};
 use interlock_link::{LockAnswer, LockListing, LockRelease};
-use interlock_locks::{LocalWait, Manager, Note, Proxy, Surroundings, TICK};
+use interlock_locks::{Health, LocalWait, Manager, Note, Proxy, Surroundings, TICK};
 use interlock_writeset::{MemberId, Position, Verdict, WriteSet, codec};
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +160,9 @@ impl Member {
             let release = LockRelease::of_write_set(held, verdict == Verdict::Commit);
             manager.release(held.registration, &release);
         }
+        if let Some(held) = &set.locks {
+            self.proxy.follow_release(held.registration, &LockRelease::of_write_set(held, true));
+        }
         self.decided.push(name);
         (name, verdict)
     }
@@ -186,13 +189,20 @@ impl Member {
             is_leader: status.leader == Some(MemberId(self.id)),
             is_manager_up: self.proxy.manager().is_some_and(is_up),
         });
+        let health = |member| if is_up(member) { Health::Up } else { Health::Down };
+        let voters = &world.node(self.id).membership().voters;
+        let is_heard = |voter: &&MemberId| {
+            voter.0 == self.id
+                || self.silent_ticks.get(&voter.0).is_some_and(|&it| it < SILENT_TICKS / 2)
+        };
+        let hears_majority = 2 * voters.iter().filter(is_heard).count() > voters.len();
         let manager = self.manager.as_mut().filter(|_| is_online && status.leader.is_some());
-        let evictions = manager.map(|it| it.tick(is_up)).unwrap_or_default();
+        let evictions = manager.map(|it| it.tick(health, hears_majority)).unwrap_or_default();
         let evictions = evictions.into_iter().filter(|_| rules.bug != Some(LockBug::NoEviction));
         for command in own.into_iter().chain(evictions) {
             let what = match command {
                 RosterCommand::Register { .. } => "registrations",
-                RosterCommand::Evict(_) => "evictions",
+                RosterCommand::Evict { .. } | RosterCommand::EvictUnchecked(_) => "evictions",
                 RosterCommand::TakeOver { .. } => "changes of lock manager",
             };
             world.tally.add(what, 1);

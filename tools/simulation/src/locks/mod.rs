@@ -149,34 +149,13 @@ impl Locking {
         }
     }
 
-    /// Cuts the power of a member, whose registration must then end within `limit`. That takes a
-    /// commit. So if `others` are still without a leader near the end of it, as when late votes have
-    /// stretched their timeouts, the time counts from when they have one.
-    pub fn expect_eviction(
-        &mut self,
-        world: &mut World,
-        victim: u64,
-        others: &[u64],
-        limit: Duration,
-    ) {
+    /// Cuts the power of a member, whose registration must then end within `limit`.
+    pub fn expect_eviction(&mut self, world: &mut World, victim: u64, limit: Duration) {
         world.cut_power(victim);
-        let (died_at, mut counts_from) = (world.now(), world.now());
-        while self.front.1.registrations().any(|(member, _)| member == MemberId(victim)) {
-            let is_led =
-                world.leader().is_some() && others.iter().all(|&it| world.status(it).has_quorum);
-            if !is_led && world.now() > died_at + limit * 4 / 5 {
-                counts_from = world.now().min(died_at + 30 * limit);
-            }
-            assert!(
-                world.now() < counts_from + limit,
-                "the locks of {victim} stand: {:?}",
-                self.front
-            );
-            self.run_for(world, STEP);
-        }
-        let is_late = world.now() > died_at + limit;
-        world.tally.add("locks of dead leaders that waited for a slow election", is_late.into());
-        world.tally.add("locks of dead members that fell in time", (!is_late).into());
+        self.run_for(world, limit);
+        let stands = self.front.1.registrations().any(|(member, _)| member == MemberId(victim));
+        assert!(!stands, "the locks of {victim} stand:{}", self.describe());
+        world.tally.add("locks of dead members that fell in time", 1);
     }
 
     /// Once the clients have stopped, the table must be empty.

@@ -16,6 +16,9 @@ use crate::{Bug, fuzz};
 const CHORES_EVERY: Duration = Duration::from_millis(600);
 const STRAGGLER_DELAY: Duration = Duration::from_secs(4);
 
+/// What passes a link that loses large packets.
+const PACKET_BYTES_MAX: usize = 1400;
+
 /// Far more than a sound group ever has under way. Members that have diverged can get there.
 const EVENTS_MAX: usize = 200_000;
 
@@ -174,7 +177,14 @@ impl World {
         {
             *holds_state = true;
         }
+        let is_bulk = message.lane() == interlock_consensus::Lane::Bulk;
         let mut bytes = message.encode().concat();
+        if let Some(is_jammed) = self.narrows.get_mut(&(from, to)).filter(|_| is_bulk) {
+            *is_jammed |= bytes.len() > PACKET_BYTES_MAX;
+            if *is_jammed {
+                return;
+            }
+        }
         if self.dice.percent(self.weather.garble_percent) {
             self.tally.add("garbled messages", 1);
             fuzz::garble(&mut bytes, &mut self.dice);

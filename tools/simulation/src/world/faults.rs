@@ -215,6 +215,12 @@ impl World {
         }
     }
 
+    /// Loses the large packets that any of `from` sends to any of `to`.
+    pub fn lose_large_packets(&mut self, from: &[u64], to: &[u64]) {
+        let links = from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to)));
+        self.narrows.extend(links.map(|link| (link, false)));
+    }
+
     pub fn partition(&mut self, side: &[u64], other_side: &[u64]) {
         self.tally.add("partitions", 1);
         self.cut(side, other_side);
@@ -223,6 +229,7 @@ impl World {
 
     pub fn heal(&mut self) {
         self.cuts.clear();
+        self.narrows.clear();
         self.note("heals", 0);
     }
 

@@ -73,6 +73,8 @@ pub struct World {
     machines: BTreeMap<u64, Machine>,
     /// What the first sends to the second is lost.
     cuts: BTreeSet<(u64, u64)>,
+    /// The same, for large messages only. As in TCP, the rest of their lane is then lost too.
+    narrows: BTreeMap<(u64, u64), bool>,
     oracle: Oracle,
 }
 
@@ -93,6 +95,7 @@ impl World {
             scheduled: 0,
             machines: BTreeMap::new(),
             cuts: BTreeSet::new(),
+            narrows: BTreeMap::new(),
             oracle: Oracle::default(),
         };
         let members: Vec<_> = (1..=founders).map(|id| (MemberId(id), String::new())).collect();

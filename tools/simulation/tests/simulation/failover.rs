@@ -57,6 +57,49 @@ fn a_leader_that_can_send_but_not_hear_is_replaced_within_a_second() {
 }
 
 #[test]
+fn a_leader_that_loses_large_packets_is_replaced_within_three_seconds() {
+    for (seed, size) in (0..TELLINGS).flat_map(|seed| [(seed, 3), (seed, 5)]) {
+        for (sends, hears) in [(false, true), (true, false), (false, false)] {
+            let (mut world, all) = group(seed, size, None);
+            let (leader, rest) = all.split_at(1);
+            world.lose_large_packets(leader, if sends { &[] } else { rest });
+            world.lose_large_packets(if hears { &[] } else { rest }, leader);
+            world.write(rest[0], 2000);
+            let is_done = |world: &World| world.is_idle(rest[0]);
+            assert!(world.run_until(3 * SECOND, is_done), "unanswered:{}", world.describe());
+            assert!(!world.status(rest[0]).is_obstructed);
+        }
+    }
+}
+
+#[test]
+fn a_follower_that_loses_large_packets_says_so_and_costs_one_election() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 3, None);
+        world.lose_large_packets(&all[2..], &all[..2]);
+        world.write(all[2], 2000);
+        assert!(world.run_until(4 * SECOND, |world| world.status(all[2]).is_obstructed));
+        world.run_for(100 * SECOND);
+        assert!(time_writes(&mut world, &all[..2]) < 10 * MILLISECOND);
+        assert_eq!(world.elections(), 2);
+        world.heal();
+        commit(&mut world, &all);
+        assert!(!world.status(all[2]).is_obstructed);
+    }
+}
+
+#[test]
+fn a_leader_stays_if_all_disks_are_slow() {
+    let (mut world, all) = group(0, 3, None);
+    all.iter().for_each(|&member| world.set_flush(member, Some(4 * SECOND)));
+    for _ in 0..200 {
+        all.iter().for_each(|&member| world.write(member, 2000));
+        world.run_for(SECOND / 10);
+    }
+    assert_eq!(world.elections(), 1);
+}
+
+#[test]
 fn a_hand_over_costs_a_few_round_trips() {
     let hand_over =
         |world: &mut World, all: &[u64]| world.order(all[0], |node| node.hand_over(None));

@@ -1,0 +1,22 @@
+# A member with a hung disk kept its locks and fences, and stopped sales on all others
+
+**State:** mended
+
+**Scripts:** `hung-disk-on-one-member-keeps-an-advisory-lock-for-ever.py`, `hung-disk-on-one-member-stops-sales-for-ten-seconds.py`,
+`hung-disk-under-a-migration-closes-the-table-everywhere.py`, `slow-leader-keeps-a-committed-rows-lock.py`, `one-slow-link-stops-sales-of-a-locked-row.py`
+
+**How it showed.** A busy row was not sold for 10 s, or at a twentieth of its rate. An advisory lock, or a table behind a fence, was closed for good.
+
+**Cause.** A member that stops the others is hardly behind them, so it got ten times the bound, and the group never counted as busy. Once it lagged it gave up
+only the row locks of running transactions. And it declared to a new manager the locks of commits that it had yet to apply.
+
+**Fix.** The manager tells a member when others want its locks. That member is judged sooner, and logs pulses if nothing else would show that it is behind.
+One that stays behind loses its fences, and is evicted if it is wanted ([flow control](../../crates/replicator/README.md#flow-control)). An eviction is in the log, and
+the certifier refuses what was done under the old registration, so two holders cannot both commit. Locks that the log has released are not declared.
+Two fixes come from `b1fc1ab`: a lagging member gives up a lock on all rows of a table, and a member that is too far behind to read of a new manager is told.
+
+**Tests.** `a_member_whose_disk_hangs_loses_*`, `a_slow_leader_does_not_keep_the_lock_of_a_sale_that_has_committed` and `a_member_that_is_too_far_behind_*` on real groups.
+Those with `want` in their names in `flow/simulation.rs`, and the proxy's own.
+
+**Cost.** A member that falls 3 s behind the majority while another wants its advisory lock loses all its locks, and the sessions that held them, even if it
+was only applying something large. The log has a new command, `Pulse`, of which a wait across members adds about one a second to an idle log. Older logs are read as before.

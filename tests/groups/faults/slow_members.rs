@@ -1,0 +1,210 @@
+//! Whatever is wrong with a minority, the others sell, locked rows included.
+//!
+//! Each fault here lasts until the test has seen that, so none of them asserts a speed.
+
+use interlock_dev::{Disk, Link, Rig};
+use interlock_tests::{Group, MemberId, Session, State, Stopped, eventually, wait_until};
+
+const TABLES: &str = "
+    CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0), (2, 0), (3, 0);
+    CREATE TABLE ticket (picture text); ALTER TABLE ticket ALTER picture SET STORAGE EXTERNAL";
+const LOCK: &str = "BEGIN; SELECT FROM train WHERE id = 1 FOR UPDATE";
+const LARGE_TICKET: &str = "INSERT INTO ticket VALUES (repeat('x', 5000))";
+
+/// A group with the tables on all members, and one of its followers.
+fn start(rigs: &[Rig]) -> (Group, u64) {
+    let group = Group::start_rigged(3, rigs);
+    group.run(TABLES);
+    group.assert_identical();
+    let follower = group.follower();
+    (group, follower)
+}
+
+/// Commits `sql` through `member`, however often that takes.
+fn insist(group: &Group, member: u64, sql: &str) {
+    eventually(|| group.try_session(member)?.try_run(&format!("SET lock_timeout = '5s'; {sql}")));
+}
+
+fn sell_locked_row(group: &Group, member: u64) {
+    insist(
+        group,
+        member,
+        &format!("{LOCK}; UPDATE train SET sold = sold + 1 WHERE id = 1; COMMIT"),
+    );
+}
+
+fn fill_backlog(session: &Session) {
+    for _ in 0..100 {
+        eventually(|| session.try_run("INSERT INTO ticket VALUES (repeat('x', 100000))"));
+    }
+}
+
+#[test]
+fn a_leader_that_loses_large_packets_is_replaced() {
+    let (group, follower) = start(&[Rig::Links]);
+    let leader = group.leader();
+    group.dev().set_link(MemberId(leader), Link::WRONG_MTU).unwrap();
+    wait_until("a large sale commits under another leader", || {
+        insist(&group, follower, LARGE_TICKET);
+        group.leader() != leader
+    });
+    group.dev().set_link(MemberId(leader), Link::default()).unwrap();
+    group.assert_identical();
+}
+
+#[test]
+fn a_follower_that_loses_large_packets_loses_its_locks() {
+    let (group, sick) = start(&[Rig::Links]);
+    let ann = group.session(sick);
+    ann.run(LOCK);
+    group.dev().set_link(MemberId(sick), Link::WRONG_MTU).unwrap();
+    let healthy = group.others(&[sick])[0];
+    // The relay has heard of the fault once a sale fails to get through.
+    wait_until("the link is bad", || {
+        insist(&group, healthy, LARGE_TICKET);
+        let applied = |id| group.status(id).replication.map(|it| it.applied);
+        applied(sick) < applied(healthy)
+    });
+    let sale =
+        ann.send(&format!("{LARGE_TICKET}; UPDATE train SET sold = 100 WHERE id = 1; COMMIT"));
+    sell_locked_row(&group, healthy);
+    wait_until("it has stepped aside", || group.state(sick) != Some(State::Online));
+
+    group.dev().set_link(MemberId(sick), Link::default()).unwrap();
+    let _ = sale.wait();
+    group.assert_identical();
+    let sold = group.synchronized(healthy).number("SELECT sold FROM train WHERE id = 1");
+    assert_ne!(sold, 100, "the first holder committed last");
+}
+
+/// Nothing commits meanwhile, so only a pulse can show that the member is behind.
+#[test]
+fn a_member_whose_disk_hangs_loses_a_lock_that_others_want() {
+    let (group, sick) = start(&[Rig::Disks]);
+    let ann = group.session(sick);
+    ann.run("BEGIN; SELECT pg_advisory_xact_lock(7); UPDATE train SET sold = 100 WHERE id = 2");
+    group.dev().set_disk(MemberId(sick), Disk::HUNG).unwrap();
+    insist(&group, group.others(&[sick])[0], "SELECT pg_advisory_xact_lock(7)");
+
+    group.dev().set_disk(MemberId(sick), Disk::default()).unwrap();
+    group.wait_online(&[sick]);
+    assert!(ann.try_run("COMMIT").is_err(), "it committed without its lock");
+    group.assert_identical();
+}
+
+#[test]
+fn a_member_whose_disk_hangs_loses_its_fences() {
+    let (group, sick) = start(&[Rig::Disks]);
+    let healthy = group.others(&[sick])[0];
+    let ann = group.session(sick);
+    let pid = ann.number("BEGIN; ALTER TABLE ticket ADD note text; SELECT pg_backend_pid()");
+    wait_until("the fence stands", || group.status(healthy).replication.unwrap().fences == 1);
+    let stopped = Stopped::new([pid]);
+    group.dev().set_disk(MemberId(sick), Disk::HUNG).unwrap();
+    insist(&group, healthy, "SET interlock.retries = 0; INSERT INTO ticket VALUES ('sold')");
+
+    drop(stopped);
+    group.dev().set_disk(MemberId(sick), Disk::default()).unwrap();
+    group.assert_identical();
+}
+
+#[test]
+fn a_member_that_is_too_far_behind_to_read_of_a_new_manager_keeps_its_advisory_locks() {
+    let (group, slow) = start(&[]);
+    let leader = group.leader();
+    let (ann, bob) = (group.session(slow), group.session(group.others(&[leader, slow])[0]));
+    ann.run("SELECT pg_advisory_lock(1)");
+    let appliers = Stopped::appliers(&group, &[slow]);
+    fill_backlog(&bob);
+    group.stop(leader);
+    assert_eq!(eventually(|| bob.try_run("SELECT pg_try_advisory_xact_lock(1)")), ["f"]);
+    drop(appliers);
+}
+
+#[test]
+fn a_slow_leader_does_not_keep_the_lock_of_a_sale_that_has_committed() {
+    let (group, other) = start(&[]);
+    let slow = group.leader();
+    let ann = group.session(slow);
+    ann.run(&format!("{LOCK}; UPDATE train SET sold = 1 WHERE id = 1"));
+    let appliers = Stopped::appliers(&group, &[slow]);
+    let _sale = ann.send("COMMIT");
+    let bob = group.synchronized(other);
+    wait_until("it has committed", || {
+        bob.try_run("SELECT max(sold) FROM train").is_ok_and(|it| it == ["1"])
+    });
+    wait_until("it has handed over", || {
+        let _ = bob.try_run("INSERT INTO ticket VALUES ('')");
+        group.leader() != slow
+    });
+    sell_locked_row(&group, other);
+    drop(appliers);
+    group.assert_identical();
+}
+
+#[test]
+fn a_job_outlasts_a_cut_between_two_followers() {
+    let (group, origin) = start(&[]);
+    let leader = group.leader();
+    let deaf = group.others(&[leader, origin])[0];
+    let (author, reader) = (group.session(origin), group.session(leader));
+    reader.run("BEGIN; SELECT FROM ticket");
+    let change = author.send("ALTER TABLE ticket ADD note text");
+    wait_until("the job is open", || !group.status(deaf).replication.unwrap().jobs.is_empty());
+    group.dev().cut(&[(MemberId(origin), MemberId(deaf))]).unwrap();
+    wait_until("the cut has outlasted the wait for an absent origin", || {
+        let others = group.status(deaf).replication.unwrap().others;
+        others.iter().any(|it| it.member.0 == origin && it.silent_for.as_secs() >= 4)
+    });
+    // A follower that has taken the lead meanwhile is out of the other's reach.
+    let is_still_between_followers = group.leader() == leader;
+    reader.run("COMMIT");
+    assert!(change.wait().is_ok() || !is_still_between_followers, "the job was aborted");
+    group.heal();
+    group.assert_identical();
+}
+
+#[test]
+fn a_member_that_cannot_keep_up_takes_a_database_instead_of_filling_its_disk() {
+    let group = Group::start_with(3, &["replication.log_retention=1MB"]);
+    group.run(TABLES);
+    let (seller, slow) = (group.session(group.leader()), group.follower());
+    eventually(|| seller.try_run("INSERT INTO ticket VALUES ('')"));
+    group.slow(slow, 1);
+    let mut megabytes = 0;
+    wait_until("it gives up its backlog", || {
+        for _ in 0..10 * usize::from(megabytes < 80) {
+            eventually(|| {
+                seller.try_run("UPDATE ticket SET picture = repeat(random()::text, 5500)")
+            });
+        }
+        megabytes += 1;
+        group.log(slow).contains("its log has outgrown")
+    });
+    group.slow(slow, 0);
+    group.assert_identical();
+}
+
+/// Has a backend of `member` hold a row, and be like one in code that never looks for interrupts.
+fn hold_stubbornly(group: &Group, member: u64) -> (Session, Stopped) {
+    let holder = group.synchronized(member);
+    let sql =
+        format!("BEGIN; UPDATE train SET sold = 1 WHERE id = {member} RETURNING pg_backend_pid()");
+    let stopped = Stopped::new([holder.number(&sql)]);
+    (holder, stopped)
+}
+
+#[test]
+fn sales_go_on_while_stubborn_backends_hold_up_a_majority() {
+    let (group, _) = start(&[]);
+    let holders = [2, 3].map(|member| hold_stubbornly(&group, member));
+    let seller = group.session(1);
+    seller.run("UPDATE train SET sold = 2");
+    // More than may be answered ahead of the majority.
+    for _ in 0..1200 {
+        eventually(|| seller.try_run("INSERT INTO ticket VALUES ('')"));
+    }
+    [2, 3].into_iter().for_each(|member| group.wait_for_state(member, State::Lagging));
+    drop(holders);
+    group.assert_identical();
+}
