@@ -75,9 +75,11 @@ impl Ledger {
         for bytes in &proposal.commands {
             let (ticket, command) = Command::decode(bytes)?;
             let caller = Caller { incarnation: proposal.incarnation, ticket };
+            // No snapshot is the worse for missing a pulse, and no database.
+            let is_pulse = command == Command::Pulse;
             let effect = self.decide(proposal.member, caller, command, bytes)?;
             let position = self.certifier.position();
-            if matches!(effect.task, Some(Task::Apply(_))) {
+            if matches!(effect.task, Some(Task::Apply(_))) && !is_pulse {
                 self.stored = position;
             }
             each(Step { position, caller, effect });
