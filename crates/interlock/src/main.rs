@@ -78,7 +78,7 @@ impl ConfigFile {
 
     /// For the commands that write the member's files, or run what its settings name.
     fn load_as_owner(&self) -> anyhow::Result<Config> {
-        Owner::of(&self.config).map(Owner::assume).transpose()?;
+        Owner::of_settings(&self.config).map(Owner::assume).transpose()?;
         self.load()
     }
 

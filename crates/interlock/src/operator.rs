@@ -221,7 +221,8 @@ pub struct Backup {
 
 impl Backup {
     pub fn run(self) -> Result<()> {
-        if let Some(owner) = Owner::of(&self.file.config).filter(|_| !self.target.exists()) {
+        if let Some(owner) = Owner::of_settings(&self.file.config).filter(|_| !self.target.exists())
+        {
             let context = || format!("could not create \"{}\"", self.target.display());
             std::fs::create_dir_all(&self.target).with_context(context)?;
             owner.give(&self.target)?;

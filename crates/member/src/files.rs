@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use crate::error::{Context, Error, Result};
@@ -15,15 +15,23 @@ pub fn make_dir(path: &Path, mode: u32) -> Result<()> {
     fs::set_permissions(path, Permissions::from_mode(mode)).on("set the mode of", path)
 }
 
-/// Replaces a file in one step, so that a process that has the old one mapped is unharmed.
+/// Replaces a file in one step, so that a process that has the old one mapped is unharmed. It follows
+/// no link, which another user may have left in the directory.
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    let holds_them = |mut file: &File| {
+        let mut present = Vec::new();
+        file.read_to_end(&mut present).is_ok() && present == bytes
+    };
+    let present =
+        File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path);
     // Besides saving a flush, this lets a member start on a disk that is nearly full.
-    if fs::read(path).is_ok_and(|present| present == bytes) {
-        return fs::set_permissions(path, Permissions::from_mode(0o644)).on("write", path);
+    if let Some(file) = present.ok().filter(|it| holds_them(it)) {
+        return file.set_permissions(Permissions::from_mode(0o644)).on("write", path);
     }
     let draft = path.with_extension("new");
+    remove(&draft)?;
     let write = || {
-        let mut file = File::create(&draft)?;
+        let mut file = File::create_new(&draft)?;
         file.set_permissions(Permissions::from_mode(0o644))?;
         file.write_all(bytes)?;
         file.sync_all()
@@ -108,4 +116,28 @@ pub async fn in_background<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(|error| Error::Failed(error.to_string()))?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn replacing_a_file_follows_no_link() {
+        let dir = tempfile::tempdir().unwrap();
+        let [target, path, draft] =
+            ["target", "file.json", "file.new"].map(|it| dir.path().join(it));
+        fs::write(&target, "private").unwrap();
+        fs::set_permissions(&target, Permissions::from_mode(0o600)).unwrap();
+        for (link, bytes) in [(&draft, "other"), (&path, "private")] {
+            remove(&path).unwrap();
+            symlink(&target, link).unwrap();
+            replace(&path, bytes.as_bytes()).unwrap();
+            assert_eq!(fs::read_to_string(&path).unwrap(), bytes);
+            assert_eq!(fs::read_to_string(&target).unwrap(), "private");
+            assert_eq!(fs::metadata(&target).unwrap().permissions().mode() & 0o777, 0o600);
+        }
+    }
 }

@@ -3,6 +3,7 @@
 //! The peer has authenticated the stream, and checked that both ends speak one version.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use interlock_peer::{Peer, Stream};
@@ -48,7 +49,8 @@ pub async fn receive_visits(member: Arc<Member>, peer: Peer) {
         tokio::select! {
             stream = streams.recv(), if visits.len() < VISITS_MAX => {
                 let Some((from, stream)) = stream else { return };
-                visits.spawn(answer(member.clone(), from, stream));
+                let visit = answer(member.clone(), from, stream);
+                visits.spawn(while_a_member(peer.clone(), from, visit));
             }
             Some(ended) = visits.join_next() => {
                 if let Ok(Err(error)) = ended {
@@ -58,6 +60,21 @@ pub async fn receive_visits(member: Arc<Member>, peer: Peer) {
             }
         }
     }
+}
+
+/// The peer checks membership only when a stream is opened. So this checks it before each step of a
+/// visit, and nothing that was written after a removal is ever sent to the removed.
+async fn while_a_member(
+    peer: Peer,
+    visitor: MemberId,
+    visit: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let mut visit = std::pin::pin!(visit);
+    std::future::poll_fn(|cx| match peer.has_removed(visitor) {
+        true => Poll::Ready(Err(Error::Failed(format!("member {visitor} was removed")))),
+        false => visit.as_mut().poll(cx),
+    })
+    .await
 }
 
 async fn answer(member: Arc<Member>, from: MemberId, mut stream: Stream) -> Result<()> {

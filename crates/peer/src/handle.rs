@@ -255,6 +255,12 @@ impl Peer {
         self.insist("hand over", HAND_OVER_WAIT_MAX, request, is_done).await
     }
 
+    /// Whether this member knows that `id` was removed from the group, or expelled.
+    pub fn has_removed(&self, id: MemberId) -> bool {
+        let roster = self.shared.network.roster();
+        roster.removed.contains(&id) || roster.expelled.contains(&id)
+    }
+
     /// Returns once `id` is a member at `address`. A new one is a learner, and becomes a voter by
     /// itself when it has caught up.
     pub async fn add_member(&self, id: MemberId, address: String) -> Result<(), PeerError> {

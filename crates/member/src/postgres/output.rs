@@ -37,32 +37,55 @@ pub struct Cause {
 #[derive(Default)]
 pub struct Output {
     /// Off while PostgreSQL starts and stops, when all it says is routine or ends up as a cause.
-    pub relay: AtomicBool,
+    relay: AtomicBool,
+    has_served: AtomicBool,
     cause: Mutex<Option<Cause>>,
 }
 
 impl Output {
+    pub fn set_serving(&self, is_serving: bool) {
+        self.relay.store(is_serving, Ordering::Relaxed);
+        self.has_served.fetch_or(is_serving, Ordering::Relaxed);
+    }
+
     pub fn cause(&self) -> Option<Cause> {
         self.cause.lock().clone()
     }
 
     pub async fn follow(self: Arc<Self>, pipe: impl AsyncRead + Unpin) {
         let mut pipe = BufReader::new(pipe);
-        let mut bytes = Vec::new();
+        let (mut bytes, mut is_cut_short, mut is_relayed) = (Vec::new(), false, false);
         while let Ok(1..) = (&mut pipe).take(LINE_BYTES_MAX).read_until(b'\n', &mut bytes).await {
             let text = String::from_utf8_lossy(&bytes);
-            let line = Line::parse(text.trim_end());
-            if let Some(cause) = line.cause() {
-                // What follows the first cause is its consequence.
-                self.cause.lock().get_or_insert(cause);
-                tracing::debug!("PostgreSQL: {}", line.text);
-            } else if self.relay.load(Ordering::Relaxed) && !line.is_routine() {
-                tracing::info!("PostgreSQL: {}", line.text);
+            // The rest of a message may quote anything that a client sent. PostgreSQL indents it.
+            let text = if is_cut_short || text.starts_with('\t') {
+                text.trim_end()
             } else {
-                tracing::debug!("PostgreSQL: {}", line.text);
+                let line = Line::parse(text.trim_end());
+                is_relayed = self.note(&line);
+                line.text
+            };
+            match is_relayed {
+                true => tracing::info!("PostgreSQL: {text}"),
+                false => tracing::debug!("PostgreSQL: {text}"),
             }
+            is_cut_short = !bytes.ends_with(b"\n");
             bytes.clear();
         }
+    }
+
+    /// Takes the first line of a message, and says whether an operator needs that message.
+    fn note(&self, line: &Line) -> bool {
+        let has_served = self.has_served.load(Ordering::Relaxed);
+        // Long messages of several processes get mixed in the pipe, so a client can still forge a line.
+        let Some(cause) = line.cause().filter(|_| !(has_served && line.process.is_empty())) else {
+            return self.relay.load(Ordering::Relaxed) && !line.is_routine();
+        };
+        // Files that are damaged fail the next start too, when no client has a say.
+        let cause = Cause { damage: cause.damage && !has_served, ..cause };
+        // What follows the first cause is its consequence.
+        self.cause.lock().get_or_insert(cause);
+        false
     }
 }
 
@@ -117,6 +140,21 @@ impl<'a> Line<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn what_a_client_sent_is_never_the_cause() {
+        let (error, forged) =
+            ("client backend|22P02|ERROR:  bad input: ", "x|XX000|PANIC:  control file");
+        let filler = "7".repeat(LINE_BYTES_MAX as usize - error.len());
+        let crash = "server process (PID 7) was terminated by signal 9";
+        let printed = format!(
+            "{error}7\n\t{forged}\n{error}{filler}{forged}\nFATAL:  control file\npostmaster|00000|LOG:  {crash}\n"
+        );
+        let output = Arc::new(Output::default());
+        output.set_serving(true);
+        output.clone().follow(printed.as_bytes()).await;
+        assert_eq!(output.cause().map(|it| (it.message, it.damage)), Some((crash.into(), false)));
+    }
 
     #[test]
     fn only_bad_files_count_as_damage() {

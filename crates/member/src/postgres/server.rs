@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
@@ -92,7 +91,7 @@ impl Server {
                     remove_segment_when_unused(lines[SHARED_MEMORY_LINE]);
                 }
                 if status.trim() == "ready" {
-                    self.output.relay.store(true, Ordering::Relaxed);
+                    self.output.set_serving(true);
                     return Ok(());
                 }
             }
@@ -105,7 +104,7 @@ impl Server {
     /// Waits until the postmaster is gone, and says why it went. Cancel-safe.
     pub async fn ended(&mut self) -> Cause {
         let status = self.child.wait().await;
-        self.output.relay.store(false, Ordering::Relaxed);
+        self.output.set_serving(false);
         // Its last words may still be in the pipe, which a stray backend can hold open.
         if !self.following.is_finished() {
             let _ = timeout(Duration::from_millis(200), &mut self.following).await;
@@ -134,7 +133,7 @@ impl Server {
     }
 
     async fn signal(&mut self, signal: Signal, wait_max: Duration) {
-        self.output.relay.store(false, Ordering::Relaxed);
+        self.output.set_serving(false);
         // Once it has been waited for, its pid may be someone else's.
         if let Some(pid) = self.child.id() {
             let _ = kill(Pid::from_raw(pid.cast_signed()), signal);

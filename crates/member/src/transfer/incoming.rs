@@ -6,12 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use interlock_writeset::MemberId;
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::errno::Errno;
+use nix::fcntl::{OFlag, PosixFadviseAdvice, openat, posix_fadvise};
+use nix::sys::stat::{Mode, mkdirat};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
@@ -106,18 +109,40 @@ impl Incoming {
         };
         files::walk(&self.root, &mut prune).on("clear", &self.root)?;
         for path in &listing.directories {
-            files::make_dir(&self.path(path)?, 0o700)?;
+            let checked = self.path(path)?;
+            self.make_dir(path).on("create the directory", &checked)?;
         }
         Ok(unfinished)
     }
 
+    /// Opens a directory, making it if need be. It follows no link on the way: the tree belongs to
+    /// PostgreSQL's user, and this process may be root's.
+    fn make_dir(&self, name: &Path) -> io::Result<OwnedFd> {
+        let mut dir = OwnedFd::from(File::open(&self.root)?);
+        for part in name {
+            let flags = OFlag::O_DIRECTORY | OFlag::O_NOFOLLOW | OFlag::O_CLOEXEC;
+            let open = || openat(&dir, part, flags, Mode::empty());
+            dir = match open() {
+                Err(Errno::ENOENT) => mkdirat(&dir, part, Mode::S_IRWXU).and_then(|()| open())?,
+                opened => opened?,
+            };
+        }
+        Ok(dir)
+    }
+
     /// Opens a file, making it if need be, and cuts it down to `len`.
-    pub fn file(&self, path: &Path, len: u64) -> Result<File> {
-        let path = self.path(path)?;
+    pub fn file(&self, name: &Path, len: u64) -> Result<File> {
+        let path = self.path(name)?;
         let open = || -> io::Result<File> {
-            let mut options = File::options();
-            options.read(true).write(true).create(true).mode(0o600).custom_flags(libc::O_NOFOLLOW);
-            let file = options.open(&path)?;
+            let (parent, name) =
+                (name.parent().unwrap_or(name), name.file_name().unwrap_or_default());
+            let flags = OFlag::O_RDWR | OFlag::O_CREAT | OFlag::O_NOFOLLOW | OFlag::O_CLOEXEC;
+            let file = File::from(openat(
+                self.make_dir(parent)?,
+                name,
+                flags,
+                Mode::S_IRUSR | Mode::S_IWUSR,
+            )?);
             if file.metadata()?.len() > len {
                 file.set_len(len)?;
             }
@@ -162,8 +187,9 @@ impl Incoming {
 
     /// Makes the copy the database.
     pub fn finish(&self, backup_label: &str) -> Result<()> {
-        let label = self.root.join("backup_label");
-        fs::write(&label, backup_label).on("write", &label)?;
+        let label = Path::new("backup_label");
+        let written = self.file(label, 0)?.write_all_at(backup_label.as_bytes(), 0);
+        written.on("write", &self.root.join(label))?;
         self.dir.account().give_all(&self.root)?;
         files::sync_tree(&self.root)?;
         files::remove(&self.root.join(PROGRESS_FILE))?;

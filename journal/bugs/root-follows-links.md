@@ -1,0 +1,15 @@
+# PostgreSQL's user made a member that ran as root overwrite any file
+
+**State:** mended
+
+**Scripts:** `postgres-user-makes-root-overwrite-any-file.py`
+
+**How it showed.** A link that was left in `pg` was written through during the next state transfer. By reading, a link in place of the settings also kept an operator's command from giving up root.
+
+**Cause.** `files::replace` followed links, and a transfer followed those to directories. `Owner::of` looked only at where a link led.
+
+**Fix.** A draft is created exclusively. A transfer opens each part of a path without following links. The owner of a link on the way to the settings, or of their directory, counts as their owner.
+
+**Test.** `replacing_a_file_follows_no_link` in `member/src/files.rs`, and the test in `owner.rs`, which shows its bug only to root.
+
+**Cost.** None.
