@@ -8,5 +8,6 @@ mod faults;
 mod interleavings;
 mod open;
 mod operations;
+mod rights;
 mod tools;
 mod transactions;

@@ -276,6 +276,10 @@ unsafe extern "C-unwind" fn object_access(
         executors::before_function(object);
         rerun::before_function(object);
     }
+    if access == pg_sys::ObjectAccessType::OAT_NAMESPACE_SEARCH {
+        // SAFETY: that is the argument for this kind of access.
+        session::search_path::on_schema_search(object, unsafe { &mut *argument.cast() });
+    }
     if catalog == pg_sys::AuthIdRelationId {
         session::on_role_access(access, object);
     }
@@ -296,6 +300,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     executors::before_function(function);
     schema::note_call(function);
     session::libraries::before_look_up(function);
+    sequences::bypass::check(function);
     schema::event_triggers::is_of_interest(function)
         || sandbox::needs_hook(function)
         || oid_watch::forbids_inlining(function)
@@ -312,6 +317,9 @@ unsafe extern "C-unwind" fn call_hook(
     unsafe {
         if let Some(next) = PREVIOUS.get().call_hook {
             pg_guard_ffi_boundary(|| next(event, function, private));
+        }
+        if event == pg_sys::FmgrHookEventType::FHET_START {
+            sequences::bypass::check((*function).fn_oid);
         }
         schema::event_triggers::on_call(event, (*function).fn_oid);
         sandbox::on_call(event, &mut *function, &mut *private);
@@ -550,6 +558,7 @@ unsafe extern "C-unwind" fn subtransaction_event(
             schema::on_savepoint_rollback(id);
             session::after_savepoint_rollback(id);
             convoy::after_savepoint_rollback();
+            crate::deadline::after_savepoint_rollback();
         }
         _ => {}
     }

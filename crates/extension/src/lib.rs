@@ -10,6 +10,7 @@ mod busy_rows;
 mod compat;
 mod constant;
 mod convoy;
+mod deadline;
 mod digest;
 mod error;
 mod executors;

@@ -15,6 +15,8 @@ use pgrx::{PgSqlErrorCode, pg_sys};
 use crate::backend::{Local, text};
 use crate::compat::wait_for_socket;
 use crate::error::{fail, fail_with};
+use crate::session;
+use crate::settings::is_client;
 
 /// The start of `PQcommMethods`, which pgrx does not bind.
 #[repr(C)]
@@ -71,6 +73,13 @@ pub fn ask_for_commit(ask: &Ask) -> Answer {
 }
 
 fn ask_quietly(ask: &Ask) -> Answer {
+    if matches!(ask, Ask::Commit(_) | Ask::Fence { .. })
+        && is_client()
+        && !session::is_from_gateway()
+    {
+        let code = PgSqlErrorCode::ERRCODE_READ_ONLY_SQL_TRANSACTION;
+        fail(code, "cannot change replicated data through a member's private socket");
+    }
     // The socket is put back only after a whole exchange, so that an interrupt closes it.
     let (answer, socket) = ask_on(ASK_SOCKET.with(Option::take), ask);
     ASK_SOCKET.set(Some(socket));

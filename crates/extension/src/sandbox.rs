@@ -9,10 +9,11 @@
 //! the rule there, its results travel instead (`schema/resend.rs`). That makes such statements
 //! work, but safety does not rest on it.
 
+use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Datum, FmgrHookEventType, Oid};
 
 use crate::backend::Local;
-use crate::error::refuse;
+use crate::error::{fail, refuse};
 use crate::schema::tree::word;
 use crate::schema::{self, catalog};
 use crate::settings::is_applier;
@@ -48,6 +49,8 @@ const ENTERED_AND_MADE_READ_ONLY: usize = 2;
 static DEPTH: Local<u32> = Local::new(0);
 /// Whether a process that is no applier is doing an applier's work.
 static IS_CONFINED: Local<bool> = Local::new(false);
+/// Whether users' functions are being called again for rows that are written already.
+static IS_READ_ONLY: Local<bool> = Local::new(false);
 static SKIPS_CALLS: Local<bool> = Local::new(false);
 /// The function that the executor is about to look up. The planner makes no such announcement
 /// when it asks whether it may inline one.
@@ -56,6 +59,25 @@ static ANNOUNCED: Local<Oid> = Local::new(Oid::INVALID);
 /// Runs `run` with the sandbox enforced, as it always is in an applier.
 pub fn confine<R>(run: impl FnOnce() -> R) -> R {
     IS_CONFINED.during(true, run)
+}
+
+/// Runs `run` while users' functions may read, and can change nothing. PostgreSQL's own flag is not
+/// enough for that: `RESET transaction_read_only` clears it.
+pub fn read_only<R>(run: impl FnOnce() -> R) -> R {
+    // SAFETY: a plain global, which an abort restores.
+    let was_read_only = unsafe { (&raw mut pg_sys::XactReadOnly).replace(true) };
+    let result = IS_READ_ONLY.during(true, run);
+    // SAFETY: as above.
+    unsafe { pg_sys::XactReadOnly = was_read_only };
+    result
+}
+
+/// Stops what [`read_only`] forbids.
+pub fn before_write() {
+    if IS_READ_ONLY.get() {
+        let code = PgSqlErrorCode::ERRCODE_READ_ONLY_SQL_TRANSACTION;
+        fail(code, "cannot change anything from the function of an index or a partition key");
+    }
 }
 
 /// Runs a statement that the sandbox does not cover, even if a user's function issued it.
@@ -181,11 +203,21 @@ pub fn before_plan(plan: &pg_sys::PlannedStmt) {
     if !plan.relationOids.is_null() {
         before_table();
     }
+    let only_reads = plan.commandType == pg_sys::CmdType::CMD_SELECT && !plan.hasModifyingCTE;
+    if !only_reads || !plan.rowMarks.is_null() {
+        before_write();
+    }
 }
 
 pub fn before_utility() {
     if is_inside() {
         forbid("runs a utility statement");
+    }
+    if IS_READ_ONLY.get() {
+        refuse(
+            "cannot replicate a row whose index function or partition key runs a utility statement",
+            "The function is called again at the commit, and may then only read.",
+        );
     }
 }
 

@@ -78,6 +78,8 @@ pub enum SessionAsk {
     BackendTerminated(i32),
     /// The roles that were altered lately, and whose sessions have not been terminated since.
     AlteredRoles,
+    /// Fails if the session of the backend with this pid may commit nothing yet.
+    MayCommit(i32),
 }
 
 /// Whose jobs a session may cancel.

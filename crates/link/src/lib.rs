@@ -46,7 +46,10 @@ pub const LOGIN_ROLE_SETTING: &str = "interlock.login_role";
 pub const BATCH_ROWS_MIN: usize = 64;
 
 /// Runs before each rider of a convoy, and after the last.
-pub const BOARD_SQL: &str = "SELECT interlock.board($1)";
+pub const BOARD_SQL: &str = "SELECT interlock.board($1) /* gateway */";
+
+/// What the gateway makes of that text if a client sends it. This call's argument is ignored.
+pub const CLIENTS_BOARD_SQL: &str = "SELECT interlock.board($1)";
 
 /// How that fails if the rider before it did something that could reach the next. PostgreSQL
 /// defines this code and never raises it. One of our own would not survive pgrx's error handling.

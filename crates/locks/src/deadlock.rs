@@ -98,7 +98,8 @@ impl Graph {
         let edges = cycle.iter().zip(cycle.iter().cycle().skip(1)).take(EDGES_DESCRIBED_MAX);
         let lines = edges.map(|(&waiter, blocker)| {
             let wanted = match table.wanted(waiter, self.waits) {
-                Some(Lock { key, mode }) => format!("{} on key {key:?}", mode.name()),
+                // Not its key, from which a row's values could be found.
+                Some(Lock { mode, .. }) => mode.name().to_owned(),
                 None => "a local lock".into(),
             };
             let Party { member, owner: LockOwner { pid, .. } } = waiter;

@@ -66,7 +66,7 @@ impl Channel<'_> {
 }
 
 /// What a server stores in place of a password. It has no `Debug`, so that it is never logged.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Verifier {
     iterations: u32,
     /// In base64.

@@ -4,6 +4,7 @@ mod blockers;
 mod finder;
 mod inserts;
 mod lock_queue;
+mod patience;
 mod prefetch;
 pub mod rehearsal;
 mod target;
@@ -108,6 +109,7 @@ struct Applier<'a> {
 
 impl<'a> Applier<'a> {
     fn new(attempt: Attempt) -> Self {
+        patience::begin_batch();
         let (targets, memory) = (FxHashMap::default(), Scratch::new());
         Self { targets, recent: VecDeque::new(), snapshot: None, memory, attempt, is_job: false }
     }

@@ -12,6 +12,7 @@ use pgrx::pg_sys::{self, Oid, Relation, Snapshot};
 use super::blockers::{open_relation, report_holders};
 use super::finder::Finder;
 use super::inserts::{InsertRun, insert_all};
+use super::patience;
 use super::prefetch::{self, Walk};
 use crate::backend::{Local, Scratch};
 use crate::schema::{Subtransaction, set_aside, widened};
@@ -272,9 +273,11 @@ impl Target {
         let is_its = |name: &str| index.sends_entries && name == self.indexes.name(&self.table, at);
         let entry = match sent.iter().map(|(name, _)| *name).position(is_its) {
             Some(found) => Entry::read(index, sent[found].1),
+            None if index.runs_user_code => self.compute_with_user_code(at),
             None => self.indexes.entry(&self.table, at, &self.tuple),
         };
         let Some(mut entry) = entry else { return };
+        let index = &self.table.indexes[at];
         entry.expand(index);
         let (relation, info) = self.indexes.open(&self.table, at);
         // SAFETY: the entry was made for this index, from the version at `tid`.
@@ -299,6 +302,17 @@ impl Target {
                 busy_rows::note(relation, &entry.datums, tid, is_busy);
             }
         }
+    }
+
+    /// If the function fails or takes too long, there is no entry and the index is set aside.
+    fn compute_with_user_code(&mut self, at: usize) -> Option<Entry> {
+        let index = self.table.indexes[at].oid;
+        if self.incomplete.iter().any(|(other, _)| *other == index) {
+            return None;
+        }
+        self.indexes.open(&self.table, at);
+        let entry = patience::attempt(|| self.indexes.entry(&self.table, at, &self.tuple));
+        entry.map_err(|error| self.incomplete.push((index, error))).ok().flatten()
     }
 
     /// Asks for the pages that applying `row` will read. Indexes that must be computed are left

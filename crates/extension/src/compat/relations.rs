@@ -27,6 +27,12 @@ unsafe extern "C-unwind" {
         statement: *mut pg_sys::IndexStmt,
         source: *const c_char,
     ) -> *mut pg_sys::IndexStmt;
+    pub fn RangeVarCallbackOwnsTable(
+        name: *const pg_sys::RangeVar,
+        relation: Oid,
+        former: Oid,
+        argument: *mut c_void,
+    );
     pub fn RangeVarCallbackOwnsRelation(
         name: *const pg_sys::RangeVar,
         relation: Oid,
@@ -370,5 +376,16 @@ pub fn leave_lock_group() {
     if let Some(leader) = OWN_LEADER.with(Option::take) {
         // SAFETY: it is this process's own record.
         unsafe { (*pg_sys::MyProc).lockGroupLeader = leader };
+    }
+}
+
+/// Whether the current role's search path leads to this schema.
+pub fn is_on_search_path(schema: &str) -> bool {
+    let mut path = [Oid::INVALID; 64];
+    // SAFETY: the name is a C string, and no more OIDs are written than there is room for.
+    unsafe {
+        pg_sys::fetch_search_path_array(path.as_mut_ptr(), path.len() as _);
+        let schema = pg_sys::get_namespace_oid(crate::schema::tree::c_text(schema), true);
+        schema != Oid::INVALID && path.contains(&schema)
     }
 }

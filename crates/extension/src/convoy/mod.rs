@@ -9,7 +9,7 @@ mod reads;
 
 use std::ffi::CStr;
 
-use interlock_link::{BOARD_SQL, CANNOT_RIDE_SQLSTATE};
+use interlock_link::{BOARD_SQL, CANNOT_RIDE_SQLSTATE, CLIENTS_BOARD_SQL};
 use interlock_writeset::codec;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid};
@@ -64,7 +64,8 @@ unsafe fn board(call: FunctionCallInfo) -> Datum {
         // Deferred triggers may be fired only at the top level. There, a client that makes this
         // call itself affects nothing but its own transaction.
         if sql.is_null()
-            || CStr::from_ptr(sql).to_bytes() != BOARD_SQL.as_bytes()
+            || !(is_gateways_call()
+                || CStr::from_ptr(sql).to_bytes() == CLIENTS_BOARD_SQL.as_bytes())
             || BOARDING.get()
             || pg_sys::IsSubTransaction()
         {
@@ -83,12 +84,29 @@ unsafe fn board(call: FunctionCallInfo) -> Datum {
     } else {
         PLACE.set(Place::Leading);
     }
-    let left = if memory::take_changed() { codec::encode(&memory::saved()) } else { Vec::new() };
-    memory::restore(next);
+    let mut left = Vec::new();
+    if is_gateways_call() {
+        if memory::take_changed() {
+            left = codec::encode(&memory::saved());
+        }
+        memory::restore(next);
+    }
     // SAFETY: it only reads the clock.
     let now = unsafe { pg_sys::GetCurrentTimestamp() };
     crate::compat::set_start_times(now, now);
     left.into_datum().expect("bytes are never null")
+}
+
+/// Whether the running statement was prepared by a Parse message with a text that the gateway passes
+/// on for no client. A cursor can have that text too, but has no prepared statement.
+fn is_gateways_call() -> bool {
+    // SAFETY: plain globals, and an active portal has its text.
+    unsafe {
+        pg_sys::ActivePortal.as_ref().is_some_and(|portal| {
+            !portal.prepStmtName.is_null()
+                && CStr::from_ptr(portal.sourceText).to_bytes() == BOARD_SQL.as_bytes()
+        })
+    }
 }
 
 fn finish_rider() {

@@ -22,7 +22,7 @@ use crate::error::fail;
 use crate::keys::Strength;
 use crate::rows::is_replicated;
 use crate::transaction::snapshot;
-use crate::{constant, isolation, transaction};
+use crate::{constant, isolation, table, transaction};
 
 /// The heap's methods as they were before these wrappers.
 static HEAP: Local<*const TableAmRoutine> = Local::new(std::ptr::null());
@@ -79,6 +79,9 @@ unsafe fn locked(
     unsafe {
         if !is_captured(relation) {
             return write();
+        }
+        if matches!(operation, Operation::Insert(_) | Operation::Update(..)) {
+            guarded(|| table::note_writer(relation));
         }
         if !isolation::is_locking() {
             return match operation {
@@ -137,6 +140,9 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
 ) {
     // SAFETY: these are the caller's arguments.
     unsafe {
+        if is_captured(relation) {
+            guarded(|| table::note_writer(relation));
+        }
         let begin = || guarded(|| rows::begin(relation, Operation::Insert(&[slot])));
         SPECULATION.set((isolation::is_locking() && is_captured(relation)).then(begin));
         heap!(tuple_insert_speculative)(relation, slot, command, options, bulk, token);

@@ -388,7 +388,7 @@ impl Needs {
         let memory = Scratch::new();
         // SAFETY: as the caller promises. The slots hold rows of this table.
         unsafe {
-            table.as_owner(relation, || {
+            table.as_writer(relation, || {
                 let mut indexes = OpenIndexes::new(relation, pg_sys::AccessShareLock);
                 match (operation, newest) {
                     (Operation::Insert(slots), _) => slots.iter().for_each(|&slot| {

@@ -83,7 +83,7 @@ impl Encoder {
             if table.indexes.iter().any(|index| index.runs_user_code) {
                 position::lose_to_changed_function();
             }
-            table.as_owner(relation, || self.read_versions(relation, &table));
+            table.as_writer(relation, || self.read_versions(relation, &table));
             pg_sys::relation_close(relation, pg_sys::NoLock as _);
             table
         };

@@ -2,7 +2,7 @@
 
 use interlock_changes::schema::Name;
 use interlock_changes::{Change, keys};
-use interlock_link::{Answer, Ask};
+use interlock_link::{Answer, Ask, SessionAsk};
 use interlock_writeset::{Claim, Key, Position, Verdict, WriteSet, codec};
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Oid};
@@ -221,6 +221,8 @@ pub fn is_out_of_reach(name: &Name) -> bool {
 
 /// Certifies one change apart from the running transaction, and waits until it is applied here.
 pub fn commit_apart(change: &Change, mut set: WriteSet) -> Verdict {
+    // The gateway does not see this commit.
+    link::ask(&Ask::Sessions(SessionAsk::MayCommit(std::process::id().cast_signed())));
     set.job.iter_mut().for_each(|job| job.running = transaction::begin_wait_for_workers());
     let is_setval = matches!(change, Change::Sequence(it) if it.voids_leases);
     if is_setval || transaction::has_held_advisory_lock() {

@@ -122,7 +122,10 @@ pub fn truncate(utility: &Utility) {
     let foothold = fences::clear_the_way(tree, &Targets::of(tree));
     let tables = catalog::replicated(run_watched(utility).truncated);
     foothold.release();
-    if tables.is_empty() {
+    // A partitioned table has its sequences even while it has no partition.
+    let locked = catalog::locked_against_writers();
+    let is_sequence = |it: &Class| it.is(pg_sys::RELKIND_SEQUENCE);
+    if tables.is_empty() && !catalog::replicated(locked.clone()).iter().any(is_sequence) {
         return;
     }
     if tables.iter().any(|table| transaction::has_uncut_rows(table.0.oid)) {
@@ -134,11 +137,20 @@ pub fn truncate(utility: &Utility) {
     push_truncations(&tables);
     // Rows that a trigger put back can have been cut already, ahead of the truncation.
     tables.iter().for_each(|table| rows::capture_all(table.0.oid));
-    sequences::private::note_changed(&catalog::locked_against_writers());
+    sequences::private::note_changed(&locked);
     claims::claim_locked(&[]);
 }
 
+/// Appliers check no rights. So these must be tables that PostgreSQL has let the user lock, and not
+/// merely what a name led to at some moment.
 pub fn push_truncations(tables: &[Class]) {
+    let is_locked = |table: &Class| {
+        (pg_sys::ShareLock..=pg_sys::AccessExclusiveLock)
+            .any(|it| catalog::holds_lock(table.0.oid, it))
+    };
+    if !tables.iter().all(is_locked) {
+        claims::lose_to_schema_change();
+    }
     tables.iter().for_each(|table| push(Schema::Truncate(table.name())));
 }
 
@@ -216,15 +228,37 @@ pub fn refresh(utility: &Utility) {
     fences::ahead_of_lock(Targets::of(tree).relations);
     // The rows of an older snapshot could replace those of a refresh that has committed since.
     let _ = transaction::snapshot::advance();
+    let utility = &utility.with_own_tree();
+    let view = lock_view_of(Tree(utility.node()));
     FILLING.during(true, || run_watched(utility));
     // SAFETY: as above.
     unsafe { pg_sys::MyXactFlags &= flags | !(pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32) };
-    let Some(view) = catalog::replicated(Targets::of(tree).relations).pop() else {
+    let Some(view) = catalog::replicated([view]).pop() else {
         refuse("cannot replicate a temporary materialized view", "Use a temporary table.")
     };
+    if !view.is(pg_sys::RELKIND_MATVIEW) {
+        // Its schema has traded names with another.
+        claims::lose_to_schema_change();
+    }
     push(Schema::Refresh { view: view.name(), populated: view.0.relispopulated });
     rows::capture_all(view.0.oid);
     claims::claim_locked(&[]);
+}
+
+/// Locks the view of a `REFRESH`, which the user must own, and has the statement name it in full.
+/// Its name may lead elsewhere by the time that its query has run.
+fn lock_view_of(tree: Tree) -> Oid {
+    let refresh = tree.get::<pg_sys::RefreshMatViewStmt>().expect("chosen by its tag");
+    let mode = if refresh.concurrent { pg_sys::ExclusiveLock } else { pg_sys::AccessExclusiveLock };
+    let owns = Some(compat::RangeVarCallbackOwnsTable as _);
+    // SAFETY: it is the statement's own name for the view, which is then locked.
+    unsafe {
+        pg_sys::PreventCommandIfReadOnly(c"REFRESH MATERIALIZED VIEW".as_ptr());
+        let view = pg_sys::RangeVarGetRelidExtended(refresh.relation, mode as _, 0, owns, null());
+        let schema = pg_sys::get_namespace_name(pg_sys::get_rel_namespace(view));
+        (*refresh.relation).schemaname = schema;
+        view
+    }
 }
 
 pub fn apply_truncate(name: &Name) {

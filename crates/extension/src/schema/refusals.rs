@@ -3,6 +3,7 @@
 use pgrx::pg_sys::{self, NodeTag, ObjectType, Oid};
 
 use super::catalog::{self, Class};
+use super::roles;
 use super::settings;
 use super::tree::{Tree, c_text, each, tokens, word};
 use crate::error::refuse;
@@ -42,9 +43,11 @@ pub fn check_statement(tree: Tree) {
         it.kind != pg_sys::VariableSetKind::VAR_RESET
             && word(it.name).to_lowercase().ends_with("_preload_libraries")
     };
-    if tree.tag() == NodeTag::T_AlterDatabaseSetStmt
-        && settings::stored_by(tree).iter().any(preloads)
-    {
+    let is_for_all = tree.tag() == NodeTag::T_AlterDatabaseSetStmt
+        || tree
+            .get::<pg_sys::AlterRoleSetStmt>()
+            .is_some_and(|it| it.role.is_null() || roles::is_system(it.role));
+    if is_for_all && settings::stored_by(tree).iter().any(preloads) {
         refuse(
             "cannot have the database preload a library",
             "If a member lacked it, nobody could connect to undo that. Use postgres.settings.",

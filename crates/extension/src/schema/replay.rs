@@ -1,9 +1,11 @@
 //! Running a certified statement again, as its author and never as the applier's superuser.
 
 use std::ffi::c_char;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use interlock_changes::schema::Statement;
 use interlock_link::Attempt;
+use interlock_writeset::codec;
 use pgrx::pg_sys;
 
 use super::catalog::{self, null};
@@ -17,6 +19,7 @@ use super::{
 };
 use crate::backend::Local;
 use crate::error::refuse;
+use crate::session::compiled;
 use crate::{rows, sandbox};
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
@@ -79,7 +82,17 @@ fn attempt(statement: &Statement) -> bool {
 }
 
 fn with_settings<R>(statement: &Statement, run: impl FnOnce() -> R) -> R {
-    settings::during(&statement.settings, author_of(statement), run)
+    static LAST: Local<u64> = Local::new(0);
+    // This backend serves every role, and keeps functions compiled and index expressions inlined.
+    let circumstances = (&statement.role, &statement.session_role, &statement.settings);
+    let circumstances = codec::encode(&circumstances);
+    let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(&circumstances);
+    if LAST.with(|last| std::mem::replace(last, hash)) != hash {
+        // SAFETY: PostgreSQL does the same whenever its queue of invalidations overflows.
+        unsafe { pg_sys::InvalidateSystemCaches() };
+    }
+    let run = || settings::during(&statement.settings, author_of(statement), run);
+    compiled::apart(circumstances, run)
 }
 
 fn author_of(statement: &Statement) -> pg_sys::Oid {

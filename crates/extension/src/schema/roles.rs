@@ -1,6 +1,7 @@
 //! Roles: no clear password reaches the log, and no client reaches a member's machine.
 
 use interlock_changes::schema::Statement;
+use interlock_link::SYSTEM_ROLE;
 use pgrx::pg_sys::{self, SysCacheIdentifier};
 
 use super::tree::{Tree, all, word};
@@ -43,6 +44,33 @@ pub fn whose_login_it_sets(tree: Tree) -> Option<String> {
     // SAFETY: it is the statement's own `RoleSpec`. A missing role is left for PostgreSQL to report.
     let name = unsafe { pg_sys::GetUserNameFromId(pg_sys::get_rolespec_oid(role, true), true) };
     (!name.is_null()).then(|| word(name).to_owned())
+}
+
+/// Whether a statement's `RoleSpec` names the role that the members connect as.
+pub fn is_system(role: *const pg_sys::RoleSpec) -> bool {
+    // SAFETY: it is the statement's own, and has a name if it is of this type.
+    unsafe {
+        (*role).roletype == pg_sys::RoleSpecType::ROLESPEC_CSTRING
+            && word((*role).rolename) == SYSTEM_ROLE
+    }
+}
+
+/// Refuses a statement that has just left the members unable to connect to their own PostgreSQL,
+/// which nobody could then undo. A dump of another cluster's roles may hold such a statement.
+pub fn check_system_role(tree: Tree) {
+    let renames = tree
+        .get::<pg_sys::RenameStmt>()
+        .is_some_and(|it| it.renameType == pg_sys::ObjectType::OBJECT_ROLE);
+    let sql = c"SELECT rolname FROM pg_roles WHERE rolsuper AND rolcanlogin AND rolreplication";
+    if (renames
+        || matches!(tree.tag(), pg_sys::NodeTag::T_AlterRoleStmt | pg_sys::NodeTag::T_DropRoleStmt))
+        && !catalog::query(sql, &[]).iter().any(|it| it == SYSTEM_ROLE)
+    {
+        refuse(
+            format!("cannot take role \"{SYSTEM_ROLE}\" from the members"),
+            "It must keep its name, LOGIN, SUPERUSER and REPLICATION. No client can log in as it.",
+        );
+    }
 }
 
 /// Adds the claims by which an ordinary schema change beats statements that depend on a role.

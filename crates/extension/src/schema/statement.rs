@@ -71,7 +71,8 @@ pub fn define(utility: &Utility) {
     foothold.release();
     places.add(effects.places);
 
-    if places.temporary && !places.permanent && !is_fully_reported(original) {
+    // The hook misses much, and PostgreSQL may have found another object than `targets` did.
+    if places.temporary && !places.permanent {
         places.permanent = footprint::alters_replicated(mark);
     }
 
@@ -110,13 +111,6 @@ pub fn define(utility: &Utility) {
     }
 }
 
-/// Whether its targets and the object access hook tell all that a statement changes. These are the
-/// statements that sessions run on temporary tables all day, so the catalogs are not read for them.
-fn is_fully_reported(tree: Tree) -> bool {
-    use NodeTag::*;
-    matches!(tree.tag(), T_AlterTableStmt | T_CreateStmt | T_DropStmt | T_IndexStmt)
-}
-
 /// Adds to `statement` the values that it computed, or a digest of them. Returns the tables whose
 /// rows must travel as well.
 fn record_values(
@@ -152,6 +146,7 @@ fn record_values(
 /// Refuses what only the tentative run could show.
 fn check_outcome(tree: Tree, text: &str, created: &[Oid], targets: &Targets) {
     refuse_unlogged();
+    roles::check_system_role(tree);
     let mut keyed = created.to_vec();
     // A new field of a composite type is a new part of every key that holds one.
     if tree.tag() == NodeTag::T_AlterTableStmt && targets::row_type_is_used(&targets.families()) {
@@ -272,14 +267,15 @@ pub fn lock_on_role(tree: Tree) -> u32 {
     }
 }
 
-pub fn as_role(role: Oid, restrictions: u32, run: impl FnOnce()) {
+pub fn as_role<R>(role: Oid, restrictions: u32, run: impl FnOnce() -> R) -> R {
     let (mut former, mut context) = (Oid::INVALID, 0);
     // SAFETY: after an error, the abort restores both.
     unsafe {
         pg_sys::GetUserIdAndSecContext(&mut former, &mut context);
         pg_sys::SetUserIdAndSecContext(role, context | restrictions as i32);
-        run();
+        let result = run();
         pg_sys::SetUserIdAndSecContext(former, context);
+        result
     }
 }
 

@@ -16,6 +16,7 @@ use super::catalog::{Class, null};
 use super::online::reindex;
 use super::tree::{self, Tree, c_text};
 use super::{attempts, claims, index, temporary};
+use crate::session::compiled;
 use crate::settings::DATABASE;
 use crate::{compat, sandbox};
 
@@ -129,7 +130,7 @@ pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
             persist(|| reindex::drop_if_abandoned(spare));
         }
         for chore in chores {
-            persist(|| vacuum(chore));
+            persist(|| compiled::apart("vacuum", || vacuum(chore)));
         }
         sleep_until_woken((!spares.is_empty()).then_some(SPARES_PERIOD));
     }

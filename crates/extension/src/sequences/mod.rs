@@ -1,6 +1,7 @@
 //! Sequences that never repeat a committed value, whichever member draws it.
 //! README.md has the argument.
 
+pub mod bypass;
 mod draws;
 pub mod identity;
 mod leases;
@@ -74,6 +75,7 @@ fn is_shared(sequence: &PgRelation, function: &std::ffi::CStr) -> bool {
         let code = PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED;
         fail(code, "cannot access temporary tables of other sessions");
     }
+    crate::sandbox::before_write();
     let is_shared = is_client() && !sequence.rd_islocaltemp && !private::is_private(sequence);
     if is_shared {
         // SAFETY: both only raise an error or return.

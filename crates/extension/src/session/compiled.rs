@@ -7,7 +7,8 @@
 //! every transaction therefore pays nothing.
 
 use std::ffi::{CStr, c_char, c_void};
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash, RandomState};
+use std::sync::LazyLock;
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, PLpgSQL_execstate, PLpgSQL_function, PLpgSQL_plugin, TransactionId};
@@ -23,6 +24,8 @@ struct Context {
     session: u64,
     search_path: u64,
     role: u64,
+    /// For whom the member itself is running functions. Zero in a client's own statements.
+    scope: u64,
 }
 
 struct Compiled {
@@ -42,7 +45,7 @@ struct State {
 
 static STATE: Local<State> = Local::new(State {
     functions: FxHashMap::with_hasher(FxBuildHasher),
-    context: Context { session: 0, search_path: 0, role: 0 },
+    context: Context { session: 0, search_path: 0, role: 0, scope: 0 },
     transaction: 0,
     has_context_changed: false,
 });
@@ -79,6 +82,23 @@ pub fn keep_only_for(settings: &Settings) {
     change(|it| it.session = settings.hash_of(OF_PARSING));
 }
 
+/// Runs `run` with only the functions that were compiled for the same `purpose`. It is for running
+/// them with the rights of a role that this backend's other users do not have.
+pub fn apart<R>(purpose: impl Hash, run: impl FnOnce() -> R) -> R {
+    /// With a secret in it, so that no role can arrange to share another's scope.
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    struct Restore(u64);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            change(|it| it.scope = self.0);
+        }
+    }
+    install_plugin();
+    let _restore = Restore(STATE.with(|it| it.context.scope));
+    change(|it| it.scope = HASHER.hash_one(purpose) | 1);
+    run()
+}
+
 fn change(edit: impl FnOnce(&mut Context)) {
     STATE.with(|state| {
         let before = state.context;
@@ -108,7 +128,9 @@ impl State {
             if function.fn_hashkey.is_null() {
                 continue;
             }
-            let is_valid = compiled.under == self.context || compiled.run_in == self.transaction;
+            let is_kept = compiled.run_in == self.transaction
+                && (compiled.under.scope, self.context.scope) == (0, 0);
+            let is_valid = compiled.under == self.context || is_kept;
             function.fn_xmin = if is_valid { compiled.xmin } else { pg_sys::InvalidTransactionId };
         }
     }
@@ -137,7 +159,11 @@ unsafe extern "C-unwind" fn before_function(
         STATE.with(|state| {
             let now = Compiled { xmin, under: state.context, run_in: state.transaction };
             let known = state.functions.get(&function);
-            if known.is_none_or(|it| (it.xmin, it.run_in) != (xmin, now.run_in)) {
+            let is_kept = |it: &Compiled| {
+                (it.xmin, it.run_in) == (xmin, now.run_in)
+                    && (it.under.scope, now.under.scope) == (0, 0)
+            };
+            if !known.is_some_and(is_kept) {
                 state.functions.insert(function, now);
             }
         });

@@ -101,12 +101,16 @@ fn status(_: FunctionCallInfo) -> Datum {
 }
 
 fn list_locks(_: FunctionCallInfo) -> Datum {
+    // A key is a hash of a row's values, which could be found by trying.
+    // SAFETY: a transaction is running.
+    let shows_keys = unsafe { pg_sys::superuser() };
     let row = |LockListing { member, pid, lock, blocked_by }| {
         let (members, pids): (Vec<_>, Vec<_>) =
             blocked_by.iter().map(|&(it, pid)| (it.0, pid)).unzip();
-        let (key, mode, granted) = (lock.key, lock.mode.name(), blocked_by.is_empty());
+        let key = if shows_keys { format!(r#""{:?}""#, lock.key) } else { "null".into() };
+        let (mode, granted) = (lock.mode.name(), blocked_by.is_empty());
         format!(
-            r#"{{"member_id":{member},"pid":{pid},"key":"{key:?}","mode":"{mode}","granted":{granted},
+            r#"{{"member_id":{member},"pid":{pid},"key":{key},"mode":"{mode}","granted":{granted},
                 "blocking_members":{members:?},"blocking_pids":{pids:?}}}"#
         )
     };

@@ -44,6 +44,10 @@ pub fn define() {
     }
 }
 
+pub fn has_login_role() -> bool {
+    LOGIN_ROLE.get() != 0
+}
+
 /// Refuses to start a backend if the name of its session's role now belongs to another role.
 #[pg_guard]
 unsafe extern "C-unwind" fn check_login_role(

@@ -5,7 +5,7 @@
 //! adopted describes it. README.md has the argument.
 
 mod advisory;
-mod compiled;
+pub mod compiled;
 mod consistency;
 mod functions;
 mod identity;
@@ -14,12 +14,13 @@ pub mod libraries;
 pub mod notify;
 mod pins;
 mod plans;
+pub mod search_path;
 mod settings;
 mod startup;
 mod temporary;
 pub mod terminate;
 mod timeout;
-mod unbound;
+pub mod unbound;
 
 use std::ffi::CStr;
 
@@ -264,6 +265,11 @@ pub fn tell_gateway(report: &Report) {
     if BACKEND.with(|backend| backend.pooled) {
         link::report(report);
     }
+}
+
+/// Whether the gateway started this backend. If not, it serves `interlock inspect`.
+pub fn is_from_gateway() -> bool {
+    identity::has_login_role()
 }
 
 /// A role is being created, altered or dropped, tentatively or in an applier.

@@ -69,7 +69,7 @@ impl Entry {
 }
 
 /// The indexes of one open table, each opened when it is first needed. Use it only within
-/// [`Table::as_owner`].
+/// [`Table::as_owner`] or [`Table::as_writer`].
 pub struct OpenIndexes {
     heap: Relation,
     lock: u32,

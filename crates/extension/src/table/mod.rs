@@ -7,9 +7,9 @@ mod index;
 pub mod insert_guard;
 mod lock_keys;
 mod partition_keys;
+mod rights;
 mod tuple;
 
-use std::ffi::CString;
 use std::rc::Rc;
 
 pub use entries::{Entry, OpenIndexes};
@@ -20,10 +20,11 @@ pub use lock_keys::LockKeys;
 pub use partition_keys::PartitionKeys;
 use pgrx::pg_sys::{self, Datum, Oid, Relation};
 use pgrx::{PgSqlErrorCode, pg_guard};
+pub use rights::{forget_writers, note_writer};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 pub use tuple::{Tuple, Version, place_of, tid_of};
 
-use crate::backend::{Local, cells, text, with_search_path};
+use crate::backend::{Local, cells, text};
 use crate::compat;
 use crate::error::fail;
 use crate::keys::Strength;
@@ -267,40 +268,5 @@ impl Table {
         for (column, bytes) in fields(stream) {
             tuple.set(column, self.read_value(column, bytes));
         }
-    }
-
-    /// Runs `run` the way index expressions must run on every member: with no more rights than
-    /// the table's owner has, and with a search path that does not depend on any session.
-    ///
-    /// # Safety
-    /// `relation` is this table, and is open.
-    pub unsafe fn as_owner<R>(&self, relation: Relation, run: impl FnOnce() -> R) -> R {
-        if !self.has_user_partition_key && !self.indexes.iter().any(|index| index.is_computed) {
-            return run();
-        }
-        let (mut user, mut context) = (Oid::INVALID, 0);
-        // SAFETY: if `run` raises an error, the abort restores the user.
-        unsafe {
-            pg_sys::GetUserIdAndSecContext(&mut user, &mut context);
-            let restricted = context | pg_sys::SECURITY_RESTRICTED_OPERATION as i32;
-            pg_sys::SetUserIdAndSecContext((*(*relation).rd_rel).relowner, restricted);
-        }
-        let runs_user_code = self.indexes.iter().any(|index| index.runs_user_code);
-        let result = if runs_user_code || self.has_user_partition_key {
-            let path =
-                format!("pg_catalog, \"{}\", public, pg_temp", self.schema.replace('"', "\"\""));
-            // A function that is not as immutable as it says must not write rows uncertified.
-            // SAFETY: a plain global, which an abort restores.
-            let was_read_only = unsafe { (&raw mut pg_sys::XactReadOnly).replace(true) };
-            let result = with_search_path(&CString::new(path).expect("names hold no NUL"), run);
-            // SAFETY: as above.
-            unsafe { pg_sys::XactReadOnly = was_read_only };
-            result
-        } else {
-            run()
-        };
-        // SAFETY: these are the values from before.
-        unsafe { pg_sys::SetUserIdAndSecContext(user, context) };
-        result
     }
 }

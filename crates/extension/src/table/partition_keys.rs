@@ -18,7 +18,7 @@ use crate::values::oid_watch;
 /// `pg_partitioned_table.partexprs`.
 const EXPRESSIONS_COLUMN: i16 = 8;
 
-/// Such keys of one open partition. Use it only within [`Table::as_owner`].
+/// Such keys of one open partition. Use it only within [`Table::as_writer`].
 pub struct PartitionKeys {
     executor: *mut pg_sys::EState,
     slot: *mut pg_sys::TupleTableSlot,

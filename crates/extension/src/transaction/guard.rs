@@ -11,6 +11,7 @@ use super::with;
 use crate::backend::{cells, text};
 use crate::compat;
 use crate::error::refuse;
+use crate::schema::catalog;
 
 /// `pg_largeobject` and `pg_largeobject_metadata`.
 const LARGE_OBJECT_CATALOGS: [u32; 2] = [2613, 2995];
@@ -87,15 +88,44 @@ pub(super) fn outstanding() -> Ledger {
         .collect()
 }
 
-/// Accepts all that has been written so far, except for large objects and what is `outstanding`.
-pub(super) fn settle(outstanding: &Ledger) {
-    let mut ledger = Ledger::default();
-    compat::written_tables(|table, counts| {
-        if !LARGE_OBJECT_CATALOGS.contains(&table.to_u32()) {
-            ledger.insert(table, counts - outstanding.get(&table).copied().unwrap_or_default());
+/// Accepts what DDL writes without capture: catalogs but for large objects, and the tables that it
+/// fills, except for what is `outstanding`. Only an extension's script may write any table.
+pub(super) fn settle(outstanding: &Ledger, is_script: bool) {
+    let mut written = Vec::new();
+    compat::written_tables(|table, counts| written.push((table, counts)));
+    for (table, counts) in written {
+        let counts = counts - outstanding.get(&table).copied().unwrap_or_default();
+        let is_settled = with(|it| it.ledger.get(&table) == Some(&counts));
+        if !is_settled
+            && !LARGE_OBJECT_CATALOGS.contains(&table.to_u32())
+            && (is_script || may_be_filled_by_ddl(table))
+        {
+            with(|transaction| transaction.ledger.insert(table, counts));
         }
+    }
+}
+
+fn may_be_filled_by_ddl(table: Oid) -> bool {
+    // SAFETY: only compares the number.
+    if unsafe { pg_sys::IsCatalogRelationOid(table) } || !is_permanent(table) {
+        return true;
+    }
+    let table = catalog::open(table, pg_sys::AccessShareLock);
+    table.is_matview() || compat::has_file_of_this_transaction(&table)
+}
+
+/// Refuses to commit here alone if any permanent table was written, whoever has accounted for that.
+pub(super) fn check_local_commit() {
+    let mut written = Vec::new();
+    compat::written_tables(|table, it| {
+        written.extend((it.inserted != it.deleted || it.updated != 0).then_some(table))
     });
-    with(|transaction| transaction.ledger = ledger);
+    for table in written {
+        // SAFETY: only compares the number.
+        if unsafe { !pg_sys::IsCatalogRelationOid(table) } && is_permanent(table) {
+            refuse_uncaptured(table, Occasion::Commit { ran_ddl: true });
+        }
+    }
 }
 
 fn discrepancies() -> Vec<(Oid, Counts)> {

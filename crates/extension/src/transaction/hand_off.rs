@@ -21,6 +21,9 @@ pub fn is_needed() -> bool {
         guard::check(Occasion::Commit { ran_ddl: EXCUSED.get() || with(|it| it.ran_ddl) });
     }
     let is_needed = has_changes() || name().is_some();
+    if has_written && !is_needed {
+        guard::check_local_commit();
+    }
     if is_needed && IN_UTILITY.get() && !super::in_place::is_in_procedure() {
         refuse(
             "cannot commit replicated changes from within a maintenance command",

@@ -179,6 +179,7 @@ pub fn note(event: Event) {
     if !is_capturing() {
         return;
     }
+    crate::sandbox::before_write();
     let bytes = with(|it| {
         if let Action::Wrote(write) = event.action {
             it.ledger.entry(event.table).or_default().add(write);
@@ -419,6 +420,7 @@ pub fn cut() {
 }
 
 fn encode_events() {
+    crate::sandbox::before_write();
     let pending = with(|it| {
         if it.cut_at == it.events.len() {
             return None;
@@ -463,26 +465,30 @@ fn encode_events() {
     });
 }
 
-/// Cuts, then runs DDL. Rows that it writes are captured as usual, and the guard forgives whatever
-/// else it writes: catalogs, a table that it fills, a materialized view.
+/// Cuts, then runs DDL. Rows that it writes are captured as usual, and the guard forgives what
+/// only DDL writes: catalogs, a table that it fills, a materialized view.
 ///
 /// While any write has yet to be reported there can be no cut, however deep the statements nest: a
 /// later write of the same row would get ahead of it. DDL on temporary objects needs no cut; any
 /// other is refused when its change is pushed.
 pub fn excused<R>(run: impl FnOnce() -> R) -> R {
+    excuse(!CAPTURING.get(), run)
+}
+
+fn excuse<R>(is_script: bool, run: impl FnOnce() -> R) -> R {
     let outstanding = guard::outstanding();
     if outstanding.is_empty() {
         encode_events();
     }
     let result = EXCUSED.during(true, run);
-    guard::settle(&outstanding);
+    guard::settle(&outstanding, is_script);
     result
 }
 
 /// As [`excused`], for a statement that every member will run again with the same effect, so that
 /// nothing it writes or locks is captured.
 pub fn uncaptured<R>(run: impl FnOnce() -> R) -> R {
-    excused(|| CAPTURING.during(false, run))
+    excuse(true, || CAPTURING.during(false, run))
 }
 
 /// Has the write set applied with no other batch under way.
@@ -612,6 +618,7 @@ pub fn end() {
     snapshot::forget();
     abandoned::forget();
     doom::forget();
+    crate::table::forget_writers();
     crate::sequences::on_transaction_end();
     crate::isolation::after_transaction();
     read_committed::end();

@@ -1,6 +1,7 @@
 //! Walks the client's messages, and decides when each may go ahead.
 
 use interlock_link::Consistency;
+use interlock_link::{BOARD_SQL, CLIENTS_BOARD_SQL};
 use interlock_replicator::Standing;
 use interlock_wire::frontend::{Request, Target};
 use interlock_wire::{Diagnostic, Violation};
@@ -191,6 +192,11 @@ impl Conversation {
             Request::Query { text } => {
                 *text = text.get(self.cursor.skip..).unwrap_or_default();
                 head = Head::of(text);
+            }
+            // With that text a client could set its `currval` to anything.
+            Request::Parse { text, .. } if *text == BOARD_SQL.as_bytes() => {
+                *text = CLIENTS_BOARD_SQL.as_bytes();
+                head.kind = Head::of(text).alone();
             }
             Request::Parse { text, .. } => head.kind = Head::of(text).alone(),
             Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name)) => {

@@ -72,6 +72,7 @@ impl BackendSocket {
         }
         self.process.pid.set(Some(self.pid));
         self.shared.backends.lock().insert(self.pid, home.index);
+        self.shared.doubted.lock().remove(&self.pid);
         self.come_home();
         Ok(backend)
     }

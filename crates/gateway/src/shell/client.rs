@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use interlock_replicator::{Fence, KeptLocks, Unavailable, Undecided};
+use interlock_replicator::{CommitError, Fence, KeptLocks, Standing, Unavailable, Undecided};
 use interlock_writeset::Verdict;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
@@ -22,7 +22,7 @@ use super::budget::Share;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::{Committing, Lease, PoolRole, Refusal};
 use super::lock_waits::TableLock;
-use super::login::{self, Admitted, Stream};
+use super::login::{self, Admitted, Doubt, Stream};
 use super::meter::{Meter, Reading};
 use super::turns::Contender;
 use super::{Attachment, now};
@@ -48,8 +48,16 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
     let login = home.pending_logins.run(home.shared.pending_logins_max(), login);
     let Some(Ok(Some(admitted))) = login.await else { return };
 
-    let Admitted { stream, attachment, role, opened, mut placement, greeting, places: _places } =
-        admitted;
+    let Admitted {
+        stream,
+        attachment,
+        role,
+        opened,
+        mut placement,
+        greeting,
+        places: _places,
+        doubt,
+    } = admitted;
     let conversation = Conversation::new(
         greeting,
         opened.session,
@@ -58,7 +66,18 @@ pub async fn serve(home: &Rc<EventLoop>, socket: std::net::TcpStream) {
         rand::random(),
     );
     let mut client = Client::new(&seat, &attachment, role.id, Some(stream), conversation);
-    client.run(&role, &mut placement).await;
+    client.doubt = doubt.as_deref();
+    let watch = async {
+        if let Some(doubt) = &doubt {
+            Box::pin(doubt.watch(&attachment.roles, &seat)).await;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        () = watch => {}
+        () = client.run(&role, &mut placement) => {}
+    }
     if client.conversation.has_moved() {
         home.shared.balance.balancer.lock().closed(now());
         home.stats().sessions_moved += 1;
@@ -76,6 +95,7 @@ pub(super) struct Client<'a> {
     pub seat: &'a Seat,
     pub attachment: &'a Arc<Attachment>,
     role: RoleId,
+    doubt: Option<&'a Doubt>,
     /// A convoy has none, and its replies stay in the conversation.
     stream: Option<Stream>,
     pub conversation: Conversation,
@@ -114,6 +134,7 @@ impl<'a> Client<'a> {
         Self {
             seat,
             role,
+            doubt: None,
             awaited_lock: None,
             meter: None,
             memory: seat.home.shared.budget.share(role),
@@ -136,6 +157,7 @@ impl<'a> Client<'a> {
 
     pub fn lease(&mut self, (lease, backend): (Lease, Box<Backend>)) {
         self.lease = Some(lease);
+        self.doubt.inspect(|it| it.restrain(self.seat));
         self.conversation.lease(backend);
     }
 
@@ -144,7 +166,9 @@ impl<'a> Client<'a> {
         loop {
             // Whatever is needed may be there at once, time after time. This yields now and then.
             consume_budget().await;
-            match poll_fn(|cx| self.poll_until_not(Need::Nothing, cx)).await {
+            let need = poll_fn(|cx| self.poll_until_not(Need::Nothing, cx)).await;
+            let doubt = self.doubt.filter(|it| !it.is_cleared());
+            match need {
                 Need::Barrier => {
                     let (received, began) = (self.conversation.received(), now());
                     match self.during(Need::Barrier, Box::pin(replicator.synchronize())).await {
@@ -161,7 +185,8 @@ impl<'a> Client<'a> {
                         self.conversation.move_on();
                     }
                     self.count_losses();
-                    if !self.outwait_lock().await || !self.contend(role).await {
+                    // A convoy would commit for it.
+                    if !self.outwait_lock().await || doubt.is_none() && !self.contend(role).await {
                         continue;
                     }
                     let purpose = self.purpose();
@@ -176,6 +201,10 @@ impl<'a> Client<'a> {
                     }
                 }
                 Need::Verdict => {
+                    if let Some(doubt) = doubt {
+                        self.check_login(doubt).await;
+                        continue;
+                    }
                     // A job may take hours, and must not count towards the commits in flight.
                     let is_brief = !self.conversation.is_job();
                     let _committing = is_brief.then(|| Committing::begin(&seat.home, role.id));
@@ -189,6 +218,19 @@ impl<'a> Client<'a> {
                     unreachable!("these are dealt with where they arise")
                 }
             }
+        }
+    }
+
+    /// Refuses the write set unless the login turns out to stand.
+    async fn check_login(&mut self, doubt: &Doubt) {
+        let Attachment { roles, replicator, .. } = &**self.attachment;
+        let check = Box::pin(doubt.check(roles, self.seat));
+        if self.during(Need::Verdict, check).await.is_some_and(|stands| stands != Some(true)) {
+            let standing = match replicator.standing() {
+                Standing::Online => Standing::Lagging,
+                other => other,
+            };
+            self.conversation.decided(Err(CommitError::Refused(standing)), now());
         }
     }
 
@@ -384,7 +426,10 @@ impl<'a> Client<'a> {
         let (lease, backend) = (self.lease.take(), self.conversation.release());
         let lease = lease.expect("the conversation's backend came with a lease");
         match backend {
-            Some(backend) => lease.give_back(backend),
+            Some(backend) => {
+                self.doubt.inspect(|it| it.release(self.seat));
+                lease.give_back(backend);
+            }
             None => drop(lease),
         }
         if !self.conversation.has_handed_off() {

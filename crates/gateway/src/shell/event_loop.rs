@@ -84,6 +84,12 @@ impl Mailbox {
     }
 
     /// The client's task then reads the backend's last words, like those of any that dies.
+    /// Ends the session, as an operator would.
+    pub fn terminate(&self) {
+        self.presence.terminate();
+        self.waker.wake_by_ref();
+    }
+
     fn terminate_backend(&self) {
         self.backend.borrow().iter().for_each(|process| process.signal(Signal::SIGTERM));
     }

@@ -24,6 +24,12 @@ const KEEPALIVE: TcpKeepalive =
 /// How long to wait when the process is out of file descriptors or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+/// Connections beyond the limit that may be on their way to a loop, where each closes the oldest
+/// that has not logged in. Further ones wait in the kernel's backlog, and take no descriptor.
+const IN_TRANSIT_MAX: usize = 256;
+
+const TRANSIT_PAUSE: Duration = Duration::from_millis(1);
+
 /// Accepted sockets inherit the options set here.
 pub fn bind(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
@@ -56,6 +62,10 @@ pub fn start(shared: Arc<Shared>, socket: Socket) -> io::Result<(Handle, Heartbe
 async fn accept(shared: &Shared, socket: TcpListener) {
     let (mut last, mut failing) = (0, false);
     loop {
+        let open = || shared.loops.iter().map(|it| it.connections.load(Relaxed)).sum::<usize>();
+        while open() >= shared.config.limits.sockets_max.saturating_add(IN_TRANSIT_MAX) {
+            tokio::time::sleep(TRANSIT_PAUSE).await;
+        }
         let accepted = tokio::select! {
             // Closing the socket resets those in its backlog, so they go first.
             biased;

@@ -34,7 +34,7 @@ use std::time::Duration;
 use interlock_replicator::Replicator;
 use nix::time::ClockId;
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, mpsc};
 
 use self::event_loop::Command;
@@ -88,6 +88,8 @@ struct Shared {
     stop_listening: Notify,
     /// Which loop has the backend with each process id.
     backends: Mutex<FxHashMap<i32, usize>>,
+    /// The pids of the backends that serve a login which is in doubt.
+    doubted: Mutex<FxHashSet<i32>>,
     balance: balance::Balance,
     budget: budget::Budget,
     clients: AtomicUsize,
@@ -142,6 +144,7 @@ impl Gateway {
             drain: AtomicU8::new(Drain::No as u8),
             stop_listening: Notify::new(),
             backends: Mutex::default(),
+            doubted: Mutex::default(),
             clients: AtomicUsize::new(0),
             clients_by_role: Mutex::default(),
         });

@@ -63,6 +63,8 @@ pub struct Role {
 pub struct Account {
     pub verifier: Verifier,
     pub role: Option<Role>,
+    /// It was read behind a barrier, and so misses no change that was acknowledged.
+    pub is_current: bool,
 }
 
 const NAMES: &str = "SELECT oid, rolname::text FROM pg_authid WHERE oid = ANY ($1)";
@@ -135,15 +137,16 @@ async fn serve(
     let (mut catalog, mut batch) = (None::<Catalog>, Vec::new());
     while inbox.recv_many(&mut batch, BATCH_MAX).await > 0 {
         // A member that is not online lets in only clients that accept stale data.
-        if let Some(replicator) = &barriers {
-            let _ = replicator.synchronize().await;
-        }
+        let is_current = match &barriers {
+            Some(replicator) => replicator.synchronize().await.is_ok(),
+            None => false,
+        };
         let answered = async {
             let open = match catalog.take().filter(|it| !it.client.is_closed()) {
                 Some(open) => open,
                 None => Catalog::open(&config).await?,
             };
-            catalog.insert(open).answer(&mut batch).await
+            catalog.insert(open).answer(&mut batch, is_current).await
         };
         if let Err(error) = answered.await {
             tracing::warn!("could not look up roles: {error:?}");
@@ -180,7 +183,7 @@ impl Catalog {
         Ok(Self { lookup: client.prepare(LOOKUP).await?, client, decoy_secret })
     }
 
-    async fn answer(&self, batch: &mut Vec<Request>) -> Result<(), Error> {
+    async fn answer(&self, batch: &mut Vec<Request>, is_current: bool) -> Result<(), Error> {
         let (mut names, mut oids) = (Vec::new(), Vec::new());
         for request in batch.iter() {
             match request {
@@ -191,7 +194,11 @@ impl Catalog {
         }
         names.sort_unstable();
         names.dedup();
-        let accounts = if names.is_empty() { HashMap::new() } else { self.look_up(&names).await? };
+        let accounts = if names.is_empty() {
+            HashMap::new()
+        } else {
+            self.look_up(&names, is_current).await?
+        };
         let mut names = HashMap::<u32, String>::new();
         if !oids.is_empty() {
             for row in self.client.query(NAMES, &[&oids]).await? {
@@ -216,7 +223,11 @@ impl Catalog {
     }
 
     /// Has an entry for every name.
-    async fn look_up(&self, names: &[&str]) -> Result<HashMap<String, Arc<Account>>, Error> {
+    async fn look_up(
+        &self,
+        names: &[&str],
+        is_current: bool,
+    ) -> Result<HashMap<String, Arc<Account>>, Error> {
         let mut accounts = HashMap::new();
         for row in self.client.query(&self.lookup, &[&names]).await? {
             let name: String = row.try_get(0)?;
@@ -231,13 +242,13 @@ impl Catalog {
                 is_superuser: row.try_get("rolsuper")?,
             };
             if let Some(verifier) = verifier.filter(|_| name != SYSTEM_ROLE) {
-                accounts.insert(name, Arc::new(Account { verifier, role: Some(role) }));
+                accounts.insert(name, Arc::new(Account { verifier, role: Some(role), is_current }));
             }
         }
         for &name in names {
             accounts.entry(name.to_owned()).or_insert_with(|| {
                 let verifier = Verifier::decoy(self.decoy_secret.as_bytes(), name.as_bytes());
-                Arc::new(Account { verifier, role: None })
+                Arc::new(Account { verifier, role: None, is_current })
             });
         }
         Ok(accounts)

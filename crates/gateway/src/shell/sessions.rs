@@ -65,6 +65,10 @@ impl Presence {
         self.seen.set(seen);
     }
 
+    pub fn terminate(&self) {
+        self.is_terminated.set(true);
+    }
+
     /// Makes `process` this session's own backend, until either of them is next in a lease.
     pub fn lease(&self, process: &Rc<Process>) {
         let number = process.leases.get() + 1;
@@ -109,6 +113,11 @@ impl Gateway {
             SessionAsk::AlteredRoles => {
                 return Answer::Roles(terminations.record.lock().altered(now()));
             }
+            SessionAsk::MayCommit(pid) if self.shared.doubted.lock().contains(&pid) => {
+                let message = "cannot write until this member has checked the login again".into();
+                return Answer::Failed { sqlstate: "25006".into(), message };
+            }
+            SessionAsk::MayCommit(_) => {}
             SessionAsk::BackendTerminated(pid) => self.tell_loops(Terminated::Backend(pid)),
             SessionAsk::Committed(events) => {
                 for event in events {

@@ -32,10 +32,22 @@ pub fn wait_for_related(text: &str, tree: Tree) -> bool {
     waiting::wait_for(subjects.iter().chain([&Subject::Everything]).map(Subject::key))
 }
 
-/// Whether the transaction has changed or removed, since `mark`, any row of the catalogs that the
+/// Whether the transaction has added, changed or removed, since `mark`, any row of the catalogs that the
 /// other members have too.
 pub fn alters_replicated(mark: Mark) -> bool {
-    !Edit::since(mark).difference.removed.is_empty()
+    const INHERITANCE: Oid = Oid::from_u32(2611);
+    let Difference { added, removed, .. } = Edit::since(mark).difference;
+    // A temporary child may inherit from any table, which it marks as having had children.
+    let is_of_temporary_child = |row: &Row| {
+        row.catalog == INHERITANCE
+            && catalog::Class::of(row.oid(1)).is_none_or(|it| it.is_temporary())
+    };
+    let parents: Vec<Oid> =
+        added.iter().filter(|it| is_of_temporary_child(it)).map(|it| it.oid(2)).collect();
+    let is_local = |row: &Row| {
+        is_of_temporary_child(row) || row.catalog == CLASS && parents.contains(&row.oid(1))
+    };
+    !added.iter().chain(&removed).all(is_local)
 }
 
 /// What the earlier statements of a transaction have claimed, so that a later one need not walk it

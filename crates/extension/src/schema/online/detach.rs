@@ -37,6 +37,15 @@ impl Pair {
         (is_child && !parent.is_temporary()).then_some(Self { parent, partition })
     }
 
+    /// The same, after a wait. Appliers check no rights, so the names must still lead to `parent`,
+    /// and the user must still own it.
+    fn still_named_by(tree: Tree, parent: Oid) -> Self {
+        // SAFETY: it only looks up a table that has just been found.
+        let is_own = || unsafe { pg_sys::pg_class_ownercheck(parent, pg_sys::GetUserId()) };
+        let pair = Self::named_by(tree).filter(|it| it.parent.0.oid == parent && is_own());
+        pair.unwrap_or_else(|| claims::lose_to_schema_change())
+    }
+
     fn names(&self) -> [Name; 2] {
         [self.parent.name(), self.partition.name()]
     }
@@ -62,16 +71,16 @@ pub fn is_concurrent(tree: Tree) -> bool {
 pub fn run(utility: &Utility) {
     let tree = Tree(utility.node());
     // SAFETY: these only raise an error or return. The last checks that the user owns the table.
-    unsafe {
+    let parent = unsafe {
         pg_sys::PreventCommandIfReadOnly(c"ALTER TABLE".as_ptr());
         let command = c"ALTER TABLE ... DETACH CONCURRENTLY".as_ptr();
         pg_sys::PreventInTransactionBlock(utility.is_top_level(), command);
-        pg_sys::AlterTableLookupRelation(tree.0.cast(), pg_sys::AccessShareLock as _);
-    }
+        pg_sys::AlterTableLookupRelation(tree.0.cast(), pg_sys::AccessShareLock as _)
+    };
     if finalized_by(tree).is_none() {
-        mark(tree);
+        mark(tree, parent);
     }
-    let Some(pair) = Pair::named_by(tree) else { claims::lose_to_schema_change() };
+    let pair = Pair::still_named_by(tree, parent);
     let (names, snapshot) = (pair.names(), transaction::visible_position());
     let job = Some(transaction::job_spec("ALTER TABLE"));
     let set = WriteSet { snapshot, job, ..WriteSet::default() };
@@ -82,14 +91,14 @@ pub fn run(utility: &Utility) {
 }
 
 /// Hides the partition from new queries on every member, unless that has been done.
-fn mark(tree: Tree) {
+fn mark(tree: Tree, parent: Oid) {
     let family = |it: &Pair| catalog::family(it.partition.0.oid);
     let referrers = |it: &Pair| -> Vec<Oid> {
         targets::referencing(&family(it)).into_iter().flat_map(catalog::family).collect()
     };
-    fences::ahead_of_lock(Pair::named_by(tree).iter().flat_map(referrers));
+    fences::ahead_of_lock(referrers(&Pair::still_named_by(tree, parent)));
     let seen = claims::settled_position();
-    let Some(pair) = Pair::named_by(tree) else { claims::lose_to_schema_change() };
+    let pair = Pair::still_named_by(tree, parent);
     match pair.pending() {
         Some(pending) if pending.0.oid == pair.partition.0.oid => return,
         Some(pending) => not_now(format!(

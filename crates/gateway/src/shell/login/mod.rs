@@ -1,5 +1,6 @@
 //! From a new connection to a session: TLS, the startup packet, SCRAM, and the session's settings.
 
+mod doubt;
 mod encryption;
 mod password;
 mod session;
@@ -19,6 +20,7 @@ use ring::digest::Digest;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
+pub use self::doubt::Doubt;
 pub use self::encryption::Stream;
 use self::encryption::negotiate;
 use self::password::authenticate;
@@ -53,6 +55,7 @@ pub struct Admitted<'a> {
     /// The end of the login, to go out in one write with the session's settings.
     pub greeting: Vec<u8>,
     pub places: (Counted<'a>, RolePlace<'a>),
+    pub doubt: Option<Box<Doubt>>,
 }
 
 enum Failure {
@@ -105,10 +108,10 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
         Err(failure) => Err(failure),
     };
     match outcome {
-        Ok((attachment, role, opened, placement, places)) => {
+        Ok((attachment, role, opened, placement, places, doubt)) => {
             seat.home.stats().logins += 1;
             put_backend_key_data(&mut greeting, seat.cancel_key());
-            Some(Admitted { stream, attachment, role, opened, placement, greeting, places })
+            Some(Admitted { stream, attachment, role, opened, placement, greeting, places, doubt })
         }
         Err(Failure::Silent) => None,
         Err(Failure::Refused(error)) => {
@@ -121,7 +124,14 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
     }
 }
 
-type Admission<'a> = (Arc<Attachment>, PoolRole, Opened, Placement, (Counted<'a>, RolePlace<'a>));
+type Admission<'a> = (
+    Arc<Attachment>,
+    PoolRole,
+    Opened,
+    Placement,
+    (Counted<'a>, RolePlace<'a>),
+    Option<Box<Doubt>>,
+);
 
 /// `out` is left with what is still to be written, whatever the outcome.
 async fn admit<'a>(
@@ -161,7 +171,6 @@ async fn admit<'a>(
         true => tokio::time::timeout(LOCAL_LOGIN_PATIENCE, current).await.ok(),
         false => Some(current.await),
     };
-    let is_stale = current.is_none();
     let account = match current {
         Some(account) => account,
         None => attachment.roles.look_up_stale(&user).await,
@@ -179,19 +188,22 @@ async fn admit<'a>(
     let changes_role = role.may_change_role
         || ["role", "authorization"].iter().any(|word| mentions(startup, word));
 
+    let doubt = (!account.is_current).then(|| Box::new(Doubt::new(&user, role.oid, &account)));
+
     let mut hasher = DefaultHasher::new();
     (attachment.number, role.oid, &user, &role.defaults_version).hash(&mut hasher);
     let role = PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser);
     let mut opened = open_session(seat, &role, startup, !changes_role).await?;
     let local = opened.session.consistency == Some(Consistency::Local);
-    if is_stale && !local {
+    let standing = check_standing(shared, &attachment, local)?;
+    if doubt.is_some() && !local {
         return Err(not_now("stalled"));
     }
-    if check_standing(shared, &attachment, local)? != Standing::Online {
+    if standing != Standing::Online {
         // This is how libpq tells where to go with `target_session_attrs=read-write`.
         opened.parameters.set(b"default_transaction_read_only", b"on");
     }
-    Ok((attachment, role, opened, placement, (place, role_place)))
+    Ok((attachment, role, opened, placement, (place, role_place), doubt))
 }
 
 async fn pass_door(home: &EventLoop, user: &str) -> Result<(), Failure> {

@@ -1,0 +1,131 @@
+//! Whose rights and search path a table's index functions and partition keys run with, when we
+//! call them and not PostgreSQL.
+//!
+//! A client's session never gains a right for that. Its rows are computed again as the role that
+//! wrote them, and PostgreSQL has just run the same functions as that role.
+
+use std::ffi::{CStr, CString};
+use std::rc::Rc;
+
+use pgrx::pg_sys::{self, Oid, Relation};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::Table;
+use crate::backend::{Local, with_search_path};
+use crate::schema::as_role;
+use crate::session::compiled;
+use crate::settings::is_client;
+use crate::{compat, sandbox};
+
+/// The last writer of each table with users' functions that the running transaction has written.
+static WRITERS: Local<FxHashMap<Oid, Rc<Writer>>> =
+    Local::new(FxHashMap::with_hasher(FxBuildHasher));
+
+struct Writer {
+    role: Oid,
+    /// The path that it wrote with.
+    given_path: CString,
+    /// The path to compute its rows with.
+    path: CString,
+}
+
+fn current_role() -> Oid {
+    // SAFETY: a plain global.
+    unsafe { pg_sys::GetUserId() }
+}
+
+fn current_path<'a>() -> &'a CStr {
+    // SAFETY: the setting is a C string, which its users copy before they change it.
+    unsafe { CStr::from_ptr(pg_sys::namespace_search_path) }
+}
+
+impl Writer {
+    fn current(table: &Table) -> Self {
+        let (role, given_path) = (current_role(), current_path().to_owned());
+        // SAFETY: a plain global.
+        let is_borrowed = role != unsafe { pg_sys::GetOuterUserId() };
+        // A `SECURITY DEFINER` function may rely on its path to keep its caller's objects out.
+        let path = match is_borrowed {
+            true => given_path.clone(),
+            false => table.search_path(compat::is_on_search_path),
+        };
+        Self { role, given_path, path }
+    }
+}
+
+/// A client is about to write a new version of a row.
+///
+/// # Safety
+/// `relation` is open and locked.
+pub unsafe fn note_writer(relation: Relation) {
+    // SAFETY: as the caller promises.
+    let (oid, table) = unsafe { ((*relation).rd_id, Table::of(relation)) };
+    let is_same = |it: &Rc<Writer>| it.role == current_role() && *it.given_path == *current_path();
+    if table.runs_user_code() && !WRITERS.with(|all| all.get(&oid).is_some_and(is_same)) {
+        let writer = Rc::new(Writer::current(&table));
+        WRITERS.with(|all| all.insert(oid, writer));
+    }
+}
+
+pub fn forget_writers() {
+    WRITERS.with(FxHashMap::clear);
+}
+
+impl Table {
+    fn runs_user_code(&self) -> bool {
+        self.has_user_partition_key || self.indexes.iter().any(|index| index.runs_user_code)
+    }
+
+    /// The table's schema and `public`, as far as they are wanted.
+    fn search_path(&self, is_wanted: impl Fn(&str) -> bool) -> CString {
+        let schemas = [&*self.schema, "public"].into_iter().filter(|it| is_wanted(it));
+        let quoted: String =
+            schemas.map(|it| format!("\"{}\", ", it.replace('"', "\"\""))).collect();
+        CString::new(format!("pg_catalog, {quoted}pg_temp")).expect("names hold no NUL")
+    }
+
+    /// Runs `run`, which computes something of rows that this client has written, as their writer.
+    ///
+    /// # Safety
+    /// `relation` is this table, and is open.
+    pub unsafe fn as_writer<R>(&self, relation: Relation, run: impl FnOnce() -> R) -> R {
+        if !self.runs_user_code() {
+            return run();
+        }
+        // SAFETY: as the caller promises.
+        let oid = unsafe { (*relation).rd_id };
+        let writer = WRITERS.with(|all| all.get(&oid).cloned());
+        let writer = writer.unwrap_or_else(|| Rc::new(Writer::current(self)));
+        restricted(writer.role, || with_search_path(&writer.path, || sandbox::read_only(run)))
+    }
+
+    /// Runs `run` the way index expressions must run on every member: with no more rights than
+    /// the table's owner has, and with a search path that does not depend on any session. A client
+    /// that lacks the owner's rights keeps its own.
+    ///
+    /// # Safety
+    /// `relation` is this table, and is open.
+    pub unsafe fn as_owner<R>(&self, relation: Relation, run: impl FnOnce() -> R) -> R {
+        if !self.has_user_partition_key && !self.indexes.iter().any(|index| index.is_computed) {
+            return run();
+        }
+        // SAFETY: as the caller promises.
+        let owner = unsafe { (*(*relation).rd_rel).relowner };
+        // SAFETY: it only looks up roles.
+        if is_client() && unsafe { !pg_sys::has_privs_of_role(current_role(), owner) } {
+            // PostgreSQL itself becomes the owner to build an index.
+            // SAFETY: as the caller promises.
+            return sandbox::confine(|| unsafe { self.as_writer(relation, run) });
+        }
+        if !self.runs_user_code() {
+            return restricted(owner, run);
+        }
+        let path = self.search_path(|_| true);
+        let run = || with_search_path(&path, || sandbox::read_only(run));
+        restricted(owner, || compiled::apart((owner, &path), run))
+    }
+}
+
+fn restricted<R>(role: Oid, run: impl FnOnce() -> R) -> R {
+    as_role(role, pg_sys::SECURITY_RESTRICTED_OPERATION, run)
+}

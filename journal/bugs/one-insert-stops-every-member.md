@@ -1,0 +1,19 @@
+# One insert stopped every member for good
+
+**State:** mended
+
+**Scripts:** `one-insert-stops-every-member-for-good.py`
+
+**How it showed.** An index's function never returned in an applier, or raised `XX001` there. No write or login went through again, even after a restart.
+
+**Cause.** Entries that expose an OID cannot travel, so each applier computes them after the verdict. It set no limit on that, and believed the function's SQLSTATE.
+
+**Fix.** Users' functions get five seconds in a batch, by a cancel that comes again whenever it is caught. After that, or after any error, the index is set aside and the commit goes on (`apply/patience.rs`).
+
+**Test.** `rights::functions::no_function_holds_up_an_applier_or_passes_for_a_damaged_disk`.
+
+**Cost.** A subtransaction for each such entry. A role can still stall the appliers for five seconds with each of its commits, as SECURITY.md says.
+
+**Rejected.** Never calling the function in an applier. Every insert would then invalidate an honest index on such a function, and lock its readers out to do so.
+
+**What remains** is as in PostgreSQL, where such a function can hold an autovacuum worker for good. Here it can hold the maintenance worker, until its index is dropped. Sales go on.

@@ -1,0 +1,141 @@
+//! Users' functions that a member calls again.
+
+use interlock_tests::Group;
+
+use super::{PARTNER, on_all, partner};
+
+const PASSENGER: &str = "
+    CREATE FUNCTION canonical(email text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$
+        DECLARE result text; BEGIN result := lower(email); RETURN result; END $$;
+    CREATE TABLE passenger (id int PRIMARY KEY, email text)";
+
+#[test]
+fn a_role_that_may_only_insert_runs_no_code_as_the_owner() {
+    for locking in ["off", "on"] {
+        let group = Group::start(1);
+        let database = group.session(1).value("SELECT current_database()");
+        group.run(&format!(
+            "{PARTNER}; ALTER DATABASE {database} SET interlock.locking = {locking}"
+        ));
+        group.superuser(1).run(&format!(
+            "{PASSENGER}; CREATE UNIQUE INDEX ON passenger (canonical(email));
+             GRANT INSERT ON passenger TO partner"
+        ));
+        let kiosk = partner(&group, 1);
+        kiosk.run(
+            "CREATE FUNCTION pg_temp.probe() RETURNS bool LANGUAGE plpgsql
+                 AS $$ BEGIN RAISE NOTICE '%', current_user; RETURN true; END $$;
+             CREATE DOMAIN pg_temp.text AS pg_catalog.text CHECK (pg_temp.probe())",
+        );
+        kiosk.run("INSERT INTO passenger VALUES (1, 'Ann@example.org')");
+        let roles = kiosk.notices();
+        assert!(roles.iter().all(|it| it == "partner"), "{roles:?}");
+        // With locking on, our call comes first, and compiles the function without that domain.
+        assert!(locking == "on" || !roles.is_empty());
+    }
+}
+
+#[test]
+fn rows_are_computed_again_as_the_role_that_wrote_them() {
+    let group = Group::start(1);
+    group.run(PARTNER);
+    partner(&group, 1).run(
+        "CREATE FUNCTION own.key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RAISE NOTICE '% %', current_user, current_schemas(false); RETURN n; END $$;
+         CREATE TABLE own.parent (n int PRIMARY KEY);
+         CREATE TABLE own.note (n int REFERENCES own.parent ON UPDATE CASCADE);
+         CREATE INDEX ON own.note (own.key(n)); INSERT INTO own.parent VALUES (1);
+         CREATE FUNCTION own.write() RETURNS void SECURITY DEFINER SET search_path = own
+             LANGUAGE sql AS 'INSERT INTO note VALUES (1)'",
+    );
+    let superuser = group.superuser(1);
+    superuser.run("SELECT own.write()");
+    superuser.run("SET search_path = own; UPDATE parent SET n = 2");
+    let mut calls = superuser.notices();
+    calls.dedup();
+    assert_eq!(calls, ["partner {own}"]);
+}
+
+#[test]
+fn a_function_that_is_called_at_the_commit_changes_nothing() {
+    let group = Group::start(3);
+    group.run(PARTNER);
+    let partner = partner(&group, 1);
+    partner.run(
+        "CREATE FUNCTION own.act() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+             IF current_setting('own.script', true) <> '' THEN
+                 PERFORM set_config('transaction_read_only', NULL, false);
+                 EXECUTE current_setting('own.script');
+             END IF; END $$;
+         CREATE FUNCTION own.key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN PERFORM own.act(); RETURN n; END $$;
+         CREATE TABLE own.note (n int); CREATE INDEX ON own.note (own.key(n));
+         CREATE SEQUENCE own.counter",
+    );
+    partner.run("CREATE TEMPORARY TABLE scratch ()");
+    group.run(
+        "CREATE TABLE booking (id int PRIMARY KEY, seat int UNIQUE); INSERT INTO booking VALUES (1, 1);
+         GRANT ALL ON booking TO partner",
+    );
+    for (script, code) in [
+        (
+            "UPDATE public.booking SET seat = 8; INSERT INTO public.booking VALUES (2, 7); ANALYZE pg_temp.scratch",
+            "25006",
+        ),
+        ("WITH gone AS (DELETE FROM public.booking RETURNING 1) TABLE gone", "25006"),
+        ("SELECT setval('own.counter', 7)", "25006"),
+        ("ANALYZE pg_temp.scratch", "0A000"),
+    ] {
+        partner.run("BEGIN; INSERT INTO own.note VALUES (1); UPDATE booking SET seat = 7");
+        partner.run(&format!("SET LOCAL own.script = $${script}$$"));
+        partner.fails("COMMIT", code);
+    }
+    assert_eq!(on_all(&group, "TABLE booking"), ["1|1"; 3]);
+}
+
+#[test]
+fn a_replay_uses_no_function_that_was_compiled_for_another_role() {
+    let group = Group::start(3);
+    group.run(&format!(
+        "{PARTNER}; {PASSENGER}; INSERT INTO passenger VALUES (1, 'Ann@example.org')"
+    ));
+    let partner = partner(&group, 1);
+    partner.run(
+        "CREATE DOMAIN own.text AS \"char\";
+         CREATE TABLE own.note (body varchar); INSERT INTO own.note VALUES ('abc')",
+    );
+    partner.run("SET search_path = own, pg_catalog");
+    partner.run("CREATE INDEX ON own.note (public.canonical(body))");
+
+    group.run("CREATE UNIQUE INDEX ON passenger (canonical(email))");
+    for id in group.members() {
+        group.session(id).fails("INSERT INTO passenger VALUES (2, 'ANN@example.org')", "23505");
+    }
+}
+
+#[test]
+fn no_function_holds_up_an_applier_or_passes_for_a_damaged_disk() {
+    let deeds = [
+        "LOOP BEGIN PERFORM pg_sleep(1e9); EXCEPTION WHEN query_canceled THEN END; END LOOP",
+        "RAISE SQLSTATE 'XX001'",
+    ];
+    for deed in deeds {
+        let group = Group::start(3);
+        group.run(&format!("{PARTNER}; CREATE TABLE booking (id int PRIMARY KEY)"));
+        let partner = partner(&group, 1);
+        partner.run(&format!(
+            "CREATE FUNCTION own.key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+                 IF session_user <> 'partner' THEN {deed}; END IF; RETURN n; END $$;
+             CREATE TABLE own.note (about regclass); CREATE INDEX i ON own.note (own.key(about::int))"
+        ));
+        // All members may step aside while they wait for the function, which leaves this in doubt.
+        let answer = partner.try_run("INSERT INTO own.note VALUES ('public.booking')");
+        assert!(answer.as_ref().err().is_none_or(|it| it.code == "08007"), "{answer:?}");
+        let state = "SELECT count(*), bool_or(indisvalid) FROM own.note, pg_index
+                     WHERE indexrelid = 'own.i'::regclass";
+        for id in group.members() {
+            let found = interlock_tests::eventually(|| group.superuser(id).try_run(state));
+            assert_eq!(found, ["1|f"], "{deed}");
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Logins, and what a session may say about itself.
+
+use interlock_tests::{
+    Group, Session, Stopped, block_on, eventually, script_shows_bug, wait_until,
+};
+
+use super::{PARTNER, on_all, partner};
+
+#[test]
+fn a_client_cannot_set_its_own_currval() {
+    let group = Group::start(1);
+    group.run(&format!("{PARTNER}; CREATE SEQUENCE numbers; GRANT SELECT ON numbers TO partner"));
+    let kiosk = partner(&group, 1);
+    let sequence = kiosk.number("SELECT 'numbers'::regclass::int");
+    assert!((1 << 14..1 << 21).contains(&sequence), "it takes three bytes");
+    let [low, middle, high] = [0, 7, 14].map(|shift| (sequence >> shift) as u8 & 127);
+    let memory: &[u8] = &[1, low | 128, middle | 128, high, 14, 0, 0];
+    for text in ["SELECT interlock.board($1)", "SELECT interlock.board($1) /* gateway */"] {
+        kiosk.run("BEGIN");
+        block_on(kiosk.client().execute(text, &[&memory])).unwrap();
+        kiosk.fails("SELECT currval('numbers')", "55000");
+        kiosk.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn nobody_can_lock_everybody_out() {
+    let group = Group::start(1);
+    let (owner, superuser) = (group.session(1), group.superuser(1));
+    let database = owner.value("SELECT current_database()");
+    let preload = "SET local_preload_libraries = 'missing'";
+    owner.fails(&format!("ALTER ROLE ALL IN DATABASE {database} {preload}"), "0A000");
+    for change in [
+        &*format!("ALL {preload}"),
+        &*format!("interlock_system {preload}"),
+        "interlock_system NOLOGIN",
+        "interlock_system RENAME TO other",
+    ] {
+        superuser.fails(&format!("ALTER ROLE {change}"), "0A000");
+    }
+}
+
+#[test]
+fn a_login_on_a_member_that_is_cut_off_is_checked_again() {
+    let group = Group::start(3);
+    group.run(&format!(
+        "{PARTNER}; CREATE ROLE clerk LOGIN PASSWORD 'p';
+         CREATE TABLE booking (buyer name); GRANT INSERT ON booking TO PUBLIC"
+    ));
+    partner(&group, 3);
+    group.partition(&[3]);
+    eventually(|| group.session(1).try_run("ALTER ROLE partner PASSWORD 'another'"));
+    let [withdrawn, honest] = ["partner", "clerk"].map(|role| {
+        let url = group.url_as(3, role, "p") + "?options=-c%20interlock.consistency%3Dlocal";
+        eventually(|| Session::connect(&url))
+    });
+    group.heal();
+    group.wait_online(&[3]);
+    let sale = "INSERT INTO booking VALUES (session_user)";
+    eventually(|| honest.try_run(sale));
+    withdrawn.try_run(sale).unwrap_err();
+    wait_until("its session has ended", || withdrawn.try_run("SELECT").is_err());
+    assert_eq!(on_all(&group, "SELECT DISTINCT buyer FROM booking"), ["clerk"; 3]);
+}
+
+#[test]
+fn a_login_in_doubt_sets_no_sequence() {
+    let group = Group::start(3);
+    group.run("CREATE SEQUENCE numbers; CREATE TABLE booking (seat int)");
+    group.members().into_iter().for_each(|id| drop(group.session(id).run("TABLE booking")));
+    let client = group.session(1);
+    // All members apply nothing, so none lags, and all stay online.
+    let stopped = Stopped::appliers(&group, &[1, 2, 3]);
+    let sale = client.send("INSERT INTO booking VALUES (1)");
+    wait_until("member 2 is stalled", || group.status(2).stall.is_some());
+    let doubted = group.local(2);
+    assert!(doubted.fails("SELECT setval('numbers', 7)", "25006").message.contains("login"));
+    drop(stopped);
+    sale.wait().unwrap();
+    eventually(|| doubted.try_run("SELECT setval('numbers', 7)"));
+}
+
+#[test]
+fn strangers_leave_the_member_its_descriptors() {
+    assert!(!script_shows_bug("strangers-use-all-descriptors.py"));
+}
