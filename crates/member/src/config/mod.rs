@@ -197,6 +197,7 @@ pub struct Postgres {
     /// Unset, the library beside the executable or in `/usr/lib/interlock`.
     pub extension: Option<PathBuf>,
     /// Rebuild all indexes at a start, if this machine's locales differ from the database's.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub reindex_for_locales: bool,
     /// Laid over the settings that the member derives.
     pub settings: BTreeMap<String, toml::Value>,
