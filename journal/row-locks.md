@@ -16,7 +16,7 @@ member. Django's `select_for_update` failed 3 to 50% of the time, and 40% of pgb
 The first run of 24 two-session cases, from `MERGE` to exclusion constraints, had one failure, and that was an advisory lock's claim.
 
 The plan node came back later, but only for speed. A heap method sees one row, so a statement paid a round trip for each.
-`read_ahead.rs` fetches 256 rows and locks them together. If it is wrong or does not apply, the heap's wrapper still takes the lock.
+This was [deleted later](bugs/rows-fetched-ahead.md). `read_ahead.rs` fetches 256 rows and locks them together. If it is wrong or does not apply, the heap's wrapper still takes the lock.
 
 ## One key for a row
 

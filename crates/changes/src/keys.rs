@@ -85,6 +85,11 @@ pub fn within(scope: Key, bytes: &[u8]) -> Key {
     Key::from_hash(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
 }
 
+/// The key of one of several equal rows in a table without a key. `set` is the key of them all.
+pub fn twin(set: Key, number: usize) -> Key {
+    within(set, &(number as u64).to_le_bytes())
+}
+
 /// What a foreign key depends on in a row: that it stays, with the same key. Other updates of
 /// the row leave this key alone, so they do not conflict with new children.
 pub fn reference(row: Key) -> Key {

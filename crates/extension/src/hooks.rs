@@ -7,7 +7,7 @@ use pgrx::pg_sys::{SubXactEvent, XactEvent};
 use pgrx::{pg_guard, pg_sys};
 
 use crate::backend::Local;
-use crate::locks::{read_ahead, rerun, select_ahead};
+use crate::locks::{recheck, rerun, running};
 use crate::passage;
 use crate::settings::{is_background, is_client};
 use crate::transaction::{self, hand_off, in_place};
@@ -21,6 +21,7 @@ struct Previous {
     process_utility: pg_sys::ProcessUtility_hook_type,
     executor_start: pg_sys::ExecutorStart_hook_type,
     executor_run: pg_sys::ExecutorRun_hook_type,
+    executor_finish: pg_sys::ExecutorFinish_hook_type,
     executor_end: pg_sys::ExecutorEnd_hook_type,
     object_access: pg_sys::object_access_hook_type,
     analyzed: pg_sys::post_parse_analyze_hook_type,
@@ -37,6 +38,7 @@ static PREVIOUS: Local<Previous> = Local::new(Previous {
     process_utility: None,
     executor_start: None,
     executor_run: None,
+    executor_finish: None,
     executor_end: None,
     object_access: None,
     analyzed: None,
@@ -68,6 +70,7 @@ unsafe extern "C-unwind" {
         params: pg_sys::ParamListInfo,
     ) -> *mut pg_sys::PlannedStmt;
     fn standard_ExecutorStart(query: *mut pg_sys::QueryDesc, flags: c_int);
+    fn standard_ExecutorFinish(query: *mut pg_sys::QueryDesc);
     fn standard_ExecutorRun(
         query: *mut pg_sys::QueryDesc,
         direction: pg_sys::ScanDirection::Type,
@@ -83,6 +86,7 @@ pub fn install() {
             process_utility: pg_sys::ProcessUtility_hook,
             executor_start: pg_sys::ExecutorStart_hook,
             executor_run: pg_sys::ExecutorRun_hook,
+            executor_finish: pg_sys::ExecutorFinish_hook,
             executor_end: pg_sys::ExecutorEnd_hook,
             object_access: pg_sys::object_access_hook,
             analyzed: pg_sys::post_parse_analyze_hook,
@@ -104,6 +108,7 @@ pub fn install() {
         pg_sys::fmgr_hook = Some(call_hook);
         pg_sys::emit_log_hook = Some(log);
         pg_sys::ExecutorRun_hook = Some(executor_run);
+        pg_sys::ExecutorFinish_hook = Some(executor_finish);
         pg_sys::ExecutorEnd_hook = Some(executor_end);
         pg_sys::shmem_request_hook = Some(memory_request);
         pg_sys::shmem_startup_hook = Some(memory_startup);
@@ -403,6 +408,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
                 transaction::guard::check_plan((*query).plannedstmt);
                 transaction::abandoned::prepare(query);
                 convoy::after_executor_start(query);
+                recheck::watch(query);
             } else if is_background() {
                 transaction::guard::check_plan((*query).plannedstmt);
             }
@@ -420,18 +426,20 @@ unsafe extern "C-unwind" fn executor_run(
     let is_last = once || count == 0;
     // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
     unsafe {
-        let execute = move |query| {
-            let run = || next(query, direction, count, once);
-            select_ahead::around_run(query, count, is_last, || {
-                read_ahead::around_run(query, count, run)
-            })
-        };
+        let execute = move |query| running::around(query, || next(query, direction, count, once));
         if rerun::before_run(query, direction, is_last) {
             passage::hook(|| rerun::run(query, execute));
         } else {
             execute(query);
         }
     }
+}
+
+/// This is where the rest of a `WITH` that writes is run.
+unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
+    let next = PREVIOUS.get().executor_finish.unwrap_or(standard_ExecutorFinish);
+    // SAFETY: this is the argument that the hook was called with, and this frame owns nothing.
+    running::around(query, || unsafe { next(query) });
 }
 
 #[pg_guard]

@@ -6,10 +6,14 @@
 pub mod heap;
 mod held;
 mod local;
-pub mod read_ahead;
+mod queues;
+pub mod recheck;
 pub mod rerun;
 mod rows;
-pub mod select_ahead;
+pub mod running;
+mod twin_search;
+pub mod twins;
+mod upsert;
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::ops::RangeInclusive;
@@ -121,7 +125,9 @@ pub fn report_contention(row: impl FnOnce() -> Key) {
 }
 
 fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
-    let is_to_write = |lock: &&Lock| matches!(lock.mode, LockMode::NoKeyUpdate | LockMode::Update);
+    let is_to_write = |lock: &&Lock| {
+        matches!(lock.mode.without_write(), LockMode::NoKeyUpdate | LockMode::Update)
+    };
     if let Some(lock) = locks.iter().find(is_to_write).filter(|_| grant.has_waited) {
         report_contention(|| lock.key);
     }
@@ -353,9 +359,8 @@ pub fn handed_off() {
 pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     heap::forget_speculation();
     held::roll_back_to(subtransaction);
-    read_ahead::roll_back_to(subtransaction);
-    select_ahead::roll_back_to(subtransaction);
-    rows::set_next_mark(None);
+    recheck::roll_back_to(subtransaction);
+    running::roll_back_to(subtransaction);
     STATE.with(|state| {
         let kept = state.first_requests.partition_point(|&(it, _)| it < subtransaction);
         if let Some(&(_, first)) = state.first_requests.get(kept) {
@@ -374,6 +379,8 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
 pub fn end() {
     roll_back_to(0);
     rows::end();
+    twins::end();
+    twin_search::end();
     rerun::end_transaction();
     STATE.with(|state| {
         (state.has_advisory_locks, state.is_late) = (false, false);

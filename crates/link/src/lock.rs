@@ -23,6 +23,11 @@ pub enum LockMode {
     Share,
     NoKeyUpdate,
     Update,
+    // The last two again, for one who writes the row and does not only lock it.
+    WriteNoKey,
+    WriteKey,
+    /// On a unique value. It conflicts with those who write it or its row, and not with mere lockers.
+    UniqueValue,
     /// Goes with a row's lock, on the key of its table.
     TableShared,
     /// Stands in for the locks of all of a table's rows, for a statement that changes very many.
@@ -45,6 +50,15 @@ impl LockMode {
         matches!(self, Self::AdvisoryShared | Self::AdvisoryExclusive)
     }
 
+    /// The mode of `SELECT ... FOR` that is as strong as a writer's. Any other is returned as it is.
+    pub fn without_write(self) -> Self {
+        match self {
+            Self::WriteNoKey | Self::UniqueValue => Self::NoKeyUpdate,
+            Self::WriteKey => Self::Update,
+            mode => mode,
+        }
+    }
+
     /// What messages and the view `interlock.locks` call it.
     pub fn name(self) -> &'static str {
         match self {
@@ -52,6 +66,9 @@ impl LockMode {
             Self::Share => "FOR SHARE",
             Self::NoKeyUpdate => "FOR NO KEY UPDATE",
             Self::Update => "FOR UPDATE",
+            Self::WriteNoKey => "update",
+            Self::WriteKey => "key update or delete",
+            Self::UniqueValue => "unique value",
             Self::TableShared => "some rows",
             Self::TableExclusive => "all rows",
             Self::AdvisoryShared => "advisory shared",
@@ -85,6 +102,9 @@ pub enum WaitPolicy {
     /// Pass over it, and stop once this many have been granted. It serves `SKIP LOCKED`, `NOWAIT`
     /// and `pg_try_advisory_lock`.
     Skip { granted_max: u32 },
+    /// Take the first that is free, once the locks of all commits up to `seen` have fallen. Whoever
+    /// counts rows and holders must not find a row gone, and its holder still there.
+    FirstFree { seen: Position },
 }
 
 /// Asks for some locks, which are taken in order. An owner has one request open at a time.

@@ -2,7 +2,7 @@
 //!
 //! A waiter points to the holders in its way. Only if there are none does it point to those ahead
 //! of it in the queue. A cycle through such an edge is broken by letting that waiter go first, as
-//! PostgreSQL reorders a queue. Any other is a deadlock.
+//! PostgreSQL reorders a queue. The same goes for a queue within a member. Any other is a deadlock.
 
 use interlock_link::{Lock, LockMode};
 use interlock_writeset::{LockOwner, MemberId};
@@ -20,12 +20,17 @@ pub struct Graph {
     /// each of another moment, so only a wait that lasted through all of them can be relied on.
     waits: u64,
     reported: FxHashMap<Party, Vec<Party>>,
+    /// The reported waits that are only for a place in a queue.
+    queued: FxHashMap<Party, Vec<Party>>,
+    /// Those of them that their members must let go first.
+    pub passes: Vec<Party>,
 }
 
 impl Graph {
     /// Has the table's waits that began before this count.
     pub fn new(waits: u64) -> Self {
-        Self { waits, reported: FxHashMap::default() }
+        let (reported, queued) = Default::default();
+        Self { waits, reported, queued, passes: Vec::new() }
     }
 
     pub fn add(&mut self, table: &Table, member: MemberId, wait: LocalWait<LockOwner>) {
@@ -33,6 +38,9 @@ impl Graph {
         match wait {
             LocalWait::Backend { waiter, blocker } => {
                 self.reported.entry(party(waiter)).or_default().push(party(blocker));
+            }
+            LocalWait::Queued { waiter, blocker } => {
+                self.queued.entry(party(waiter)).or_default().push(party(blocker));
             }
             LocalWait::Worker { key, worker } => {
                 for holder in table.holders(Lock { key, mode: LockMode::Running }) {
@@ -44,17 +52,25 @@ impl Graph {
         }
     }
 
-    pub fn break_all_cycles(&self, table: &mut Table) {
+    pub fn break_all_cycles(&mut self, table: &mut Table) {
         for party in table.waiters_since(self.waits).collect::<Vec<_>>() {
             self.break_cycles_through(table, party);
         }
     }
 
     /// If there is a deadlock, `start` is its victim.
-    pub fn break_cycles_through(&self, table: &mut Table, start: Party) {
+    pub fn break_cycles_through(&mut self, table: &mut Table, start: Party) {
         while table.wanted(start, self.waits).is_some()
             && let Some(cycle) = self.cycle_through(table, start)
         {
+            let is_queued = |(waiter, next): &(_, _)| {
+                self.queued.get(waiter).is_some_and(|it| it.contains(next))
+            };
+            if let Some((waiter, _)) = steps(&cycle).find(is_queued) {
+                self.queued.remove(&waiter);
+                self.passes.push(waiter);
+                continue;
+            }
             let only_queues =
                 |&&party: &&Party| matches!(self.blockers(table, party), Some(Blockers::Queue(_)));
             match cycle.iter().find(only_queues) {
@@ -74,6 +90,7 @@ impl Graph {
             None => Vec::new(),
         };
         successors.extend(self.reported.get(&party).into_iter().flatten());
+        successors.extend(self.queued.get(&party).into_iter().flatten());
         successors
     }
 
@@ -95,8 +112,8 @@ impl Graph {
     }
 
     fn describe(&self, table: &Table, cycle: &[Party]) -> String {
-        let edges = cycle.iter().zip(cycle.iter().cycle().skip(1)).take(EDGES_DESCRIBED_MAX);
-        let lines = edges.map(|(&waiter, blocker)| {
+        let backends: Vec<_> = cycle.iter().copied().filter(|it| it.owner.pid >= 0).collect();
+        let lines = steps(&backends).take(EDGES_DESCRIBED_MAX).map(|(waiter, blocker)| {
             let wanted = match table.wanted(waiter, self.waits) {
                 // Not its key, from which a row's values could be found.
                 Some(Lock { mode, .. }) => mode.name().to_owned(),
@@ -107,4 +124,9 @@ impl Graph {
         });
         lines.collect::<Vec<_>>().join("\n")
     }
+}
+
+/// Each party of a cycle, with the one that it waits for.
+fn steps(cycle: &[Party]) -> impl Iterator<Item = (Party, Party)> {
+    cycle.iter().copied().zip(cycle.iter().copied().cycle().skip(1))
 }

@@ -13,6 +13,7 @@ mod modes;
 mod protocol;
 mod proxy;
 mod releases;
+mod reports;
 mod table;
 
 use std::time::Duration;

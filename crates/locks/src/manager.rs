@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use interlock_certifier::{Certifier, Roster, RosterCommand};
 use interlock_changes::keys;
-use interlock_link::{Lock, LockMode, LockRelease, LockRequest};
+use interlock_link::{Lock, LockMode, LockRelease, LockRequest, WaitPolicy};
 use interlock_writeset::{Claim, MemberId, Position, Registration};
 
 use crate::channel::Channel;
 use crate::deadlock::Graph;
 use crate::protocol::{Body, Note, ToManager, ToProxy};
+use crate::reports::Reports;
 use crate::table::{Decision, Party, Table};
 
 /// A member is evicted if it takes this many ticks to declare its locks, which all others wait for.
@@ -58,14 +59,16 @@ pub struct Manager {
     epoch: Position,
     links: BTreeMap<MemberId, Link>,
     table: Table,
-    /// Requests that wait for the last declaration. Each owner has one at most.
+    /// Requests that wait for the last declaration, or for commits that their owners have seen. Each
+    /// owner has one at most.
     deferred: Vec<(MemberId, LockRequest)>,
+    /// How far the log had been read at the last flush.
+    certified: Position,
     has_opened: bool,
     ticks: u32,
-    /// The table's count of waits at the last time to probe. It also names that probe.
-    probed_at: (u32, u64),
-    /// The waits that members have reported for that probe.
-    graph: Graph,
+    /// The table's count of waits at the last time to probe.
+    waits_at_probe: u64,
+    reports: Reports,
 }
 
 impl Manager {
@@ -76,10 +79,11 @@ impl Manager {
             links: BTreeMap::new(),
             table: Table::default(),
             deferred: Vec::new(),
+            certified: epoch,
             has_opened: false,
             ticks: 0,
-            probed_at: (0, 0),
-            graph: Graph::new(0),
+            waits_at_probe: 0,
+            reports: Reports::default(),
         };
         manager.follow(roster);
         manager
@@ -94,6 +98,7 @@ impl Manager {
         let has_ended = |_: &_, link: &mut Link| roster.member_with(link.registration).is_none();
         for (member, _) in self.links.extract_if(.., has_ended) {
             self.table.evict(member);
+            self.reports.forget(member);
             self.table.decisions.retain(|it| it.party.member != member);
             self.deferred.retain(|it| it.0 != member);
         }
@@ -163,11 +168,10 @@ impl Manager {
                 }
                 link.channel.send(ToProxy::Confirmed);
             }
-            ToManager::Waits(probe, waits) if probe == u64::from(self.probed_at.0) => {
-                waits.into_iter().for_each(|wait| self.graph.add(&self.table, member, wait));
-                self.graph.break_all_cycles(&mut self.table);
+            ToManager::Waits(probe, waits) => {
+                let graph = self.reports.add(&self.table, member, probe, waits);
+                graph.into_iter().for_each(|graph| self.break_cycles(graph));
             }
-            ToManager::Waits(..) => {}
         }
         self.start_deferred();
     }
@@ -177,7 +181,11 @@ impl Manager {
             if !std::mem::replace(&mut self.has_opened, true) {
                 self.table.releases.record_all();
             }
-            for (member, request) in self.deferred.drain(..) {
+            let is_due = |(_, request): &mut (_, LockRequest)| match request.policy {
+                WaitPolicy::FirstFree { seen } => seen <= self.certified,
+                WaitPolicy::Block | WaitPolicy::Skip { .. } => true,
+            };
+            for (member, request) in self.deferred.extract_if(.., is_due) {
                 self.table.acquire(member, request);
             }
         }
@@ -238,19 +246,31 @@ impl Manager {
 
     /// Asks each member for its waits, if anybody has been waiting since the last call.
     fn probe(&mut self) {
-        let now = (self.ticks, self.table.waits());
-        let (_, waits_then) = std::mem::replace(&mut self.probed_at, now);
-        self.graph = Graph::new(self.table.waits());
-        if self.table.waiters_since(waits_then).next().is_some() {
-            self.graph.break_all_cycles(&mut self.table);
-            for link in self.links.values_mut() {
-                link.channel.send(ToProxy::Probe(self.ticks.into()));
+        let waits_then = std::mem::replace(&mut self.waits_at_probe, self.table.waits());
+        if self.table.waiters_since(waits_then).next().is_none() {
+            self.reports = Reports::default();
+            return;
+        }
+        self.reports.expect(self.ticks.into(), &self.table);
+        self.break_cycles(Graph::new(self.table.waits()));
+        for link in self.links.values_mut() {
+            link.channel.send(ToProxy::Probe(self.ticks.into()));
+        }
+    }
+
+    fn break_cycles(&mut self, mut graph: Graph) {
+        graph.break_all_cycles(&mut self.table);
+        for Party { member, owner } in graph.passes {
+            if let Some(link) = self.links.get_mut(&member) {
+                link.channel.send(ToProxy::LetPass(owner.pid));
             }
         }
     }
 
     /// Passes on the notes that are due. `certifier` must be the one that the log has been read into.
     pub fn flush(&mut self, certifier: &Certifier, mut send: impl FnMut(MemberId, Note)) {
+        self.certified = certifier.position();
+        self.start_deferred();
         while let Some(party) = self.table.unchecked.pop() {
             Graph::new(u64::MAX).break_cycles_through(&mut self.table, party);
         }
@@ -314,7 +334,7 @@ fn last_commit(certifier: &Certifier, lock: Lock, applied: Position) -> Option<P
     }
     let last = |claim| certifier.last_rival(claim, applied);
     let (row, reference) = (lock.key, || keys::reference(lock.key));
-    match lock.mode {
+    match lock.mode.without_write() {
         LockMode::KeyShare => last(Claim::shared(reference())),
         LockMode::Share | LockMode::TableShared => last(Claim::shared(row)),
         LockMode::NoKeyUpdate | LockMode::Turn => last(Claim::exclusive(row)),
@@ -332,6 +352,7 @@ mod tests {
 
     use super::*;
     use crate::Proxy;
+    use crate::protocol::LocalWait;
 
     const MEMBER: MemberId = MemberId(1);
 
@@ -348,7 +369,12 @@ mod tests {
     /// The manager may be behind, so what it has certified is not enough.
     #[test]
     fn a_grant_waits_for_all_that_was_acknowledged_before_the_last_release() {
-        for mode in [LockMode::AdvisoryExclusive, LockMode::Update, LockMode::StrongTable] {
+        for mode in [
+            LockMode::AdvisoryExclusive,
+            LockMode::Update,
+            LockMode::WriteKey,
+            LockMode::StrongTable,
+        ] {
             let (mut log, mut proxy) = (Certifier::default(), Proxy::new(MEMBER, 1));
             log.change_roster(MEMBER, RosterCommand::Register { life: 1 });
             let registration = log.roster().registration_of(MEMBER, 1).unwrap();
@@ -395,5 +421,44 @@ mod tests {
     #[test]
     fn a_stalled_member_keeps_locks_that_nobody_wants() {
         assert_eq!(first_eviction(Health::Stalled, true), None);
+    }
+
+    fn start() -> (Manager, Certifier) {
+        let mut certifier = Certifier::default();
+        certifier.change_roster(MEMBER, RosterCommand::Register { life: 1 });
+        (Manager::new(certifier.position(), certifier.roster()), certifier)
+    }
+
+    fn owner(pid: i32) -> LockOwner {
+        LockOwner { pid, serial: 1 }
+    }
+
+    fn ask(manager: &mut Manager, pid: i32, policy: WaitPolicy) {
+        let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
+        let (owner, scope) = (owner(pid), LockScope::Transaction);
+        let request = LockRequest { owner, number: 1, scope, policy, locks };
+        manager.take(MEMBER, ToManager::Acquire(request));
+    }
+
+    #[test]
+    fn a_search_for_a_free_lock_waits_for_the_commits_that_its_owner_has_seen() {
+        let (mut manager, mut certifier) = start();
+        ask(&mut manager, 1, WaitPolicy::FirstFree { seen: Position(certifier.position().0 + 1) });
+        manager.flush(&certifier, |_, _| {});
+        assert_eq!(manager.table.list().count(), 0);
+
+        certifier.change_roster(MemberId(2), RosterCommand::Register { life: 1 });
+        manager.flush(&certifier, |_, _| {});
+        assert_eq!(manager.table.list().count(), 1);
+    }
+
+    #[test]
+    fn a_deadlock_is_found_by_a_report_that_comes_after_the_next_probe() {
+        let (mut manager, _) = start();
+        [1, 2].into_iter().for_each(|pid| ask(&mut manager, pid, WaitPolicy::Block));
+        (0..4 * PROBE_TICKS).for_each(|_| drop(manager.tick(|_| Health::Up, true)));
+        let wait = LocalWait::Backend { waiter: owner(1), blocker: owner(2) };
+        manager.take(MEMBER, ToManager::Waits((2 * PROBE_TICKS).into(), vec![wait]));
+        assert!(manager.table.decisions.last().is_some_and(|it| it.outcome.is_err()));
     }
 }

@@ -15,7 +15,7 @@ pub enum Kind {
 
 pub fn kind(mode: LockMode) -> Kind {
     match mode {
-        KeyShare | Share | NoKeyUpdate | Update => Kind::Row,
+        KeyShare | Share | NoKeyUpdate | Update | WriteNoKey | WriteKey | UniqueValue => Kind::Row,
         TableShared | TableExclusive => Kind::Table,
         AdvisoryShared | AdvisoryExclusive => Kind::Advisory,
         Turn => Kind::Turn,
@@ -26,6 +26,10 @@ pub fn kind(mode: LockMode) -> Kind {
 
 /// Whether two owners cannot hold these modes on one key. The row modes follow PostgreSQL's table.
 pub fn conflicts(one: LockMode, other: LockMode) -> bool {
+    if one == UniqueValue || other == UniqueValue {
+        return [one, other].iter().all(|mode| matches!(mode, WriteNoKey | WriteKey | UniqueValue));
+    }
+    let (one, other) = (one.without_write(), other.without_write());
     match (one.min(other), one.max(other)) {
         (KeyShare, Share | NoKeyUpdate) => false,
         (Share, NoKeyUpdate) => true,
@@ -52,5 +56,12 @@ mod tests {
         let row = |one| modes.map(|other| if conflicts(one, other) { "X" } else { "." }).concat();
         assert_eq!(modes.map(row), ["...X", "..XX", ".XXX", "XXXX"]);
         assert!(!conflicts(Update, Turn) && !conflicts(Update, AdvisoryExclusive));
+    }
+
+    #[test]
+    fn a_unique_value_conflicts_only_with_writers() {
+        let modes = [KeyShare, Share, NoKeyUpdate, Update, WriteNoKey, WriteKey, UniqueValue];
+        let row = |one| modes.map(|other| if conflicts(one, other) { "X" } else { "." }).concat();
+        assert_eq!([WriteNoKey, WriteKey, UniqueValue].map(row), [".XXXXXX", "XXXXXXX", "....XXX"]);
     }
 }

@@ -53,7 +53,7 @@ pub enum ToManager {
     Confirm,
     /// Answered with the parts of a listing, and then like `Confirm`.
     List,
-    /// Answers [`ToProxy::Probe`].
+    /// Answers [`ToProxy::Probe`], in one part or more.
     Waits(u64, Vec<LocalWait<LockOwner>>),
 }
 
@@ -79,13 +79,18 @@ pub enum ToProxy {
     Probe(u64),
     /// Another member wants a lock that this one holds.
     Wanted,
+    /// This backend is to go first in the queue in which it waits there.
+    LetPass(i32),
 }
 
 /// A wait that the lock table does not know of. `B` names a backend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LocalWait<B> {
-    /// One backend waits for another in PostgreSQL's own lock manager.
+    /// One backend waits for another in PostgreSQL's own lock manager. A negative process id stands
+    /// for a crowd, and waits for each of its backends.
     Backend { waiter: B, blocker: B },
+    /// The same, where no holder is in its way but only the order of the queue.
+    Queued { waiter: B, blocker: B },
     /// Whoever holds `key` as `Running`, on any member, and this backend end together.
     Worker { key: Key, worker: B },
 }

@@ -91,6 +91,8 @@ pub struct Proxy<W> {
     proposed: Option<RosterCommand>,
     probe: Option<u64>,
     is_wanted: bool,
+    /// The backends that are to pass their queues. Each is named once.
+    passes: Vec<i32>,
     answers: Vec<(W, LockAnswer)>,
 }
 
@@ -113,6 +115,7 @@ impl<W> Proxy<W> {
             proposed: None,
             probe: None,
             is_wanted: false,
+            passes: Vec::new(),
             answers: Vec::new(),
         }
     }
@@ -371,6 +374,8 @@ impl<W> Proxy<W> {
                 }
                 ToProxy::Probe(probe) => self.probe = Some(probe),
                 ToProxy::Wanted => self.is_wanted = true,
+                ToProxy::LetPass(pid) if self.passes.contains(&pid) => {}
+                ToProxy::LetPass(pid) => self.passes.push(pid),
             }
         }
         self.set_applied(self.applied);
@@ -412,6 +417,11 @@ impl<W> Proxy<W> {
         self.probe.take()
     }
 
+    /// The backends that are to go first in the queues in which they wait within this member.
+    pub fn take_passes(&mut self) -> Vec<i32> {
+        std::mem::take(&mut self.passes)
+    }
+
     /// `waits` name backends by their process ids, and must be from after the probe was taken.
     pub fn report_waits(&mut self, probe: u64, waits: &[LocalWait<i32>]) {
         // An owner that was handed off has left its backend, unless it has locks for the session.
@@ -419,10 +429,15 @@ impl<W> Proxy<W> {
         let running = self.accounts.iter().filter(|(_, it)| it.keepers == 0 || stays(it));
         let owners: FxHashMap<_, _> = running.map(|(&owner, _)| (owner.pid, owner)).collect();
         let owner = |pid| owners.get(&pid).copied().unwrap_or(LockOwner { pid, serial: 0 });
-        for part in waits[..waits.len().min(WAITS_REPORTED_MAX)].chunks(1024) {
+        // Even an empty report replaces the last.
+        let parts = waits[..waits.len().min(WAITS_REPORTED_MAX)].chunks(1024);
+        for part in parts.chain(waits.is_empty().then_some(waits)) {
             let named = part.iter().map(|&wait| match wait {
                 LocalWait::Backend { waiter, blocker } => {
                     LocalWait::Backend { waiter: owner(waiter), blocker: owner(blocker) }
+                }
+                LocalWait::Queued { waiter, blocker } => {
+                    LocalWait::Queued { waiter: owner(waiter), blocker: owner(blocker) }
                 }
                 LocalWait::Worker { key, worker } => {
                     LocalWait::Worker { key, worker: owner(worker) }

@@ -61,6 +61,7 @@ pub struct Releases {
 
 impl Releases {
     pub fn record(&mut self, by: Party, lock: Lock) {
+        let lock = Lock { mode: lock.mode.without_write(), ..lock };
         if !GUARDS.contains(&lock.mode) {
             return;
         }
@@ -99,6 +100,7 @@ impl Releases {
     /// A position that covers every commit that was acknowledged before another party released a
     /// lock that conflicts with this one. There is none until that release is dated.
     pub fn last_conflict(&self, party: Party, wanted: Lock) -> Option<Position> {
+        let wanted = Lock { mode: wanted.mode.without_write(), ..wanted };
         if !GUARDS.contains(&wanted.mode) {
             return Some(Position::default());
         }

@@ -173,8 +173,10 @@ impl Table {
         let party = Party { member, owner: request.owner };
         self.withdraw(party);
         self.settle();
-        let WaitPolicy::Skip { granted_max } = request.policy else {
-            return self.advance(party, request, 0, false);
+        let granted_max = match request.policy {
+            WaitPolicy::Block => return self.advance(party, request, 0, false),
+            WaitPolicy::Skip { granted_max } => granted_max,
+            WaitPolicy::FirstFree { .. } => 1,
         };
         let mut granted = Vec::new();
         for (index, &lock) in (0..).zip(&request.locks) {

@@ -40,12 +40,11 @@ const DISCONNECTED_TICKS_MAX: u32 = 5;
 /// How long a commit's answer waits for the manager to confirm that its locks are free.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Each backend that waits in PostgreSQL's lock manager, followed by one that it waits for.
+/// Three numbers for each wait in PostgreSQL's lock manager. See `extension/src/locks/queues.rs`.
+/// Reading them holds that up, so it is done only if somebody waits there.
 const LOCAL_WAITS_SQL: &str = "
-    SELECT unnest(ARRAY[waiter, blocker])
-      FROM pg_stat_get_activity(NULL), coalesce(leader_pid, pid) waiter,
-           unnest(pg_blocking_pids(waiter)) blocker
-     WHERE wait_event_type = 'Lock'";
+    SELECT unnest(interlock.waits())
+     WHERE EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event_type = 'Lock')";
 
 type Waiter = oneshot::Sender<LockAnswer>;
 
@@ -517,8 +516,8 @@ fn hears_majority(shared: &Shared) -> bool {
     2 * voters.iter().filter(is_heard).count() > voters.len()
 }
 
-/// Answers the manager's probes with the waits within this member. If PostgreSQL does not tell, the
-/// next probe tries again.
+/// Answers the manager's probes with the waits within this member, once it has reordered the queues
+/// that the last one found in a cycle. If PostgreSQL does not tell, the next probe tries again.
 pub async fn report_waits(shared: Arc<Shared>) -> Result<(), Failure> {
     let mut probes = shared.locks.probes.subscribe();
     let mut connection = None;
@@ -529,13 +528,19 @@ pub async fn report_waits(shared: Arc<Shared>) -> Result<(), Failure> {
                 Some(open) => open,
                 None => Connection::open(&shared.config).await?,
             };
+            for pid in shared.locks.with(Proxy::take_passes) {
+                open.run(&format!("SELECT interlock.let_pass({pid})")).await?;
+            }
             let pids = open.column(LOCAL_WAITS_SQL).await?;
             connection = Some(open);
             Ok::<Vec<i32>, Failure>(pids)
         };
         let pids =
             asked.await.inspect_err(|error| tracing::debug!("could not list waits: {error}"));
-        let wait = |&[waiter, blocker]: &[i32; 2]| LocalWait::Backend { waiter, blocker };
+        let wait = |&[waiter, blocker, is_queued]: &[i32; 3]| match is_queued {
+            0 => LocalWait::Backend { waiter, blocker },
+            _ => LocalWait::Queued { waiter, blocker },
+        };
         let mut waits: Vec<_> = pids.unwrap_or_default().as_chunks().0.iter().map(wait).collect();
         waits.extend(shared.locks.worker_waits());
         shared.locks.with(|proxy| proxy.report_waits(probe, &waits));

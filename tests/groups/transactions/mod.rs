@@ -1,9 +1,11 @@
 //! Who wins, who waits and what a read sees, when transactions meet across members.
 
 mod advisory_locks;
+mod as_postgresql;
 mod caught_errors;
 mod conflicts;
 mod constraints;
+mod crowds;
 mod equality;
 mod hermitage;
 mod hot_rows;
@@ -17,3 +19,4 @@ mod procedures;
 mod reads;
 mod row_locks;
 mod snapshots;
+mod twins;

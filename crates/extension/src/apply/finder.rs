@@ -16,12 +16,16 @@ use crate::values::fields;
 /// A page with room for fewer rows than this is pruned, so that an update can stay on it.
 const ROOM_ROWS_MIN: usize = 4;
 
+/// A change of up to so many rows without a key prefers those of their equals that no client holds.
+const CHOSEN_ROWS_MAX: usize = 256;
+
 /// Where the last row without a key was found. The next piece of a large change is likely to go on
 /// from there, so a scan of a table starts there and wraps around.
 static LAST_PAGE: Local<pg_sys::BlockNumber> = Local::new(0);
 
 /// Scans of a table's indexes, reused for every row of a batch; or of the table, if it has none.
 pub struct Finder {
+    relation: Relation,
     /// At least one. Each of them comes upon every row that has the identity sought.
     scans: Vec<Scan>,
     slot: *mut pg_sys::TupleTableSlot,
@@ -31,6 +35,15 @@ pub struct Finder {
     row_bytes: usize,
     /// The index entries that the last search has followed.
     pub entries: usize,
+}
+
+/// The rows that [`Finder::find_all`] seeks under one identity.
+#[derive(Default)]
+struct Wanted {
+    count: usize,
+    found: Vec<Place>,
+    /// Those that it has passed over because clients hold them.
+    held: Vec<Place>,
 }
 
 enum Scan {
@@ -63,6 +76,7 @@ impl Finder {
                 scans.push(Scan::Table(scan));
             }
             Self {
+                relation,
                 scans,
                 slot: pg_sys::table_slot_create(relation, null_mut()),
                 memory: pg_sys::CurrentMemoryContext,
@@ -86,13 +100,13 @@ impl Finder {
         table: &Table,
         identities: &[&'a [u8]],
     ) -> FxHashMap<&'a [u8], Vec<Place>> {
-        let mut wanted: FxHashMap<&[u8], (usize, Vec<Place>)> = FxHashMap::default();
-        identities.iter().for_each(|identity| wanted.entry(identity).or_default().0 += 1);
+        let mut wanted: FxHashMap<&[u8], Wanted> = FxHashMap::default();
+        identities.iter().for_each(|identity| wanted.entry(identity).or_default().count += 1);
         let (mut missing, mut taken) = (identities.len(), BTreeSet::new());
         let (for_keys, for_row) = (Scratch::new(), Scratch::new());
         let (mut tuple, mut encoded) = (Tuple::default(), Vec::new());
         for identity in identities {
-            let (count, found) = &wanted[identity];
+            let Wanted { count, found, .. } = &wanted[identity];
             if found.len() == *count {
                 continue;
             }
@@ -111,25 +125,53 @@ impl Finder {
                         );
                         table.write_identity(&tuple, &mut encoded);
                     });
-                    if let Some((count, found)) = wanted.get_mut(encoded.as_slice())
+                    if let Some(Wanted { count, found, held }) = wanted.get_mut(encoded.as_slice())
                         && found.len() < *count
                         && taken.insert(place)
                     {
+                        if identities.len() <= CHOSEN_ROWS_MAX && !self.try_to_lock() {
+                            held.push(place);
+                            continue;
+                        }
                         found.push(place);
                         LAST_PAGE.set(pgrx::itemptr::item_pointer_get_both(tid_of(place)).0);
                         missing -= 1;
                     }
                 }
             });
+            let Wanted { count, found, held } = wanted.get_mut(identity).expect("it was listed");
+            missing -= held.len().min(*count - found.len());
+            found.extend(held.drain(..).take(*count - found.len()));
             // The row is missing, and looking for the others would not help.
-            let (count, found) = &wanted[identity];
             if found.len() < *count {
                 break;
             }
         }
         for_keys.free();
         for_row.free();
-        wanted.into_iter().map(|(identity, (_, found))| (identity, found)).collect()
+        wanted.into_iter().map(|(identity, rows)| (identity, rows.found)).collect()
+    }
+
+    /// Locks the row that was found last, unless a client has it.
+    fn try_to_lock(&mut self) -> bool {
+        let (mut buffer, mut failure) = (0, pg_sys::TM_FailureData::default());
+        // SAFETY: the snapshot sees the row in the slot. The call pins its page, whatever it returns.
+        unsafe {
+            let mut row =
+                pg_sys::HeapTupleData { t_self: (*self.slot).tts_tid, ..Default::default() };
+            let result = pg_sys::heap_lock_tuple(
+                self.relation,
+                &mut row,
+                pg_sys::GetCurrentCommandId(true),
+                pg_sys::LockTupleMode::LockTupleNoKeyExclusive,
+                pg_sys::LockWaitPolicy::LockWaitSkip,
+                false,
+                &mut buffer,
+                &mut failure,
+            );
+            pg_sys::ReleaseBuffer(buffer);
+            result == pg_sys::TM_Result::TM_Ok
+        }
     }
 
     /// Asks for the page of the first row that the index has under this identity.

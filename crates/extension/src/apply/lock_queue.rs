@@ -101,12 +101,12 @@ fn leader(lock: &LockInstanceData) -> i32 {
     lock.leaderPid
 }
 
-fn holds_against(lock: &LockInstanceData, mode: LOCKMODE) -> bool {
+pub fn holds_against(lock: &LockInstanceData, mode: LOCKMODE) -> bool {
     let modes = 1..=pg_sys::AccessExclusiveLock as LOCKMODE;
     modes.filter(|held| lock.holdMask & (1 << held) != 0).any(|held| conflict(held, mode))
 }
 
-fn awaits_against(lock: &LockInstanceData, mode: LOCKMODE) -> bool {
+pub fn awaits_against(lock: &LockInstanceData, mode: LOCKMODE) -> bool {
     conflict(lock.waitLockMode, mode)
 }
 

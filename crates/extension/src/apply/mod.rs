@@ -16,7 +16,7 @@ pub use blockers::{holders, open_relation};
 use interlock_changes::{Change, Row, Rows, stream};
 use interlock_link::{Attempt, Batch, Changes, Fragment};
 use interlock_writeset::codec;
-pub use lock_queue::relation_tag;
+pub use lock_queue::{awaits_against, holds_against, relation_tag};
 use pgrx::pg_sys::{self, Datum};
 use prefetch::Walk;
 use rustc_hash::FxHashMap;

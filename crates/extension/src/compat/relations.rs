@@ -367,6 +367,39 @@ pub fn lock_beside(pid: i32, relation: Oid, mode: u32) {
     leave_lock_group();
 }
 
+/// Grants a backend and its parallel workers the locks that they wait for, where only the order of a
+/// queue is in their way. PostgreSQL's own search for deadlocks does the like.
+pub fn grant_ahead_of_queue(pid: i32) {
+    // SAFETY: with all partitions of the lock table locked, in their order, no wait begins or ends.
+    // A process is in a queue exactly while it names a lock there.
+    unsafe {
+        let first = pg_sys::MainLWLockArray.add(pg_sys::LOCK_MANAGER_LWLOCK_OFFSET as usize);
+        let partitions =
+            (0..pg_sys::NUM_LOCK_PARTITIONS).map(|at| &raw mut (*first.add(at as _)).lock);
+        for partition in partitions.clone() {
+            pg_sys::LWLockAcquire(partition, pg_sys::LWLockMode::LW_EXCLUSIVE);
+        }
+        let all = &*pg_sys::ProcGlobal;
+        for process in (0..all.allProcCount).map(|at| all.allProcs.add(at as usize)) {
+            let (lock, request) = ((*process).waitLock, (*process).waitProcLock);
+            let mode = (*process).waitLockMode;
+            if !lock.is_null()
+                && (*(*request).groupLeader).pid == pid
+                && !pg_sys::LockCheckConflicts(
+                    pg_sys::GetLocksMethodTable(lock),
+                    mode,
+                    lock,
+                    request,
+                )
+            {
+                pg_sys::GrantLock(lock, request, mode);
+                pg_sys::ProcWakeup(process, pg_sys::ProcWaitStatus::PROC_WAIT_STATUS_OK);
+            }
+        }
+        partitions.rev().for_each(|partition| pg_sys::LWLockRelease(partition));
+    }
+}
+
 /// This process's true leader while it poses. That is itself once it has had parallel workers.
 static OWN_LEADER: crate::backend::Local<Option<*mut pg_sys::PGPROC>> =
     crate::backend::Local::new(None);

@@ -140,7 +140,8 @@ unsafe fn read(relation: Relation, row: impl FnOnce(&Table) -> Option<Key>) {
 unsafe fn row_sought(table: &Table, index: Relation, keys: &[ScanKeyData]) -> Option<Key> {
     // SAFETY: the index is open, and has a type for each of its keys.
     unsafe {
-        let primary = table.indexes.iter().find(|it| it.is_primary && it.oid == (*index).rd_id)?;
+        let primary =
+            Some(&table.indexes[table.row_index()?]).filter(|it| it.oid == (*index).rd_id)?;
         if keys.len() != primary.key_columns().count() {
             return None;
         }

@@ -20,6 +20,8 @@ pub struct Constraint {
     scope: Key,
     columns: Vec<Equality>,
     nulls_conflict: bool,
+    /// It is known what each of its columns compares, so none is left out of the key.
+    pub is_exact: bool,
     /// The first column that is compared by overlap, with its place among the columns.
     ranges: Option<(usize, RangeColumn)>,
 }
@@ -66,9 +68,11 @@ impl Constraint {
             |key: usize| Equality::new(functions[key], types[key].clone(), collations[key]);
         // An index can be renamed or rebuilt while others write, but its columns stay.
         let numbers: Vec<_> = numbers.iter().flat_map(|number| number.to_le_bytes()).collect();
+        let columns: Vec<_> = (0..types.len()).map(column).collect();
         Some(Self {
             scope: within(table, &numbers),
-            columns: (0..types.len()).map(column).collect(),
+            is_exact: columns.iter().all(Equality::is_known),
+            columns,
             nulls_conflict: row.indnullsnotdistinct,
             ranges: (0..types.len())
                 .find_map(|key| Some((key, RangeColumn::new(functions[key], types[key].clone())?))),

@@ -40,6 +40,25 @@ impl Equality {
         Self { of_type, collation, sameness, is_nondeterministic }
     }
 
+    /// Whether values that differ get different bytes, but by chance.
+    pub fn is_known(&self) -> bool {
+        match (self.sameness, &self.of_type.container) {
+            (Sameness::OrderedParts | Sameness::EqualParts, Some(container)) => {
+                self.of_type.part_types().iter().all(|part| {
+                    let sameness = self.sameness_of_part(container, part);
+                    Self::with_sameness(sameness, part.clone(), Oid::INVALID).is_known()
+                })
+            }
+            (Sameness::OrderedParts | Sameness::EqualParts | Sameness::Unknown, _) => false,
+            // These two fold values together, or leave out the signs of numbers.
+            (
+                Sameness::Hash(pg_sys::F_INTERVAL_HASH_EXTENDED | pg_sys::F_JSONB_HASH_EXTENDED),
+                _,
+            ) => false,
+            _ => true,
+        }
+    }
+
     /// Appends the bytes for a value. Allocates in the current memory context.
     ///
     /// # Safety
@@ -85,6 +104,13 @@ impl Equality {
         let hash =
             unsafe { pg_sys::OidFunctionCall2Coll(function.into(), self.collation, value, seed) };
         out.extend((hash.value() as u64).to_le_bytes());
+        // That hash leaves out the sign.
+        if function == pg_sys::F_HASH_NUMERIC_EXTENDED {
+            let float = pg_sys::numeric_float8_no_overflow;
+            // SAFETY: the value is a `numeric`.
+            let float: Option<f64> = unsafe { pgrx::direct_function_call(float, &[Some(value)]) };
+            out.push(float.is_some_and(|it| it < 0.0).into());
+        }
     }
 
     /// # Safety

@@ -7,10 +7,12 @@ mod ranges;
 
 use constraint::Origin;
 pub use constraint::{BTREE_COMPARISON, Constraint, Precision};
-use interlock_changes::keys::{reference, within};
+use interlock_changes::keys::{reference, twin, within};
+use interlock_changes::net::Place;
 use interlock_writeset::{Claim, Key};
 use pgrx::pg_sys::LockTupleMode;
 
+use crate::locks::twins;
 use crate::table::{OpenIndexes, Table, Tuple};
 use crate::values::Purpose;
 
@@ -34,6 +36,13 @@ impl Strength {
     }
 }
 
+/// What stands for a row in claims and in locks.
+pub struct LockedRow {
+    pub key: Key,
+    /// It may have equals, and has [a number](twins) among them.
+    pub is_numbered: bool,
+}
+
 /// Collects the claims for the rows of one table.
 pub struct Claimant<'a> {
     pub table: &'a Table,
@@ -47,17 +56,18 @@ pub struct Claimant<'a> {
 
 impl Claimant<'_> {
     pub fn insert(&mut self, new: &Tuple) {
-        self.appear(new, None);
+        let was_numbered = false;
+        self.appear(new, None, was_numbered);
     }
 
     /// `changed` are the columns that differ.
-    pub fn update(&mut self, old: &Tuple, new: &Tuple, changed: &[usize]) {
-        self.lock(old, self.table.strength_of_update(changed));
-        self.appear(new, Some(changed));
+    pub fn update(&mut self, old: &Tuple, place: Place, new: &Tuple, changed: &[usize]) {
+        let row = self.lock(old, place, self.table.strength_of_update(old, changed));
+        self.appear(new, Some(changed), row.is_numbered);
     }
 
-    pub fn delete(&mut self, old: &Tuple) {
-        self.lock(old, Strength::Update);
+    pub fn delete(&mut self, old: &Tuple, place: Place) {
+        self.lock(old, place, Strength::Update);
     }
 
     /// Claims the values that a version brought into the table, although the transaction has since
@@ -75,36 +85,54 @@ impl Claimant<'_> {
         self.claim_value(at, version, Origin::New);
     }
 
-    pub fn lock(&mut self, tuple: &Tuple, strength: Strength) {
+    /// Claims the version at `place`, which `tuple` holds.
+    pub fn lock(&mut self, tuple: &Tuple, place: Place, strength: Strength) -> LockedRow {
         let (row, before) = (self.row_key(tuple), self.claims.len());
-        match strength {
-            Strength::KeyShare => {
-                let reference = self.reference_key(tuple, row);
-                self.claims.push(Claim::shared(reference));
-            }
-            Strength::Share => self.claims.push(Claim::shared(row)),
-            Strength::NoKeyUpdate => self.claims.push(Claim::exclusive(row)),
-            Strength::Update => {
-                let reference = self.reference_key(tuple, row);
-                self.claims.extend([Claim::exclusive(row), Claim::exclusive(reference)]);
-            }
+        let claim = if strength > Strength::Share { Claim::exclusive } else { Claim::shared };
+        let (mut key, mut is_numbered) = (row, false);
+        if self.table.may_have_twins(tuple) {
+            let number = twins::number(row, place);
+            (key, is_numbered) = (twin(row, number.unwrap_or(0)), number.is_some());
+            self.claim_set(claim(row), is_numbered);
+        } else if self.table.row_index().is_none() {
+            // Unlike the row key, this one outlasts an update of other columns.
+            key = self.key_of_columns(tuple, self.table.referable.iter().copied());
+            self.claims.extend((strength > Strength::KeyShare).then(|| claim(row)));
+        }
+        if strength > Strength::KeyShare {
+            self.claims.push(claim(key));
+        }
+        if matches!(strength, Strength::KeyShare | Strength::Update) {
+            self.claims.push(claim(reference(key)));
         }
         if self.is_at_cut {
             crate::transaction::read_committed::drop_recent(self.claims, before);
         }
+        LockedRow { key, is_numbered }
     }
 
-    /// Claims every constrained value of a new version.
-    pub fn appear(&mut self, new: &Tuple, changed: Option<&[usize]>) {
-        if self.primary().is_none() {
+    /// Claims a set of equal rows. For a row that has a number, that waits until the end of the cut.
+    fn claim_set(&mut self, claim: Claim, is_numbered: bool) {
+        if !is_numbered {
+            self.claims.push(claim);
+        } else if self.is_at_cut {
+            twins::defer(claim);
+        }
+    }
+
+    /// Claims every constrained value of a new version. `was_numbered` says whether the version
+    /// before it had a number among equal rows.
+    pub fn appear(&mut self, new: &Tuple, changed: Option<&[usize]>, was_numbered: bool) {
+        let row_index = self.table.row_index();
+        if row_index.is_none() {
             // Identical rows may be inserted at will, but an applier must not look for one early.
             let row = self.row_key(new);
-            self.claims.push(Claim::shared(row));
+            self.claim_set(Claim::shared(row), was_numbered);
         }
         for (at, index) in self.table.indexes.iter().enumerate() {
             if changed.is_none_or(|changed| index.reads_any(changed)) {
                 self.claim_value(at, new, Origin::New);
-            } else if !index.is_primary {
+            } else if row_index != Some(at) {
                 // A kept primary key is the row key, which the update has claimed already.
                 self.claim_value(at, new, Origin::Kept);
             }
@@ -120,29 +148,16 @@ impl Claimant<'_> {
         }
     }
 
-    pub fn primary(&self) -> Option<usize> {
-        self.table.indexes.iter().position(|index| index.is_primary)
-    }
-
     fn index_key(&mut self, at: usize, tuple: &Tuple) -> Option<Key> {
         let entry = self.indexes.entry(self.table, at, tuple)?;
         self.table.indexes[at].constraint.as_ref()?.key(&entry, self.scratch)
     }
 
     pub fn row_key(&mut self, tuple: &Tuple) -> Key {
-        match self.primary() {
+        match self.table.row_index() {
             Some(at) => self.index_key(at, tuple).expect("every row has its primary key"),
             None => self.key_of_columns(tuple, tuple.filled()),
         }
-    }
-
-    /// Must not change when other columns do, which the key of a row without a primary key does.
-    fn reference_key(&mut self, tuple: &Tuple, row: Key) -> Key {
-        let referable = &self.table.referable;
-        if self.primary().is_some() || referable.is_empty() {
-            return reference(row);
-        }
-        reference(self.key_of_columns(tuple, referable.iter().copied()))
     }
 
     fn key_of_columns(&mut self, tuple: &Tuple, columns: impl Iterator<Item = usize>) -> Key {

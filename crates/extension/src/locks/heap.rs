@@ -4,23 +4,26 @@
 //! is where these wrappers sit. They own nothing while they call the heap, and so its errors reach
 //! the client with all their fields.
 
+use std::cell::Cell;
 use std::ffi::c_int;
 
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::XLTW_Oper::{XLTW_Delete, XLTW_Lock, XLTW_Update};
 use pgrx::pg_sys::panic::pgrx_extern_c_guard as guarded;
 use pgrx::pg_sys::{
-    self, BulkInsertStateData, CommandId, ItemPointer, LockTupleMode, LockWaitPolicy, Relation,
-    Snapshot, TM_FailureData, TM_Result, TableAmRoutine, TupleTableSlot,
+    self, BulkInsertStateData, CommandId, ItemPointer, ItemPointerData, LockTupleMode,
+    LockWaitPolicy, Relation, Snapshot, TM_FailureData, TM_Result, TableAmRoutine, TupleTableSlot,
 };
 
 use super::rerun::{self, Missed};
-use super::rows::{self, Attempt, Operation, Outcome};
-use super::{held, local, read_ahead, select_ahead};
+use super::rows::{self, Attempt, Intent, Operation, Outcome};
+use super::twin_search::TwinSearch;
+use super::{held, local, recheck, upsert};
 use crate::backend::{Local, text};
 use crate::error::fail;
 use crate::keys::Strength;
 use crate::rows::is_replicated;
+use crate::table::{Table, place_of};
 use crate::transaction::snapshot;
 use crate::{constant, isolation, table, transaction};
 
@@ -145,6 +148,9 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
         }
         let begin = || guarded(|| rows::begin(relation, Operation::Insert(&[slot])));
         SPECULATION.set((isolation::is_locking() && is_captured(relation)).then(begin));
+        if SPECULATION.get().is_some() {
+            guarded(|| upsert::look_again(relation, slot));
+        }
         heap!(tuple_insert_speculative)(relation, slot, command, options, bulk, token);
     }
 }
@@ -159,6 +165,7 @@ unsafe extern "C-unwind" fn tuple_complete_speculative(
     // SAFETY: these are the caller's arguments.
     unsafe {
         heap!(tuple_complete_speculative)(relation, slot, token, has_succeeded);
+        guarded(|| upsert::end(relation, has_succeeded));
         if let Some(attempt) = SPECULATION.with(Option::take) {
             guarded(|| attempt.end(result));
         }
@@ -186,7 +193,7 @@ unsafe extern "C-unwind" fn index_fetch_tuple(
             && is_found
             && pg_sys::InterruptHoldoffCount == 0
             && SPECULATION.get().is_none()
-            && read_ahead::is_skipping_conflicts();
+            && upsert::is_skipping_conflicts();
         if !(may_skip
             && !was_continued
             && is_captured(relation)
@@ -260,55 +267,116 @@ unsafe extern "C-unwind" fn tuple_lock(
     // SAFETY: these are the caller's arguments, and this frame owns nothing.
     unsafe {
         let (first, blocks) = (*tid, wait == LockWaitBlock);
-        let lock = move |wait, flags| {
-            *tid = first;
+        let lock = move |row, wait, flags| {
+            *tid = row;
             heap!(tuple_lock)(relation, tid, snapshot, slot, command, mode, wait, flags, failure)
         };
         if !is_captured(relation) || !is_locking && strength == Strength::KeyShare {
-            return lock(wait, flags);
+            return lock(first, wait, flags);
         }
         if !is_locking && !is_selected {
-            return local::after_writer(relation, first, XLTW_Lock, || lock(wait, flags));
+            return local::after_writer(relation, first, XLTW_Lock, || lock(first, wait, flags));
         }
-        loop {
+        let has_changed = Cell::new(false);
+        let lock_in_group = |row, flags, awaits_verdicts: bool| loop {
             let is_free =
-                is_locking || guarded(|| local::wait_for_verdict(relation, first, blocks));
-            let operation = Operation::Lock(first, strength, wait);
+                !awaits_verdicts || guarded(|| local::wait_for_verdict(relation, row, blocks));
+            let operation = Operation::Lock(row, Intent::Hold, strength, wait);
             let attempt = is_free.then(|| guarded(|| rows::begin(relation, operation)));
             let Some(attempt) = attempt.filter(|it| it.outcome != Outcome::Refused) else {
-                guarded(|| match attempt {
-                    Some(attempt) => attempt.end(TM_Result::TM_WouldBlock),
-                    None => rows::give_up(),
-                });
+                guarded(|| attempt.map(|it| it.end(TM_Result::TM_WouldBlock)));
                 if wait == LockWaitError {
                     guarded(|| fail_to_lock(relation));
                 }
-                guarded(|| select_ahead::start(slot));
                 return TM_Result::TM_WouldBlock;
             };
             // Whoever has the row here took no lock in the group, and may yet ask for it. So we do
             // not wait for it with that lock in hand.
             let wait =
                 if blocks && attempt.outcome != Outcome::Unasked { LockWaitSkip } else { wait };
-            let result = match guarded(|| catch_up(relation, first, operation)) {
-                Row::AsSeen => lock(wait, flags),
-                Row::Newest => match lock(wait, flags | FIND_LAST_VERSION) {
+            let result = match guarded(|| catch_up(relation, row, operation)) {
+                Row::AsSeen => lock(row, wait, flags),
+                Row::Newest => match lock(row, wait, flags | FIND_LAST_VERSION) {
                     TM_Result::TM_Deleted => {
                         guarded(|| attempt.end(TM_Result::TM_Deleted));
                         return TM_Result::TM_WouldBlock;
                     }
                     result => result,
                 },
-                Row::Skipped => TM_Result::TM_WouldBlock,
+                Row::Changed => {
+                    has_changed.set(true);
+                    TM_Result::TM_WouldBlock
+                }
             };
             guarded(|| attempt.end(result));
-            if attempt.outcome != Outcome::Unasked {
-                guarded(|| select_ahead::start(slot));
-            }
             if result != TM_Result::TM_WouldBlock || !blocks {
                 return result;
             }
-            guarded(|| local::wait_for_holders(relation, first, strength));
+            guarded(|| local::wait_for_holders(relation, row, strength));
+        };
+        let among_twins = (wait == LockWaitSkip).then(|| {
+            // A twin that has been handed off is counted by its number already.
+            lock_twin(relation, first, strength, flags, |row, has_met_twins| {
+                lock_in_group(row, flags & !FIND_LAST_VERSION, !is_locking && !has_met_twins)
+            })
+        });
+        let Some(result) = among_twins.flatten() else {
+            has_changed.set(false);
+            let result = lock_in_group(first, flags, !is_locking);
+            if has_changed.get() && guarded(|| recheck::offer_newest(relation, first, slot)) {
+                (*failure).traversed = true;
+                return TM_Result::TM_Ok;
+            }
+            return result;
+        };
+        // PostgreSQL then computes its result anew, from the row that we have locked.
+        if result == TM_Result::TM_Ok && place_of(*tid) != place_of(first) {
+            (*failure).traversed = true;
+        }
+        result
+    }
+}
+
+/// For `SKIP LOCKED`, calls `lock` for the row at `first` or for equal ones, until it has one. Returns
+/// `None` if that row is to be locked like any other.
+///
+/// # Safety
+/// As for [`TwinSearch::begin`], and the caller owns nothing.
+unsafe fn lock_twin(
+    relation: Relation,
+    first: ItemPointerData,
+    strength: Strength,
+    flags: u8,
+    lock: impl Fn(ItemPointerData, bool) -> TM_Result::Type,
+) -> Option<TM_Result::Type> {
+    // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
+    unsafe {
+        if guarded(|| Table::of(relation).row_index().is_some()) {
+            return None;
+        }
+        let mut row = first;
+        loop {
+            let mut search = guarded(|| TwinSearch::begin(relation, row, strength))?;
+            while let Some(twin) = guarded(|| search.next()) {
+                // An applier takes any twin that is free, so a change to one says nothing of the others.
+                match lock(twin, search.has_met_twins) {
+                    TM_Result::TM_WouldBlock | TM_Result::TM_SelfModified => {}
+                    TM_Result::TM_Updated | TM_Result::TM_Deleted => {}
+                    result => {
+                        search.end();
+                        return Some(result);
+                    }
+                }
+            }
+            if !guarded(|| rows::is_outdated(relation, row)) {
+                return Some(TM_Result::TM_WouldBlock);
+            }
+            // The row has left its set, and may be wanted in another.
+            let newest = guarded(|| rows::newest_version(relation, row));
+            if flags & FIND_LAST_VERSION == 0 || place_of(newest) == place_of(row) {
+                return None;
+            }
+            row = newest;
         }
     }
 }
@@ -319,14 +387,15 @@ const FIND_LAST_VERSION: u8 = pg_sys::TUPLE_LOCK_FLAG_FIND_LAST_VERSION as u8;
 enum Row {
     AsSeen,
     Newest,
-    Skipped,
+    /// None. The row is skipped, unless its newest version is still wanted.
+    Changed,
 }
 
 /// Deals with commits that a row's lock came after, and that the transaction's one snapshot lacks.
 ///
 /// # Safety
 /// `relation` is open, and the snapshot sees the version at `tid`.
-unsafe fn catch_up(relation: Relation, tid: pg_sys::ItemPointerData, operation: Operation) -> Row {
+unsafe fn catch_up(relation: Relation, tid: ItemPointerData, operation: Operation) -> Row {
     if !rerun::applies() {
         // A convoy's snapshot never moves.
         if isolation::stands_in_for_read_committed() {
@@ -336,10 +405,9 @@ unsafe fn catch_up(relation: Relation, tid: pg_sys::ItemPointerData, operation: 
     }
     // SAFETY: as the caller promises.
     if unsafe { rows::is_outdated(relation, tid) } {
-        // Its writer had it locked a moment ago.
         let skips = matches!(operation, Operation::Lock(.., LockWaitPolicy::LockWaitSkip));
         if skips && rerun::is_snapshot_fresh() {
-            return Row::Skipped;
+            return Row::Changed;
         }
         return if rerun::request(Missed::Change) { Row::Newest } else { Row::AsSeen };
     }

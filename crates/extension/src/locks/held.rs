@@ -2,14 +2,15 @@
 
 use indexmap::IndexMap;
 use interlock_link::{Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
-use interlock_writeset::Position;
+use interlock_writeset::{Claim, Mode, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::FxBuildHasher;
 
+use super::twins;
 use crate::backend::Local;
 use crate::error::fail;
-use crate::{convoy, transaction};
+use crate::{convoy, position, transaction};
 
 /// In the order in which they were granted, each with the subtransaction that asked. The member's
 /// share of the lock table bounds it.
@@ -24,7 +25,7 @@ static LAST_RELEASE: Local<Position> = Local::new(Position(0));
 /// A moment in the transaction, to which its locks can be released.
 #[derive(Clone, Copy)]
 pub struct Mark {
-    held: usize,
+    pub held: usize,
     last_ask: u64,
 }
 
@@ -60,9 +61,12 @@ pub fn check_not_late() {
 pub fn covers(lock: Lock) -> bool {
     use LockMode::*;
     let strong_enough: &[_] = match lock.mode {
-        KeyShare => &[Update, NoKeyUpdate, Share, KeyShare],
-        Share => &[Update, NoKeyUpdate, Share],
-        NoKeyUpdate => &[Update, NoKeyUpdate],
+        KeyShare => &[WriteNoKey, WriteKey, Update, NoKeyUpdate, Share, KeyShare],
+        Share => &[WriteNoKey, WriteKey, Update, NoKeyUpdate, Share],
+        NoKeyUpdate => &[WriteNoKey, WriteKey, Update, NoKeyUpdate],
+        Update => &[WriteKey, Update],
+        WriteNoKey => &[WriteNoKey, WriteKey],
+        UniqueValue => &[WriteNoKey, WriteKey, UniqueValue],
         mode => &[mode],
     };
     HELD.with(|held| strong_enough.iter().any(|&mode| held.contains_key(&Lock { mode, ..lock })))
@@ -89,12 +93,12 @@ pub fn acquire(locks: &mut Vec<Lock>, may_wait: bool) -> Outcome {
     outcome
 }
 
-/// Takes the first `count` of `locks` that are free, and returns their indexes, unless it could not ask.
-pub fn acquire_free(locks: &[Lock], count: usize) -> Option<Vec<u32>> {
-    let policy = WaitPolicy::Skip { granted_max: count as u32 };
-    let grant = (!locks.is_empty()).then(|| super::acquire(locks, policy).ok())??;
+/// Takes the first of `locks` that is free, and returns its index, if any, unless it could not ask.
+pub fn acquire_first_free(locks: &[Lock]) -> Option<Option<usize>> {
+    let policy = WaitPolicy::FirstFree { seen: position::newest() };
+    let grant = super::acquire(locks, policy).ok()?;
     add(locks, &grant);
-    Some(grant.granted)
+    Some(grant.granted.first().map(|&at| at as usize))
 }
 
 /// Notes what a request for `locks` has got.
@@ -116,6 +120,7 @@ pub fn mark() -> Mark {
 
 /// Releases the locks that were granted since `mark`, which is of the running subtransaction.
 pub fn release_since(mark: Mark) {
+    twins::release_since(mark.held);
     if count() > mark.held {
         HELD.with(|held| held.truncate(mark.held));
         super::release_after(mark.last_ask);
@@ -131,4 +136,11 @@ pub fn roll_back_to(subtransaction: SubTransactionId) {
             held.shrink_to(LOCKS_PER_REQUEST_MAX);
         }
     });
+    twins::release_since(count());
+}
+
+/// The lock that keeps out the rivals of a claim.
+pub fn lock_for(claim: &Claim) -> Lock {
+    let mode = if claim.mode() == Mode::Shared { LockMode::Share } else { LockMode::NoKeyUpdate };
+    Lock { key: claim.key(), mode }
 }

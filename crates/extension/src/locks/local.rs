@@ -104,7 +104,7 @@ unsafe fn last_writer(relation: Relation, tid: ItemPointerData) -> Option<(Trans
 
 /// # Safety
 /// As for [`after_writer`].
-unsafe fn row_key(relation: Relation, tid: ItemPointerData) -> Key {
+pub unsafe fn row_key(relation: Relation, tid: ItemPointerData) -> Key {
     // SAFETY: as the caller promises. A row key needs no index to be opened.
     unsafe {
         let (table, mut row) = (&*Table::of(relation), Tuple::default());

@@ -71,6 +71,7 @@ pub unsafe fn before_start(query: *mut QueryDesc) {
         marks.any(|mark| (*mark).markType <= RowMarkType::ROW_MARK_SHARE)
     };
     STARTED.set(None);
+    super::twin_search::before_start(query);
     if locks_rows && applies() && snapshot::advance() {
         // SAFETY: it only reads a global.
         FRESH_IN.set(unsafe { pg_sys::GetCurrentStatementStartTimestamp() });

@@ -6,27 +6,23 @@ use std::time::Duration;
 
 use indexmap::IndexSet;
 use interlock_link::{Lock, LockMode};
-use interlock_writeset::{Claim, Key, Mode, Position};
+use interlock_writeset::{Claim, Key, Position};
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use super::held::Outcome;
-use super::held::{self, Mark};
-use super::read_ahead;
+use super::held::{self, Mark, lock_for};
 use crate::backend::{Local, Scratch};
 use crate::keys::{Claimant, Precision, Strength};
 use crate::sequences::memory::is_current_value;
 use crate::table::{OpenIndexes, Table, Tuple, Version, place_of};
 use crate::transaction::read_committed;
-use crate::{apply, compat, isolation, position};
+use crate::{compat, isolation, position};
 
-/// A statement that has taken this many locks in one table is a bulk statement. If it changes rows
-/// there, it locks the whole table instead.
-const BULK_LOCKS_MIN: usize = 8 << 10;
-
-/// After this many round trips for one table, a statement asks for no further locks on new values,
-/// or on the rows that its foreign keys refer to.
-const OPTIONAL_REQUESTS_MAX: usize = 1024;
+/// A statement that has locked this many rows of one table is a bulk statement. If it changes rows
+/// there, it locks the whole table instead. It asks for no further locks on new values, or on the
+/// rows that its foreign keys refer to.
+const BULK_ROWS_MIN: usize = 8 << 10;
 
 /// How long a bulk statement waits for a whole table, with other writers queued behind it.
 const ESCALATION_PATIENCE: Duration = Duration::from_secs(1);
@@ -34,7 +30,7 @@ const ESCALATION_PATIENCE: Duration = Duration::from_secs(1);
 /// Past this many locks, a statement asks only for those of `SKIP LOCKED` and `NOWAIT`, and for its
 /// first few in each table.
 const LOCKS_MAX: usize = 32 << 10;
-const FIRST_LOCKS: usize = 64;
+const FIRST_ROWS: usize = 64;
 
 /// What is about to be done in the heap.
 #[derive(Clone, Copy)]
@@ -42,7 +38,26 @@ pub enum Operation<'a> {
     Insert(&'a [*mut TupleTableSlot]),
     Update(ItemPointerData, *mut TupleTableSlot),
     Delete(ItemPointerData),
-    Lock(ItemPointerData, Strength, LockWaitPolicy::Type),
+    Lock(ItemPointerData, Intent, Strength, LockWaitPolicy::Type),
+}
+
+/// Why a row is locked. As in PostgreSQL, the check of a unique value waits only for writers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Intent {
+    Hold,
+    Write,
+    Check,
+}
+
+impl Intent {
+    fn mode(self, strength: Strength) -> LockMode {
+        match (self, strength) {
+            (Self::Write, Strength::NoKeyUpdate) => LockMode::WriteNoKey,
+            (Self::Write, Strength::Update) => LockMode::WriteKey,
+            (Self::Check, _) => LockMode::UniqueValue,
+            _ => mode_of(strength),
+        }
+    }
 }
 
 /// An operation that has its locks. [`Attempt::end`] must follow, unless it raises an error.
@@ -56,17 +71,23 @@ pub struct Attempt {
     is_recent: bool,
 }
 
+type Values = IndexSet<Lock, FxBuildHasher>;
+
 /// What one operation needs. The buffers are kept for the next.
 #[derive(Default)]
 struct Needs {
     table: Option<Rc<Table>>,
-    /// Those on the row, and then those on constrained values.
+    /// That on the row, and then those on constrained values.
     locks: Vec<Lock>,
-    /// How many of `locks` are on the row.
-    row_locks: usize,
+    row_lock: Option<Lock>,
     strength: Option<Strength>,
+    /// Other rows may equal this one.
+    is_twin: bool,
+    /// The transaction had the row locked before, perhaps less strongly.
+    was_held: bool,
     claims: Vec<Claim>,
-    values: Vec<Claim>,
+    /// In the order of the indexes, in which PostgreSQL would wait for them.
+    values: Values,
     old: Tuple,
     new: Tuple,
     changed: Vec<usize>,
@@ -77,23 +98,12 @@ struct Needs {
 #[derive(Clone, Copy, Default)]
 struct Usage {
     statement_start: pg_sys::TimestampTz,
-    requests: usize,
-    locks: usize,
+    rows: usize,
     has_tried_escalation: bool,
 }
 
 static NEEDS: Local<Option<Box<Needs>>> = Local::new(None);
 static USAGE: Local<FxHashMap<Key, Usage>> = Local::new(FxHashMap::with_hasher(FxBuildHasher));
-
-/// The locks of the rows that are being read ahead.
-static BATCH: Local<IndexSet<Lock, FxBuildHasher>> =
-    Local::new(IndexSet::with_hasher(FxBuildHasher));
-
-/// Whether the next row to be inserted was in a batch. Its sequences may have moved on since.
-static IS_NEXT_INSERT_LOCKED: Local<bool> = Local::new(false);
-
-/// Where the next operation's locks begin, if `SKIP LOCKED` has taken one for it already.
-static NEXT_MARK: Local<Option<Mark>> = Local::new(None);
 
 /// Waits for the locks that an operation needs.
 ///
@@ -104,9 +114,7 @@ pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
     let table = unsafe { Table::of(relation) };
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
     needs.claims.clear();
-    let is_locked = operation.row().is_none() && IS_NEXT_INSERT_LOCKED.with(std::mem::take);
-    let is_wanted = !is_locked && wants_locks(&table, operation);
-    let mark = NEXT_MARK.with(Option::take).unwrap_or_else(held::mark);
+    let (is_wanted, mark) = (wants_locks(&table, operation), held::mark());
     let mut attempt =
         Attempt { outcome: Outcome::Unasked, mark, since: Position(0), is_recent: false };
     // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
@@ -122,12 +130,9 @@ pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
         // SAFETY: as the caller promises.
         attempt.outcome = unsafe { needs.meet(relation, &table, operation, is_wanted) };
     }
-    if attempt.outcome != Outcome::Unasked {
-        with_usage(&table, |usage| {
-            usage.requests += 1;
-            usage.locks += needs.locks.len();
-        });
-        read_ahead::start(needs.strength);
+    if attempt.outcome == Outcome::Granted && !needs.was_held {
+        let rows = if let Operation::Insert(slots) = operation { slots.len() } else { 1 };
+        with_usage(&table, |usage| usage.rows += rows);
     }
     (attempt.since, attempt.is_recent) = (position::visible(), is_recent());
     read_committed::before_operation(&table, attempt.since, operation.may_lock_old_version());
@@ -141,82 +146,16 @@ pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
 /// # Safety
 /// `relation` is an open, replicated table, and has a version at `tid`.
 pub unsafe fn wait_for_writers(relation: Relation, tid: ItemPointerData) -> bool {
+    let check = Operation::Lock(tid, Intent::Check, Strength::Share, LockWaitPolicy::LockWaitBlock);
     // SAFETY: as the caller promises.
     unsafe {
-        if with_usage(&Table::of(relation), |usage| usage.requests >= OPTIONAL_REQUESTS_MAX) {
+        if with_usage(&Table::of(relation), |usage| usage.rows >= BULK_ROWS_MIN) {
             return false;
         }
-        let attempt =
-            begin(relation, Operation::Lock(tid, Strength::Share, LockWaitPolicy::LockWaitBlock));
+        let attempt = begin(relation, check);
         held::release_since(attempt.mark);
         attempt.outcome == Outcome::Granted
     }
-}
-
-pub fn begin_batch() {
-    BATCH.with(IndexSet::clear);
-}
-
-/// Adds the locks of an operation that is to come soon to those that [`lock_batch`] will take.
-///
-/// # Safety
-/// As for [`begin`].
-pub unsafe fn add_to_batch(relation: Relation, operation: Operation) {
-    // SAFETY: as the caller promises.
-    let (table, newest) =
-        unsafe { (Table::of(relation), operation.row().map(|tid| newest_version(relation, tid))) };
-    // SAFETY: as the caller promises.
-    let is_held_here = |tid| unsafe {
-        let version = Version::pin(relation, place_of(tid));
-        let is_held = !apply::holders(&version, true).is_empty();
-        version.release();
-        is_held
-    };
-    // With locking off, that holder may have no lock in the group yet.
-    if !isolation::is_locking() && newest.is_some_and(is_held_here)
-        || !wants_locks(&table, operation)
-    {
-        return;
-    }
-    let mut needs = NEEDS.with(Option::take).unwrap_or_default();
-    // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
-    unsafe { needs.work_out(relation, &table, operation, newest) };
-    with_usage(&table, |usage| usage.locks += needs.locks.len());
-    BATCH.with(|batch| batch.extend(needs.locks.iter().copied().chain(needs.table_lock(&table))));
-    NEEDS.set(Some(needs));
-}
-
-pub fn lock_batch(may_wait: bool) {
-    held::acquire(&mut BATCH.with(|batch| batch.drain(..).collect()), may_wait);
-}
-
-/// The lock that an operation needs on its row, if that is exactly one.
-///
-/// # Safety
-/// As for [`begin`].
-pub unsafe fn only_lock(relation: Relation, operation: Operation) -> Option<Lock> {
-    let mut needs = NEEDS.with(Option::take).unwrap_or_default();
-    // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
-    unsafe {
-        let newest = operation.row().map(|tid| newest_version(relation, tid));
-        needs.work_out(relation, &Table::of(relation), operation, newest);
-    }
-    let lock = needs.locks.first().copied().filter(|_| needs.locks.len() == 1);
-    NEEDS.set(Some(needs));
-    lock
-}
-
-/// The next operation is not going to begin.
-pub fn give_up() {
-    NEXT_MARK.with(Option::take).into_iter().for_each(held::release_since);
-}
-
-pub fn set_next_mark(mark: Option<Mark>) {
-    NEXT_MARK.set(mark);
-}
-
-pub fn set_next_insert_locked(is_locked: bool) {
-    IS_NEXT_INSERT_LOCKED.set(is_locked);
 }
 
 impl Attempt {
@@ -252,7 +191,7 @@ impl Operation<'_> {
 
     /// `FOR KEY SHARE` lets others replace the version that it has locked.
     fn may_lock_old_version(self) -> bool {
-        matches!(self, Self::Lock(_, Strength::KeyShare, _))
+        matches!(self, Self::Lock(.., Strength::KeyShare, _))
     }
 }
 
@@ -274,7 +213,7 @@ fn wants_locks(table: &Table, operation: Operation) -> bool {
         Operation::Insert(_) => None,
         Operation::Update(..) => Some(Strength::NoKeyUpdate),
         Operation::Delete(_) => Some(Strength::Update),
-        Operation::Lock(_, strength, _) => Some(strength),
+        Operation::Lock(.., strength, _) => Some(strength),
     };
     let whole = Lock { key: table.key, mode: LockMode::TableExclusive };
     let may_escalate = strength >= Some(Strength::NoKeyUpdate) && isolation::is_locking();
@@ -282,10 +221,9 @@ fn wants_locks(table: &Table, operation: Operation) -> bool {
         return false;
     }
     let usage = with_usage(table, |usage| *usage);
-    let has_room = held::count() < LOCKS_MAX || usage.locks < FIRST_LOCKS;
+    let has_room = held::count() < LOCKS_MAX || usage.rows < FIRST_ROWS;
     let is_optional = strength <= Some(Strength::KeyShare);
-    let is_bulk =
-        usage.locks >= BULK_LOCKS_MIN || is_optional && usage.requests >= OPTIONAL_REQUESTS_MAX;
+    let is_bulk = usage.rows >= BULK_ROWS_MIN;
     if !operation.may_wait() || has_room && !is_bulk {
         return true;
     }
@@ -299,7 +237,7 @@ fn wants_locks(table: &Table, operation: Operation) -> bool {
     has_room && !is_optional
 }
 
-fn mode_of(strength: Strength) -> LockMode {
+pub fn mode_of(strength: Strength) -> LockMode {
     match strength {
         Strength::KeyShare => LockMode::KeyShare,
         Strength::Share => LockMode::Share,
@@ -308,17 +246,20 @@ fn mode_of(strength: Strength) -> LockMode {
     }
 }
 
-/// The lock that keeps out the rivals of a claim.
-fn lock_for(claim: &Claim) -> Lock {
-    let mode = if claim.mode() == Mode::Shared { LockMode::Share } else { LockMode::NoKeyUpdate };
-    Lock { key: claim.key(), mode }
+/// Adds the locks on what a version has in one index.
+fn lock_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut Values) {
+    let (kept, is_exact) = (claimant.claims.len(), claimant.table.indexes[at].has_exact_keys());
+    claimant.new_value(at, version);
+    let values = claimant.claims.drain(kept..).map(|claim| lock_for(&claim));
+    let as_unique = |lock| Lock { mode: LockMode::UniqueValue, ..lock };
+    locks.extend(values.map(|lock| if is_exact { as_unique(lock) } else { lock }));
 }
 
 impl Needs {
     /// Works out the operation's claims and, if `is_wanted`, takes its locks.
     ///
     /// A row is locked by the key of its newest version. That can change during the wait, and always
-    /// does without a primary key. The lock then moves on, or it could deadlock with a key's return.
+    /// does in a row without a key. The lock then moves on, or it could deadlock with a key's return.
     ///
     /// # Safety
     /// As for [`begin`], and `table` describes `relation`.
@@ -338,10 +279,13 @@ impl Needs {
             if !is_wanted {
                 return outcome;
             }
-            let is_new_row = !self.locks[..self.row_locks].iter().all(|&lock| held::covers(lock));
-            let shared = self.table_lock(table).filter(|_| self.row_locks > 0);
-            if is_new_row {
+            let shared = self.table_lock(table).filter(|_| self.row_lock.is_some());
+            if !self.is_twin && self.row_lock.is_some_and(|lock| !held::covers(lock)) {
                 held::release_since(mark);
+            }
+            if outcome == Outcome::Unasked {
+                let weakest = |lock| Lock { mode: LockMode::KeyShare, ..lock };
+                self.was_held = self.row_lock.map(weakest).is_some_and(held::covers);
             }
             // The table comes last, so that whoever waits for a row is not in the way of an escalation.
             self.locks.extend(shared);
@@ -360,6 +304,10 @@ impl Needs {
             let before = std::mem::replace(&mut version, newest());
             if before.map(place_of) == version.map(place_of) {
                 return outcome;
+            }
+            // The new version needs a number of its own, and should get the lowest.
+            if self.is_twin {
+                held::release_since(mark);
             }
         }
     }
@@ -384,7 +332,7 @@ impl Needs {
         self.locks.clear();
         self.claims.clear();
         self.values.clear();
-        (self.row_locks, self.strength) = (0, None);
+        (self.row_lock, self.strength, self.is_twin) = (None, None, false);
         let memory = Scratch::new();
         // SAFETY: as the caller promises. The slots hold rows of this table.
         unsafe {
@@ -404,9 +352,7 @@ impl Needs {
             });
         }
         memory.free();
-        // They stay in the order of the indexes, in which PostgreSQL would wait for them.
-        let values: IndexSet<Lock, FxBuildHasher> = self.values.iter().map(lock_for).collect();
-        self.locks.extend(values);
+        self.locks.extend(self.row_lock.iter().chain(&self.values));
     }
 
     /// # Safety
@@ -414,7 +360,9 @@ impl Needs {
     unsafe fn for_insert(&mut self, relation: Relation, table: &Table, indexes: &mut OpenIndexes) {
         let Self { claims, values, new, scratch, .. } = self;
         let precision = Precision::ByOverlap;
-        Claimant { table, precision, is_at_cut: false, indexes, claims, scratch }.insert(new);
+        let mut claimant =
+            Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
+        claimant.insert(new);
         // SAFETY: as the caller promises.
         let columns = unsafe { compat::attributes((*relation).rd_att) };
         // No other transaction draws the same number from a sequence.
@@ -424,11 +372,9 @@ impl Needs {
                 && [pg_sys::INT2OID, pg_sys::INT4OID, pg_sys::INT8OID].contains(&declared.atttypid)
                 && new.get(column).is_some_and(|value| is_current_value(value.value() as i64))
         };
-        let mut claimant =
-            Claimant { table, precision, is_at_cut: false, indexes, claims: values, scratch };
         for (at, index) in table.indexes.iter().enumerate() {
             if !(index.is_unique && index.key_columns().any(is_drawn)) {
-                claimant.new_value(at, new);
+                lock_value(&mut claimant, at, new, values);
             }
         }
     }
@@ -443,7 +389,7 @@ impl Needs {
         operation: Operation,
         newest: ItemPointerData,
     ) {
-        let Self { locks, claims, values, old, new, changed, scratch, .. } = self;
+        let Self { claims, values, old, new, changed, scratch, .. } = self;
         let precision = Precision::ByOverlap;
         // The heap will report a version that is not the newest, and PostgreSQL will then start over.
         let is_current = operation.row().map(place_of) == Some(place_of(newest));
@@ -454,42 +400,50 @@ impl Needs {
                     let version = Version::read(relation, place_of(tid), old);
                     new.load(slot);
                     table.compare(old, new, changed);
+                    let strength = table.strength_of_update(old, changed);
                     version.release();
-                    table.strength_of_update(changed)
+                    strength
                 }
-                Operation::Lock(_, strength, _) => strength,
+                Operation::Lock(.., strength, _) => strength,
                 _ => Strength::Update,
             };
             (strength, Version::read(relation, place_of(newest), old))
         };
         let mut claimant =
             Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
-        claimant.lock(old, strength);
+        let row = claimant.lock(old, place_of(newest), strength);
+        self.is_twin = table.may_have_twins(old);
+        let intent = match operation {
+            // Only a partial index or an exclusion constraint can find a duplicate in such a row.
+            _ if self.is_twin => Intent::Hold,
+            Operation::Lock(_, intent, ..) => intent,
+            _ => Intent::Write,
+        };
         // Whoever wrote a version has kept out all but `FOR KEY SHARE` already.
-        let is_own = isolation::is_locking() && strength < Strength::Update && version.is_own();
-        if !is_own && (claimant.primary().is_some() || table.referable.is_empty()) {
-            locks.push(Lock { key: claimant.row_key(old), mode: mode_of(strength) });
-        } else if !is_own {
-            // The reference key has another source than the row key, and so a lock of its own.
-            locks.extend(claimant.claims.iter().rev().map(lock_for));
-        }
-        (self.row_locks, self.strength) = (locks.len(), Some(strength));
+        let is_covered = self.is_twin || isolation::is_locking() && strength < Strength::Update;
+        let lock = Lock { key: row.key, mode: intent.mode(strength) };
+        self.row_lock = Some(lock).filter(|_| !(is_covered && version.is_own()));
+        self.strength = Some(strength);
 
         // Whoever wants a value that is going away waits to see whether it does.
         match operation {
             Operation::Update(..) if is_current => {
-                claimant.appear(new, Some(changed));
-                let mut claimant = Claimant { claims: values, ..claimant };
+                claimant.appear(new, Some(changed), row.is_numbered);
                 for (at, index) in table.indexes.iter().enumerate() {
                     // The keys of an exclusion constraint may also be those of rows that do not clash.
                     if !index.is_unique || index.reads_any(changed) {
-                        claimant.new_value(at, old);
-                        claimant.new_value(at, new);
+                        lock_value(&mut claimant, at, old, values);
+                        lock_value(&mut claimant, at, new, values);
+                    } else if !index.has_exact_keys() {
+                        // So may these, and the kept value shares its key.
+                        let mut kept = Values::default();
+                        lock_value(&mut claimant, at, new, &mut kept);
+                        values.extend(kept.iter().map(|&it| Lock { mode: LockMode::Share, ..it }));
                     }
                 }
             }
             Operation::Delete(_) if is_current => {
-                Claimant { claims: values, ..claimant }.superseded(old, None);
+                (0..table.indexes.len()).for_each(|at| lock_value(&mut claimant, at, old, values));
             }
             _ => {}
         }
@@ -523,5 +477,4 @@ pub unsafe fn newest_version(relation: Relation, mut tid: ItemPointerData) -> It
 
 pub fn end() {
     USAGE.with(FxHashMap::clear);
-    IS_NEXT_INSERT_LOCKED.set(false);
 }

@@ -10,9 +10,10 @@ use super::{Action, Event};
 use crate::backend::Scratch;
 use crate::error::{fail, refuse};
 use crate::keys::{Claimant, Precision, Strength};
+use crate::locks::twins;
 use crate::table::{Coverage, OpenIndexes, PartitionKeys, Table, Tuple, Version};
 use crate::values::Purpose;
-use crate::{position, transaction};
+use crate::{isolation, position, transaction};
 
 /// `MaxHeapTupleSize` for pages of 8 kB.
 const ROW_BYTES_MAX: usize = 8160;
@@ -23,6 +24,9 @@ const BYTES_PER_ENTRY: usize = 8;
 /// A range can take dozens of claims. Past this many versions of one table's rows, each takes one,
 /// so that a bulk load need not reserve its whole table.
 const VERSIONS_BY_OVERLAP_MAX: usize = 256;
+
+/// The same with locking on. So many rows have locked their cells, and no lock covers a wider claim.
+const LOCKED_VERSIONS_BY_OVERLAP_MAX: usize = 8 << 10;
 
 /// Buffers that are kept from one transaction to the next, so that a small one allocates nothing.
 #[derive(Default)]
@@ -88,9 +92,10 @@ impl Encoder {
             table
         };
         self.rows.flush(&table, &mut self.claims);
+        twins::end_table(&table);
         // Without a primary key, a new unique index changes the keys that row locks claim.
         let only_locks = events.iter().all(|event| matches!(event.action, Action::Locked(..)))
-            && table.indexes.iter().any(|index| index.is_primary);
+            && table.row_index().is_some();
         let key = if only_locks { table.row_lockers } else { table.key };
         let adopted_at = || crate::schema::snapshots::adopted_at(events[0].table);
         match transaction::read_committed::first_used_at(&table).or_else(adopted_at) {
@@ -118,7 +123,12 @@ impl Encoder {
     unsafe fn read_versions(&mut self, relation: Relation, table: &Table) {
         let Self { runs, writes, superseded, locks, claims, scratch, rows } = self;
         let memory = Scratch::new();
-        let is_bulk = !runs.is_empty() || writes.len() + superseded.len() > VERSIONS_BY_OVERLAP_MAX;
+        let versions_max = match isolation::is_locking() {
+            true => LOCKED_VERSIONS_BY_OVERLAP_MAX,
+            false => VERSIONS_BY_OVERLAP_MAX,
+        };
+        let in_runs: usize = runs.iter().map(|run| run.count as usize).sum();
+        let is_bulk = in_runs + writes.len() + superseded.len() > versions_max;
         let precision = if is_bulk { Precision::ByEquality } else { Precision::ByOverlap };
         // SAFETY: the relation is open, and this transaction wrote or locked each version.
         unsafe {
@@ -134,7 +144,7 @@ impl Encoder {
             for &(first, count, strength) in &*locks {
                 for place in (0..count).map(|distance| first.plus(distance)) {
                     let version = Version::read(relation, place, &mut rows.old);
-                    memory.run(|| claimant.lock(&rows.old, strength));
+                    memory.run(|| claimant.lock(&rows.old, place, strength));
                     version.release();
                     rows.flush_if_full(table, claimant.claims);
                 }
@@ -147,8 +157,12 @@ impl Encoder {
                 }
                 let changed = old.is_some().then_some(rows.changed.as_slice());
                 // A key that is changed and changed back has held its row `FOR UPDATE` all the same.
-                if changed.is_some_and(|it| table.strength_of_update(it) == Strength::Update) {
-                    memory.run(|| claimant.lock(&rows.old, Strength::Update));
+                // So does any update of a row without a key, and its net effect claims that.
+                if let Some((place, changed)) = write.old.zip(changed)
+                    && !table.may_have_twins(&rows.old)
+                    && table.strength_of_update(&rows.old, changed) == Strength::Update
+                {
+                    memory.run(|| claimant.lock(&rows.old, place, Strength::Update));
                 }
                 memory.run(|| claimant.superseded(&rows.new, changed));
                 old.into_iter().chain(new).for_each(Version::release);
@@ -159,22 +173,22 @@ impl Encoder {
             for write in net::merge(runs, writes) {
                 let old = write.old.map(|place| Version::read(relation, place, &mut rows.old));
                 let new = write.new.map(|place| Version::read(relation, place, &mut rows.new));
-                memory.run(|| match (&old, &new) {
+                memory.run(|| match (old.as_ref().zip(write.old), &new) {
                     (None, _) => {
                         rows.insert(table, claimant.indexes);
                         rows.check_size(relation, table, |_| true);
                         claimant.insert(&rows.new);
                     }
-                    (Some(old), None) => {
+                    (Some((old, place)), None) => {
                         rows.delete(table, old.has_moved(relation));
-                        claimant.delete(&rows.old);
+                        claimant.delete(&rows.old, place);
                     }
-                    _ => {
+                    (Some((_, place)), Some(_)) => {
                         rows.update(table, claimant.indexes);
                         let changed = std::mem::take(&mut rows.changed);
                         rows.check_size(relation, table, |column| changed.contains(&column));
                         rows.changed = changed;
-                        claimant.update(&rows.old, &rows.new, &rows.changed);
+                        claimant.update(&rows.old, place, &rows.new, &rows.changed);
                     }
                 });
                 if let (Some(keys), Some(_)) = (&partition_keys, &new) {

@@ -26,7 +26,11 @@ pub fn offer() {
     let strongest = |table: Oid| {
         modes().find(|&mode| catalog::holds_lock(table, mode)).map(|mode| (table.to_u32(), mode))
     };
-    let locks: Vec<_> = table_locks::tables().into_iter().filter_map(strongest).collect();
+    let locked = catalog::lockable(catalog::locked_against_writers()).into_iter();
+    let sequences = locked.filter(|it| it.is(pg_sys::RELKIND_SEQUENCE)).map(|it| it.0.oid);
+    let sequences = sequences.filter(|&it| !table_locks::has_created(it));
+    let locks: Vec<_> =
+        table_locks::tables().into_iter().chain(sequences).filter_map(strongest).collect();
     if let Some(fence) = transaction::fence().filter(|_| !locks.is_empty()) {
         let held = HeldTables { pid: std::process::id() as i32, locks };
         link::ask(&Ask::TakeOverLocks { fence, held });

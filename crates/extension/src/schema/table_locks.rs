@@ -129,6 +129,11 @@ pub fn tables() -> FxHashSet<Oid> {
     LOCKS.with(|locks| locks.iter().flat_map(|it| it.strong.values()).map(|it| it.table).collect())
 }
 
+/// Whether the transaction has created this relation, so that nobody else can wait for it.
+pub fn has_created(relation: Oid) -> bool {
+    LOCKS.with(|locks| locks.as_ref().is_some_and(|it| it.created.contains(&relation)))
+}
+
 /// Whether it matters to a lock that the transaction reads rows now.
 pub fn watch_reads() -> bool {
     ANY_UNSETTLED.get() || watch::is_watching()

@@ -98,6 +98,16 @@ impl Coverage {
 }
 
 impl Index {
+    /// Whether a foreign key could refer to its columns.
+    pub fn is_referable(&self) -> bool {
+        self.is_unique && !self.is_computed
+    }
+
+    /// Whether it is unique, and entries that differ get different keys.
+    pub fn has_exact_keys(&self) -> bool {
+        self.is_unique && self.constraint.as_ref().is_some_and(|it| it.is_exact)
+    }
+
     /// `None` if the index takes no entries yet, or no longer.
     ///
     /// # Safety

@@ -152,7 +152,7 @@ impl Table {
             };
             let identity = columns_of(|it| it.is_primary && it.is_immediate && it.can_find);
             let identity = Some(identity).filter(|columns| !columns.is_empty());
-            let referable = columns_of(|it| it.is_unique && !it.is_computed);
+            let referable = columns_of(Index::is_referable);
             let is_plain = |&at: &usize| {
                 declared[at].attlen == -1
                     && declared[at].attstorage as u8 == pg_sys::TYPSTORAGE_PLAIN
@@ -224,9 +224,20 @@ impl Table {
         }));
     }
 
+    /// The primary key, unless rows that differ in it could get the same key from it.
+    pub fn row_index(&self) -> Option<usize> {
+        self.indexes.iter().position(|index| index.is_primary && index.has_exact_keys())
+    }
+
+    /// Whether other rows may equal this one. No foreign key can then refer to it.
+    pub fn may_have_twins(&self, row: &Tuple) -> bool {
+        let is_whole = |index: &Index| index.key_columns().all(|it| row.get(it).is_some());
+        !self.indexes.iter().any(|it| it.is_primary || it.is_referable() && is_whole(it))
+    }
+
     /// How strongly an update of these columns locks its row.
-    pub fn strength_of_update(&self, changed: &[usize]) -> Strength {
-        let changes_key = self.referable.is_empty()
+    pub fn strength_of_update(&self, old: &Tuple, changed: &[usize]) -> Strength {
+        let changes_key = self.may_have_twins(old)
             || self.referable.iter().any(|column| changed.contains(column));
         if changes_key { Strength::Update } else { Strength::NoKeyUpdate }
     }

@@ -362,6 +362,11 @@ pub fn add_rows(rows: Rows, weight: usize) {
 /// Adds claims on rows of a table. The table itself must be claimed too.
 pub fn add_row_claims(table: &Table, claims: &mut Vec<Claim>) {
     let since = read_committed::complete(table, claims);
+    add_claims_from(since, table, claims);
+}
+
+/// Like [`add_row_claims`], for claims that are checked from `since`, or else from the snapshot.
+pub fn add_claims_from(since: Option<Position>, table: &Table, claims: &[Claim]) {
     if claims.is_empty() {
         return;
     }
@@ -374,7 +379,7 @@ pub fn add_row_claims(table: &Table, claims: &mut Vec<Claim>) {
             it.claims.extend_from_slice(claims);
             it.tables.push((claims.len() as u32, table.name.clone()));
         }
-        it.peak_bytes = it.peak_bytes.max(size_of_val(claims.as_slice()));
+        it.peak_bytes = it.peak_bytes.max(size_of_val(claims));
     });
     check_size(with(|transaction| transaction.bytes()));
 }
@@ -453,6 +458,7 @@ fn encode_events() {
     }
     // SAFETY: it was pushed above.
     unsafe { pg_sys::PopActiveSnapshot() };
+    crate::locks::twins::claim_sets();
     with(|it| {
         if it.peak_bytes > KEPT_BYTES_MAX {
             return;

@@ -97,10 +97,13 @@ pub fn before_operation(table: &Table, visible: Position, may_lock_old_version: 
         }
     });
     if may_lock_old_version && with(|it| it.snapshot.is_none()) {
-        // SAFETY: a query is running, and `release_snapshot` or an abort lets go of the snapshot.
+        // SAFETY: a query is running. A snapshot that is not marked as a copy is copied to be
+        // registered, and `release_snapshot` or an abort lets go of it.
         let kept = unsafe {
-            let owner = pg_sys::TopTransactionResourceOwner;
-            pg_sys::RegisterSnapshotOnOwner(pg_sys::GetOldestSnapshot(), owner)
+            // A cursor that has yet to lock its rows may have an older snapshot than this query.
+            let (xmin, newer) = ((*pg_sys::MyProc).xmin, *pg_sys::GetOldestSnapshot());
+            let mut oldest = pg_sys::SnapshotData { xmin, copied: false, ..newer };
+            pg_sys::RegisterSnapshotOnOwner(&mut oldest, pg_sys::TopTransactionResourceOwner)
         };
         with(|it| it.snapshot = Some(kept));
     }

@@ -21,7 +21,7 @@ impl<B, C> Pool<B, C> {
         now: Duration,
     ) -> bool {
         user.is_superuser && self.has_reserved_room(role)
-            || self.has_room(role, user, now) && !self.must_yield(role, purpose, now)
+            || self.has_room(role, user, purpose, now) && !self.must_yield(role, purpose, now)
     }
 
     /// Backends that the role has, and that all have. Those that are exiting count, idle ones do not.
@@ -37,7 +37,7 @@ impl<B, C> Pool<B, C> {
             && backends.total < backends.limit + RESERVED_BACKENDS
     }
 
-    fn has_room(&self, role: &Role<C>, user: User, now: Duration) -> bool {
+    fn has_room(&self, role: &Role<C>, user: User, purpose: Purpose, now: Duration) -> bool {
         let running_max = self.limits.running_max;
         let commits = Usage {
             own: role.committing,
@@ -48,9 +48,14 @@ impl<B, C> Pool<B, C> {
             || role.load.running() < running_max.div_ceil(2)
             || now < role.blocked_until;
         let may_connect = self.connecting < CONNECTING_MAX || role.connecting == 0;
+        let mut backends = self.backends(role);
+        // It needs one for a moment, and may have half of what its role must leave to others.
+        if purpose == Purpose::Prepare {
+            backends.own /= 2;
+        }
         may_run
             && (commits.may_grow() || commits.is_small())
-            && self.backends(role).may_grow()
+            && backends.may_grow()
             && (may_connect || self.idle.iter().any(|idle| idle.user.key == user.key))
     }
 

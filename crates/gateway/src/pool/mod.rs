@@ -100,6 +100,9 @@ pub struct Ticket {
 /// refused one comes back for another, far dearer, round of SCRAM.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
+    /// It only prepares statements while its role is short of backends. Its client may hold the lock
+    /// that they all wait for, on another connection.
+    Prepare,
     Login,
     /// The whole group waits for a transaction that has the turn at a hot row.
     Turn,
@@ -367,6 +370,11 @@ impl<B, C: Clone> Pool<B, C> {
     /// Whether a client that logged in or was last shed at `since` was there before its role's crowd.
     pub fn is_regular(&mut self, role: RoleId, since: Duration, now: Duration) -> bool {
         self.role(role).queue.shedding.is_regular(since, now)
+    }
+
+    /// Whether the role has all the backends that its transactions may have.
+    pub fn is_short(&self, role: RoleId) -> bool {
+        self.roles.get(&role).is_some_and(|role| !self.backends(role).may_grow())
     }
 
     /// A client was shed that has not been counted within [`HEAD_COUNT_PERIOD`].

@@ -377,6 +377,10 @@ impl<'a> Client<'a> {
         let since = self.shed_at.unwrap_or(self.logged_in_at);
         if self.contender.keeps_others_waiting() {
             Purpose::Turn
+        } else if self.seat.home.pool.borrow().is_short(self.role)
+            && self.conversation.prepares_outside_block()
+        {
+            Purpose::Prepare
         } else if self.seat.home.pool.borrow_mut().is_regular(self.role, since, now()) {
             Purpose::Regular
         } else {

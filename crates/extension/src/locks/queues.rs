@@ -1,0 +1,76 @@
+//! Shows PostgreSQL's own lock queues to the group's search for deadlocks, and reorders them for it.
+
+use std::collections::BTreeMap;
+
+use pgrx::pg_sys::{self, Datum, LOCKMODE, LockInstanceData};
+use pgrx::{FromDatum, IntoDatum};
+
+use crate::apply::{awaits_against, holds_against};
+use crate::settings::require_applier;
+use crate::{compat, sql_function};
+
+sql_function!("interlock_waits", waits);
+sql_function!("interlock_let_pass", let_pass);
+
+/// `interlock.waits()` gives three numbers for each edge of the graph of waits: a waiter, one that it
+/// waits for, and 1 if only the order of a queue makes it wait.
+///
+/// A crowd may wait for a crowd. So those who want one lock in one mode point to a negative number,
+/// and that to all who are in their way.
+unsafe fn waits(_: pg_sys::FunctionCallInfo) -> Datum {
+    require_applier("interlock.waits()");
+    // SAFETY: the copy has as many items as it counts, and lives in the current context.
+    let all = unsafe {
+        let all = &*pg_sys::GetLockStatusData();
+        std::slice::from_raw_parts(all.locks, all.nelements as usize)
+    };
+    let name = |it: &LockInstanceData| {
+        let tag = it.locktag;
+        let fields = [tag.locktag_field1, tag.locktag_field2, tag.locktag_field3];
+        (tag.locktag_type, fields, tag.locktag_field4)
+    };
+    let wanted = all.iter().filter(|it| it.waitLockMode != 0);
+    let mut queues: BTreeMap<_, _> = wanted.map(|it| (name(it), Vec::new())).collect();
+    for lock in all {
+        queues.entry(name(lock)).and_modify(|queue| queue.push(lock));
+    }
+    let mut edges = Vec::new();
+    for queue in queues.values() {
+        (1..=pg_sys::AccessExclusiveLock).for_each(|mode| add_edges(queue, mode as _, &mut edges));
+    }
+    edges.into_flattened().into_datum().expect("an array is never NULL")
+}
+
+/// Adds the edges of those who want a lock in this mode. `queue` has all its holders and waiters.
+fn add_edges(queue: &[&LockInstanceData], mode: LOCKMODE, edges: &mut Vec<[i32; 3]>) {
+    let leaders = |is_chosen: &dyn Fn(&LockInstanceData) -> bool| -> Vec<i32> {
+        queue.iter().filter(|it| is_chosen(it)).map(|it| it.leaderPid).collect()
+    };
+    let waiters = leaders(&|it| it.waitLockMode == mode);
+    if waiters.is_empty() {
+        return;
+    }
+    let holders = leaders(&|it| holds_against(it, mode));
+    let is_queued = holders.is_empty();
+    let blockers = if is_queued { leaders(&|it| awaits_against(it, mode)) } else { holders };
+    let crowd = -1 - edges.len() as i32;
+    edges.extend(blockers.iter().map(|&blocker| [crowd, blocker, 0]));
+    for waiter in waiters {
+        if blockers.contains(&waiter) {
+            // It does not wait for itself.
+            let others = blockers.iter().filter(|&&it| it != waiter);
+            edges.extend(others.map(|&blocker| [waiter, blocker, is_queued.into()]));
+        } else {
+            edges.push([waiter, crowd, is_queued.into()]);
+        }
+    }
+}
+
+/// `interlock.let_pass(pid)` grants a backend the lock that it waits for, if no holder is in its way.
+unsafe fn let_pass(call: pg_sys::FunctionCallInfo) -> Datum {
+    require_applier("interlock.let_pass()");
+    // SAFETY: the function is strict, and takes one `int4`.
+    let pid = unsafe { i32::from_datum((*call).args.as_slice(1)[0].value, false) };
+    compat::grant_ahead_of_queue(pid.expect("STRICT"));
+    Datum::null()
+}

@@ -1,0 +1,139 @@
+//! Numbers the equal rows of a table that has no key, so that each has a lock and claims of its
+//! own. `README.md` has the argument.
+
+use std::rc::Rc;
+
+use indexmap::IndexMap;
+use interlock_changes::net::Place;
+use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock};
+use interlock_writeset::{Claim, Key, consolidate};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::held::{self, lock_for};
+use crate::backend::Local;
+use crate::table::Table;
+use crate::{convoy, isolation, position, transaction};
+
+/// Rows that a transaction numbers, apart from those of `SKIP LOCKED`. Further ones share number 0.
+const NUMBERED_MAX: usize = 8 << 10;
+
+#[derive(Default)]
+struct Twins {
+    /// Each row's number, with how many locks the transaction held when the row got it.
+    numbers: IndexMap<(Key, Place), (usize, usize), FxBuildHasher>,
+    /// For each set, which numbers its rows have.
+    is_used: FxHashMap<Key, Vec<bool>>,
+    /// Whether a `SKIP LOCKED` has searched among equal rows.
+    has_searched: bool,
+    /// The claims on sets that the cut under way has put off: in this table, and in those before it.
+    /// No rollback drops them, since an index's function may catch an error in the middle of a cut.
+    deferred: Vec<Claim>,
+    by_table: Vec<(Rc<Table>, Vec<Claim>)>,
+}
+
+static TWINS: Local<Option<Twins>> = Local::new(None);
+
+fn with<R>(use_it: impl FnOnce(&mut Twins) -> R) -> R {
+    TWINS.with(|twins| use_it(twins.get_or_insert_default()))
+}
+
+impl Twins {
+    /// The numbers that none of the transaction's rows of this set has, from the lowest up.
+    fn unused(&self, set: Key) -> impl Iterator<Item = usize> {
+        let is_used = self.is_used.get(&set).map_or(&[][..], Vec::as_slice);
+        (0..).filter(|&number| is_used.get(number) != Some(&true))
+    }
+
+    fn assign(&mut self, set: Key, place: Place, number: usize, held: usize) {
+        let is_used = self.is_used.entry(set).or_default();
+        is_used.resize(is_used.len().max(number + 1), false);
+        is_used[number] = true;
+        self.numbers.insert((set, place), (number, held));
+    }
+}
+
+/// The number of the row at `place` within its set, unless the transaction has too many.
+pub fn number(set: Key, place: Place) -> Option<usize> {
+    let held = held::count();
+    with(|it| match it.numbers.get(&(set, place)) {
+        Some(&(number, _)) => Some(number),
+        None if it.numbers.len() >= NUMBERED_MAX => None,
+        None => {
+            let number = it.unused(set).next()?;
+            it.assign(set, place, number, held);
+            Some(number)
+        }
+    })
+}
+
+/// Takes back the numbers that were given out since the transaction held `held` locks.
+pub fn release_since(held: usize) {
+    TWINS.with(|twins| {
+        let Some(it) = twins else { return };
+        while it.numbers.last().is_some_and(|(_, &(_, then))| then >= held)
+            && let Some(((set, _), (number, _))) = it.numbers.pop()
+            && let Some(is_used) = it.is_used.get_mut(&set)
+        {
+            is_used[number] = false;
+            if !is_used.contains(&true) {
+                it.is_used.remove(&set);
+            }
+        }
+    });
+}
+
+/// Forgets a transaction that has ended.
+pub(super) fn end() {
+    TWINS.set(None);
+}
+
+/// Puts a claim on a set off until [`claim_sets`]. [`end_table`] must follow.
+pub fn defer(claim: Claim) {
+    with(|it| it.deferred.push(claim));
+}
+
+/// Assigns to this table the claims that have been put off since the last call.
+pub fn end_table(table: &Rc<Table>) {
+    TWINS.with(|twins| {
+        if let Some(it) = twins.as_mut().filter(|it| !it.deferred.is_empty()) {
+            consolidate(&mut it.deferred);
+            it.by_table.push((table.clone(), std::mem::take(&mut it.deferred)));
+        }
+    });
+}
+
+/// Makes the claims that a cut has put off, from the position that is visible now. With locking
+/// on, or after a `SKIP LOCKED`, it first waits for those that are committing other rows of those sets.
+pub fn claim_sets() {
+    let deferred = TWINS.with(|twins| twins.as_mut().map(|it| std::mem::take(&mut it.by_table)));
+    let Some(deferred) = deferred.filter(|it| !it.is_empty()) else { return };
+    let mut locks: Vec<Lock> = deferred.iter().flat_map(|it| &it.1).map(lock_for).collect();
+    if (isolation::is_locking() || with(|it| it.has_searched))
+        && locks.len() <= LOCKS_PER_REQUEST_MAX
+    {
+        locks.sort_unstable_by_key(|lock| lock.key);
+        // A convoy cannot wait, and leaves it to the claims.
+        held::acquire(&mut locks, !convoy::is_following());
+    }
+    for (table, claims) in deferred {
+        transaction::add_claims_from(Some(position::visible()), &table, &claims);
+    }
+}
+
+/// Whether the row at `place` has a number within its set.
+pub fn is_numbered(set: Key, place: Place) -> bool {
+    with(|it| it.numbers.contains_key(&(set, place)))
+}
+
+/// Begins a search for `SKIP LOCKED`, and returns the `count` lowest numbers that it may ask for.
+pub fn begin_search(set: Key, count: usize) -> Vec<usize> {
+    with(|it| {
+        it.has_searched = true;
+        it.unused(set).take(count).collect()
+    })
+}
+
+/// Gives a row the number that a search has locked. The transaction held `held` locks before that.
+pub fn assign(set: Key, place: Place, number: usize, held: usize) {
+    with(|it| it.assign(set, place, number, held));
+}

@@ -1,0 +1,227 @@
+//! Statements that once got another answer than PostgreSQL's, or waited where it does not.
+
+use interlock_tests::{Group, Session, wait_until};
+
+use super::row_locks::blocked;
+
+/// A group with these tables, and a session on each of two members whose conflicts are not hidden.
+fn start(locking: &str, tables: &str) -> (Group, Session, Session) {
+    let group = Group::start(3);
+    group.superuser(1).run(&format!("ALTER DATABASE interlock SET interlock.locking = {locking}"));
+    group.run(tables);
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    for session in [&ann, &bob] {
+        session.run("SET interlock.retries = 0; SET lock_timeout = '60s'");
+    }
+    (group, ann, bob)
+}
+
+#[test]
+fn each_row_is_written_before_the_next_is_fetched() {
+    let (_group, ann, _) = start(
+        "on",
+        "CREATE TABLE seat (id int PRIMARY KEY, train int, buyer int);
+         CREATE TABLE waiting (buyer int PRIMARY KEY, train int);
+         INSERT INTO seat SELECT generate_series(1, 20), 1;
+         INSERT INTO waiting SELECT generate_series(1, 10), 1;
+         CREATE TABLE share (id int PRIMARY KEY, parts int CHECK (parts <> 0));
+         CREATE UNIQUE INDEX ON share ((100 / parts))",
+    );
+    let seated = ann.run(
+        "SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_memoize = off;
+         UPDATE seat SET buyer = waiting.buyer
+           FROM waiting, LATERAL (SELECT id FROM seat WHERE train = waiting.train AND buyer IS NULL
+                                   ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) free
+          WHERE seat.id = free.id RETURNING seat.id",
+    );
+    assert_eq!(seated.len(), 10);
+    ann.fails("INSERT INTO share VALUES (1, 1), (2, 2), (3, 0)", "23514");
+    ann.fails("INSERT INTO waiting SELECT 30 / n FROM unnest('{1,2,3,0}'::int[]) n", "23505");
+}
+
+#[test]
+fn an_upsert_that_has_waited_finds_the_row_although_another_index_clashes_too() {
+    let (group, ann, bob) = start(
+        "on",
+        "CREATE TABLE payment (id int PRIMARY KEY, reference text UNIQUE, n int DEFAULT 1);
+         CREATE TABLE parted (LIKE payment, UNIQUE (id), UNIQUE (id, reference)) PARTITION BY LIST (id);
+         CREATE TABLE part PARTITION OF parted DEFAULT",
+    );
+    let add = "(id) DO UPDATE SET n = p.n + 1";
+    for table in ["payment", "parted"] {
+        for (action, n) in [("(id) DO NOTHING", 1), (add, 2)] {
+            let insert =
+                format!("INSERT INTO {table} AS p VALUES (1, 'a', 1) ON CONFLICT {action}");
+            for bobs in [insert.clone(), format!("WITH unread AS ({insert}) SELECT")] {
+                ann.run(&format!("DELETE FROM {table}"));
+                ann.run(&format!("BEGIN; {insert}"));
+                let waiting = blocked(&group, &bob, &bobs);
+                ann.run("COMMIT");
+                assert_eq!(waiting.wait().err(), None, "{bobs}");
+                assert_eq!(bob.number(&format!("SELECT n FROM {table}")), n, "{bobs}");
+            }
+        }
+    }
+    bob.fails("INSERT INTO payment VALUES (2, 'a') ON CONFLICT (id) DO NOTHING", "23505");
+
+    // `DO NOTHING` waits for a row that may be about to go, also within a `WITH`.
+    ann.run("BEGIN; DELETE FROM payment");
+    let insert = "INSERT INTO payment VALUES (1) ON CONFLICT DO NOTHING RETURNING id";
+    let waiting = blocked(&group, &bob, &format!("WITH new AS ({insert}) TABLE new"));
+    ann.run("COMMIT");
+    assert_eq!(waiting.wait().unwrap(), ["1"]);
+    group.assert_identical();
+}
+
+#[test]
+fn rows_that_changed_during_a_statement_are_skipped_only_if_they_are_no_longer_wanted() {
+    for locking in ["on", "off"] {
+        let (group, ann, bob) = start(
+            locking,
+            "CREATE TABLE seat (id int PRIMARY KEY, price int);
+             CREATE TABLE keyless (LIKE seat); CREATE TABLE twins (LIKE seat);
+             INSERT INTO seat SELECT generate_series(1, 10), 5; INSERT INTO keyless TABLE seat;
+             INSERT INTO twins SELECT 1, 5 FROM seat",
+        );
+        for table in ["seat", "keyless", "twins"] {
+            for (price, count) in [(6, 10), (9, 0)] {
+                ann.run(&format!(
+                    "BEGIN; SELECT pg_advisory_xact_lock(1); UPDATE {table} SET price = {price}"
+                ));
+                let cheap = format!(
+                    "BEGIN; SELECT id FROM {table}
+                      WHERE price < 9 AND (SELECT pg_advisory_xact_lock(1)) IS NOT NULL
+                        FOR UPDATE SKIP LOCKED"
+                );
+                let waiting = blocked(&group, &bob, &cheap);
+                ann.run("COMMIT");
+                // Under one snapshot, a query that calls a volatile function cannot be run again.
+                let may_fail = locking == "off" && count > 0;
+                let expected = if may_fail { Err("40001".to_owned()) } else { Ok(count) };
+                let answer = waiting.wait().map(|rows| rows.len()).map_err(|error| error.code);
+                assert_eq!(answer, expected, "{table}, locking {locking}");
+                bob.run("ROLLBACK");
+            }
+        }
+    }
+}
+
+#[test]
+fn rows_are_locked_one_by_one_although_the_comparison_of_their_key_is_unknown() {
+    for locking in ["off", "on"] {
+        let (group, ann, bob) = start(
+            locking,
+            "CREATE TABLE phrase (words tsvector PRIMARY KEY, n int DEFAULT 0);
+             CREATE TABLE phrases (words tsvector[] PRIMARY KEY, n int DEFAULT 0);
+             INSERT INTO phrase VALUES ('a'), ('b'); INSERT INTO phrases VALUES ('{a}'), ('{b}');
+             CREATE TABLE signed (words numeric PRIMARY KEY, n int DEFAULT 0);
+             INSERT INTO signed VALUES (1), (-1)",
+        );
+        for table in ["phrase", "phrases", "signed"] {
+            let free = format!("SELECT words FROM {table} LIMIT 1 FOR UPDATE SKIP LOCKED");
+            let take =
+                format!("BEGIN; UPDATE {table} SET n = n + 1 WHERE words = ({free}) RETURNING n");
+            assert_eq!([&ann, &bob].map(|it| it.run(&take)), [["1"], ["1"]]);
+            assert!(group.session(3).run(&free).is_empty());
+            [&ann, &bob].into_iter().for_each(|it| drop(it.run("COMMIT")));
+            assert_eq!(bob.number(&format!("SELECT sum(n) FROM {table}")), 2);
+        }
+        group.assert_identical();
+    }
+}
+
+#[test]
+fn a_waiter_for_a_row_without_a_primary_key_is_not_in_its_holders_way() {
+    let (group, ann, bob) = start("on", "CREATE TABLE hold (seat int UNIQUE, minutes int)");
+    for first in ["UPDATE hold SET minutes = 10", "SELECT FROM hold FOR KEY SHARE"] {
+        ann.run("DELETE FROM hold; INSERT INTO hold VALUES (1, 5)");
+        ann.run(&format!("BEGIN; {first}"));
+        let waiting = blocked(&group, &bob, "DELETE FROM hold WHERE seat = 1 RETURNING seat");
+        ann.run("UPDATE hold SET minutes = 20; UPDATE hold SET seat = 2; COMMIT");
+        assert_eq!(waiting.wait(), Ok(Vec::new()), "{first}");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn statements_that_would_not_wait_in_postgresql_are_answered_at_once() {
+    let (_group, ann, bob) = start(
+        "on",
+        "CREATE TABLE train (id int PRIMARY KEY, sold int DEFAULT 0);
+         CREATE TABLE pending (train int PRIMARY KEY);
+         CREATE TABLE booking (train int REFERENCES train);
+         CREATE TABLE ticket (id int PRIMARY KEY, code int UNIQUE, barcode int UNIQUE);
+         INSERT INTO train SELECT generate_series(1, 5); INSERT INTO pending SELECT id FROM train;
+         INSERT INTO ticket SELECT n, n, n FROM generate_series(1, 2600) n",
+    );
+    let hold = "SELECT FROM train FOR UPDATE";
+    for (anns, bobs, expected) in [
+        (hold, "INSERT INTO train VALUES (1)", "23505"),
+        (
+            "INSERT INTO train VALUES (1) ON CONFLICT (id) DO UPDATE SET sold = 1 WHERE false",
+            "INSERT INTO train VALUES (1)",
+            "23505",
+        ),
+        (hold, "INSERT INTO train VALUES (1) ON CONFLICT DO NOTHING RETURNING id", ""),
+        (
+            "WITH done AS (DELETE FROM pending RETURNING train)
+             UPDATE train SET sold = sold + 1 FROM done WHERE id = done.train",
+            "INSERT INTO booking VALUES (4) RETURNING train",
+            "4",
+        ),
+        (
+            "DELETE FROM ticket WHERE id <= 2500",
+            "SELECT id FROM ticket WHERE id = 2600 FOR UPDATE NOWAIT",
+            "2600",
+        ),
+    ] {
+        ann.run(&format!("BEGIN; {anns}"));
+        let answer = bob.try_run(bobs).map_or_else(|error| error.code, |rows| rows.concat());
+        assert_eq!(answer, expected, "{bobs}");
+        ann.run("COMMIT");
+    }
+}
+
+#[test]
+fn many_ranges_do_not_lose_to_one_that_overlaps_none() {
+    let (_group, ann, bob) =
+        start("on", "CREATE TABLE slot (during int4range, EXCLUDE USING gist (during WITH &&))");
+    ann.run("BEGIN; INSERT INTO slot SELECT int4range(at, at + 1) FROM generate_series(1, 300) at");
+    bob.run("INSERT INTO slot VALUES ('[5000,5001)')");
+    ann.run("COMMIT");
+}
+
+#[test]
+fn a_version_that_an_old_cursor_has_locked_is_kept_until_the_commit() {
+    let (group, ann, _) = start(
+        "on",
+        "CREATE TABLE train (id int PRIMARY KEY, platform int);
+         CREATE TABLE booking (train int REFERENCES train); INSERT INTO train VALUES (1, 1), (2, 1)",
+    );
+    let cyd = group.session(1);
+    ann.run("BEGIN; DECLARE trains CURSOR FOR SELECT * FROM train WHERE id = 2 FOR KEY SHARE");
+    cyd.run("UPDATE train SET platform = 2 WHERE id = 2");
+    for sql in ["INSERT INTO booking VALUES (1)", "FETCH ALL FROM trains", "CLOSE trains", "SELECT"]
+    {
+        ann.run(sql);
+    }
+    cyd.run("VACUUM train");
+    ann.run("COMMIT");
+}
+
+#[test]
+fn a_writer_that_has_waited_for_a_change_of_its_sequence_commits() {
+    let (group, ann, _) = start("on", "CREATE TABLE sale (id int PRIMARY KEY, number bigserial)");
+    let (cyd, observer) = (group.session(1), group.superuser(1));
+    cyd.run("SET interlock.retries = 0");
+    for id in 1..=3 {
+        ann.run("BEGIN; ALTER SEQUENCE sale_number_seq INCREMENT BY 1");
+        let waiting = cyd.send(&format!("BEGIN; INSERT INTO sale VALUES ({id})"));
+        wait_until("the writer waits", || {
+            observer.number("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0
+        });
+        ann.run("COMMIT");
+        waiting.wait().unwrap();
+        cyd.run("COMMIT");
+    }
+}

@@ -1,0 +1,127 @@
+//! Equal rows of a table without a key are locked one by one, like a pool of identical tickets.
+
+use std::thread;
+
+use interlock_tests::{Group, Session, wait_until};
+
+use super::row_locks::blocked;
+
+const FREE: &str = "SELECT ctid FROM ticket WHERE owner IS NULL";
+
+fn take(owner: usize) -> String {
+    format!(
+        "UPDATE ticket SET owner = {owner}
+         WHERE ctid = ({FREE} LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING owner"
+    )
+}
+
+/// Runs `story` with locking off and on, with a session on each of these members.
+fn with_tickets<const N: usize>(members: [u64; N], story: impl Fn(&Group, [Session; N])) {
+    let group = Group::start(3);
+    for (locking, owner) in [("off", "int"), ("on", "int"), ("on", "int UNIQUE")] {
+        group
+            .superuser(1)
+            .run(&format!("ALTER DATABASE interlock SET interlock.locking = {locking}"));
+        group.run(&format!(
+            "DROP TABLE IF EXISTS ticket; CREATE TABLE ticket (train int, owner {owner});
+             INSERT INTO ticket SELECT 1 FROM generate_series(1, 4)"
+        ));
+        let sessions = members.map(|id| group.synchronized(id));
+        sessions.iter().for_each(|session| drop(session.run("SET interlock.retries = 0")));
+        story(&group, sessions);
+        group.assert_identical();
+    }
+}
+
+#[test]
+fn as_many_buyers_get_a_ticket_as_there_are_tickets_and_all_commit() {
+    with_tickets([1, 2, 2, 3, 1], |_, [buyers @ .., late]| {
+        for (owner, buyer) in buyers.iter().enumerate() {
+            assert_eq!(buyer.run(&format!("BEGIN; {}", take(owner))), [owner.to_string()]);
+        }
+        assert!(late.run(&take(9)).is_empty());
+        buyers[1].run("ROLLBACK");
+        assert_eq!(late.run(&take(9)), ["9"]);
+        thread::scope(|scope| {
+            for at in [0, 2, 3] {
+                let buyer = &buyers[at];
+                scope.spawn(move || buyer.run("COMMIT"));
+            }
+        });
+        assert_eq!(late.run("SELECT owner FROM ticket ORDER BY 1"), ["0", "2", "3", "9"]);
+    });
+}
+
+#[test]
+fn skipping_gets_exactly_the_tickets_that_are_not_held_however_those_were_locked() {
+    with_tickets([1, 2, 2], |group, [ann, bob, cyd]| {
+        let all = format!("{FREE} FOR UPDATE");
+        ann.run(&format!("BEGIN; {FREE} LIMIT 2 FOR UPDATE"));
+        assert_eq!(bob.run(&format!("BEGIN; {all} SKIP LOCKED")).len(), 2);
+        assert!(cyd.run(&format!("{all} SKIP LOCKED")).is_empty());
+
+        // Now the free numbers are the first two, and so are the rows that are free on this member.
+        ann.run(&format!("ROLLBACK; BEGIN; {FREE} LIMIT 1 FOR UPDATE"));
+        let mine = cyd.run(&format!("BEGIN; {all} SKIP LOCKED"));
+        assert!(mine.len() == 1 && !bob.run(&format!("{all} SKIP LOCKED")).contains(&mine[0]));
+        cyd.run("ROLLBACK");
+
+        ann.run("ROLLBACK");
+        let waiting = blocked(group, &ann, &all);
+        bob.run("ROLLBACK");
+        assert_eq!(waiting.wait().unwrap().len(), 4);
+    });
+}
+
+#[test]
+fn a_crowd_sells_every_ticket_once() {
+    with_tickets([1, 2, 3, 1, 2, 3], |group, buyers| {
+        group.run("INSERT INTO ticket SELECT 1 FROM generate_series(5, 100)");
+        let buy = |at: usize| {
+            let mut bought = 0;
+            loop {
+                match buyers[at].try_run(&take(1000 * at + bought)) {
+                    Ok(rows) if rows.is_empty() => return bought,
+                    Ok(_) => bought += 1,
+                    Err(error) => assert_eq!(error.code, "40001"),
+                }
+            }
+        };
+        let sold: usize = thread::scope(|scope| {
+            let threads = [0, 1, 2, 3, 4, 5].map(|at| scope.spawn(move || buy(at)));
+            threads.map(|thread| thread.join().unwrap()).iter().sum()
+        });
+        assert_eq!(
+            (sold, buyers[0].number("SELECT count(DISTINCT owner) FROM ticket")),
+            (100, 100)
+        );
+    });
+}
+
+/// The index's function rolls a subtransaction back while the buyer's claims are being made.
+#[test]
+fn a_buyer_loses_if_the_last_ticket_went_before_its_member_knew() {
+    let group = Group::start_with(3, &["replication.staleness_max_ms=600000"]);
+    group.run(
+        "CREATE TABLE ticket (owner int); INSERT INTO ticket VALUES (NULL), (NULL);
+         CREATE FUNCTION number(word text) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN word::int; EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+         CREATE TABLE note (word text); CREATE INDEX ON note (number(word))",
+    );
+    let (ann, bob, watcher) = (group.synchronized(1), group.synchronized(2), group.operator(1));
+    bob.run(&format!("BEGIN; {}", take(1)));
+    ann.run(&format!("BEGIN; {}; INSERT INTO note VALUES ('x')", take(2)));
+    group.slow(1, 1);
+    let other = group.session(3);
+    (0..30).for_each(|_| drop(other.run("INSERT INTO note VALUES ('1')")));
+    bob.run("COMMIT");
+    bob.run("UPDATE ticket SET owner = 3 WHERE owner IS NULL");
+
+    let sale = ann.send("COMMIT");
+    // By the time that it has let go of its row, its claims are made.
+    let held = "SELECT pid FROM pg_locks WHERE relation = 'ticket'::regclass";
+    wait_until("the buyer has handed off", || watcher.run(held).is_empty());
+    group.slow(1, 0);
+    assert_eq!(sale.wait().unwrap_err().code, "40001");
+    group.assert_identical();
+}
