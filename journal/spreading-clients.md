@@ -52,3 +52,6 @@ The members were started again 2 to 6 s after the cut, a second apart. The new b
 
 Both passed the yardstick's check. An earlier run without pinning (`be16096`) offered 25,000, about four fifths of its peak. The rate came back as
 quickly, but with so little to spare the 15 s of arrivals that had piled up took 160 s to work off, through the later faults.
+
+**Since then, logins are no longer refused for balance,** and these figures hold only for clients that begin with another host when they
+connect again. [The bug](bugs/logins-refused-for-balance.md) says why.

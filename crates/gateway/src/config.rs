@@ -4,11 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use interlock_writeset::MemberId;
-
 #[derive(Clone, Debug)]
 pub struct GatewayConfig {
-    pub member: MemberId,
     pub listen: SocketAddr,
     /// PostgreSQL's private socket directory, and the port in its socket's name.
     pub socket_dir: PathBuf,
@@ -19,7 +16,7 @@ pub struct GatewayConfig {
     pub loops: usize,
     /// Cores that the loops take in turn, each with its backends. Empty means no pinning.
     pub cores: Vec<usize>,
-    /// Whether to close sessions and refuse logins so that clients go to other members.
+    /// Whether to close sessions so that clients go to other members.
     pub load_balance: bool,
     pub limits: Limits,
     pub tls: Option<Tls>,

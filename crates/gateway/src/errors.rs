@@ -203,9 +203,8 @@ pub fn moved() -> Diagnostic {
 }
 
 /// Drivers with several hosts go on to the next after this code.
-pub fn redirected() -> Diagnostic {
-    Diagnostic::new("57P03", "this member leaves the connection to another, to balance the load")
-        .hint("List every member. Or connect with interlock.load_balance=off.")
+pub fn redirected(cause: &Diagnostic) -> Diagnostic {
+    Diagnostic::new("57P03", cause.message.clone()).hint("Connect to another member.")
 }
 
 pub fn terminated() -> Diagnostic {

@@ -14,8 +14,9 @@ pub struct Stats {
     pub clients: u64,
     pub logins: u64,
     pub logins_refused: u64,
-    /// Logins that were refused, and sessions that were closed, to balance the load.
+    /// Logins that were left to other members, because this one was overloaded, full or failing.
     pub logins_redirected: u64,
+    /// Sessions that were closed to balance the load.
     pub sessions_moved: u64,
     /// Write sets from this member's clients that committed.
     pub commits: u64,

@@ -115,7 +115,6 @@ pub fn gateway(config: &Config, postgres: &Postgres) -> Result<GatewayConfig> {
     let clients_max = clients.connections_max.unwrap_or(defaults.clients_max);
     let sockets_max = client_sockets_max(&sizing);
     Ok(GatewayConfig {
-        member: config.id,
         load_balance: clients.load_balance,
         listen: clients.listen,
         socket_dir: postgres.socket_dir(),

@@ -1,19 +1,39 @@
-//! Clients that list every member are spread over them.
+//! Clients are spread over the members, and one that lists a healthy member gets in.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
-use interlock_tests::{Group, Session, eventually, wait_until};
+use interlock_tests::requests::query;
+use interlock_tests::{Group, Raw, Session, eventually, wait_until};
+use interlock_wire::startup::Startup;
+
+use super::pools::has_answer;
 
 const CLIENTS: usize = 24;
 
 /// A URL that lists all members, in the order of their ids.
-fn url_of_all(group: &Group, parameters: &str) -> String {
+pub fn url_of_all(group: &Group, parameters: &str) -> String {
+    url_of(group, &group.members(), parameters)
+}
+
+fn url_of(group: &Group, members: &[u64], parameters: &str) -> String {
     let address = |id| group.url(id).split(['@', '/']).nth(3).expect("an address").to_owned();
-    let all: Vec<_> = group.members().into_iter().map(address).collect();
+    let all: Vec<_> = members.iter().copied().map(address).collect();
     let url = group.url(1).replace(&address(1), &all.join(","));
     format!("{url}{}{parameters}", if url.contains('?') { '&' } else { '?' })
+}
+
+/// Where libpq logs in with this URL. On a busy machine, a member may be out of service for a moment.
+fn member_given(url: &str) -> String {
+    let mut psql = std::process::Command::new("psql");
+    psql.args([url, "-XAtc", "SHOW interlock.member_id"]);
+    let said = eventually(|| {
+        let said = interlock_tests::run(&mut psql);
+        assert!(!said.stderr.contains("balance"), "{said:?}");
+        if said.code == Some(0) { Ok(said) } else { Err(said) }
+    });
+    said.stdout.trim().to_owned()
 }
 
 fn member_of(session: &Session) -> u64 {
@@ -21,24 +41,57 @@ fn member_of(session: &Session) -> u64 {
 }
 
 #[test]
-fn libpq_is_given_each_member_in_turn_if_its_url_asks_for_that() {
+fn a_client_gets_in_whichever_members_it_lists() {
     let group = Group::start(3);
-    let members_given = |parameters| -> BTreeSet<String> {
-        let url = url_of_all(&group, parameters);
-        let ask = |_| {
-            let mut psql = std::process::Command::new("psql");
-            psql.args([&url, "-XAtc", "SHOW interlock.member_id"]);
-            interlock_tests::run(&mut psql).succeeds().trim().to_owned()
-        };
-        (0..6).map(ask).collect()
-    };
-    assert_eq!(members_given("connect_timeout=60"), BTreeSet::from(["1".to_owned()]));
-    wait_until("every member is given", || {
-        members_given("options=-c%20interlock.load_balance%3Don").len() == 3
+    for listed in [&[1][..], &[2], &[1, 2], &[3, 2, 1]] {
+        let url = url_of(&group, listed, "options=-c%20interlock.load_balance%3Don");
+        (0..6).for_each(|_| drop(member_given(&url)));
+    }
+    assert!((1..=3).all(|id| group.status(id).gateway.logins_redirected == 0));
+}
+
+/// Waits until member 1 turns a login away, with the code after which libpq tries its next host.
+fn wait_until_passed_on(group: &Group, mut press: impl FnMut()) {
+    let (url, mut packet) = (group.url(1), Vec::new());
+    Startup::new(&[("user", "app")]).put(&mut packet);
+    wait_until("a login is passed on", || {
+        press();
+        let mut callers: Vec<_> = (0..40).map(|_| Raw::dial(&url)).collect();
+        callers.iter_mut().for_each(|it| it.write(&packet));
+        callers.iter_mut().map(Raw::reply).collect::<Vec<_>>().iter().any(|it| it == "E:57P03")
+            && group.status(1).gateway.logins_redirected > 0
     });
 }
 
+#[test]
+fn an_overloaded_member_leaves_logins_to_the_others() {
+    let group = Group::start_with(3, &["clients.loops=1", "clients.backends_max=2"]);
+    let clients = |count| (0..count).map(|_| Raw::connect(&group.url(1))).collect::<Vec<_>>();
+    let (mut crowd, mut latecomers) = (clients(520), clients(40));
+    let sleep = [query("SELECT pg_sleep(1000)")];
+    crowd.iter_mut().for_each(|it| it.send(&sleep));
+    wait_until("some are shed", || group.status(1).gateway.aborts.values().sum::<u64>() > 0);
+    // Each latecomer pushes somebody out of the queue, who hangs up on hearing it.
+    wait_until_passed_on(&group, || {
+        crowd.retain(|it| !has_answer(it));
+        crowd.extend(latecomers.pop().map(|mut latecomer| {
+            latecomer.send(&sleep);
+            latecomer
+        }));
+    });
+}
+
+#[test]
+fn a_full_member_leaves_logins_to_the_others() {
+    let group = Group::start_with(3, &["clients.connections_max=2"]);
+    let _hogs = [group.session(1), group.session(1)];
+    let refusal = || group.try_session(1).err().expect("it is full").code;
+    wait_until("it knows of another", || refusal() == "57P03");
+    assert_ne!(member_given(&url_of_all(&group, "connect_timeout=60")), "1");
+}
+
 /// The sales are slow, and only two run at once, so that a member with all the clients queues.
+/// A client that is closed begins with another host, as one that shuffles them sooner or later does.
 #[test]
 fn clients_that_crowded_onto_a_survivor_move_on_and_lose_no_transaction() {
     let group = Group::start_with(3, &["clients.backends_max=4"]);
@@ -48,10 +101,12 @@ fn clients_that_crowded_onto_a_survivor_move_on_and_lose_no_transaction() {
         let others = group.status(1).replication.map(|it| it.others).unwrap_or_default();
         others.iter().any(|it| it.member.0 == 2 && it.silent_for.as_secs() >= 1)
     });
-    let (url, is_done) = (url_of_all(&group, "connect_timeout=60"), AtomicBool::new(false));
+    let is_done = AtomicBool::new(false);
     let (last_id, sold) = (AtomicI64::new(0), AtomicI64::new(0));
     let places: [AtomicU64; CLIENTS] = Default::default();
     let sell_until_moved = |place: &AtomicU64| {
+        let hosts = if place.load(Relaxed) == 1 { [2, 3, 1] } else { [1, 2, 3] };
+        let url = url_of(&group, &hosts, "connect_timeout=60");
         let session = eventually(|| Session::connect(&url));
         let mut outcome = session.try_run("SHOW interlock.member_id").map(|id| {
             place.store(id[0].parse().expect("a number"), Relaxed);
@@ -80,5 +135,6 @@ fn clients_that_crowded_onto_a_survivor_move_on_and_lose_no_transaction() {
         clients.into_iter().flat_map(errors).collect()
     });
     assert!(errors.contains("57P01"), "{errors:?}");
+    assert!([1, 3].iter().all(|&id| group.status(id).gateway.logins_redirected == 0));
     assert_eq!(group.synchronized(1).number("SELECT count(*) FROM sale"), sold.load(Relaxed));
 }

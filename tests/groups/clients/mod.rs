@@ -1,7 +1,7 @@
 //! What clients see of the gateway, with stock drivers and with raw messages.
 
 mod applications;
-mod balance;
+pub mod balance;
 mod fairness;
 mod logins;
 mod losers;

@@ -111,7 +111,7 @@ fn logins_refused(group: &Group) -> usize {
     replies.iter().filter(|it| *it == "E:53000").count()
 }
 
-fn has_answer(client: &Raw) -> bool {
+pub fn has_answer(client: &Raw) -> bool {
     client.socket().set_nonblocking(true).expect("a socket");
     client.socket().peek(&mut [0]).is_ok()
 }

@@ -1,12 +1,15 @@
-//! Load balancing among members: which logins to redirect, and how fast to close sessions.
+//! Load balancing among members: which sessions to close, and how fast.
 //!
 //! After a fault, clients crowd onto whichever members answered first, and stay. A member cannot
-//! tell a client where to go. It can only close its session between two transactions, and refuse
-//! its next login with 57P03, after which a driver with several hosts tries the next.
+//! tell a client where to go. It can only close its session between two transactions, after which a
+//! driver that shuffles its hosts, or a load balancer, may pick another.
 //!
-//! Both hurt a client that knows only one host. So a member closes only sessions that logged in
+//! No login is refused for balance. A member does not know a client's hosts, so it cannot tell
+//! whether it is the last of them that works.
+//!
+//! Closing hurts a client that comes straight back. So a member closes only sessions that logged in
 //! around a fault or that asked for it, only while it queues and others have room, and only for as
-//! long as those clients turn up elsewhere. It refuses at most one login for each closed session.
+//! long as those clients stay away and turn up elsewhere.
 
 #[cfg(test)]
 mod tests;
@@ -24,7 +27,7 @@ pub const TICK: Duration = Duration::from_millis(100);
 /// The time constant of the moving averages.
 const SMOOTHING: Duration = Duration::from_millis(500);
 
-/// No client is sent on to a member that has not reported for this long.
+/// No session is closed for the sake of a member that has not reported for this long.
 const REPORT_AGE_MAX: Duration = Duration::from_millis(350);
 
 /// A member that has not reported for this long has failed.
@@ -43,14 +46,17 @@ const QUEUED_MIN: f32 = 1.0;
 
 /// The share of its sessions that a member closes each second, if it has all of the group's load,
 /// and if it has hardly more than its share. The first evens out five members in about 15 s.
-const CLOSE_RATE_MAX: f32 = 0.18;
+const CLOSE_RATE_MAX: f32 = 0.28;
 const CLOSE_RATE_MIN: f32 = 0.03;
 
 /// A trial of closing is judged once it has lasted this long and closed this many sessions.
 const TRIAL_TIME: Duration = Duration::from_secs(2);
 const TRIAL_CLOSES: u64 = 8;
 
-/// How long after the last close in the group its client may still be redirected.
+/// After a trial has failed, not even sessions that asked for it are closed for this long.
+const PAUSE_AFTER_TRIAL: Duration = Duration::from_secs(30);
+
+/// How long after the last close in the group its client may still be on its way.
 const RECONNECT_TIME: Duration = Duration::from_secs(5);
 
 /// Clients that arrive while other members close sessions may be moved on in turn, but only this
@@ -62,7 +68,7 @@ const CASCADE_TIME_MAX: Duration = Duration::from_secs(30);
 pub enum Preference {
     /// It may be moved if it has failed over.
     Auto,
-    /// It lists every member, in the order of their ids, and wants to be given one.
+    /// It may be moved at any time.
     On,
     Off,
 }
@@ -74,6 +80,7 @@ pub struct Sample {
     /// Transactions for each loop: all that are under way, and those of them that wait for a backend.
     pub load: f32,
     pub queued: f32,
+    pub sessions: u64,
     /// Since the process started.
     pub logins: u64,
 }
@@ -85,21 +92,38 @@ pub struct Report {
     is_closing: bool,
     /// The moving average of [`Sample::load`].
     load: f32,
+    sessions: u64,
     logins: u64,
     closes: u64,
 }
 
 /// Whether the clients that this member closes reconnect to others.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug, Default)]
 struct Trial {
     began: Duration,
     closes: u64,
+    /// How many this member had at the start.
+    sessions: u64,
     logins_elsewhere: u64,
+    closes_elsewhere: u64,
+    /// By how many each other member's sessions have grown.
+    gains: BTreeMap<MemberId, i64>,
 }
 
-#[derive(Debug)]
+impl Trial {
+    /// How many of the closed clients seem to have moved. Logins elsewhere may be anybody's, so this
+    /// member must also have fewer sessions. While it gets those that others close, somebody must
+    /// at least have more.
+    fn moved(&self, sessions: u64) -> u64 {
+        let gained: i64 = self.gains.values().filter(|&&gain| gain > 0).sum();
+        let left = |arrivals: u64| (self.sessions + arrivals).saturating_sub(sessions);
+        let passed_on = left(self.closes_elsewhere).min(gained.unsigned_abs());
+        self.logins_elsewhere.min(left(0).max(passed_on))
+    }
+}
+
+#[derive(Debug, Default)]
 pub struct Balancer {
-    member: MemberId,
     now: Duration,
     own: Report,
     queued: f32,
@@ -109,38 +133,18 @@ pub struct Balancer {
     trial: Option<Trial>,
     /// Since the last fault, closed clients have been seen not to go elsewhere.
     has_given_up: bool,
-    /// Logins that may still be refused, and until when.
-    refusals_left: u64,
+    paused_until: Duration,
+    /// While some member of the group has been closing sessions.
     rebalancing_until: Duration,
     rebalancing_since: Duration,
-    /// Logins with [`Preference::On`] that were passed on since the last that was taken.
-    passed_on: usize,
 }
 
 impl Balancer {
-    pub fn new(member: MemberId) -> Self {
-        Self {
-            member,
-            now: Duration::ZERO,
-            own: Report::default(),
-            queued: 0.0,
-            others: BTreeMap::new(),
-            failovers: VecDeque::new(),
-            trial: None,
-            has_given_up: false,
-            refusals_left: 0,
-            rebalancing_until: Duration::ZERO,
-            rebalancing_since: Duration::ZERO,
-            passed_on: 0,
-        }
-    }
-
     /// Takes in another member's report.
     pub fn hear(&mut self, now: Duration, member: MemberId, report: Report) {
         let Some((_, last)) = self.others.insert(member, (now, report)) else { return };
-        let closes = report.closes.saturating_sub(last.closes);
-        if closes > 0 {
-            self.expect_reconnections(now, closes);
+        if report.closes > last.closes {
+            self.expect_reconnections(now);
             if !self.has_given_up && now < self.rebalancing_since + CASCADE_TIME_MAX {
                 self.note_failovers(now.saturating_sub(REPORT_AGE_MAX)..now + RECONNECT_TIME);
             }
@@ -148,14 +152,17 @@ impl Balancer {
         if last.is_online && !report.is_online {
             self.note_fault(now);
         }
-        if let Some(trial) = self.trial.as_mut().filter(|_| !report.is_closing) {
+        if let Some(trial) = &mut self.trial {
             trial.logins_elsewhere += report.logins.saturating_sub(last.logins);
+            trial.closes_elsewhere += report.closes.saturating_sub(last.closes);
+            *trial.gains.entry(member).or_default() +=
+                report.sessions as i64 - last.sessions as i64;
         }
     }
 
     /// Notes that clients have reason to fail over now, or are waiting for this member to serve.
     pub fn note_fault(&mut self, now: Duration) {
-        self.has_given_up = false;
+        (self.has_given_up, self.paused_until) = (false, now);
         self.note_failovers(now.saturating_sub(BEFORE_FAULT)..now + AFTER_FAULT);
     }
 
@@ -177,6 +184,7 @@ impl Balancer {
         self.queued += weight * (sample.queued - self.queued);
         self.own.is_online = sample.is_online;
         self.own.logins = sample.logins;
+        self.own.sessions = sample.sessions;
 
         let known = self.others.len();
         self.others.retain(|_, (heard_at, _)| now.saturating_sub(*heard_at) < FAILURE_TIMEOUT);
@@ -184,24 +192,23 @@ impl Balancer {
             self.note_fault(now);
         }
         if now >= self.rebalancing_until {
-            self.refusals_left = 0;
             self.trial = None;
         }
         self.judge_trial();
-        self.own.is_closing = sample.is_online && self.should_close();
+        self.own.is_closing = sample.is_online && now >= self.paused_until && self.should_close();
         self.own
     }
 
     /// Starts at a wide margin and only while transactions queue, and then goes on until it is even.
     fn should_close(&self) -> bool {
-        let Some(least) = self.available().map(|(_, it)| it.load).reduce(f32::min) else {
+        let Some(least) = self.available().map(|it| it.load).reduce(f32::min) else {
             return false;
         };
-        let (load, mean) = (self.own.load, self.mean_load(|_| true));
+        let (load, mean) = (self.own.load, self.mean_load());
         if self.own.is_closing {
             load > 1.05 * mean && load > 1.25 * least + 0.5
         } else {
-            self.queued >= QUEUED_MIN && load > 1.1 * mean && load > 1.5 * least + 1.0
+            self.queued >= QUEUED_MIN && load > 1.1 * mean && load > 1.35 * least + 1.0
         }
     }
 
@@ -209,9 +216,10 @@ impl Balancer {
     fn judge_trial(&mut self) {
         let now = self.now;
         let is_over = |it: &mut Trial| it.closes >= TRIAL_CLOSES && now >= it.began + TRIAL_TIME;
-        if self.trial.take_if(is_over).is_some_and(|it| it.logins_elsewhere < it.closes / 4) {
+        if self.trial.take_if(is_over).is_some_and(|it| it.moved(self.own.sessions) < it.closes / 4)
+        {
             self.failovers.clear();
-            self.has_given_up = true;
+            (self.has_given_up, self.paused_until) = (true, now + PAUSE_AFTER_TRIAL);
         }
     }
 
@@ -220,7 +228,7 @@ impl Balancer {
         if !self.own.is_closing {
             return 0.0;
         }
-        let excess = 1.0 - self.mean_load(|_| true) / self.own.load;
+        let excess = 1.0 - self.mean_load() / self.own.load;
         (CLOSE_RATE_MAX * excess).max(CLOSE_RATE_MIN)
     }
 
@@ -235,53 +243,35 @@ impl Balancer {
     /// Counts a session that this member has closed.
     pub fn closed(&mut self, now: Duration) {
         self.own.closes += 1;
-        self.trial.get_or_insert(Trial { began: now, closes: 0, logins_elsewhere: 0 }).closes += 1;
-        self.expect_reconnections(now, 1);
+        let trial = Trial { began: now, sessions: self.own.sessions, ..Trial::default() };
+        self.trial.get_or_insert(trial).closes += 1;
+        self.expect_reconnections(now);
     }
 
-    fn expect_reconnections(&mut self, now: Duration, count: u64) {
+    fn expect_reconnections(&mut self, now: Duration) {
         if now >= self.rebalancing_until {
             self.rebalancing_since = now;
         }
-        self.refusals_left += count;
         self.rebalancing_until = now + RECONNECT_TIME;
     }
 
-    /// Decides whether to refuse a login so that it goes to another member. The member with the
-    /// least load never does while the group rebalances, nor the last one otherwise.
-    pub fn redirects(&mut self, preference: Preference) -> bool {
-        match preference {
-            Preference::Off => false,
-            _ if self.now < self.rebalancing_until => {
-                let has_enough = self.own.load > 1.1 * self.mean_load(|it| !it.is_closing) + 0.1;
-                let redirects = self.refusals_left > 0 && (self.own.is_closing || has_enough);
-                self.refusals_left -= u64::from(redirects);
-                redirects
-            }
-            Preference::Auto => false,
-            Preference::On => {
-                // Taking one login and passing one on for each later member is a round robin.
-                let later = self.available().filter(|&(member, _)| member > self.member).count();
-                let redirects = self.passed_on < later;
-                self.passed_on = if redirects { self.passed_on + 1 } else { 0 };
-                redirects
-            }
-        }
+    /// Whether a client that this member has no room for has anywhere else to go.
+    pub fn has_alternative(&self) -> bool {
+        self.others.values().any(|(_, report)| report.is_online)
     }
 
     /// The other members that could take a client.
-    fn available(&self) -> impl Iterator<Item = (MemberId, &Report)> {
-        let available = self.others.iter().filter(|(_, (heard_at, report))| {
+    fn available(&self) -> impl Iterator<Item = &Report> {
+        let available = self.others.values().filter(|(heard_at, report)| {
             report.is_online && self.now.saturating_sub(*heard_at) < REPORT_AGE_MAX
         });
-        available.map(|(&member, (_, report))| (member, report))
+        available.map(|(_, report)| report)
     }
 
-    /// The mean load of this member and those available ones that `counts`.
-    fn mean_load(&self, counts: impl Fn(&Report) -> bool) -> f32 {
-        let others = self.available().map(|(_, it)| it).filter(|it| counts(it));
-        let (sum, count) =
-            others.fold((self.own.load, 1.0), |(sum, n), it| (sum + it.load, n + 1.0));
+    /// The mean load of this member and the available ones.
+    fn mean_load(&self) -> f32 {
+        let add = |(sum, count), it: &Report| (sum + it.load, count + 1.0);
+        let (sum, count) = self.available().fold((self.own.load, 1.0), add);
         sum / count
     }
 }

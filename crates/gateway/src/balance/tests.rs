@@ -16,6 +16,7 @@ const CAPACITY: usize = 140;
 enum Hosts {
     FromTheFirst,
     FromTheNext,
+    AtRandom,
     OnlyOne,
 }
 
@@ -33,8 +34,6 @@ struct World {
     hosts: Hosts,
     preference: Preference,
     closes: usize,
-    /// Times that a client was refused by all its hosts.
-    failed_connects: usize,
     random: SmallRng,
 }
 
@@ -42,14 +41,13 @@ impl World {
     fn new(hosts: Hosts, preference: Preference) -> Self {
         let mut world = Self {
             now: Duration::from_secs(100),
-            balancers: (1..=MEMBERS as u64).map(|id| Balancer::new(MemberId(id))).collect(),
+            balancers: (0..MEMBERS).map(|_| Balancer::default()).collect(),
             is_up: [true; MEMBERS],
             logins: [0; MEMBERS],
             clients: Vec::new(),
             hosts,
             preference,
             closes: 0,
-            failed_connects: 0,
             random: SmallRng::seed_from_u64(1),
         };
         world.run(1);
@@ -62,25 +60,21 @@ impl World {
     }
 
     fn connect(&mut self, first: usize) -> Client {
-        let tries = if matches!(self.hosts, Hosts::OnlyOne) { 1 } else { MEMBERS };
-        loop {
-            for member in (first..first + tries).map(|it| it % MEMBERS) {
-                if self.is_up[member] && !self.balancers[member].redirects(self.preference) {
-                    self.logins[member] += 1;
-                    return Client { member, logged_in_at: self.now };
-                }
-            }
-            self.failed_connects += 1;
-        }
+        let member =
+            (first..).map(|it| it % MEMBERS).find(|&it| self.is_up[it]).expect("one is up");
+        self.logins[member] += 1;
+        Client { member, logged_in_at: self.now }
     }
 
     fn reconnect(&mut self, number: usize) {
         let member = self.clients[number].member;
-        self.clients[number] = self.connect(match self.hosts {
+        let first = match self.hosts {
             Hosts::FromTheFirst => 0,
             Hosts::FromTheNext => member + 1,
+            Hosts::AtRandom => self.random.random_range(0..MEMBERS),
             Hosts::OnlyOne => member,
-        });
+        };
+        self.clients[number] = self.connect(first);
     }
 
     fn counts(&self) -> [usize; MEMBERS] {
@@ -115,6 +109,7 @@ impl World {
                 is_online: true,
                 load: counts[member] as f32 / 4.0,
                 queued: counts[member].saturating_sub(CAPACITY) as f32 / 4.0,
+                sessions: counts[member] as u64,
                 logins: self.logins[member],
             };
             let report = self.balancers[member].tick(self.now, sample);
@@ -132,7 +127,9 @@ impl World {
 
 #[test]
 fn a_crowd_on_the_first_member_up_is_spread_within_twenty_seconds_and_then_left_alone() {
-    for hosts in [Hosts::FromTheFirst, Hosts::FromTheNext] {
+    // One that goes to the next host is closed once for each member that it passes, which takes 660
+    // closes at the least.
+    for (hosts, closes_max) in [(Hosts::AtRandom, CLIENTS), (Hosts::FromTheNext, 2 * CLIENTS)] {
         let mut world = World::new(hosts, Preference::Auto);
         world.balancers[0].note_fault(world.now);
         world.fill(|_| 0);
@@ -141,8 +138,8 @@ fn a_crowd_on_the_first_member_up_is_spread_within_twenty_seconds_and_then_left_
         world.run(20);
         let closes = world.closes;
         world.run(100);
-        assert_eq!((world.closes, world.failed_connects), (closes, 0));
-        assert!(closes < CLIENTS, "{closes} sessions were closed");
+        assert_eq!(world.closes, closes);
+        assert!(closes < closes_max, "{closes} sessions were closed");
     }
 }
 
@@ -154,7 +151,6 @@ fn the_clients_of_a_dead_member_are_spread_over_the_survivors() {
     world.is_up[2] = false;
     world.run(30);
     world.assert_nobody_queues();
-    assert_eq!(world.failed_connects, 0);
 }
 
 #[test]
@@ -168,7 +164,7 @@ fn without_a_fault_clients_stay_where_they_chose_to_be() {
 }
 
 #[test]
-fn clients_with_one_host_are_soon_left_alone_and_refused_at_most_once_for_each_close() {
+fn clients_with_one_host_are_soon_left_alone() {
     for crowded in [1, 2] {
         let mut world = World::new(Hosts::OnlyOne, Preference::Auto);
         world.balancers.iter_mut().for_each(|it| it.note_fault(world.now));
@@ -177,12 +173,12 @@ fn clients_with_one_host_are_soon_left_alone_and_refused_at_most_once_for_each_c
         let closes = world.closes;
         world.run(100);
         assert_eq!(world.closes, closes);
-        assert!(closes < CLIENTS / 2 && world.failed_connects <= crowded * closes);
+        assert!(closes < CLIENTS / 2);
     }
 }
 
 #[test]
-fn closing_comes_to_an_end_even_if_strangers_keep_logging_in_elsewhere() {
+fn closing_soon_comes_to_an_end_even_if_strangers_keep_logging_in_elsewhere() {
     let mut world = World::new(Hosts::OnlyOne, Preference::Auto);
     world.balancers.iter_mut().for_each(|it| it.note_fault(world.now));
     world.fill(|number| number % 2);
@@ -193,7 +189,7 @@ fn closing_comes_to_an_end_even_if_strangers_keep_logging_in_elsewhere() {
         }
         world.closes
     };
-    assert_eq!(closes_after(150), closes_after(100));
+    assert_eq!(closes_after(5), closes_after(100));
 }
 
 #[test]
@@ -206,13 +202,17 @@ fn clients_that_opt_out_are_never_closed() {
 }
 
 #[test]
-fn clients_that_opt_in_are_dealt_out_evenly_among_the_members_that_are_up() {
+fn clients_that_opt_in_are_spread_without_a_fault() {
+    let mut world = World::new(Hosts::AtRandom, Preference::On);
+    world.fill(|_| 0);
+    world.run(20);
+    world.assert_nobody_queues();
+}
+
+#[test]
+fn clients_that_opt_in_and_come_straight_back_are_mostly_left_alone() {
     let mut world = World::new(Hosts::FromTheFirst, Preference::On);
     world.fill(|_| 0);
-    assert_eq!(world.counts(), [100; MEMBERS]);
-    world.is_up[4] = false;
-    world.clients.clear();
-    world.run(1);
-    world.fill(|_| 0);
-    assert_eq!((world.counts(), world.failed_connects), ([125, 125, 125, 125, 0], 0));
+    world.run(30);
+    assert!(world.closes < CLIENTS / 2, "{} sessions were closed", world.closes);
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use interlock_replicator::Standing;
 use interlock_wire::startup::Startup;
-use interlock_writeset::{MemberId, codec};
+use interlock_writeset::codec;
 use parking_lot::Mutex;
 use tokio::time::MissedTickBehavior;
 
@@ -20,16 +20,11 @@ const SETTING: &str = "interlock.load_balance";
 /// A session that was idle counts as exposed to closing for at most this long.
 const EXPOSURE_MAX: Duration = Duration::from_secs(2);
 
+#[derive(Default)]
 pub struct Balance {
     pub balancer: Mutex<Balancer>,
     /// The bits of [`Balancer::close_rate`], which every transaction reads.
     close_rate: AtomicU32,
-}
-
-impl Balance {
-    pub fn new(member: MemberId) -> Self {
-        Self { balancer: Mutex::new(Balancer::new(member)), close_rate: AtomicU32::new(0) }
-    }
 }
 
 /// One session's part in load balancing.
@@ -55,10 +50,6 @@ impl Placement {
             _ => Preference::Auto,
         };
         Self { preference, logged_in_at: now(), drawn_at: None }
-    }
-
-    pub fn is_redirected(&self, shared: &Shared) -> bool {
-        shared.balance.balancer.lock().redirects(self.preference)
     }
 
     /// Draws whether to close the session, as it starts a transaction. The chance grows with the
@@ -98,7 +89,8 @@ pub async fn exchange_reports(shared: Arc<Shared>, attachment: Arc<Attachment>) 
 }
 
 fn sample(shared: &Shared, is_online: bool) -> Sample {
-    let mut sample = Sample { is_online, ..Sample::default() };
+    let sessions = shared.clients.load(Relaxed) as u64;
+    let mut sample = Sample { is_online, sessions, ..Sample::default() };
     let loops = shared.loops.len() as f32;
     for handle in &shared.loops {
         let stats = handle.stats.lock();

@@ -134,7 +134,7 @@ impl Gateway {
         };
         let (loops, inboxes): (Vec<_>, Vec<_>) = (0..config.loops).map(channel).unzip();
         let shared = Arc::new(Shared {
-            balance: balance::Balance::new(config.member),
+            balance: balance::Balance::default(),
             budget: budget::Budget::new(config.limits.held_bytes_max),
             config,
             identity,

@@ -88,7 +88,8 @@ fn gateway(page: &mut Page, stats: &GatewayStats) {
     page.one("clients", "Clients that are logged in.", stats.clients);
     page.one("logins_total", "Logins that succeeded.", stats.logins);
     page.one("logins_refused_total", "Logins that did not.", stats.logins_refused);
-    let help = "Logins that were refused so that they go to a member with less load.";
+    let help =
+        "Logins that were left to other members, as this one was overloaded, full or failing.";
     page.one("logins_redirected_total", help, stats.logins_redirected);
     let help = "Sessions that were closed so that they go to a member with less load.";
     page.one("sessions_moved_total", help, stats.sessions_moved);

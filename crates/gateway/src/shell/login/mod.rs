@@ -86,6 +86,16 @@ fn not_now(state: impl std::fmt::Display) -> Failure {
     Failure::Refused(error.hint("Connect to another member."))
 }
 
+/// Refuses a login for a reason that is this member's own. If another is online, the code must be
+/// the only one after which libpq tries its next host.
+fn pass_on(home: &EventLoop, error: Diagnostic) -> Failure {
+    if !home.shared.balance.balancer.lock().has_alternative() {
+        return Failure::Refused(error);
+    }
+    home.stats().logins_redirected += 1;
+    Failure::Refused(errors::redirected(&error))
+}
+
 pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
     let (mut stream, end_point, opening) = negotiate(&seat.home.shared, socket).await.ok()?;
     let channel = Channel { end_point: end_point.as_ref().map(Digest::as_ref) };
@@ -116,6 +126,10 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
         Err(Failure::Silent) => None,
         Err(Failure::Refused(error)) => {
             seat.home.stats().logins_refused += 1;
+            if &*error.sqlstate == "57P03" {
+                // Once it has heard that its password was right, libpq tries no other host.
+                greeting.clear();
+            }
             error.put(&mut greeting, Severity::Fatal);
             stream.write_all(&greeting).await.ok()?;
             stream.shutdown().await.ok()?;
@@ -159,10 +173,6 @@ async fn admit<'a>(
     let attachment = serving_attachment(shared, may_be_local)
         .inspect_err(|_| shared.balance.balancer.lock().note_fault(now()))?;
     let placement = Placement::new(shared, startup);
-    if placement.is_redirected(shared) {
-        seat.home.stats().logins_redirected += 1;
-        return Err(Failure::Refused(errors::redirected()));
-    }
     pass_door(&seat.home, &user).await?;
 
     let terminations = attachment.terminations.count();
@@ -180,7 +190,9 @@ async fn admit<'a>(
     check_rights(shared, &user, &database, role)?;
     let reserved = if role.is_superuser { RESERVED_CLIENTS } else { 0 };
     let place = Counted::under(shared.config.limits.clients_max + reserved, &shared.clients);
-    let place = place.ok_or_else(|| refuse("53300", "sorry, too many clients already"))?;
+    let place = place.ok_or_else(|| {
+        pass_on(&seat.home, Diagnostic::new("53300", "sorry, too many clients already"))
+    })?;
     let role_place = RolePlace::take(shared, &user, role)?;
 
     seat.mailbox.presence.log_in(role.oid, terminations);
@@ -213,7 +225,7 @@ async fn pass_door(home: &EventLoop, user: &str) -> Result<(), Failure> {
     }
     match entry {
         Entry::Now | Entry::After(_) => Ok(()),
-        Entry::RefusedAfter(_) => Err(Failure::Refused(errors::overloaded())),
+        Entry::RefusedAfter(_) => Err(pass_on(home, errors::overloaded())),
     }
 }
 

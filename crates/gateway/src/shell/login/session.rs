@@ -5,10 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use interlock_link::Session;
+use interlock_wire::Diagnostic;
 use interlock_wire::frontend::put_function_call;
 use interlock_wire::startup::Startup;
 
-use super::Failure;
+use super::{Failure, pass_on};
 use crate::conversation::{ADOPT_OID, OPEN_SESSION_OID, Parameters};
 use crate::errors;
 use crate::pool::{Purpose, RoleKey};
@@ -41,10 +42,16 @@ pub(super) async fn open_session(
     if let Some(opened) = recall(&seat.home, &key) {
         return Ok(opened);
     }
+    // A bad setting would be refused by every member alike.
+    let failed = |error: Diagnostic| {
+        let is_local =
+            ["08006", "53", "57", "58", "XX"].iter().any(|it| error.sqlstate.starts_with(it));
+        if is_local { pass_on(&seat.home, error) } else { Failure::Refused(error) }
+    };
     let (mut lease, mut backend) =
         Lease::take(seat, role, Purpose::Login).await.map_err(|refusal| match refusal {
-            Refusal::Shed => Failure::Refused(errors::overloaded()),
-            Refusal::Failed(error) => Failure::Refused(error),
+            Refusal::Shed => failed(errors::overloaded()),
+            Refusal::Failed(error) => failed(error),
         })?;
     // Someone who was ahead in the queue may have done it meanwhile.
     if let Some(opened) = recall(&seat.home, &key) {
@@ -55,9 +62,8 @@ pub(super) async fn open_session(
     put_function_call(&mut calls, ADOPT_OID, &[]);
     put_function_call(&mut calls, OPEN_SESSION_OID, startup.encoded_pairs());
     backend.session = None;
-    lease.socket.exchange(&calls, 2, &mut backend).await.map_err(Failure::Refused)?;
-    let session =
-        backend.session.clone().ok_or_else(|| Failure::Refused(errors::backend_lost()))?;
+    lease.socket.exchange(&calls, 2, &mut backend).await.map_err(failed)?;
+    let session = backend.session.clone().ok_or_else(|| failed(errors::backend_lost()))?;
     let opened = Opened { session, parameters: backend.parameters.clone() };
     lease.give_back(backend);
 
