@@ -76,7 +76,10 @@ pub enum Activity {
     Applying(Index),
     /// PostgreSQL is starting or shutting down.
     Changing,
-    /// There is none, or it has stopped, or it cannot apply a commit.
+    /// It works, but applies nothing more until the group has committed something: it is stuck at
+    /// a commit, or must learn what became of its report on one.
+    Halted,
+    /// There is none, or it has stopped.
     Down,
 }
 
@@ -92,6 +95,8 @@ pub enum Willingness {
     Later,
     /// Its database does not work at present.
     Unable,
+    /// Its database is halted. It gives that as it stands, to a member that finds none better.
+    Halted,
 }
 
 /// What the consensus layer knows at this moment.
@@ -121,6 +126,8 @@ impl Willingness {
         let is_current = match activity {
             Activity::Down => return Self::Unable,
             Activity::Changing => false,
+            Activity::Halted if view.leader.is_none() => return Self::Unable,
+            Activity::Halted => true,
             Activity::Applying(index) => view.leader.is_some() && index >= view.commit,
             Activity::Online => true,
         };
@@ -128,6 +135,8 @@ impl Willingness {
             Self::Busy
         } else if !is_current || view.needs_state {
             Self::Later
+        } else if activity == Activity::Halted {
+            Self::Halted
         } else if view.leader == Some(view.id) {
             Self::LastResort
         } else {
@@ -135,6 +144,7 @@ impl Willingness {
         }
     }
 
+    /// Whether it gives a database that is up to date.
     pub fn gives(self) -> bool {
         matches!(self, Self::Willing | Self::LastResort)
     }
@@ -147,9 +157,9 @@ pub enum Step {
     Use,
     /// Ask for this member's [`Willingness`], and call [`Recipient::answered`] within a bounded time.
     Ask(MemberId),
-    /// Ask `donor` for an offer, and copy its database if [`Recipient::accept_offer`] agrees.
-    /// Questions under way are dropped.
-    Fetch { donor: MemberId, offer_wait_max: Duration },
+    /// Ask `donor` for an offer, and copy its database if [`Recipient::accept_offer`] agrees. With
+    /// `takes_halted`, a database that is [`Activity::Halted`] will do. Questions under way are dropped.
+    Fetch { donor: MemberId, offer_wait_max: Duration, takes_halted: bool },
     /// Call again after an answer, or after [`ASK_AGAIN`].
     Wait,
 }
@@ -227,6 +237,8 @@ pub struct Recipient {
     files: Files,
     fits_log: bool,
     has_failed: bool,
+    /// It has tried its own database again for want of a donor.
+    has_retried: bool,
     searching_since: Option<Duration>,
     candidates: BTreeMap<MemberId, Candidate>,
     /// How often each donor has let this member down since it last had a database.
@@ -295,15 +307,18 @@ impl Recipient {
                 return Step::Ask(member);
             }
         }
-        if let Some(donor) = self.choose(waited) {
+        // These two faults are found again if they are still there, so another try risks nothing.
+        let may_retry = matches!(need, Need::Failed | Need::BadCheckpoint);
+        let settles = has_waited && (self.has_retried || !may_retry);
+        if let Some(donor) = self.choose(waited).or(self.choose_halted().filter(|_| settles)) {
             self.slow_donors.remove(&donor);
             self.end_search();
             let doublings = self.failures_of(donor).min(OFFER_WAIT_DOUBLINGS_MAX);
-            return Step::Fetch { donor, offer_wait_max: OFFER_WAIT_MIN * (1 << doublings) };
+            let offer_wait_max = OFFER_WAIT_MIN * (1 << doublings);
+            return Step::Fetch { donor, offer_wait_max, takes_halted: settles };
         }
-        // These two faults are found again if they are still there, so another try risks nothing.
-        if matches!(need, Need::Failed | Need::BadCheckpoint) && has_waited && self.all_fail(view) {
-            self.has_failed = false;
+        if may_retry && has_waited && self.all_fail(view) {
+            (self.has_failed, self.has_retried) = (false, true);
             self.end_search();
             return Step::Use;
         }
@@ -329,7 +344,7 @@ impl Recipient {
         let helps = index >= view.base && (!view.needs_state || index > view.readable);
         let accepts = helps && self.need(view.needs_state).is_some();
         if accepts {
-            (self.files, self.has_failed) = (Files::default(), false);
+            (self.files, self.has_failed, self.has_retried) = Default::default();
         }
         accepts
     }
@@ -402,11 +417,22 @@ impl Recipient {
         (rank == (0, None, false) || all_replied || waited >= CHOICE_WAIT).then_some(best)
     }
 
+    /// A donor whose database is halted, if no other gives. The commit that would let it go on may
+    /// need this member to have a database first.
+    fn choose_halted(&self) -> Option<MemberId> {
+        if self.answers().any(|(_, answer)| answer.is_some_and(Willingness::gives)) {
+            return None;
+        }
+        let halted = self.answers().filter(|(_, answer)| *answer == Some(Willingness::Halted));
+        let is_new = |member| self.partial.is_none_or(|(donor, _)| donor != member);
+        halted.map(|(member, _)| member).min_by_key(|&it| (self.failures_of(it), is_new(it)))
+    }
+
     /// Whether a majority has said that its databases do not work, and nobody has said otherwise.
     fn all_fail(&self, view: &View) -> bool {
         let heard = || self.answers().filter_map(|(member, answer)| Some((member, answer?)));
         let failing = heard().map(|(member, _)| member).chain([view.id]);
-        heard().all(|(_, answer)| answer == Willingness::Unable)
+        heard().all(|(_, answer)| matches!(answer, Willingness::Unable | Willingness::Halted))
             && 2 * failing.filter(|member| view.voters.contains(member)).count() > view.voters.len()
     }
 }
@@ -453,6 +479,39 @@ mod tests {
         assert_ne!(choice(&mut recipient, &[]).0, 3);
         recipient.resume_from(MemberId(3), 41 * SECOND);
         assert_eq!(choice(&mut recipient, &[]), (3, 0));
+    }
+
+    #[test]
+    fn a_halted_database_replaces_one_that_has_failed_only_after_another_try_of_that() {
+        let (id, voters) = (MemberId(1), BTreeSet::from([1, 2, 3].map(MemberId)));
+        let (leader, others) = (Some(id), [2, 3].map(MemberId).into());
+        let view = View {
+            id,
+            leader,
+            voters,
+            others,
+            needs_state: false,
+            base: 0,
+            readable: 0,
+            commit: 0,
+        };
+        let mut recipient = Recipient::new(0);
+        recipient.examine(Files { has_database: true, checkpoint: Some(0), ..Files::default() }, 0);
+        let mut after_a_failure = || {
+            recipient.database_failed();
+            let mut now = Duration::ZERO;
+            loop {
+                match recipient.step(now, &view) {
+                    Step::Ask(it) => {
+                        recipient.answered(now, it, (it.0 == 2).then_some(Willingness::Halted));
+                    }
+                    Step::Wait if now < 60 * SECOND => now += ASK_AGAIN,
+                    step => return step,
+                }
+            }
+        };
+        assert_eq!(after_a_failure(), Step::Use);
+        assert!(matches!(after_a_failure(), Step::Fetch { donor: MemberId(2), .. }));
     }
 
     #[test]

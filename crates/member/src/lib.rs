@@ -22,6 +22,7 @@ mod owner;
 mod postgres;
 mod process;
 mod provenance;
+mod relapses;
 mod restart;
 pub mod secret;
 pub mod setup;

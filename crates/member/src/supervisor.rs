@@ -15,21 +15,16 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::data_dir::PG;
-use crate::error::{Error, Result, failed, is_out_of_space};
+use crate::error::{Error, Result, failed, is_out_of_space, may_pass};
 use crate::files::in_background;
 use crate::member::Member;
 use crate::postgres::{Cause, Server, space_checkpoints, watch_for_hang};
+use crate::relapses::{Relapses, STEADY_AFTER};
 use crate::{State, stop_hazard, transfer, visit, wiring};
 
 /// The pause after a failure doubles from the first of these to the second.
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
-
-/// An attempt that lasted this long has cleared the record.
-const STEADY_AFTER: Duration = Duration::from_secs(30);
-
-/// An entry that fails to apply in this many lives of PostgreSQL is not a passing trouble.
-const APPLY_FAILURES_MAX: u32 = 3;
 
 /// A leader that cannot find a successor in this time leaves anyway.
 const HAND_OVER_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -38,6 +33,8 @@ const HAND_OVER_WAIT_MAX: Duration = Duration::from_secs(3);
 enum Trouble {
     /// Starting PostgreSQL and the replicator again may be enough.
     Passing(String),
+    /// The same, unless it keeps coming back. Then the database is to blame.
+    Doubtful(String),
     /// Only another member's database helps.
     Database(String),
     /// The log must be closed and opened again.
@@ -55,9 +52,9 @@ pub struct Supervisor {
     files: Option<Files>,
     /// The last failure that blamed the database.
     database_failure: String,
-    apply_failures: u32,
+    relapses: Relapses,
     /// Until a part has started once, its failure is taken for a mistake in the settings, unless
-    /// the disk is full.
+    /// the disk is full or failing.
     files_are_prepared: bool,
     log_has_opened: bool,
     postgres_has_started: bool,
@@ -71,7 +68,7 @@ impl Supervisor {
             errands: JoinSet::new(),
             files: None,
             database_failure: String::new(),
-            apply_failures: 0,
+            relapses: Relapses::default(),
             files_are_prepared: false,
             log_has_opened: false,
             postgres_has_started: false,
@@ -86,15 +83,15 @@ impl Supervisor {
             let Err(trouble) = self.attempt().await;
             self.member.gateway.detach();
             if began.elapsed() > STEADY_AFTER {
-                (pause, self.apply_failures) = (PAUSE_MIN, 0);
+                pause = PAUSE_MIN;
             }
-            let (mut reason, reopen_log) = match trouble {
+            let (mut reason, reopen_log) = match self.judge(trouble, began.elapsed()) {
                 Trouble::Fatal(error) => return error,
-                Trouble::Passing(reason) => (reason, false),
+                Trouble::Passing(reason) | Trouble::Doubtful(reason) => (reason, false),
                 Trouble::Log(reason) => (reason, true),
                 Trouble::Database(reason) => {
                     self.member.recipient.lock().database_failed();
-                    (self.database_failure, self.apply_failures) = (reason.clone(), 0);
+                    (self.database_failure, self.relapses) = (reason.clone(), Relapses::default());
                     (reason, false)
                 }
             };
@@ -108,6 +105,10 @@ impl Supervisor {
             {
                 reason = format!("PostgreSQL crashed: {}", cause.message);
             }
+            // Every member may run out of room at the same commit, which is no reason to void it.
+            let may_be_commit =
+                !reopen_log && !is_out_of_space(&reason) && !self.member.dir.is_full();
+            self.member.crashes.lock().settle(may_be_commit);
             self.member.count_failure();
             self.member.enter(State::Stopped, &reason);
             if reopen_log {
@@ -119,6 +120,20 @@ impl Supervisor {
                 self.member.enter(State::Stopped, &format!("the disk is full ({reason})"));
                 sleep(Duration::from_millis(500)).await;
             }
+        }
+    }
+
+    /// Blames the database for a doubtful trouble that keeps coming back.
+    fn judge(&mut self, trouble: Trouble, lasted: Duration) -> Trouble {
+        let applied = self.member.status().applied;
+        self.relapses.ended(lasted, applied);
+        match trouble {
+            Trouble::Doubtful(reason)
+                if !self.member.dir.is_full() && self.relapses.failed(applied) =>
+            {
+                Trouble::Database(reason)
+            }
+            trouble => trouble,
         }
     }
 
@@ -152,7 +167,7 @@ impl Supervisor {
         if !self.files_are_prepared {
             let Member { config, dir, postgres, .. } = &*self.member;
             let prepared = dir.prepare().and_then(|()| postgres.configure(config));
-            prepared.map_err(|error| match is_out_of_space(&error.to_string()) {
+            prepared.map_err(|error| match may_pass(&error.to_string()) {
                 true => Trouble::Passing(error.to_string()),
                 false => Trouble::Fatal(error),
             })?;
@@ -161,9 +176,9 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Whether a full disk may be to blame for a failure.
-    fn lacks_room(&self, reason: &str) -> bool {
-        is_out_of_space(reason) || self.member.dir.is_full()
+    /// Whether a disk that is full or failing may be to blame for a failure.
+    fn may_be_the_disk(&self, reason: &str) -> bool {
+        may_pass(reason) || self.member.dir.is_full()
     }
 
     async fn open_log(&mut self) -> Result<Peer, Trouble> {
@@ -181,7 +196,7 @@ impl Supervisor {
         };
         let (peer, files) = match in_background(start).await {
             Ok(started) => started,
-            Err(error) if self.log_has_opened || self.lacks_room(&error.to_string()) => {
+            Err(error) if self.log_has_opened || self.may_be_the_disk(&error.to_string()) => {
                 return Err(Trouble::Log(error.to_string()));
             }
             Err(error) => return Err(Trouble::Fatal(error)),
@@ -242,7 +257,8 @@ impl Supervisor {
             hang = watch_for_hang(&member.postgres, silent) => Trouble::Passing(hang),
             never = space_checkpoints(&member.postgres, &member.config) => match never {},
             failure = replicating => match failure {
-                Ok(failure) => self.replicator_trouble(&failure),
+                Ok(failure) => replicator_trouble(&failure),
+                Err(Error::Unsound(reason)) => Trouble::Doubtful(reason),
                 Err(error) => Trouble::Passing(error.to_string()),
             },
         })
@@ -268,24 +284,9 @@ impl Supervisor {
 
     /// What to make of it when PostgreSQL does not start, and its files are not to blame.
     fn undiagnosed(&self, reason: String) -> Trouble {
-        match self.postgres_has_started || self.lacks_room(&reason) {
+        match self.postgres_has_started || self.may_be_the_disk(&reason) {
             true => Trouble::Passing(reason),
             false => Trouble::Fatal(Error::Refused(reason)),
-        }
-    }
-
-    fn replicator_trouble(&mut self, failure: &Failure) -> Trouble {
-        let reason = failure.to_string();
-        self.apply_failures += u32::from(matches!(failure, Failure::Apply(_)));
-        match failure {
-            Failure::Log(_) | Failure::Damaged(_) | Failure::Outrun => Trouble::Database(reason),
-            // If the entry is at fault and not this copy, no member is online to give another.
-            Failure::Apply(_)
-                if self.apply_failures >= APPLY_FAILURES_MAX && !self.member.dir.is_full() =>
-            {
-                Trouble::Database(reason)
-            }
-            _ => Trouble::Passing(reason),
         }
     }
 
@@ -334,6 +335,15 @@ async fn hand_over(member: &Member) {
         && !member.others().is_empty()
     {
         let _ = timeout(HAND_OVER_WAIT_MAX, peer.hand_over(None)).await;
+    }
+}
+
+fn replicator_trouble(failure: &Failure) -> Trouble {
+    let reason = failure.to_string();
+    match failure {
+        Failure::Log(_) | Failure::Damaged(_) | Failure::Outrun => Trouble::Database(reason),
+        Failure::Apply(_) | Failure::Refused(_) => Trouble::Doubtful(reason),
+        _ => Trouble::Passing(reason),
     }
 }
 

@@ -36,9 +36,12 @@ pub enum Request {
     /// See `transfer`.
     Offer,
     /// See `check`.
-    Digests { token: u64 },
+    Digests {
+        token: u64,
+    },
     /// See `extensions`.
     Extensions,
+    OfferEvenIfHalted,
 }
 
 /// Answers other members for as long as this peer runs.
@@ -84,7 +87,8 @@ async fn answer(member: Arc<Member>, from: MemberId, mut stream: Stream) -> Resu
         Request::Willingness => {
             send(&mut stream, &transfer::willingness(&member, from).await?).await
         }
-        Request::Offer => transfer::donate(&member, from, stream).await,
+        Request::Offer => transfer::donate(&member, from, false, stream).await,
+        Request::OfferEvenIfHalted => transfer::donate(&member, from, true, stream).await,
         Request::Digests { token } => check::take_part(&member, token, stream).await,
     }
 }

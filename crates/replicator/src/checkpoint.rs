@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_peer::Index;
-use interlock_writeset::codec;
+use interlock_writeset::{Position, codec};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Failure;
@@ -28,6 +28,9 @@ const POLL: Duration = Duration::from_millis(500);
 
 /// The file is flushed in pieces of this size, so that no flush of the log queues behind it all.
 const FLUSH_BYTES: usize = 2 << 20;
+
+/// Log that is read at one go for [`rebuild`], on a thread that has other work too.
+const REBUILD_READ_BYTES: usize = 128 << 10;
 
 pub type Request = oneshot::Sender<(Index, Vec<u8>)>;
 
@@ -71,6 +74,45 @@ async fn take(shared: &Arc<Shared>) -> Result<(Index, Vec<u8>), Failure> {
     });
     let saved = save.await.map_err(|_| Failure::Stopped)?;
     saved.map_err(|error| Failure::Disk(format!("could not write a checkpoint: {error}")))
+}
+
+/// The latest checkpoint that PostgreSQL is not behind, for a member whose ledger has run ahead of
+/// a commit that it cannot apply. It is worked out anew from the last one, and is not stored.
+pub async fn rebuild(shared: &Shared) -> Result<(Index, Vec<u8>), Failure> {
+    let mut ledger = load(&shared.config.dir, shared.config.group).await?;
+    let mut connection = Connection::open(&shared.config).await?;
+    let durable = connection.position("SELECT interlock.flush()").await?;
+    let readable = shared.peer.log_figures().readable;
+    // A ledger cannot step back, so a copy finds out how far to go.
+    let last = read_on(shared, &mut ledger.clone(), readable, durable).await?;
+    read_on(shared, &mut ledger, last, durable).await?;
+    assert!(durable >= ledger.stored, "flushed {durable}, but had applied {}", ledger.stored);
+    Ok((ledger.log_needed_after(), encode(&ledger)))
+}
+
+/// Reads up to the entry `last`, or to the first that needs more than `durable`. Returns the last
+/// that does not.
+async fn read_on(
+    shared: &Shared,
+    ledger: &mut Ledger,
+    last: Index,
+    durable: Position,
+) -> Result<Index, Failure> {
+    let unreadable = |error: &dyn std::error::Error| Failure::Log(error.to_string());
+    let mut reader = shared.peer.reader(ledger.index);
+    while ledger.index < last {
+        let entries = reader.next(REBUILD_READ_BYTES).await.map_err(|error| unreadable(&error))?;
+        for entry in entries.iter().take_while(|entry| entry.index <= last) {
+            let before = ledger.index;
+            ledger.read(entry, drop).map_err(|error| unreadable(&error))?;
+            if ledger.stored > durable {
+                return Ok(before);
+            }
+        }
+        ledger.certifier.take_forgotten();
+        tokio::task::yield_now().await;
+    }
+    Ok(ledger.index)
 }
 
 /// Makes `bytes`, as another member's [`Replicator::checkpoint`](crate::Replicator::checkpoint)

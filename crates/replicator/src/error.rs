@@ -10,6 +10,9 @@ pub enum Failure {
     /// Restarting PostgreSQL and the replicator may help.
     #[error("lost contact with PostgreSQL: {0}")]
     PostgresLost(String),
+    /// PostgreSQL refused the replicator's login, or a statement that a sound database never fails.
+    #[error("PostgreSQL does not work on this database: {0}")]
+    Refused(String),
     /// This member's copy cannot follow the log. Only another member's state can mend it.
     #[error("this member's data cannot follow the log: {0}")]
     Damaged(String),

@@ -52,7 +52,7 @@ pub use jobs::{JobError, JobStatus, Vote};
 pub use locks::{KeptLocks, Turn};
 pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
-pub use voiding::{Crashes, StuckCommit, VoidError};
+pub use voiding::{Crashes, StuckCommit, VoidError, tell_absence};
 
 use crate::command::{Command, Reply};
 use crate::history::Listings;
@@ -92,6 +92,7 @@ impl Replicator {
         shared.spawn(history::keep(shared.clone()));
         shared.spawn(flow::control(shared.clone()));
         shared.spawn(flow::watch_reach(shared.clone()));
+        shared.spawn(voiding::log_absences(shared.clone()));
         shared.spawn(asks::serve(replicator.clone(), asks));
         shared.spawn(locks::report_waits(shared.clone()));
         Ok(replicator)
@@ -297,6 +298,16 @@ impl Replicator {
         let (request, answer) = oneshot::channel();
         let _ = self.checkpoints.send(request).await;
         answer.await.map_err(|_| Unavailable(Standing::Stopped))
+    }
+
+    /// Whether nothing more is applied until the group has committed something.
+    pub fn is_halted(&self) -> bool {
+        self.shared.voiding.is_halted.load(Relaxed)
+    }
+
+    /// Like [`checkpoint`](Self::checkpoint), but slower, and waits for nothing to be applied.
+    pub async fn checkpoint_as_it_stands(&self) -> Result<(Index, Vec<u8>), Failure> {
+        checkpoint::rebuild(&self.shared).await
     }
 
     /// Waits until the replicator stops, and says why.

@@ -117,6 +117,15 @@ fn lost(error: impl fmt::Display) -> Failure {
     Failure::PostgresLost(error.to_string())
 }
 
+/// What to make of an error that ends a session, or a statement that should not fail.
+fn refused(error: SqlError) -> Failure {
+    // A broken connection, a shortage and a shutdown say nothing about the database.
+    let is_blameless = ["08", "53", "57"].iter().any(|class| error.code.starts_with(class))
+        || error.is_transient()
+        || error.is_missing_file();
+    if is_blameless { lost(error) } else { Failure::Refused(error.to_string()) }
+}
+
 fn put_execution(statement: &str, argument: &[u8], out: &mut BytesMut) -> io::Result<()> {
     out.reserve(argument.len() + 64);
     let put = |bytes, out: &mut BytesMut| {
@@ -201,7 +210,7 @@ impl Connection {
     pub async fn next(&mut self) -> Result<Event, Failure> {
         loop {
             match self.take_event().map_err(lost)? {
-                Some(Event::Error(error)) if error.ends_session => return Err(lost(error)),
+                Some(Event::Error(error)) if error.ends_session => return Err(refused(error)),
                 Some(event) => return Ok(event),
                 None => self.received.reserve(1024),
             }
@@ -225,7 +234,7 @@ impl Connection {
         loop {
             match self.next().await? {
                 Event::Value(value) => values.push(value),
-                Event::Error(error) => return Err(lost(error)),
+                Event::Error(error) => return Err(refused(error)),
                 Event::Ready => return Ok(values),
                 Event::Report(_) => {}
             }

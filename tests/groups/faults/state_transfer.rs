@@ -13,14 +13,14 @@ use interlock_tests::{
 };
 
 /// So slow that a test can count on catching the transfer under way.
-const CRAWL: &str = "replication.transfer_rate=32kB";
+pub const CRAWL: &str = "replication.transfer_rate=32kB";
 const FULL_SPEED: &str = "replication.transfer_rate=200MB";
 
-fn set(group: &Group, id: u64, setting: &str) {
+pub fn set(group: &Group, id: u64, setting: &str) {
     group.dev().set(MemberId(id), &setting.parse().unwrap()).unwrap();
 }
 
-fn transfer_under_way(group: &Group, id: u64) -> Transfer {
+pub fn transfer_under_way(group: &Group, id: u64) -> Transfer {
     eventually(|| group.status(id).transfer.filter(|it| it.bytes_done > 0).ok_or("no progress"))
 }
 
@@ -193,7 +193,7 @@ fn a_copy_that_may_be_torn_is_neither_used_nor_counted_while_no_other_member_can
 }
 
 /// Writes until the logs of `members` begin after what is now the end of the log.
-fn outrun_the_log(group: &Group, members: &[u64]) {
+pub fn outrun_the_log(group: &Group, members: &[u64]) {
     let passed = group.status(members[0]).log.last;
     let session = group.session(members[0]);
     wait_until("the logs are trimmed", || {

@@ -5,7 +5,7 @@ use interlock_tests::{
     Group, Load, Output, Pending, Session, State, Stopped, eventually, interlock, wait_until,
 };
 
-const FAILS: &str = "postgres.settings.interlock.rehearse_error_on=poison";
+pub const FAILS: &str = "postgres.settings.interlock.rehearse_error_on=poison";
 const IS_CURED: &str = "postgres.settings.interlock.rehearse_error_on=nothing";
 const TABLES: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
                       CREATE TABLE poison (n int); INSERT INTO seat VALUES (1, 'ann')";
@@ -48,13 +48,13 @@ fn outcome(session: &Session, name: &str) -> String {
     eventually(|| session.try_run(&format!("SELECT interlock.outcome('{name}')"))).concat()
 }
 
-fn command(group: &Group, id: u64, arguments: &[&str]) -> Output {
+pub fn command(group: &Group, id: u64, arguments: &[&str]) -> Output {
     let config = group.dev().config_path(MemberId(id)).display().to_string();
     interlock(&[arguments, &["--config", &config]].concat())
 }
 
 /// Waits until all of `members` have reported, and returns the position that they are stuck at.
-fn wait_stuck(group: &Group, members: &[u64]) -> String {
+pub fn wait_stuck(group: &Group, members: &[u64]) -> String {
     members.iter().for_each(|&id| group.wait_for_state(id, State::Stuck));
     let stuck = || group.status(members[0]).replication?.stuck;
     let is_full = |it: &interlock_member::StuckCommit| it.reported.len() == members.len();
@@ -62,7 +62,7 @@ fn wait_stuck(group: &Group, members: &[u64]) -> String {
 }
 
 /// Waits until the others no longer take a member that was killed for one that is running.
-fn wait_for_silence(group: &Group, hearers: &[u64], of: u64) {
+pub fn wait_for_silence(group: &Group, hearers: &[u64], of: u64) {
     for &id in hearers {
         wait_until("it is missed", || {
             let others = group.status(id).replication.map(|it| it.others).unwrap_or_default();
@@ -161,7 +161,7 @@ fn while_a_member_is_missing_the_others_can_be_read_and_wait_for_an_order() {
     group.restart(5);
     group.kill_postgres(2);
     wait_until("it has restarted", || group.status(2).failures == 1);
-    wait_stuck(&group, &[1, 2, 3]);
+    wait_stuck(&group, &[1, 2, 3, 5]);
     for id in [1, 2] {
         let reader = group.local(id);
         assert_eq!(reader.value("SELECT buyer FROM seat"), "ann");

@@ -1,7 +1,13 @@
 //! Digests of one member's schema and rows, as of one snapshot.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 use tokio_postgres::{Client, Error, SimpleQueryMessage};
 
 /// For each object, by name, a text that is equal exactly where the object is.
@@ -27,17 +33,28 @@ const SEQUENCES: &str = "SELECT format('SELECT %L, concat_ws('' '', last_value, 
     ROLLBACK TO unlocked;', 'sequence ' || oid::regclass, oid::regclass) FROM pg_class \
     WHERE relkind = 'S' AND relpersistence = 'p'";
 
+/// How often to look whether anybody waits for the check.
+const YIELD_POLL: Duration = Duration::from_millis(100);
+
+const IS_WAITED_FOR: &str = "SELECT FROM pg_stat_get_activity(NULL) \
+    WHERE CASE WHEN wait_event_type = 'Lock' THEN $1 = ANY (pg_blocking_pids(pid)) END LIMIT 1";
+
 pub struct Examiner {
-    client: Client,
+    client: Arc<Client>,
+    /// Dropping this ends the backend, even in the middle of a table.
+    _alive: oneshot::Sender<()>,
     tables: Vec<String>,
     digests: Digests,
 }
 
 impl Examiner {
     /// Does beforehand all that need not be done while the applier waits.
-    pub async fn prepare(client: Client) -> Result<Self, Error> {
+    pub async fn prepare(client: Client, watcher: Client) -> Result<Self, Error> {
         client.batch_execute(SETTINGS).await?;
-        Ok(Self { client, tables: Vec::new(), digests: Digests::new() })
+        let pid = client.query_one("SELECT pg_backend_pid()", &[]).await?.get(0);
+        let (client, (_alive, dropped)) = (Arc::new(client), oneshot::channel());
+        tokio::spawn(give_way(client.clone(), pid, watcher, dropped));
+        Ok(Self { client, _alive, tables: Vec::new(), digests: Digests::new() })
     }
 
     /// Takes the snapshot, and does the things that a snapshot does not make safe to do later:
@@ -76,5 +93,22 @@ impl Examiner {
             self.digests.insert(format!("{ROWS_PREFIX}{table}"), digest);
         }
         Ok(self.digests)
+    }
+}
+
+/// Ends the backend of `client` as soon as anybody waits for it, or nobody wants its result. It locks
+/// every table for hours, and a schema change that waited for it would keep all writers waiting.
+async fn give_way(
+    client: Arc<Client>,
+    pid: i32,
+    watcher: Client,
+    mut dropped: oneshot::Receiver<()>,
+) {
+    while timeout(YIELD_POLL, &mut dropped).await.is_err()
+        && matches!(watcher.query_opt(IS_WAITED_FOR, &[&pid]).await, Ok(None))
+    {}
+    // While the connection is open, the process id is still that backend's.
+    if !client.is_closed() {
+        let _ = kill(Pid::from_raw(pid), Signal::SIGTERM);
     }
 }

@@ -126,8 +126,8 @@ pub async fn take_part(member: &Member, token: u64, mut stream: Stream) -> Resul
 async fn prepare(member: &Member, token: u64) -> Result<impl Future<Output = Result<Finding>>> {
     member.replicator()?;
     let action = "digest the database (a schema change ends a check)";
-    let client = member.postgres.connect().await?;
-    let mut examiner = Examiner::prepare(client).await.map_err(failed(action))?;
+    let (client, watcher) = tokio::try_join!(member.postgres.connect(), member.postgres.connect())?;
+    let mut examiner = Examiner::prepare(client, watcher).await.map_err(failed(action))?;
     let mark = member.marks.expect(token);
     Ok(async move {
         let late = || Error::Failed("it did not reach the mark in time".into());

@@ -19,7 +19,7 @@ pub use account::Account;
 pub use checkpoints::space_checkpoints;
 use interlock_link::SYSTEM_ROLE;
 use nix::sys::signal::Signal;
-pub use offline::{quote_literal, quote_name, run_to_end};
+pub use offline::{quote_literal, quote_name, run_named};
 pub use output::Cause;
 pub use server::Server;
 pub use watchdog::watch_for_hang;
@@ -67,7 +67,7 @@ impl Postgres {
     /// One of PostgreSQL's programs, run as its user. It is sent `farewell` when the thread that
     /// spawns it ends, so spawn it only from a thread that stays as long as it should.
     pub fn program(&self, name: &str, farewell: Signal) -> Command {
-        let mut command = self.program_as_caller(name, farewell);
+        let mut command = self.as_caller(self.bin_dir.join(name), farewell);
         if let Account::Other { uid, gid } = self.dir.account() {
             command.uid(uid).gid(gid);
         }
@@ -83,8 +83,18 @@ impl Postgres {
         command
     }
 
-    pub fn program_as_caller(&self, name: &str, farewell: Signal) -> Command {
-        let mut command = Command::new(self.bin_dir.join(name));
+    /// A program that forks, run as the caller. A parent's death is signalled only to its child, so
+    /// that child is a shell, which ends the whole process group when it or the program ends.
+    pub fn forking_program_as_caller(&self, name: &str) -> Command {
+        let keeper = r#"trap 'kill -KILL 0' TERM; "$@" & wait $!; code=$?
+                        trap '' TERM; kill -TERM 0; exit $code"#;
+        let mut command = self.as_caller("/bin/sh".into(), Signal::SIGTERM);
+        command.args(["-c", keeper, name]).arg(self.bin_dir.join(name));
+        command
+    }
+
+    fn as_caller(&self, program: PathBuf, farewell: Signal) -> Command {
+        let mut command = Command::new(program);
         // PG* variables and the locale would make members differ.
         let kept = ["PATH", "LD_LIBRARY_PATH", "LD_PRELOAD", "LOCPATH"];
         command.env_clear().envs(std::env::vars_os().filter(|(n, _)| kept.iter().any(|k| n == k)));

@@ -51,7 +51,12 @@ impl Postgres {
 
 /// Feeds a program its input, and returns its output if it succeeds.
 pub fn run_to_end(command: &mut Command, input: &str) -> Result<String> {
-    let action = format!("run {}", command.get_program().display());
+    run_named(&command.get_program().display().to_string(), command, input)
+}
+
+/// The same, for a program that errors should call `name`.
+pub fn run_named(name: &str, command: &mut Command, input: &str) -> Result<String> {
+    let action = format!("run {name}");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().doing(&action)?;
     let mut stdin = child.stdin.take().expect("its input is piped");

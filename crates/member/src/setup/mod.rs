@@ -21,12 +21,11 @@ pub use interlock_peer::Recovery;
 use interlock_writeset::{MemberId, Position};
 pub use invitation::Invitation;
 pub use keys::{CERTIFICATE_DAYS, Renewal, Signer};
-use nix::sys::signal::Signal;
 
 use crate::config::is_address;
 use crate::data_dir::{DataDir, LOG};
 use crate::error::{Context, Error, Result, failed};
-use crate::postgres::{PORT, Postgres, run_to_end};
+use crate::postgres::{PORT, Postgres, run_named};
 use crate::{Config, Owner, admin, files, secret};
 
 const TEMPLATE: &str = include_str!("../config/template.toml");
@@ -150,11 +149,11 @@ pub fn back_up(config: &Config, target: &Path) -> Result<Option<Position>> {
     }
     let target = std::path::absolute(target).on("resolve", target)?;
     let postgres = Postgres::find(config, Arc::new(DataDir::visit(config)?))?;
-    let mut command = postgres.program_as_caller("pg_basebackup", Signal::SIGKILL);
+    let mut command = postgres.forking_program_as_caller("pg_basebackup");
     command.arg("--host").arg(postgres.socket_dir()).arg(format!("--port={PORT}"));
     command.arg(format!("--max-rate={}k", config.replication.transfer_rate.0 >> 10));
     command.args(["--username", SYSTEM_ROLE, "--wal-method=stream", "--checkpoint=fast"]);
-    run_to_end(command.arg("--pgdata").arg(&target), "")?;
+    run_named("pg_basebackup", command.arg("--pgdata").arg(&target), "")?;
     files::make_dir(&target, 0o700)?;
     Ok(stuck.map(|commit| commit.position))
 }

@@ -75,31 +75,44 @@ pub async fn willingness(member: &Member, asker: MemberId) -> Result<Willingness
 fn activity(member: &Member) -> Activity {
     match (member.state(), member.replicator()) {
         (State::Online, _) => Activity::Online,
-        (State::Recovering | State::Lagging | State::Minority, Ok(replicator)) => {
-            Activity::Applying(replicator.applied_index())
+        (State::Recovering | State::Lagging | State::Minority | State::Stuck, Ok(replicator)) => {
+            match replicator.is_halted() {
+                true => Activity::Halted,
+                false => Activity::Applying(replicator.applied_index()),
+            }
         }
-        (State::Transferring | State::Stuck | State::Stopped, _) => Activity::Down,
+        (State::Transferring | State::Stopped, _) => Activity::Down,
         _ => Activity::Changing,
     }
 }
 
 /// Makes an offer, and keeps it open until the recipient leaves or this PostgreSQL ends.
-pub async fn donate(member: &Member, recipient: MemberId, mut stream: Stream) -> Result<()> {
+pub async fn donate(
+    member: &Member,
+    recipient: MemberId,
+    takes_halted: bool,
+    mut stream: Stream,
+) -> Result<()> {
     let (peer, replicator) = (member.peer()?, member.replicator()?);
-    let gives = willingness(member, recipient).await?.gives();
+    let willingness = willingness(member, recipient).await?;
+    let is_halted = willingness == Willingness::Halted;
+    let gives = willingness.gives() || is_halted && takes_halted;
     let Some(standing) = gives.then(|| member.donations.begin(recipient)).flatten() else {
         return send(&mut stream, &None::<Offer>).await;
     };
 
-    // A checkpoint waits for all that has been certified to be applied, which may never happen.
+    // A new checkpoint waits for all that has been certified to be applied, which may never happen.
     let stuck = async {
-        while activity(member) != Activity::Down {
+        while !matches!(activity(member), Activity::Down | Activity::Halted) {
             sleep(HEARTBEAT).await;
         }
     };
     let (index, checkpoint) = tokio::select! {
-        taken = replicator.checkpoint() => taken.map_err(failed("take a checkpoint"))?,
-        () = stuck => return send(&mut stream, &None::<Offer>).await,
+        taken = replicator.checkpoint(), if !is_halted => taken.map_err(failed("take a checkpoint"))?,
+        made = replicator.checkpoint_as_it_stands(), if is_halted => {
+            made.map_err(failed("make a checkpoint"))?
+        }
+        () = stuck, if !is_halted => return send(&mut stream, &None::<Offer>).await,
         // The recipient says nothing before the offer, so this is the end of its patience.
         left = receive::<()>(&mut stream) => return left,
     };

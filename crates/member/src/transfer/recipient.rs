@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use interlock_peer::Peer;
 use interlock_peer::transfer::{ASK_AGAIN, Extent, Files, Need, Pace, Step, View, Willingness};
-use interlock_replicator::checkpoint_index;
+use interlock_replicator::{checkpoint_index, tell_absence};
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -63,8 +63,11 @@ pub async fn secure_database(
 ) -> Result<()> {
     let base = view(peer).await?.base;
     member.recipient.lock().examine(files, base);
-    while let Step::Fetch { donor, offer_wait_max } = search(member, peer, failure).await? {
-        match fetch(member, peer, donor, offer_wait_max).await {
+    while let Step::Fetch { donor, offer_wait_max, takes_halted } =
+        search(member, peer, failure).await?
+    {
+        let request = if takes_halted { Request::OfferEvenIfHalted } else { Request::Offer };
+        match fetch(member, peer, donor, request, offer_wait_max).await {
             Ok(true) => {}
             Ok(false) => sleep(ASK_AGAIN).await,
             Err(error) => {
@@ -98,6 +101,7 @@ async fn search(member: &Member, peer: &Peer, failure: &str) -> Result<Step> {
             (step, recipient.need(view.needs_state))
         };
         let Some(need) = need.filter(|_| step != Step::Use) else { return Ok(step) };
+        tell_absence(peer, &view);
         let mut reason = describe(need, failure).to_owned();
         if !matches!(step, Step::Fetch { .. }) && started.elapsed() >= EXPLAIN_AFTER {
             reason += &explain_wait(member, need);
@@ -138,6 +142,7 @@ fn explain_wait(member: &Member, need: Need) -> String {
         let words = match answer {
             None => "does not answer",
             Some(Willingness::Unable) => "has no working database",
+            Some(Willingness::Halted) => "waits for a commit to be voided",
             Some(Willingness::Later) => "is not up to date",
             Some(Willingness::Busy) => "is giving to another",
             Some(Willingness::Willing | Willingness::LastResort) => continue,
@@ -165,10 +170,11 @@ async fn fetch(
     member: &Member,
     peer: &Peer,
     donor: MemberId,
+    request: Request,
     offer_wait_max: Duration,
 ) -> Result<bool> {
     let started = Instant::now();
-    let mut stream = visit::begin(peer, donor, Request::Offer).await?;
+    let mut stream = visit::begin(peer, donor, request).await?;
     let Some(offer) = within(offer_wait_max, receive::<Option<Offer>>(&mut stream)).await? else {
         return Ok(false);
     };
@@ -178,6 +184,7 @@ async fn fetch(
         return Ok(false);
     }
     peer.set_holds_state(false);
+    tell_absence(peer, &view);
     tracing::info!("receiving the database from member {donor}");
 
     // From here on a crash leaves no database, so the next start comes back here.
@@ -241,11 +248,13 @@ async fn find_faster_donor(
     let mut pace = Pace::new(member.config.replication.transfer_rate.0);
     loop {
         sleep(SHOW_EVERY).await;
+        let view = view(peer).await?;
+        tell_absence(peer, &view);
         let extent = figures.lock().extent;
         if !pace.is_slow(started.elapsed(), extent) {
             continue;
         }
-        let others = view(peer).await?.others.into_iter().filter(|&other| other != donor);
+        let others = view.others.into_iter().filter(|&other| other != donor);
         let answers = join_all(others.map(|other| ask(peer.clone(), other))).await;
         if member.recipient.lock().leaves(donor, &pace, &answers) {
             let rate = Size(pace.rate()).rounded();

@@ -240,7 +240,9 @@ impl Follower {
             let commands = entry.proposal.iter().flat_map(|proposal| &proposal.commands);
             self.tally.log_bytes += commands.map(|bytes| bytes.len() as u64).sum::<u64>();
         }
-        if has_news {
+        let changed_at = self.ledger.reports.changed_at();
+        if has_news || self.shared.voiding.last_change.lock().0 != changed_at {
+            *self.shared.voiding.last_change.lock() = (changed_at, self.ledger.index);
             self.shared.voiding.members.lock().clone_from(self.ledger.reports.members());
         }
         if passes_turn {

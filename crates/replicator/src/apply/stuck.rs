@@ -2,8 +2,9 @@
 //! it, and reads ahead in the log until that commit is voided or another member has applied it.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use interlock_peer::{Committed, Reader};
@@ -18,7 +19,8 @@ use crate::ledger::{Ledger, Step};
 use crate::voiding::{Force, Impasse, Report, StuckCommit, Victim, VoidCommand};
 use crate::{Crashes, Failure, JobError};
 
-/// While this file exists, a report of this member's may be in the log.
+/// While this file exists, a report of this member's may be in the log. It holds the position of
+/// the last commit that was reported.
 const REPORTED_FILE: &str = "reported";
 
 /// How often a stuck member looks at what the others have applied.
@@ -52,15 +54,19 @@ impl Follower {
     /// Keeps the promise of an earlier life's report: nothing is applied until the log shows
     /// whether a void has come of it.
     pub(super) async fn honor_reports(&mut self) -> Result<(), Failure> {
-        if !self.reported_file().exists() {
-            return Ok(());
-        }
+        let reported = match fs::read(self.reported_file()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            read => read.ok().and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes),
+        };
+        let reported = Position(reported.filter(|&it| it > 0).unwrap_or(u64::MAX));
         let mut scout = self.scout(None);
         self.publish(Position(u64::MAX));
-        while !self.voids.has_read_start() {
+        self.shared.voiding.is_halted.store(true, Relaxed);
+        while !self.voids.has_read_start() && !scout.ledger.reports.is_settled(reported) {
             let entries = scout.reader.next(READ_BYTES).await.map_err(unreadable)?;
             self.read_ahead(&mut scout, &entries)?;
         }
+        self.shared.voiding.is_halted.store(false, Relaxed);
         if self.voids.is_empty() {
             // If it comes back, it only costs another look ahead.
             let _ = fs::remove_file(self.reported_file());
@@ -83,7 +89,9 @@ impl Follower {
             // Unless the void was read only meanwhile, it is its record that failed.
             return if self.last_record == position { Err(failure) } else { Ok(()) };
         }
+        self.shared.voiding.is_halted.store(true, Relaxed);
         let ended = self.await_void(position, &work, failure).await;
+        self.shared.voiding.is_halted.store(false, Relaxed);
         self.shared.voiding.impasse.send_replace(None);
         ended
     }
@@ -204,11 +212,12 @@ impl Follower {
     /// Logs a report, once a restart would know to look for what became of it.
     async fn report(&self, report: Report) -> Result<(), Failure> {
         let (dir, path) = (self.shared.config.dir.clone(), self.reported_file());
-        let running = self.shared.running();
+        let (running, position) = (self.shared.running(), report.victim.position);
         let write = tokio::task::spawn_blocking(move || -> io::Result<()> {
             let _running = running;
             fs::create_dir_all(&dir)?;
-            File::create(path)?.sync_all()?;
+            let mut file = File::create(path)?;
+            file.write_all(&position.0.to_le_bytes()).and_then(|()| file.sync_all())?;
             dir.ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())
         });
         let written = write.await.map_err(|_| Failure::Stopped)?;
@@ -264,7 +273,7 @@ impl Follower {
 impl Drop for Follower {
     fn drop(&mut self) {
         if let Some(under_way) = self.schedule.under_way() {
-            self.shared.hooks.crashes.lock().record(under_way);
+            self.shared.hooks.crashes.lock().interrupt(under_way);
         }
     }
 }

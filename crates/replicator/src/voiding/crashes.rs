@@ -13,10 +13,23 @@ pub struct Crashes {
     suspects: Option<RangeInclusive<Position>>,
     /// How often exactly these were under way.
     count: u32,
+    /// What the last replicator left unfinished, until it is known why that one ended.
+    interrupted: Option<RangeInclusive<Position>>,
 }
 
 impl Crashes {
-    pub(crate) fn record(&mut self, under_way: RangeInclusive<Position>) {
+    pub(crate) fn interrupt(&mut self, under_way: RangeInclusive<Position>) {
+        self.interrupted = Some(under_way);
+    }
+
+    /// Says whether what the last replicator was applying may be what ended it.
+    pub fn settle(&mut self, may_be_to_blame: bool) {
+        if let Some(under_way) = self.interrupted.take().filter(|_| may_be_to_blame) {
+            self.record(under_way);
+        }
+    }
+
+    fn record(&mut self, under_way: RangeInclusive<Position>) {
         let is_same = self.suspects.as_ref() == Some(&under_way);
         self.count = if is_same { self.count + 1 } else { 1 };
         self.suspects = Some(under_way);

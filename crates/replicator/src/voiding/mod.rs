@@ -2,12 +2,14 @@
 //!
 //! `rule` decides, as a function of the log. The apply loop's part is in `apply::stuck`.
 
+mod absence;
 mod crashes;
 #[cfg(test)]
 mod model;
 mod rule;
 mod state;
 
+pub use absence::{log_absences, tell_absence};
 pub use crashes::Crashes;
 use interlock_writeset::{MemberId, Position, TransactionId};
 pub use rule::Reports;
@@ -25,6 +27,8 @@ pub enum VoidCommand {
     Report(Report),
     /// An operator has accepted the loss.
     Force(Force),
+    /// The life of this member that last started, at `changed_at` or before, is over.
+    Absent { member: MemberId, changed_at: Position },
 }
 
 /// A commit that is voided, or would be.

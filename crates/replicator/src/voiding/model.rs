@@ -26,6 +26,8 @@ enum Weakness {
     TriesAgainAfterReporting,
     /// A member that has applied the commit reads past its void.
     SkipsConfirmation,
+    /// An absence counts although the member has started again since.
+    HeedsLateAbsences,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -51,6 +53,7 @@ enum Proposal {
     Start { member: usize, life: u64 },
     Report(usize),
     Leave(usize),
+    Absent { member: usize, changed_at: Position },
     Force,
 }
 
@@ -82,14 +85,24 @@ enum Action {
     Commit,
     Log(Proposal),
     Reach(usize, Data),
-    Answer { member: usize, past_void: bool },
-    Restart { member: usize, keeps_commit: bool },
+    Answer {
+        member: usize,
+        past_void: bool,
+    },
+    Restart {
+        member: usize,
+        keeps_commit: bool,
+    },
+    /// The member comes back with another's database, which lacks the commit.
+    Refill(usize),
     Remove(usize),
     Order,
 }
 
 struct Group {
     weakness: Option<Weakness>,
+    /// A member may be refilled, in place of removals and orders. All at once are too many states.
+    has_refills: bool,
 }
 
 impl Group {
@@ -127,7 +140,10 @@ impl Group {
         if state.faults < Self::FAULTS_MAX && !is_removed {
             actions
                 .extend([true, false].map(|keeps_commit| Action::Restart { member, keeps_commit }));
-            actions.push(Action::Remove(member));
+            match self.has_refills {
+                true => actions.extend((member == 0).then_some(Action::Refill(member))),
+                false => actions.push(Action::Remove(member)),
+            }
         }
     }
 
@@ -147,6 +163,12 @@ impl Group {
             }
             Proposal::Leave(member) => {
                 (unless(Weakness::IgnoresDepartures), 0, VoidCommand::Leave(id(member)))
+            }
+            Proposal::Absent { member, mut changed_at } => {
+                if self.has(Weakness::HeedsLateAbsences) {
+                    changed_at = state.reports.changed_at();
+                }
+                (state.last, 0, VoidCommand::Absent { member: id(member), changed_at })
             }
             Proposal::Report(member) => (state.last, member, report.clone()),
             Proposal::Force => {
@@ -188,7 +210,8 @@ impl Model for Group {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend(state.commit.is_none().then_some(Action::Commit));
-        actions.extend((state.commit.is_some() && !state.has_ordered).then_some(Action::Order));
+        let may_order = state.commit.is_some() && !state.has_ordered && !self.has_refills;
+        actions.extend(may_order.then_some(Action::Order));
         actions.extend(state.in_flight.iter().copied().map(Action::Log));
         (0..MEMBERS).for_each(|member| self.actions_of(state, member, actions));
     }
@@ -221,6 +244,11 @@ impl Model for Group {
                 state.members[member] = Member { life: life + 1, data, ..Member::default() };
                 state.in_flight.insert(Proposal::Start { member, life: life + 1 });
                 state.faults += 1;
+            }
+            Action::Refill(member) => {
+                let changed_at = state.reports.changed_at();
+                state.in_flight.insert(Proposal::Absent { member, changed_at });
+                return self.next_state(&state, Action::Restart { member, keeps_commit: false });
             }
             Action::Remove(member) => {
                 state.members[member].is_removed = true;
@@ -255,9 +283,16 @@ const SAFE: &str = "no client sees a voided commit, unless an operator has accep
 
 #[test]
 fn only_an_operator_can_void_a_commit_that_a_client_has_seen() {
-    let checked = Group { weakness: None }.checker().spawn_dfs().join();
+    let checked = Group { weakness: None, has_refills: false }.checker().spawn_dfs().join();
     println!("{} states", checked.unique_state_count());
     checked.assert_properties();
+}
+
+#[test]
+fn no_absence_lets_the_group_void_a_commit_that_a_client_has_seen() {
+    let checked = Group { weakness: None, has_refills: true }.checker().spawn_dfs().join();
+    println!("{} states", checked.unique_state_count());
+    checked.assert_no_discovery(SAFE);
 }
 
 #[test]
@@ -271,12 +306,14 @@ fn each_part_of_the_rule_is_needed() {
         MajoritySuffices,
         TriesAgainAfterReporting,
         SkipsConfirmation,
+        HeedsLateAbsences,
     ] {
-        let checked = Group { weakness: Some(weakness) }
-            .checker()
-            .finish_when(HasDiscoveries::AnyFailures)
-            .spawn_bfs()
-            .join();
+        let checked =
+            Group { weakness: Some(weakness), has_refills: weakness == HeedsLateAbsences }
+                .checker()
+                .finish_when(HasDiscoveries::AnyFailures)
+                .spawn_bfs()
+                .join();
         let story = checked.discovery(SAFE).unwrap_or_else(|| panic!("{weakness:?} did no harm"));
         println!("{weakness:?}: {:?}", story.into_actions());
     }

@@ -33,6 +33,15 @@ impl Reports {
         &self.members
     }
 
+    pub fn changed_at(&self) -> Position {
+        self.changed_at
+    }
+
+    /// Whether all voids are known that reports up to this position can bring about.
+    pub fn is_settled(&self, position: Position) -> bool {
+        position <= self.settled_through
+    }
+
     /// The members whose report on this commit stands.
     pub fn reporters(&self, position: Position) -> Vec<MemberId> {
         self.on(position).map(|(member, _)| member).collect()
@@ -59,7 +68,9 @@ impl Reports {
                 self.changed_at = at;
                 Some(Event::Started(life))
             }
-            VoidCommand::Leave(member) => {
+            // It may have started again since.
+            VoidCommand::Absent { changed_at, .. } if changed_at != self.changed_at => None,
+            VoidCommand::Leave(member) | VoidCommand::Absent { member, .. } => {
                 if self.members.remove(&member) {
                     self.reports.remove(&member);
                     self.changed_at = at;
@@ -73,7 +84,7 @@ impl Reports {
 
     fn file(&mut self, at: Position, from: MemberId, report: Report) -> Option<Void> {
         let position = report.victim.position;
-        if position <= self.settled_through || !self.members.contains(&from) {
+        if self.is_settled(position) || !self.members.contains(&from) {
             return None;
         }
         self.reports.insert(from, Filed { report, last_dependent: at });

@@ -1,11 +1,11 @@
 //! What the apply loop shares about voiding with flow control, status and the operator.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use interlock_peer::PeerStatus;
+use interlock_peer::{Index, PeerStatus};
 use interlock_writeset::{MemberId, Position};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -64,11 +64,15 @@ pub enum VoidError {
 pub struct Voiding {
     /// Whether this replicator's `Start` is applied.
     pub has_started: watch::Sender<bool>,
+    /// Whether the apply loop waits for a void, or for its own `Start` to show that there is none.
+    pub is_halted: AtomicBool,
     pub impasse: watch::Sender<Option<Impasse>>,
     /// The commit that was last voided for failing.
     pub last_voided: watch::Sender<Position>,
     /// The members that the log counts as able to serve.
     pub members: Mutex<BTreeSet<MemberId>>,
+    /// The last start or departure, and an entry by which it had been read.
+    pub last_change: Mutex<(Position, Index)>,
     /// The `after` of the first batch that has failed, while later ones are still under way.
     failed_after: AtomicU64,
 }
@@ -77,9 +81,11 @@ impl Default for Voiding {
     fn default() -> Self {
         Self {
             has_started: watch::Sender::default(),
+            is_halted: AtomicBool::new(false),
             impasse: watch::Sender::default(),
             last_voided: watch::Sender::default(),
             members: Mutex::default(),
+            last_change: Mutex::default(),
             failed_after: AtomicU64::new(u64::MAX),
         }
     }

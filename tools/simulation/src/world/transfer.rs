@@ -172,7 +172,7 @@ impl World {
                     };
                     self.later(delay, id, Progress::Answered(other, answer));
                 }
-                Step::Fetch { donor: MemberId(donor), offer_wait_max } => {
+                Step::Fetch { donor: MemberId(donor), offer_wait_max, .. } => {
                     process.search += 1;
                     let delay = self.delay(id, donor);
                     return self.later(delay, id, Progress::Requested(donor, offer_wait_max));
