@@ -356,7 +356,7 @@ unsafe extern "C-unwind" fn analyzed(
         if let Some(next) = PREVIOUS.get().analyzed {
             pg_guard_ffi_boundary(|| next(state, query, jumble));
         }
-        session::after_analysis();
+        session::after_analysis((*state).p_sourcetext);
         transaction::statement::before_rules((*state).p_sourcetext, (*query).commandType);
     }
 }
@@ -372,8 +372,10 @@ unsafe extern "C-unwind" fn planner(
     unsafe {
         let query = pg_sys::panic::pgrx_extern_c_guard(|| sequences::identity::redirect(query));
         let is_marked = pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::examine(query, source));
+        let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
         let plan =
             PREVIOUS.get().planner.unwrap_or(standard_planner)(query, source, options, params);
+        session::IS_PLANNING.set(was_planning);
         if is_marked {
             pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::mark(plan));
         }
@@ -386,6 +388,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
     unsafe {
         passage::hook(|| {
             sandbox::before_plan(&*(*query).plannedstmt);
+            session::before_settings_are_used();
             session::before_query();
             crate::rows::foreign_keys::read_own_snapshot(&mut *query);
             transaction::read_committed::before_statement();

@@ -5,7 +5,7 @@ use std::ffi::{c_char, c_int};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixDatagram, UnixStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use interlock_link::{ASK_SOCKET_NAME, Answer, Ask, REPORT_MESSAGE_TYPE, Report};
 use interlock_writeset::{Key, codec};
@@ -96,6 +96,49 @@ fn ask_briefly(mut socket: &UnixStream, ask: &Ask, patience: Duration) -> io::Re
 /// Asks on a socket of its own, where no error may be raised and no interrupt served.
 pub fn ask_once(ask: &Ask, patience: Duration) -> io::Result<Answer> {
     ask_briefly(&connect()?, ask, patience)
+}
+
+/// Like [`ask_once`], but gives up as soon as a cancel is pending, and leaves that to be served later.
+pub fn ask_until_canceled(ask: &Ask, patience: Duration) -> io::Result<Answer> {
+    let socket = connect()?;
+    socket.set_nonblocking(false)?;
+    socket.set_read_timeout(Some(CANCEL_POLL_PERIOD))?;
+    exchange(&mut Cancelable { socket, deadline: Instant::now() + patience }, ask)
+}
+
+/// How long a cancel may go unnoticed if it comes just before a read.
+const CANCEL_POLL_PERIOD: Duration = Duration::from_millis(100);
+
+struct Cancelable {
+    socket: UnixStream,
+    deadline: Instant,
+}
+
+impl Read for Cancelable {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        // SAFETY: plain globals, which signal handlers set.
+        let is_canceled = || unsafe {
+            (&raw const pg_sys::QueryCancelPending).read_volatile() != 0
+                || (&raw const pg_sys::ProcDiePending).read_volatile() != 0
+        };
+        while !is_canceled() && Instant::now() < self.deadline {
+            match self.socket.read(buffer) {
+                Err(it) if matches!(it.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+                read => return read,
+            }
+        }
+        Err(ErrorKind::TimedOut.into())
+    }
+}
+
+impl Write for Cancelable {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.socket.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 fn raise_if_failed(answer: Answer) -> Answer {

@@ -182,6 +182,15 @@ pub fn result_type_changed() -> Diagnostic {
     Diagnostic { routine: Some(REVALIDATING_ROUTINE), ..error }
 }
 
+pub fn reading_changed() -> Diagnostic {
+    Diagnostic::new(
+        "0A000",
+        "cannot run a prepared statement whose text would now be read differently",
+    )
+    .detail("client_encoding or standard_conforming_strings has changed since it was prepared.")
+    .hint("Prepare it again.")
+}
+
 pub fn forbidden_function() -> Diagnostic {
     Diagnostic::new("42501", "cannot call a function that is reserved for the gateway")
 }

@@ -156,12 +156,12 @@ pub fn asks_if_read_only(text: &[u8]) -> bool {
     words.take("show transaction_read_only") && words.at_end() && words.is_last()
 }
 
-/// The name in a `DEALLOCATE` of one statement, unless it is spelled with escapes.
-pub fn deallocated_name(text: &[u8]) -> Option<Vec<u8>> {
-    match Housekeeping::alone(text)? {
+/// The names that a string deallocates one by one. Some may merely be inside a literal.
+pub fn deallocated_names(text: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    text.split(|&byte| byte == b';').filter_map(|piece| match Housekeeping::alone(piece)? {
         Housekeeping::Deallocate(name) => name,
         _ => None,
-    }
+    })
 }
 
 /// The text that is still to be read.

@@ -32,8 +32,8 @@ pub use lock::{
     LockMode, LockRefusal, LockRelease, LockRequest, LockScope, WaitPolicy,
 };
 pub use report::{
-    Abandoned, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Report, Resume,
-    Session, Waiter,
+    Abandoned, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Reading, Report,
+    Resume, Session, Waiter,
 };
 
 /// The superuser that the member itself connects as. No client may log in as it.
@@ -59,5 +59,12 @@ pub const CANNOT_RIDE_SQLSTATE: &str = "03000";
 /// text search dictionaries.
 pub const MISSING_FILE_SQLSTATE: &str = "F0000";
 
-/// Ends the text of a `DEALLOCATE` whose name the client has not prepared through the protocol.
+/// Ends a string that deallocates names which the client has not prepared through the protocol.
+/// They follow it, each as [`remark_on`] gives it.
 pub const UNKNOWN_NAME_REMARK: &str = "\n-- not prepared through the protocol";
+
+/// A name in hexadecimal, so that it cannot end the comment.
+pub fn remark_on(name: &[u8]) -> String {
+    let digits: String = name.iter().map(|byte| format!("{byte:02x}")).collect();
+    format!(" {digits}.")
+}

@@ -42,6 +42,15 @@ pub enum Report<'a> {
     /// Whether the running statement's success would tell its client that it holds a lock or listens,
     /// for which the session must keep this backend.
     Pinning(bool),
+    /// The statement that is being parsed, and those after it, are read like this.
+    Reading(Reading),
+}
+
+/// The settings by which the bytes of a statement become its tokens.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    pub client_encoding: i32,
+    pub standard_conforming_strings: bool,
 }
 
 /// What a batch was writing when it was rolled back, or what a migration had read before its lock.

@@ -3,6 +3,7 @@
 mod applications;
 pub mod balance;
 mod fairness;
+mod leftovers;
 mod logins;
 mod losers;
 mod notifications;

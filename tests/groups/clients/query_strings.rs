@@ -1,6 +1,8 @@
 //! What follows a COMMIT in a query string runs once, and means what it meant when the string arrived.
 
-use interlock_tests::requests::Request;
+use std::net::Shutdown;
+
+use interlock_tests::requests::{Request, query};
 use interlock_tests::{Group, Raw};
 
 #[test]
@@ -50,4 +52,22 @@ fn a_session_that_exits_on_errors_can_write() {
     session.run("BEGIN; INSERT INTO payment VALUES ('b'); COMMIT; SELECT 1");
     assert_eq!(session.number("SELECT count(*) FROM payment"), 2);
     assert!(session.try_run("SELECT 1 / 0").is_err() && session.try_run("SELECT 1").is_err());
+}
+
+#[test]
+fn a_client_that_closes_its_half_of_the_connection_is_still_answered() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE payment (note text)");
+    let (keeper, mut client) = (group.session(1), Raw::connect(&group.url(1)));
+    keeper.run("BEGIN; LOCK payment");
+    client.send(&[query("INSERT INTO payment VALUES ('a')"), query("BEGIN; DELETE FROM payment")]);
+    client.socket().shutdown(Shutdown::Write).unwrap();
+    // The first byte to arrive is the gateway's test of whether anyone still listens.
+    client.socket().peek(&mut [0]).unwrap();
+    keeper.run("ROLLBACK");
+    assert_eq!(
+        client.replies_through("closed"),
+        "C:INSERT 0 1, Z:I, C:BEGIN, C:DELETE 1, Z:T, closed"
+    );
+    assert_eq!(keeper.run("TABLE payment"), ["a"]);
 }

@@ -46,7 +46,7 @@ static ANOTHER_FOLLOWS: Local<bool> = Local::new(false);
 /// Whether the wait before this transaction failed, so that it may read nothing.
 static BARRIER_FAILED: Local<bool> = Local::new(false);
 
-/// The longest wait between two transactions, which no cancel can cut short.
+/// The longest wait between two transactions.
 const BARRIER_PATIENCE: Duration = Duration::from_secs(30);
 
 /// While a `COPY` from the client runs: how many bytes it had read at its last barrier, or -1.
@@ -184,6 +184,7 @@ pub fn before_query() {
     }
     before_late_query();
     if BARRIER_FAILED.get() {
+        pgrx::check_for_interrupts!();
         fail(PgSqlErrorCode::ERRCODE_CANNOT_CONNECT_NOW, "could not catch up with the group");
     }
     if is_barrier_due() {
@@ -212,7 +213,9 @@ pub fn before_next_transaction() {
     let is_due = goes_on
         && !in_place::is_under_way()
         && super::pooled_settings().is_some_and(|it| of(&it) == Some(Consistency::Synchronized));
-    let passes = || matches!(link::ask_once(&Ask::Synchronize, BARRIER_PATIENCE), Ok(Answer::Done));
+    let passes = || {
+        matches!(link::ask_until_canceled(&Ask::Synchronize, BARRIER_PATIENCE), Ok(Answer::Done))
+    };
     BARRIER_FAILED.set(is_due && !passes());
 }
 

@@ -51,7 +51,7 @@ impl Kept {
             settings.install();
             // The verdict has come after every commit that was acknowledged before.
             consistency::changed_client();
-            let settings = Settings::read();
+            let settings = settings.read_again();
             BACKEND.with(|backend| backend.pending = Some(settings));
         }
     }

@@ -13,6 +13,7 @@ mod kept;
 pub mod libraries;
 pub mod notify;
 mod pins;
+mod placeholders;
 mod plans;
 pub mod search_path;
 mod settings;
@@ -24,7 +25,7 @@ pub mod unbound;
 
 use std::ffi::CStr;
 
-use interlock_link::{Report, Session, UNKNOWN_NAME_REMARK};
+use interlock_link::{Report, Session, UNKNOWN_NAME_REMARK, remark_on};
 use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
@@ -33,7 +34,8 @@ pub use self::advisory::any_for_session as has_advisory_locks;
 pub use self::advisory::{after_statement, on_commit_begun};
 pub use self::consistency::{before_next_transaction, before_query, before_table_lock};
 pub use self::kept::Kept;
-pub use self::plans::after_analysis;
+pub use self::placeholders::before_use as before_settings_are_used;
+pub use self::plans::{IS_PLANNING, after_analysis};
 use self::settings::Settings;
 pub use self::temporary::touch as after_temporary_definition;
 use crate::backend::{Local, text};
@@ -122,7 +124,7 @@ fn adopt(bytes: &[u8]) {
         consistency::changed_client();
     }
     let has_role_by_name = state.settings.has_role_by_name();
-    settle(if has_role_by_name { Settings::read() } else { state.settings });
+    settle(if has_role_by_name { state.settings.read_again() } else { state.settings });
     BACKEND.with(|backend| backend.known = (bytes.to_vec(), pins::any()));
     if has_role_by_name {
         report_if_changed();
@@ -133,6 +135,7 @@ fn forget() -> Option<Settings> {
     timeout::disarm();
     if !BACKEND.with(|backend| backend.pooled) {
         timeout::shield_adoptions();
+        plans::watch_names();
     }
     BACKEND.with(|backend| {
         backend.pooled = true;
@@ -148,6 +151,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
     if !is_client() {
         return run();
     }
+    placeholders::before_use();
     let node = utility.node();
     match utility.tag() {
         // Drivers send some of these by themselves, and ignore their errors.
@@ -163,7 +167,8 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
         match utility.tag() {
             T_VariableSetStmt => {
                 let set = &*node.cast::<pg_sys::VariableSetStmt>();
-                if !set.is_local {
+                // The name of a custom setting outlasts even a local value.
+                if !set.is_local || !set.name.is_null() && text(set.name).contains('.') {
                     SETTINGS_TOUCHED.set(true);
                 }
                 if !set.name.is_null() && text(set.name).eq_ignore_ascii_case("seed") {
@@ -198,9 +203,11 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
             }
             T_DeallocateStmt => {
                 let name = (*node.cast::<pg_sys::DeallocateStmt>()).name;
-                let source = CStr::from_ptr(utility.source).to_bytes();
-                let is_unknown = source.ends_with(UNKNOWN_NAME_REMARK.as_bytes());
-                deallocate((!name.is_null()).then(|| CStr::from_ptr(name)), is_unknown, run);
+                let name = (!name.is_null()).then(|| CStr::from_ptr(name));
+                let source = CStr::from_ptr(utility.source).to_string_lossy();
+                let unknown = source.rsplit_once(UNKNOWN_NAME_REMARK).map_or("", |it| it.1);
+                let is_unknown = name.is_some_and(|it| unknown.contains(&remark_on(it.to_bytes())));
+                deallocate(name, is_unknown, run);
             }
             T_DeclareCursorStmt => {
                 run();
@@ -261,8 +268,12 @@ fn deallocate(name: Option<&CStr>, is_unknown: bool, run: impl FnOnce()) {
     }
 }
 
+fn is_pooled() -> bool {
+    BACKEND.with(|backend| backend.pooled)
+}
+
 pub fn tell_gateway(report: &Report) {
-    if BACKEND.with(|backend| backend.pooled) {
+    if is_pooled() {
         link::report(report);
     }
 }
@@ -283,6 +294,8 @@ pub fn on_role_access(access: pg_sys::ObjectAccessType::Type, role: pg_sys::Oid)
 /// A client's statement is about to call this function, perhaps many times.
 pub fn before_function(function: pg_sys::Oid) {
     timeout::before_function(function);
+    placeholders::before_use();
+    plans::before_function(function);
     match function.to_u32() {
         pg_sys::F_SET_CONFIG => SETTINGS_TOUCHED.set(true),
         pg_sys::F_SETSEED => pins::seeded(),
@@ -320,7 +333,8 @@ pub fn before_commit() {
         if settings::is_seed_set() {
             pins::seeded();
         }
-        let settings = Settings::read();
+        let mut settings = Settings::read();
+        settings.placeholders = placeholders::names();
         BACKEND.with(|backend| backend.pending = Some(settings));
     }
 }
@@ -357,6 +371,7 @@ pub fn after_transaction(committed: bool) {
     identity::after_transaction();
     terminate::after_transaction();
     consistency::after_transaction();
+    placeholders::after_transaction();
     plans::after_transaction();
     compiled::after_transaction();
     timeout::after_transaction();

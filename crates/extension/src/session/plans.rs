@@ -4,18 +4,60 @@
 //! holds its literals as they were read at the time, such as a `timestamptz` in that time zone. The
 //! invariant: between transactions, all were analyzed under the settings of the backend's session.
 //! Where that may not hold, all are invalidated, which PostgreSQL is free to do at any time.
+//!
+//! So they are if one holds what another client must not get: the time of its analysis, or the
+//! result of a user's function. And so they are when a new name may hide what one refers to.
 
+use std::ffi::{CStr, c_char, c_int};
+
+use interlock_link::{Reading, Report};
+use pgrx::pg_guard;
 use pgrx::pg_sys::{self, GucStackState};
 
 use super::settings::{OF_ANALYSIS, Settings};
 use crate::backend::Local;
+use crate::schema::catalog::{self, C_LANGUAGE};
 use crate::settings::builtin;
 
 /// A hash of the settings under which the cached statements were analyzed.
 static ANALYZED_UNDER: Local<Option<u64>> = Local::new(None);
 
-/// Whether the running transaction has analyzed a statement under settings of its own.
+/// Whether the running transaction may have cached a statement that is good only for itself.
 static IS_MIXED: Local<bool> = Local::new(false);
+
+/// An error may leave it set until the transaction ends, which errs on the safe side.
+pub static IS_PLANNING: Local<bool> = Local::new(false);
+
+/// What the gateway was last told.
+static READING: Local<Option<Reading>> = Local::new(None);
+
+/// In PostgreSQL a new table or function hides an old one from every new connection, though not from
+/// the statements that older ones have cached. Here a new connection inherits those.
+pub fn watch_names() {
+    use pg_sys::SysCacheIdentifier::{OPERNAMENSP, PROCNAMEARGSNSP, RELNAMENSP, TYPENAMENSP};
+    #[pg_guard]
+    unsafe extern "C-unwind" fn on_name(_argument: pg_sys::Datum, _cache: c_int, _hash: u32) {
+        invalidate();
+    }
+    for cache in [OPERNAMENSP, PROCNAMEARGSNSP, RELNAMENSP, TYPENAMENSP] {
+        // SAFETY: the callback lives as long as the process.
+        unsafe { pg_sys::CacheRegisterSyscacheCallback(cache as _, Some(on_name), 0.into()) };
+    }
+}
+
+/// The planner folds a call into the plan if the function claims to be immutable. Many that do read a
+/// setting or the user's name, which is harmless only while a plan stays with one client.
+pub fn before_function(function: pg_sys::Oid) {
+    let is_folded = |it: pg_sys::FormData_pg_proc| {
+        it.prolang != C_LANGUAGE && it.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE
+    };
+    if IS_PLANNING.get()
+        && function.to_u32() >= pg_sys::FirstNormalObjectId
+        && catalog::function(function).is_some_and(is_folded)
+    {
+        IS_MIXED.set(true);
+    }
+}
 
 /// The session has these settings from now on.
 pub fn keep_only_for(settings: &Settings) {
@@ -25,7 +67,15 @@ pub fn keep_only_for(settings: &Settings) {
     }
 }
 
-pub fn after_analysis() {
+/// # Safety
+/// `source` is null, or the text that has been analyzed.
+pub unsafe fn after_analysis(source: *const c_char) {
+    report_reading();
+    // SAFETY: as the caller promises. The gateway sees to the statements of its clients.
+    let is_of_function = !source.is_null() && source != unsafe { pg_sys::debug_query_string };
+    if is_of_function && may_read_the_clock(unsafe { CStr::from_ptr(source) }.to_bytes()) {
+        IS_MIXED.set(true);
+    }
     static RECORDS: Local<Option<[*mut pg_sys::config_generic; OF_ANALYSIS.len()]>> =
         Local::new(None);
     let records = RECORDS.with(|it| *it.get_or_insert_with(|| OF_ANALYSIS.map(builtin)));
@@ -41,7 +91,33 @@ pub fn after_analysis() {
     }
 }
 
+fn report_reading() {
+    // SAFETY: plain globals.
+    let reading = unsafe {
+        Reading {
+            client_encoding: pg_sys::pg_get_client_encoding(),
+            standard_conforming_strings: pg_sys::standard_conforming_strings,
+        }
+    };
+    if super::is_pooled() && READING.with(|told| told.replace(reading)) != Some(reading) {
+        super::tell_gateway(&Report::Reading(reading));
+    }
+}
+
+/// Whether a literal in `source` may stand for the time at which it is analyzed.
+fn may_read_the_clock(source: &[u8]) -> bool {
+    let is_clock = |word: &[u8]| {
+        ["now", "today", "tomorrow", "yesterday"]
+            .iter()
+            .any(|it| word.eq_ignore_ascii_case(it.as_bytes()))
+    };
+    let mut words = source.split_inclusive(|byte| !byte.is_ascii_alphabetic());
+    source.iter().any(|byte| b"'$".contains(byte))
+        && words.any(|it| it.split_last().is_some_and(|(&end, word)| end != b'(' && is_clock(word)))
+}
+
 pub fn after_transaction() {
+    IS_PLANNING.set(false);
     if IS_MIXED.with(std::mem::take) {
         invalidate();
     }

@@ -3,7 +3,7 @@
 //! Both directions work on PostgreSQL's own table of settings, not on a record of statements. So
 //! it does not matter how a setting came about, and a backend left in any state can be set right.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ptr;
@@ -51,6 +51,8 @@ pub struct Settings {
     defaults: BTreeMap<CString, Value>,
     /// From `SET` and `set_config`.
     sets: BTreeMap<CString, Value>,
+    /// The custom settings that the session has ever set, even if they have no value now.
+    pub placeholders: BTreeSet<CString>,
 }
 
 /// A value, with the authority by which it was given.
@@ -82,7 +84,8 @@ fn remember(variable: &config_generic) {
 }
 
 impl Settings {
-    pub const NONE: Self = Self { defaults: BTreeMap::new(), sets: BTreeMap::new() };
+    pub const NONE: Self =
+        Self { defaults: BTreeMap::new(), sets: BTreeMap::new(), placeholders: BTreeSet::new() };
 
     /// The settings this backend will have once the running transaction has committed.
     pub fn read() -> Self {
@@ -96,6 +99,11 @@ impl Settings {
             }
         }
         settings
+    }
+
+    /// These settings as they have turned out, once installed.
+    pub fn read_again(self) -> Self {
+        Self { placeholders: self.placeholders, ..Self::read() }
     }
 
     /// Makes these the backend's settings. Must be the only thing its transaction does.

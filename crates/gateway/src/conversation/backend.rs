@@ -1,8 +1,9 @@
 //! What the gateway knows of one backend. It travels with the backend from client to client.
 
 use std::rc::Rc;
+use std::time::Duration;
 
-use interlock_link::Session;
+use interlock_link::{Reading, Session};
 use interlock_wire::backend::{Status, put_parameter_status};
 use interlock_wire::{Frame, Violation};
 use rustc_hash::FxHashMap;
@@ -39,6 +40,13 @@ impl Slot {
 /// A statement's digest, and the settings it was parsed under.
 pub type SlotKey = (Digest, u64);
 
+struct Kept {
+    slot: Slot,
+    /// When the transaction that parsed it began.
+    parsed_at: Duration,
+    used: u64,
+}
+
 pub struct Backend {
     pub outgoing: Outbox,
     /// The start of a message that has not arrived in full.
@@ -49,9 +57,11 @@ pub struct Backend {
     /// As of its last ReadyForQuery.
     pub status: Status,
     pub has_begin: bool,
+    /// How it read the last statement that it parsed.
+    pub reading: Reading,
     /// Slots to close before the next statement is prepared.
     pub unwanted: Vec<Slot>,
-    slots: FxHashMap<SlotKey, (Slot, u64)>,
+    slots: FxHashMap<SlotKey, Kept>,
     /// Ticks with every use or creation of a slot.
     clock: u64,
     created: u64,
@@ -66,6 +76,7 @@ impl Backend {
             parameters: Parameters::default(),
             status: Status::Idle,
             has_begin: false,
+            reading: Reading::default(),
             unwanted: Vec::new(),
             slots: FxHashMap::default(),
             clock: 0,
@@ -80,29 +91,28 @@ impl Backend {
         slot
     }
 
-    pub fn find(&mut self, key: SlotKey) -> Option<Slot> {
-        let (slot, used) = self.slots.get_mut(&key)?;
+    /// A slot that was parsed before `since` will not do: the schema and the clock have moved on.
+    pub fn find(&mut self, key: SlotKey, since: Duration) -> Option<Slot> {
+        let kept = self.slots.get_mut(&key).filter(|it| it.parsed_at >= since)?;
         self.clock += 1;
-        *used = self.clock;
-        Some(*slot)
+        kept.used = self.clock;
+        Some(kept.slot)
     }
 
-    /// An equal statement that is here already stays, since it has learned its plan.
-    pub fn keep(&mut self, key: SlotKey, slot: Slot) {
-        if self.find(key).is_some() {
-            return self.unwanted.push(slot);
-        }
+    /// It takes the place of an equal statement, being good for all who could use that.
+    pub fn keep(&mut self, key: SlotKey, slot: Slot, parsed_at: Duration) {
+        self.unwanted.extend(self.slots.remove(&key).map(|it| it.slot));
         if self.slots.len() >= SLOTS_MAX {
-            let oldest = self.slots.iter().min_by_key(|(_, (_, used))| used).map(|(&key, _)| key);
-            self.unwanted.extend(oldest.and_then(|key| self.slots.remove(&key)).map(|it| it.0));
+            let oldest = self.slots.iter().min_by_key(|(_, it)| it.used).map(|(&key, _)| key);
+            self.unwanted.extend(oldest.and_then(|key| self.slots.remove(&key)).map(|it| it.slot));
         }
         self.clock += 1;
-        self.slots.insert(key, (slot, self.clock));
+        self.slots.insert(key, Kept { slot, parsed_at, used: self.clock });
     }
 
     pub fn discard_slots(&mut self) {
         self.has_begin = false;
-        self.unwanted.extend(self.slots.drain().map(|(_, (slot, _))| slot));
+        self.unwanted.extend(self.slots.drain().map(|(_, it)| it.slot));
     }
 
     /// Whether it is outside any transaction, with no message half sent or half received.
@@ -142,6 +152,10 @@ impl Parameters {
     pub fn put_news(&self, known: &Self, out: &mut Vec<u8>) {
         let news = self.messages().filter(|&it| known.messages().all(|known| known != it));
         news.for_each(|message| out.extend(message.bytes()));
+    }
+
+    pub fn first(&self) -> &[u8] {
+        self.messages().next().map_or(&[], |message| message.bytes())
     }
 
     fn messages(&self) -> impl Iterator<Item = Frame<'_>> {

@@ -116,6 +116,15 @@ impl Outbox {
         }
     }
 
+    /// Shows a message ahead of all that is held.
+    pub fn interject(&mut self, message: &[u8]) {
+        self.bytes.splice(self.shown..self.shown, message.iter().copied());
+        self.shown += message.len();
+        if let Some(withheld) = &mut self.withheld {
+            *withheld = withheld.start + message.len()..withheld.end + message.len();
+        }
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.bytes.len() - self.shown
     }

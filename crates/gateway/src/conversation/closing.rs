@@ -6,8 +6,9 @@ use interlock_wire::{Diagnostic, Severity};
 
 use super::ending::Ending;
 use super::in_place::Wakeup;
-use super::{Conversation, Phase, Transaction};
+use super::{Conversation, Need, Phase, Transaction};
 use crate::errors;
+use crate::pool::Activity;
 
 /// How far load balancing has got with sending the client to another member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +45,34 @@ impl Conversation {
         true
     }
 
-    /// The client's socket has reached its end. If it said goodbye first, what it sent before that
+    /// The client will send no more. It may still be listening, so what it has sent is served.
+    pub fn end_input(&mut self) {
+        self.has_input_ended = true;
+    }
+
+    /// Closes a session whose client will send no more, once nothing else can move it on.
+    pub(super) fn close_if_served(&mut self, need: Need) -> bool {
+        let is_served = self.has_input_ended
+            && need == Need::Nothing
+            && matches!(self.phase, Phase::Serving)
+            && self.activity() != Activity::Executing
+            && !self.is_output_full()
+            && !self.quantum.is_exhausted();
+        if is_served {
+            self.close(None);
+        }
+        is_served
+    }
+
+    /// Repeats a ParameterStatus, which is allowed at any time. Only a write can show whether a
+    /// client that sends no more has gone.
+    pub fn probe_client(&mut self) {
+        if self.output.writable().is_empty() {
+            self.output.interject(self.parameters_told.first());
+        }
+    }
+
+    /// The client has gone. If it said goodbye first, what it sent before that
     /// is still served.
     pub fn hang_up(&mut self) {
         let mut unread = self.input.from(self.cursor.at);

@@ -36,7 +36,11 @@ impl Conversation {
         convoy.synchronized_before = u64::MAX;
 
         let board = Statement::new(BOARD_SQL.as_bytes(), BOARD_TYPES);
-        convoy.define(BOARD_NAME, &board.text, &board.describe(BOARD_TYPES, BOARD_COLUMNS, 0));
+        convoy.define(
+            BOARD_NAME,
+            &board.text,
+            &board.describe(BOARD_TYPES, BOARD_COLUMNS, 0, None),
+        );
         let mut tape = Vec::new();
         for trip in trips {
             for (text, form) in &trip.statements {
@@ -53,7 +57,8 @@ impl Conversation {
     }
 
     fn define(&mut self, name: &[u8], text: &[u8], form: &Form) {
-        if self.statements.get(name).is_none() {
+        let known = self.statements.get(name).and_then(|it| it.form.get());
+        if known.is_none_or(|it| it.prepared_at < form.prepared_at) {
             let statement = Statement::new(text, &form.types);
             statement.form.get_or_init(|| form.clone());
             self.statements.set(0, name, Some(Rc::new(statement)));

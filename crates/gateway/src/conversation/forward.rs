@@ -3,7 +3,6 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::UNKNOWN_NAME_REMARK;
 use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target, put_function_call};
 use interlock_wire::{Diagnostic, put_message};
 
@@ -46,7 +45,7 @@ impl Conversation {
             {
                 return self.stall();
             }
-            Request::Parse { name, text, types } => self.parse_named(at, name, text, types),
+            Request::Parse { name, text, types } => self.parse_named(name, text, types, now),
             // PostgreSQL describes these even in a failed block, or once their table is gone, when
             // they could not be prepared again. An empty statement gets the same description.
             Request::Describe(Target::Statement(name))
@@ -195,10 +194,9 @@ impl Conversation {
         self.running().query = Some(QueryProgress { start: self.cursor, completed: 0 });
         self.running().only_resets = sql::only_resets(text);
         let blanks = vec![b' '; self.cursor.skip];
-        let is_unknown = message.head.kind == Kind::Setting
-            && sql::deallocated_name(text).is_some_and(|name| self.statements.get(&name).is_none());
-        let remark = if is_unknown { UNKNOWN_NAME_REMARK.as_bytes() } else { b"" };
-        put_message(&mut self.backend().outgoing.bytes, b'Q', &[&blanks, text, remark, b"\0"]);
+        let remark = self.remark_for(text);
+        let parts = [&blanks, text, remark.as_bytes(), b"\0"];
+        put_message(&mut self.backend().outgoing.bytes, b'Q', &parts);
         self.expect(Reply::Query { empty: message.head.kind == Kind::Empty });
     }
 

@@ -128,7 +128,7 @@ impl Conversation {
             if self.statements.get(name).is_some() || self.statements.is_full() {
                 return None;
             }
-            statement.form.get_or_init(|| statement.describe(NO_TYPES, &[], 0));
+            statement.form.get_or_init(|| statement.describe(NO_TYPES, &[], 0, None));
         }
         self.statements.set(at, name, Some(Rc::new(statement)));
         self.reply(backend::PARSE_COMPLETE);

@@ -182,6 +182,7 @@ pub struct Conversation {
     interrupt: bool,
     /// An operator has terminated the session, which ends once any verdict has been passed on.
     is_dismissed: bool,
+    has_input_ended: bool,
     moving: closing::Move,
     termination_token: Option<u64>,
     /// What the last [`Self::advance`] returned.
@@ -239,6 +240,7 @@ impl Conversation {
             expected: VecDeque::new(),
             interrupt: false,
             is_dismissed: false,
+            has_input_ended: false,
             moving: closing::Move::No,
             termination_token: None,
             need: Need::Nothing,
@@ -270,7 +272,7 @@ impl Conversation {
                 Phase::Riding(_) => Some(Need::Convoy),
                 Phase::Closed => Some(Need::Close),
             };
-            if let Some(need) = need {
+            if let Some(need) = need.filter(|&need| !self.close_if_served(need)) {
                 break need;
             }
         };

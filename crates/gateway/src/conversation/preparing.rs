@@ -1,7 +1,9 @@
 //! Finds or makes the slot in which a client's prepared statement runs on this backend.
 
 use std::rc::Rc;
+use std::time::Duration;
 
+use interlock_link::{UNKNOWN_NAME_REMARK, remark_on};
 use interlock_wire::Diagnostic;
 use interlock_wire::frontend::{Request, Target};
 
@@ -9,7 +11,7 @@ use super::Conversation;
 use super::backend::{SLOT_PREFIX, Slot, SlotKey};
 use super::replies::{Preparation, Reply};
 use super::statements::{Form, Statement};
-use crate::errors;
+use crate::{errors, sql};
 
 /// What a client's name for a statement comes to on this backend.
 pub enum Resolved {
@@ -33,7 +35,7 @@ impl Conversation {
         self.send(Request::Describe(Target::Statement(b"")), reply);
     }
 
-    pub(super) fn parse_named(&mut self, at: u64, name: &[u8], text: &[u8], types: &[u8]) {
+    pub(super) fn parse_named(&mut self, name: &[u8], text: &[u8], types: &[u8], now: Duration) {
         if self.statements.get(name).is_some() {
             // PostgreSQL complains about the text before it complains about the name.
             let slot = self.new_slot();
@@ -44,8 +46,8 @@ impl Conversation {
             self.send_refusal(errors::too_many_statements());
         } else {
             let statement = Rc::new(Statement::new(text, types));
-            self.statements.set(at, name, Some(statement.clone()));
-            self.prepare(statement);
+            self.statements.set(self.cursor.at, name, Some(statement.clone()));
+            self.prepare(statement, now);
         }
     }
 
@@ -69,12 +71,14 @@ impl Conversation {
             }
             return Resolved::Same;
         };
+        if let Some(error) = self.running().mismatch.take() {
+            return Resolved::Refused(*error);
+        }
+        if let Some(slot) = self.with_remark(&statement) {
+            return Resolved::Slot(slot);
+        }
         if name.is_empty() {
-            if !std::mem::replace(&mut self.running().has_unnamed, true) {
-                let (text, types) = (&*statement.text, &*statement.declared);
-                self.send(Request::Parse { name, text, types }, Reply::Reload);
-            }
-            return Resolved::Same;
+            return self.resolve_unnamed(statement);
         }
         let Some(form) = statement.form.get() else {
             let slot = self.expected.iter().find_map(|expected| match &expected.reply {
@@ -83,16 +87,48 @@ impl Conversation {
             });
             return Resolved::Slot(slot.expect("a statement without a form is being prepared"));
         };
-        if std::mem::take(&mut self.running().shape_changed) {
-            return Resolved::Refused(errors::result_type_changed());
-        }
         // A slot from before a SET will do, as the client's own statement would have.
         let keys = [self.slot_key(form), (form.digest, self.session.parsing)];
-        if let Some(slot) = keys.into_iter().find_map(|key| self.backend().find(key)) {
+        let since = form.prepared_at.min(self.running().began);
+        if let Some(slot) = keys.into_iter().find_map(|key| self.backend().find(key, since)) {
             return Resolved::Slot(slot);
         }
-        self.prepare(statement);
+        let prepared_at = form.prepared_at;
+        self.prepare(statement, prepared_at);
         Resolved::Later
+    }
+
+    fn resolve_unnamed(&mut self, statement: Rc<Statement>) -> Resolved {
+        if std::mem::replace(&mut self.running().has_unnamed, true) {
+            return Resolved::Same;
+        }
+        let parse = Request::Parse { name: b"", text: &statement.text, types: &statement.declared };
+        if statement.reading.get().is_none() {
+            self.send(parse, Reply::Reload);
+            return Resolved::Same;
+        }
+        self.send(parse, Reply::Reread(statement.clone()));
+        Resolved::Later
+    }
+
+    /// What must follow a text, so that the backend fails a DEALLOCATE of a name that nobody knows.
+    pub(super) fn remark_for(&self, text: &[u8]) -> String {
+        let unknown = sql::deallocated_names(text).filter(|it| self.statements.get(it).is_none());
+        let names: String = unknown.map(|name| remark_on(&name)).collect();
+        if names.is_empty() { names } else { format!("{UNKNOWN_NAME_REMARK}{names}") }
+    }
+
+    /// Parses a DEALLOCATE for one use, if it needs a remark.
+    fn with_remark(&mut self, statement: &Statement) -> Option<Slot> {
+        let remark = statement.housekeeping.as_ref().map(|_| self.remark_for(&statement.text))?;
+        (!remark.is_empty()).then(|| {
+            let (slot, text) = (self.new_slot(), [&statement.text, remark.as_bytes()].concat());
+            let parse =
+                Request::Parse { name: slot.name(), text: &text, types: &statement.declared };
+            self.send(parse, Reply::Reload);
+            self.backend().unwanted.push(slot);
+            slot
+        })
     }
 
     /// Where a statement belongs if it is parsed now.
@@ -111,12 +147,12 @@ impl Conversation {
 
     /// Parses a statement in a new slot, and asks what it has become. A client's own Parse always
     /// comes here, even if an equal text is at hand, because the schema may have changed.
-    fn prepare(&mut self, statement: Rc<Statement>) {
+    fn prepare(&mut self, statement: Rc<Statement>, prepared_at: Duration) {
         let slot = self.new_slot();
         let types = statement.form.get().map_or(&statement.declared, |form| &form.types);
         let parse = Request::Parse { name: slot.name(), text: &statement.text, types };
         parse.put(&mut self.backend().outgoing.bytes);
-        let preparation = Box::new(Preparation { statement, slot, types: Vec::new() });
+        let preparation = Box::new(Preparation { statement, slot, types: Vec::new(), prepared_at });
         self.send(Request::Describe(Target::Statement(slot.name())), Reply::Prepare(preparation));
     }
 }

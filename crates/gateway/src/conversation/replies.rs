@@ -1,6 +1,7 @@
 //! Matches what the backend says with what it was sent.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use interlock_link::{REPORT_MESSAGE_TYPE, Report};
 use interlock_wire::backend::*;
@@ -11,7 +12,7 @@ use interlock_writeset::codec;
 use super::backend::{SLOT_PREFIX, Slot};
 use super::housekeeping::BoundHousekeeping;
 use super::in_place::Committed;
-use super::statements::Statement;
+use super::statements::{Form, Statement};
 use super::{BoundEnding, Conversation, Phase, Skip, Transaction};
 use crate::sql::{Control, Kind};
 use crate::{Cause, errors};
@@ -50,6 +51,8 @@ pub enum Reply {
     Prepare(Box<Preparation>),
     /// A Parse alone, such as of the client's unnamed statement on a new backend.
     Reload,
+    /// Likewise, of an unnamed statement that must turn out to be read as before.
+    Reread(Rc<Statement>),
     Evict(Slot),
     /// All the messages of a deferred BEGIN.
     Begin {
@@ -64,6 +67,7 @@ pub struct Preparation {
     pub statement: Rc<Statement>,
     pub slot: Slot,
     pub types: Vec<u8>,
+    pub prepared_at: Duration,
 }
 
 impl Reply {
@@ -73,7 +77,7 @@ impl Reply {
 
     fn is_ended_by(&self, tag: u8) -> bool {
         match self {
-            Self::Reload => tag == PARSE_COMPLETE,
+            Self::Reload | Self::Reread(_) => tag == PARSE_COMPLETE,
             Self::Bind { .. } => tag == BIND_COMPLETE,
             Self::Parse { .. } | Self::Describe | Self::Prepare(_) => {
                 matches!(tag, ROW_DESCRIPTION | NO_DATA)
@@ -184,6 +188,7 @@ impl Conversation {
                 self.statements.deallocate(at, name);
                 self.show();
             }
+            Report::Reading(reading) => self.backend().reading = reading,
             Report::Contended(row) => self.contended = Some(row),
             Report::Abandoned(tables) => self.abandoned = Some(tables),
             Report::IndexLogged => {
@@ -255,11 +260,12 @@ impl Conversation {
                 }
                 Reply::Prepare(preparation) => self.on_prepared(*preparation, frame.body()),
                 Reply::Parse { statement, types } => {
-                    if tag == NO_DATA {
-                        statement.rowless_types.get_or_init(|| types);
-                    }
-                    if serving {
-                        put_message(&mut self.output.bytes, PARSE_COMPLETE, &[]);
+                    self.on_parsed(&statement, (tag == NO_DATA).then_some(types));
+                }
+                Reply::Reread(statement) => {
+                    let reading = statement.what_matters_of(self.backend().reading);
+                    if reading.as_ref() != statement.reading.get() {
+                        self.running().mismatch = Some(Box::new(errors::reading_changed()));
                     }
                 }
                 Reply::Begin { plain } => self.backend().has_begin |= plain,
@@ -349,21 +355,43 @@ impl Conversation {
         }
     }
 
+    fn on_parsed(&mut self, unnamed: &Statement, rowless_types: Option<Box<[u8]>>) {
+        if let Some(reading) = unnamed.what_matters_of(self.backend().reading) {
+            unnamed.reading.get_or_init(|| reading);
+        }
+        if self.is_serving() {
+            put_message(&mut self.output.bytes, PARSE_COMPLETE, &[]);
+        }
+        if let Some(types) = rowless_types {
+            // The rider's own conversation takes it out again.
+            if self.is_convoy && self.is_serving() {
+                put_message(&mut self.output.bytes, PARAMETER_DESCRIPTION, &[&types]);
+            }
+            unnamed.rowless_types.get_or_init(|| types);
+        }
+    }
+
     fn on_prepared(&mut self, preparation: Preparation, columns: &[u8]) {
-        let Preparation { statement, slot, types } = preparation;
-        let found = statement.describe(&types, columns, self.draw_unique());
+        let Preparation { statement, slot, types, prepared_at } = preparation;
+        let (unique, reading) = (self.draw_unique(), self.backend().reading);
+        let found =
+            Form { prepared_at, ..statement.describe(&types, columns, unique, Some(reading)) };
         if statement.form.get().is_none() && self.is_serving() {
             put_message(&mut self.output.bytes, PARSE_COMPLETE, &[]);
         }
         let form = statement.form.get_or_init(|| found.clone());
         // PostgreSQL holds only queries to their first result type, not FETCH or EXECUTE.
-        if form.shape != found.shape && matches!(statement.kind, Kind::Select | Kind::Modify) {
-            self.running().shape_changed = true;
-            self.backend().unwanted.push(slot);
+        let is_query = matches!(statement.kind, Kind::Select | Kind::Modify);
+        let mismatch = if form.reading.is_some() && form.reading != found.reading {
+            errors::reading_changed()
+        } else if form.shape != found.shape && is_query {
+            errors::result_type_changed()
         } else {
-            let key = self.slot_key(form);
-            self.backend().keep(key, slot);
-        }
+            let (key, began) = (self.slot_key(form), self.running().began);
+            return self.backend().keep(key, slot, began);
+        };
+        self.running().mismatch = Some(Box::new(mismatch));
+        self.backend().unwanted.push(slot);
     }
 
     fn on_ready(&mut self, frame: Frame) -> Result<(), Violation> {

@@ -4,9 +4,12 @@ use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
+use interlock_link::Reading;
 use interlock_wire::frontend::NO_TYPES;
 use interlock_wire::{Fields, Violation};
+use interlock_writeset::codec;
 use ring::digest;
 
 use crate::sql::{self, Head, Housekeeping, Kind};
@@ -36,6 +39,8 @@ pub struct Statement {
     pub form: OnceCell<Form>,
     /// The parameter types of the unnamed statement, once it is known to return no rows.
     pub rowless_types: OnceCell<Box<[u8]>>,
+    /// How the unnamed statement was read, if that can matter.
+    pub reading: OnceCell<Reading>,
 }
 
 /// What PostgreSQL made of a statement when the client prepared it. The client relies on this for
@@ -46,7 +51,11 @@ pub struct Form {
     pub types: Box<[u8]>,
     /// The names and types of the result's columns.
     pub shape: Digest,
-    /// Of the text, the types and the shape. Statements that agree on it are interchangeable.
+    /// How the text was read, if that can matter.
+    pub reading: Option<Reading>,
+    /// When the client prepared it.
+    pub prepared_at: Duration,
+    /// Of the text, its reading, the types and the shape. Statements that agree on it are interchangeable.
     pub digest: Digest,
     /// Whether the text has a literal, whose value may depend on the session's settings.
     pub has_literal: bool,
@@ -63,17 +72,42 @@ impl Statement {
             housekeeping: Housekeeping::alone(text).filter(|_| declared == NO_TYPES),
             form: OnceCell::new(),
             rowless_types: OnceCell::new(),
+            reading: OnceCell::new(),
         }
     }
 
     /// `columns` is the body of a RowDescription, or empty. `unique` keeps a statement that has
     /// the time of its parsing built in from being shared.
-    pub fn describe(&self, types: &[u8], columns: &[u8], unique: u64) -> Form {
+    pub fn describe(
+        &self,
+        types: &[u8],
+        columns: &[u8],
+        unique: u64,
+        reading: Option<Reading>,
+    ) -> Form {
         let shape = shape_of(columns).unwrap_or_else(|_| digest_of(&[]));
         let salt = if sql::may_read_the_clock(&self.text) { unique } else { 0 };
-        let digest = digest_of(&[&salt.to_le_bytes(), &shape, &self.text, b"\0", types]);
-        let has_literal = self.text.iter().any(|&byte| byte == b'\'' || !byte.is_ascii());
-        Form { types: types.into(), shape, digest, has_literal, returns_rows: !columns.is_empty() }
+        let reading = reading.and_then(|it| self.what_matters_of(it));
+        let read = codec::encode(&reading);
+        let digest = digest_of(&[&salt.to_le_bytes(), &shape, &read, &self.text, b"\0", types]);
+        Form {
+            types: types.into(),
+            shape,
+            reading,
+            prepared_at: Duration::ZERO,
+            digest,
+            has_literal: self.text.iter().any(|&byte| byte == b'\'' || !byte.is_ascii()),
+            returns_rows: !columns.is_empty(),
+        }
+    }
+
+    /// Leaves out what cannot change the meaning of this text.
+    pub fn what_matters_of(&self, reading: Reading) -> Option<Reading> {
+        let (is_ascii, has_backslash) = (self.text.is_ascii(), self.text.contains(&b'\\'));
+        (!is_ascii || has_backslash).then_some(Reading {
+            client_encoding: if is_ascii { 0 } else { reading.client_encoding },
+            standard_conforming_strings: has_backslash && reading.standard_conforming_strings,
+        })
     }
 
     pub fn bytes(&self) -> usize {

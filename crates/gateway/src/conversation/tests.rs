@@ -565,3 +565,44 @@ fn a_session_that_is_terminated_while_in_doubt_is_not_told_that_nothing_has_comm
     it.decide(Err(CommitError::Unknown));
     assert_eq!(it.client_gets(), "E08007 E08007");
 }
+
+#[test]
+fn what_an_idle_client_keeps_is_counted_or_freed() {
+    let long = 900_000;
+    let mut it = Script::local();
+    it.query(&format!("BEGIN /* {} */ READ ONLY", " ".repeat(long)));
+    assert!(it.conversation.held_bytes() > long);
+    it.query("COMMIT");
+    assert!(it.conversation.begin.is_none());
+
+    let session =
+        Session { state: vec![1; long], pinned: true, ..it.conversation.session().clone() };
+    it.conversation.session = Rc::new(session);
+    assert!(it.conversation.held_bytes() > long);
+    it.idle.as_mut().unwrap().session = Some(it.conversation.session.clone());
+    it.query("SELECT");
+    it.backend_gets();
+    it.backend_says(&format!("D{} CSELECT ZI", "x".repeat(long)));
+    assert!(it.conversation.backend().partial.capacity() < long);
+}
+
+#[test]
+fn a_rider_learns_how_its_unnamed_statement_was_described() {
+    let mut it = Script::local();
+    let mut bytes = Vec::new();
+    STATEMENT.iter().chain(&[Request::Sync]).for_each(|request| request.put(&mut bytes));
+    it.conversation.receive_from_client(&bytes);
+    assert_eq!(it.conversation.advance(&it.conditions), Need::Backend);
+    let trip = it.conversation.board().unwrap();
+
+    let mut convoy = Script::local();
+    convoy.conversation = Conversation::convoy(it.conversation.session(), &[&trip], 0);
+    let board = convoy.conversation.statements.get(b"board").unwrap().form.get().unwrap().digest;
+    convoy.idle.as_mut().unwrap().keep((board, 0), backend::Slot::NOTHING, Duration::ZERO);
+    convoy.backend_gets();
+    convoy.backend_says("2 D CSELECT 1 t\0\0 n 2 CUPDATE 2 D CSELECT ZI");
+    let mut arrivals = deal(convoy.conversation.for_client().writable(), &[&trip]).unwrap();
+    it.conversation.alight(arrivals.remove(0));
+    assert_eq!(it.client_gets(), "1 2 C ZI");
+    assert_eq!(it.conversation.statements.types_if_rowless(b"").as_deref(), Some(NO_TYPES));
+}

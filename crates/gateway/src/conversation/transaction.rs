@@ -91,8 +91,8 @@ pub struct Running {
     pub unsettled: Option<u64>,
     /// The backend's unnamed statement is the client's.
     pub has_unnamed: bool,
-    /// The statement at the cursor was prepared again, and its result has changed.
-    pub shape_changed: bool,
+    /// The statement at the cursor was prepared again, and is no longer what its client prepared.
+    pub mismatch: Option<Box<Diagnostic>>,
     /// The backend needs a Sync before it will say ReadyForQuery.
     pub unsynced: bool,
     /// The backend may keep replies to itself until it gets a Flush.

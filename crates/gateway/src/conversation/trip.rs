@@ -5,9 +5,11 @@ use std::rc::Rc;
 
 use interlock_link::Session;
 use interlock_replicator::CommitError;
-use interlock_wire::backend::{BIND_COMPLETE, NO_DATA, PARSE_COMPLETE, put_command_complete};
+use interlock_wire::backend::{
+    BIND_COMPLETE, NO_DATA, PARAMETER_DESCRIPTION, PARSE_COMPLETE, put_command_complete,
+};
 use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target};
-use interlock_wire::put_message;
+use interlock_wire::{Frame, put_message};
 
 use super::buffers::Place;
 use super::local::is_empty_bind;
@@ -168,6 +170,23 @@ impl Conversation {
         matches!(&self.phase, Phase::Riding(ride) if ride.is_canceled)
     }
 
+    /// Passes a trip's replies on. Returns the parameter types of the statement that it parsed last,
+    /// if that returns no rows.
+    fn pass_on(&mut self, mut replies: &[u8], closing: &[u8]) -> Option<Box<[u8]>> {
+        let mut rowless_types = None;
+        while let Ok(Some(frame)) = Frame::first(replies, usize::MAX) {
+            replies = &replies[frame.bytes().len()..];
+            if frame.tag() == PARAMETER_DESCRIPTION {
+                rowless_types = Some(frame.body().into());
+            } else {
+                rowless_types.take_if(|_| frame.tag() == PARSE_COMPLETE);
+                self.output.bytes.extend(frame.bytes());
+            }
+        }
+        self.output.bytes.extend(closing);
+        rowless_types
+    }
+
     pub fn alight(&mut self, arrival: Arrival) {
         let Phase::Riding(ride) = std::mem::replace(&mut self.phase, Phase::Serving) else {
             unreachable!("only a rider arrives");
@@ -175,12 +194,17 @@ impl Conversation {
         self.may_have_committed |= matches!(arrival, Arrival::Committed { .. } | Arrival::Unknown);
         match arrival {
             Arrival::Committed { replies, sequence_memory } => {
-                self.output.bytes.extend(replies.iter().chain(&ride.closing));
+                let rowless_types = self.pass_on(&replies, &ride.closing);
                 self.show();
                 if !sequence_memory.is_empty() {
                     self.session = Rc::new(self.session.with_sequence_memory(&sequence_memory));
                 }
                 if let Some(unnamed) = ride.unnamed {
+                    if let Some(statement) = &unnamed {
+                        let of_commit = statement.kind.ends_block().then(|| NO_TYPES.into());
+                        let types = of_commit.or(rowless_types);
+                        types.into_iter().for_each(|it| _ = statement.rowless_types.set(it));
+                    }
                     self.statements.set(self.cursor.at, b"", unnamed);
                 }
                 (self.first, self.transaction) = (false, Transaction::None);

@@ -14,7 +14,7 @@ use interlock_writeset::Verdict;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::coop::consume_budget;
-use tokio::time::timeout;
+use tokio::time::{Sleep, sleep, timeout};
 
 use super::backlog::Backlogged;
 use super::balance::Placement;
@@ -35,6 +35,10 @@ const FAREWELL_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// A client that hangs up this soon after 53000 is taken to be reconnecting because of it.
 const WALK_OUT_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// How often a client that sends no more is tested for having gone, while its work goes on. It takes
+/// two writes to find that out.
+const PROBE_PERIOD: Duration = Duration::from_millis(20);
 
 /// Rounds of moving bytes after which a task joins the backlog.
 const ROUNDS_MAX: u32 = 32;
@@ -114,6 +118,8 @@ pub(super) struct Client<'a> {
     /// Which halves of the client's socket still work.
     reading: bool,
     writing: bool,
+    /// Runs once the client has closed its half.
+    next_probe: Option<Pin<Box<Sleep>>>,
     /// TLS may be holding on to bytes that it took.
     unflushed: bool,
     logged_in_at: Duration,
@@ -148,6 +154,7 @@ impl<'a> Client<'a> {
             rows: None,
             reading: true,
             writing: true,
+            next_probe: None,
             unflushed: false,
             logged_in_at: now(),
             shed_at: None,
@@ -274,6 +281,7 @@ impl<'a> Client<'a> {
         let mut progressed = self.read_backend(cx);
         self.read_client(cx);
         self.read_mailbox(conditions.now);
+        self.probe_client(cx);
         let (mut rounds, rounds_max) = (0, self.begin_quantum());
         let need = loop {
             rounds += 1;
@@ -442,6 +450,15 @@ impl<'a> Client<'a> {
         }
     }
 
+    fn probe_client(&mut self, cx: &mut Context) {
+        while let Some(next) = self.next_probe.as_mut().filter(|_| self.writing)
+            && next.as_mut().poll(cx).is_ready()
+        {
+            next.set(sleep(PROBE_PERIOD));
+            self.conversation.probe_client();
+        }
+    }
+
     /// Returns true if the session had to be closed.
     fn check_pin(&mut self) -> bool {
         let kept = self.lease.as_ref().filter(|_| self.conversation.is_pinned());
@@ -507,7 +524,12 @@ impl<'a> Client<'a> {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
                 self.conversation.receive_from_client(buffer.filled());
             }
-            Poll::Ready(_) => {
+            Poll::Ready(Ok(())) => {
+                (self.reading, self.next_probe) = (false, Some(Box::pin(sleep(Duration::ZERO))));
+                self.conversation.end_input();
+                cx.waker().wake_by_ref();
+            }
+            Poll::Ready(Err(_)) => {
                 self.reading = false;
                 self.conversation.hang_up();
             }

@@ -1,0 +1,99 @@
+//! Keeps the names of one client's custom settings from the next.
+//!
+//! PostgreSQL makes a placeholder for a custom setting when it is first set, and never removes it. So
+//! `current_setting('app.x', true)` would be `''` or null according to who had the backend before.
+//! The names therefore travel with the session, and each transaction starts with exactly those.
+
+use std::collections::BTreeSet;
+use std::ffi::{CStr, CString};
+use std::ptr;
+
+use pgrx::pg_sys::{self, GucAction, GucContext, GucSource, config_generic};
+
+use super::BACKEND;
+use crate::backend::Local;
+use crate::compat;
+
+/// Whether the running transaction has yet to look.
+static IS_DUE: Local<bool> = Local::new(false);
+
+/// The placeholders that this backend has now.
+pub fn names() -> BTreeSet<CString> {
+    placeholders().map(|it| name_of(it).to_owned()).collect()
+}
+
+pub fn after_transaction() {
+    IS_DUE.set(true);
+}
+
+/// Must come before the transaction reads or changes any setting. The last one's end is too early,
+/// since PostgreSQL restores settings only after our callbacks.
+pub fn before_use() {
+    if !IS_DUE.with(std::mem::take) {
+        return;
+    }
+    let known = BACKEND.with(|it| it.settings.as_ref().map(|it| it.placeholders.clone()));
+    let Some(known) = known else { return };
+    let is_foreign = |it: &&config_generic| {
+        let is_unset = it.source == GucSource::PGC_S_DEFAULT && it.stack.is_null();
+        is_unset && !known.contains(name_of(it))
+    };
+    let foreign: Vec<_> = placeholders().filter(is_foreign).map(ptr::from_ref).collect();
+    if !foreign.is_empty() {
+        remove(&foreign);
+    }
+    known.iter().filter(|name| compat::find_guc(name).is_none()).for_each(|name| add(name));
+}
+
+fn placeholders() -> impl Iterator<Item = &'static config_generic> {
+    // SAFETY: only `remove` frees a record, and it is not called while one is borrowed.
+    let records = compat::guc_variables().iter().map(|&record| unsafe { &*record });
+    records.filter(|it| it.flags & pg_sys::GUC_CUSTOM_PLACEHOLDER as i32 != 0)
+}
+
+fn name_of(record: &config_generic) -> &CStr {
+    // SAFETY: every record has a name.
+    unsafe { CStr::from_ptr(record.name) }
+}
+
+/// Only tries a value out, which leaves nothing but the placeholder.
+fn add(name: &CStr) {
+    // SAFETY: the name is copied.
+    unsafe {
+        pg_sys::set_config_option(
+            name.as_ptr(),
+            c"".as_ptr(),
+            GucContext::PGC_USERSET,
+            GucSource::PGC_S_TEST,
+            GucAction::GUC_ACTION_SET,
+            false,
+            pg_sys::DEBUG5 as i32,
+            false,
+        );
+    }
+}
+
+/// PostgreSQL 15 keeps the length of its sorted array of settings to itself. So the array is built
+/// anew from the built-in ones, lengthened with stand-ins, and then filled with what is to stay.
+fn remove(foreign: &[*const config_generic]) {
+    let stays = |record: &*mut config_generic| !foreign.contains(&record.cast_const());
+    let kept: Vec<_> = compat::guc_variables().iter().copied().filter(stays).collect();
+    // SAFETY: nothing is iterating over the array. Until it is filled it lacks records, so a failure
+    // to allocate must end the process, which a critical section would do to the whole server.
+    unsafe {
+        let exits_on_error = std::ptr::replace(&raw mut pg_sys::ExitOnAnyError, true);
+        pg_sys::build_guc_variables();
+        for number in compat::guc_variables().len()..kept.len() {
+            add(&CString::new(format!("zz.n{number:08}")).expect("it has no zero byte"));
+        }
+        assert_eq!(compat::guc_variables().len(), kept.len(), "could not rebuild the settings");
+        let stand_ins: Vec<_> = placeholders().map(ptr::from_ref).collect();
+        ptr::copy_nonoverlapping(kept.as_ptr(), pg_sys::get_guc_variables(), kept.len());
+        pg_sys::ExitOnAnyError = exits_on_error;
+        // A placeholder that is unset owns nothing but its name.
+        for &record in foreign.iter().chain(&stand_ins) {
+            libc::free((*record).name.cast_mut().cast());
+            libc::free(record.cast_mut().cast());
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! A client gets nothing of what others have left in its backend. One event loop lends the backend
+//! that was used last, so the clients of each story meet on the same ones.
+
+use std::time::Instant;
+
+use interlock_tests::requests::*;
+use interlock_tests::{Group, Raw, Stopped, wait_until};
+
+fn one_loop(schema: &str) -> Group {
+    let group = Group::start_with(1, &["clients.loops=1"]);
+    group.run(schema);
+    group
+}
+
+/// The first row that a statement gives, or else all its replies.
+fn row(replies: &str) -> String {
+    replies.split(", ").find_map(|it| it.strip_prefix("D:")).unwrap_or(replies).to_owned()
+}
+
+/// A new client prepares a statement, and runs it on two backends.
+fn prepare_and_run(group: &Group, sql: &str) -> [String; 2] {
+    let (mut client, other) = (Raw::connect(&group.url(1)), group.session(1));
+    client.exchange(&[parse("it", sql), Sync]);
+    let first = row(&client.exchange(&[bind("it"), EXECUTE, Sync]));
+    other.run("BEGIN; SELECT 1");
+    let second = row(&client.exchange(&[bind("it"), EXECUTE, Sync]));
+    other.run("ROLLBACK");
+    [first, second]
+}
+
+#[test]
+fn a_new_client_finds_the_table_that_now_comes_first_in_its_path() {
+    let group = one_loop(
+        "CREATE SCHEMA agency; CREATE TABLE public.fare AS SELECT 10 AS price;
+         CREATE FUNCTION public.price() RETURNS int LANGUAGE plpgsql
+             AS 'BEGIN RETURN (SELECT price FROM fare); END';
+         ALTER DATABASE interlock SET search_path = agency, public",
+    );
+    let query = "SELECT price, price() FROM fare";
+    assert_eq!(prepare_and_run(&group, query), ["10|10"; 2]);
+    group.run("CREATE TABLE agency.fare AS SELECT 20 AS price");
+    assert_eq!(prepare_and_run(&group, query), ["20|20"; 2]);
+}
+
+#[test]
+fn a_new_client_is_not_told_of_a_change_from_before_its_time() {
+    let group = one_loop("CREATE TABLE sale AS SELECT 'Ann' AS name");
+    assert_eq!(prepare_and_run(&group, "TABLE sale"), ["Ann"; 2]);
+    group.run(r#"ALTER TABLE sale ALTER name TYPE text COLLATE "C""#);
+    assert_eq!(prepare_and_run(&group, "TABLE sale"), ["Ann"; 2]);
+}
+
+#[test]
+fn now_does_not_date_from_another_client() {
+    let group = one_loop(
+        "CREATE FUNCTION stamp() RETURNS timestamptz LANGUAGE plpgsql
+             AS $$ BEGIN RETURN 'now'::timestamptz; END $$",
+    );
+    for time in ["lower('[now,)'::tstzrange)", "stamp()"] {
+        let query = format!("SELECT (extract(epoch FROM {time}) * 1e6)::bigint");
+        prepare_and_run(&group, &query);
+        let between = group.session(1).number("SELECT (extract(epoch FROM now()) * 1e6)::bigint");
+        let later = prepare_and_run(&group, &query).map(|it| it.parse::<i64>().unwrap());
+        assert!(later.iter().all(|&it| it > between), "{time}: {later:?} is before {between}");
+    }
+}
+
+#[test]
+fn a_tenant_does_not_get_a_plan_with_another_tenant_folded_in() {
+    let group = one_loop(
+        "CREATE TABLE booking (agency int, passenger text);
+         INSERT INTO booking VALUES (1, 'ann'), (2, 'bob');
+         CREATE FUNCTION agency() RETURNS int IMMUTABLE LANGUAGE sql
+             AS $$ SELECT current_setting('app.agency')::int $$;
+         CREATE POLICY own ON booking USING (agency = agency());
+         ALTER TABLE booking ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+         CREATE FUNCTION passenger() RETURNS text LANGUAGE plpgsql
+             AS 'BEGIN RETURN (SELECT passenger FROM booking); END'",
+    );
+    for set in ["SET", "BEGIN; SET LOCAL"] {
+        let mut tenants = [(1, "ann|ann"), (2, "bob|bob")].map(|(agency, own)| {
+            let mut client = Raw::connect(&group.url(1));
+            client.exchange(&[parse("it", "SELECT passenger, passenger() FROM booking"), Sync]);
+            (client, agency, own)
+        });
+        for (client, agency, own) in &mut tenants {
+            client.query(&format!("{set} app.agency = {agency}"));
+            assert_eq!(row(&client.exchange(&[bind("it"), EXECUTE, Sync])), *own, "{set}");
+            client.query("COMMIT");
+        }
+    }
+}
+
+#[test]
+fn a_custom_setting_is_null_until_this_client_has_set_it() {
+    let group = one_loop("CREATE TABLE sale (seat int)");
+    let read = "SELECT current_setting('app.tenant', true)";
+    for sql in [
+        "SELECT set_config('app.tenant', '7', true)",
+        "BEGIN; SET LOCAL app.tenant = 7; INSERT INTO sale VALUES (1); COMMIT",
+        "SET app.tenant = 7; RESET app.tenant",
+    ] {
+        let (setter, stranger) = (group.session(1), group.session(1));
+        setter.run(sql);
+        for _ in 0..2 {
+            assert_eq!(stranger.value(read), "NULL", "{sql}");
+            assert_eq!(setter.value(read), "", "{sql}");
+        }
+        assert_eq!(group.session(1).value(read), "NULL", "{sql}");
+        assert_eq!(stranger.value("SHOW interlock.retries"), "20");
+    }
+}
+
+#[test]
+fn a_prepared_statement_never_changes_its_text() {
+    let group = one_loop("CREATE TABLE station (name text)");
+    for (text, setting) in
+        [("Zürich", "client_encoding = LATIN1"), ("c:\\new", "standard_conforming_strings = off")]
+    {
+        for name in ["add", ""] {
+            let mut client = Raw::connect(&group.url(1));
+            let (insert, set) =
+                (format!("INSERT INTO station VALUES ('{text}')"), format!("SET {setting}"));
+            client.exchange(&[parse("set", &set), parse("plain", "SELECT 1"), Sync]);
+            client.exchange(&[parse(name, &insert), bind(name), EXECUTE, Sync]);
+            client.exchange(&[bind("set"), EXECUTE, Sync]);
+            assert_eq!(client.exchange(&[bind(name), EXECUTE, Sync]), "E:0A000, Z:I");
+            assert_eq!(row(&client.exchange(&[bind("plain"), EXECUTE, Sync])), "1");
+            assert_eq!(group.run("DELETE FROM station RETURNING name"), [text]);
+        }
+    }
+}
+
+#[test]
+fn deallocating_an_unknown_name_fails_however_it_is_sent() {
+    let group = one_loop("SELECT");
+    let mut client = Raw::connect(&group.url(1));
+    client.exchange(&[parse("a", "SELECT 1"), parse("b", "SELECT 2"), Sync]);
+    assert_eq!(client.query("DEALLOCATE a; DEALLOCATE c"), "C:DEALLOCATE, E:26000, Z:I");
+    let deallocate = [pipeline(&["DEALLOCATE b"]), vec![Sync]].concat();
+    assert_eq!(client.exchange(&deallocate), "1, 2, C:DEALLOCATE, Z:I");
+    assert_eq!(client.exchange(&deallocate), "1, 2, E:26000, Z:I");
+}
+
+#[test]
+fn a_procedure_that_waits_for_the_group_between_its_transactions_can_be_canceled() {
+    let group = Group::start_with(3, &["replication.staleness_max_ms=600000"]);
+    group.run(
+        "CREATE TABLE booking (seat int); CREATE TABLE gate ();
+         CREATE PROCEDURE report() LANGUAGE plpgsql AS $$ BEGIN
+             PERFORM FROM gate; COMMIT; PERFORM count(*) FROM booking; END $$",
+    );
+    let (keeper, watcher) = (group.local(1), group.local(1));
+    let mut caller = Raw::connect(&group.url(1));
+    caller.query("SET interlock.consistency = synchronized");
+    keeper.run("BEGIN; LOCK gate");
+    caller.send(&[query("CALL report()")]);
+    let waits = "SELECT count(*) FROM pg_locks WHERE relation = 'gate'::regclass";
+    wait_until("the procedure is at the gate", || watcher.number(waits) == 2);
+    let _stopped = Stopped::appliers(&group, &[1]);
+    group.session(2).run("INSERT INTO booking VALUES (1)");
+    keeper.run("ROLLBACK");
+    wait_until("its first transaction has ended", || watcher.number(waits) == 0);
+    let canceled_at = Instant::now();
+    caller.canceller(false)();
+    assert_eq!(caller.replies_through("Z"), "E:57014, Z:I");
+    assert!(canceled_at.elapsed().as_secs() < 25, "the wait ran into its limit of 30 s");
+}
