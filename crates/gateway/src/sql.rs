@@ -120,18 +120,18 @@ impl Housekeeping {
 }
 
 /// Whether a string does nothing but tidy a session, as a pool does when it takes a connection back.
-/// Such a string reads no table, and opens no transaction block.
+/// Such a string reads no table, and opens no transaction block. An empty one does not count: it is
+/// how a pool asks whether a connection is of any use.
 pub fn only_resets(text: &[u8]) -> bool {
     let mut words = Words(text);
-    loop {
+    words.skip_empty_statements();
+    while words.reset() {
         words.skip_empty_statements();
         if words.0.is_empty() {
             return true;
         }
-        if !words.reset() {
-            return false;
-        }
     }
+    false
 }
 
 /// Whether parsing may turn a literal in `text` into the current time.
@@ -446,6 +446,7 @@ mod tests {
             "SET a = $$'$$; DELETE FROM t; --'",
             "SET a = 1 /* ' */; DELETE FROM t; --'",
             "COMMIT AND CHAIN",
+            "; -- ping",
         ];
         resets.iter().for_each(|it| assert!(only_resets(it.as_bytes()), "{it}"));
         others.iter().for_each(|it| assert!(!only_resets(it.as_bytes()), "{it}"));

@@ -72,8 +72,10 @@ pub fn keep_only_for(settings: &Settings) {
 pub unsafe fn after_analysis(source: *const c_char) {
     report_reading();
     // SAFETY: as the caller promises. The gateway sees to the statements of its clients.
-    let is_of_function = !source.is_null() && source != unsafe { pg_sys::debug_query_string };
-    if is_of_function && may_read_the_clock(unsafe { CStr::from_ptr(source) }.to_bytes()) {
+    let of_function = unsafe {
+        (!source.is_null() && source != pg_sys::debug_query_string).then(|| CStr::from_ptr(source))
+    };
+    if of_function.is_some_and(|it| may_read_the_clock(it.to_bytes())) {
         IS_MIXED.set(true);
     }
     static RECORDS: Local<Option<[*mut pg_sys::config_generic; OF_ANALYSIS.len()]>> =

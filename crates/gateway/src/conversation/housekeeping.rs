@@ -171,6 +171,24 @@ impl Conversation {
     ) -> Option<Place> {
         // A later Parse may have replaced the statement that it names.
         self.statements.undo_from(at);
+        let (place, request) = self.what_is_left(at, progress)?;
+        let cannot_fail = matches!(request, Request::Sync | Request::Close(_))
+            || self.housekeeping_in(request).is_some();
+        (in_block && cannot_fail || self.is_part_of_ending(request)).then_some(place)
+    }
+
+    /// Whether the backend was at housekeeping when it failed the message at `at`.
+    pub(super) fn was_keeping_house(&mut self, at: u64) -> bool {
+        let progress = self.running().query;
+        self.what_is_left(at, progress).is_some_and(|(_, it)| self.housekeeping_in(it).is_some())
+    }
+
+    /// The part of the message at `at` that has not been answered, if the gateway can tell.
+    fn what_is_left(
+        &self,
+        at: u64,
+        progress: Option<QueryProgress>,
+    ) -> Option<(Place, Request<'_>)> {
         let (mut request, _) =
             Request::first(self.input.from(at), self.message_bytes_max).ok()??;
         let mut place = Place::start_of(at);
@@ -183,9 +201,7 @@ impl Conversation {
             }
             *text = text.get(place.skip..)?;
         }
-        let cannot_fail = matches!(request, Request::Sync | Request::Close(_))
-            || self.housekeeping_in(request).is_some();
-        (in_block && cannot_fail || self.is_part_of_ending(request)).then_some(place)
+        Some((place, request))
     }
 
     /// Whether a message parses, binds, describes or runs a COMMIT or a ROLLBACK.

@@ -457,7 +457,11 @@ impl Conversation {
             return;
         }
         let conflict = field(b'C') == Some(b"40001") && field(b'R') != Some(b"exec_stmt_raise");
-        if was_begin || conflict && self.can_retry() {
+        // PostgreSQL itself gives none of these for housekeeping, so a driver would not hear them.
+        let is_unheard = matches!(field(b'C'), Some(b"40001" | b"25006" | b"57P03"))
+            && self.was_keeping_house(at)
+            && self.backend().status != Status::Idle;
+        if was_begin || is_unheard || conflict && self.can_retry() {
             let mut error = Diagnostic::decode(frame.body());
             error.table = field(b't').map(|table| String::from_utf8_lossy(table).into_owned());
             return self.abort(

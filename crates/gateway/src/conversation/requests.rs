@@ -152,6 +152,7 @@ impl Conversation {
         if !is_refusing && !self.is_due_to_move()
             || !self.is_between_transactions()
             || message.is_sync()
+            || matches!(message.request, Request::Close(_))
             || self.only_resets(message)
         {
             return None;

@@ -606,3 +606,15 @@ fn a_rider_learns_how_its_unnamed_statement_was_described() {
     assert_eq!(it.client_gets(), "1 2 C ZI");
     assert_eq!(it.conversation.statements.types_if_rowless(b"").as_deref(), Some(NO_TYPES));
 }
+
+#[test]
+fn the_extension_cannot_fail_housekeeping_either() {
+    let mut it = Script::in_block();
+    it.query("DEALLOCATE a");
+    it.backend_gets();
+    it.backend_says("E25006");
+    it.fail_block();
+    assert_eq!(it.client_gets(), "C ZT");
+    it.query("COMMIT");
+    assert_eq!(it.client_gets(), "E25006 ZI");
+}
