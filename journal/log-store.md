@@ -28,7 +28,7 @@ One flush writes one frame, and the next is not begun until it returns. So a bad
 after it is a tear, and one with a frame after it is corruption. Frames carry a salt of their
 segment, so leftovers in a reused file are not mistaken for either. Damage to the very last frame
 looks like a tear; the member is a suspect after any start, so that is safe too, except for a sole
-voter, who loses that frame unawares.
+voter, who loses that frame unawares. ([Mended since](bugs/log-that-lost-its-end.md).)
 
 A log never goes on in the segment that it was opened with, and replacing entries never overwrites
 them. Otherwise frames beyond a tear could come back to life.
@@ -36,4 +36,4 @@ them. Otherwise frames beyond a tear could come back to life.
 ## Starting without reading 40 GB
 
 Each segment opens with the terms, membership entries and ballot so far, so a start reads one
-segment. The price is that damage in older ones is found only when they are read. Nothing scrubs them.
+segment. The price is that damage in older ones is found only when they are read. Nothing scrubbed them [at first](bugs/old-segments-were-never-read.md).

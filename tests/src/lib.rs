@@ -20,6 +20,7 @@
 //! `INTERLOCK_EXECUTABLE`, the tests run against another build, such as one that lacks a fix.
 
 mod defects;
+mod disks;
 mod group;
 mod load;
 mod machine;
@@ -35,6 +36,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 pub use defects::{expect_open, script_shows_bug};
+pub use disks::{LeftBehind, copy, find_in_files};
 pub use group::{Death, Group};
 pub use interlock_dev::MemberId;
 pub use interlock_member::{StallCause, State, Status};

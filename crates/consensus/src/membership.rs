@@ -35,7 +35,7 @@ pub enum Change {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogBase {
     pub index: Index,
-    pub(crate) term: Term,
+    pub term: Term,
     pub(crate) membership: (Index, Bytes),
 }
 

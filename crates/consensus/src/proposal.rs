@@ -78,6 +78,7 @@ impl Proposal {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committed {
     pub index: Index,
+    pub term: Term,
     /// `None` for an entry that only concerns consensus itself.
     pub proposal: Option<Proposal>,
     /// The members from this entry on, and its term, if it changes the membership.
@@ -108,7 +109,7 @@ impl TryFrom<&Entry> for Committed {
             Err(_) if entry.head.is_empty() => None,
             _ => return Err(MalformedEntry(entry.index)),
         };
-        Ok(Self { index: entry.index, proposal, membership })
+        Ok(Self { index: entry.index, term: entry.term, proposal, membership })
     }
 }
 

@@ -65,6 +65,8 @@ pub enum Need {
     BadCheckpoint,
     /// PostgreSQL or the replicator has failed on it, and would again if the fault is still there.
     Failed,
+    /// It holds commits that are not in the group's log.
+    Forked,
 }
 
 /// What a member's database is doing.
@@ -239,6 +241,7 @@ pub struct Recipient {
     has_failed: bool,
     /// It has tried its own database again for want of a donor.
     has_retried: bool,
+    has_forked: bool,
     searching_since: Option<Duration>,
     candidates: BTreeMap<MemberId, Candidate>,
     /// How often each donor has let this member down since it last had a database.
@@ -266,12 +269,18 @@ impl Recipient {
         self.has_failed = true;
     }
 
+    /// The database has turned out to hold commits that the log does not. It is not tried again.
+    pub fn database_forked(&mut self) {
+        self.has_forked = true;
+    }
+
     pub fn need(&self, needs_state: bool) -> Option<Need> {
         let Files { has_database, is_copy, is_sealed, .. } = self.files;
         let needs = [
             (!has_database, Need::Missing),
             (needs_state, Need::Behind),
             (is_copy && !is_sealed, Need::MayBeTorn),
+            (self.has_forked, Need::Forked),
             (!self.fits_log, Need::BadCheckpoint),
             (self.has_failed, Need::Failed),
         ];
@@ -344,7 +353,7 @@ impl Recipient {
         let helps = index >= view.base && (!view.needs_state || index > view.readable);
         let accepts = helps && self.need(view.needs_state).is_some();
         if accepts {
-            (self.files, self.has_failed, self.has_retried) = Default::default();
+            (self.files, self.has_failed, self.has_retried, self.has_forked) = Default::default();
         }
         accepts
     }

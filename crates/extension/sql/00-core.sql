@@ -14,10 +14,11 @@ CREATE SCHEMA interlock;
 GRANT USAGE ON SCHEMA interlock TO PUBLIC;
 
 -- One row, written in the same transaction as each batch. Shrinking the file would take a lock
--- that stalls the appliers.
-CREATE TABLE interlock.applied (position int8 NOT NULL) WITH (vacuum_truncate = false);
+-- that stalls the appliers. The digest names the commits up to the position.
+CREATE TABLE interlock.applied (position int8 NOT NULL, digest int8 NOT NULL)
+WITH (vacuum_truncate = false);
 
-INSERT INTO interlock.applied VALUES (0);
+INSERT INTO interlock.applied VALUES (0, 0);
 
 CREATE FUNCTION interlock.capture() RETURNS trigger
 AS 'interlock', 'interlock_capture' LANGUAGE c;

@@ -197,7 +197,7 @@ fn with_table<R>(lock: u32, use_it: impl FnOnce(Relation) -> R) -> R {
 }
 
 unsafe fn read_row(table: Relation, snapshot: Snapshot) -> (Position, Place) {
-    // SAFETY: the table is open, and its one column is a `bigint`.
+    // SAFETY: the table is open, and its first column is a `bigint`.
     unsafe {
         let snapshot = pg_sys::RegisterSnapshot(snapshot);
         let scan = pg_sys::table_beginscan_strat(table, snapshot, 0, null_mut(), true, false);
@@ -230,7 +230,7 @@ pub fn wait_for(position: Position) {
 }
 
 /// Writes the position that this applier's transaction brings. It must be its turn.
-pub fn store(position: Position) {
+pub fn store(position: Position, digest: u64) {
     let shared = shared();
     // SAFETY: the table is open. The remembered version is the live one, unless VACUUM FULL has
     // moved the row to another file.
@@ -244,8 +244,8 @@ pub fn store(position: Position) {
         // Pages are pruned by those who read them, and nobody reads this one.
         let buffer = pg_sys::ReadBuffer(table, pgrx::itemptr::item_pointer_get_both(old).0);
         pg_sys::heap_page_prune_opt(table, buffer);
-        let new =
-            pg_sys::heap_form_tuple((*table).rd_att, &mut Datum::from(position.0), &mut false);
+        let (mut values, mut nulls) = ([position.0, digest].map(Datum::from), [false; 2]);
+        let new = pg_sys::heap_form_tuple((*table).rd_att, values.as_mut_ptr(), nulls.as_mut_ptr());
         compat::update_version(table, &mut old, new);
         pg_sys::ReleaseBuffer(buffer);
         (place_of((*new).t_self), file)

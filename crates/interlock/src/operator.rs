@@ -184,6 +184,11 @@ impl Newcomer {
             Ok(self.file.client()?.add_member(id, &self.address)?)
         };
         change().inspect_err(|_| drop(std::fs::remove_file(path)))?;
+        if config.peers.seeds.is_empty()
+            && let Err(error) = setup::name_first_seed(&self.file.config, &self.address)
+        {
+            println!("Add {} to peers.seeds in this member's settings: {error}.", self.address);
+        }
         println!("Member {id} is added, and will vote once it has caught up.");
         println!("Copy {} to its machine, and run there: interlock join FILE", path.display());
         Ok(())
@@ -293,6 +298,7 @@ pub fn accept_copy(file: &ConfigFile) -> Result<()> {
 
 pub fn vouch(file: &ConfigFile) -> Result<()> {
     file.client()?.vouch()?;
-    println!("Vouched for this member and those in touch with it.");
+    println!("Vouched for this member and those in touch with it. If one of their disks is an");
+    println!("old copy, the commits that it lacks may be lost, on the members that return too.");
     Ok(())
 }

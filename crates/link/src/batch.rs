@@ -12,6 +12,8 @@ pub struct Batch<'a> {
     /// The `upto` of the batch before this one.
     pub after: Position,
     pub upto: Position,
+    /// Names the commits up to `upto`, and is stored with it.
+    pub digest: u64,
     /// Write sets that depend on nothing in an earlier batch that is still under way, in order.
     #[serde(borrow)]
     pub early: Vec<Changes<'a>>,

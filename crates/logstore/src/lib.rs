@@ -14,6 +14,7 @@ mod disk;
 mod frame;
 mod log;
 mod outline;
+mod receipt;
 mod segment;
 mod shelf;
 mod witness;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::frame::Frame;
+use crate::receipt::{Place, Receipt};
 use crate::segment::{Name, SegmentReader, preamble};
 use crate::shelf::{Catalog, SPARE, Segment, Spare};
 use crate::witness::{Mark, Witness, remove_marker};
@@ -34,6 +35,8 @@ pub enum Repair {
     TornTail,
     /// Flushed data, which may have been acknowledged. The log is now an old copy of itself.
     Corruption { segment: String },
+    /// The same, where only the receipt shows that the log once went further.
+    Shortened,
 }
 
 /// The one writer of a log. After any error it must be dropped.
@@ -44,6 +47,7 @@ pub struct Log {
     file: Box<dyn File>,
     offset: u64,
     capacity_bytes: u64,
+    flushes_receipt: bool,
 }
 
 /// A log that has just been opened, and what was found out on the way.
@@ -71,14 +75,17 @@ impl Log {
         disk: Arc<dyn Disk>,
         group: u128,
         limits: Limits,
-        evidence: Evidence,
+        mut evidence: Evidence,
         may_lose: impl FnOnce(&Outline) -> bool,
     ) -> Result<Opened, LogError> {
         let mut found = list(&*disk)?;
-        let serial = found.last().map_or(1, |last| last.name.serial + 1);
+        let (receipt, secret) =
+            (evidence.receipt.take().map(|file| Receipt { file }), evidence.secret);
+        let reached = receipt.as_ref().map(Receipt::read).unwrap_or_default();
+        let serial = found.last().map_or(0, |last| last.name.serial).max(reached.serial) + 1;
         let mut unreadable = Vec::new();
-        let (mut outline, mut repair) = loop {
-            let Some(last) = found.last() else { break (Outline::default(), None) };
+        let (mut outline, mut repair, end) = loop {
+            let Some(last) = found.last() else { break Default::default() };
             match replay(&*disk, last.name, Some(group)) {
                 Err(LogError::Corrupt { .. }) => unreadable.extend(found.pop()),
                 result => break result?,
@@ -92,6 +99,9 @@ impl Log {
         {
             return Err(LogError::Corrupt { segment: segment.clone() });
         }
+        if end < reached && !matches!(repair, Some(Repair::Corruption { .. })) {
+            repair = Some(Repair::Shortened);
+        }
 
         // A crash may have come between starting a segment and removing those that it replaces.
         let mut segments = VecDeque::new();
@@ -104,7 +114,7 @@ impl Log {
             outline.trim(first.name.after);
         }
 
-        let is_corrupt = matches!(repair, Some(Repair::Corruption { .. }));
+        let is_corrupt = matches!(repair, Some(Repair::Corruption { .. } | Repair::Shortened));
         let is_readable = |index| is_readable_after(&*disk, &segments, &outline, index);
         let (witness, continuity) =
             Witness::open(&*disk, group, &outline, is_corrupt, evidence, is_readable)?;
@@ -113,7 +123,8 @@ impl Log {
 
         let catalog = Mutex::new(Catalog { segments, ..Catalog::default() });
         let (spare, witness) = (Mutex::new(None), Mutex::new(witness));
-        let shelf = Arc::new(Shelf { disk, limits, catalog, spare, witness });
+        let receipt = Mutex::new(receipt);
+        let shelf = Arc::new(Shelf { disk, limits, catalog, spare, witness, receipt, secret });
         // Never write on in the old segment: what lies beyond a tear could come back to life.
         Ok(Opened { log: Self::start_segment(shelf, group, serial, outline)?, repair, continuity })
     }
@@ -128,6 +139,12 @@ impl Log {
 
     pub fn shelf(&self) -> &Arc<Shelf> {
         &self.shelf
+    }
+
+    /// Whether each write also flushes its receipt. That takes a second flush, and is needed where
+    /// nothing else would show that the last write is lost after a power cut.
+    pub fn set_flushes_receipt(&mut self, flushes_receipt: bool) {
+        self.flushes_receipt = flushes_receipt;
     }
 
     /// Makes the writes durable, in order, with as few flushes as their size allows.
@@ -170,7 +187,10 @@ impl Log {
                 }
             }
         }
-        self.flush(merged)
+        self.flush(merged)?;
+        let end = Place { serial: self.name.serial, offset: self.offset };
+        let receipt = self.shelf.receipt.lock();
+        Ok(receipt.as_ref().map_or(Ok(()), |it| it.write(end, self.flushes_receipt))?)
     }
 
     fn flush(&mut self, frame: Option<Frame>) -> Result<(), LogError> {
@@ -187,7 +207,7 @@ impl Log {
         }
         let next = self.shelf.witness.lock().flushed().after(&frame);
         self.shelf.witness.lock().begin(next)?;
-        let end = frame.write(&*self.file, self.offset, self.name.salt())?;
+        let end = frame.write(&*self.file, self.offset, self.name.salt(self.shelf.secret))?;
         self.file.sync()?;
         self.shelf.witness.lock().finish()?;
 
@@ -207,7 +227,9 @@ impl Log {
     fn roll(&mut self, outline: Outline) -> Result<(), LogError> {
         self.shelf.witness.lock().trim(outline.base())?;
         self.shelf.witness.lock().begin(Mark::of(&outline))?;
-        *self = Self::start_segment(self.shelf.clone(), self.group, self.name.serial + 1, outline)?;
+        let next =
+            Self::start_segment(self.shelf.clone(), self.group, self.name.serial + 1, outline)?;
+        *self = Self { flushes_receipt: self.flushes_receipt, ..next };
         Ok(self.shelf.witness.lock().finish()?)
     }
 
@@ -225,7 +247,7 @@ impl Log {
             None => Spare { file: disk.create(SPARE)?, size_bytes: 0 },
         };
         // Named only once its preamble is flushed, so a bad preamble is always corruption.
-        let preamble = preamble(group, &outline);
+        let preamble = preamble(name.salt(shelf.secret), group, &outline);
         file.write_at(&preamble, 0)?;
         file.sync()?;
         disk.rename(SPARE, &name.to_string())?;
@@ -248,7 +270,7 @@ impl Log {
 
         // The frame that crosses this line should still fit in the prepared part of the file.
         let capacity_bytes = size_bytes.max(shelf.limits.segment_bytes_min) / 64 * 63;
-        Ok(Self { group, shelf, name, file, offset, capacity_bytes })
+        Ok(Self { group, shelf, name, file, offset, capacity_bytes, flushes_receipt: false })
     }
 }
 
@@ -276,7 +298,7 @@ fn is_readable_after(
     let ends = segments.iter().skip(1).map(|next| next.name.after);
     for (segment, end) in segments.iter().zip(ends).filter(|&(_, end)| end > index) {
         match replay(disk, segment.name, None) {
-            Ok((found, _)) if found.term(end) == outline.term(end) => {}
+            Ok((found, ..)) if found.term(end) == outline.term(end) => {}
             Ok(_) | Err(LogError::Corrupt { .. }) => return Ok(false),
             Err(error) => return Err(error),
         }
@@ -290,12 +312,12 @@ fn absorb(outline: &mut Outline, frame: &Frame) {
     outline.commit = outline.commit.max(frame.commit.min(outline.last()));
 }
 
-/// The log as it stands after the intact frames of one segment.
+/// The log as it stands after the intact frames of one segment, and where they end.
 fn replay(
     disk: &dyn Disk,
     name: Name,
     group: Option<u128>,
-) -> Result<(Outline, Option<Repair>), LogError> {
+) -> Result<(Outline, Option<Repair>, Place), LogError> {
     let file = disk.open(&name.to_string())?;
     // If only the process died, the last frame may be readable and yet not flushed.
     file.sync()?;
@@ -317,5 +339,5 @@ fn replay(
     } else {
         reader.header(offset)?.map(|_| Repair::TornTail)
     };
-    Ok((outline, repair))
+    Ok((outline, repair, Place { serial: name.serial, offset }))
 }

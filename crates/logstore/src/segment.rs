@@ -1,7 +1,7 @@
 //! One file of the log: its name, its preamble, and walking its frames.
 //!
 //! ```text
-//! preamble  magic, version u32, payload bytes u32, crc u32, then the group and the outline
+//! preamble  magic, version u32, payload bytes u32, crc u32, then salt u64, the group and the outline
 //! frames    up to the first bytes that are not a frame of this segment
 //! ```
 
@@ -15,7 +15,7 @@ use crate::frame::{Frame, HEADER_BYTES, Header};
 use crate::{Disk, File, Index, LogError, Outline};
 
 const MAGIC: &[u8; 8] = b"ILOCKLOG";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const PREAMBLE_FIXED_BYTES: usize = 20;
 
 /// How much is read at once. Frames can be tiny, and a system call for each would be slow.
@@ -36,9 +36,11 @@ impl Name {
         (name.to_string() == text).then_some(name)
     }
 
-    pub fn salt(self) -> u64 {
+    /// A recycled file still holds rows that clients chose. They cannot know `secret`, so none of
+    /// those passes for a frame.
+    pub fn salt(self, secret: u64) -> u64 {
         // Spread out, so that it is neither zeros nor likely to occur in an entry.
-        (self.serial ^ self.after.rotate_left(32)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        (secret ^ self.serial ^ self.after.rotate_left(32)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 
     pub fn corrupt(self) -> LogError {
@@ -58,8 +60,8 @@ impl fmt::Display for Name {
     }
 }
 
-pub fn preamble(group: u128, outline: &Outline) -> Vec<u8> {
-    let payload = codec::encode(&(group, outline));
+pub fn preamble(salt: u64, group: u128, outline: &Outline) -> Vec<u8> {
+    let payload = codec::encode(&(salt.to_le_bytes(), group, outline));
     let mut out = MAGIC.to_vec();
     out.put_u32_le(VERSION);
     out.put_u32_le(payload.len() as u32);
@@ -70,6 +72,7 @@ pub fn preamble(group: u128, outline: &Outline) -> Vec<u8> {
 
 pub struct SegmentReader {
     name: Name,
+    salt: u64,
     file: Box<dyn File>,
     size_bytes: u64,
     window: Bytes,
@@ -79,7 +82,12 @@ pub struct SegmentReader {
 impl SegmentReader {
     pub fn new(name: Name, file: Box<dyn File>) -> Result<Self, LogError> {
         let size_bytes = file.size_bytes()?;
-        Ok(Self { name, file, size_bytes, window: Bytes::new(), window_offset: 0 })
+        let mut salt = [0; 8];
+        if size_bytes >= (PREAMBLE_FIXED_BYTES + salt.len()) as u64 {
+            file.read_at(&mut salt, PREAMBLE_FIXED_BYTES as u64)?;
+        }
+        let salt = u64::from_le_bytes(salt);
+        Ok(Self { name, salt, file, size_bytes, window: Bytes::new(), window_offset: 0 })
     }
 
     /// `None` if the file ends first.
@@ -112,8 +120,8 @@ impl SegmentReader {
         if version != VERSION {
             return Err(LogError::Version { found: version, expected: VERSION });
         }
-        match codec::decode::<(u128, Outline)>(&payload) {
-            Ok((group, outline)) if outline.last() == name.after => {
+        match codec::decode::<([u8; 8], u128, Outline)>(&payload) {
+            Ok((_, group, outline)) if outline.last() == name.after => {
                 Ok((group, outline, (fixed.len() + payload.len()) as u64))
             }
             _ => Err(name.corrupt()),
@@ -122,7 +130,7 @@ impl SegmentReader {
 
     pub fn header(&mut self, offset: u64) -> Result<Option<Header>, LogError> {
         let bytes = self.bytes(offset, HEADER_BYTES as u64)?;
-        Ok(bytes.and_then(|bytes| Header::decode(&bytes, self.name.salt())))
+        Ok(bytes.and_then(|bytes| Header::decode(&bytes, self.salt)))
     }
 
     /// The intact frame at `offset`, and where it ends.
@@ -137,7 +145,7 @@ impl SegmentReader {
     /// flushed, so this tells damage to flushed data from a write that a crash cut short.
     pub fn any_frame_after(&mut self, mut offset: u64) -> Result<bool, LogError> {
         offset += 1;
-        let salt = self.name.salt();
+        let salt = self.salt;
         while offset + HEADER_BYTES as u64 <= self.size_bytes {
             let count = WINDOW_BYTES.min(self.size_bytes - offset);
             let bytes = self.bytes(offset, count)?.unwrap_or_default();

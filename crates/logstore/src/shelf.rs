@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use crate::receipt::Receipt;
 use crate::segment::{FrameMap, Name, SegmentReader};
 use crate::witness::{Witness, write_marker};
 use crate::{Disk, Entry, File, Index, LogError, Outline};
@@ -93,6 +94,8 @@ pub struct Shelf {
     pub(crate) catalog: Mutex<Catalog>,
     pub(crate) spare: Mutex<Option<Spare>>,
     pub(crate) witness: Mutex<Witness>,
+    pub(crate) receipt: Mutex<Option<Receipt>>,
+    pub(crate) secret: u64,
 }
 
 impl Shelf {
@@ -103,6 +106,12 @@ impl Shelf {
     /// Entries up to here are gone.
     pub fn base(&self) -> Index {
         self.catalog.lock().outline.base()
+    }
+
+    /// The index of the last pinned entry that is committed.
+    pub fn committed_pin(&self) -> Option<Index> {
+        let outline = &self.catalog.lock().outline;
+        outline.pin(outline.commit).map(|pin| pin.0)
     }
 
     pub fn size_bytes(&self) -> u64 {

@@ -44,12 +44,23 @@ pub struct Evidence {
     pub state: Option<Index>,
     /// The operator promises that this disk never goes back in time, so that it needs no witness.
     pub never_rolled_back: bool,
+    /// Where the receipt is kept: on a disk, beside the state. It says how far the log has got.
+    pub receipt: Option<Box<dyn File>>,
+    /// Random, and unknown to whoever chooses what is in the entries.
+    pub secret: u64,
 }
 
 impl Evidence {
     /// For a log that no running member owns.
     pub fn none() -> Self {
-        Self { member: None, witness: None, state: Some(Index::MAX), never_rolled_back: false }
+        Self {
+            member: None,
+            witness: None,
+            state: Some(Index::MAX),
+            never_rolled_back: false,
+            receipt: None,
+            secret: 0,
+        }
     }
 }
 
@@ -139,7 +150,7 @@ impl Witness {
         evidence: Evidence,
         is_readable_after: impl FnOnce(Index) -> Result<bool, LogError>,
     ) -> Result<(Self, Continuity), LogError> {
-        let Evidence { member, witness: file, state, never_rolled_back } = evidence;
+        let Evidence { member, witness: file, state, never_rolled_back, .. } = evidence;
         let (base_max, flushed) = (outline.base(), Mark::of(outline));
         let mut record =
             Record { group, member, is_trusted: false, base_max, flushed, pending: None };

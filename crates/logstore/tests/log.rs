@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use interlock_logstore::{
-    Ballot, Directory, Entry, Index, Limits, Log, LogError, Outline, Repair, Term, Write,
+    Ballot, Continuity, Directory, Entry, Evidence, Index, Limits, Log, LogError, Opened, Outline,
+    Repair, Term, Write,
 };
 use tempfile::TempDir;
 
@@ -148,4 +149,50 @@ fn a_log_is_refused_to_another_group_and_to_a_second_process() {
     assert!(Directory::lock(dir.path()).is_err());
     let opened = Log::open(disk, 8, LIMITS, |_| true);
     assert!(matches!(opened, Err(LogError::OtherGroup { found: 7, expected: 8 })));
+}
+
+fn open_with_receipt(dir: &Path) -> Opened {
+    let mut options = fs::File::options();
+    let receipt = options.read(true).write(true).create(true).open(dir.join("receipt")).unwrap();
+    let evidence = Evidence { receipt: Some(Box::new(receipt)), secret: 0x5ec, ..Evidence::none() };
+    Log::open_with(Arc::new(Directory::lock(dir).unwrap()), 7, LIMITS, evidence, |_| true).unwrap()
+}
+
+fn last_segment(dir: &Path) -> PathBuf {
+    files(dir).into_iter().filter(|it| it.extension().is_some_and(|it| it == "log")).max().unwrap()
+}
+
+#[test]
+fn the_receipt_tells_a_lost_end_from_a_torn_write() {
+    let cut_in_half = |dir: &Path| {
+        let file = fs::File::options().write(true).open(last_segment(dir)).unwrap();
+        file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    };
+    let injuries: [&dyn Fn(&Path); 3] =
+        [&|dir| damage(dir, 60), &cut_in_half, &|dir| fs::remove_file(last_segment(dir)).unwrap()];
+    for injure in injuries {
+        let dir = TempDir::new().unwrap();
+        append(&mut open_with_receipt(dir.path()).log, 0, entries(1..=50, 1));
+        let mut opened = open_with_receipt(dir.path());
+        assert_eq!(opened.repair, None);
+        append(&mut opened.log, 0, entries(51..=60, 1));
+        drop(opened);
+        injure(dir.path());
+        let Opened { repair, continuity, .. } = open_with_receipt(dir.path());
+        assert_eq!((repair, continuity), (Some(Repair::Shortened), Continuity::Incomplete));
+    }
+}
+
+/// The bytes lie past the log's end, as those of a recycled file do.
+#[test]
+fn a_header_that_is_made_from_a_segments_name_does_not_pass_for_a_frame() {
+    let dir = TempDir::new().unwrap();
+    append(&mut open_with_receipt(dir.path()).log, 0, entries(1..=2, 1));
+    let path = last_segment(dir.path());
+    assert!(path.ends_with("0000000001-0000000000000000.log"));
+    let mut header = [0x9e37_79b9_7f4a_7c15, 1, 24 << 32].map(u64::to_le_bytes).concat();
+    header.extend([0; 4]);
+    header.extend(crc32c::crc32c(&header).to_le_bytes());
+    fs::write(&path, [fs::read(&path).unwrap(), vec![0; 100], header].concat()).unwrap();
+    assert_eq!(open_with_receipt(dir.path()).repair, None);
 }

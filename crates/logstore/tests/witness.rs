@@ -43,6 +43,7 @@ impl Machine {
             witness: Some(Box::new(witness.unwrap())),
             state: self.state,
             never_rolled_back: self.never_rolled_back,
+            ..Evidence::none()
         };
         let disk = Arc::new(Directory::lock(&self.path("log")).unwrap());
         let opened = Log::open_with(disk, 7, LIMITS, evidence, |_| true).unwrap();

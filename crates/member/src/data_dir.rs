@@ -5,6 +5,8 @@
 //! pg/           the database; whole whenever it exists
 //! incoming/     a database on its way to becoming pg/
 //! log/          the group's log, or a link to it if `log_dir` is set
+//! receipt       how far the log has been written
+//! heartbeat inventory   when PostgreSQL last ran, and on which files; see `inventory.rs`
 //! certifier/    the replicator's checkpoint
 //! lib/ etc/     the extension and PostgreSQL's settings, written at each start
 //! run/          private sockets
@@ -22,16 +24,17 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Context, Error, Result};
 use crate::postgres::Account;
 use crate::provenance::{self, Provenance};
-use crate::{Config, files};
+use crate::{Config, files, inventory};
 
 /// Raised whenever a build could misread what an earlier one stored.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 const LABEL: &str = "member.toml";
 pub const PG: &str = "pg";
 pub const INCOMING: &str = "incoming";
 pub const LOG: &str = "log";
 pub const CERTIFIER: &str = "certifier";
+pub const RECEIPT: &str = "receipt";
 pub const LIB: &str = "lib";
 pub const ETC: &str = "etc";
 pub const RUN: &str = "run";
@@ -50,7 +53,7 @@ struct Label {
     format: u32,
     group: String,
     id: MemberId,
-    /// The digest of the files of `pg` when it was last made, or its PostgreSQL shut down.
+    /// The digest of the files of `pg` when it was made, or its PostgreSQL shut down. None while it runs.
     seal: Option<String>,
     /// Tells the directory `pg` that this member ran on from a copy of it.
     provenance: Option<Provenance>,
@@ -170,12 +173,21 @@ impl DataDir {
 
     /// Whether `pg`, or any file in it, was copied or restored here since this member last ran on it.
     pub fn database_is_a_copy(&self) -> Result<bool> {
-        match self.label()?.and_then(|label| label.provenance) {
-            Some(then) if self.has_database() => {
-                Ok(!Provenance::of(&self.path(PG))?.continues(&then))
-            }
-            _ => Ok(self.has_database()),
+        let label = self.label()?.filter(|_| self.has_database());
+        let Some(Label { provenance: Some(then), seal, .. }) = label else {
+            return Ok(self.has_database());
+        };
+        let now = Provenance::of(&self.path(PG))?;
+        let is_untouched = now.is_untouched(&then)
+            || now.is_in_place(&then) && inventory::is_none_older(&self.root)?;
+        if !is_untouched || seal.is_some() && self.database_is_sealed()? {
+            return Ok(!is_untouched);
         }
+        // A broken seal alone shows nothing: a power cut changes files that PostgreSQL never flushes.
+        let written = inventory::written_since(&self.root, seal.is_some())?;
+        let warn =
+            |path: &PathBuf| tracing::warn!("{path:?} was written after PostgreSQL had ended");
+        Ok(written.inspect(warn).is_some())
     }
 
     /// Whether every file of `pg` is as it was at the last shutdown.
@@ -183,23 +195,29 @@ impl DataDir {
         Ok(self.label()?.and_then(|label| label.seal) == Some(provenance::seal(&self.path(PG))?))
     }
 
+    /// Call it before PostgreSQL starts. It breaks the seal.
     pub fn accept_database(&self) -> Result<()> {
-        let seal = self.label()?.and_then(|label| label.seal);
-        self.write_label(seal, Some(Provenance::mark(&self.path(PG))?))
+        inventory::beat_durably(&self.root)?;
+        self.write_label(None, Some(Provenance::of(&self.path(PG))?))
     }
 
     /// Call it once PostgreSQL has shut down. A copy that is taken from now on will be used.
     pub fn seal_database(&self) -> Result<()> {
+        inventory::beat_durably(&self.root)?;
+        inventory::take(&self.root);
         let provenance = self.label()?.and_then(|label| label.provenance);
         self.write_label(Some(provenance::seal(&self.path(PG))?), provenance)
     }
 
     /// Makes the flushed directory `incoming` the database.
     pub fn promote_incoming(&self) -> Result<()> {
+        inventory::beat_durably(&self.root)?;
         let incoming = self.path(INCOMING);
-        let provenance = Provenance::mark(&incoming)?;
+        let provenance = Provenance::of(&incoming)?;
         self.write_label(Some(provenance::seal(&incoming)?), Some(provenance))?;
-        files::rename(&incoming, &self.path(PG))
+        files::rename(&incoming, &self.path(PG))?;
+        inventory::take(&self.root);
+        Ok(())
     }
 
     /// Makes the database, if there is one, the directory `incoming`, which nothing trusts.
@@ -329,6 +347,49 @@ mod tests {
         for log_dir in [config.log_dir.take(), None] {
             let dir = DataDir::claim(&Config { log_dir, ..config.clone() }).unwrap();
             assert!(dir.path(LOG).join("segment").exists());
+        }
+    }
+
+    #[test]
+    fn files_that_a_tool_put_back_are_told_from_those_that_postgres_wrote() {
+        const CHOWN: &str = "chown -R --reference=pg pg";
+        // `rsync` skips what is unchanged, and renames the rest into place, unless told `--inplace`.
+        let rsync = |file| format!("cp -p copy/pg/{file} new; mv new pg/{file}");
+        let cases = [
+            ("mv pg/pg_wal/01 pg/pg_wal/02; echo > pg/base/2; touch heartbeat".to_owned(), false),
+            (CHOWN.into(), false),
+            ("chmod -R o-w .".into(), false),
+            ("cp -aT copy/pg pg".into(), true),
+            ("cp -rT copy/pg pg".into(), true),
+            ("cp -p copy/pg/base/1 pg/base".into(), true),
+            ("touch -d '-1 hour' heartbeat; cp copy/pg/base/1 pg/base".into(), true),
+            (rsync("base/1"), true),
+            (rsync("pg_wal/01"), true),
+            (format!("{}; {CHOWN}", rsync("base/1")), true),
+            (format!("cp -aT copy/pg pg; {CHOWN}"), true),
+            (format!("cp -aT copy .; {CHOWN}"), true),
+            (format!("rm -r pg; mv copy/pg pg; {CHOWN}"), true),
+        ];
+        for (script, is_copy) in cases {
+            let place = tempfile::tempdir().unwrap();
+            let dir = DataDir::claim(&member(1, "a", place.path())).unwrap();
+            let run = |script: &str| {
+                let mut shell = std::process::Command::new("sh");
+                let status = shell.args(["-ec", script]).current_dir(place.path()).status();
+                assert!(status.unwrap().success(), "{script}");
+            };
+            run("mkdir -p pg/base pg/global pg/pg_wal copy");
+            run("cd pg; touch PG_VERSION base/1 global/pg_control pg_wal/01");
+            dir.accept_database().unwrap();
+            inventory::take(&dir.root);
+            run("cp -a pg inventory heartbeat copy; sleep 0.15; echo > pg/base/1");
+            inventory::take(&dir.root);
+            inventory::beat_durably(&dir.root).unwrap();
+            run(&script);
+            // Without times of birth, less can be told.
+            if provenance::birth(&place.path().metadata().unwrap()).is_some() {
+                assert_eq!(dir.database_is_a_copy().unwrap(), is_copy, "{script}");
+            }
         }
     }
 

@@ -15,6 +15,7 @@ mod error;
 mod extensions;
 mod files;
 mod http;
+mod inventory;
 mod locales;
 mod margin;
 mod member;

@@ -3,12 +3,12 @@
 //!
 //! The contents cannot show either: PostgreSQL recovers from a torn copy without complaint. The times
 //! of the files can, since no tool can set a `ctime` or a time of birth. A snapshot of the file
-//! system keeps them all, and is as good as a crash.
+//! system keeps them all, and is as good as a crash. What these times leave open, `inventory.rs` settles.
 
 use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -16,9 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Context, Result};
 use crate::files;
-
-/// A symbolic link, which no tool can write over, only replace. Its name keeps it out of base backups.
-const LINK: &str = "pgsql_tmp_interlock_link";
 
 /// A write sets `mtime` and `ctime` together, though perhaps not from one reading of the clock.
 const SLACK_NANOS: i64 = 100_000_000;
@@ -33,8 +30,6 @@ pub struct Provenance {
     last_touch: i64,
     /// The latest time of birth that lies after its file's `mtime`.
     last_replacement: i64,
-    /// The time of birth and the `ctime` of [`LINK`].
-    link: Option<(i64, i64)>,
 }
 
 impl Provenance {
@@ -44,9 +39,7 @@ impl Provenance {
         for (path, file) in list(database)? {
             let (mtime, ctime, birth) = (mtime(&file), ctime(&file), birth(&file));
             let is_late = |time: &i64| *time > mtime.saturating_add(SLACK_NANOS);
-            if path == Path::new(LINK) && file.is_symlink() {
-                found.link = birth.map(|birth| (birth, ctime));
-            } else if path == Path::new("PG_VERSION") {
+            if path == Path::new("PG_VERSION") {
                 found.version_file = (mtime, ctime);
             } else if file.is_file() {
                 let touch = Some(ctime).filter(|ctime| is_late(ctime) && is_never_renamed(&path));
@@ -58,28 +51,17 @@ impl Provenance {
         Ok(found)
     }
 
-    /// What to remember of a database that this member is about to run on.
-    pub fn mark(database: &Path) -> Result<Self> {
-        let link = database.join(LINK);
-        if !link.is_symlink() {
-            // Without it, a change of owner only passes for a copy.
-            let _ = files::remove(&link).map(|()| symlink("PG_VERSION", &link));
-            files::sync(database)?;
-        }
-        Self::of(database)
+    /// Whether no tool has done anything to the files since they were as `then`.
+    pub fn is_untouched(&self, then: &Self) -> bool {
+        self.version_file == then.version_file
+            && self.last_touch <= then.last_touch
+            && self.is_in_place(then)
     }
 
-    /// Whether nothing but PostgreSQL has written to the files since they were marked as `then`.
-    pub fn continues(&self, then: &Self) -> bool {
-        let is_untouched =
-            self.version_file == then.version_file && self.last_touch <= then.last_touch;
-        // `chown -R` touches every file too, but is alone in touching the link without replacing it.
-        let has_new_owner = self.version_file.0 == then.version_file.0
-            && self
-                .link
-                .zip(then.link)
-                .is_some_and(|(now, then)| now.0 == then.0 && now.1 != then.1);
-        (is_untouched || has_new_owner) && self.last_replacement <= then.last_replacement
+    /// Whether they are still the same files, as they are after `chown -R` or `chmod -R`, but also
+    /// after a tool has written over them and kept their times.
+    pub fn is_in_place(&self, then: &Self) -> bool {
+        self.version_file.0 == then.version_file.0 && self.last_replacement <= then.last_replacement
     }
 }
 
@@ -112,7 +94,7 @@ fn is_never_renamed(path: &Path) -> bool {
     is_data && (name == b"pg_control" || name.first().is_some_and(u8::is_ascii_digit))
 }
 
-fn mtime(file: &Metadata) -> i64 {
+pub fn mtime(file: &Metadata) -> i64 {
     file.mtime().saturating_mul(1_000_000_000).saturating_add(file.mtime_nsec())
 }
 
@@ -121,7 +103,7 @@ fn ctime(file: &Metadata) -> i64 {
 }
 
 /// Some file systems keep none.
-fn birth(file: &Metadata) -> Option<i64> {
+pub fn birth(file: &Metadata) -> Option<i64> {
     file.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_nanos().try_into().ok()
 }
 
@@ -130,8 +112,6 @@ mod tests {
     use std::process::Command;
 
     use super::*;
-
-    const CHOWN: &str = "chown -R --reference=pg pg";
 
     fn run(place: &Path, script: &str) {
         let status = Command::new("sh").args(["-ec", script]).current_dir(place).status();
@@ -142,34 +122,6 @@ mod tests {
         let place = tempfile::tempdir().unwrap();
         run(place.path(), "mkdir -p pg/base pg/pg_wal; touch pg/PG_VERSION pg/base/1 pg/pg_wal/01");
         place
-    }
-
-    #[test]
-    fn files_that_a_tool_put_back_are_told_from_those_that_postgres_wrote() {
-        // `rsync` skips what is unchanged, and renames the rest into place, unless told `--inplace`.
-        let rsync = |file| format!("cp -p copy/{file} new; mv new pg/{file}");
-        let cases = [
-            ("mv pg/pg_wal/01 pg/pg_wal/02; echo > pg/base/2".to_owned(), true),
-            (CHOWN.into(), true),
-            ("cp -aT copy pg".into(), false),
-            ("cp -rT copy pg".into(), false),
-            ("cp -p copy/base/1 pg/base".into(), false),
-            (rsync("base/1"), false),
-            (rsync("pg_wal/01"), false),
-            (format!("{}; {CHOWN}", rsync("base/1")), false),
-            (format!("cp -aT copy pg; {CHOWN}"), false),
-            (format!("rm -r pg; mv copy pg; {CHOWN}"), false),
-        ];
-        for (script, continues) in cases {
-            let place = database();
-            let pg = place.path().join("pg");
-            let then = Provenance::mark(&pg).unwrap();
-            run(place.path(), &format!("cp -a pg copy; sleep 0.15; echo > pg/base/1; {script}"));
-            // Without times of birth, less can be told.
-            if then.link.is_some() {
-                assert_eq!(Provenance::of(&pg).unwrap().continues(&then), continues, "{script}");
-            }
-        }
     }
 
     #[test]

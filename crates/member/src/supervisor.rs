@@ -18,7 +18,7 @@ use crate::data_dir::PG;
 use crate::error::{Error, Result, failed, is_out_of_space, may_pass};
 use crate::files::in_background;
 use crate::member::Member;
-use crate::postgres::{Cause, Server, space_checkpoints, watch_for_hang};
+use crate::postgres::{Cause, Server, space_checkpoints, wal, watch_for_hang};
 use crate::relapses::{Relapses, STEADY_AFTER};
 use crate::{State, stop_hazard, transfer, visit, wiring};
 
@@ -256,7 +256,12 @@ impl Supervisor {
             cause = server.ended() => postgres_trouble("PostgreSQL crashed", cause),
             hang = watch_for_hang(&member.postgres, silent) => Trouble::Passing(hang),
             never = space_checkpoints(&member.postgres, &member.config) => match never {},
+            never = wal::note_flushes(&member.postgres) => match never {},
             failure = replicating => match failure {
+                Ok(failure @ Failure::Forked(_)) => {
+                    member.recipient.lock().database_forked();
+                    Trouble::Database(failure.to_string())
+                }
                 Ok(failure) => replicator_trouble(&failure),
                 Err(Error::Unsound(reason)) => Trouble::Doubtful(reason),
                 Err(error) => Trouble::Passing(error.to_string()),

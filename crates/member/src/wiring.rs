@@ -11,7 +11,7 @@ use interlock_writeset::Spool;
 use nix::sys::resource::{Resource, getrlimit};
 
 use crate::config::{Config, Sizing};
-use crate::data_dir::{CERTIFIER, LOG, PG};
+use crate::data_dir::{CERTIFIER, LOG, PG, RECEIPT};
 use crate::error::Result;
 use crate::member::Member;
 use crate::postgres::{PORT, Postgres};
@@ -44,6 +44,7 @@ pub fn peer(member: &Member, files: Files) -> Result<PeerConfig> {
         holds_state: false,
         disk_trust: DiskTrust {
             witness_file: Some(config.witness_file()),
+            receipt_file: Some(dir.path(RECEIPT)),
             // Without a database, nothing would show that the log is a copy.
             never_rolled_back: config.replication.disk_never_rolled_back && files.has_database,
             state: files.own_checkpoint(),

@@ -24,6 +24,8 @@ impl fmt::Display for GroupId {
 pub struct DiskTrust {
     /// A file on a tmpfs, the same at every start, that records where the log stands.
     pub witness_file: Option<PathBuf>,
+    /// A file beside the state, which records how far the log has been written.
+    pub receipt_file: Option<PathBuf>,
     /// The operator promises that the disk never goes back in time, so it needs no witness.
     pub never_rolled_back: bool,
     /// The member's state needs the entries after this one. `None` if that state is missing, damaged
@@ -33,7 +35,12 @@ pub struct DiskTrust {
 
 impl Default for DiskTrust {
     fn default() -> Self {
-        Self { witness_file: None, never_rolled_back: false, state: Some(Index::MAX) }
+        Self {
+            witness_file: None,
+            receipt_file: None,
+            never_rolled_back: false,
+            state: Some(Index::MAX),
+        }
     }
 }
 

@@ -161,6 +161,11 @@ impl Driver {
             self.shared.network.set_membership(&self.membership);
         }
 
+        if status.has_forked {
+            self.shared.storage.abandon();
+            let reason = "the group has gone on without some of the commits in this member's log";
+            self.shared.fail(format!("{reason}, which is set aside"));
+        }
         self.status = status;
         self.shared.network.tend_links();
         self.publish_status();

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use interlock_consensus::{InstallError, MalformedEntry};
+use interlock_consensus::{InstallError, MalformedEntry, VouchError};
 use interlock_logstore::LogError;
 use interlock_writeset::MemberId;
 
@@ -15,6 +15,8 @@ pub enum PeerError {
     Entry(#[from] MalformedEntry),
     #[error(transparent)]
     Install(#[from] InstallError),
+    #[error(transparent)]
+    Vouch(#[from] VouchError),
     #[error("could not listen for members on {0}: {1}")]
     Listen(SocketAddr, io::Error),
     #[error("could not start a thread: {0}")]

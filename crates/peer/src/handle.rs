@@ -67,6 +67,9 @@ impl Peer {
         let mut node =
             Node::new(config.id, incarnation, outline, storage.continuity, config.timing);
         node.set_holds_state(config.holds_state);
+        if !config.seeds.is_empty() && !config.disk_trust.never_rolled_back {
+            node.set_knows_of_others();
+        }
         survivors.iter().for_each(|survivors| node.recover(survivors.clone()));
 
         let runtime = runtime::Builder::new_current_thread()
@@ -92,6 +95,7 @@ impl Peer {
         let driver = runtime.spawn(driver.run(inbound));
         runtime.spawn(network.clone().accept(listener));
         runtime.spawn(network.consult(config.seeds, shared.status.subscribe()));
+        runtime.spawn(storage::scrub_log(shared.clone()));
         let vigil = Vigil::default();
         runtime.spawn(vigil.keep());
 
@@ -296,7 +300,7 @@ impl Peer {
 
     /// An operator says that neither this disk nor that of any member in touch is an old copy.
     pub async fn vouch(&self) -> Result<(), PeerError> {
-        self.call(Node::vouch).await
+        Ok(self.call(Node::vouch).await??)
     }
 
     /// Silently drops whatever arrives from `members`, in place of those blocked before. For

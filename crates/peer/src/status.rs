@@ -88,6 +88,11 @@ impl PeerStatus {
 }
 
 fn describe(waiting: &Waiting, recovering: bool) -> String {
+    if *waiting == Waiting::Alone {
+        return "word from other members, because this disk may date from before they joined; if \
+                there are none, run `interlock vouch`"
+            .into();
+    }
     let (Waiting::Majority { absent }
     | Waiting::Everyone { absent }
     | Waiting::Data { absent, .. }

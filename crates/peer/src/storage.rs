@@ -1,14 +1,16 @@
 //! The threads that touch the disk, and what is done about damage.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use interlock_consensus::Membership;
 use interlock_logstore::{
-    Continuity, Directory, Entry, Evidence, Limits, Log, LogError, Opened, Repair, Shelf, Write,
+    Continuity, Directory, Entry, Evidence, File, Limits, Log, LogError, Opened, Repair, Shelf,
+    Write,
 };
 use interlock_writeset::MemberId;
 use parking_lot::{Condvar, Mutex};
@@ -20,6 +22,11 @@ use crate::{Index, PeerConfig, offline, witness};
 
 /// The upkeep thread is woken each time this much has been written.
 const UPKEEP_EVERY_BYTES: usize = 256 << 10;
+
+/// Old entries are read back at this pace, which gets through 80 GB in a day.
+const SCRUB_BYTES: usize = 1 << 20;
+const SCRUB_EVERY: Duration = Duration::from_secs(1);
+const SCRUB_REST: Duration = Duration::from_secs(10);
 
 /// Hands whatever has gathered to one thread, all at once.
 pub struct Mailbox<T> {
@@ -62,6 +69,8 @@ pub struct Storage {
     released: AtomicU64,
     /// An entry that is still needed and cannot be read.
     damaged: Mutex<Option<Index>>,
+    is_abandoned: AtomicBool,
+    never_rolled_back: bool,
     pub flushes: AtomicU64,
     pub flush_micros: AtomicU64,
 }
@@ -82,6 +91,8 @@ impl Storage {
                 .map(|it| Box::new(it) as _),
             state: config.disk_trust.state,
             never_rolled_back: config.disk_trust.never_rolled_back,
+            receipt: config.disk_trust.receipt_file.as_deref().map(open_receipt).transpose()?,
+            secret: rand::random(),
         };
         let Opened { log, repair, continuity } =
             Log::open_with(directory.clone(), config.group.0, limits, evidence, has_others)?;
@@ -95,6 +106,10 @@ impl Storage {
                 "log segment \"{segment}\" is corrupt; what follows entry {last} will be fetched \
                  from the other members"
             ),
+            Some(Repair::Shortened) => tracing::warn!(
+                "the log has lost its end; what follows entry {last} will be fetched from the \
+                 other members"
+            ),
             None => {}
         }
         let storage = Self {
@@ -106,6 +121,8 @@ impl Storage {
             upkeep: Mailbox::new(),
             released: AtomicU64::new(0),
             damaged: Mutex::new(None),
+            is_abandoned: AtomicBool::new(false),
+            never_rolled_back: config.disk_trust.never_rolled_back,
             flushes: AtomicU64::new(0),
             flush_micros: AtomicU64::new(0),
         };
@@ -135,6 +152,16 @@ impl Storage {
         Ok(())
     }
 
+    /// Whether the log would pass for current after a reboot, with nobody to show what it lacks.
+    fn answers_for_itself(&self) -> bool {
+        self.never_rolled_back || Membership::committed_in(&self.shelf.outline()).voters.len() == 1
+    }
+
+    /// The next start is to find an empty log.
+    pub fn abandon(&self) {
+        self.is_abandoned.store(true, Relaxed);
+    }
+
     pub fn close(&self) {
         self.writes.close();
         self.upkeep.close();
@@ -143,7 +170,8 @@ impl Storage {
     /// Once nothing writes any more: leaves a log that the next start can heal, and unlocks it.
     pub fn finish(&self) {
         let has_others = Membership::committed_in(&self.shelf.outline()).voters.len() > 1;
-        if let Some(index) = self.damaged.lock().filter(|_| has_others)
+        let abandoned = self.is_abandoned.load(Relaxed).then_some(0);
+        if let Some(index) = abandoned.or(self.damaged.lock().filter(|_| has_others))
             && let Err(error) = self.shelf.abandon_from(index)
         {
             tracing::error!("could not set the damaged part of the log aside: {error}");
@@ -159,6 +187,13 @@ fn open_witness(config: &PeerConfig) -> io::Result<Option<fs::File>> {
     witness::open(path).map_err(explain)
 }
 
+fn open_receipt(path: &Path) -> io::Result<Box<dyn File>> {
+    let file =
+        fs::File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    path.parent().map(|dir| fs::File::open(dir)?.sync_all()).transpose()?;
+    Ok(Box::new(file))
+}
+
 /// The flushing thread. A failed flush is never tried again: the kernel may have dropped the data
 /// and would report success the second time.
 pub fn write_log(
@@ -169,7 +204,11 @@ pub fn write_log(
 ) {
     let storage = &shared.storage;
     let mut bytes = 0;
+    let mut pin = None;
     while let Some(writes) = storage.writes.take() {
+        if std::mem::replace(&mut pin, storage.shelf.committed_pin()) != pin {
+            log.set_flushes_receipt(storage.answers_for_itself());
+        }
         for write in &writes {
             if let Write::Append { entries, .. } = write {
                 bytes += entries.iter().map(Entry::weight_bytes).sum::<usize>();
@@ -206,6 +245,24 @@ pub fn tend_log(shared: &Shared) {
     while storage.upkeep.take().is_some() {
         if let Err(error) = tend() {
             return shared.fail(error.to_string());
+        }
+    }
+}
+
+/// Reads released entries back, so that damage is found before another member depends on them.
+pub async fn scrub_log(shared: Arc<Shared>) {
+    let mut next = Index::MAX;
+    loop {
+        if next > shared.storage.released.load(Relaxed) {
+            tokio::time::sleep(SCRUB_REST).await;
+            next = 0;
+        }
+        next = next.max(shared.storage.shelf.base() + 1);
+        if next <= shared.storage.released.load(Relaxed) {
+            let shared = shared.clone();
+            let read = tokio::task::spawn_blocking(move || read_log(&shared, next, SCRUB_BYTES));
+            next += read.await.ok().and_then(Result::ok).map_or(0, |it| it.len() as Index);
+            tokio::time::sleep(SCRUB_EVERY).await;
         }
     }
 }

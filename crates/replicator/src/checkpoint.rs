@@ -21,7 +21,7 @@ use crate::shared::Shared;
 const FILE_NAME: &str = "checkpoint";
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 8] = *b"ILCERT\0\x02";
+const MAGIC: [u8; 8] = *b"ILCERT\0\x03";
 
 /// How often to look whether enough log has been read for another checkpoint.
 const POLL: Duration = Duration::from_millis(500);

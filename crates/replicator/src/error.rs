@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use interlock_writeset::Position;
+
 use crate::{JobError, Standing};
 
 /// Why a replicator stopped.
@@ -16,6 +18,12 @@ pub enum Failure {
     /// This member's copy cannot follow the log. Only another member's state can mend it.
     #[error("this member's data cannot follow the log: {0}")]
     Damaged(String),
+    /// PostgreSQL holds commits up to this position that are not the log's.
+    #[error(
+        "the database holds commits, up to position {0}, that the group's log does not; if no \
+         member has another, found a new group on this one"
+    )]
+    Forked(Position),
     /// The log could not be read from where this member's copy stands.
     #[error("could not read the log: {0}")]
     Log(String),

@@ -6,6 +6,7 @@ use interlock_link::LockRelease;
 use interlock_peer::{Committed, Index, Repeats};
 use interlock_writeset::{MemberId, Position, Registration, Verdict, WriteSet, codec};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::apply::{Task, Work, confirmation_of};
 use crate::command::{Caller, Command, Reply};
@@ -21,6 +22,9 @@ pub struct Ledger {
     /// The last position that PostgreSQL had to store. A PostgreSQL that is behind it is missing
     /// commits that reading on from `index` would not bring back.
     pub stored: Position,
+    /// Names the commits up to `stored`. PostgreSQL keeps it with its position, which alone would
+    /// not show that the two went the same way there.
+    pub digest: u64,
     pub certifier: Certifier,
     pub lineage: Lineage,
     pub jobs: Board,
@@ -77,10 +81,18 @@ impl Ledger {
             let caller = Caller { incarnation: proposal.incarnation, ticket };
             // No snapshot is the worse for missing a pulse, and no database.
             let is_pulse = command == Command::Pulse;
-            let effect = self.decide(proposal.member, caller, command, bytes)?;
+            let mut effect = self.decide(proposal.member, caller, command, bytes)?;
             let position = self.certifier.position();
-            if matches!(effect.task, Some(Task::Apply(_))) && !is_pulse {
-                self.stored = position;
+            if let Some(Task::Apply(work)) = &mut effect.task {
+                if !is_pulse {
+                    // An incarnation is random, so with these it names one command for ever.
+                    let name = [position.0, proposal.incarnation, proposal.sequence];
+                    let name = name.map(u64::to_le_bytes);
+                    // One bit less, because PostgreSQL's integers are signed.
+                    self.digest = xxh3_64_with_seed(name.as_flattened(), self.digest) >> 1;
+                    self.stored = position;
+                }
+                work.digest = self.digest;
             }
             each(Step { position, caller, effect });
         }
@@ -114,7 +126,7 @@ impl Ledger {
                         write_set: bytes.slice_ref(encoded),
                         depends_on: certified.depends_on,
                         alone: set.alone,
-                        job: None,
+                        ..Work::default()
                     })
                 });
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use interlock_peer::Committed;
+use interlock_peer::{Committed, TERMS_SKIPPED_AFTER_LOSS};
 use interlock_writeset::{MemberId, Timeline, codec};
 use serde::{Deserialize, Serialize};
 
@@ -11,17 +11,23 @@ use serde::{Deserialize, Serialize};
 pub struct Lineage {
     pub timeline: Timeline,
     expelled: BTreeSet<MemberId>,
+    /// That of the last entry read.
+    pub term: u64,
 }
 
 impl Lineage {
     /// The lineage of the empty log of the group with this id.
     pub fn of_group(group: u128) -> Self {
-        Self { timeline: Timeline::of_group(group), expelled: BTreeSet::new() }
+        Self { timeline: Timeline::of_group(group), ..Self::default() }
     }
 
     /// Starts a new timeline if `entry` is a forced recovery, which is the only thing that expels
-    /// members. They may have committed entries that this log will never hold.
+    /// members. They may have committed entries that this log will never hold. So may any, if an
+    /// operator has vouched for a log that had lost data.
     pub fn read(&mut self, entry: &Committed) {
+        if entry.term >= std::mem::replace(&mut self.term, entry.term) + TERMS_SKIPPED_AFTER_LOSS {
+            self.timeline = self.timeline.branch(&codec::encode(&(entry.index, entry.term)));
+        }
         let Some((term, membership)) = &entry.membership else { return };
         if !membership.expelled.is_subset(&self.expelled) {
             self.timeline = self.timeline.branch(&codec::encode(&(entry.index, term, membership)));

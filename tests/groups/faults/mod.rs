@@ -1,7 +1,9 @@
 //! The promises hold while members die, forget, come and go.
 
+mod damaged_databases;
 mod failing_disks;
 mod failover;
+mod forks;
 mod membership;
 mod old_disks;
 mod recovery;

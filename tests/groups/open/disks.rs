@@ -1,1 +1,86 @@
 //! Open bugs: disks.
+
+use interlock_tests::{Group, MemberId, eventually, expect_open, wait_until};
+
+fn railway(members: u64) -> Group {
+    let group = Group::start(members);
+    group.run("CREATE TABLE booking (seat int PRIMARY KEY)");
+    group.assert_identical();
+    group
+}
+
+#[test]
+fn one_dead_server_keeps_sales_stopped_after_a_power_cut() {
+    let group = railway(3);
+    group.members().into_iter().for_each(|id| group.cut_power(id));
+    [1, 2].into_iter().for_each(|id| group.restart(id));
+    let resumes = group.is_online_before_saying(1, "all members (no word from 3)");
+    expect_open("one-dead-server-after-a-power-cut", !resumes);
+}
+
+/// Member 2 goes back to before a sale that only it and member 1 have, and member 1 is down.
+/// Returns the sale's name.
+fn forget_a_sale(group: &Group, go_back: fn(&Group, &interlock_tests::LeftBehind)) -> String {
+    wait_until("they count", || !group.status(2).suspect && !group.status(3).suspect);
+    let left = group.leave_disk_behind(2);
+    group.restart(2);
+    group.wait_online(&[1, 2, 3]);
+    wait_until("it counts again", || !group.status(2).suspect);
+    group.kill(3);
+    wait_until("the others go on", || {
+        [1, 2].iter().all(|&id| group.status(id).leader_id.is_some_and(|it| it != MemberId(3)))
+    });
+    let session = group.synchronized(1);
+    let name =
+        session.value("BEGIN; INSERT INTO booking VALUES (1); SELECT interlock.transaction_id()");
+    session.run("COMMIT");
+    group.kill(1);
+    go_back(group, &left);
+    [2, 3].into_iter().for_each(|id| group.restart(id));
+    name
+}
+
+#[test]
+fn a_machine_that_goes_back_with_its_memory_loses_a_sale() {
+    let group = railway(3);
+    forget_a_sale(&group, Group::go_back_with_memory_to);
+    let is_lost = group.is_online_before_saying(3, "all members (no word from 1)")
+        && group.synchronized(3).number("SELECT count(*) FROM booking") == 0;
+    expect_open("machine-goes-back-with-its-memory", is_lost);
+}
+
+#[test]
+fn a_commit_that_a_wrong_vouch_lost_is_called_aborted() {
+    let group = railway(3);
+    let name = forget_a_sale(&group, Group::go_back_to);
+    assert!(!group.is_online_before_saying(2, "interlock vouch"));
+    group.operate(2, &["vouch"]).succeeds();
+    let ask = format!("SELECT interlock.outcome('{name}')");
+    // Until the log has passed the name's birth, the group knows that it cannot know.
+    let session = group.synchronized(3);
+    (2..50).for_each(|seat| drop(session.run(&format!("INSERT INTO booking VALUES ({seat})"))));
+    let outcome = eventually(|| group.session(3).try_run(&ask));
+    expect_open("outcome-of-a-commit-that-was-given-up", outcome == ["aborted"]);
+}
+
+/// The settings go back with the disk, as in a snapshot of the whole machine.
+#[test]
+fn a_founder_that_goes_back_with_its_settings_serves_alone() {
+    let group = railway(1);
+    let left = group.leave_disk_behind(1);
+    group.restart(1);
+    if !group.is_online_before_saying(1, "vouch") {
+        group.operate(1, &["vouch"]).succeeds();
+    }
+    group.wait_online(&[1]);
+    group.dev().add_member().unwrap();
+    wait_until("it votes", || group.status(2).voters.contains(&MemberId(2)));
+    group.synchronized(2).run("INSERT INTO booking VALUES (1)");
+    group.kill(2);
+    group.go_back_to(&left);
+    group.dev().set(MemberId(1), &"peers.seeds=[]".parse().unwrap()).unwrap();
+    group.restart(1);
+    let is_lost = group.is_online_before_saying(1, "vouch")
+        && group.synchronized(1).number("SELECT count(*) FROM booking") == 0;
+    expect_open("founder-goes-back-with-its-settings", is_lost);
+}

@@ -88,6 +88,13 @@ fn a_lone_survivor_goes_on_only_when_told_to() {
 }
 
 #[test]
+fn the_founders_settings_name_the_first_member_that_joins() {
+    let ([founder, second], _) = set_up();
+    let settings = std::fs::read_to_string(founder.path("interlock.toml")).unwrap();
+    assert!(settings.contains(&format!("seeds = [\"{}\"]", second.peer_address())), "{settings}");
+}
+
+#[test]
 fn restarted_members_wait_for_the_missing_one_until_they_are_vouched_for() {
     let group = Group::start(3);
     group.run("CREATE TABLE seat (id int)");

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 
@@ -19,7 +20,18 @@ pub fn put_back(data_dir: &Path) -> Result<()> {
 
 /// Leaves the telltales alone, so the member goes on from the old database as after a crash.
 pub fn roll_back(data_dir: &Path) -> Result<()> {
-    restore(data_dir, &copy_of(data_dir), &TELLTALES.map(|name| data_dir.join(name)))
+    restore(data_dir, &copy_of(data_dir), &TELLTALES.map(|name| data_dir.join(name)))?;
+    // In a snapshot the seal would fit the files, and none would be newer than the heartbeat.
+    let label = fs::read_to_string(data_dir.join(TELLTALES[0]))?;
+    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?.as_nanos();
+    let fit = |line: &str| match line.split(' ').next() {
+        Some("seal") => String::new(),
+        // On a busy machine `cp` may set a file's owner long after it has written it.
+        Some("last_touch") => format!("last_touch = {now}\n"),
+        _ => format!("{line}\n"),
+    };
+    fs::write(data_dir.join(TELLTALES[0]), label.lines().map(fit).collect::<String>())?;
+    Ok(fs::write(data_dir.join("heartbeat"), "")?)
 }
 
 fn copy_of(data_dir: &Path) -> PathBuf {

@@ -9,10 +9,10 @@ use interlock_writeset::MemberId;
 use raft::StateRole;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
-use super::Node;
+use super::{Node, TERMS_SKIPPED_AFTER_LOSS, Waiting};
 use crate::store::Store;
 use crate::transfer::View;
-use crate::{Body, Change, Index, LogBase, Membership, Trust};
+use crate::{Body, Change, Index, LogBase, Membership, Term, Trust};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InstallError {
@@ -20,6 +20,27 @@ pub enum InstallError {
     TooOld { state: Index, base: Index },
     #[error("the state does not come from this group's log")]
     Foreign,
+}
+
+/// Why vouching cannot make the group resume.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VouchError {
+    #[error(
+        "this member's disk is empty; vouch on one that has data, or if a majority has none, run \
+         `interlock recover` there"
+    )]
+    Empty,
+    #[error(
+        "a majority has empty disks, so commits may be lost with them, and only `interlock \
+         recover` goes on without those"
+    )]
+    MajorityEmpty,
+    /// The order stands, and others may complete it.
+    #[error(
+        "this member now counts, but too few with sound disks are in touch; start the others, or \
+         if they are gone for good, run `interlock recover`"
+    )]
+    TooFew,
 }
 
 impl Node {
@@ -41,19 +62,40 @@ impl Node {
     }
 
     /// An operator says that neither this disk nor that of any member in touch is an old copy.
-    pub fn vouch(&mut self) {
-        if matches!(self.trust(), Trust::Incomplete | Trust::Suspect) {
-            self.become_trusted();
+    pub fn vouch(&mut self) -> Result<(), VouchError> {
+        let has_quorum = self.status().has_quorum;
+        match self.trust() {
+            Trust::Blank => return Err(VouchError::Empty),
+            _ if !has_quorum && matches!(self.waiting(), Waiting::Recovery { .. }) => {
+                return Err(VouchError::MajorityEmpty);
+            }
+            Trust::Incomplete => self.trust_on_order(TERMS_SKIPPED_AFTER_LOSS),
+            Trust::Suspect => self.trust_on_order(0),
+            Trust::Trusted => {}
         }
         for (member, contact) in self.contacts.clone() {
             self.send(member, Body::Vouch { incarnation: contact.incarnation });
         }
+        let counts = |voter: &&MemberId| {
+            **voter == self.id
+                || self.contacts.get(voter).is_some_and(|it| it.trust >= Trust::Suspect)
+        };
+        let voters = &self.membership.voters;
+        let suffices = has_quorum || 2 * voters.iter().filter(counts).count() > voters.len();
+        if suffices { Ok(()) } else { Err(VouchError::TooFew) }
+    }
+
+    fn trust_on_order(&mut self, terms_skipped: Term) {
+        if !self.status().has_quorum {
+            self.skip_terms(terms_skipped);
+        }
+        self.become_trusted();
     }
 
     /// Takes the word of an operator on another member, unless this one knows better.
     pub(super) fn accept_vouch(&mut self) {
         if self.trust() == Trust::Suspect {
-            self.become_trusted();
+            self.trust_on_order(0);
         }
     }
 
@@ -62,7 +104,9 @@ impl Node {
     pub fn recover(&mut self, survivors: BTreeSet<MemberId>) {
         let is_needed = !self.membership.voters.is_subset(&survivors);
         if is_needed && survivors.contains(&self.id) && self.leader().is_none() {
-            self.survivors = Some(survivors);
+            if self.survivors.replace(survivors).is_none() {
+                self.skip_terms(0);
+            }
             self.membership_index = 0;
             self.settle();
         }

@@ -91,13 +91,30 @@ impl Node {
         if self.may_stand() && self.disk.pending.is_empty() {
             self.election.grants.clear();
             self.step(raft_message(Kind::MsgHup, self.id, 0));
+        } else if !self.may_stand() && self.membership.voters.contains(&self.id) {
+            // Voters that do not stand would otherwise say nothing, and report one another absent.
+            let term = self.term();
+            self.others().into_iter().for_each(|member| self.send(member, Body::Resign { term }));
         }
     }
 
     /// A log that lacks a commit could win only among the voters of a membership that is long gone.
     fn may_stand(&self) -> bool {
         let is_behind = self.last_index() < self.election.rival_commit.max(self.commit_index());
-        self.membership.voters.contains(&self.id) && (!is_behind || self.survivors.is_some())
+        self.membership.voters.contains(&self.id)
+            && !self.has_forked
+            && (!is_behind && !self.may_have_been_joined() || self.survivors.is_some())
+    }
+
+    /// Whether this member is the only voter by a disk that may date from before others joined.
+    pub(super) fn may_have_been_joined(&self) -> bool {
+        let has_doubt = !self.trusted && (self.is_incomplete || self.knows_of_others);
+        has_doubt && self.membership.voters.len() == 1
+    }
+
+    /// Says that there are other members, or were, whatever the log says.
+    pub fn set_knows_of_others(&mut self) {
+        self.knows_of_others = true;
     }
 
     /// How long a leader goes without a quorum before it gives up.
@@ -124,7 +141,10 @@ impl Node {
 
     pub(super) fn hear_election(&mut self, from: MemberId, trust: Trust, body: Body) {
         let term_before = self.term();
-        if let Body::Canvass { commit, .. } = body {
+        // A commit of an earlier term than the last one here is further on only in a lost history.
+        if let Body::Canvass { commit, .. } = body
+            && Some(commit.1) >= self.outline().term(self.commit())
+        {
             self.election.rival_commit = self.election.rival_commit.max(commit.0);
         }
         if let Body::Grant { term, trial: false, .. } | Body::Deny { term, trial: false, .. } = body

@@ -36,6 +36,9 @@ impl Following {
 
 impl Node {
     pub(super) fn follow(&mut self, from: MemberId, body: Body) {
+        if self.notice_fork(&body) {
+            return;
+        }
         let (term, commit, heartbeat) = match body {
             Body::Append { .. } if self.trust() == Trust::Blank || self.disk.is_backed_up() => {
                 return;

@@ -7,6 +7,7 @@ mod admin;
 mod durability;
 mod election;
 mod follower;
+mod forks;
 mod leader;
 mod progress;
 mod reads;
@@ -20,8 +21,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-pub use admin::InstallError;
+pub use admin::{InstallError, VouchError};
 use bytes::Bytes;
+pub use forks::TERMS_SKIPPED_AFTER_LOSS;
 use interlock_logstore::{Continuity, Entry, Outline, Write};
 use interlock_writeset::MemberId;
 use raft::{Raft, StateRole, eraftpb};
@@ -69,6 +71,12 @@ pub struct Node {
     /// Whether the disk was known to have lost data when this member started.
     is_incomplete: bool,
     holds_state: bool,
+    /// Whether something outside the disk says that there are other members.
+    knows_of_others: bool,
+    /// The last term whose leader showed an entry that differs from one committed here.
+    contradicted_in: Term,
+    /// The group has gone on without some of what is committed here. This member says no more.
+    has_forked: bool,
     /// The membership in force, and the index of the entry it came from.
     membership: Membership,
     membership_index: Index,
@@ -126,6 +134,9 @@ impl Node {
             trusted: continuity == Continuity::Current,
             is_incomplete: continuity == Continuity::Incomplete,
             holds_state: true,
+            knows_of_others: false,
+            contradicted_in: 0,
+            has_forked: false,
             membership: Membership::default(),
             membership_index: 0,
             survivors: None,
@@ -167,7 +178,7 @@ impl Node {
         let Message { incarnation, trust, body } = message;
         let is_stranger =
             from == self.id || from.0 == 0 || self.membership.expelled.contains(&from);
-        if is_stranger || !body.is_well_formed() {
+        if is_stranger || self.has_forked || !body.is_well_formed() {
             return;
         }
         let previous =

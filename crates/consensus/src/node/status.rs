@@ -21,6 +21,8 @@ pub struct Status {
     /// A forced recovery is under way.
     pub recovering: bool,
     pub waiting: Option<Waiting>,
+    /// What is committed in this log is not the group's history. The member must start anew.
+    pub has_forked: bool,
 }
 
 /// Why a voter has no quorum. The members named have not been heard from lately.
@@ -36,6 +38,8 @@ pub enum Waiting {
     Data { absent: Vec<MemberId>, incomplete: Vec<MemberId> },
     /// A majority has empty disks, so even everyone may lack a commit. It takes a forced recovery.
     Recovery { empty: Vec<MemberId> },
+    /// This member is the only voter by its log, which may date from before others joined.
+    Alone,
     /// A majority is in touch, and has elected nobody that this member can reach.
     Leader { absent: Vec<MemberId> },
     /// This member leads, but too few voters have a database. Those `lacking` are in touch.
@@ -60,12 +64,13 @@ impl Node {
             is_obstructed: self.is_obstructed(),
             needs_state: self.trust() == Trust::Blank || is_stranded,
             recovering: self.survivors.is_some(),
+            has_forked: self.has_forked,
             waiting: (!has_quorum && self.membership.voters.contains(&self.id))
                 .then(|| self.waiting()),
         }
     }
 
-    fn waiting(&self) -> Waiting {
+    pub(super) fn waiting(&self) -> Waiting {
         if self.leader().is_some_and(|leader| leader != self.id) {
             return Waiting::Commit;
         }
@@ -73,6 +78,9 @@ impl Node {
             && !lacking.is_empty()
         {
             return Waiting::Databases { lacking };
+        }
+        if self.may_have_been_joined() && self.survivors.is_none() {
+            return Waiting::Alone;
         }
         // The last words of a leader do not show that it is still in touch.
         let lost_at = self.working_at.map_or(Duration::ZERO, |at| at + self.timing.silence);

@@ -65,7 +65,7 @@ unsafe fn apply(call: pg_sys::FunctionCallInfo) -> Datum {
         applier.apply_all(&batch.late);
         applier.close();
         schema::before_commit(batch.upto);
-        position::store(batch.upto);
+        position::store(batch.upto, batch.digest);
         crate::last_change::record_rows(batch.upto);
         IS_UNDER_WAY.set(false);
     }

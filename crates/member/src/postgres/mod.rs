@@ -6,6 +6,7 @@ mod offline;
 mod output;
 mod server;
 pub(crate) mod settings;
+pub mod wal;
 mod watchdog;
 
 use std::fs;

@@ -26,6 +26,10 @@ const FIXED: &[(&str, &str)] = &[
     ("max_prepared_transactions", "0"),
     // State transfer is a base backup.
     ("wal_level", "replica"),
+    // A database that was received recovers as from an archive, with all its WAL at hand.
+    ("restore_command", "false"),
+    ("recovery_target_timeline", "current"),
+    ("hot_standby", "off"),
     ("max_wal_senders", "10"),
     ("max_replication_slots", "10"),
     // The member reads PostgreSQL's output; see `output.rs`.

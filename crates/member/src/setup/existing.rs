@@ -67,7 +67,8 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
             run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
         }
         // The new group's log starts from nothing.
-        run("UPDATE interlock.applied SET position = 0")?;
+        run("ALTER TABLE interlock.applied ADD COLUMN IF NOT EXISTS digest int8")?;
+        run("UPDATE interlock.applied SET position = 0, digest = 0")?;
         Ok(findings)
     })
 }

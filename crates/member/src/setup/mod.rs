@@ -184,6 +184,31 @@ pub fn recover(config: &Config, survivors: &[MemberId]) -> Result<Recovery> {
     interlock_peer::force_recover(&dir.path(LOG), survivors).map_err(failed("recover"))
 }
 
+/// Makes `address` the seed in settings that name none. It is how a founder knows, whatever becomes
+/// of its data directory, that it is no longer alone.
+pub fn name_first_seed(config_file: &Path, address: &str) -> Result<()> {
+    use std::io::Write;
+    use std::os::unix::fs::{MetadataExt, fchown};
+
+    let text = std::fs::read_to_string(config_file).on("read", config_file)?;
+    let seeds = toml::Value::from(vec![address]);
+    let named = text.replacen("\nseeds = []", &format!("\nseeds = {seeds}"), 1);
+    if named == text {
+        return Err(Error::Refused("the settings have no line \"seeds = []\"".into()));
+    }
+    let draft = config_file.with_extension("new");
+    crate::files::remove(&draft)?;
+    let write = || {
+        let (old, mut file) = (config_file.metadata()?, std::fs::File::create_new(&draft)?);
+        file.set_permissions(old.permissions())?;
+        fchown(&file, Some(old.uid()), Some(old.gid()))?;
+        file.write_all(named.as_bytes())?;
+        file.sync_all()
+    };
+    write().on("write", config_file)?;
+    crate::files::rename(&draft, &std::path::absolute(config_file).on("find", config_file)?)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

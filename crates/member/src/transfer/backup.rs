@@ -45,7 +45,6 @@ pub struct Backup {
 
 #[derive(Clone, Copy)]
 pub struct Checksums {
-    start_lsn: u64,
     segment_blocks: u32,
 }
 
@@ -65,10 +64,9 @@ impl Backup {
                             (SELECT setting::int FROM pg_settings WHERE name = 'segment_size')
                      FROM pg_backup_start('state transfer', true) AS lsn";
         let row = client.query_one(start, &[]).await.map_err(failed("start a backup"))?;
-        let checksums = row.get::<_, bool>(2).then(|| Checksums {
-            start_lsn: row.get::<_, PgLsn>(0).into(),
-            segment_blocks: row.get::<_, i32>(3).cast_unsigned(),
-        });
+        let checksums = row
+            .get::<_, bool>(2)
+            .then(|| Checksums { segment_blocks: row.get::<_, i32>(3).cast_unsigned() });
         let listing = in_background(move || {
             let mut listing = Listing::default();
             list(&root, Path::new(""), settled_before, &mut listing).on("read", &root)?;
@@ -187,9 +185,9 @@ impl Source {
     }
 
     fn corrupt_block(&self, piece: &[u8], offset: u64) -> Option<u32> {
-        let (Checksums { start_lsn, segment_blocks }, segment) = self.checksums?;
+        let (Checksums { segment_blocks }, segment) = self.checksums?;
         let first = segment * segment_blocks + (offset / PAGE_BYTES as u64) as u32;
         let mut blocks = (first..).zip(piece.as_chunks().0);
-        blocks.find(|&(block, page)| pages::is_corrupt(page, block, start_lsn)).map(|it| it.0)
+        blocks.find(|&(block, page)| pages::is_corrupt(page, block)).map(|it| it.0)
     }
 }

@@ -190,6 +190,8 @@ impl Incoming {
         let label = Path::new("backup_label");
         let written = self.file(label, 0)?.write_all_at(backup_label.as_bytes(), 0);
         written.on("write", &self.root.join(label))?;
+        // Without it, a recovery that is interrupted never looks for the end of the backup again.
+        self.file(Path::new("recovery.signal"), 0)?;
         self.dir.account().give_all(&self.root)?;
         files::sync_tree(&self.root)?;
         files::remove(&self.root.join(PROGRESS_FILE))?;

@@ -64,13 +64,10 @@ pub fn apply(old: &[u8], mut patch: &[u8], len: usize) -> Option<Vec<u8>> {
     patch.is_empty().then_some(new)
 }
 
-/// Whether a page of a relation fails its checksum. One that was written at or after `start_lsn`
-/// does not: it may have been read half-way through a write, and the WAL holds an image of it.
-pub fn is_corrupt(page: &[u8; PAGE_BYTES], block: u32, start_lsn: u64) -> bool {
-    let word = |at: usize| u32::from_ne_bytes(std::array::from_fn(|byte| page[at + byte]));
-    let lsn = u64::from(word(0)) << 32 | u64::from(word(4));
-    let is_new = page[14..16] == [0, 0];
-    !is_new && lsn < start_lsn && checksum(*page, block).to_ne_bytes() != page[8..10]
+/// Whether a page of a relation fails its checksum. Nothing in its header excuses it, since the
+/// damage may be there.
+pub fn is_corrupt(page: &[u8; PAGE_BYTES], block: u32) -> bool {
+    checksum(*page, block).to_ne_bytes() != page[8..10] && *page != [0; PAGE_BYTES]
 }
 
 /// PostgreSQL's page checksum, as `storage/checksum_impl.h` defines it: 32 interleaved FNV-1a sums.
@@ -111,6 +108,20 @@ mod tests {
                 piece
             });
             assert_eq!(apply(&old, &patch(&new, &digests(&old)), new.len()), Some(new));
+        }
+    }
+
+    #[test]
+    fn damage_to_a_pages_header_does_not_excuse_it() {
+        let mut page = [7; PAGE_BYTES];
+        let sum = checksum(page, 3);
+        page[8..10].copy_from_slice(&sum.to_ne_bytes());
+        assert!(!is_corrupt(&page, 3) && !is_corrupt(&[0; PAGE_BYTES], 3));
+        // An LSN from the far future, and the mark of a page that was never used.
+        for (place, byte) in [(0..8, 0xff), (14..16, 0)] {
+            let mut damaged = page;
+            damaged[place].fill(byte);
+            assert!(is_corrupt(&damaged, 3));
         }
     }
 

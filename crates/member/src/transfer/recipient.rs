@@ -16,10 +16,11 @@ use super::Offer;
 use super::download::{Figures, download};
 use super::incoming::{Incoming, Progress};
 use crate::config::Size;
-use crate::data_dir::CERTIFIER;
+use crate::data_dir::{CERTIFIER, PG};
 use crate::error::{Error, Result, failed};
 use crate::files::in_background;
 use crate::member::Member;
+use crate::postgres::wal;
 use crate::visit::{self, GREETING_WAIT_MAX, Request, receive, within};
 use crate::{State, Transfer};
 
@@ -31,11 +32,16 @@ const SHOW_EVERY: Duration = Duration::from_millis(100);
 /// Looks at the data directory. It reads the whole checkpoint, so call it in the background.
 pub fn examine(member: &Member) -> Result<Files> {
     let dir = &member.dir;
-    let is_copy = dir.database_is_a_copy()?;
+    let early_end = wal::early_end(&dir.path(PG))?;
+    if let Some(end) = early_end {
+        tracing::warn!("PostgreSQL's WAL cannot be read past {end}, but its data has got further");
+    }
+    // Its tables and its WAL are then of different times, as in a torn copy.
+    let is_copy = early_end.is_some() || dir.database_is_a_copy()?;
     Ok(Files {
         has_database: dir.has_database(),
         is_copy,
-        is_sealed: is_copy && dir.database_is_sealed()?,
+        is_sealed: is_copy && early_end.is_none() && dir.database_is_sealed()?,
         checkpoint: checkpoint_index(&dir.path(CERTIFIER)),
     })
 }
@@ -127,10 +133,11 @@ fn describe(need: Need, failure: &str) -> &str {
         Need::Missing => "this member has no database",
         Need::Behind => "the group's log does not reach back to this member",
         Need::MayBeTorn => {
-            "the database here is a copy that was taken without a shutdown, or lost its files' times"
+            "the database here is a copy that was taken without a shutdown, or lost its files' times, \
+             or has lost part of its files or its WAL"
         }
         Need::BadCheckpoint => "the certifier's checkpoint is corrupt, or lies before the log",
-        Need::Failed => failure,
+        Need::Failed | Need::Forked => failure,
     }
 }
 

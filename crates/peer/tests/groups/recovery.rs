@@ -95,6 +95,18 @@ async fn corruption_stops_a_member_whose_next_start_heals_it() {
 }
 
 #[tokio::test]
+async fn damage_to_an_old_segment_is_found_before_anyone_needs_it() {
+    let group = Group::start(1).await;
+    for number in 0..4 {
+        group.commit(1, filler(number, 600 << 10)).await;
+    }
+    damage(&group, 1, 0);
+    group.peer(1).release(group.peer(1).log_figures().readable);
+    until("the damage is trimmed away", || group.peer(1).log_figures().base > 0).await;
+    assert_eq!(group.status(1).failure, None);
+}
+
+#[tokio::test]
 async fn a_sole_voter_refuses_to_start_with_a_corrupt_log() {
     let mut group = Group::start(1).await;
     group.commit(1, filler(0, 0)).await;

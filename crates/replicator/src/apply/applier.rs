@@ -95,7 +95,8 @@ impl Applier {
             changes.iter().map(|bytes| Changes(bytes)).collect()
         }
         let (early, late) = (borrow(&batch.early), borrow(&batch.late));
-        let message = interlock_link::Batch { after: batch.after, upto: batch.upto, early, late };
+        let Batch { after, upto, digest, .. } = *batch;
+        let message = interlock_link::Batch { after, upto, digest, early, late };
         let size: usize = batch.early.iter().chain(&batch.late).map(|it| it.len() + 4).sum();
         let mut encoded = Vec::with_capacity(size + 32);
         codec::encode_into(&message, &mut encoded);

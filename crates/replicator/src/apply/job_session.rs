@@ -153,8 +153,8 @@ impl JobSession {
     /// Stores the batch's position and commits.
     pub async fn commit(&mut self, batch: &Batch) -> Result<(), Interruption> {
         self.backend.connection().run("SET LOCAL lock_timeout = 0").await?;
-        let (after, upto) = (batch.after, batch.upto);
-        let message = interlock_link::Batch { after, upto, ..Default::default() };
+        let Batch { after, upto, digest, .. } = *batch;
+        let message = interlock_link::Batch { after, upto, digest, ..Default::default() };
         self.backend
             .connection()
             .call("SELECT interlock.apply($1)", &codec::encode(&message))

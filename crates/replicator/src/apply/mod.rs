@@ -83,6 +83,18 @@ pub async fn start(
     }
 }
 
+/// A checkpoint at an `index` that the group has not reached is of another history.
+async fn fail_if_past_the_log(
+    shared: Arc<Shared>,
+    index: Index,
+    stored: Position,
+) -> Result<(), Failure> {
+    if shared.peer.log_figures().readable < index && shared.peer.read_index().await < index {
+        return Err(Failure::Forked(stored));
+    }
+    std::future::pending().await
+}
+
 /// A batch that is no longer under way.
 struct Ended {
     applier: Applier,
@@ -100,6 +112,8 @@ struct Follower {
     free: Vec<Applier>,
     busy: JoinSet<Ended>,
     voids: Voids,
+    /// Where PostgreSQL stood at the start, and its digest of the commits up to there.
+    found: (Position, u64),
     /// The last voided commit whose record was handed out.
     last_record: Position,
     workers: Workers,
@@ -129,6 +143,11 @@ impl Follower {
                 ledger.stored
             )));
         }
+        let digest = control.position("SELECT digest FROM interlock.applied").await?.0;
+        let found = (stored, digest);
+        if stored <= ledger.certifier.position() && digest != ledger.digest {
+            return Err(Failure::Forked(stored));
+        }
         let horizon = ledger.certifier.horizon();
         shared.archive.receive(horizon, Forgotten { lost_up_to: horizon, ..Forgotten::default() });
         let mut connections = Vec::new();
@@ -148,6 +167,7 @@ impl Follower {
         Ok(Self {
             locks: LockService::new(shared.clone(), lock_notes, ledger.certifier.roster()),
             voids: Voids::start(&shared),
+            found,
             last_record: Position::default(),
             workers: Workers::new(shared.clone(), blockers),
             shared,
@@ -164,7 +184,13 @@ impl Follower {
     }
 
     async fn run(mut self, mut requested: LedgerRequests) -> Result<(), Failure> {
+        self.shared.spawn(fail_if_past_the_log(
+            self.shared.clone(),
+            self.ledger.index,
+            self.found.0,
+        ));
         self.honor_reports().await?;
+        let mut is_confirmed = self.ledger.index == 0;
         let mut reader = self.shared.peer.reader(self.ledger.index);
         let mut pace = self.shared.pace.subscribe();
         let mut standings = self.shared.standings.subscribe();
@@ -191,7 +217,11 @@ impl Follower {
                 _ = lock_ticks.tick() => self.locks.tick(),
                 Some(request) = requested.recv() => drop(request.send(self.ledger.clone())),
                 entries = reader.next(READ_BYTES), if self.schedule.has_room() => {
-                    self.certify(&entries.map_err(|error| Failure::Log(error.to_string()))?)?;
+                    let entries = entries.map_err(|error| Failure::Log(error.to_string()))?;
+                    if !std::mem::replace(&mut is_confirmed, true) {
+                        self.confirm_checkpoint().await?;
+                    }
+                    self.certify(&entries)?;
                 }
                 () = self.locks.hear() => {}
                 _ = standings.changed(), if awaits_recovery => {}
@@ -201,12 +231,22 @@ impl Follower {
         }
     }
 
+    /// Checks that the log holds the very entry at which the checkpoint was taken. It may have lost
+    /// that one, and been filled again from another history.
+    async fn confirm_checkpoint(&mut self) -> Result<(), Failure> {
+        let base = self.shared.peer.base_at(self.ledger.index).await;
+        let term = base.map_err(|error| Failure::Log(error.to_string()))?.term;
+        if term == self.ledger.lineage.term { Ok(()) } else { Err(Failure::Forked(self.found.0)) }
+    }
+
     fn certify(&mut self, entries: &[Committed]) -> Result<(), Failure> {
         let me = self.shared.peer.incarnation();
         let (mut tasks, mut passes_turn) = (0, false);
-        let mut has_news = false;
+        let (mut has_news, mut is_other) = (false, false);
         for entry in entries {
             let read = self.ledger.read(entry, |Step { position, caller, effect }| {
+                is_other |= position == self.found.0
+                    && !matches!(&effect.task, Some(Task::Apply(it)) if it.digest == self.found.1);
                 tasks += usize::from(effect.task.is_some());
                 if let Some(roster) = &effect.roster {
                     self.locks.follow(roster);
@@ -239,6 +279,10 @@ impl Follower {
             self.entries.push_back((self.ledger.certifier.position(), entry.index));
             let commands = entry.proposal.iter().flat_map(|proposal| &proposal.commands);
             self.tally.log_bytes += commands.map(|bytes| bytes.len() as u64).sum::<u64>();
+        }
+        // This replicator logged its start after PostgreSQL had got where it was.
+        if is_other || self.voids.started_at().is_some_and(|at| at <= self.found.0) {
+            return Err(Failure::Forked(self.found.0));
         }
         let changed_at = self.ledger.reports.changed_at();
         if has_news || self.shared.voiding.last_change.lock().0 != changed_at {

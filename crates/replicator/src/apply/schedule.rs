@@ -48,6 +48,8 @@ pub struct Work {
     pub write_set: Bytes,
     pub depends_on: Position,
     pub alone: bool,
+    /// The ledger's, once this commit is in it.
+    pub digest: u64,
     /// Set for a job's commit. Its worker has the changes.
     pub job: Option<Source>,
 }
@@ -57,6 +59,7 @@ pub struct Work {
 pub struct Batch {
     pub after: Position,
     pub upto: Position,
+    pub digest: u64,
     pub commits: usize,
     pub early: Vec<Bytes>,
     pub late: Vec<Bytes>,
@@ -231,7 +234,7 @@ impl Schedule {
             let Some((position, Task::Apply(work))) = self.waiting.pop_front_if(joins) else {
                 break;
             };
-            batch.upto = position;
+            (batch.upto, batch.digest) = (position, work.digest);
             batch.job.clone_from(&work.job);
             batch.commits += 1;
             bytes += work.changes.len();

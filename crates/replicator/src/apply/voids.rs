@@ -42,6 +42,10 @@ impl Voids {
         self.started_at.is_some()
     }
 
+    pub fn started_at(&self) -> Option<Position> {
+        self.started_at
+    }
+
     pub fn is_empty(&self) -> bool {
         self.known.is_empty()
     }
@@ -173,7 +177,7 @@ pub async fn summarize(shared: &Shared, work: &Work) -> Result<String, Failure> 
 impl Follower {
     /// Saves a voided commit, as the batch that would have applied it.
     pub(super) fn hand_out_record(&mut self, mut applier: Applier, void: Arc<Void>, batch: Batch) {
-        let Batch { after, upto, .. } = batch;
+        let Batch { after, upto, digest, .. } = batch;
         let work = self.schedule.last_handed_out().expect("it is under way").clone();
         work.job.as_ref().inspect(|source| self.workers.roll_back(source.job));
         self.tally.voided += 1;
@@ -184,7 +188,9 @@ impl Follower {
                 let mut record = Record::of(&shared, void, upto, &work).await?;
                 let Some(job) = work.job else {
                     let early = Vec::from_iter(record.next().await?);
-                    return applier.apply(Batch { after, upto, early, ..Batch::default() }).await;
+                    return applier
+                        .apply(Batch { after, upto, digest, early, ..Batch::default() })
+                        .await;
                 };
                 save_job(workshop, job, record, batch).await.map_err(|why| match why {
                     Interruption::NoBackend(failure) | Interruption::Failure(failure) => failure,

@@ -41,6 +41,7 @@ impl World {
             witness: Some(Box::new(machine.memory.clone())),
             state: machine.files().own_checkpoint(),
             never_rolled_back: self.never_rolled_back && machine.database != Database::Missing,
+            ..Evidence::none()
         };
         let opened = Log::open_with(disk, GROUP, self.weather.limits, evidence, |_| true);
         let Opened { log, repair, mut continuity } = match opened {
@@ -57,15 +58,13 @@ impl World {
             Some(Bug::SuspectResumes) => !last.is_disk_swapped && outline.last() > 0,
             _ => false,
         });
-        if is_fooled {
+        if is_fooled || self.bug == Some(Bug::NoSuspects) && outline.last() > 0 {
             continuity = Continuity::Current;
         }
-        let mut node = Node::new(MemberId(id), incarnation, outline, continuity, Timing::default());
+        let node = Node::new(MemberId(id), incarnation, outline, continuity, Timing::default());
         let mut ledger = machine.checkpoint.clone();
-        match self.bug {
-            Some(Bug::NoSuspects) => node.vouch(),
-            Some(Bug::HistoryNotSaved) => ledger.forget_history(),
-            _ => {}
+        if self.bug == Some(Bug::HistoryNotSaved) {
+            ledger.forget_history();
         }
         let was_suspect = node.status().suspect;
         machine.process = Some(Process {

@@ -3,7 +3,7 @@
 
 use std::panic::catch_unwind;
 
-use interlock_consensus::{Node, Waiting};
+use interlock_consensus::Waiting;
 use interlock_simulation::{Backup, Bug, World};
 use interlock_writeset::MemberId;
 
@@ -150,7 +150,7 @@ fn an_operator_can_vouch_for_the_disks_in_place_of_a_missing_member() {
         all.iter().for_each(|&member| world.cut_power(member));
         all[2..].iter().for_each(|&member| world.start(member));
         assert_stalled(&mut world, &all[2..]);
-        world.order(all[2], Node::vouch);
+        world.order(all[2], |node| _ = node.vouch());
         commit(&mut world, &all[2..]);
     }
 }
@@ -167,6 +167,39 @@ fn after_a_power_cut_the_group_does_not_wait_for_a_wiped_member_to_get_state() {
         assert!(world.status(all[0]).needs_state);
 
         world.transfers = true;
+        commit(&mut world, &all);
+    }
+}
+
+/// Neither stands, since both have heard of commits that they lack. An operator must still be
+/// told that they hear each other, and who is missing.
+#[test]
+fn members_that_know_themselves_behind_name_only_the_one_that_is_missing() {
+    for seed in 0..2 * TELLINGS {
+        let (mut world, all) = group(seed, 3, None);
+        let (deposed, keeper, forgetful) = (all[0], all[1], all[2]);
+        let backup = world.back_up(forgetful);
+        world.partition(&[deposed], &[keeper, forgetful]);
+        commit(&mut world, &[keeper, forgetful]);
+        world.kill(forgetful);
+        world.run_for(5 * SECOND);
+
+        // The keeper's requests for votes arrive, and show its commit index.
+        world.heal();
+        world.cut(&[deposed, forgetful], &[keeper]);
+        swap_disk(&mut world, seed, forgetful, &backup);
+        world.run_for(5 * SECOND);
+        world.partition(&[keeper], &[deposed, forgetful]);
+        assert_stalled(&mut world, &[deposed, forgetful]);
+        for member in [deposed, forgetful] {
+            let waiting = world.status(member).waiting;
+            let Some(Waiting::Everyone { absent } | Waiting::Data { absent, .. }) = waiting else {
+                panic!("seed {seed}: member {member} waits for {waiting:?}");
+            };
+            assert_eq!(absent, [MemberId(keeper)], "seed {seed}");
+        }
+
+        world.heal();
         commit(&mut world, &all);
     }
 }

@@ -1,6 +1,6 @@
 //! Members that come back with the disk that they had, and need not be suspects.
 
-use interlock_consensus::{Node, Waiting};
+use interlock_consensus::Waiting;
 use interlock_simulation::{Backup, World};
 use interlock_writeset::MemberId;
 
@@ -80,7 +80,7 @@ fn a_wiped_member_stays_a_suspect_through_a_power_cut_even_if_disks_are_never_ro
 #[test]
 fn nobody_is_advised_to_vouch_for_a_wiped_member_and_it_takes_no_other_members_word() {
     let (mut world, all) = wiped_and_refilled_from_the_uninformed(0);
-    world.order(all[2], Node::vouch);
+    world.order(all[2], |node| _ = node.vouch());
     assert_stalled(&mut world, &all[1..]);
     for &member in &all[1..] {
         let (absent, incomplete) = (vec![MemberId(all[0])], vec![MemberId(all[1])]);

@@ -1,0 +1,52 @@
+//! Histories that part. README.md, "When an operator gives up commits", has the argument.
+
+use super::Node;
+use crate::{Body, Index, Term};
+
+/// An operator's order skips up to this many terms, at random, so that no term of the history that
+/// follows is one that the absent members have used.
+const SKIPPED_TERMS_MAX: Term = 1 << 24;
+
+/// An order that was given on a log known to have lost data skips this many more. So the log itself
+/// shows where commits may be missing.
+pub const TERMS_SKIPPED_AFTER_LOSS: Term = 1 << 32;
+
+impl Node {
+    /// Call before an operator's order lets this member count where it otherwise would not.
+    pub(super) fn skip_terms(&mut self, more: Term) {
+        let skipped = more + SKIPPED_TERMS_MAX / 2 + self.incarnation % (SKIPPED_TERMS_MAX / 2);
+        self.raft.become_follower(self.term() + skipped, raft::INVALID_ID);
+        self.settle();
+    }
+
+    /// Whether a leader that holds this entry has another history than the committed one here.
+    fn contradicts(&self, (index, term): (Index, Term)) -> bool {
+        let outline = self.outline();
+        let base_term = outline.term(outline.base()).unwrap_or(0);
+        (1..=self.commit()).contains(&index)
+            && outline.term(index).map_or(term > base_term, |own| own != term)
+    }
+
+    /// Compares what a leader shows of its log with what is committed here, and says whether to
+    /// pass the message over. Only a leader that can commit makes this member give up its log.
+    pub(super) fn notice_fork(&mut self, body: &Body) -> bool {
+        match body {
+            Body::Append { term, after, entries, .. } if *term >= self.term() => {
+                let entries = (after.0 + 1..).zip(entries.iter().map(|entry| entry.term));
+                let mut known = entries.take_while(|&(index, _)| index <= self.commit());
+                if self.contradicts(*after) || known.any(|entry| self.contradicts(entry)) {
+                    self.contradicted_in = *term;
+                }
+                self.contradicted_in == *term
+            }
+            // Such a leader's last commit is of its own term.
+            Body::Heartbeat(beat) if beat.working && beat.term >= self.term() => {
+                self.has_forked = self.contradicted_in == beat.term
+                    || self.contradicts(beat.base)
+                    || self.contradicts((beat.commit, beat.term));
+                self.has_forked
+            }
+            _ => false,
+        }
+    }
+}

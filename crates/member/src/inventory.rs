@@ -1,0 +1,219 @@
+//! What a member notes while its PostgreSQL runs, so that after a crash it can tell PostgreSQL's
+//! writes from those of a tool.
+//!
+//! A tool leaves a file one of two times. One is the present, which is after the last *heartbeat*.
+//! The other is that of its source, which is before the time in the last *inventory*.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant, SystemTime};
+
+use interlock_writeset::codec;
+use serde::{Deserialize, Serialize};
+
+use crate::data_dir::PG;
+use crate::error::{Context, Result};
+use crate::files;
+use crate::postgres::wal::{self, CONTROL_FILE, Control};
+use crate::provenance::{birth, mtime};
+
+const HEARTBEAT: &str = "heartbeat";
+const INVENTORY: &str = "inventory";
+
+/// What PostgreSQL takes on trust. Its WAL and its control file have checksums of their own.
+const WATCHED: [&str; 4] = ["base", "global", "pg_xact", "pg_multixact"];
+
+const BEAT_EVERY: Duration = Duration::from_millis(100);
+const INVENTORY_EVERY_MIN: Duration = Duration::from_secs(1);
+
+/// How long PostgreSQL may have gone on after the last heartbeat. Within that, a file's pages decide.
+const SLACK_NANOS: i64 = 2_000_000_000;
+
+/// A power cut may keep a file's time, and lose the heartbeats of this long.
+const UNFLUSHED_NANOS: i64 = 60_000_000_000;
+
+/// Times are in nanoseconds since 1970.
+#[derive(Default, Serialize, Deserialize)]
+struct Inventory {
+    /// The inode and the time of birth of the file that this was written to. Each is a new file, so
+    /// one that a tool has written over or put back does not match.
+    identity: (u64, Option<i64>),
+    control_mtime: i64,
+    mtimes: BTreeMap<PathBuf, i64>,
+}
+
+impl Inventory {
+    fn take(root: &Path) -> io::Result<Self> {
+        let control_mtime = mtime(&fs::metadata(root.join(PG).join(CONTROL_FILE))?);
+        let files = watched(&root.join(PG))?.into_iter();
+        let mtimes = files.map(|(path, file)| (path, mtime(&file))).collect();
+        Ok(Self { control_mtime, mtimes, ..Self::default() })
+    }
+
+    /// Not flushed: an earlier one, or none, only excuses less.
+    fn save(&mut self, root: &Path, draft: &str) -> io::Result<()> {
+        let draft = root.join(INVENTORY).with_extension(draft);
+        let mut file = File::create(&draft)?;
+        self.identity = identity(&file.metadata()?);
+        file.write_all(&codec::encode(self))?;
+        fs::rename(draft, root.join(INVENTORY))
+    }
+
+    fn load(root: &Path) -> Option<Self> {
+        codec::decode(&fs::read(root.join(INVENTORY)).ok()?).ok()
+    }
+}
+
+/// Lists a database that is at rest. If that fails, a change of owner only passes for a copy.
+pub fn take(root: &Path) {
+    let _ = Inventory::take(root).and_then(|mut it| it.save(root, "rest"));
+}
+
+fn identity(file: &Metadata) -> (u64, Option<i64>) {
+    (file.ino(), birth(file))
+}
+
+/// Keeps the heartbeat and the inventory until it is dropped.
+pub struct Keeper {
+    _stops: [mpsc::Sender<()>; 2],
+}
+
+impl Keeper {
+    pub fn start(root: &Path) -> Result<Self> {
+        let (for_beats, root) = (root.to_owned(), root.to_owned());
+        let mut last = Inventory::default();
+        let mut due = Instant::now();
+        let take_inventory = move || {
+            let (began, control) = (Instant::now(), root.join(PG).join(CONTROL_FILE));
+            if began >= due || mtime(&fs::metadata(control)?) != last.control_mtime {
+                let mut next = Inventory::take(&root)?;
+                if (next.control_mtime, &next.mtimes) != (last.control_mtime, &last.mtimes) {
+                    next.save(&root, "new")?;
+                    last = next;
+                }
+                due = began + INVENTORY_EVERY_MIN.max(began.elapsed() * 100);
+            }
+            Ok(())
+        };
+        let beats = repeat(HEARTBEAT, move || beat(&for_beats))?;
+        Ok(Self { _stops: [beats, repeat(INVENTORY, take_inventory)?] })
+    }
+}
+
+/// Does `work` on a thread of its own, and a last time when the result is dropped.
+fn repeat(
+    name: &'static str,
+    mut work: impl FnMut() -> io::Result<()> + Send + 'static,
+) -> Result<mpsc::Sender<()>> {
+    let (stop, stopped) = mpsc::channel();
+    let mut attempt = move || work().unwrap_or_else(|it| tracing::debug!("no {name}: {it}"));
+    let run = move || {
+        attempt();
+        while stopped.recv_timeout(BEAT_EVERY) == Err(RecvTimeoutError::Timeout) {
+            attempt();
+        }
+        attempt();
+    };
+    std::thread::Builder::new().name(name.into()).spawn(run).doing("start a thread")?;
+    Ok(stop)
+}
+
+/// Says that whatever has been written to the database so far is this member's own.
+pub fn beat_durably(root: &Path) -> Result<()> {
+    beat(root).on("write the heartbeat in", root)?;
+    files::sync(&root.join(HEARTBEAT))
+}
+
+/// Truncating takes its time from the clock that stamps the database's files, which may be a server's.
+fn beat(root: &Path) -> io::Result<()> {
+    File::create(root.join(HEARTBEAT)).map(drop)
+}
+
+/// Whether every file is as new as it was after PostgreSQL's last checkpoint. If so, a tool that has
+/// touched the files, as `chown` and `chmod` do, has put back none that the WAL would not mend.
+pub fn is_none_older(root: &Path) -> Result<bool> {
+    let Some(then) = Inventory::load(root) else { return Ok(false) };
+    let Ok(now) = Inventory::take(root) else { return Ok(false) };
+    let path = root.join(INVENTORY);
+    // A file that is gone was deleted since, which made its directory newer.
+    let is_no_older = |(path, time): (&PathBuf, &i64)| match now.mtimes.get(path) {
+        Some(now) => now >= time,
+        None => path.parent().is_none_or(|dir| {
+            now.mtimes.get(dir).is_none_or(|now| Some(now) != then.mtimes.get(dir))
+        }),
+    };
+    Ok(then.identity == identity(&fs::metadata(&path).on("read", &path)?)
+        && then.control_mtime == now.control_mtime
+        && then.mtimes.iter().all(is_no_older))
+}
+
+/// A file that something has written since PostgreSQL ended. If it `was_shut_down`, the last
+/// heartbeat came after that.
+pub fn written_since(root: &Path, was_shut_down: bool) -> Result<Option<PathBuf>> {
+    let Ok(alive) = fs::metadata(root.join(HEARTBEAT)).map(|it| mtime(&it)) else {
+        return Ok(None);
+    };
+    let ended = (alive + SLACK_NANOS).max(boot_time().min(alive + UNFLUSHED_NANOS));
+    let (database, listed) = (root.join(PG), Inventory::load(root).unwrap_or_default().mtimes);
+    let control = Control::read(&database);
+    for (path, file) in watched(&database).on("read", &database)? {
+        // The inventory knows a time that lies ahead only because the clock was set back.
+        let time = mtime(&file);
+        if time <= alive || listed.get(&path) == Some(&time) {
+            continue;
+        }
+        let is_own = !was_shut_down
+            && time <= ended
+            && match &control {
+                Some(control) if wal::holds_logged_pages(&path) && time > control.mtime => {
+                    could_follow(&database.join(&path), control).on("read", &path)?
+                }
+                _ => true,
+            };
+        if !is_own {
+            return Ok(Some(path));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether PostgreSQL could have written to this file after its last checkpoint. That writes only
+/// pages which have changed since the checkpoint began, and new ones that have no LSN yet.
+fn could_follow(path: &Path, control: &Control) -> io::Result<bool> {
+    let is_recent = |lsn| lsn >= control.redo || lsn <= 1;
+    Ok(fs::metadata(path)?.len() == 0 || wal::has_page(path, is_recent)?)
+}
+
+/// PostgreSQL may be deleting files meanwhile.
+pub fn watched(database: &Path) -> io::Result<BTreeMap<PathBuf, Metadata>> {
+    let mut found = BTreeMap::new();
+    let mut left: Vec<PathBuf> = WATCHED.map(PathBuf::from).into();
+    while let Some(name) = left.pop() {
+        let path = database.join(&name);
+        let mut note = || -> io::Result<()> {
+            let metadata = fs::metadata(&path)?;
+            if metadata.is_dir() {
+                for entry in fs::read_dir(&path)? {
+                    left.push(name.join(entry?.file_name()));
+                }
+            }
+            found.insert(name.clone(), metadata);
+            Ok(())
+        };
+        if name != Path::new(CONTROL_FILE) && !name.ends_with("pgsql_tmp") {
+            note().or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
+        }
+    }
+    Ok(found)
+}
+
+fn boot_time() -> i64 {
+    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let text = fs::read_to_string("/proc/uptime").unwrap_or_default();
+    let seconds = text.split(' ').next().and_then(|it| it.parse::<f64>().ok());
+    seconds.map_or(0, |seconds| ((now.as_secs_f64() - seconds) * 1e9) as i64)
+}

@@ -1,0 +1,292 @@
+//! Finds out, before PostgreSQL starts, whether its crash recovery would end too early.
+//!
+//! PostgreSQL takes the first record that it cannot read for the end of its WAL. If that record is
+//! damaged, the tables may already hold later commits, which the member would then apply again.
+
+use std::convert::Infallible;
+use std::fs::{self, File};
+use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use crc32c::{crc32c, crc32c_append};
+use tokio_postgres::types::PgLsn;
+
+use super::Postgres;
+use crate::data_dir::PG;
+use crate::error::{Context, Result};
+use crate::provenance::mtime;
+use crate::{files, inventory};
+
+pub const CONTROL_FILE: &str = "global/pg_control";
+
+/// Holds an LSN that PostgreSQL has flushed. Its name keeps it out of base backups.
+const FLUSHED_FILE: &str = "pgsql_tmp_interlock_flushed";
+const NOTE_EVERY: Duration = Duration::from_millis(200);
+
+// These are as in `xlog_internal.h`, `xlogrecord.h` and `pg_control.h`.
+const PAGE_BYTES: u64 = 8192;
+const PAGE_HEADER_BYTES: u64 = 24;
+const LONG_PAGE_HEADER_BYTES: u64 = 40;
+const PAGE_CONTINUES_RECORD: u16 = 1;
+const PAGE_OVERWRITES_RECORD: u16 = 8;
+const RECORD_HEADER_BYTES: usize = 24;
+const XLOG_SWITCH: u8 = 0x40;
+/// Shutting down, in crash recovery, and in production.
+const STATES_OF_A_CRASH: [u32; 3] = [3, 4, 6];
+
+fn u32_at(bytes: &[u8], at: usize) -> u32 {
+    u32::from_ne_bytes(std::array::from_fn(|byte| bytes[at + byte]))
+}
+
+fn u64_at(bytes: &[u8], at: usize) -> u64 {
+    u64::from_ne_bytes(std::array::from_fn(|byte| bytes[at + byte]))
+}
+
+/// The start of the control file, which is laid out alike in all versions that we support.
+pub struct Control {
+    /// Where recovery begins.
+    pub redo: u64,
+    /// When the last checkpoint ended, or later.
+    pub mtime: i64,
+    has_crashed: bool,
+    checkpoint: u64,
+    timeline: u32,
+}
+
+impl Control {
+    /// `None` if it is damaged, which PostgreSQL notices too.
+    pub fn read(database: &Path) -> Option<Self> {
+        let path = database.join(CONTROL_FILE);
+        let bytes = fs::read(&path).ok().filter(|bytes| bytes.len() >= 512)?;
+        // Where the checksum lies differs by version.
+        (52..508).step_by(4).find(|&at| crc32c(&bytes[..at]) == u32_at(&bytes, at))?;
+        Some(Self {
+            has_crashed: STATES_OF_A_CRASH.contains(&u32_at(&bytes, 16)),
+            checkpoint: u64_at(&bytes, 32),
+            redo: u64_at(&bytes, 40),
+            timeline: u32_at(&bytes, 48),
+            mtime: mtime(&fs::metadata(&path).ok()?),
+        })
+    }
+}
+
+/// Notes how far the WAL is flushed, for one life of PostgreSQL.
+pub async fn note_flushes(postgres: &Postgres) -> Infallible {
+    let path = postgres.dir.path(PG).join(FLUSHED_FILE);
+    let follow = async || -> Result<Infallible, Box<dyn std::error::Error + Send + Sync>> {
+        let (client, mut noted) = (postgres.connect().await?, 0);
+        let ask = client.prepare("SELECT pg_current_wal_flush_lsn()").await?;
+        loop {
+            let lsn = u64::from(client.query_one(&ask, &[]).await?.get::<_, PgLsn>(0));
+            if std::mem::replace(&mut noted, lsn) != lsn {
+                let (path, bytes) = (path.clone(), [lsn, !lsn].map(u64::to_ne_bytes).concat());
+                // Not flushed: an earlier note is true as well.
+                let mut options = File::options();
+                let write =
+                    move || options.write(true).create(true).open(path)?.write_at(&bytes, 0);
+                tokio::task::spawn_blocking(write).await??;
+            }
+            tokio::time::sleep(NOTE_EVERY).await;
+        }
+    };
+    loop {
+        let Err(error) = follow().await;
+        tracing::debug!("could not note how far the WAL is flushed: {error}");
+        tokio::time::sleep(5 * NOTE_EVERY).await;
+    }
+}
+
+/// Where recovery would end, if the database has got further than that. PostgreSQL must be down.
+pub fn early_end(database: &Path) -> Result<Option<PgLsn>> {
+    // The recovery of a base backup knows how far it must get.
+    let is_backup = ["backup_label", "recovery.signal"].iter().any(|it| database.join(it).exists());
+    let control = Control::read(database).filter(|it| it.has_crashed && !is_backup);
+    let Some(control) = control else { return Ok(None) };
+    let judge = || {
+        let Some(mut wal) = Wal::open(database, &control)? else { return Ok(None) };
+        let end = wal.read_to_end()?;
+        let note = fs::read(database.join(FLUSHED_FILE)).unwrap_or_default();
+        let is_noted = note.len() == 16 && u64_at(&note, 0) == !u64_at(&note, 8);
+        let flushed = if is_noted { u64_at(&note, 0) } else { 0 };
+        // A flush ends with a record, or with a page. In the latter case it may end inside a record.
+        let is_flush_missing =
+            flushed > if flushed.is_multiple_of(PAGE_BYTES) { wal.at } else { end };
+        // A power cut can keep a later page of a write and lose an earlier, so that alone is no damage.
+        let is_early = end <= control.checkpoint
+            || is_flush_missing
+            || wal.goes_on()? && is_any_file_past(database, &control, end)?;
+        Ok(is_early.then_some(end.into()))
+    };
+    judge().on("read the WAL of", database)
+}
+
+/// Whether PostgreSQL may have written something that depends on the WAL after `end`.
+fn is_any_file_past(database: &Path, control: &Control, end: u64) -> io::Result<bool> {
+    for (path, file) in inventory::watched(database)? {
+        // The status of transactions has no LSN to go by.
+        if file.is_file()
+            && mtime(&file) >= control.mtime
+            && (path.starts_with("pg_xact") && mtime(&file) > control.mtime
+                || holds_logged_pages(&path) && has_page(&database.join(path), |lsn| lsn > end)?)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether this is the main fork of a relation that is not temporary, such as `base/5/16384.2`.
+pub fn holds_logged_pages(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let depth = path.components().count();
+    (path.starts_with("base") && depth == 3 || path.starts_with("global") && depth == 2)
+        && name.chars().all(|letter| letter.is_ascii_digit() || letter == '.')
+}
+
+/// Whether a relation's file has a page with such an LSN.
+pub fn has_page(path: &Path, is_wanted: impl Fn(u64) -> bool) -> io::Result<bool> {
+    let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
+    let mut page = [0; PAGE_BYTES as usize];
+    while read_page(&mut file, &mut page)? {
+        if is_wanted(u64::from(u32_at(&page, 0)) << 32 | u64::from(u32_at(&page, 4))) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn read_page(file: &mut impl Read, page: &mut [u8]) -> io::Result<bool> {
+    match file.read_exact(page) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
+        read => read.map(|()| true),
+    }
+}
+
+/// How the reading of a record ended.
+enum Record {
+    Whole,
+    /// An earlier recovery has written over the rest of it.
+    Overwritten,
+    Unreadable,
+}
+
+/// Reads the WAL as recovery would.
+struct Wal {
+    dir: PathBuf,
+    timeline: u32,
+    segment_bytes: u64,
+    /// The next byte to read. It is in `page`, unless it is the first of another.
+    at: u64,
+    page: Vec<u8>,
+    /// The open segment, which stands at this LSN.
+    file: Option<(BufReader<File>, u64)>,
+}
+
+impl Wal {
+    /// `None` if no segment is left.
+    fn open(database: &Path, control: &Control) -> io::Result<Option<Self>> {
+        let dir = database.join("pg_wal");
+        let size_of_segment = |entry: fs::DirEntry| {
+            let header = files::read_up_to(&File::open(entry.path()).ok()?, 0, 36).ok()?;
+            let bytes = (header.len() == 36).then(|| u64::from(u32_at(&header, 32)))?;
+            (entry.file_name().len() == 24 && bytes.is_power_of_two() && bytes >= 1 << 20)
+                .then_some(bytes)
+        };
+        let mut entries = fs::read_dir(&dir).into_iter().flatten().flatten();
+        let Some(segment_bytes) = entries.find_map(size_of_segment) else { return Ok(None) };
+        let (timeline, at, page) = (control.timeline, control.redo, vec![0; PAGE_BYTES as usize]);
+        let mut wal = Self { dir, timeline, segment_bytes, at, page, file: None };
+        wal.load(at / PAGE_BYTES * PAGE_BYTES)?;
+        Ok(Some(wal))
+    }
+
+    /// Reads the page that begins at `lsn`, and says whether it is that page.
+    fn load(&mut self, lsn: u64) -> io::Result<bool> {
+        let offset = lsn % self.segment_bytes;
+        if offset == 0 || self.file.as_ref().is_none_or(|it| it.1 != lsn) {
+            let (high, low) = (lsn >> 32, (lsn & 0xffff_ffff) / self.segment_bytes);
+            let name = format!("{:08X}{high:08X}{low:08X}", self.timeline);
+            let mut file = match File::open(self.dir.join(name)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+                file => file?,
+            };
+            file.seek(SeekFrom::Start(offset))?;
+            self.file = Some((BufReader::with_capacity(1 << 20, file), lsn));
+        }
+        let (file, next) = self.file.as_mut().expect("it was just opened");
+        *next += PAGE_BYTES;
+        Ok(read_page(file, &mut self.page)? && u64_at(&self.page, 8) == lsn)
+    }
+
+    /// Moves into the page that begins here, and returns its flags.
+    fn enter_page(&mut self) -> io::Result<Option<u16>> {
+        if !self.load(self.at)? {
+            return Ok(None);
+        }
+        let is_first = self.at.is_multiple_of(self.segment_bytes);
+        self.at += if is_first { LONG_PAGE_HEADER_BYTES } else { PAGE_HEADER_BYTES };
+        Ok(Some(u16::from_ne_bytes([self.page[2], self.page[3]])))
+    }
+
+    /// Returns where the last whole record ends.
+    fn read_to_end(&mut self) -> io::Result<u64> {
+        let mut end = self.at;
+        loop {
+            match self.read_record()? {
+                Record::Whole => end = self.at,
+                Record::Overwritten => {}
+                Record::Unreadable => return Ok(end),
+            }
+        }
+    }
+
+    fn read_record(&mut self) -> io::Result<Record> {
+        if self.at.is_multiple_of(PAGE_BYTES) && self.enter_page()?.is_none() {
+            return Ok(Record::Unreadable);
+        }
+        let mut left = u32_at(&self.page, (self.at % PAGE_BYTES) as usize) as usize;
+        if left < RECORD_HEADER_BYTES {
+            return Ok(Record::Unreadable);
+        }
+        let (mut header, mut crc) = (Vec::with_capacity(RECORD_HEADER_BYTES), 0);
+        while left > 0 {
+            if self.at.is_multiple_of(PAGE_BYTES) {
+                match self.enter_page()? {
+                    Some(flags) if flags & PAGE_OVERWRITES_RECORD != 0 => {
+                        return Ok(Record::Overwritten);
+                    }
+                    Some(flags)
+                        if flags & PAGE_CONTINUES_RECORD != 0
+                            && u32_at(&self.page, 16) as usize == left => {}
+                    _ => return Ok(Record::Unreadable),
+                }
+            }
+            let rest = &self.page[(self.at % PAGE_BYTES) as usize..];
+            let part = &rest[..left.min(rest.len())];
+            let (head, body) = part.split_at(part.len().min(RECORD_HEADER_BYTES - header.len()));
+            header.extend(head);
+            crc = crc32c_append(crc, body);
+            (self.at, left) = (self.at + part.len() as u64, left - part.len());
+        }
+        if crc32c_append(crc, &header[..20]) != u32_at(&header, 20) {
+            return Ok(Record::Unreadable);
+        }
+        let is_switch = (header[16] & 0xf0, header[17]) == (XLOG_SWITCH, 0);
+        self.at = self.at.next_multiple_of(if is_switch { self.segment_bytes } else { 8 });
+        Ok(Record::Whole)
+    }
+
+    /// Whether a page of this WAL lies after the one where reading stopped, in this segment or the next.
+    fn goes_on(&mut self) -> io::Result<bool> {
+        let first = (self.at / PAGE_BYTES + 1) * PAGE_BYTES;
+        let next_segment = first.next_multiple_of(self.segment_bytes);
+        for lsn in (first..=next_segment).step_by(PAGE_BYTES as usize) {
+            if self.load(lsn)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,22 @@
+# Files that were put back in place lost 900 bookings, and a chmod kept the group down
+
+**State:** mended
+
+**Scripts:** `copy-put-back-in-place-sells-a-seat-twice.py`, `chmod-after-a-power-cut-keeps-the-group-down.py`
+
+**Cause.** The member knew the files' times only from its start. So it could not tell a tool's write from PostgreSQL's, and it excused everything after a `chown`,
+and nothing after a `chmod`.
+
+**Fix.** While PostgreSQL runs, the member keeps a heartbeat and an inventory of the files' times. New `ctime`s are excused only if no file is older than
+in an inventory taken since the last checkpoint. A file that is newer than the last heartbeat is a tool's: always after a shutdown or two seconds, and
+otherwise unless it holds a page that has changed since the last checkpoint began.
+
+**Test.** `faults::damaged_databases`: three tests that put a file back, and `a_change_of_mode_after_a_power_cut_makes_no_copy`. The table of cases moved from
+`provenance.rs` to `data_dir.rs`, and grew. `verify`'s imitation of a snapshot now also fits the heartbeat, the seal and the last `ctime` to the files.
+
+**Cost.** Two threads, and a look at every file each second. A member fetches the database needlessly if its own process alone was frozen for seconds
+before it died, or if a vacuum shortened a table in its last 100 ms.
+
+The work that was set aside has a fix for `chown -R` too. It is not carried over, since it misses single files.
+
+**Limit.** Like PostgreSQL, a member does not notice a tool that writes to its files while it runs.

@@ -1,0 +1,148 @@
+//! A database that PostgreSQL would start on without complaint, and that lacks commits or has them twice.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+
+use interlock_tests::{Death, Group, MemberId, copy, eventually, find_in_files, run, wait_until};
+
+const TORN: &str = "a copy that was taken without a shutdown";
+
+fn railway(settings: &[&str]) -> Group {
+    let group = Group::start_with(3, settings);
+    group.run("CREATE TABLE booking (seat int, buyer text) WITH (autovacuum_enabled = off)");
+    group
+}
+
+/// Member 3 writes the sales to its tables.
+fn sell(group: &Group, first: u32, last: u32) {
+    group.run(&format!("INSERT INTO booking SELECT generate_series({first}, {last}), 'Ann'"));
+    group.synchronized(3).run("SELECT FROM booking");
+    group.superuser(3).run("CHECKPOINT");
+}
+
+fn one_file_is_put_back(die: Death, put_back: &str) {
+    let group = railway(&[]);
+    sell(&group, 1, 100);
+    let pg = group.data_dir(3).join("pg");
+    let table = pg.join(group.session(3).value("SELECT pg_relation_filepath('booking')"));
+    let early = group.dir().join("early");
+    copy(&table, &early);
+    sell(&group, 101, 1000);
+    die(&group, 3);
+    // The heartbeat's clock is coarse, and no operator is as quick as one of its ticks.
+    let now = group.dir().join("now");
+    let time = |path: &std::path::Path| fs::metadata(path).and_then(|it| it.modified()).ok();
+    wait_until("the clock has moved", || {
+        fs::write(&now, "now").unwrap();
+        time(&now) > time(&group.data_dir(3).join("heartbeat"))
+    });
+    run(Command::new("sh").args(["-ec", put_back, "sh"]).args([&early, &table, &pg])).succeeds();
+    group.restart(3);
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 1000);
+    assert!(group.log(3).contains(TORN));
+}
+
+#[test]
+fn a_file_that_is_put_back_without_its_times_after_a_crash_is_noticed() {
+    one_file_is_put_back(Group::cut_power, r#"cp "$1" "$2""#);
+}
+
+#[test]
+fn a_file_that_is_put_back_without_its_times_after_a_shutdown_is_noticed() {
+    one_file_is_put_back(Group::stop, r#"cp "$1" "$2""#);
+}
+
+#[test]
+fn a_change_of_owner_does_not_hide_a_file_that_was_put_back_in_place() {
+    one_file_is_put_back(Group::cut_power, r#"cp -p "$1" "$2"; chown -R --reference="$3" "$3""#);
+}
+
+#[test]
+fn a_change_of_mode_after_a_power_cut_makes_no_copy() {
+    let group = railway(&[]);
+    group.run("INSERT INTO booking VALUES (1, 'Ann')");
+    let time = |id, name| fs::metadata(group.data_dir(id).join(name)).and_then(|it| it.modified());
+    for id in group.members() {
+        wait_until("it has listed its files since its last checkpoint", || {
+            time(id, "inventory").ok() > time(id, "pg/global/pg_control").ok()
+        });
+    }
+    group.members().into_iter().for_each(|id| group.cut_power(id));
+    for id in group.members() {
+        run(Command::new("chmod").args(["-R", "o-w"]).arg(group.data_dir(id))).succeeds();
+        group.restart(id);
+    }
+    assert!(group.members().into_iter().all(|id| group.is_online_before_saying(id, TORN)));
+}
+
+/// `damage` is given the segment of the WAL that holds an early sale, and the sale's place in it.
+fn the_wal_is_damaged(damage: fn(fs::File, u64)) {
+    let settings =
+        ["postgres.settings.shared_buffers=1MB", "postgres.settings.wal_compression=off"];
+    let group = railway(&settings);
+    sell(&group, 1, 1);
+    let session = group.session(1);
+    session.run("INSERT INTO booking VALUES (2, 'an early sale')");
+    for _ in 0..20 {
+        session.run("INSERT INTO booking SELECT generate_series(1, 200), repeat('x', 1000)");
+    }
+    group.synchronized(3).run("SELECT FROM booking LIMIT 1");
+    // The member notes how far the WAL is flushed, and must not be quicker than that by luck.
+    let note = group.data_dir(3).join("pg/pgsql_tmp_interlock_flushed");
+    let flushed = group.superuser(3).number("SELECT pg_current_wal_flush_lsn() - '0/0'");
+    wait_until("it has noted the flush", || {
+        fs::read(&note)
+            .map_or(true, |it| it.first_chunk().map(|it| i64::from_ne_bytes(*it)) >= Some(flushed))
+    });
+    group.cut_power(3);
+    let (segment, at) = find_in_files(&group.data_dir(3).join("pg/pg_wal"), "an early sale");
+    damage(segment, at);
+    group.restart(3);
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 4002);
+    assert!(group.log(3).contains("WAL cannot be read past"));
+}
+
+#[test]
+fn a_flipped_bit_in_the_wal_doubles_no_booking() {
+    the_wal_is_damaged(|segment, at| segment.write_all_at(b"A", at).unwrap());
+}
+
+#[test]
+fn a_wal_that_has_lost_its_end_doubles_no_booking() {
+    the_wal_is_damaged(|segment, at| {
+        let size = segment.metadata().unwrap().len();
+        segment.set_len(at).and_then(|()| segment.set_len(size)).unwrap();
+    });
+}
+
+#[test]
+fn a_crash_during_the_first_recovery_of_a_received_database_does_not_ruin_it() {
+    let group = railway(&[]);
+    group.wipe(3);
+    group.dev().set(MemberId(3), &"replication.transfer_rate=5MB".parse().unwrap()).unwrap();
+    group.restart(3);
+    eventually(|| {
+        group
+            .status(3)
+            .transfer
+            .filter(|it| it.bytes_done > 0)
+            .map(drop)
+            .or_else(|| group.log(3).contains("received").then_some(()))
+            .ok_or("no progress")
+    });
+    group.session(1).run("INSERT INTO booking SELECT generate_series(1, 300000), 'Ann'");
+    let label = group.data_dir(3).join("pg/backup_label.old");
+    // Polled often, since the recovery is short.
+    let began = std::time::Instant::now();
+    while !label.exists() {
+        assert!(began.elapsed() < interlock_tests::PATIENCE, "no recovery began");
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    group.kill(3);
+    let transfers = || group.log(3).matches("receiving the database").count();
+    let before = transfers();
+    group.restart(3);
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 300_000);
+    assert_eq!(transfers(), before);
+}

@@ -1,0 +1,231 @@
+//! A member serves only if its database goes with its log, and its log with the group's.
+
+use std::fs;
+
+use interlock_tests::{Group, MemberId, copy, eventually, find_in_files, wait_until};
+
+const NOT_IN_THE_LOG: &str = "that the group's log does not";
+const MAY_HAVE_BEEN_JOINED: &str = "may date from before they joined";
+
+fn sell(group: &Group, id: u64, seats: std::ops::Range<u32>, buyer: &str) {
+    let session = group.synchronized(id);
+    for seat in seats {
+        session.run(&format!("INSERT INTO booking VALUES ({seat}, '{buyer} in seat {seat}.')"));
+    }
+    group.superuser(id).run("CHECKPOINT");
+}
+
+fn railway(members: u64, settings: &[&str]) -> Group {
+    let group = Group::start_with(members, settings);
+    group.run("CREATE TABLE booking (seat int PRIMARY KEY, buyer text)");
+    group.assert_identical();
+    group
+}
+
+fn bookings(group: &Group, id: u64) -> i64 {
+    group.synchronized(id).number("SELECT count(*) FROM booking")
+}
+
+fn cut_log_short(group: &Group, id: u64, text: &str) {
+    let (file, at) = find_in_files(&group.data_dir(id).join("log"), text);
+    file.set_len(at).unwrap();
+}
+
+fn vouch_once_asked(group: &Group, id: u64, words: &str) {
+    assert!(!group.is_online_before_saying(id, words), "it did not wait for an operator");
+    group.operate(id, &["vouch"]).succeeds();
+}
+
+#[test]
+fn a_survivor_whose_database_is_ahead_of_its_log_does_not_serve() {
+    let group = railway(3, &[]);
+    sell(&group, 1, 0..50, "Ann");
+    group.members().into_iter().for_each(|id| group.cut_power(id));
+    cut_log_short(&group, 1, "Ann in seat 10.");
+    group.operate(1, &["recover", "--survivors", "1", "--accept-loss"]).succeeds();
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, NOT_IN_THE_LOG));
+}
+
+/// The files `taken` come from a history in which Ann bought, and the log from one in which Bob did.
+fn another_history_is_put_beside_the_log(taken: &[&str], bobs_seats: u32) {
+    let group = railway(1, &["replication.log_retention=8MB"]);
+    let (data, other) = (group.data_dir(1), group.dir().join("other"));
+    let before = group.leave_disk_behind(1);
+    group.restart(1);
+    if !group.is_online_before_saying(1, "vouch") {
+        group.operate(1, &["vouch"]).succeeds();
+    }
+    sell(&group, 1, 0..10, "Ann");
+    group.session(1).run("UPDATE booking SET buyer = (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 8000) n)");
+    wait_until("it has a checkpoint", || data.join("certifier/checkpoint").exists());
+    group.stop(1);
+    copy(&data, &other);
+    group.go_back_to(&before);
+    group.restart(1);
+    sell(&group, 1, 0..bobs_seats, "Bob");
+    group.stop(1);
+
+    fs::remove_dir_all(data.join("pg")).unwrap();
+    taken.iter().for_each(|name| copy(&other.join(name), &data.join(name)));
+    group.restart(1);
+    vouch_once_asked(&group, 1, "vouch");
+    assert!(!group.is_online_before_saying(1, NOT_IN_THE_LOG));
+}
+
+/// The log is the longer here, so positions alone show nothing.
+#[test]
+fn a_database_from_another_history_does_not_pass_for_an_earlier_state_of_this_one() {
+    another_history_is_put_beside_the_log(&["pg", "member.toml"], 100);
+}
+
+#[test]
+fn a_checkpoint_from_another_history_is_noticed_wherever_the_log_ends() {
+    for bobs_seats in [1, 100] {
+        another_history_is_put_beside_the_log(&["pg", "member.toml", "certifier"], bobs_seats);
+    }
+}
+
+/// Ann's sales are on members 1 and 2, until member 1 loses the end of its log. Returns the name of the last.
+fn lose_sales_on_one_member(group: &Group) -> String {
+    group.cut_power(3);
+    wait_until("the others go on", || {
+        [1, 2].iter().all(|&id| group.status(id).leader_id.is_some_and(|it| it != MemberId(3)))
+    });
+    sell(group, 1, 0..50, "Ann");
+    let session = group.session(1);
+    let name = session
+        .value("BEGIN; INSERT INTO booking VALUES (50, 'Ann'); SELECT interlock.transaction_id()");
+    session.run("COMMIT");
+    [1, 2].into_iter().for_each(|id| group.cut_power(id));
+    cut_log_short(group, 1, "Ann in seat 10.");
+    [1, 3].into_iter().for_each(|id| group.restart(id));
+    name
+}
+
+#[test]
+fn a_log_that_has_lost_its_end_does_not_pass_for_current() {
+    let group = railway(3, &["replication.disk_never_rolled_back=true"]);
+    lose_sales_on_one_member(&group);
+    assert!(!group.is_online_before_saying(3, "data is missing on 1"));
+    group.restart(2);
+    group.assert_identical();
+    assert_eq!(bookings(&group, 3), 51);
+}
+
+#[test]
+fn damage_to_the_last_write_of_a_sole_voter_does_not_pass_for_a_torn_write() {
+    let group = railway(1, &[]);
+    sell(&group, 1, 0..1, "Ann");
+    group.cut_power(1);
+    cut_log_short(&group, 1, "Ann in seat 0.");
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, "vouch"));
+}
+
+/// The member that returns has the longest log, and shows that to the others before they have a leader.
+#[test]
+fn a_member_with_commits_that_were_given_up_does_not_keep_the_others_from_standing() {
+    let group = railway(3, &[]);
+    lose_sales_on_one_member(&group);
+    vouch_once_asked(&group, 1, "data is missing on 1");
+    group.wait_online(&[1, 3]);
+    sell(&group, 1, 45..46, "Bob");
+    [1, 3].into_iter().for_each(|id| group.cut_power(id));
+    [2, 1].into_iter().for_each(|id| group.restart(id));
+    assert!(!group.is_online_before_saying(1, "all members (no word from 3)"));
+    group.partition(&[1]);
+    group.restart(3);
+    assert!(!group.is_online_before_saying(3, "all members (no word from 1)"));
+    group.heal();
+    group.assert_identical();
+    assert_eq!(bookings(&group, 2), 10 + 1);
+}
+
+#[test]
+fn members_end_identical_after_an_operator_has_vouched_for_a_log_that_lost_commits() {
+    let group = railway(3, &[]);
+    let lost = lose_sales_on_one_member(&group);
+    vouch_once_asked(&group, 1, "data is missing on 1");
+    group.wait_online(&[1, 3]);
+    sell(&group, 1, 45..100, "Bob");
+    let outcome = format!("SELECT interlock.outcome('{lost}')");
+    assert_eq!(eventually(|| group.session(3).try_run(&outcome)), ["unknown"]);
+
+    group.restart(2);
+    group.assert_identical();
+    assert_eq!(bookings(&group, 2), 10 + 55);
+}
+
+#[test]
+fn a_member_that_is_added_anew_with_its_old_log_starts_anew() {
+    let group = railway(3, &[]);
+    group.admin(1).hand_over(Some(MemberId(1))).unwrap();
+    group.kill(1);
+    wait_until("the others go on", || {
+        [2, 3].iter().all(|&id| group.status(id).leader_id.is_some_and(|it| it != MemberId(1)))
+    });
+    sell(&group, 2, 0..20, "Ann");
+    [2, 3].into_iter().for_each(|id| group.cut_power(id));
+    group.operate(1, &["recover", "--survivors", "1", "--accept-loss"]).succeeds();
+    group.restart(1);
+    sell(&group, 1, 0..50, "Bob");
+
+    let address = group.dev().config(MemberId(2)).unwrap().peers.address();
+    group.admin(1).add_member(MemberId(2), &address).unwrap();
+    group.restart(2);
+    group.assert_identical_on(&[1, 2]);
+    assert_eq!(bookings(&group, 2), 50);
+}
+
+fn a_founders_old_disk_waits_for_the_others(is_snapshot: bool) {
+    let group = railway(1, &[]);
+    let (old, files) = (group.leave_disk_behind(1), group.dir().join("files"));
+    copy(&group.data_dir(1), &files);
+    group.restart(1);
+    if !group.is_online_before_saying(1, "vouch") {
+        group.operate(1, &["vouch"]).succeeds();
+    }
+    for id in [2, 3] {
+        group.wait_online(&group.members());
+        group.dev().add_member().unwrap();
+        wait_until("it votes", || group.status(id).voters.contains(&MemberId(id)));
+    }
+    sell(&group, 2, 0..5, "Ann");
+
+    group.partition(&[1]);
+    if is_snapshot {
+        group.go_back_to(&old);
+    } else {
+        group.wipe(1);
+        copy(&files, &group.data_dir(1));
+    }
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, MAY_HAVE_BEEN_JOINED));
+    group.heal();
+    group.assert_identical();
+    assert_eq!(bookings(&group, 1), 5);
+}
+
+#[test]
+fn a_copy_of_the_founders_disk_from_when_it_was_alone_waits_for_the_others() {
+    a_founders_old_disk_waits_for_the_others(false);
+}
+
+#[test]
+fn a_snapshot_of_the_founders_disk_from_when_it_was_alone_waits_for_the_others() {
+    a_founders_old_disk_waits_for_the_others(true);
+}
+
+#[test]
+fn vouch_fails_where_only_a_forced_recovery_helps() {
+    let group = railway(3, &[]);
+    group.members().into_iter().for_each(|id| group.cut_power(id));
+    [2, 3].into_iter().for_each(|id| group.wipe(id));
+    group.members().into_iter().for_each(|id| group.restart(id));
+    assert!(!group.is_online_before_saying(1, "interlock recover"));
+    for id in [2, 1] {
+        wait_until("its log is open", || group.status(id).suspect);
+        group.operate(id, &["vouch"]).fails_with("interlock recover");
+    }
+}
