@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
@@ -71,6 +72,30 @@ pub fn walk(root: &Path, visit: &mut impl FnMut(&Path) -> io::Result<()>) -> io:
     visit(root)
 }
 
+/// Like [`walk`], for changing a tree that another user may be changing too. `visit` gets a path that
+/// leads through an open directory, so that no link can be slipped into it, and the name within `root`.
+pub fn walk_anchored(
+    root: &Path,
+    visit: &mut impl FnMut(&Path, &Path) -> io::Result<()>,
+) -> io::Result<()> {
+    fn descend(
+        path: &Path,
+        name: &Path,
+        visit: &mut impl FnMut(&Path, &Path) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if fs::symlink_metadata(path)?.is_dir() {
+            let flags = libc::O_DIRECTORY | libc::O_NOFOLLOW;
+            let dir = File::options().read(true).custom_flags(flags).open(path)?;
+            for entry in fs::read_dir(format!("/proc/self/fd/{}", dir.as_raw_fd()))? {
+                let entry = entry?;
+                descend(&entry.path(), &name.join(entry.file_name()), visit)?;
+            }
+        }
+        visit(path, name)
+    }
+    descend(root, Path::new(""), visit)
+}
+
 /// Copies a tree, following links, so that a `pg_wal` kept elsewhere comes along. Not flushed.
 pub fn copy_tree(from: &Path, to: &Path) -> Result<()> {
     make_dir(to, 0o700)?;
@@ -123,6 +148,27 @@ mod tests {
     use std::os::unix::fs::symlink;
 
     use super::*;
+
+    #[test]
+    fn a_walk_is_not_led_out_of_its_tree() {
+        let top = tempfile::tempdir().unwrap();
+        let [tree, inner, outside] =
+            ["tree", "tree/inner", "outside"].map(|it| top.path().join(it));
+        for dir in [&inner, &outside] {
+            fs::create_dir_all(dir).unwrap();
+            fs::write(dir.join("file"), "").unwrap();
+        }
+        let mut remove_file = |path: &Path, name: &Path| {
+            if name == Path::new("inner/file") {
+                fs::rename(&inner, top.path().join("moved"))?;
+                symlink(&outside, &inner)?;
+                fs::remove_file(path)?;
+            }
+            Ok(())
+        };
+        walk_anchored(&tree, &mut remove_file).unwrap();
+        assert!(outside.join("file").exists() && !top.path().join("moved/file").exists());
+    }
 
     #[test]
     fn replacing_a_file_follows_no_link() {

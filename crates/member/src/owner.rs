@@ -36,8 +36,9 @@ impl Owner {
 
     /// Gives the owner a file or a tree.
     pub fn give(self, root: &Path) -> Result<()> {
-        let mut give = |path: &Path| lchown(path, Some(self.0.as_raw()), Some(self.1.as_raw()));
-        files::walk(root, &mut give).on("change the owner of", root)
+        let mut give =
+            |path: &Path, _: &Path| lchown(path, Some(self.0.as_raw()), Some(self.1.as_raw()));
+        files::walk_anchored(root, &mut give).on("change the owner of", root)
     }
 
     /// Makes this process the owner's, for good.

@@ -1,8 +1,7 @@
 //! Answers what running statements ask of the member. See [`interlock_link::Ask`].
 
-use std::fs::{self, Permissions};
+use std::fs;
 use std::io;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use interlock_link::{Answer, Ask, LockAsk};
 use interlock_writeset::codec;
+use nix::fcntl::AT_FDCWD;
+use nix::sys::stat::{FchmodatFlags, Mode, fchmodat};
 use serde::Serialize;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
@@ -27,8 +28,11 @@ pub fn listen(socket_dir: &Path, name: &str) -> Result<UnixListener, Failure> {
     let path = socket_dir.join(name);
     let _ = fs::remove_file(&path);
     // PostgreSQL may run as another user. The directory is what keeps everyone else out.
-    let open =
-        |listener| fs::set_permissions(&path, Permissions::from_mode(0o777)).map(|()| listener);
+    // The directory belongs to PostgreSQL's user, who could put a link in the socket's place.
+    let open = |listener| {
+        let (mode, flags) = (Mode::from_bits_truncate(0o777), FchmodatFlags::NoFollowSymlink);
+        fchmodat(AT_FDCWD, &path, mode, flags).map(|()| listener).map_err(std::io::Error::from)
+    };
     UnixListener::bind(&path)
         .and_then(open)
         .map_err(|error| Failure::Disk(format!("could not listen on {}: {error}", path.display())))

@@ -49,7 +49,7 @@ impl Account {
     /// The same, whoever has the root.
     pub fn give_all(self, root: &Path) -> Result<()> {
         let Self::Other { uid, gid } = self else { return Ok(()) };
-        files::walk(root, &mut |path| lchown(path, Some(uid), Some(gid)))
+        files::walk_anchored(root, &mut |path, _| lchown(path, Some(uid), Some(gid)))
             .on("change the owner of", root)
     }
 

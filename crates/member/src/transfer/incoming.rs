@@ -98,16 +98,15 @@ impl Incoming {
         let directories = listing.directories.iter().map(|path| (&**path, true));
         let own = [(Path::new(""), true), (Path::new(PROGRESS_FILE), false)];
         let kept: BTreeSet<(&Path, bool)> = files.chain(directories).chain(own).collect();
-        let mut prune = |path: &Path| {
+        let mut prune = |path: &Path, name: &Path| {
             let kind = fs::symlink_metadata(path)?.file_type();
-            let name = path.strip_prefix(&self.root).unwrap_or(path);
             match (kind.is_dir(), kept.contains(&(name, kind.is_dir()))) {
                 (is_dir, true) if is_dir || kind.is_file() => Ok(()),
                 (true, _) => fs::remove_dir(path),
                 (false, _) => fs::remove_file(path),
             }
         };
-        files::walk(&self.root, &mut prune).on("clear", &self.root)?;
+        files::walk_anchored(&self.root, &mut prune).on("clear", &self.root)?;
         for path in &listing.directories {
             let checked = self.path(path)?;
             self.make_dir(path).on("create the directory", &checked)?;
