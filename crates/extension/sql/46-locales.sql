@@ -1,6 +1,5 @@
 -- How the locales behaved under which this copy of the database was written. Each member keeps its
 -- own rows, and a state transfer or a backup carries them along. src/schema/locales.rs says why.
--- A member also runs this file on a database from before there was one.
 CREATE TABLE interlock.locales (name text NOT NULL, fingerprint text NOT NULL)
 WITH (vacuum_truncate = false);
 

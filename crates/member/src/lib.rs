@@ -6,6 +6,7 @@
 //!
 //! Start reading at `supervisor`. The operator's offline commands are in [`setup`].
 
+mod additions;
 pub mod admin;
 mod certificates;
 mod check;

@@ -7,17 +7,9 @@
 use interlock_link::LOCALES_IN_USE_SQL;
 use tokio_postgres::Client;
 
-use crate::State;
 use crate::error::{Error, Result, failed};
 use crate::member::Member;
-
-/// Gives a database from before there were notes its table of them.
-const INSTALL: &str = concat!(
-    include_str!("../../extension/sql/46-locales.sql"),
-    "ALTER EXTENSION interlock ADD TABLE interlock.locales;
-     ALTER EXTENSION interlock ADD FUNCTION interlock.locale_hash;
-     ALTER EXTENSION interlock ADD FUNCTION interlock.zone_hash"
-);
+use crate::{State, additions};
 
 /// The locales that behave otherwise than was noted. Where we have no note, as in a database that
 /// was adopted, PostgreSQL's note of the version decides.
@@ -50,10 +42,7 @@ const REBUILDS: &str = "
 /// operator has allowed it, rebuilds the indexes under this machine's instead.
 pub async fn check(member: &Member) -> Result<()> {
     let client = member.postgres.connect().await.map_err(explain_missing)?;
-    if !query(&client, "SELECT '' WHERE to_regclass('interlock.locales') IS NULL").await?.is_empty()
-    {
-        client.batch_execute(INSTALL).await.map_err(failed("add the table of locales"))?;
-    }
+    additions::install(&client).await?;
     let changed = query(&client, &with_locales(CHANGED)).await?;
     if !changed.is_empty() {
         let changed = changed.join(", and in ");

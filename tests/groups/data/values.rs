@@ -219,13 +219,49 @@ fn a_row_that_refers_to_a_dropped_object_is_never_taken_for_another() {
     assert_eq!(ann.value(left), "b0 c0 -0");
 
     ann.run("DROP TABLE b, c");
-    bob.fails(&format!("DELETE FROM watched WHERE {}", named('c')), "0A000");
-    bob.fails(&format!("UPDATE watched SET level = ({})::int + 1", named('c')), "0A000");
+    bob.run(&format!("UPDATE watched SET level = ({})::int + 1", named('c')));
+    for id in group.members() {
+        assert_eq!(group.session(id).value(left), "b1 c2 -1");
+    }
     bob.run("UPDATE watched SET level = 3");
     assert_eq!(ann.value(left), "b3 c3 -3");
     bob.run("DELETE FROM watched WHERE name <> 0; DELETE FROM note");
     assert_eq!(ann.value(left), "-3");
     group.assert_identical();
+}
+
+#[test]
+fn rows_that_differ_only_in_dropped_objects_are_changed_one_by_one_or_not_at_all() {
+    let group = group_with_skewed_oids();
+    let ann = group.synchronized(1);
+    ann.run("CREATE TABLE note (about text PRIMARY KEY, name regproc); CREATE TABLE watched (name regproc)");
+    let watch = |about, signature| {
+        ann.run(&format!(
+            "CREATE FUNCTION {signature} RETURNS int RETURN 1;
+             INSERT INTO note VALUES ('{about}', '{signature}'::regprocedure);
+             INSERT INTO watched VALUES ('{signature}'::regprocedure)"
+        ))
+    };
+    let forget = |about| {
+        format!(
+            "DELETE FROM watched USING note WHERE (about, note.name) = ('{about}', watched.name)"
+        )
+    };
+    // One name twice, and a row that goes in the transaction that drops its object.
+    watch("old", "f()");
+    ann.run("DROP FUNCTION f");
+    watch("new", "f()");
+    ann.run(&format!("DROP FUNCTION f; {}", forget("new")));
+    // Nothing tells these two apart on other members.
+    watch("one", "g(int)");
+    watch("two", "g(text)");
+    ann.run("DROP FUNCTION g(int), g(text)");
+    ann.fails(&forget("one"), "0A000");
+    for id in group.members() {
+        let left =
+            group.session(id).run("SELECT about FROM watched JOIN note USING (name) ORDER BY 1");
+        assert_eq!(left, ["old", "one", "two"]);
+    }
 }
 
 #[test]

@@ -108,6 +108,7 @@ fn a_member_does_not_serve_once_a_time_zone_that_a_key_names_has_other_rules() {
         group.backdoor(3).run(&format!("{change} WHERE fingerprint = '{paris}' RETURNING 1")).len(),
         1
     );
+    group.backdoor(3).run("CHECKPOINT");
     group.kill_postgres(3);
     wait_until("it says why it has stopped", || {
         group.status(3).reason.is_some_and(|it| it.contains("time zone \"europe/paris\""))
@@ -121,11 +122,13 @@ fn a_database_without_notes_of_its_locales_gets_them() {
     let backdoor = group.backdoor(3);
     for object in [
         "TABLE interlock.locales",
+        "TABLE interlock.dropped",
         "FUNCTION interlock.locale_hash",
         "FUNCTION interlock.zone_hash",
     ] {
         backdoor.run(&format!("ALTER EXTENSION interlock DROP {object}; DROP {object}"));
     }
+    group.backdoor(3).run("CHECKPOINT");
     group.kill_postgres(3);
     let notes = "TABLE interlock.locales";
     let theirs = group.superuser(1).run(notes);

@@ -1,8 +1,8 @@
 //! Refuses a change that an applier could make to the wrong row.
 //!
 //! Without a usable key, a row is known by its values, and a `reg*` or `aclitem` value by the names
-//! of its objects. One that has been dropped has no name, and another number on each member. So rows
-//! that differ only in such values look alike, and an applier takes whichever it finds first. That
+//! of its objects. One that has been dropped has at most an epitaph (`values/tombstones.rs`). So rows
+//! that differ only in such values may look alike, and an applier takes whichever it finds first. That
 //! is right only if they are all changed in the same way.
 
 use std::hash::{BuildHasher, RandomState};

@@ -11,6 +11,7 @@ use crate::backend::Local;
 use crate::error::refuse;
 use crate::sandbox;
 use crate::settings::{is_applier, is_background, is_client};
+use crate::values::tombstones::Dying;
 
 const LARGE_OBJECT_CATALOG: Oid = Oid::from_u32(2613);
 
@@ -27,6 +28,8 @@ pub struct Effects {
     pub new_columns: Vec<(Oid, i16)>,
     pub truncated: Vec<Oid>,
     pub dropped_any: bool,
+    /// The permanent objects that it dropped, if values can refer to such.
+    pub dropped: Vec<Dying>,
     /// It evaluated a function that might answer differently on another member.
     pub impure: bool,
     /// A user's function did what no applier would let it.
@@ -127,7 +130,10 @@ pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oi
             let places = Places::of(catalog, object);
             let relation = (catalog == pg_sys::RelationRelationId).then_some(object);
             let former = catalog::lockable(relation).pop().map(|class| (object, class.name()));
+            let is_dying = access == ObjectAccessType::OAT_DROP && part == 0 && places.permanent;
+            let dying = is_dying.then(|| Dying::of(catalog, object)).flatten();
             note(|effects| {
+                effects.dropped.extend(dying);
                 effects.places.add(places);
                 effects.changed.push((catalog, object));
                 effects.former.extend(former);

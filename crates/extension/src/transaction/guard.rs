@@ -57,6 +57,13 @@ pub fn note_withdrawn(table: Oid) {
     });
 }
 
+/// Accounts for a row that we add to a table of our own, and that each replay adds for itself.
+pub fn note_own_insert(table: Oid) {
+    if crate::settings::is_client() {
+        with(|transaction| transaction.ledger.entry(table).or_default().inserted += 1);
+    }
+}
+
 /// When the books are checked.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Occasion {

@@ -227,6 +227,9 @@ impl Container {
                     compat::range_serialize(entry, &mut lower, &mut upper, parts.len() != 2).into()
                 }
                 Self::Multirange { entry, .. } => {
+                    if parts.contains(&None) {
+                        mismatch("a multirange has a null among its ranges");
+                    }
                     let (count, ranges) = (datums.len() as _, datums.as_mut_ptr().cast());
                     let entry = &mut without_comparison(entry);
                     pg_guard_ffi_boundary(|| compat::make_multirange(base, entry, count, ranges))

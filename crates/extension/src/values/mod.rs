@@ -10,6 +10,7 @@ mod names;
 pub mod oid_watch;
 mod oids;
 mod portable;
+pub mod tombstones;
 
 use std::rc::Rc;
 

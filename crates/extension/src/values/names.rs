@@ -5,7 +5,7 @@ use std::ffi::{CStr, CString};
 use interlock_writeset::codec;
 use pgrx::pg_sys::{self, Datum, Oid};
 
-use super::{Purpose, is_founding, mismatch, well_formed};
+use super::{Purpose, is_founding, mismatch, tombstones, well_formed};
 
 use crate::error::refuse;
 use crate::schema::catalog::with_settings;
@@ -14,6 +14,9 @@ use crate::schema::{Stage, as_role};
 /// A name must be spelled alike in every session, since it may identify a row.
 const SPELLING: [(&str, &str); 2] =
     [("search_path", "pg_catalog"), ("quote_all_identifiers", "off")];
+
+/// How a reference to a dropped object starts. It reads back as 0, and yet is not spelled like a real 0.
+const NAMELESS: &str = "00";
 
 /// # Safety
 /// `value` is of an enum type. The result lives in the current memory context.
@@ -68,6 +71,26 @@ impl Kind {
         Some(Self { spelling, catalog })
     }
 
+    /// Whether a catalog holds objects of some kind.
+    pub fn is_kept_in(catalog: Oid) -> bool {
+        use pg_sys::{
+            REGCLASSOID, REGCOLLATIONOID, REGCONFIGOID, REGDICTIONARYOID, REGNAMESPACEOID,
+        };
+        use pg_sys::{REGOPEROID, REGPROCOID, REGROLEOID, REGTYPEOID};
+        let types = [
+            REGCLASSOID,
+            REGCOLLATIONOID,
+            REGCONFIGOID,
+            REGDICTIONARYOID,
+            REGNAMESPACEOID,
+            REGOPEROID,
+            REGPROCOID,
+            REGROLEOID,
+            REGTYPEOID,
+        ];
+        types.into_iter().filter_map(Self::of).any(|it| it.catalog == catalog)
+    }
+
     /// Whether an existing object is this member's alone, or has a name made from an OID.
     fn is_local(self, object: Oid) -> bool {
         if self.catalog == pg_sys::RelationRelationId && Stage::of(object) == Stage::Spare {
@@ -102,9 +125,11 @@ impl Kind {
         let name = if is_gone { object.to_u32().to_string().into() } else { name };
         match purpose {
             _ if !is_gone && !self.is_local(object) => name.into_owned().into(),
-            // Each member is left with another number when the object is dropped. This reads back
-            // as 0, and yet is not spelled like a real 0.
-            Purpose::Compare => b"00".into(),
+            // Each member is left with another number when the object is dropped.
+            Purpose::Compare => match tombstones::epitaph(self.catalog, object) {
+                Some(epitaph) if is_gone => format!("{NAMELESS}{epitaph:x}").into(),
+                _ => NAMELESS.into(),
+            },
             Purpose::CompareHere => name.into_owned().into(),
             Purpose::Store => refuse(
                 format!("cannot replicate a reference to object {name}"),
@@ -115,6 +140,9 @@ impl Kind {
     }
 
     pub fn resolve(self, name: &[u8]) -> Oid {
+        if name.starts_with(NAMELESS.as_bytes()) {
+            return Oid::INVALID;
+        }
         let (mut function, mut parameter) = (Oid::INVALID, Oid::INVALID);
         // SAFETY: a catalog look-up.
         unsafe { pg_sys::getTypeInputInfo(self.spelling, &mut function, &mut parameter) };
