@@ -16,6 +16,9 @@ harmless, since only a table that is unused and unchanged is claimed later. Each
 before a change that is still being announced. A snapshot does not move past a redefinition of a table whose rows it has locked. A writer loses if its
 table's schema was altered after it may have looked up the name (`schema/renames.rs`).
 
+An announcement now ends before the change's locks are released, and not after. A writer that had waited for those locks could otherwise count as
+concurrent, which is the likely cause of one failure of `a_writer_that_waited_for_an_index_build_commits` on a busy machine.
+
 **Test.** In `transactions/snapshots.rs`: `a_table_is_claimed_from_its_first_use_whatever_is_redefined_later`,
 `a_sale_that_was_parsed_before_a_swap_of_schemas_does_not_go_to_the_old_table`. No test forces the instant between a commit and its announcement; the
 second script meets it by chance.

@@ -14,7 +14,10 @@ carried over from `b1fc1ab`. It is not enough with locking off, where a snapshot
 transaction's advisory lock then gets `40001`, and after a table lock so does the first read of a table that has changed. Locks that a client never
 heard of are released without a date, or a queue of late waiters would never commit.
 
-**Test.** In `transactions/lock_holders.rs`: `a_lock_protects_what_is_written_through_another_connection_however_its_holder_ends`,
+A client at REPEATABLE READ is treated alike for an advisory lock. It used to fail only at its commit, and its release was then not dated, although it
+may have worked under the lock. If the lock is its first statement, its snapshot moves instead.
+
+**Test.** `a_late_holder_at_repeatable_read_catches_up_or_never_hears_of_its_lock`, and more. In `transactions/lock_holders.rs`: `a_lock_protects_what_is_written_through_another_connection_however_its_holder_ends`,
 `a_function_that_finds_a_row_free_sees_what_its_last_holder_did`. In `locks/src/manager.rs`:
 `a_grant_waits_for_all_that_was_acknowledged_before_the_last_release`.
 

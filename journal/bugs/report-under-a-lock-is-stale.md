@@ -5,7 +5,7 @@
 **Scripts:** none.
 
 **How it showed.** The documents excepted both from promise 8. We reproduced a read-only transaction that missed sales under `LOCK TABLE`, a read that
-missed the last holder of a table or advisory lock, and an `INSERT` at REPEATABLE READ that passed an exclusion constraint while another member moved
+missed the last holder of a table, row or advisory lock, and an `INSERT` at REPEATABLE READ that passed an exclusion constraint while another member moved
 the row.
 
 **Cause.** All rested on the verdict, which a transaction that only reads, or is rolled back, never gets.

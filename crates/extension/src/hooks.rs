@@ -544,6 +544,9 @@ unsafe extern "C-unwind" fn resources_released(
     is_top_level: bool,
     _argument: *mut c_void,
 ) {
+    if is_top_level && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_LOCKS {
+        position::before_locks_released();
+    }
     if is_top_level && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
         position::after_locks_released(has_committed);
         session::before_next_transaction();

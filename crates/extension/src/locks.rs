@@ -57,8 +57,6 @@ struct State {
     /// For each subtransaction that has asked for locks, its first request. Both ascend.
     first_requests: Vec<(pg_sys::SubTransactionId, u64)>,
     has_advisory_locks: bool,
-    /// The transaction is failing because its snapshot misses the last holder of one of them.
-    is_late: bool,
     /// When the client's message began that last asked for locks, and its first request.
     message: (pg_sys::TimestampTz, u64),
     /// The transaction is failing before its client has heard of the grants from this request on.
@@ -78,7 +76,6 @@ static STATE: Local<State> = Local::new(State {
     registration: None,
     first_requests: Vec::new(),
     has_advisory_locks: false,
-    is_late: false,
     message: (0, 0),
     unheard_from: None,
     checked_in: 0,
@@ -153,7 +150,8 @@ pub fn acquire_for_session(lock: Lock, policy: WaitPolicy) -> Option<(u64, Grant
 pub fn release_for_session(number: u64) {
     STATE.with(|state| {
         state.session_requests -= 1;
-        state.release(LockScope::Session, number..=number, true);
+        let was_heard_of = state.unheard_from.is_none_or(|first| number < first);
+        state.release(LockScope::Session, number..=number, was_heard_of);
     });
 }
 
@@ -383,19 +381,14 @@ pub fn end() {
     twin_search::end();
     rerun::end_transaction();
     STATE.with(|state| {
-        (state.has_advisory_locks, state.is_late) = (false, false);
+        state.has_advisory_locks = false;
         state.serial.take_if(|_| state.session_requests == 0);
     });
 }
 
-/// The transaction cannot commit, because it got an advisory lock too late for its snapshot. If its
-/// release made the next waiter late too, a queue of them would never commit.
-pub fn note_late() {
-    STATE.with(|state| state.is_late = true);
-}
-
 /// The client's statement is about to fail, because it got a lock too late for its snapshot. The
-/// client has done nothing under that statement's locks, so they make no other waiter late.
+/// client has done nothing under that statement's locks, so they make no other waiter late. If they
+/// did, a queue of waiters would never commit.
 pub fn note_unheard() {
     STATE.with(|state| {
         state.unheard_from = Some(state.message.1).filter(|_| state.message.0 == message_start());
@@ -431,14 +424,9 @@ impl State {
     }
 
     /// If it cannot be sent, the connection is gone, and so are the locks.
-    fn release(&mut self, scope: LockScope, requests: RangeInclusive<u64>, were_used: bool) {
+    fn release(&mut self, scope: LockScope, requests: RangeInclusive<u64>, is_barrier: bool) {
         if self.connection.is_some() {
-            let release = LockRelease {
-                owner: self.owner(),
-                scope,
-                requests,
-                is_barrier: were_used && !self.is_late,
-            };
+            let release = LockRelease { owner: self.owner(), scope, requests, is_barrier };
             self.unconfirmed = self.send(&LockAsk::Release(release)).ok();
         }
     }

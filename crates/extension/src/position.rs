@@ -78,6 +78,7 @@ static SHARED: Local<*const Shared> = Local::new(std::ptr::null());
 static STORED: Local<Option<(TransactionId, Position, Place, u32)>> = Local::new(None);
 
 static IS_ANNOUNCING: Local<bool> = Local::new(false);
+static HAS_ANNOUNCED: Local<bool> = Local::new(false);
 
 fn shared() -> &'static Shared {
     // SAFETY: `attach_memory` ran in the postmaster, and shared memory outlives every backend.
@@ -261,22 +262,32 @@ pub fn schema_changes() -> u64 {
     shared().schema_changes.load(SeqCst)
 }
 
-/// Holds snapshots at the current position until this applier's transaction has released its locks.
+/// Holds snapshots at the current position until this applier's transaction has sent its invalidations.
 pub fn expect_schema_change() {
     IS_ANNOUNCING.set(true);
     shared().announced.store(visible().0, SeqCst);
+    // PostgreSQL calls back for each owner, children first, and releases the locks with the last.
+    // SAFETY: a transaction is running, and deletes its owner's children.
+    unsafe {
+        pg_sys::ResourceOwnerCreate(pg_sys::TopTransactionResourceOwner, c"announcement".as_ptr())
+    };
 }
 
-/// Ends what [`expect_schema_change`] began. By now the invalidation messages have been sent.
-pub fn after_locks_released(has_committed: bool) {
+/// Ends what [`expect_schema_change`] began. The invalidations have been sent, and no lock has been
+/// released: whoever waits for one must not count as concurrent, and may be the next to announce.
+pub fn before_locks_released() {
     if IS_ANNOUNCING.with(std::mem::take) {
         shared().announced.store(u64::MAX, SeqCst);
-        if has_committed {
-            link::report(&Report::Committed);
-            link::flush();
-            // SAFETY: PostgreSQL deletes the files only after this callback.
-            unsafe { crate::pacing::shrink_dropped_files() };
-        }
+        HAS_ANNOUNCED.set(true);
+    }
+}
+
+pub fn after_locks_released(has_committed: bool) {
+    if HAS_ANNOUNCED.with(std::mem::take) && has_committed {
+        link::report(&Report::Committed);
+        link::flush();
+        // SAFETY: PostgreSQL deletes the files only after this callback.
+        unsafe { crate::pacing::shrink_dropped_files() };
     }
 }
 

@@ -54,6 +54,30 @@ fn a_lock_protects_what_is_written_through_another_connection_however_its_holder
     assert_sold_once(&group);
 }
 
+/// A client that was told of its lock may have worked under it, so it must not be the one to fail
+/// quietly for being late.
+#[test]
+fn a_late_holder_at_repeatable_read_catches_up_or_never_hears_of_its_lock() {
+    let group = start();
+    let [keeper, ann, bob] = [1, 1, 2].map(|id| group.synchronized(id));
+    let (begin, lock) =
+        ("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT pg_advisory_xact_lock(1)");
+    let wait_for_a_sale = || {
+        keeper.run(&format!("BEGIN; {lock}"));
+        let waiting = blocked(&group, &bob, lock);
+        ann.run(NEXT);
+        keeper.run("ROLLBACK");
+        waiting.wait()
+    };
+    bob.run("SET interlock.retries = 0");
+    bob.run(begin);
+    wait_for_a_sale().unwrap();
+    bob.run(&format!("{NEXT}; COMMIT"));
+    bob.run(&format!("{begin}; SELECT"));
+    assert_eq!(wait_for_a_sale().unwrap_err().code, "40001");
+    assert_sold_once(&group);
+}
+
 /// Its statements pass no barrier, and its member is behind.
 #[test]
 fn a_function_that_finds_a_row_free_sees_what_its_last_holder_did() {

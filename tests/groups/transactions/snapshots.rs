@@ -108,8 +108,12 @@ fn a_report_under_a_lock_is_current_or_fails() {
     reader.run("ROLLBACK");
 
     group.slow(2, 0);
-    commit(&group, "CREATE TABLE office ()");
-    for lock in ["LOCK office IN EXCLUSIVE MODE", "SELECT pg_advisory_xact_lock(1)"] {
+    commit(&group, "CREATE TABLE office (id int PRIMARY KEY); INSERT INTO office VALUES (1)");
+    for lock in [
+        "LOCK office IN EXCLUSIVE MODE",
+        "SELECT pg_advisory_xact_lock(1)",
+        "TABLE office FOR UPDATE",
+    ] {
         reader.run(&format!("BEGIN; {COUNT}"));
         commit(&group, &format!("BEGIN; {lock}; INSERT INTO booking VALUES (1); COMMIT"));
         reader.fails(&format!("{lock}; {COUNT}"), "40001");

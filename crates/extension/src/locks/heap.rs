@@ -415,7 +415,7 @@ unsafe fn catch_up(relation: Relation, tid: ItemPointerData, operation: Operatio
         && !snapshot::advance()
         && !rerun::request(Missed::Commit)
     {
-        held::check_not_late();
+        held::check_with_old_snapshot();
     }
     Row::AsSeen
 }

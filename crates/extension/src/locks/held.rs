@@ -19,6 +19,9 @@ static HELD: Local<IndexMap<Lock, SubTransactionId, FxBuildHasher>> =
 
 static LAST_CONFLICT: Local<Position> = Local::new(Position(0));
 
+/// How many of the held locks [`check_with_old_snapshot`] has seen.
+static CHECKED: Local<usize> = Local::new(0);
+
 /// The latest of the transaction's grants' [`Grant::released`].
 static LAST_RELEASE: Local<Position> = Local::new(Position(0));
 
@@ -55,6 +58,26 @@ pub fn check_not_late() {
         super::note_unheard();
         transaction::raise_missed_holder();
     }
+}
+
+/// Like [`check_not_late`], for a snapshot that may also miss a holder's commit. The verdict would
+/// tell, but the client may act on what it reads next and never commit.
+pub fn check_with_old_snapshot() {
+    check_not_late();
+    HELD.with(|held| {
+        let new = held.keys().skip(CHECKED.with(|count| std::mem::replace(count, held.len())));
+        transaction::check_before_use(new.filter_map(|lock| match lock.mode {
+            LockMode::Share => Some(Claim::shared(lock.key)),
+            LockMode::NoKeyUpdate | LockMode::Update => Some(Claim::exclusive(lock.key)),
+            _ => None,
+        }));
+    });
+}
+
+/// Keeps only the first locks.
+fn truncate(count: usize) {
+    HELD.with(|held| held.truncate(count));
+    CHECKED.set(CHECKED.get().min(count));
 }
 
 /// Whether it holds this lock, or a stronger one.
@@ -122,15 +145,15 @@ pub fn mark() -> Mark {
 pub fn release_since(mark: Mark) {
     twins::release_since(mark.held);
     if count() > mark.held {
-        HELD.with(|held| held.truncate(mark.held));
+        truncate(mark.held);
         super::release_after(mark.last_ask);
     }
 }
 
 /// Forgets the locks that end with this subtransaction, or with the transaction if it is 0.
 pub fn roll_back_to(subtransaction: SubTransactionId) {
+    truncate(HELD.with(|held| held.partition_point(|_, &asker| asker < subtransaction)));
     HELD.with(|held| {
-        held.truncate(held.partition_point(|_, &asker| asker < subtransaction));
         if subtransaction == 0 {
             LAST_RELEASE.set(Position(0));
             held.shrink_to(LOCKS_PER_REQUEST_MAX);

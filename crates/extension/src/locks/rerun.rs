@@ -166,7 +166,7 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
             end(again);
         }
         if missed == Missed::Commit {
-            super::held::check_not_late();
+            super::held::check_with_old_snapshot();
         }
         if missed == Missed::Change {
             super::note_unheard();

@@ -84,7 +84,7 @@ struct Transaction {
     late_claims: Vec<(Position, Claim, Rc<str>)>,
     /// Every advisory lock that it has held.
     lock_claims: BTreeSet<Claim>,
-    /// Advisory locks that it has taken, and whose last holder its snapshot may miss.
+    /// Locks that it has taken, and whose last holder its snapshot may miss.
     unchecked_locks: Vec<Claim>,
     /// Those that another session released after the snapshot.
     late_locks: BTreeSet<Claim>,
@@ -242,7 +242,10 @@ pub fn lock_granted(claim: Claim, is_for_session: bool, released_at: Position) {
     }
     let is_late = snapshot::position() < released_at;
     let expects_newest = crate::isolation::stands_in_for_read_committed();
-    if is_late && expects_newest && !is_for_session {
+    if is_late && !is_for_session {
+        if snapshot::advance_in_first_statement() {
+            return;
+        }
         crate::locks::note_unheard();
         raise_missed_holder();
     }
@@ -252,16 +255,21 @@ pub fn lock_granted(claim: Claim, is_for_session: bool, released_at: Position) {
     });
 }
 
+/// Has these claims of row locks checked before a table is next used.
+pub fn check_before_use(claims: impl Iterator<Item = Claim>) {
+    with(|it| it.unchecked_locks.extend(claims));
+}
+
 /// Raises `40001` if the snapshot is older than the last release of any of its advisory locks. The
 /// transaction is about to be handed off.
 pub fn check_late_locks() {
     if with(|it| !it.late_locks.is_empty()) {
-        crate::locks::note_late();
+        crate::locks::note_unheard();
         raise_missed_holder();
     }
 }
 
-/// Raises `40001` if the snapshot misses the last holder of an advisory lock. A statement is about
+/// Raises `40001` if the snapshot misses the last holder of one of its locks. A statement is about
 /// to use a table.
 ///
 /// The commit would be too late to tell: this transaction may only read, or roll back, and a later

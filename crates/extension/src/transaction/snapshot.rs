@@ -22,6 +22,8 @@ struct State {
     drawn: IndexSet<Oid, FxBuildHasher>,
     /// A statement has run with the snapshot. One that was only parsed or prepared has not.
     has_run: bool,
+    /// When the message began in which a query fixed the snapshot, until a query of another runs.
+    fixed_in: Option<pg_sys::TimestampTz>,
     has_moved: bool,
     /// Where the snapshot was before it first moved past a schema change.
     before_schema_change: Option<Position>,
@@ -34,6 +36,7 @@ static STATE: Local<State> = Local::new(State {
     used: IndexSet::with_hasher(FxBuildHasher),
     drawn: IndexSet::with_hasher(FxBuildHasher),
     has_run: false,
+    fixed_in: None,
     has_moved: false,
     before_schema_change: None,
     is_fixed: false,
@@ -93,6 +96,19 @@ const IS_READ_WITH: u32 = 1;
 #[must_use]
 pub fn advance() -> bool {
     advance_for_rerun(usize::MAX)
+}
+
+/// Like [`advance`], for a client that asked for `REPEATABLE READ`. Its snapshot may still move while
+/// its first message runs and has used no table, as when that only takes a lock.
+#[must_use]
+pub fn advance_in_first_statement() -> bool {
+    if !STATE.with(|it| it.fixed_in.is_some() && it.used.is_empty()) {
+        return false;
+    }
+    STATE.with(|it| it.is_fixed = false);
+    let has_moved = advance();
+    STATE.with(|it| it.is_fixed = true);
+    has_moved
 }
 
 /// How many relations the transaction has used so far.
@@ -200,6 +216,10 @@ pub fn before_schema_change() -> Option<Position> {
 pub fn note_used(relations: impl Iterator<Item = Oid>) {
     let fixes = isolation::asked_for_repeatable_read() && !super::is_in_ddl();
     STATE.with(|it| {
+        // SAFETY: it only reads a global.
+        let message = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
+        let is_first = if it.is_fixed { it.fixed_in == Some(message) } else { fixes };
+        it.fixed_in = is_first.then_some(message);
         it.is_fixed |= fixes;
         relations.for_each(|relation| _ = it.used.insert(relation));
     });
@@ -230,7 +250,7 @@ pub fn note_imported() {
 pub(super) fn forget() {
     STATE.with(|it| {
         (it.position, it.has_moved, it.is_fixed) = (None, false, false);
-        (it.before_schema_change, it.has_run) = (None, false);
+        (it.before_schema_change, it.has_run, it.fixed_in) = (None, false, None);
         it.drawn.clear();
         it.drawn.shrink_to(KEPT_RELATIONS_MAX);
         it.used.clear();
