@@ -278,7 +278,7 @@ impl Parts {
                 return Some(stall.to_string());
             }
             (None, State::Lagging) if group.is_obstructed => {
-                "its commits do not reach the leader, though small messages do; check its link's MTU"
+                "its link to the leader carries small messages but no commits; check its MTU"
             }
             (None, State::Lagging) => {
                 "slower than the majority, in applying or by its disk or link"

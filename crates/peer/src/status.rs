@@ -17,7 +17,7 @@ pub struct PeerStatus {
     pub has_quorum: bool,
     /// Restarted, and not yet counted in elections or commits.
     pub suspect: bool,
-    /// Its proposals do not reach the leader, although its heartbeats do.
+    /// Its link to the leader carries heartbeats, but not its proposals or the entries.
     #[serde(default)]
     pub is_obstructed: bool,
     /// The log cannot bring this member up to date: it needs [`crate::Peer::install`].

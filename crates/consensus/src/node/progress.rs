@@ -34,6 +34,8 @@ pub struct Progress {
     pub echoed: Option<u64>,
     /// How far this log matched the leader's at the last tick, and for how many it has waited there.
     entries: (Index, u32),
+    /// Those of them in which a quorum had what this member lacks.
+    left_out_ticks: u32,
     /// The first proposal that is not logged, and for how many ticks the leader has missed it.
     proposal: Option<(u64, u32)>,
     /// Those ticks under the present leader alone.
@@ -88,6 +90,9 @@ impl Node {
         let (before, ticks) = self.progress.entries;
         let is_starved = lacks_entries && is_ready && matched == before;
         self.progress.entries = (matched, if is_starved { ticks + u32::from(is_led) } else { 0 });
+        let is_left_out = is_starved && self.commit_index() > matched;
+        let ticks = self.progress.left_out_ticks;
+        self.progress.left_out_ticks = if is_left_out { ticks + u32::from(is_led) } else { 0 };
 
         let awaited = self.proposer.first_unlogged().map(|(sequence, _)| sequence);
         if self.progress.proposal.map(|(sequence, _)| sequence) != awaited {
@@ -118,13 +123,14 @@ impl Node {
         is_missed && !has_blamed_another
     }
 
-    /// Whether this member's link is taken to lose its proposals.
+    /// Whether this member's link is taken to lose its proposals, or the entries that others get.
     pub(super) fn is_obstructed(&self) -> bool {
         let is_missed = |(sequence, bytes)| {
             let limit = self.ticks_allowed(bytes) + OBSTRUCTED_TICKS_MORE;
             self.progress.proposal.is_some_and(|it| it.0 == sequence && it.1 >= limit)
         };
         self.proposer.first_unlogged().is_some_and(is_missed)
+            || self.progress.left_out_ticks >= STALLED_TICKS_MAX
     }
 
     /// Whether this leader should make way: no quorum gets its entries, or a follower complains.

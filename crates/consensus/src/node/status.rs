@@ -14,7 +14,7 @@ pub struct Status {
     /// In touch, both ways, with a leader that can commit, or was so a moment ago.
     pub has_quorum: bool,
     pub suspect: bool,
-    /// Its proposals do not reach the leader, although its heartbeats do.
+    /// Its link to the leader carries heartbeats, but not its proposals or the entries.
     pub is_obstructed: bool,
     /// The log cannot bring this member up to date: it needs [`Node::install`].
     pub needs_state: bool,

@@ -39,7 +39,7 @@ const LAG_TRANSACTIONS_MIN: u64 = 100;
 const LARGE_ENTRY_FACTOR: u32 = 10;
 
 /// One whose locks or fences are in another member's way gets only this many times as long, since
-/// it may be why nothing more commits. While most members are troubled, it gets twice that.
+/// it may be why nothing more commits. While most members are troubled, it gets one more.
 const WANTED_FACTOR: u32 = 2;
 
 /// It counts as wanted for this long after it was last told so.
@@ -151,7 +151,7 @@ pub struct Observation {
     pub is_wanted: bool,
     /// A commit waits for a backend that was told to exit, and does not.
     pub is_held_up: bool,
-    /// Its proposals do not reach the leader.
+    /// Its link to the leader loses what is large.
     pub is_obstructed: bool,
     pub applied: Position,
     pub voters: usize,
@@ -337,7 +337,7 @@ impl Monitor {
             }
             Standing::Minority if caught_up => Some((Standing::Online, "the majority is in reach")),
             _ if self.seen.is_obstructed => {
-                Some((Standing::Lagging, "its commits do not reach the leader"))
+                Some((Standing::Lagging, "commits do not pass between it and the leader"))
             }
             _ if self.seen.is_held_up && lag > self.staleness_max => {
                 Some((Standing::Lagging, "a backend that holds up a commit does not exit"))
@@ -370,7 +370,7 @@ impl Monitor {
         let factor = match (self.most_are_troubled(), self.is_wanted()) {
             (false, _) if self.is_behind_by_many() => 1,
             (false, true) => WANTED_FACTOR,
-            (true, true) => 2 * WANTED_FACTOR,
+            (true, true) => WANTED_FACTOR + 1,
             (_, false) => LARGE_ENTRY_FACTOR,
         };
         lag > self.staleness_max * factor

@@ -89,6 +89,15 @@ fn a_follower_that_loses_large_packets_says_so_and_costs_one_election() {
 }
 
 #[test]
+fn a_follower_that_gets_no_large_packets_says_so() {
+    let (mut world, all) = group(0, 3, None);
+    world.lose_large_packets(&all[..2], &all[2..]);
+    world.write(all[0], 2000);
+    assert!(world.run_until(2 * SECOND, |world| world.status(all[2]).is_obstructed));
+    assert_eq!(world.elections(), 1);
+}
+
+#[test]
 fn a_leader_stays_if_all_disks_are_slow() {
     let (mut world, all) = group(0, 3, None);
     all.iter().for_each(|&member| world.set_flush(member, Some(4 * SECOND)));
