@@ -11,12 +11,13 @@
 only the row locks of running transactions. And it declared to a new manager the locks of commits that it had yet to apply.
 
 **Fix.** The manager tells a member when others want its locks. That member is judged sooner, and logs pulses if nothing else would show that it is behind.
+It also steps aside if it nearly always has commits to apply while the others seldom do: capped at 40 commits a second, it had held a busy row to that rate for good, and now does for 3 s.
 One that stays behind loses its fences, and is evicted if it is wanted ([flow control](../../crates/replicator/README.md#flow-control)). An eviction is in the log, and
 the certifier refuses what was done under the old registration, so two holders cannot both commit. Locks that the log has released are not declared.
 Two fixes come from `b1fc1ab`: a lagging member gives up a lock on all rows of a table, and a member that is too far behind to read of a new manager is told.
 
 **Tests.** `a_member_whose_disk_hangs_loses_*`, `a_slow_leader_does_not_keep_the_lock_of_a_sale_that_has_committed` and `a_member_that_is_too_far_behind_*` on real groups.
-Those with `want` in their names in `flow/simulation.rs`, and the proxy's own.
+The last three of `flow/simulation.rs`, and the proxy's own.
 
 **Cost.** A member that falls 3 s behind the majority while another wants its advisory lock loses all its locks, and the sessions that held them, even if it
 was only applying something large. The log has a new command, `Pulse`, of which a wait across members adds about one a second to an idle log. Older logs are read as before.

@@ -11,7 +11,7 @@
 
 **Fix.** A follower counts the heartbeats that arrive without the entries, or its own proposal, that were sent before them
 ([consensus](../../crates/consensus/README.md#progress)). The leader resigns if that costs it its quorum, or if a follower complains. A follower whose proposal the next leader
-misses too steps aside, says so, and is evicted if its locks are wanted. The scripts' longest pauses are now 1.7 and 3.5 s.
+misses too, or that lacks entries which a quorum has, steps aside, says so, and is evicted if its locks are wanted. The scripts' longest pauses are now 1.7 and 3.5 s.
 
 **Tests.** `a_leader_that_loses_large_packets_*` and `a_follower_that_loses_large_packets_*`, in the simulation and on real groups.
 `a_leader_stays_if_all_disks_are_slow` guards the other side.

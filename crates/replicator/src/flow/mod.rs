@@ -65,6 +65,7 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
             has_waited_for_lock: shared.locks.has_waited.swap(false, Relaxed),
             is_wanted: shared.locks.take_wanted() | control.has_fenced_others(),
             is_held_up: shared.slow_appliers.lock().is_held_up(shared.now()),
+            is_occupied: applied.borrow().index < shared.peer.commit_index(),
             is_obstructed: peer.is_obstructed,
             applied: position,
             voters: peer.voters.len(),

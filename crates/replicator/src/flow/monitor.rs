@@ -45,6 +45,13 @@ const WANTED_FACTOR: u32 = 2;
 /// It counts as wanted for this long after it was last told so.
 const WANTED_MEMORY: Duration = Duration::from_millis(1500);
 
+/// A member that sets a queue's rate is never far behind, but nearly always a little. It is taken
+/// for that if it has commits to apply for over the first share of about this long, and most members
+/// for under the second.
+const OCCUPANCY_MEMORY: Duration = Duration::from_secs(1);
+const OCCUPANCY_HIGH: f64 = 0.75;
+const OCCUPANCY_LOW: f64 = 0.25;
+
 /// A member that has lagged for this long, and is still too far behind, is stalled. It then loses
 /// its fences, and its locks too if others want them.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
@@ -121,6 +128,7 @@ pub struct Gossip {
     applied: Position,
     at_ease: bool,
     troubled: bool,
+    is_mostly_idle: bool,
     is_stalled: bool,
     is_held_up: bool,
     pub for_jobs: Feedback,
@@ -149,6 +157,8 @@ pub struct Observation {
     pub has_waited_for_lock: bool,
     /// Its locks or fences have been in another member's way, since the last tick.
     pub is_wanted: bool,
+    /// It knows of a commit that it has not applied.
+    pub is_occupied: bool,
     /// A commit waits for a backend that was told to exit, and does not.
     pub is_held_up: bool,
     /// Its link to the leader loses what is large.
@@ -181,6 +191,7 @@ pub struct Monitor {
     busy: bool,
     contended_until: Duration,
     strain: f64,
+    occupancy: f64,
     far_at: Option<Duration>,
     wanted_until: Duration,
     /// It has held others up by being far, and stays aside while it is far, until this time.
@@ -210,6 +221,7 @@ impl Monitor {
             busy: false,
             contended_until: Duration::ZERO,
             strain: 0.0,
+            occupancy: 0.0,
             far_at: None,
             wanted_until: Duration::ZERO,
             shunned_until: Duration::ZERO,
@@ -266,7 +278,10 @@ impl Monitor {
         let strained = late > STRAINED_TICK
             || self.behind_majority.age(now) >= STRAINED_LAG
             || self.was_far_within(STRAINED_WHEN_FAR);
-        let slows_queues = self.is_wanted() && self.was_far_within(FAR_MEMORY);
+        let weight = (now - then).min(QUIET_TICK).div_duration_f64(OCCUPANCY_MEMORY);
+        self.occupancy += weight * (f64::from(seen.is_occupied) - self.occupancy);
+        let slows_queues =
+            self.is_wanted() && (self.was_far_within(FAR_MEMORY) || self.is_bottleneck());
         let weight = (now - then).min(QUIET_TICK).div_duration_f64(STRAIN_MEMORY);
         self.strain += weight * (f64::from(self.busy && strained || slows_queues) - self.strain);
         // Working off a backlog says nothing of how the member will do once that is gone.
@@ -293,6 +308,11 @@ impl Monitor {
 
     fn was_far_within(&self, time: Duration) -> bool {
         self.far_at.is_some_and(|at| self.now < at + time)
+    }
+
+    fn is_bottleneck(&self) -> bool {
+        let idle = self.present().filter(|(_, it)| it.is_mostly_idle).count();
+        self.occupancy > OCCUPANCY_HIGH && 2 * idle > self.present().count() + 1
     }
 
     pub fn is_wanted(&self) -> bool {
@@ -495,6 +515,7 @@ impl Monitor {
             applied: self.seen.applied,
             at_ease,
             troubled,
+            is_mostly_idle: self.occupancy < OCCUPANCY_LOW,
             is_stalled: self.is_stalled(),
             is_held_up: self.seen.is_held_up,
             for_jobs: Feedback::None,

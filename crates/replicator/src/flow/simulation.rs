@@ -349,3 +349,23 @@ fn a_far_member_whose_locks_others_want_steps_aside() {
     assert_eq!(lags_after(&heard, seen, None), None);
     assert!(lags_after(&heard, seen, Some(5)).is_some_and(|it| it.as_secs() < 2));
 }
+
+#[test]
+fn a_member_that_sets_the_rate_of_a_queue_steps_aside_however_little_it_is_behind() {
+    let mut other = Group::warm().members.remove(1).monitor;
+    let seen = Observation {
+        applied: Position(u64::MAX),
+        voters: 3,
+        has_quorum: true,
+        is_occupied: true,
+        ..Observation::default()
+    };
+    let wanted = Observation { is_wanted: true, ..seen };
+    assert_eq!(lags_after(&other.gossip(), seen, None), None);
+    assert!(lags_after(&other.gossip(), wanted, None).is_some_and(|it| it.as_secs() < 3));
+
+    for tenths in 21..30 {
+        other.tick(Duration::from_millis(100 * tenths), seen);
+    }
+    assert_eq!(lags_after(&other.gossip(), wanted, None), None, "the others are as busy");
+}
