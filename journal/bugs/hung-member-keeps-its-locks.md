@@ -16,7 +16,7 @@ One that stays behind loses its fences, and is evicted if it is wanted ([flow co
 the certifier refuses what was done under the old registration, so two holders cannot both commit. Locks that the log has released are not declared.
 Two fixes come from `b1fc1ab`: a lagging member gives up a lock on all rows of a table, and a member that is too far behind to read of a new manager is told.
 
-**Tests.** `a_member_whose_disk_hangs_loses_*`, `a_slow_leader_does_not_keep_the_lock_of_a_sale_that_has_committed` and `a_member_that_is_too_far_behind_*` on real groups.
+**Tests.** `a_member_whose_*_hangs_loses_*`, `a_slow_leader_does_not_keep_the_lock_of_a_sale_that_has_committed` and `a_member_that_is_too_far_behind_*` on real groups.
 The last three of `flow/simulation.rs`, and the proxy's own.
 
 **Cost.** A member that falls 3 s behind the majority while another wants its advisory lock loses all its locks, and the sessions that held them, even if it

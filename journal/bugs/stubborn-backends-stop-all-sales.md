@@ -11,6 +11,7 @@
 **Fix.** A member whose applier has waited 1.5 s for a backend that was told to exit says so. It is left out of that majority, and steps aside. Commits are as durable as
 before, since they are in the log of a majority. If all members are held up for 10 s, one restarts its PostgreSQL.
 
-**Tests.** `sales_go_on_while_stubborn_backends_hold_up_a_majority`. `a_member_whose_holder_does_not_exit_steps_aside_and_harms_nobody_else` is again as it was before `0468d61`.
+**Tests.** `sales_go_on_while_stubborn_backends_hold_up_a_majority` and `one_member_restarts_its_postgresql_if_stubborn_backends_hold_up_all`.
+`a_member_whose_holder_does_not_exit_steps_aside_and_harms_nobody_else` is again as it was before `0468d61`.
 
 **Cost.** Such a member refuses logins from 1.5 s on, even in a quiet group. A majority that is held up keeps all the log that it has not applied.

@@ -208,3 +208,31 @@ fn sales_go_on_while_stubborn_backends_hold_up_a_majority() {
     drop(holders);
     group.assert_identical();
 }
+
+#[test]
+fn one_member_restarts_its_postgresql_if_stubborn_backends_hold_up_all() {
+    let (group, _) = start(&[]);
+    let holders = [1, 2, 3].map(|member| hold_stubbornly(&group, member));
+    let (ann, bob) = (group.session(1), group.session(2));
+    ann.run("BEGIN; UPDATE train SET sold = 2 WHERE id > 1");
+    bob.run("BEGIN; UPDATE train SET sold = 2 WHERE id = 1");
+    let _commits = [&ann, &bob].map(|session| session.send("COMMIT"));
+    wait_until("member 1 has applied both", || {
+        let sold = group.try_session(1).and_then(|it| it.try_run("SELECT sum(sold) FROM train"));
+        sold.is_ok_and(|it| it == ["6"])
+    });
+    insist(&group, 1, "INSERT INTO ticket VALUES ('')");
+    drop(holders);
+    group.assert_identical();
+}
+
+#[test]
+fn a_member_whose_postgresql_hangs_loses_a_lock_that_others_want() {
+    let (group, sick) = start(&[]);
+    let ann = group.session(sick);
+    let holder = Stopped::new([ann.number("SELECT pg_backend_pid() FROM pg_advisory_lock(7)")]);
+    let appliers = Stopped::appliers(&group, &[sick]);
+    insist(&group, group.others(&[sick])[0], "SELECT pg_advisory_xact_lock(7)");
+    drop((holder, appliers));
+    group.assert_identical();
+}
