@@ -218,6 +218,10 @@ impl Certifier {
         self.fences.lift(id);
     }
 
+    pub fn has_open_jobs(&self) -> bool {
+        !self.reservations.is_empty()
+    }
+
     pub fn roster(&self) -> &Roster {
         &self.roster
     }

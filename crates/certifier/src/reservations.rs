@@ -123,6 +123,10 @@ impl Reservations {
         self.0.iter().filter_map(|loser| Some((loser.job, lost_key(loser)?))).collect()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn named(&self, name: TransactionId) -> Option<JobId> {
         self.0.iter().find(|it| it.name == Some(name)).map(|it| it.job)
     }

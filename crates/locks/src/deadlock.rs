@@ -4,6 +4,8 @@
 //! of it in the queue. A cycle through such an edge is broken by letting that waiter go first, as
 //! PostgreSQL reorders a queue. The same goes for a queue within a member. Any other is a deadlock.
 
+use std::collections::BTreeMap;
+
 use interlock_link::{Lock, LockMode};
 use interlock_writeset::{LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -22,15 +24,17 @@ pub struct Graph {
     reported: FxHashMap<Party, Vec<Party>>,
     /// The reported waits that are only for a place in a queue.
     queued: FxHashMap<Party, Vec<Party>>,
-    /// Those of them that their members must let go first.
+    /// The workers that each job's transaction waits for.
+    workers: BTreeMap<Party, Vec<Party>>,
+    /// Those in `queued` that their members must let go first.
     pub passes: Vec<Party>,
 }
 
 impl Graph {
     /// Has the table's waits that began before this count.
     pub fn new(waits: u64) -> Self {
-        let (reported, queued) = Default::default();
-        Self { waits, reported, queued, passes: Vec::new() }
+        let (reported, queued, workers) = Default::default();
+        Self { waits, reported, queued, workers, passes: Vec::new() }
     }
 
     pub fn add(&mut self, table: &Table, member: MemberId, wait: LocalWait<LockOwner>) {
@@ -44,6 +48,7 @@ impl Graph {
             }
             LocalWait::Worker { key, worker } => {
                 for holder in table.holders(Lock { key, mode: LockMode::Running }) {
+                    self.workers.entry(holder).or_default().push(party(worker));
                     // A worker keeps its locks until the job ends, which takes every other worker.
                     self.reported.entry(holder).or_default().push(party(worker));
                     self.reported.entry(party(worker)).or_default().push(holder);
@@ -78,6 +83,27 @@ impl Graph {
                 None => table.refuse(start, self.describe(table, &cycle)),
             }
         }
+    }
+
+    /// The transactions of the jobs that wait for themselves: one of their workers waits for somebody
+    /// who cannot go on before the job ends. Nobody in such a cycle need wait in the table.
+    pub fn jobs_in_cycles(&self, table: &Table) -> Vec<Party> {
+        let is_in_cycle = |&(&job, workers): &(&Party, &Vec<Party>)| {
+            let blockers = workers.iter().flat_map(|&worker| self.successors(table, worker));
+            // The edges between a job and its workers go both ways, and are no waits.
+            let mut untried: Vec<_> =
+                blockers.filter(|it| !self.workers.contains_key(it)).collect();
+            let mut visited = FxHashSet::default();
+            while let Some(party) = untried.pop() {
+                if party == job {
+                    return true;
+                } else if visited.insert(party) {
+                    untried.extend(self.successors(table, party));
+                }
+            }
+            false
+        };
+        self.workers.iter().filter(is_in_cycle).map(|(&job, _)| job).collect()
     }
 
     fn blockers(&self, table: &Table, party: Party) -> Option<Blockers> {

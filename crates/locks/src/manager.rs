@@ -26,6 +26,13 @@ const DOUBT_TICKS: u32 = 50;
 /// Ticks between searches for cycles that pass through waits within members.
 const PROBE_TICKS: u32 = 8;
 
+/// A job is a victim once it has been in a cycle for so many ticks. Its trials also wait for writers
+/// and for other trials, and their members end those waits by themselves.
+const JOB_CYCLE_TICKS: u32 = 5 * PROBE_TICKS;
+
+/// It starts anew if no search has found it in one for so many.
+const JOB_CYCLE_GAP_TICKS: u32 = 3 * PROBE_TICKS;
+
 /// The rows of a listing, and of each of its messages.
 const LISTING_ROWS_MAX: usize = 16 << 10;
 const LISTING_PART_ROWS: usize = 128;
@@ -69,6 +76,10 @@ pub struct Manager {
     /// The table's count of waits at the last time to probe.
     waits_at_probe: u64,
     reports: Reports,
+    /// Whether a job was open at the last flush. Its transaction waits, but not in the table.
+    has_open_jobs: bool,
+    /// The first and the last tick at which each job was found in a cycle.
+    jobs_in_cycles: BTreeMap<Party, (u32, u32)>,
 }
 
 impl Manager {
@@ -84,6 +95,8 @@ impl Manager {
             ticks: 0,
             waits_at_probe: 0,
             reports: Reports::default(),
+            has_open_jobs: false,
+            jobs_in_cycles: BTreeMap::new(),
         };
         manager.follow(roster);
         manager
@@ -244,10 +257,10 @@ impl Manager {
         }
     }
 
-    /// Asks each member for its waits, if anybody has been waiting since the last call.
+    /// Asks each member for its waits, if a job is open or anybody has been waiting since the last call.
     fn probe(&mut self) {
         let waits_then = std::mem::replace(&mut self.waits_at_probe, self.table.waits());
-        if self.table.waiters_since(waits_then).next().is_none() {
+        if self.table.waiters_since(waits_then).next().is_none() && !self.has_open_jobs {
             self.reports = Reports::default();
             return;
         }
@@ -260,6 +273,7 @@ impl Manager {
 
     fn break_cycles(&mut self, mut graph: Graph) {
         graph.break_all_cycles(&mut self.table);
+        self.break_cycle_of_jobs(&graph);
         for Party { member, owner } in graph.passes {
             if let Some(link) = self.links.get_mut(&member) {
                 link.channel.send(ToProxy::LetPass(owner.pid));
@@ -267,9 +281,25 @@ impl Manager {
         }
     }
 
+    /// Names one victim at most, since its end may be all that the other jobs need.
+    fn break_cycle_of_jobs(&mut self, graph: &Graph) {
+        let now = self.ticks;
+        self.jobs_in_cycles.retain(|_, (_, last)| now.wrapping_sub(*last) <= JOB_CYCLE_GAP_TICKS);
+        for job in graph.jobs_in_cycles(&self.table) {
+            let (first, last) = self.jobs_in_cycles.entry(job).or_insert((now, now));
+            *last = now;
+            if now.wrapping_sub(*first) >= JOB_CYCLE_TICKS
+                && let Some(link) = self.links.get_mut(&job.member)
+            {
+                link.channel.send(ToProxy::AbortJob(job.owner));
+                return self.jobs_in_cycles.clear();
+            }
+        }
+    }
+
     /// Passes on the notes that are due. `certifier` must be the one that the log has been read into.
     pub fn flush(&mut self, certifier: &Certifier, mut send: impl FnMut(MemberId, Note)) {
-        self.certified = certifier.position();
+        (self.certified, self.has_open_jobs) = (certifier.position(), certifier.has_open_jobs());
         self.start_deferred();
         while let Some(party) = self.table.unchecked.pop() {
             Graph::new(u64::MAX).break_cycles_through(&mut self.table, party);

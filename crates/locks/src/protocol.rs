@@ -81,6 +81,8 @@ pub enum ToProxy {
     Wanted,
     /// This backend is to go first in the queue in which it waits there.
     LetPass(i32),
+    /// This owner's job is the victim of a deadlock.
+    AbortJob(LockOwner),
 }
 
 /// A wait that the lock table does not know of. `B` names a backend.

@@ -93,6 +93,7 @@ pub struct Proxy<W> {
     is_wanted: bool,
     /// The backends that are to pass their queues. Each is named once.
     passes: Vec<i32>,
+    victim: Option<LockOwner>,
     answers: Vec<(W, LockAnswer)>,
 }
 
@@ -116,6 +117,7 @@ impl<W> Proxy<W> {
             probe: None,
             is_wanted: false,
             passes: Vec::new(),
+            victim: None,
             answers: Vec::new(),
         }
     }
@@ -376,6 +378,7 @@ impl<W> Proxy<W> {
                 ToProxy::Wanted => self.is_wanted = true,
                 ToProxy::LetPass(pid) if self.passes.contains(&pid) => {}
                 ToProxy::LetPass(pid) => self.passes.push(pid),
+                ToProxy::AbortJob(owner) => self.victim = Some(owner),
             }
         }
         self.set_applied(self.applied);
@@ -415,6 +418,11 @@ impl<W> Proxy<W> {
     /// The probe that the manager wants answered with [`report_waits`](Self::report_waits).
     pub fn take_probe(&mut self) -> Option<u64> {
         self.probe.take()
+    }
+
+    /// The owner whose job is the victim of a deadlock. If it is not aborted, it is named again.
+    pub fn take_victim(&mut self) -> Option<LockOwner> {
+        self.victim.take()
     }
 
     /// The backends that are to go first in the queues in which they wait within this member.

@@ -55,6 +55,8 @@ pub struct Locks {
     peer: Peer,
     own_notes: mpsc::Sender<Note>,
     probes: watch::Sender<u64>,
+    /// The last owner whose job was the victim of a deadlock.
+    victims: watch::Sender<Option<LockOwner>>,
     /// How far into the log the proxy has followed the roster.
     followed: watch::Sender<Index>,
     /// What the holder of each key that is held as `Running` waits for.
@@ -74,6 +76,7 @@ impl Locks {
             peer,
             own_notes,
             probes: watch::Sender::default(),
+            victims: watch::Sender::default(),
             followed: watch::Sender::default(),
             workers: Mutex::default(),
             hand_offs: Arc::default(),
@@ -95,7 +98,9 @@ impl Locks {
             }
         }
         let (answers, probe) = (proxy.take_answers(), proxy.take_probe());
+        let victim = proxy.take_victim();
         drop(proxy);
+        victim.map(|victim| self.victims.send_replace(Some(victim)));
         answers.into_iter().for_each(|(waiter, answer)| drop(waiter.send(answer)));
         probe.map(|probe| self.probes.send_replace(probe));
         result
@@ -167,6 +172,16 @@ impl Locks {
     /// Likewise, for the worker on this member of the job that holds `other`.
     pub fn add_job_wait(self: &Arc<Self>, key: Key, other: Key) -> WorkerEdge {
         self.add_edge((key, Awaited::Job(other)))
+    }
+
+    /// Returns once the job of the transaction that holds these is the victim of a deadlock.
+    pub async fn deadlock_of(&self, held: Option<HeldLocks>) {
+        let mut victims = self.victims.subscribe();
+        while victims.changed().await.is_ok() {
+            if *victims.borrow_and_update() == held.map(|it| it.owner) {
+                return;
+            }
+        }
     }
 
     fn add_edge(self: &Arc<Self>, edge: (Key, Awaited)) -> WorkerEdge {

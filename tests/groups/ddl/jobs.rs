@@ -382,6 +382,33 @@ fn a_job_ends_when_its_client_has_said_goodbye() {
 }
 
 #[test]
+fn a_deadlock_of_two_jobs_with_two_readers_is_found() {
+    let group = Group::start(3);
+    group.wait_until_acquainted();
+    group.run("CREATE TABLE booking (id int); CREATE TABLE fare (id int)");
+    let [one, other, ann, bob] = [1, 1, 2, 3].map(|member| group.synchronized(member));
+    ann.run("BEGIN; TABLE booking");
+    bob.run("BEGIN; TABLE fare");
+    let changes = [
+        one.send("ALTER TABLE booking ADD note text"),
+        other.send("ALTER TABLE fare ADD note text"),
+    ];
+    wait_until("each waits for its reader alone", || {
+        let count = |job: &JobStatus, vote| job.votes.values().filter(|&&it| it == vote).count();
+        let is_held_up = |job: &&JobStatus| {
+            (count(job, Vote::Ready), count(job, Vote::WaitingForLock)) == (2, 1)
+        };
+        jobs(&group, 1).iter().filter(is_held_up).count() == 2
+    });
+    let reads = [ann.send("TABLE fare; COMMIT"), bob.send("TABLE booking; COMMIT")];
+    let errors: Vec<_> = changes.into_iter().filter_map(|it| Some(it.wait().err()?.code)).collect();
+    // On a very slow machine, the second may be chosen before the first has been rolled back.
+    assert!(!errors.is_empty() && errors.iter().all(|code| code == "40P01"), "{errors:?}");
+    reads.into_iter().for_each(|read| drop(read.wait().unwrap()));
+    group.assert_identical();
+}
+
+#[test]
 fn statement_timeout_ends_a_job_that_no_member_finishes() {
     let group = Group::start(3);
     group.run(&format!(

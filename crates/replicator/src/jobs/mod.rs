@@ -119,6 +119,11 @@ impl JobError {
         Self::new("57014", "canceling statement due to user request", None)
     }
 
+    fn deadlock() -> Self {
+        let detail = "On some member it waited for a transaction that could not go on before it.";
+        Self::new("40P01", "deadlock detected", Some(detail))
+    }
+
     fn timed_out(behind: JobId) -> Self {
         let detail = format!("It waited for job {behind}.");
         Self::new("55P03", "canceling statement due to lock timeout", Some(&detail))

@@ -41,6 +41,13 @@ pub async fn run(
     let spool = spool.map(|contents| SpoolReader::open(&shared.config.spool_dir, contents));
     let spool = spool.transpose().map_err(|error| JobError::unreadable(&error))?;
     let (snapshot, _pin) = (set.snapshot, shared.archive.pin(history::oldest_position(&set)));
+    let held = set.locks;
+    let cancel = async {
+        tokio::select! {
+            () = cancel => JobError::canceled(),
+            () = shared.locks.deadlock_of(held) => JobError::deadlock(),
+        }
+    };
     let (mut cancel, mut revalidations) = (pin!(cancel), 0);
     // A fence keeps writers waiting until the verdict, and they must not wait for a vacuum too.
     if let Some(spool) = spool.as_ref().filter(|_| set.fence.is_none()) {
@@ -79,12 +86,12 @@ pub async fn run(
 }
 
 async fn unless_canceled<T>(
-    cancel: Pin<&mut impl Future<Output = ()>>,
+    cancel: Pin<&mut impl Future<Output = JobError>>,
     work: impl Future<Output = Result<T, CommitError>>,
 ) -> Result<T, CommitError> {
     tokio::select! {
         biased;
-        () = cancel => Err(JobError::canceled().into()),
+        error = cancel => Err(error.into()),
         done = work => done,
     }
 }
@@ -184,7 +191,7 @@ impl<'a> Open<'a> {
     async fn end(
         mut self,
         trial_timeout: Option<Duration>,
-        cancel: Pin<&mut impl Future<Output = ()>>,
+        cancel: Pin<&mut impl Future<Output = JobError>>,
     ) -> Result<Verdict, CommitError> {
         let upload = self.upload.take();
         let failure = async {
@@ -196,7 +203,7 @@ impl<'a> Open<'a> {
         let error = tokio::select! {
             biased;
             reply = &mut self.ending => return self.conclude(reply),
-            () = cancel => JobError::canceled(),
+            error = cancel => error,
             () = trials_time_out(self.shared, self.id, trial_timeout) => JobError::trials_timed_out(),
             Err(error) = failure => error,
         };

@@ -1,0 +1,17 @@
+# Two schema changes and two readers waited for ever, and both tables were closed
+
+**State:** mended
+
+**Scripts:** `two-schema-changes-deadlock-unseen-and-stop-sales.py`, and the second half of `deadlock-of-jobs-outlasts-its-clients.py`
+
+**How it showed.** Each change waited for a reader on one member, and held its table on the other, where the second reader then asked for it. Nobody could use either table.
+
+**Cause.** The search for deadlocks began only at waits in the group's lock table, and ran only while there was one. Every wait of this cycle is within some PostgreSQL.
+
+**Fix.** Members are asked for their waits while any job is open. A job is in a cycle if one of its workers waits for somebody from whom the job can be reached again. After 2 s of that,
+one job is aborted with `40P01`. The delay passes over the waits among trials that members end by themselves.
+
+**Test.** `ddl::jobs::a_deadlock_of_two_jobs_with_two_readers_is_found`.
+
+**Cost.** One small query on each member every 400 ms while a job is open, and one more message between members. One PostgreSQL would let all four commit, by reordering its queues.
+Here one change must be sent again, because its trial already holds the table on some member.
