@@ -11,6 +11,6 @@
 **Fix.** Nothing is dropped. The applier ends the sessions that are more than `interlock.listener_lag_max` behind, which frees the queue. A closed connection is how a listener
 learns that it may have missed something.
 
-**Test.** `clients::notifications::a_listener_that_lets_notifications_pile_up_…`, with a limit of 64 kB. The old code had no such setting, and its dropping was not run at 6 GB.
+**Test.** `clients::notifications::a_listener_that_lets_notifications_pile_up_…`, with a limit of 64 kB. It fails if no listener is ended. The old code had no such setting, and its dropping was not run at 6 GB.
 
 **Cost.** That listener is ended, where PostgreSQL would fail the senders. `compat/listeners.rs` reads a private structure of PostgreSQL's.
