@@ -104,6 +104,14 @@ fn acquire_within(lock: Lock, patience: Duration) -> Option<Grant> {
     }
 }
 
+/// Waits until a lock could be granted, and does not keep it.
+pub fn await_free(lock: Lock) {
+    let before = last_ask();
+    if acquire(&[lock], WaitPolicy::Block).is_ok() {
+        release_after(before);
+    }
+}
+
 fn last_ask() -> u64 {
     STATE.with(|state| state.last_ask)
 }

@@ -83,7 +83,10 @@ impl Cause {
     /// Whether the same work is likely to succeed if it is run again at once.
     pub(crate) fn invites_retry(self) -> bool {
         use Cause::*;
-        matches!(self, Conflict | LocalConflict | Preempted | Fenced | SnapshotTooOld | Displaced)
+        matches!(
+            self,
+            Conflict | LocalConflict | Preempted | Fenced | SnapshotTooOld | Displaced | LocksLost
+        )
     }
 }
 

@@ -143,7 +143,9 @@ impl Replicator {
             return Box::pin(self.commit_job(&write_set, None, std::future::pending())).await;
         }
         let held = set.locks;
-        let locks = held.map(|held| self.shared.locks.keep(held)).transpose()?;
+        let Ok(locks) = held.map(|held| self.shared.locks.keep(held)).transpose() else {
+            return Ok(Verdict::LocksLost);
+        };
         let verdict = if history::is_too_old(&self.shared, &set) {
             drop(turn);
             Box::pin(self.commit_old(set, locks)).await?

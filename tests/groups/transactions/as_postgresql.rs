@@ -1,6 +1,6 @@
 //! Statements that once got another answer than PostgreSQL's, or waited where it does not.
 
-use interlock_tests::{Group, Session, wait_until};
+use interlock_tests::{Group, Session, eventually, wait_until};
 
 use super::row_locks::blocked;
 
@@ -224,4 +224,40 @@ fn a_writer_that_has_waited_for_a_change_of_its_sequence_commits() {
         waiting.wait().unwrap();
         cyd.run("COMMIT");
     }
+}
+
+#[test]
+fn nextval_waits_for_an_open_change_of_its_sequence() {
+    let (group, ann, bob) = start("on", "CREATE SEQUENCE number");
+    for (end, value) in [("ROLLBACK", "1"), ("COMMIT", "100")] {
+        ann.run("ALTER SEQUENCE number RESTART");
+        ann.run("BEGIN; ALTER SEQUENCE number RESTART 100");
+        let waiting = blocked(&group, &bob, "SELECT nextval('number')");
+        ann.run(end);
+        assert_eq!(waiting.wait().unwrap(), [value]);
+    }
+}
+
+/// Its key's lock falls with its member's registration, though nobody else wants that key.
+#[test]
+fn an_insert_whose_member_was_frozen_is_run_again_if_its_client_has_seen_nothing() {
+    let (group, ..) = start("on", "CREATE TABLE train (id int PRIMARY KEY)");
+    let (frozen, gate) = (group.follower(), group.dir().join("gate"));
+    let (ann, observer) = (group.superuser(frozen), group.session(group.leader()));
+    let insert = ann.send(&format!(
+        "INSERT INTO train VALUES (1);
+         DO $$BEGIN WHILE pg_stat_file('{}', true) IS NULL LOOP PERFORM pg_sleep(0.05); END LOOP; END$$",
+        gate.display()
+    ));
+    let is_locked = || observer.number("SELECT count(*) FROM interlock.locks") > 0;
+    wait_until("it holds its key", is_locked);
+    group.pause(frozen);
+    wait_until("its locks have fallen", || !is_locked());
+    group.resume(frozen);
+    eventually(|| {
+        group.try_session(frozen)?.try_run("INSERT INTO train VALUES (2) ON CONFLICT DO NOTHING")
+    });
+    std::fs::write(gate, "").unwrap();
+    insert.wait().unwrap();
+    assert_eq!(ann.number("SELECT count(*) FROM train"), 2);
 }

@@ -255,6 +255,18 @@ fn lock_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut V
     locks.extend(values.map(|lock| if is_exact { as_unique(lock) } else { lock }));
 }
 
+/// Likewise for a value that is in the table already. If other values of a unique index may have its
+/// key, it is enough to keep new ones out.
+fn lock_old_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut Values) {
+    let index = &claimant.table.indexes[at];
+    if !index.is_unique || index.has_exact_keys() {
+        return lock_value(claimant, at, version, locks);
+    }
+    let mut exclusive = Values::default();
+    lock_value(claimant, at, version, &mut exclusive);
+    locks.extend(exclusive.iter().map(|&it| Lock { mode: LockMode::Share, ..it }));
+}
+
 impl Needs {
     /// Works out the operation's claims and, if `is_wanted`, takes its locks.
     ///
@@ -436,14 +448,12 @@ impl Needs {
                         lock_value(&mut claimant, at, new, values);
                     } else if !index.has_exact_keys() {
                         // So may these, and the kept value shares its key.
-                        let mut kept = Values::default();
-                        lock_value(&mut claimant, at, new, &mut kept);
-                        values.extend(kept.iter().map(|&it| Lock { mode: LockMode::Share, ..it }));
+                        lock_old_value(&mut claimant, at, old, values);
                     }
                 }
             }
             Operation::Delete(_) if is_current => {
-                (0..table.indexes.len()).for_each(|at| lock_value(&mut claimant, at, old, values));
+                (0..table.indexes.len()).for_each(|at| lock_old_value(&mut claimant, at, old, values));
             }
             _ => {}
         }

@@ -22,7 +22,7 @@ const SETS: usize = 256;
 const WAYS: usize = 8;
 
 /// How long to keep asking while other members' leases come first.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default)]
 struct Slot {
@@ -72,8 +72,11 @@ impl Leases {
     }
 }
 
+/// A schema change is in the way of a lease.
+pub struct Reserved;
+
 /// The next value; none if the sequence had to be made private to this transaction instead.
-pub fn draw(sequence: &PgRelation) -> Option<i64> {
+pub fn draw(sequence: &PgRelation) -> Result<Option<i64>, Reserved> {
     // Whoever has locked the other users out expects a value past all that they drew.
     // Under a session's lock, `setval` may build on it in a later transaction, too late for a retry.
     let is_under_lock = table_locks::holds_any() || session::has_advisory_locks();
@@ -82,8 +85,8 @@ pub fn draw(sequence: &PgRelation) -> Option<i64> {
         void(sequence.oid());
     }
     let value = draw_or_lease(sequence)?;
-    draws::note(sequence, Draw { value, is_under_lock });
-    Some(value)
+    value.inspect(|&value| draws::note(sequence, Draw { value, is_under_lock }));
+    Ok(value)
 }
 
 /// Whether no other member has leased values beyond this one's.
@@ -92,21 +95,21 @@ fn has_newest_lease(sequence: &PgRelation) -> bool {
     LEASES.exclusive().lease(sequence).is_some_and(|it| mark == (it.last(), true))
 }
 
-fn draw_or_lease(sequence: &PgRelation) -> Option<i64> {
+fn draw_or_lease(sequence: &PgRelation) -> Result<Option<i64>, Reserved> {
     if let Some(value) = draw_leased(sequence) {
-        return Some(value);
+        return Ok(Some(value));
     }
     if private::take_if_out_of_reach(sequence) {
-        return None;
+        return Ok(None);
     }
     // One backend asks, and the others wait here for what it gets.
     let mode = pg_sys::ExclusiveLock as _;
     // SAFETY: the sequence is open. After an error, the abort releases the lock.
     unsafe {
         pg_sys::LockDatabaseObject(pg_sys::RelationRelationId, sequence.oid(), 0, mode);
-        let value = draw_leased(sequence).unwrap_or_else(|| lease_more(sequence));
+        let value = draw_leased(sequence).map_or_else(|| lease_more(sequence), Ok);
         pg_sys::UnlockDatabaseObject(pg_sys::RelationRelationId, sequence.oid(), 0, mode);
-        Some(value)
+        value.map(Some)
     }
 }
 
@@ -119,7 +122,7 @@ fn draw_leased(sequence: &PgRelation) -> Option<i64> {
     LEASES.exclusive().lease(sequence).filter(|it| mark == (it.last(), true))?.draw()
 }
 
-fn lease_more(sequence: &PgRelation) -> i64 {
+fn lease_more(sequence: &PgRelation) -> Result<i64, Reserved> {
     let limits = limits(sequence);
     let wanted = LEASES.exclusive().lease(sequence).map_or(1, |lease| lease.wanted_next(now()));
     persevere(sequence, |seen| {
@@ -138,7 +141,7 @@ fn lease_more(sequence: &PgRelation) -> i64 {
                 ),
             )
         };
-        publish(sequence, seen, (lease.last(), true), false).then(|| {
+        Ok(publish(sequence, seen, (lease.last(), true), false)?.then(|| {
             let value = lease.draw().expect("no lease is empty");
             let file = class_of(sequence).0.relfilenode;
             let mut leases = LEASES.exclusive();
@@ -146,7 +149,7 @@ fn lease_more(sequence: &PgRelation) -> i64 {
                 *leases.slot(sequence.oid()) = Slot { sequence: sequence.oid(), file, lease };
             }
             value
-        })
+        }))
     })
 }
 
@@ -172,16 +175,20 @@ pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> bool {
         return false;
     }
     persevere(sequence, |seen| {
-        publish(sequence, seen, (last_value, is_called), true).then_some(true)
+        Ok(publish(sequence, seen, (last_value, is_called), true)?.then_some(true))
     })
+    .unwrap_or_else(|Reserved| give_up(sequence))
 }
 
 /// Repeats `attempt` until it wins. It gets a position that the page is at least as new as.
-fn persevere<R>(sequence: &PgRelation, mut attempt: impl FnMut(Position) -> Option<R>) -> R {
+fn persevere<R>(
+    sequence: &PgRelation,
+    mut attempt: impl FnMut(Position) -> Result<Option<R>, Reserved>,
+) -> Result<R, Reserved> {
     let start = now();
     loop {
-        if let Some(result) = attempt(claims::settled_position()) {
-            return result;
+        if let Some(result) = attempt(claims::settled_position())? {
+            return Ok(result);
         }
         let waited = now() - start;
         if waited > PATIENCE {
@@ -195,19 +202,24 @@ fn persevere<R>(sequence: &PgRelation, mut attempt: impl FnMut(Position) -> Opti
     }
 }
 
-fn publish(sequence: &PgRelation, seen: Position, state: (i64, bool), voids_leases: bool) -> bool {
+fn publish(
+    sequence: &PgRelation,
+    seen: Position,
+    state: (i64, bool),
+    voids_leases: bool,
+) -> Result<bool, Reserved> {
     let name = class_of(sequence).name();
     let claims = vec![Claim::exclusive(name.key()), Claim::shared(keys::SCHEMA_EPOCH)];
     let change = Sequence { name, last_value: state.0, is_called: state.1, voids_leases };
     let set = WriteSet { snapshot: seen, claims, ..WriteSet::default() };
     match claims::commit_apart(&Change::Sequence(change), set) {
         // The schema change may be waiting for one of our locks, which no deadlock check can see.
-        Verdict::Fenced { .. } | Verdict::Reserved { .. } => give_up(sequence),
-        verdict => verdict == Verdict::Commit,
+        Verdict::Fenced { .. } | Verdict::Reserved { .. } => Err(Reserved),
+        verdict => Ok(verdict == Verdict::Commit),
     }
 }
 
-fn give_up(sequence: &PgRelation) -> ! {
+pub fn give_up(sequence: &PgRelation) -> ! {
     let message = format!("could not reserve values of sequence \"{}\"", sequence.name());
     fail(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE, message)
 }

@@ -8,12 +8,16 @@ mod leases;
 pub mod memory;
 pub mod private;
 
+use std::time::Duration;
+
 use interlock_changes::lease::Limits;
 use interlock_changes::schema::Sequence;
+use interlock_link::{Lock, LockMode};
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
 pub use self::draws::{claim as claim_draws, on_transaction_end};
+use self::leases::Reserved;
 pub use self::leases::{attach_memory, request_memory};
 use crate::error::fail;
 use crate::schema::catalog::{self, Class};
@@ -21,11 +25,15 @@ use crate::schema::snapshots;
 use crate::schema::tree::Tree;
 use crate::settings::{is_client, refuse_in_background};
 use crate::sql_function;
+use crate::{convoy, isolation, locks};
 
 sql_function!("interlock_nextval", nextval);
 sql_function!("interlock_setval", setval);
 sql_function!("interlock_currval", currval);
 sql_function!("interlock_lastval", lastval);
+
+/// How often a draw asks again while a job has reserved its sequence.
+const RESERVATION_POLL: Duration = Duration::from_millis(10);
 
 fn arguments<'a>(call: FunctionCallInfo) -> &'a [pg_sys::NullableDatum] {
     // SAFETY: PostgreSQL made the call record. The functions are strict.
@@ -88,24 +96,51 @@ fn is_shared(sequence: &PgRelation, function: &std::ffi::CStr) -> bool {
 }
 
 fn nextval(call: FunctionCallInfo) -> Datum {
-    let sequence = sequence_argument(call);
+    let mut polled = Duration::ZERO;
+    loop {
+        let sequence = sequence_argument(call);
+        match try_nextval(call, &sequence) {
+            Ok(value) => return value.into(),
+            Err(Reserved) if polled > leases::PATIENCE => leases::give_up(&sequence),
+            Err(Reserved) => await_change(&sequence),
+        }
+        // A job may have reserved it without its lock, as one does that renames its schema.
+        std::thread::sleep(RESERVATION_POLL);
+        polled += RESERVATION_POLL;
+    }
+}
+
+/// With locking on, waits for whoever is altering a sequence on any member. It first gives back the
+/// lock that [`open`] has just taken, which that transaction's worker will need.
+fn await_change(sequence: &PgRelation) {
+    let mode = pg_sys::RowExclusiveLock;
+    // SAFETY: `open` took this lock, and the relation stays open.
+    unsafe { pg_sys::UnlockRelationOid(sequence.oid(), mode as _) };
+    let has_used_it = catalog::holds_lock(sequence.oid(), mode);
+    if has_used_it || !isolation::is_locking() || convoy::is_running() {
+        leases::give_up(sequence);
+    }
+    locks::await_free(Lock { key: class_of(sequence).name().key(), mode: LockMode::StrongTable });
+}
+
+fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Reserved> {
     // SAFETY: PostgreSQL made the call record.
     let expression = unsafe { (*call).flinfo.as_ref() }.map(|function| Tree(function.fn_expr));
     if !expression.is_some_and(identity::is_for_identity) {
-        require(&sequence, pg_sys::ACL_USAGE | pg_sys::ACL_UPDATE);
+        require(sequence, pg_sys::ACL_USAGE | pg_sys::ACL_UPDATE);
     }
-    let leased = is_shared(&sequence, c"nextval()").then(|| {
-        snapshots::check_sequence(&class_of(&sequence));
+    let leased = is_shared(sequence, c"nextval()").then(|| {
+        snapshots::check_sequence(&class_of(sequence));
         crate::transaction::snapshot::note_drawn(sequence.oid());
-        leases::draw(&sequence)
+        leases::draw(sequence)
     });
-    let leased = leased.flatten();
+    let leased = leased.transpose()?.flatten();
     let value = leased.unwrap_or_else(|| {
         private::note_changed(&[sequence.oid()]);
         crate::compat::next_value(sequence.oid())
     });
     memory::remember(sequence.oid(), value, true);
-    value.into()
+    Ok(value)
 }
 
 fn setval(call: FunctionCallInfo) -> Datum {
