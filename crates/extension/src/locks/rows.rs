@@ -453,7 +453,8 @@ impl Needs {
                 }
             }
             Operation::Delete(_) if is_current => {
-                (0..table.indexes.len()).for_each(|at| lock_old_value(&mut claimant, at, old, values));
+                (0..table.indexes.len())
+                    .for_each(|at| lock_old_value(&mut claimant, at, old, values));
             }
             _ => {}
         }

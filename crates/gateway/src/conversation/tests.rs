@@ -187,6 +187,16 @@ fn replies_are_held_until_the_last_try() {
 }
 
 #[test]
+fn a_statement_whose_locks_were_lost_on_the_way_to_the_log_is_run_again() {
+    let mut it = Script::local();
+    it.query("INSERT");
+    it.backend_gets();
+    it.backend_says("i ZI");
+    it.decide(Ok(Verdict::LocksLost));
+    assert_eq!((it.client_gets(), it.backend_gets()), ("".into(), "Q".into()));
+}
+
+#[test]
 fn a_commit_whose_fate_is_unknown_is_never_run_again() {
     let mut it = Script::local();
     it.query("UPDATE");
