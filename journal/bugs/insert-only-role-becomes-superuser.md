@@ -12,6 +12,6 @@
 The session's role at the commit would not do: a superuser who calls a `SECURITY DEFINER` function, or whose update cascades, would lend its rights to the table's owner.
 The search path has no schema that the writer's lacked. Where DDL becomes the owner, the user must have the owner's rights, and functions are compiled anew.
 
-**Test.** `rights::functions::a_role_that_may_only_insert_runs_no_code_as_the_owner`, and `rows_are_computed_again_as_the_role_that_wrote_them` beside it.
+**Test.** `rights::functions::a_role_that_may_only_insert_runs_no_code_as_the_owner`, with `rows_are_computed_again_as_the_role_that_wrote_them` and the last test beside it.
 
 **Cost.** A look-up in a cache for each row written. An `UPDATE` now always needs the rights and the schemas that the table's index functions need; PostgreSQL needs them only when it makes an index entry.

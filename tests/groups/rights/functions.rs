@@ -139,3 +139,23 @@ fn no_function_holds_up_an_applier_or_passes_for_a_damaged_disk() {
         }
     }
 }
+
+#[test]
+fn a_schema_that_is_not_on_the_clients_path_lends_no_function_to_an_index() {
+    let group = Group::start(1);
+    group.run(&format!(
+        "{PARTNER}; GRANT CREATE ON SCHEMA public TO partner;
+         CREATE FUNCTION key(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN lower(v); END';
+         CREATE TABLE passenger (email varchar); CREATE INDEX ON passenger (key(email));
+         CREATE MATERIALIZED VIEW report AS TABLE passenger; CREATE INDEX ON report (key(email))"
+    ));
+    partner(&group, 1).run(
+        "CREATE FUNCTION public.lower(varchar) RETURNS text LANGUAGE plpgsql
+             AS $$ BEGIN RAISE 'runs as %', current_user; END $$",
+    );
+    let careful = group.session(1);
+    careful.run("SET search_path = ''");
+    careful.run("INSERT INTO public.passenger VALUES ('Ann')");
+    careful.run("REFRESH MATERIALIZED VIEW public.report");
+}

@@ -100,7 +100,7 @@ impl Table {
     }
 
     /// Runs `run` the way index expressions must run on every member: with no more rights than
-    /// the table's owner has, and with a search path that does not depend on any session. A client
+    /// the table's owner has, and with a search path that no session can add to. A client
     /// that lacks the owner's rights keeps its own.
     ///
     /// # Safety
@@ -120,7 +120,8 @@ impl Table {
         if !self.runs_user_code() {
             return restricted(owner, run);
         }
-        let path = self.search_path(|_| true);
+        // A client may have left `public` out because others can create functions there.
+        let path = self.search_path(|it| !is_client() || compat::is_on_search_path(it));
         let run = || with_search_path(&path, || sandbox::read_only(run));
         restricted(owner, || compiled::apart((owner, &path), run))
     }
