@@ -150,10 +150,11 @@ impl Follower {
         }
         let horizon = ledger.certifier.horizon();
         shared.archive.receive(horizon, Forgotten { lost_up_to: horizon, ..Forgotten::default() });
-        let mut connections = Vec::new();
-        for _ in 0..shared.config.appliers.max(1) {
-            connections.push(Connection::open(&shared.config).await?);
+        let mut logins = JoinSet::new();
+        for shared in std::iter::repeat_n(shared.clone(), shared.config.appliers.max(1)) {
+            logins.spawn(async move { Connection::open(&shared.config).await });
         }
+        let connections = logins.join_all().await.into_iter().collect::<Result<Vec<_>, _>>()?;
         let pids = connections.iter().map(Connection::pid).collect();
         let blockers = Arc::new(Blockers::new(shared.clone(), control, pids));
         let mut free = Vec::new();
