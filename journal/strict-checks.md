@@ -14,3 +14,8 @@
 has gone on through another member, as on PostgreSQL, so the check could fail on a sound group, and once did on a very busy machine. It now binds a client's later
 transactions only to those of which the client heard something. The change and its test are from [the work that was set aside](set-aside-work.md), where a second
 reader judged it as strict as promise 7.
+
+## One test that was staged anew
+
+`a_large_schema_change_that_fails_only_at_its_commit_is_voided_and_saved_whole` held its trial up with a reader of a sequence, and so relied on a sequence's lock not being
+passed on to the trial. That was a bug, and is mended. The test now uses an index's lock, and asserts what it did.
