@@ -19,4 +19,7 @@ before it died, or if a vacuum shortened a table in its last 100 ms.
 
 The work that was set aside has a fix for `chown -R` too. It is not carried over, since it misses single files.
 
+**Tried and failed.** Judging by pages after a real power cut too. That keeps a file's time and loses its pages, and three of 30 such cuts made a member
+fetch the database. So pages decide only while the file system has stayed mounted.
+
 **Limit.** Like PostgreSQL, a member does not notice a tool that writes to its files while it runs.

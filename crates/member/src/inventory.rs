@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -42,6 +43,7 @@ struct Inventory {
     /// The inode and the time of birth of the file that this was written to. Each is a new file, so
     /// one that a tool has written over or put back does not match.
     identity: (u64, Option<i64>),
+    mount: (String, u64),
     control_mtime: i64,
     mtimes: BTreeMap<PathBuf, i64>,
 }
@@ -51,7 +53,7 @@ impl Inventory {
         let control_mtime = mtime(&fs::metadata(root.join(PG).join(CONTROL_FILE))?);
         let files = watched(&root.join(PG))?.into_iter();
         let mtimes = files.map(|(path, file)| (path, mtime(&file))).collect();
-        Ok(Self { control_mtime, mtimes, ..Self::default() })
+        Ok(Self { mount: mount(root)?, control_mtime, mtimes, ..Self::default() })
     }
 
     /// Not flushed: an earlier one, or none, only excuses less.
@@ -71,6 +73,20 @@ impl Inventory {
 /// Lists a database that is at rest. If that fails, a change of owner only passes for a copy.
 pub fn take(root: &Path) {
     let _ = Inventory::take(root).and_then(|mut it| it.save(root, "rest"));
+}
+
+/// Names this boot of the machine, and this mounting of the file system that holds `path`.
+fn mount(path: &Path) -> io::Result<(String, u64)> {
+    /// `STATX_MNT_ID_UNIQUE`. An older kernel gives an id that it may use again, or none.
+    const UNIQUE_MOUNT_ID: u32 = 0x4000;
+    let (file, mask) = (File::open(path)?, UNIQUE_MOUNT_ID | libc::STATX_MNT_ID);
+    // SAFETY: zeros are valid for every field, and the call writes only to `found`.
+    let id = unsafe {
+        let mut found: libc::statx = std::mem::zeroed();
+        libc::statx(file.as_raw_fd(), c"".as_ptr(), libc::AT_EMPTY_PATH, mask, &mut found);
+        found.stx_mnt_id
+    };
+    Ok((fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default(), id))
 }
 
 fn identity(file: &Metadata) -> (u64, Option<i64>) {
@@ -158,12 +174,14 @@ pub fn written_since(root: &Path, was_shut_down: bool) -> Result<Option<PathBuf>
         return Ok(None);
     };
     let ended = (alive + SLACK_NANOS).max(boot_time().min(alive + UNFLUSHED_NANOS));
-    let (database, listed) = (root.join(PG), Inventory::load(root).unwrap_or_default().mtimes);
-    let control = Control::read(&database);
+    let (database, inventory) = (root.join(PG), Inventory::load(root).unwrap_or_default());
+    // A power cut can keep a file's time and lose its pages, which then show nothing.
+    let has_kept_pages = inventory.mount == mount(root).on("look at", root)?;
+    let control = Control::read(&database).filter(|_| has_kept_pages);
     for (path, file) in watched(&database).on("read", &database)? {
         // The inventory knows a time that lies ahead only because the clock was set back.
         let time = mtime(&file);
-        if time <= alive || listed.get(&path) == Some(&time) {
+        if time <= alive || inventory.mtimes.get(&path) == Some(&time) {
             continue;
         }
         let is_own = !was_shut_down

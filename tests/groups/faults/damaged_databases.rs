@@ -5,6 +5,8 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use interlock_tests::{Death, Group, MemberId, copy, eventually, find_in_files, run, wait_until};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 const TORN: &str = "a copy that was taken without a shutdown";
 
@@ -131,7 +133,12 @@ fn a_crash_during_the_first_recovery_of_a_received_database_does_not_ruin_it() {
             .or_else(|| group.log(3).contains("received").then_some(()))
             .ok_or("no progress")
     });
+    // The recipient stands still, so that these sales are in the WAL that it must replay.
+    let pid = Pid::from_raw(group.status(3).pid.cast_signed());
+    group.pause(3);
     group.session(1).run("INSERT INTO booking SELECT generate_series(1, 300000), 'Ann'");
+    group.synchronized(2).run("SELECT FROM booking LIMIT 1");
+    group.resume(3);
     let label = group.data_dir(3).join("pg/backup_label.old");
     // Polled often, since the recovery is short.
     let began = std::time::Instant::now();
@@ -139,6 +146,7 @@ fn a_crash_during_the_first_recovery_of_a_received_database_does_not_ruin_it() {
         assert!(began.elapsed() < interlock_tests::PATIENCE, "no recovery began");
         std::thread::sleep(std::time::Duration::from_millis(1));
     }
+    kill(pid, Signal::SIGKILL).unwrap();
     group.kill(3);
     let transfers = || group.log(3).matches("receiving the database").count();
     let before = transfers();
