@@ -12,8 +12,9 @@ pool-reset-denies-a-commit-on-a-member-that-is-cut-off.py
 
 **Fix.** The conversation remembers a commit, or an unknown outcome, until ReadyForQuery. Until then it is not drained, moved or shed, and any other end says `08007`.
 A query that only resets the session (`sql::only_resets`) is not shed, moved or drained, and goes ahead if its barrier fails. It does not count as the connection's first read.
+An eviction between a `COMMIT` that ran in the backend and its Sync gave `40001`, and now gives no error.
 
-**Tests.** `no_way_of_closing_denies_a_commit_whose_sync_is_still_to_come`, `a_reset_is_neither_shed_nor_sent_away_and_does_not_count_as_the_first_read`,
+**Tests.** `an_eviction_between_a_commit_in_the_backend_and_its_sync_denies_nothing`, `no_way_of_closing_denies_a_commit_whose_sync_is_still_to_come`, `a_reset_is_neither_shed_nor_sent_away_and_does_not_count_as_the_first_read`,
 `a_member_that_is_cut_off_fails_neither_a_savepoint_nor_a_reset_and_confirms_no_write`. `a_session_that_is_terminated_while_in_doubt_is_not_told_that_nothing_has_committed`
 is carried over from b1fc1ab, which mended the case of the Sync.
 

@@ -192,7 +192,9 @@ impl<'a> Words<'a> {
             self.ending().map_or(Kind::Other, |chain| Kind::Control(Control::Rollback { chain }))
         } else if is(&["copy"]) {
             Kind::Copy
-        } else if is(&["set", "reset", "show", "discard", "deallocate"]) && self.is_last() {
+        } else if is(&["set", "reset", "show", "discard", "deallocate", "unlisten"])
+            && self.is_last()
+        {
             Kind::Setting
         } else {
             Kind::Other

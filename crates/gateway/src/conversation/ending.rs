@@ -43,6 +43,8 @@ pub struct Abort {
     in_block: bool,
     /// The client has already had an error for this transaction.
     told: bool,
+    /// It had run its COMMIT or ROLLBACK, and at most ReadyForQuery was owed.
+    has_ended: bool,
     /// The backend is down to the gateway's own ROLLBACK, which must not be interrupted.
     rolling_back: bool,
 }
@@ -192,7 +194,8 @@ impl Conversation {
     ) {
         let told = self.running().errored || at.is_none() && self.running().is_in_failed_block;
         let error = self.committed().qualify(error);
-        let abort = Abort { at, cause, error, in_block, told, rolling_back: false };
+        let has_ended = self.running().has_ended && at.is_none_or(|at| at < self.cursor.at);
+        let abort = Abort { at, cause, error, in_block, told, has_ended, rolling_back: false };
         self.phase = Phase::Unwinding(Box::new(Ending::Abort(abort)));
     }
 
@@ -248,10 +251,13 @@ impl Conversation {
     }
 
     fn conclude_abort(&mut self, abort: Abort, query: Option<QueryProgress>) {
-        let Abort { at, cause, error, in_block, told, .. } = abort;
+        let Abort { at, cause, error, in_block, told, has_ended, .. } = abort;
         if self.retry(cause, &error) {
             return;
         }
+        // Nothing was lost, and an error would deny the commit.
+        let owes_only_ready = at.is_none_or(|at| matches!(self.input.from(at), [b'S' | b'Q', ..]));
+        let told = told || has_ended && owes_only_ready && !in_block;
         let can_wait = matches!(cause, Some(Cause::Preempted)) && in_block;
         match at {
             // Only ReadyForQuery was still owed.

@@ -225,7 +225,7 @@ impl Conversation {
         let running = self.running();
         running.executed = true;
         running.has_snapshot &= !running.closing;
-        running.closing = closing;
+        (running.closing, running.has_ended) = (closing, false);
         running.spared_until = if alone { now + CLOSING_GRACE } else { Duration::ZERO };
     }
 }

@@ -75,6 +75,10 @@ impl Reply {
         matches!(self, Self::Sync | Self::Query { .. } | Self::Call | Self::Adopt)
     }
 
+    fn runs_statement(&self) -> bool {
+        matches!(self, Self::Bind { .. } | Self::Execute | Self::Query { .. } | Self::Call)
+    }
+
     fn is_ended_by(&self, tag: u8) -> bool {
         match self {
             Self::Reload | Self::Reread(_) => tag == PARSE_COMPLETE,
@@ -324,6 +328,8 @@ impl Conversation {
                 self.running().has_snapshot = false;
                 // Something has ended for good, and must not happen twice.
                 if self.is_serving() {
+                    let is_last = !self.expected.iter().skip(1).any(|it| it.reply.runs_statement());
+                    self.running().has_ended = is_last && self.running().closing;
                     // ROLLBACK TO has the same tag.
                     if tag == b"COMMIT" || self.is_executing_ending() {
                         self.forget_block();

@@ -628,3 +628,23 @@ fn the_extension_cannot_fail_housekeeping_either() {
     it.query("COMMIT");
     assert_eq!(it.client_gets(), "E25006 ZI");
 }
+
+/// Such a commit was made in place, or was of temporary rows.
+#[test]
+fn an_eviction_between_a_commit_in_the_backend_and_its_sync_denies_nothing() {
+    for is_sync_sent in [false, true] {
+        let mut it = Script::in_block();
+        it.client_sends(&[&extended("COMMIT")[..], &[Request::Flush]].concat());
+        it.backend_says("1 t n 2 n CCOMMIT");
+        if is_sync_sent {
+            it.client_sends(&[Request::Sync]);
+        }
+        it.conversation.evict();
+        it.backend_gets();
+        it.backend_says("E57014 ZI");
+        if !is_sync_sent {
+            it.client_sends(&[Request::Sync]);
+        }
+        assert_eq!(it.client_gets(), "1 2 n C ZI");
+    }
+}

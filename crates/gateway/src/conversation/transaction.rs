@@ -70,6 +70,8 @@ pub struct Running {
     pub is_pinning: bool,
     /// The last statement sent was COMMIT or ROLLBACK.
     pub closing: bool,
+    /// That statement has completed, and no other has been sent since.
+    pub has_ended: bool,
     /// The portal to which a COMMIT or ROLLBACK was bound last. Other statements may run before it.
     pub ending_portal: Option<Box<[u8]>>,
     /// Of the Query that was sent last.
