@@ -56,19 +56,20 @@ fn a_leader_that_loses_large_packets_is_replaced() {
 fn a_follower_that_loses_large_packets_loses_its_locks() {
     let (group, sick) = start(&[Rig::Links]);
     let ann = group.session(sick);
-    ann.run(LOCK);
+    let bob = group.session(sick);
+    ann.run(&format!("{LOCK}; {LARGE_TICKET}; UPDATE train SET sold = 100 WHERE id = 1"));
     group.dev().set_link(MemberId(sick), Link::WRONG_MTU).unwrap();
-    let healthy = group.others(&[sick])[0];
-    // The relay has heard of the fault once a sale fails to get through.
-    wait_until("the link is bad", || {
-        insist(&group, healthy, LARGE_TICKET);
-        let applied = |id| group.status(id).replication.map(|it| it.applied);
-        applied(sick) < applied(healthy)
+    // The relay takes a moment to hear of the fault, so the first sales may pass.
+    let mut ticket = bob.send(LARGE_TICKET);
+    let sale = ann.send("COMMIT");
+    wait_until("it has stepped aside, and blames its link", || {
+        if ticket.is_answered() {
+            ticket = bob.send(LARGE_TICKET);
+        }
+        group.status(sick).reason.is_some_and(|it| it.contains("MTU"))
     });
-    let sale =
-        ann.send(&format!("{LARGE_TICKET}; UPDATE train SET sold = 100 WHERE id = 1; COMMIT"));
+    let healthy = group.others(&[sick])[0];
     sell_locked_row(&group, healthy);
-    wait_until("it has stepped aside", || group.state(sick) != Some(State::Online));
 
     group.dev().set_link(MemberId(sick), Link::default()).unwrap();
     let _ = sale.wait();
