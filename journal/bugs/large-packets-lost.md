@@ -20,3 +20,5 @@ misses too, or that lacks entries which a quorum has, steps aside, says so, and 
 proposal at under 10 MB a second. A member with such a link is `online` until something large fails to pass.
 
 **Rejected.** A timer on the commit index, which slow disks and busy cores would set off. Padded probes, which load a link that is already narrow.
+
+**What remains.** A member that reaches a majority but not the leader is still out of service, since entries are not relayed. It says so, and the others go on.
