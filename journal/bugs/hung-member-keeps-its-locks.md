@@ -17,7 +17,7 @@ the certifier refuses what was done under the old registration, so two holders c
 Two fixes come from `b1fc1ab`: a lagging member gives up a lock on all rows of a table, and a member that is too far behind to read of a new manager is told.
 
 **Tests.** `a_member_whose_*_hangs_loses_*`, `a_slow_leader_does_not_keep_the_lock_of_a_sale_that_has_committed` and `a_member_that_is_too_far_behind_*` on real groups.
-The last three of `flow/simulation.rs`, and the proxy's own.
+Those of `flow/simulation.rs` on wanted locks and on a queue's rate, and the proxy's own.
 
 **Cost.** A member that falls 3 s behind the majority while another wants its advisory lock loses all its locks, and the sessions that held them, even if it
 was only applying something large. The log has a new command, `Pulse`, of which a wait across members adds about one a second to an idle log. Older logs are read as before.

@@ -14,4 +14,5 @@ before, since they are in the log of a majority. If all members are held up for 
 **Tests.** `sales_go_on_while_stubborn_backends_hold_up_a_majority` and `one_member_restarts_its_postgresql_if_stubborn_backends_hold_up_all`.
 `a_member_whose_holder_does_not_exit_steps_aside_and_harms_nobody_else` is again as it was before `0468d61`.
 
-**Cost.** Such a member refuses logins from 1.5 s on, even in a quiet group. A majority that is held up keeps all the log that it has not applied.
+**Cost.** In a quiet group such a member refuses logins after 5 s, where it took 10. We first tried 1.5 s, and a function of three seconds then turned clients away (`forced-exit-crashes-postgres.py`).
+A majority that is held up keeps all the log that it has not applied.

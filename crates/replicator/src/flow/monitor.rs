@@ -42,7 +42,11 @@ const LARGE_ENTRY_FACTOR: u32 = 10;
 /// it may be why nothing more commits. While most members are troubled, it gets one more.
 const WANTED_FACTOR: u32 = 2;
 
-/// It counts as wanted for this long after it was last told so.
+/// One that a client's backend holds up gets this many. In a quiet group, waiting out a function of a
+/// few seconds is better than refusing logins.
+const HELD_UP_FACTOR: u32 = 5;
+
+/// A member counts as wanted for this long after it was last told so.
 const WANTED_MEMORY: Duration = Duration::from_millis(1500);
 
 /// A member that sets a queue's rate is never far behind, but nearly always a little. It is taken
@@ -359,7 +363,7 @@ impl Monitor {
             _ if self.seen.is_obstructed => {
                 Some((Standing::Lagging, "commits do not pass between it and the leader"))
             }
-            _ if self.seen.is_held_up && lag > self.staleness_max => {
+            _ if self.seen.is_held_up && lag > self.staleness_max * HELD_UP_FACTOR => {
                 Some((Standing::Lagging, "a backend that holds up a commit does not exit"))
             }
             _ if self.is_too_stale(lag) => {

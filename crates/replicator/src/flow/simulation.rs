@@ -369,3 +369,17 @@ fn a_member_that_sets_the_rate_of_a_queue_steps_aside_however_little_it_is_behin
     }
     assert_eq!(lags_after(&other.gossip(), wanted, None), None, "the others are as busy");
 }
+
+#[test]
+fn a_member_of_a_quiet_group_waits_out_a_backend_that_holds_it_up_for_a_few_seconds() {
+    let other = Group::warm().members.remove(1).monitor;
+    let applied = Position(other.others(Duration::ZERO)[0].applied.0 - 50);
+    let seen = Observation {
+        applied,
+        voters: 3,
+        has_quorum: true,
+        is_held_up: true,
+        ..Observation::default()
+    };
+    assert_eq!(lags_after(&other.gossip(), seen, None).map(|it| it.as_secs()), Some(5));
+}
