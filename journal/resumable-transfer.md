@@ -58,4 +58,4 @@ windows, so a silent donor fails first, and is waited for.
 Five members took sales and random `CREATE`, `DROP`, `TRUNCATE` and `VACUUM FULL`. One after another was wiped or lost its control file.
 During its transfer it was killed or stopped, or its donor was killed, paused or lost its PostgreSQL. In two runs, 25 transfers met 64 such faults. After each,
 the member had every acknowledged sale and `interlock check` passed. At the end `amcheck` and `pg_checksums` passed on all members.
-No run dropped unflushed writes, so what a real power cut leaves is argued and not tested.
+No run dropped unflushed writes, so what a real power cut leaves was argued and not tested. It [has been since](bugs/stop-during-first-recovery.md).
