@@ -16,3 +16,5 @@ Entries still travel by name, since the names now agree.
 **Test.** `ddl::local_state::a_change_of_type_rebuilds_…` and `a_member_whose_oids_have_wrapped_around_…`, which plants the order that a wraparound leaves.
 
 **Cost.** The format of a logged statement has a new field. Members that already differ are not mended: `interlock check` names the indexes, and that member must be wiped.
+
+**Independent attack.** The script passes, and reading `order.rs` showed no fault. A planted wraparound with two equal unique indexes [kept a foreign key from being made](foreign-key-relies-on-another-index.md).

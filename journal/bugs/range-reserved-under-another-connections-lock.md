@@ -1,19 +1,21 @@
-# A range that is reserved under another connection's lock can hold numbers that were drawn
+# A range that was reserved under another connection's lock held numbers that had been drawn
 
-**State:** open
+**State:** mended
 
 **Scripts:** none; a variant of `reserved-range-repeats-numbers-that-were-drawn.py`, found while mending that
 
-**How it shows.** Clients take turns by a lock that the drawing session does not hold itself, but another connection, or the application. One reserves a range with
-`nextval` and `setval`, within a second of draws through another member. The range holds numbers that those got.
+**How it showed.** Clients took turns by a lock that the drawing session did not hold itself, but another connection, or the application. One reserved a range with
+`nextval` and `setval`, within a second of draws through another member. The range held numbers that those had got.
 
-**Cause.** `nextval` answers from its member's lease, which may lie below another member's. It takes the newest only if it can see that the session holds a lock.
+**Cause.** `nextval` answers from its member's lease, which may lie below another member's. It took the newest only if it could see that the session held a lock.
 
-**Considered, and not built.** Failing the `setval`: nothing tells it from the usual `setval(max(id))` after an insert, and the gateway would run it again with the old number in it.
-Doing without leases would mend it, and make every `nextval` cost a commit.
+**Fix.** A session remembers that it was told such a value, by a query, `RETURNING`, `currval` or `lastval` (`sequences/ranges.rs`). A `setval` beyond it gets `40001` until the session
+draws again, so sending the statement again does not help. Within one transaction the check no longer asks for a lock, and is repeated once the member has caught up.
+[What is left](range-reserved-through-a-member-that-is-behind.md) is open.
 
-**Test.** `open::divergence::a_range_is_reserved_under_a_lock_that_another_connection_holds`.
+**Test.** `data::sequences::a_range_that_is_reserved_under_a_lock_that_no_member_sees_…`. Without the fix it repeated 552 numbers.
 
-## What to avoid
+**Cost.** A draw in a statement that returns rows reads the sequence's page. A `setval` to a higher constant cannot be told from a reservation. After such a draw it too gets `40001`,
+until anybody leases again or the session runs `DISCARD SEQUENCES`. `setval(max(...))` is let through.
 
-Take the lock on the connection that calls `nextval` and `setval`. Or draw the numbers with `SELECT nextval(...) FROM generate_series(...)`, which never repeats one.
+**Rejected.** A lease for each value that a client is told: every `INSERT ... RETURNING id` would cost two commits, for which all members would compete.

@@ -16,3 +16,5 @@ and any transaction that has written or locked a row.
 **Cost.** Under such a lock, a first draw costs a commit whenever another member has leased since.
 
 **Rejected.** Failing the later `setval`: the gateway would run that statement again, with the old number still in it.
+
+**Independent attack.** The script passes. Under a lock that the session does not hold, the range was still unsafe: [see there](range-reserved-under-another-connections-lock.md).

@@ -43,8 +43,8 @@ pub enum Schema {
     Reindexed,
     /// Lock this table against readers too, as its author did before the changes that follow.
     Lock(Name),
-    /// Take this index one step further, while its table's writers go on.
-    Index { index: Name, step: IndexStep },
+    /// Take this index one step further, while its table's writers go on. The nonce is as a statement's.
+    Index { index: Name, step: IndexStep, nonce: u64 },
     /// Mark this partition as being detached, so that new queries leave it out.
     BeginDetach { parent: Name, partition: Name },
     /// Wait for the transactions that are using these tables. It changes nothing.
@@ -87,6 +87,8 @@ pub struct Statement {
     /// For `now()` and literals such as `'today'`, in PostgreSQL's microseconds.
     pub transaction_start: i64,
     pub statement_start: i64,
+    /// Tells what it drops from earlier objects of the same name.
+    pub nonce: u64,
     /// Added columns whose default must not be evaluated again, each with the value it gave.
     pub fills: Vec<(String, Option<String>)>,
     /// Constraints that it found to hold, by table and name. They must not be checked again.
@@ -117,6 +119,8 @@ pub struct Outline {
     pub changed: Vec<Key>,
     /// If it made up names for several indexes: each, with a hash of its definition.
     pub namesakes: Vec<(Name, Key)>,
+    /// The foreign keys that it made, by a hash of their names, each with the index that it relies on.
+    pub relied_on: Vec<(Key, Name)>,
 }
 
 impl Outline {
@@ -129,6 +133,7 @@ impl Outline {
             made_up: taken.iter().filter(|it| looks_made_up(&it.relation)).cloned().collect(),
             changed: Vec::new(),
             namesakes: Vec::new(),
+            relied_on: Vec::new(),
         }
     }
 }

@@ -45,13 +45,7 @@ REVOKE ALL ON FUNCTION interlock.take_over_locks FROM PUBLIC;
 CREATE FUNCTION interlock.rivals(pid int4) RETURNS int4[]
 AS 'interlock', 'interlock_rivals' LANGUAGE c STRICT;
 
-CREATE FUNCTION interlock.waits() RETURNS int4[]
-AS 'interlock', 'interlock_waits' LANGUAGE c STRICT;
-
-CREATE FUNCTION interlock.let_pass(pid int4) RETURNS void
-AS 'interlock', 'interlock_let_pass' LANGUAGE c STRICT;
-
-REVOKE ALL ON FUNCTION interlock.rivals, interlock.waits, interlock.let_pass FROM PUBLIC;
+REVOKE ALL ON FUNCTION interlock.rivals FROM PUBLIC;
 
 CREATE FUNCTION interlock.enlist(relation oid) RETURNS void
 AS 'interlock', 'interlock_enlist' LANGUAGE c STRICT;

@@ -4,25 +4,31 @@ use tokio_postgres::Client;
 
 use crate::error::{Result, failed};
 
-/// Each is a table, and the script that makes it and whatever comes with it.
-const ADDITIONS: [(&str, &str); 2] = [
+/// Each is a script, and the objects that it makes.
+const ADDITIONS: [(&str, &[&str]); 3] = [
     (
-        "interlock.locales",
-        concat!(
-            include_str!("../../extension/sql/46-locales.sql"),
-            "ALTER EXTENSION interlock ADD FUNCTION interlock.locale_hash;
-             ALTER EXTENSION interlock ADD FUNCTION interlock.zone_hash;"
-        ),
+        include_str!("../../extension/sql/46-locales.sql"),
+        &[
+            "TABLE interlock.locales",
+            "FUNCTION interlock.locale_hash",
+            "FUNCTION interlock.zone_hash",
+        ],
     ),
-    ("interlock.dropped", include_str!("../../extension/sql/47-dropped.sql")),
+    (include_str!("../../extension/sql/47-dropped.sql"), &["TABLE interlock.dropped"]),
+    (
+        include_str!("../../extension/sql/48-waits.sql"),
+        &["FUNCTION interlock.waits", "FUNCTION interlock.let_pass"],
+    ),
 ];
 
 pub async fn install(client: &Client) -> Result<()> {
-    for (table, script) in ADDITIONS {
-        let action = format!("add table {table}");
-        let found = client.query_one("SELECT to_regclass($1) IS NULL", &[&table]).await;
-        if found.map_err(failed(&action))?.get(0) {
-            let script = format!("{script} ALTER EXTENSION interlock ADD TABLE {table}");
+    for (script, objects) in ADDITIONS {
+        let (_, name) = objects[0].split_once(' ').expect("a kind and a name");
+        let action = format!("add {name}");
+        let is_missing = "SELECT to_regclass($1) IS NULL AND to_regproc($1) IS NULL";
+        if client.query_one(is_missing, &[&name]).await.map_err(failed(&action))?.get(0) {
+            let adopt = |object| format!("ALTER EXTENSION interlock ADD {object};");
+            let script = script.to_owned() + &objects.iter().map(adopt).collect::<String>();
             client.batch_execute(&script).await.map_err(failed(&action))?;
         }
     }

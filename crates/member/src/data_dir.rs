@@ -251,7 +251,9 @@ impl DataDir {
         let format = text.parse::<toml::Table>().ok().and_then(|it| it.get("format")?.as_integer());
         let objection = match (format, toml::from_str::<Label>(&text)) {
             (Some(format), _) if format != i64::from(FORMAT) => {
-                format!("it is in format {format}, and this build reads format {FORMAT}")
+                format!(
+                    "it is in format {format}, and this build reads format {FORMAT}; restore a backup of it with \"interlock init --from\""
+                )
             }
             (_, Err(_)) => format!("its {LABEL} is damaged"),
             (_, Ok(label)) if label.group != self.group => {

@@ -223,3 +223,46 @@ fn the_temporary_sequence_of_another_session_is_out_of_reach() {
     }
     assert_eq!(owner.number("SELECT nextval('own')"), 1);
 }
+
+#[test]
+fn a_range_that_is_reserved_under_a_lock_that_no_member_sees_holds_no_value_that_was_drawn() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE ticket (number serial)");
+    let (loader, seller) = (group.synchronized(1), group.synchronized(2));
+    let (sequence, sale) = ("'ticket_number_seq'", "INSERT INTO ticket DEFAULT VALUES");
+    let draws = [
+        format!("SELECT nextval({sequence})"),
+        format!("BEGIN; SELECT nextval({sequence})"),
+        format!("{sale} RETURNING number"),
+        format!("{sale}; SELECT currval({sequence})"),
+        format!("{sale}; SELECT lastval()"),
+    ];
+    let overtake = || {
+        for session in [&loader, &seller] {
+            session.run("INSERT INTO ticket SELECT FROM generate_series(1, 40)");
+        }
+    };
+    for draw in draws.iter().cycle().take(15) {
+        overtake();
+        let attempt = || {
+            let first = loader.number(draw);
+            let set = format!("SELECT setval({sequence}, {first} + 9)");
+            // A client that repeats only the statement must not get the range either.
+            loader.try_run(&set).or_else(|error| {
+                assert_eq!(error.code, "40001");
+                loader.run("ROLLBACK");
+                loader.try_run(&set)
+            })?;
+            let fill =
+                format!("INSERT INTO ticket SELECT generate_series({first} + 1, {first} + 9)");
+            loader.try_run(&format!("{fill}; COMMIT"))
+        };
+        attempt().or_else(|_| attempt()).unwrap();
+    }
+    assert_eq!(loader.number("SELECT count(*) - count(DISTINCT number) FROM ticket"), 0);
+    for (draw, reset) in [(&*draws[2], "(SELECT max(number) FROM ticket)"), (sale, "1000000")] {
+        overtake();
+        loader.run(draw);
+        loader.run(&format!("SELECT setval({sequence}, {reset})"));
+    }
+}

@@ -252,15 +252,64 @@ fn rows_that_differ_only_in_dropped_objects_are_changed_one_by_one_or_not_at_all
     ann.run("DROP FUNCTION f");
     watch("new", "f()");
     ann.run(&format!("DROP FUNCTION f; {}", forget("new")));
-    // Nothing tells these two apart on other members.
     watch("one", "g(int)");
     watch("two", "g(text)");
     ann.run("DROP FUNCTION g(int), g(text)");
+    // As after the restore of an older build's backup, nothing tells these two apart.
+    group.assert_identical();
+    let forget_notes =
+        "DELETE FROM interlock.dropped USING note WHERE object = name AND about IN ('one', 'two')";
+    group.members().into_iter().for_each(|id| _ = group.backdoor(id).run(forget_notes));
     ann.fails(&forget("one"), "0A000");
     for id in group.members() {
         let left =
             group.session(id).run("SELECT about FROM watched JOIN note USING (name) ORDER BY 1");
         assert_eq!(left, ["old", "one", "two"]);
+    }
+}
+
+#[test]
+fn dropped_objects_are_told_apart_although_they_had_one_name() {
+    let group = group_with_skewed_oids();
+    let ann = group.synchronized(1);
+    ann.run("CREATE TABLE t (n int); CREATE TYPE deck AS ENUM ()");
+    let operator = |side| format!("CREATE OPERATOR ### (RIGHTARG = {side}, FUNCTION = abs)");
+    let (function, index) = ("CREATE FUNCTION", "CREATE INDEX i ON t (n); WATCH('i')");
+    let cases = [
+        (
+            "regprocedure",
+            format!(
+                "{function} g(deck) RETURNS int RETURN 1; {function} g(deck[]) RETURNS int RETURN 1;
+                 WATCH('g(deck)'); WATCH('g(deck[])'); DROP TYPE deck CASCADE"
+            ),
+        ),
+        (
+            "regoperator",
+            format!(
+                "{}; {}; WATCH('###(NONE, int4)'); WATCH('###(NONE, int8)');
+                 DROP OPERATOR ### (NONE, int4), ### (NONE, int8)",
+                operator("int4"),
+                operator("int8")
+            ),
+        ),
+        ("regclass", format!("{index}; DROP INDEX i; ").repeat(2)),
+        ("regclass", format!("{index} | DROP INDEX CONCURRENTLY i | ").repeat(2)),
+    ];
+    for (kind, messages) in cases {
+        ann.run(&format!(
+            "CREATE TABLE watched (it {kind}); CREATE TABLE note (it {kind}, n serial)"
+        ));
+        let watch = "WITH w AS (INSERT INTO watched VALUES (";
+        let messages = messages
+            .replace("WATCH(", watch)
+            .replace("')", "') RETURNING it) INSERT INTO note TABLE w");
+        messages.split('|').for_each(|sql| _ = ann.run(sql));
+        ann.run("DELETE FROM watched USING note WHERE watched.it = note.it AND n = 2");
+        for id in group.members() {
+            let left = group.synchronized(id).run("SELECT n FROM watched JOIN note USING (it)");
+            assert_eq!(left, ["1"], "{messages}");
+        }
+        ann.run("DROP TABLE watched, note");
     }
 }
 

@@ -186,3 +186,24 @@ fn the_check_finds_whatever_would_change_an_answer() {
         known = report;
     }
 }
+
+#[test]
+fn a_foreign_key_relies_on_the_same_index_on_a_member_whose_oids_have_wrapped_around() {
+    let group = Group::start(3);
+    let older = "CREATE UNIQUE INDEX older ON seat (id)";
+    group.run(&format!(
+        "CREATE TABLE seat (id int); {older}; CREATE UNIQUE INDEX newer ON seat (id)"
+    ));
+    group.backdoor(3).run(&format!("DROP INDEX older; {older}"));
+    group.synchronized(1).run("CREATE TABLE booking (seat int REFERENCES seat (id))");
+    group.synchronized(3).run("CREATE TABLE hold (seat int REFERENCES seat (id))");
+    group.synchronized(2).run("DROP INDEX newer CASCADE");
+    let keys = "SELECT DISTINCT conname, conindid::regclass, tgconstrindid::regclass
+                FROM pg_constraint c JOIN pg_trigger ON tgconstraint = c.oid WHERE contype = 'f'";
+    for id in group.members() {
+        let session = group.synchronized(id);
+        session.fails("INSERT INTO booking VALUES (1)", "23503");
+        assert_eq!(session.run(keys), ["booking_seat_fkey|older|older"]);
+    }
+    group.assert_identical();
+}

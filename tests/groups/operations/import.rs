@@ -122,3 +122,31 @@ fn a_damaged_backup_is_not_restored() {
     fs::File::options().write(true).open(backup.join(file)).unwrap().set_len(8192).unwrap();
     machine.init(&["--from", backup_name]).fails_with("it is damaged");
 }
+
+#[test]
+fn a_backup_from_an_older_build_gets_the_objects_that_it_lacks() {
+    let group = Group::start(1);
+    let objects = "SELECT pg_describe_object(classid, objid, 0), proacl FROM pg_depend
+                   LEFT JOIN pg_proc ON oid = objid WHERE deptype = 'e' ORDER BY 1";
+    let all = group.session(1).run(objects);
+    let mut machine = Machine::bare();
+    let (backup, config) = (machine.path("backup"), group.dev().config_path(MemberId(1)));
+    let backup_name = backup.to_str().unwrap();
+    let backdoor = group.backdoor(1);
+    for object in [
+        "TABLE interlock.locales",
+        "TABLE interlock.dropped",
+        "FUNCTION interlock.locale_hash",
+        "FUNCTION interlock.zone_hash",
+        "FUNCTION interlock.waits",
+        "FUNCTION interlock.let_pass",
+    ] {
+        backdoor.run(&format!("ALTER EXTENSION interlock DROP {object}; DROP {object}"));
+    }
+    backdoor.run("ALTER ROLE app PASSWORD 'secret'");
+    interlock(&["backup", backup_name, "--config", config.to_str().unwrap()]).succeeds();
+    machine.init(&["--from", backup_name]).succeeds();
+    machine.start();
+    machine.wait_for_state(State::Online);
+    assert_eq!(machine.session("secret").run(objects), all);
+}

@@ -167,7 +167,7 @@ pub fn apply(change: &Schema, attempt: Attempt) {
         Schema::Statement(statement) => replay::statement(statement, attempt),
         Schema::Reindexed => worker::retry_indexes(),
         Schema::Lock(table) => contents::apply_lock(table),
-        Schema::Index { index, step } => online::apply(index, *step, attempt),
+        Schema::Index { index, step, nonce } => online::apply(index, *step, *nonce, attempt),
         Schema::BeginDetach { parent, partition } => online::detach::apply_mark(parent, partition),
         Schema::AwaitReaders(tables) => online::detach::await_readers(tables),
         Schema::AwaitWriters(table) => online::steps::apply_await_writers(table, attempt),

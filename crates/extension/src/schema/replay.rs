@@ -122,7 +122,7 @@ fn run(statement: &Statement, build: Build) {
     if effects.changed_immutable {
         super::announcement::note_changed_function();
     }
-    crate::values::tombstones::record(&effects.dropped, statement.statement_start);
+    crate::values::tombstones::record(&effects.dropped, statement.nonce);
     super::locales::verify(&statement.locales, &effects.created);
     effects.created.into_iter().for_each(rows::attach);
     mark.into_iter().zip(&statement.outline).for_each(|(mark, it)| footprint::verify(mark, it));

@@ -66,7 +66,7 @@ pub fn define(utility: &Utility) {
     let mark = Mark::now();
     let mut effects = Effects::default();
     let opened_temporary =
-        temporary::is_opened_by(|| effects = run_tentatively(&utility, statement.statement_start));
+        temporary::is_opened_by(|| effects = run_tentatively(&utility, statement.nonce));
     // Checking a function's body opens the tables it reads, but appliers do not check it.
     places.temporary |= opened_temporary && original.tag() != NodeTag::T_CreateFunctionStmt;
     foothold.release();
@@ -231,14 +231,14 @@ pub fn push(change: Schema) {
 }
 
 /// Runs the statement as the appliers will, so that what would fail there fails here first.
-fn run_tentatively(utility: &Utility, start: i64) -> Effects {
+fn run_tentatively(utility: &Utility, nonce: u64) -> Effects {
     let tree = Tree(utility.node());
     let run = || {
         // SAFETY: a plain global.
         let role = unsafe { pg_sys::GetUserId() };
         let effects = watch(|| as_role(role, lock_on_role(tree), || alter_table::run(utility)));
         effects.created.iter().for_each(|&table| rows::attach(table));
-        crate::values::tombstones::record(&effects.dropped, start);
+        crate::values::tombstones::record(&effects.dropped, nonce);
         effects
     };
     let is_script = extensions::runs_script(tree);

@@ -48,6 +48,7 @@ pub fn describe(text: String, tree: Tree) -> Statement {
             settings: settings::of_session(tree),
             transaction_start: pg_sys::GetCurrentTransactionStartTimestamp(),
             statement_start: pg_sys::GetCurrentStatementStartTimestamp(),
+            nonce: crate::backend::random(),
             fills: Vec::new(),
             validated: Vec::new(),
             bound: None,

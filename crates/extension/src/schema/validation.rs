@@ -13,19 +13,23 @@ const CONSTRAINTS: Oid = Oid::from_u32(2606);
 
 /// The start of `FormData_pg_constraint`, as it is up to PostgreSQL 17.
 #[repr(C)]
-struct Constraint {
-    oid: Oid,
+pub struct Constraint {
+    pub oid: Oid,
     name: pg_sys::NameData,
     schema: Oid,
-    kind: u8,
+    pub kind: u8,
     is_deferrable: bool,
     is_deferred: bool,
     is_valid: bool,
-    table: Oid,
+    pub table: Oid,
+    domain: Oid,
+    pub index: Oid,
+    parent: Oid,
+    pub referenced: Oid,
 }
 
 impl Constraint {
-    fn of(constraint: Oid) -> Option<Self> {
+    pub fn of(constraint: Oid) -> Option<Self> {
         catalog::row(SysCacheIdentifier::CONSTROID, constraint)
     }
 

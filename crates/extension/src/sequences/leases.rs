@@ -15,7 +15,7 @@ use super::{class_of, limits, private, stored};
 use crate::backend::{now, random};
 use crate::error::fail;
 use crate::schema::{claims, table_locks};
-use crate::{session, transaction};
+use crate::session;
 
 /// Sequences in use at once, in sets of [`WAYS`]. Past it the oldest lease goes, leaving a gap.
 const SETS: usize = 256;
@@ -90,7 +90,7 @@ pub fn draw(sequence: &PgRelation) -> Result<Option<i64>, Reserved> {
 }
 
 /// Whether no other member has leased values beyond this one's.
-fn has_newest_lease(sequence: &PgRelation) -> bool {
+pub fn has_newest_lease(sequence: &PgRelation) -> bool {
     let mark = stored(sequence);
     LEASES.exclusive().lease(sequence).is_some_and(|it| mark == (it.last(), true))
 }
@@ -156,15 +156,16 @@ fn lease_more(sequence: &PgRelation) -> Result<i64, Reserved> {
 /// `setval` for the whole group. As on one server, a rollback does not undo it. False if the
 /// sequence had to be made private to this transaction instead.
 pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> bool {
-    // `setval(nextval + n)` under an advisory lock or a row's reserves a range, which other members may have used.
-    // Leasing afresh under every such lock would cost each sale a commit, so only the retry does.
-    if (transaction::has_held_advisory_lock() || transaction::has_changes())
-        && draws::last(sequence).is_some_and(|drawn| drawn.value != last_value)
-        && !has_newest_lease(sequence)
-    {
-        void(sequence.oid());
-        give_up(sequence);
-    }
+    // `setval(nextval + n)` reserves a range, which other members may have used. Leasing afresh for
+    // every draw would cost each sale a commit, so only the retry does.
+    let builds_on_draw = draws::last(sequence).is_some_and(|drawn| drawn.value != last_value);
+    let check = || {
+        if builds_on_draw && !has_newest_lease(sequence) {
+            void(sequence.oid());
+            give_up(sequence);
+        }
+    };
+    check();
     draws::set_last(sequence, None);
     if private::take_if_out_of_reach(sequence) {
         return false;
@@ -175,6 +176,8 @@ pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> bool {
         return false;
     }
     persevere(sequence, |seen| {
+        // This member may only now have learned of a later lease.
+        check();
         Ok(publish(sequence, seen, (last_value, is_called), true)?.then_some(true))
     })
     .unwrap_or_else(|Reserved| give_up(sequence))

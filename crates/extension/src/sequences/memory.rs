@@ -16,6 +16,8 @@ const SEQUENCES_MAX: usize = 256;
 pub struct Memory {
     /// By the sequence's OID, in order of use. A client stays on one member.
     values: Vec<(u32, i64)>,
+    /// Those of them that `ranges.rs` has found overtaken, each with the sequence's mark at that time.
+    overtaken: Vec<(u32, i64)>,
     /// The sequence that `nextval` last drew from.
     last_drawn: Option<u32>,
     /// The names of sequences whose OIDs went with the rollback of the transaction that created
@@ -24,7 +26,8 @@ pub struct Memory {
 }
 
 impl Memory {
-    const NONE: Self = Self { values: Vec::new(), last_drawn: None, names: Vec::new() };
+    const NONE: Self =
+        Self { values: Vec::new(), overtaken: Vec::new(), last_drawn: None, names: Vec::new() };
 }
 
 static MEMORY: Local<Memory> = Local::new(Memory::NONE);
@@ -35,8 +38,10 @@ pub(super) fn remember(sequence: Oid, value: i64, is_drawn: bool) {
         let sequence = sequence.to_u32();
         memory.values.retain(|&(known, _)| known != sequence);
         if memory.values.len() == SEQUENCES_MAX {
-            memory.values.remove(0);
+            let (oldest, _) = memory.values.remove(0);
+            memory.overtaken.retain(|it| it.0 != oldest);
         }
+        memory.overtaken.retain(|it| it.0 != sequence);
         memory.values.push((sequence, value));
         memory.last_drawn = is_drawn.then_some(sequence).or(memory.last_drawn);
     });
@@ -45,6 +50,18 @@ pub(super) fn remember(sequence: Oid, value: i64, is_drawn: bool) {
 
 pub(super) fn current(sequence: Oid) -> Option<i64> {
     MEMORY.with(|memory| memory.values.iter().find(|it| it.0 == sequence.to_u32()).map(|it| it.1))
+}
+
+pub(super) fn note_overtaken(sequence: Oid, mark: i64) {
+    MEMORY.with(|memory| {
+        memory.overtaken.retain(|it| it.0 != sequence.to_u32());
+        memory.overtaken.push((sequence.to_u32(), mark));
+    });
+    CHANGED.set(true);
+}
+
+pub(super) fn is_overtaken_at(sequence: Oid, mark: i64) -> bool {
+    MEMORY.with(|memory| memory.overtaken.contains(&(sequence.to_u32(), mark)))
 }
 
 pub(super) fn last() -> Option<(Oid, i64)> {

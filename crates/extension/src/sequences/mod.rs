@@ -7,6 +7,7 @@ pub mod identity;
 mod leases;
 pub mod memory;
 pub mod private;
+mod ranges;
 
 use std::time::Duration;
 
@@ -140,6 +141,9 @@ fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Res
         crate::compat::next_value(sequence.oid())
     });
     memory::remember(sequence.oid(), value, true);
+    if leased.is_some() && ranges::is_telling() {
+        ranges::note_told(sequence, value);
+    }
     Ok(value)
 }
 
@@ -160,6 +164,7 @@ fn setval(call: FunctionCallInfo) -> Datum {
         );
     }
     if is_shared {
+        ranges::check(&sequence, value);
         crate::transaction::before_immediate_effect();
     }
     if !(is_shared && leases::set(&sequence, value, is_called)) {
@@ -175,7 +180,8 @@ fn setval(call: FunctionCallInfo) -> Datum {
 fn currval(call: FunctionCallInfo) -> Datum {
     let sequence = sequence_argument(call);
     require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
-    memory::current(sequence.oid()).map(Datum::from).unwrap_or_else(|| {
+    let value = memory::current(sequence.oid()).inspect(|&it| ranges::note_told(&sequence, it));
+    value.map(Datum::from).unwrap_or_else(|| {
         fail(
             PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
             format!(
@@ -191,7 +197,9 @@ fn lastval(_: FunctionCallInfo) -> Datum {
         let code = PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE;
         fail(code, "lastval is not yet defined in this session")
     };
-    require(&open(sequence), pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
+    let sequence = open(sequence);
+    require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
+    ranges::note_told(&sequence, value);
     value.into()
 }
 

@@ -1,8 +1,8 @@
 //! Tells apart references to dropped objects, alike on every member.
 //!
 //! Such a reference is a number that each member chose for itself, and has no name left to travel by.
-//! So each member notes, under its own number, an *epitaph*: a hash of the object's last name and of
-//! when its origin dropped it. Objects that share one, or have none, are `rows/lookalikes.rs`'s affair.
+//! So each member notes, under its own number, an *epitaph*: a hash of the object's last name and
+//! signature, and of the nonce of the change that dropped it. Objects that share one, or have none, are `rows/lookalikes.rs`'s affair.
 
 use interlock_changes::keys;
 use interlock_changes::schema::Name;
@@ -25,32 +25,53 @@ impl Dying {
     /// None unless a value can refer to such an object.
     pub fn of(catalog: Oid, object: Oid) -> Option<Self> {
         Kind::is_kept_in(catalog).then_some(())?;
-        // SAFETY: these catalogs have a cache and a column for the name. A schema outlasts its objects.
-        let name = unsafe {
-            let cache = pg_sys::get_object_catcache_oid(catalog);
-            let address =
-                pg_sys::ObjectAddress { classId: catalog, objectId: object, objectSubId: 0 };
-            let name = catalog::with_row(cache as _, object, |row| {
-                let column = pg_sys::get_object_attnum_name(catalog);
-                word(pg_sys::SysCacheGetAttr(cache, row, column, &mut false).cast_mut_ptr())
-                    .to_owned()
-            })?;
-            let schema = word(pg_sys::get_namespace_name(pg_sys::get_object_namespace(&address)));
-            Name { schema: schema.into(), relation: name }
-        };
-        Some(Self { catalog, object, name: name.key() })
+        let type_key = |it| name_of(pg_sys::TypeRelationId, it).map_or(0, |it| it.key().bits());
+        let overload = |key, argument| keys::within(key, &type_key(argument).to_le_bytes());
+        let name = name_of(catalog, object)?.key();
+        let name = arguments_of(catalog, object).into_iter().fold(name, overload);
+        Some(Self { catalog, object, name })
     }
 }
 
-/// Notes the objects that a statement has dropped, at its origin and in each replay. `at` is when
-/// it began at its origin.
-pub fn record(dropped: &[Dying], at: i64) {
+fn name_of(catalog: Oid, object: Oid) -> Option<Name> {
+    // SAFETY: these catalogs have a cache and a column for the name. A schema outlasts its objects.
+    unsafe {
+        let cache = pg_sys::get_object_catcache_oid(catalog);
+        let address = pg_sys::ObjectAddress { classId: catalog, objectId: object, objectSubId: 0 };
+        let name = catalog::with_row(cache as _, object, |row| {
+            let column = pg_sys::get_object_attnum_name(catalog);
+            word(pg_sys::SysCacheGetAttr(cache, row, column, &mut false).cast_mut_ptr()).to_owned()
+        })?;
+        let schema = word(pg_sys::get_namespace_name(pg_sys::get_object_namespace(&address)));
+        Some(Name { schema: schema.into(), relation: name })
+    }
+}
+
+/// The types that tell a function or an operator, which exists, from others of its name.
+fn arguments_of(catalog: Oid, object: Oid) -> Vec<Oid> {
+    let (mut types, mut count, mut sides) = (catalog::null(), 0, [Oid::INVALID; 2]);
+    // SAFETY: catalog look-ups. The first allocates `count` types.
+    unsafe {
+        if catalog == pg_sys::ProcedureRelationId {
+            pg_sys::get_func_signature(object, &mut types, &mut count);
+            (0..count as usize).map(|at| *types.add(at)).collect()
+        } else if catalog == pg_sys::OperatorRelationId {
+            pg_sys::op_input_types(object, &raw mut sides[0], &raw mut sides[1]);
+            sides.into()
+        } else {
+            Vec::new()
+        }
+    }
+}
+
+/// Notes the objects that a change has dropped, at its origin and in each replay.
+pub fn record(dropped: &[Dying], nonce: u64) {
     if dropped.is_empty() || !may_hold_references() {
         return;
     }
     let table = catalog::open_named(&named("dropped"), pg_sys::RowExclusiveLock);
     for Dying { catalog, object, name } in dropped {
-        let epitaph = keys::within(*name, &at.to_le_bytes()).bits().cast_signed();
+        let epitaph = keys::within(*name, &nonce.to_le_bytes()).bits().cast_signed();
         let mut values: [Datum; 3] = [(*catalog).into(), (*object).into(), epitaph.into()];
         // SAFETY: these are the table's columns, and its index is a plain one.
         unsafe {

@@ -3,6 +3,7 @@
 
 mod namesakes;
 mod reach;
+mod relied_on;
 mod rows;
 mod subjects;
 mod waiting;
@@ -125,8 +126,9 @@ impl Trace {
         let creates_role = added.iter().any(|row| row.catalog == ROLE && is_new(row));
         let changed = footprint.written.iter().take(waiting::LOCKS_MAX).map(Subject::key).collect();
         let namesakes = namesakes::of(&edit.difference);
+        let relied_on = relied_on::of(&edit.difference);
         Self {
-            outline: Outline { changed, namesakes, ..edit.outline() },
+            outline: Outline { changed, namesakes, relied_on, ..edit.outline() },
             footprint,
             seen,
             covered,
@@ -173,6 +175,7 @@ pub fn before_replay(outline: &Outline) -> Mark {
 /// Fails a replay that has not taken the names that its origin did, or depends on other objects.
 pub fn verify(mark: Mark, outline: &Outline) {
     namesakes::align(&outline.namesakes, || Edit::since(mark).difference);
+    relied_on::align(&outline.relied_on, || Edit::since(mark).difference);
     if Edit::since(mark).outline().digest != outline.digest {
         claims::lose_to_schema_change();
     }

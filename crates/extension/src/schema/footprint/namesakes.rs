@@ -17,7 +17,7 @@ use crate::schema::catalog::{self, Class};
 use crate::schema::claims;
 use crate::schema::tree::c_text;
 
-const CONSTRAINT: Oid = Oid::from_u32(2606);
+pub const CONSTRAINT: Oid = Oid::from_u32(2606);
 
 /// Each gives an object's OID, and then its definition. That of an index lacks its name.
 const INDEXES: &CStr = c"

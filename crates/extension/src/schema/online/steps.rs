@@ -18,6 +18,7 @@ use crate::schema::catalog::{self, Class};
 use crate::schema::subtransaction::Subtransaction;
 use crate::schema::{claims, fences, index, resend, worker};
 use crate::table::Table;
+use crate::values::tombstones::{self, Dying};
 use crate::{compat, link, session, transaction};
 
 /// A step loses only to other schema changes. It is submitted this often before the client is told.
@@ -45,7 +46,7 @@ pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
         let job = Some(transaction::job_spec(label(step)));
         let fence = transaction::fence();
         let set = WriteSet { snapshot: seen, late_claims, fence, job, ..WriteSet::default() };
-        if commit(Schema::Index { index: name, step }, set) {
+        if commit(Schema::Index { index: name, step, nonce: crate::backend::random() }, set) {
             // From now on the gateway must not run the client's statement again.
             return session::tell_gateway(&Report::IndexLogged);
         }
@@ -126,7 +127,7 @@ fn shapes_reference_keys(index: Oid, table: Oid) -> bool {
 }
 
 /// Carries out a step on this member.
-pub fn apply(name: &Name, step: IndexStep, attempt: Attempt) {
+pub fn apply(name: &Name, step: IndexStep, nonce: u64, attempt: Attempt) {
     let find = || catalog::find(name).expect("the schema is as at the origin");
     let table = catalog::table_of(find());
     // SAFETY: any OID may be locked.
@@ -147,7 +148,10 @@ pub fn apply(name: &Name, step: IndexStep, attempt: Attempt) {
             invalidate(index);
             index::edit(index, |it| (it.indisready, it.indislive) = (false, false));
         }
-        IndexStep::Drop => delete(index),
+        IndexStep::Drop => {
+            tombstones::record(Dying::of(pg_sys::RelationRelationId, index).as_slice(), nonce);
+            delete(index);
+        }
     }
 }
 

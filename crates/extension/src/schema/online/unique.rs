@@ -25,7 +25,7 @@ pub fn complete(index: Oid) {
         return index::send_entries(index, || {
             sort::check_unique(index);
             let index = Class::of(index).unwrap_or_else(|| steps::interfered()).name();
-            Some(Schema::Index { index, step: IndexStep::ValidateEmptied })
+            Some(Schema::Index { index, step: IndexStep::ValidateEmptied, nonce: 0 })
         });
     }
     steps::submit(index, IndexStep::Fill, || {
