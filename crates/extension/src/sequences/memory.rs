@@ -16,18 +16,23 @@ const SEQUENCES_MAX: usize = 256;
 pub struct Memory {
     /// By the sequence's OID, in order of use. A client stays on one member.
     values: Vec<(u32, i64)>,
-    /// Those of them that `ranges.rs` has found overtaken, each with the sequence's mark at that time.
-    overtaken: Vec<(u32, i64)>,
     /// The sequence that `nextval` last drew from.
     last_drawn: Option<u32>,
-    /// The names of sequences whose OIDs went with the rollback of the transaction that created
-    /// them. [`restore`] finds the OIDs that the applier gave them.
-    names: Vec<(u32, Name)>,
+    /// Most sequences have none.
+    notes: Vec<(u32, Note)>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+enum Note {
+    /// Its OID went with the rollback of the transaction that created it. By this name [`restore`]
+    /// finds the one that the applier gave it.
+    Named(Name),
+    /// `ranges.rs` found its value overtaken, while the sequence had this mark.
+    OvertakenAt(i64),
 }
 
 impl Memory {
-    const NONE: Self =
-        Self { values: Vec::new(), overtaken: Vec::new(), last_drawn: None, names: Vec::new() };
+    const NONE: Self = Self { values: Vec::new(), last_drawn: None, notes: Vec::new() };
 }
 
 static MEMORY: Local<Memory> = Local::new(Memory::NONE);
@@ -39,9 +44,9 @@ pub(super) fn remember(sequence: Oid, value: i64, is_drawn: bool) {
         memory.values.retain(|&(known, _)| known != sequence);
         if memory.values.len() == SEQUENCES_MAX {
             let (oldest, _) = memory.values.remove(0);
-            memory.overtaken.retain(|it| it.0 != oldest);
+            memory.notes.retain(|it| it.0 != oldest);
         }
-        memory.overtaken.retain(|it| it.0 != sequence);
+        memory.notes.retain(|it| it.0 != sequence);
         memory.values.push((sequence, value));
         memory.last_drawn = is_drawn.then_some(sequence).or(memory.last_drawn);
     });
@@ -54,14 +59,14 @@ pub(super) fn current(sequence: Oid) -> Option<i64> {
 
 pub(super) fn note_overtaken(sequence: Oid, mark: i64) {
     MEMORY.with(|memory| {
-        memory.overtaken.retain(|it| it.0 != sequence.to_u32());
-        memory.overtaken.push((sequence.to_u32(), mark));
+        memory.notes.retain(|it| it.0 != sequence.to_u32());
+        memory.notes.push((sequence.to_u32(), Note::OvertakenAt(mark)));
     });
     CHANGED.set(true);
 }
 
 pub(super) fn is_overtaken_at(sequence: Oid, mark: i64) -> bool {
-    MEMORY.with(|memory| memory.overtaken.contains(&(sequence.to_u32(), mark)))
+    MEMORY.with(|memory| memory.notes.contains(&(sequence.to_u32(), Note::OvertakenAt(mark))))
 }
 
 pub(super) fn last() -> Option<(Oid, i64)> {
@@ -76,14 +81,20 @@ pub fn saved() -> Memory {
 /// What the committing transaction leaves, if it has drawn from a sequence that it created.
 pub fn with_names() -> Option<Memory> {
     let created = private::created().filter(|class| current(class.0.oid).is_some());
-    let names: Vec<_> = created.map(|class| (class.0.oid.to_u32(), class.name())).collect();
-    (!names.is_empty()).then(|| Memory { names, ..saved() })
+    let names: Vec<_> = created.map(|it| (it.0.oid.to_u32(), Note::Named(it.name()))).collect();
+    (!names.is_empty()).then(|| {
+        let mut memory = saved();
+        memory.notes.extend(names);
+        memory
+    })
 }
 
 /// A transaction must be running.
 pub fn restore(mut memory: Memory) {
-    CHANGED.set(!memory.names.is_empty());
-    for (former, name) in std::mem::take(&mut memory.names) {
+    let names: Vec<_> = memory.notes.extract_if(.., |it| matches!(it.1, Note::Named(_))).collect();
+    CHANGED.set(!names.is_empty());
+    for (former, note) in names {
+        let Note::Named(name) = note else { continue };
         let Some(found) = catalog::find(&name) else { continue };
         let oids = memory.values.iter_mut().map(|it| &mut it.0).chain(&mut memory.last_drawn);
         oids.filter(|oid| **oid == former).for_each(|oid| *oid = found.to_u32());
