@@ -13,3 +13,6 @@
 **Test.** `rights::local_commits::compiled_code_draws_from_no_sequence_behind_the_groups_back`.
 
 **Cost.** A backend reads a library's file once for each of its functions that it calls.
+
+**Independent attack.** The refusal is fair. Of all the libraries that the tests' packages install, only `autoinc.so` imports one of those functions, and it would otherwise issue numbers twice.
+It is coarse for another library that does, since all of its functions are refused.

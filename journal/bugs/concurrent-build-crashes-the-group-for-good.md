@@ -14,3 +14,5 @@
 
 **Cost.** Such a statement still crashes each member three times, where one PostgreSQL crashes once. A member that is killed three times during one sound build leaves that index
 invalid there until a `REINDEX`. `interlock check` reports it.
+
+**Independent attack.** Read, and nothing found. The sibling in which a build never ends is [mended](endless-function-holds-the-worker.md).

@@ -22,3 +22,7 @@ Three older tests of setting an index aside relied on this overflow. They now ge
 **Cost.** An insert that PostgreSQL would fail by chance with `22003` succeeds. Each call of a built-in `penalty` passes through a guard; that was not measured.
 
 **Rejected.** Refusing large coordinates, which would have left `numrange` and whatever else can overflow.
+
+**Independent attack.** The unsafe code was read. An overflow is caught without a subtransaction, which is sound only while no user's code runs below it. A `subtype_diff` in PL/pgSQL would, and is refused.
+What is left, by reading, is a range over a superuser's operator class whose comparison is not in C and raises `22003`.
+The three changed tests are as strict as before: only the source of the overflow differs, and a new test covers the built-in class.

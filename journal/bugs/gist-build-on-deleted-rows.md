@@ -16,3 +16,5 @@ broken chain of updates. On the origin, a live value that is too long gets `5400
 **Cost.** None that we know of.
 
 **Rejected.** Raising `54000` for the deleted row. Whoever deletes the long values and tries again would then fail for as long as any snapshot is older.
+
+**Independent attack.** A `REINDEX` under the old snapshot keeps the index from it, and the snapshot still finds its row. With a B-tree, BRIN or an expression that fails on the deleted row, the statement fails on all members, and none is left with an index.

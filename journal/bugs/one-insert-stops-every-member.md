@@ -16,4 +16,5 @@
 
 **Rejected.** Never calling the function in an applier. Every insert would then invalidate an honest index on such a function, and lock its readers out to do so.
 
-**What remains** is as in PostgreSQL, where such a function can hold an autovacuum worker for good. Here it can hold the maintenance worker, until its index is dropped. Sales go on.
+**Independent attack.** The script passes. Such a function could still [hold the maintenance worker](endless-function-holds-the-worker.md), which is mended. That appliers call it at all is [open](applier-calls-a-users-function.md).
+A range type's `subtype_diff`, which GiST would call in an applier, is refused.

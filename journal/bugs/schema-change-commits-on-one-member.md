@@ -13,3 +13,6 @@
 **Test.** `rights::names::a_change_meant_for_a_temporary_table_never_alters_a_permanent_one_here_alone`.
 
 **Cost.** DDL on temporary tables now looks at each page of the catalogs that it wrote, so it slows down as they grow.
+
+**Independent attack.** The name was made to change under 12 other statements, among them `TRUNCATE`, `CLUSTER`, `DROP` and the `CONCURRENTLY` forms. Only [`REINDEX CONCURRENTLY`](reindex-replaces-an-index-on-one-member.md) left members different.
+Of some 70 ordinary statements on temporary objects, only the creation of a range type in `pg_temp` was refused.

@@ -14,3 +14,5 @@ and PostgreSQL does not read an open index's columns again. So the backend kept 
 **Test.** `ddl::fuzzed::setting_a_columns_storage_does_not_make_its_trigram_index_crash_appliers`.
 
 **Cost.** None.
+
+**Independent attack.** Read, and nothing found. The changed test does all that it did, and one more write.

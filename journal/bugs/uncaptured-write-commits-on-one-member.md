@@ -13,3 +13,5 @@
 **Test.** The first two of `rights::local_commits`.
 
 **Cost.** None.
+
+**Independent attack.** No false refusal was found: `CREATE TABLE AS` over a `DELETE`, temporary or not, `REFRESH ... CONCURRENTLY`, `CLUSTER`, `VACUUM FULL` and `ANALYZE` all work. The first script passes.

@@ -14,3 +14,5 @@ What a backend commits by itself, such as `setval`, gets `25006` until then.
 **Test.** `rights::sessions::a_login_on_a_member_that_is_cut_off_is_checked_again`, and the one after it.
 
 **Cost.** A session that logged in rightly also ends, if its password changes before the check. Each lease of a sequence asks the gateway first.
+
+**Independent attack.** The script passes. A session that is pinned to its backend is held back too, which the second test now checks. By reading, a withdrawn session can go on reading for up to half a second after its member is back.

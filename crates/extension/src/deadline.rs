@@ -39,6 +39,10 @@ pub fn set(limit: Duration) {
     }
 }
 
+pub fn has_passed() -> bool {
+    HAS_PASSED.load(Relaxed)
+}
+
 pub fn clear() {
     let Some(timer) = TIMER.get() else { return };
     // SAFETY: the timer is ours, and so is a cancel that it has caused.
@@ -58,7 +62,7 @@ extern "C" fn expire() {
 
 /// A function that has caught the cancel gets another.
 pub fn after_savepoint_rollback() {
-    if HAS_PASSED.load(Relaxed) {
+    if has_passed() {
         expire();
     }
 }

@@ -1,6 +1,6 @@
 //! Users' functions that a member calls again.
 
-use interlock_tests::Group;
+use interlock_tests::{Group, wait_until};
 
 use super::{PARTNER, on_all, partner};
 
@@ -158,4 +158,94 @@ fn a_schema_that_is_not_on_the_clients_path_lends_no_function_to_an_index() {
     careful.run("SET search_path = ''");
     careful.run("INSERT INTO public.passenger VALUES ('Ann')");
     careful.run("REFRESH MATERIALIZED VIEW public.report");
+}
+
+/// PostgreSQL calls no index function for these updates, which need no new entry.
+#[test]
+fn an_update_by_a_definer_or_a_cascade_runs_no_code_of_its_caller() {
+    for locking in ["off", "on"] {
+        let group = Group::start(1);
+        let database = group.session(1).value("SELECT current_database()");
+        group.run(&format!(
+            "{PARTNER}; ALTER DATABASE {database} SET interlock.locking = {locking}"
+        ));
+        let touch = "RETURNS void SECURITY DEFINER LANGUAGE sql
+                     AS 'UPDATE public.passenger SET seen = NOT seen WHERE id OPERATOR(pg_catalog.=) 1'";
+        group.superuser(1).run(&format!(
+            "{PASSENGER}; CREATE INDEX ON passenger (canonical(email));
+             CREATE TABLE cart (id int PRIMARY KEY); INSERT INTO cart VALUES (1);
+             ALTER TABLE passenger ADD seen bool, ADD cart int REFERENCES cart ON DELETE SET NULL;
+             INSERT INTO passenger VALUES (1, 'Secret', false, 1);
+             CREATE FUNCTION pinned() {touch} SET search_path = pg_catalog, pg_temp;
+             CREATE FUNCTION unpinned() {touch};
+             GRANT INSERT ON passenger TO partner; GRANT DELETE ON cart TO partner"
+        ));
+        let kiosk = partner(&group, 1);
+        kiosk.run(
+            "CREATE FUNCTION own.probe(v varchar) RETURNS bool LANGUAGE plpgsql
+                 AS $$ BEGIN RAISE NOTICE '% %', current_user, v; RETURN true; END $$;
+             CREATE DOMAIN own.text AS pg_catalog.text CHECK (own.probe(VALUE))",
+        );
+        kiosk.run("CREATE DOMAIN pg_temp.text AS own.text");
+        for path in ["public", "own, pg_catalog, public, pg_temp"] {
+            kiosk.run(&format!("SET search_path = {path}"));
+            for sql in [
+                "SELECT canonical('mine'); SELECT pinned()",
+                "SELECT unpinned()",
+                "DELETE FROM cart",
+                "INSERT INTO passenger VALUES ((random() * 1e9)::int + 2, 'mine'); SELECT pinned()",
+                "SELECT canonical('mine'); SELECT pinned();
+                 INSERT INTO passenger VALUES ((random() * 1e9)::int + 2, 'mine')",
+            ] {
+                kiosk.run(sql);
+                let heard = kiosk.notices();
+                let is_own = |it: &String| ["partner mine", "partner <NULL>"].contains(&&**it);
+                assert!(heard.iter().all(is_own), "{locking}, {path}, {sql}: {heard:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_definer_keeps_the_schemas_that_its_caller_cannot_fill() {
+    let group = Group::start(1);
+    group.run(&format!(
+        "{PARTNER}; CREATE SCHEMA tools; CREATE TABLE passenger (email text);
+         CREATE FUNCTION tools.fold(text) RETURNS text IMMUTABLE RETURN lower($1);
+         CREATE FUNCTION key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN fold($1); END';
+         CREATE UNIQUE INDEX ON passenger (key(email));
+         CREATE FUNCTION enrol(text) RETURNS void SECURITY DEFINER SET search_path = tools, public
+             LANGUAGE sql AS 'INSERT INTO passenger VALUES ($1)'"
+    ));
+    let kiosk = partner(&group, 1);
+    kiosk.run("SELECT enrol('Ann')");
+    kiosk.fails("SELECT enrol('ANN')", "23505");
+}
+
+#[test]
+fn a_function_that_never_returns_keeps_no_other_index_from_being_built() {
+    for (setup, work) in [
+        ("", "CREATE INDEX CONCURRENTLY ON own.note (own.key(n))"),
+        ("CREATE STATISTICS own.s ON (own.key(n)) FROM own.note", "ANALYZE own.note"),
+    ] {
+        let group = Group::start(3);
+        group.run(&format!("{PARTNER}; CREATE TABLE booking AS SELECT 1 seat"));
+        let partner = partner(&group, 1);
+        partner.run(&format!(
+            "CREATE FUNCTION own.key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+                 WHILE session_user <> 'partner' LOOP
+                     RAISE LOG 'for %', 'ever';
+                     BEGIN PERFORM pg_sleep(1e9); EXCEPTION WHEN query_canceled THEN END;
+                 END LOOP; RETURN n; END $$;
+             CREATE TABLE own.note AS SELECT 1 n; {setup}"
+        ));
+        let other = group.superuser(2);
+        // This member's own worker may get to an index first, and the statement then waits for it.
+        let _work = partner.send(work);
+        wait_until("the function holds a worker", || group.log(2).contains("for ever"));
+        group.session(3).run("CREATE INDEX CONCURRENTLY i ON booking (seat)");
+        let is_valid = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('i')";
+        wait_until("the other index is valid", || other.run(is_valid) == ["t"]);
+    }
 }

@@ -86,6 +86,30 @@ fn a_change_meant_for_a_temporary_table_never_alters_a_permanent_one_here_alone(
 }
 
 #[test]
+fn a_reindex_meant_for_a_temporary_table_replaces_no_permanent_index_here_alone() {
+    let group = Group::start(1);
+    group.run(PARTNER);
+    let (rebuilder, gate) = (partner(&group, 1), partner(&group, 1));
+    rebuilder.run("CREATE TEMPORARY TABLE note (id int PRIMARY KEY)");
+    rebuilder.run("SET search_path = own, pg_temp");
+    let schema = rebuilder.value("SELECT pg_my_temp_schema()::regnamespace");
+    // A superuser can lock another session's table.
+    let locker = group.superuser(1);
+    locker.run(&format!("BEGIN; LOCK {schema}.note"));
+    let rebuild = rebuilder.send("REINDEX TABLE CONCURRENTLY note");
+    wait_for_a_waiter(&group.superuser(1));
+    gate.run("CREATE TABLE own.note (id int PRIMARY KEY)");
+    let number = "SELECT 'own.note_pkey'::regclass::int";
+    let before = gate.number(number);
+    locker.run("ROLLBACK");
+    rebuild.wait().unwrap();
+    assert_eq!(gate.number(number), before);
+    rebuilder.fails("BEGIN; REINDEX TABLE CONCURRENTLY pg_temp.note", "25001");
+    locker.fails("REINDEX TABLE CONCURRENTLY pg_class", "0A000");
+    locker.fails("REINDEX INDEX CONCURRENTLY pg_class_oid_index", "0A000");
+}
+
+#[test]
 fn a_role_named_like_our_schema_creates_its_tables_in_public() {
     let group = Group::start(1);
     let superuser = group.superuser(1);

@@ -75,6 +75,9 @@ fn a_login_in_doubt_sets_no_sequence() {
     wait_until("member 2 is stalled", || group.status(2).stall.is_some());
     let doubted = group.local(2);
     assert!(doubted.fails("SELECT setval('numbers', 7)", "25006").message.contains("login"));
+    // From here on it keeps one backend.
+    doubted.run("DECLARE pin CURSOR WITH HOLD FOR SELECT");
+    assert!(doubted.fails("SELECT setval('numbers', 7)", "25006").message.contains("login"));
     drop(stopped);
     sale.wait().unwrap();
     eventually(|| doubted.try_run("SELECT setval('numbers', 7)"));

@@ -26,8 +26,8 @@ pub fn watch_exit() {
     unsafe { pg_sys::before_shmem_exit(Some(on_exit), Datum::null()) };
 }
 
-/// Runs `build` and returns whether it succeeded, unless this index has crashed too many builds.
-pub fn unless_it_crashes(index: Oid, build: impl FnOnce() -> bool) -> bool {
+/// Runs `build`, unless this index has crashed too many builds.
+pub fn unless_it_crashes(index: Oid, build: impl FnOnce()) {
     let mut attempts = read();
     if attempts.iter().filter(|&&it| it == index).count() >= CRASHES_MAX {
         pgrx::log!(
@@ -35,16 +35,15 @@ pub fn unless_it_crashes(index: Oid, build: impl FnOnce() -> bool) -> bool {
              {CRASHES_MAX} attempts to build it; drop it, or REINDEX it through this member",
             index.to_u32()
         );
-        return false;
+        return;
     }
     // If a crash undid the creation of the index, it would come back under another OID.
     position::make_durable();
     attempts.push(index);
     write(&attempts);
     RUNNING.set(Some(index));
-    let has_succeeded = build();
+    build();
     end();
-    has_succeeded
 }
 
 /// Forgets the attempts at indexes that have since been dropped or rebuilt.

@@ -11,20 +11,28 @@ use pgrx::{
     PGRXSharedMemory, PgLwLock, PgSharedMemoryInitialization, PgSqlErrorCode, PgTryBuilder,
     pg_guard,
 };
+use rustc_hash::FxHashMap;
 
-use super::catalog::{Class, null};
+use super::catalog::{self, Class, null};
 use super::online::reindex;
 use super::tree::{self, Tree, c_text};
 use super::{attempts, claims, index, temporary};
 use crate::session::compiled;
 use crate::settings::DATABASE;
-use crate::{compat, sandbox};
+use crate::{compat, deadline, sandbox, table};
 
 /// Tables waiting their turn. Further advice is dropped, and autovacuum gets to them later.
 const CHORES_MAX: usize = 4096;
 
 /// How often the spare indexes of a `REINDEX CONCURRENTLY` are looked at, in case it has failed.
 const SPARES_PERIOD: Duration = Duration::from_secs(1);
+
+/// How long work that calls users' functions may keep all other work waiting. A build then goes on
+/// behind the others, for twice as long each time, so that any build which can end does.
+const FIRST_TURN: Duration = Duration::from_secs(10);
+
+/// PostgreSQL's timers take no more than 24 days.
+const TURN_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Chore {
@@ -106,6 +114,8 @@ pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
     clear_orphaned_schemas();
     // An index that failed here would fail again, until someone has seen to it and run REINDEX.
     let mut failed = Vec::new();
+    // The next turn of each index whose last one was too short.
+    let mut turns = FxHashMap::<Oid, Duration>::default();
     loop {
         INBOX.exclusive().is_woken = false;
         if std::mem::take(&mut INBOX.exclusive().retries_indexes) {
@@ -120,20 +130,66 @@ pub extern "C-unwind" fn interlock_maintenance(_argument: pg_sys::Datum) {
             (indexes, spares) = (index::unfinished(&[]), reindex::spares());
             attempts::keep_only(&indexes);
         });
+        indexes.retain(|it| !failed.contains(it));
+        turns.retain(|it, _| indexes.contains(it));
+        indexes.sort_by_key(|it| turns.get(it).copied());
         for index in indexes {
-            let build = || persist(|| sandbox::confine(|| index::finish(index)));
-            if !failed.contains(&index) && !attempts::unless_it_crashes(index, build) {
-                failed.push(index);
+            let turn = turns.remove(&index).unwrap_or(FIRST_TURN);
+            match finish_within(index, turn) {
+                Some(true) => {}
+                Some(false) => failed.push(index),
+                None => drop(turns.insert(index, TURN_MAX.min(turn * 2))),
             }
         }
         for &spare in &spares {
             persist(|| reindex::drop_if_abandoned(spare));
         }
         for chore in chores {
-            persist(|| compiled::apart("vacuum", || vacuum(chore)));
+            // One that is cut short is left to autovacuum.
+            take_turn(chore.table, FIRST_TURN, || compiled::apart("vacuum", || vacuum(chore)));
         }
-        sleep_until_woken((!spares.is_empty()).then_some(SPARES_PERIOD));
+        if turns.is_empty() {
+            sleep_until_woken((!spares.is_empty()).then_some(SPARES_PERIOD));
+        }
     }
+}
+
+/// Whether that has succeeded, or `None` if it has taken too long.
+fn finish_within(index: Oid, turn: Duration) -> Option<bool> {
+    let mut outcome = Some(false);
+    attempts::unless_it_crashes(index, || {
+        outcome = take_turn(index, turn, || sandbox::confine(|| index::finish(index)));
+    });
+    outcome
+}
+
+/// As [`persist`], for work on a table or its index. If that may call users' functions, which may
+/// never return, it gets only so much time. `None` says that this was too little.
+fn take_turn(relation: Oid, turn: Duration, work: impl FnMut()) -> Option<bool> {
+    let mut is_limited = false;
+    persist(|| is_limited = may_call_user_code(relation));
+    if !is_limited {
+        return Some(persist(work));
+    }
+    deadline::within(turn, || {
+        let has_succeeded = persist(work);
+        (has_succeeded || !deadline::has_passed()).then_some(has_succeeded)
+    })
+}
+
+/// Whether the table of this relation or a partition has an index that does, or extended statistics.
+fn may_call_user_code(relation: Oid) -> bool {
+    let lock = pg_sys::AccessShareLock as _;
+    // SAFETY: each table that still exists is open and locked while it is read.
+    catalog::family(catalog::table_of(relation)).into_iter().any(|oid| unsafe {
+        let table = pg_sys::try_relation_open(oid, lock);
+        !table.is_null() && {
+            let has_one = table::has_index_on_user_code(table)
+                || !pg_sys::RelationGetStatExtList(table).is_null();
+            pg_sys::relation_close(table, lock);
+            has_one
+        }
+    })
 }
 
 /// Autovacuum would drop only the tables. A view or a function that is left forbids schema changes.
@@ -223,6 +279,7 @@ fn persist(mut work: impl FnMut()) -> bool {
         }
         match outcome {
             Ok(()) => return true,
+            Err(_) if deadline::has_passed() => return false,
             Err((PgSqlErrorCode::ERRCODE_QUERY_CANCELED, _)) => {}
             Err((PgSqlErrorCode::ERRCODE_T_R_DEADLOCK_DETECTED, _)) => {}
             Err((_, message)) => {

@@ -2,7 +2,8 @@
 //! call them and not PostgreSQL.
 //!
 //! A client's session never gains a right for that. Its rows are computed again as the role that
-//! wrote them, and PostgreSQL has just run the same functions as that role.
+//! wrote them. PostgreSQL calls no index function for an update that needs no entry, so that role
+//! may be one which has never run them, and must not meet what the session has prepared.
 
 use std::ffi::{CStr, CString};
 use std::rc::Rc;
@@ -12,7 +13,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::Table;
 use crate::backend::{Local, with_search_path};
-use crate::schema::as_role;
+use crate::schema::tree::word;
+use crate::schema::{as_role, catalog};
 use crate::session::compiled;
 use crate::settings::is_client;
 use crate::{compat, sandbox};
@@ -27,6 +29,9 @@ struct Writer {
     given_path: CString,
     /// The path to compute its rows with.
     path: CString,
+    /// Its rights are not the session's, or some of the rows are another role's. Functions are then
+    /// compiled anew, since the session may have had them compiled with types of its own.
+    is_apart: bool,
 }
 
 fn current_role() -> Oid {
@@ -40,17 +45,49 @@ fn current_path<'a>() -> &'a CStr {
 }
 
 impl Writer {
-    fn current(table: &Table) -> Self {
+    fn current(table: &Table, owner: Oid) -> Self {
         let (role, given_path) = (current_role(), current_path().to_owned());
         // SAFETY: a plain global.
         let is_borrowed = role != unsafe { pg_sys::GetOuterUserId() };
-        // A `SECURITY DEFINER` function may rely on its path to keep its caller's objects out.
         let path = match is_borrowed {
-            true => given_path.clone(),
+            true => borrowed_path(table, owner),
             false => table.search_path(compat::is_on_search_path),
         };
-        Self { role, given_path, path }
+        Self { role, given_path, path, is_apart: is_borrowed }
     }
+}
+
+/// The path of a `SECURITY DEFINER` function or a cascade, which may rely on its order. It may also
+/// be the caller's, so schemas that the caller could have filled are left out.
+fn borrowed_path(table: &Table, table_owner: Oid) -> CString {
+    // SAFETY: a plain global, and look-ups of roles and of schemas that have just been found.
+    let is_trusted = |schema: Oid, owner: Oid| unsafe {
+        let (role, caller) = (current_role(), pg_sys::GetOuterUserId());
+        let may_create = pg_sys::pg_namespace_aclcheck(schema, caller, pg_sys::ACL_CREATE as _)
+            == pg_sys::AclResult::ACLCHECK_OK;
+        pg_sys::has_privs_of_role(caller, role)
+            || !may_create && (owner == table_owner || pg_sys::has_privs_of_role(owner, role))
+    };
+    let mut names = Vec::new();
+    for schema in compat::search_path() {
+        let cache = pg_sys::SysCacheIdentifier::NAMESPACEOID;
+        let Some(row) = catalog::row::<pg_sys::FormData_pg_namespace>(cache, schema) else {
+            continue;
+        };
+        let name = word(row.nspname.data.as_ptr());
+        let is_implicit = names.is_empty() && name == "pg_catalog";
+        let is_usual = [&*table.schema, "public"].contains(&name);
+        if !is_implicit && (is_usual || is_trusted(schema, row.nspowner)) {
+            names.push(name.to_owned());
+        }
+    }
+    let path = quoted(names.iter().map(String::as_str));
+    CString::new(format!("{path}pg_temp")).expect("names hold no NUL")
+}
+
+/// The start of a search path.
+fn quoted<'a>(schemas: impl Iterator<Item = &'a str>) -> String {
+    schemas.map(|it| format!("\"{}\", ", it.replace('"', "\"\""))).collect()
 }
 
 /// A client is about to write a new version of a row.
@@ -60,10 +97,16 @@ impl Writer {
 pub unsafe fn note_writer(relation: Relation) {
     // SAFETY: as the caller promises.
     let (oid, table) = unsafe { ((*relation).rd_id, Table::of(relation)) };
+    if !table.runs_user_code() {
+        return;
+    }
+    let last = WRITERS.with(|all| all.get(&oid).cloned());
     let is_same = |it: &Rc<Writer>| it.role == current_role() && *it.given_path == *current_path();
-    if table.runs_user_code() && !WRITERS.with(|all| all.get(&oid).is_some_and(is_same)) {
-        let writer = Rc::new(Writer::current(&table));
-        WRITERS.with(|all| all.insert(oid, writer));
+    if !last.as_ref().is_some_and(is_same) {
+        // SAFETY: as the caller promises.
+        let mut writer = Writer::current(&table, unsafe { (*(*relation).rd_rel).relowner });
+        writer.is_apart |= last.is_some_and(|it| it.is_apart || it.role != writer.role);
+        WRITERS.with(|all| all.insert(oid, Rc::new(writer)));
     }
 }
 
@@ -78,9 +121,7 @@ impl Table {
 
     /// The table's schema and `public`, as far as they are wanted.
     fn search_path(&self, is_wanted: impl Fn(&str) -> bool) -> CString {
-        let schemas = [&*self.schema, "public"].into_iter().filter(|it| is_wanted(it));
-        let quoted: String =
-            schemas.map(|it| format!("\"{}\", ", it.replace('"', "\"\""))).collect();
+        let quoted = quoted([&*self.schema, "public"].into_iter().filter(|it| is_wanted(it)));
         CString::new(format!("pg_catalog, {quoted}pg_temp")).expect("names hold no NUL")
     }
 
@@ -93,10 +134,14 @@ impl Table {
             return run();
         }
         // SAFETY: as the caller promises.
-        let oid = unsafe { (*relation).rd_id };
+        let (oid, owner) = unsafe { ((*relation).rd_id, (*(*relation).rd_rel).relowner) };
         let writer = WRITERS.with(|all| all.get(&oid).cloned());
-        let writer = writer.unwrap_or_else(|| Rc::new(Writer::current(self)));
-        restricted(writer.role, || with_search_path(&writer.path, || sandbox::read_only(run)))
+        let writer = writer.unwrap_or_else(|| Rc::new(Writer::current(self, owner)));
+        let run = || with_search_path(&writer.path, || sandbox::read_only(run));
+        restricted(writer.role, || match writer.is_apart {
+            true => compiled::apart((writer.role, &writer.path), run),
+            false => run(),
+        })
     }
 
     /// Runs `run` the way index expressions must run on every member: with no more rights than

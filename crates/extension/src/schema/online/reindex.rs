@@ -13,7 +13,7 @@ use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::schema::catalog::{self, Class, resolve};
 use crate::schema::targets::Targets;
-use crate::schema::tree::{Tree, each, option_is_on};
+use crate::schema::tree::{Tree, c_text, each, option_is_on};
 use crate::schema::{alter_table, fences, index, maintenance, table_locks};
 use crate::transaction;
 
@@ -34,6 +34,10 @@ pub fn run(utility: &Utility) {
         unsafe { pg_sys::PreventInTransactionBlock(utility.is_top_level(), command) };
         transaction::excused(|| indexes.into_iter().for_each(rebuild::rebuild));
     } else {
+        let utility = &utility.with_own_tree();
+        if is_concurrent {
+            never_concurrently(utility);
+        }
         fences::ahead_of_lock(Targets::of(tree).families());
         let run = || fences::across_commits(|| transaction::excused(|| utility.run()));
         IS_RUNNING.during(true, run);
@@ -44,6 +48,28 @@ pub fn run(utility: &Utility) {
     if !is_temporary {
         maintenance::advise(Schema::Reindexed);
     }
+}
+
+/// PostgreSQL rebuilds a temporary index in place anyway. It looks the name up again, though, and
+/// must not then make copies of its own for a permanent table. It refuses to for a catalog.
+fn never_concurrently(utility: &Utility) {
+    Tree(utility.node()).edit(|request: &mut pg_sys::ReindexStmt| {
+        // SAFETY: the first only compares the number, and the second raises an error or returns.
+        // The option is in the statement's memory context, and the last of its name wins.
+        unsafe {
+            let target = resolve(Tree::of(request.relation));
+            if request.relation.is_null()
+                || target.is_some_and(|it| pg_sys::IsCatalogRelationOid(catalog::table_of(it)))
+            {
+                return;
+            }
+            let command = c"REINDEX CONCURRENTLY".as_ptr();
+            pg_sys::PreventInTransactionBlock(utility.is_top_level(), command);
+            let off = pg_sys::makeString(c_text("false"));
+            let option = pg_sys::makeDefElem(c_text("concurrently"), off.cast(), -1);
+            request.params = pg_sys::lappend(request.params, option.cast());
+        }
+    });
 }
 
 /// The index that a `REINDEX INDEX` names, if its build or its drop was abandoned, and this
