@@ -7,6 +7,10 @@
 | The interleavings | Any wrong outcome that did not come again | A run is excused only if a patient replay shows that one of its statements was taken for blocked and was not. The replay is then judged in its place. |
 | `interlock bench` | A run with one commit. Every `57…` was lost contact, and `40P01` a conflict. | It fails a pause of over 5 s, buyers who are shed or given up, and commits that go unanswered without a fault. `57P01` must mean "not committed", and other `57…` and `40P01` are unexpected. Tests, which share their machine, pass `--any-speed`, except the one that shows this check to fail. |
 | `outrun_the_log` | Inserts that fail | Every insert must succeed. |
+| The fuzzer: lost connections | Any, once the session had sent `TEMP`, `PREPARE`, `LISTEN` or `advisory` | Only after it has made a lasting temporary object, or has got `53300`. |
+| The fuzzer: `08P01` | All | Only from a binary `COPY`. |
+| The fuzzer: `XX000` | Ten texts, anywhere in any message | The message must start so. A missing object must not be built in, a race on a catalog's row must not strike a statement on rows, and "cannot alter constraint" needs `ALTER CONSTRAINT`. A user's object that is missing for good still passes: a member applies a drop later than the log of statements shows it, so overlap proves nothing. |
+| `schema/races.rs` | By its text, any internal error became `40001` if a schema change had committed meanwhile. In fact [none did](bugs/lost-race-gets-an-internal-error.md). | It works again, but not for one from our own code or a user's `RAISE`. It takes all of PostgreSQL's, since its races have no fixed list of texts, but the fuzzer judges such a `40001` as it would the `XX000`. |
 
 ## One check that was wrong
 

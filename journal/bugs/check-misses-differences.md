@@ -14,3 +14,5 @@ the index of each constraint, and rights on the database and on built-in objects
 **Test.** `ddl::local_state::the_check_finds_whatever_would_change_an_answer`.
 
 **Cost.** Appliers pause a little longer for a check, since sequences are written in place and must be read at once.
+
+**Independent attack.** Only the scripts were run again, on a later tree. They pass.

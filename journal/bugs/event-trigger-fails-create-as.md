@@ -13,3 +13,5 @@
 **Test.** `ddl::local_state::a_row_of_an_event_trigger_can_name_the_table_that_a_query_has_made`.
 
 **Cost.** None.
+
+**Independent attack.** Only the scripts were run again, on a later tree. They pass.

@@ -14,3 +14,5 @@ learns that it may have missed something.
 **Test.** `clients::notifications::a_listener_that_lets_notifications_pile_up_…`, with a limit of 64 kB. It fails if no listener is ended. The old code had no such setting, and its dropping was not run at 6 GB.
 
 **Cost.** That listener is ended, where PostgreSQL would fail the senders. `compat/listeners.rs` reads a private structure of PostgreSQL's.
+
+**Independent attack.** Reading `compat/listeners.rs` showed no fault. Nothing new was run.

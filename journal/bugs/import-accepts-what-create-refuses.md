@@ -14,3 +14,5 @@ event triggers that fire on replicas, reserved names of triggers, a `subtype_dif
 **Test.** `operations::import::what_a_group_would_not_create_is_not_imported`.
 
 **Cost.** Such a database must be changed before it is imported. `init` reads each table that has an index with a limit on its values.
+
+**Independent attack.** Only the scripts were run again, on a later tree. They pass.

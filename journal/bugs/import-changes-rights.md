@@ -13,3 +13,5 @@
 **Test.** `operations::import::every_role_has_the_rights_that_it_had`.
 
 **Cost.** None. A group that was founded before keeps what it was given: look at `\dp interlock.*`.
+
+**Independent attack.** Only the scripts were run again, on a later tree. They pass.

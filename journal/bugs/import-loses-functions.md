@@ -13,3 +13,5 @@
 **Test.** `operations::import::what_called_a_function_that_we_replace_calls_ours`.
 
 **Cost.** None. A group that was founded before must create such views and rules again.
+
+**Independent attack.** Only the scripts were run again, on a later tree. They pass.

@@ -13,3 +13,5 @@
 **Test.** `clients::notifications::a_parallel_worker_fails_…` and `code_in_c_notifies_every_member`.
 
 **Cost.** One look at the catalog cache whenever a function that is not built in is looked up.
+
+**Independent attack.** The scripts pass on a later tree, and reading `session/libraries.rs` showed no fault.

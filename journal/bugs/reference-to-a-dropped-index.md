@@ -13,3 +13,5 @@
 **Test.** `ddl::local_state::a_row_that_names_an_index_loses_to_its_concurrent_drop`.
 
 **Cost.** Writers in flight of tables with such values, or with an index on a user's function, get `40001` at that step, as they do for a plain `DROP INDEX`.
+
+**Independent attack.** Only the scripts were run again, on a later tree. They pass.

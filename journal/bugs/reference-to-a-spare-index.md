@@ -13,3 +13,5 @@
 **Test.** `ddl::local_state::a_row_cannot_name_the_spare_index_of_a_reindex`.
 
 **Cost.** Such a job fails while its own member runs a `REINDEX CONCURRENTLY`, unless it stores names as text.
+
+**Independent attack.** Only the scripts were run again, on a later tree. They pass.

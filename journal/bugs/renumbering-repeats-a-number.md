@@ -14,3 +14,5 @@ fences it, waits for earlier commits and moves the snapshot.
 **Test.** `data::sequences::whoever_has_altered_a_sequence_sees_every_number_that_is_sold`.
 
 **Cost.** One more claim in each write set that has drawn. `ALTER SEQUENCE` gives `40001` to such writers in flight.
+
+**Independent attack.** Only the scripts were run again, on a later tree. They pass.

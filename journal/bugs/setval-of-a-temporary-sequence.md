@@ -13,3 +13,5 @@
 **Test.** `data::sequences::the_temporary_sequence_of_another_session_is_out_of_reach`.
 
 **Cost.** None.
+
+**Independent attack.** Only the scripts were run again, on a later tree. They pass.

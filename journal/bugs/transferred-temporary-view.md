@@ -13,3 +13,5 @@
 **Test.** `ddl::local_state::a_state_transfer_brings_no_temporary_objects`.
 
 **Cost.** None.
+
+**Independent attack.** Only the scripts were run again, on a later tree. They pass.

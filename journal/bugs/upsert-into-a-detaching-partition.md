@@ -13,3 +13,5 @@
 **Test.** `ddl::local_state::no_kind_of_write_is_routed_to_a_partition_that_is_being_detached`.
 
 **Cost.** A write to a partitioned table sets up its routing twice. That was not measured.
+
+**Independent attack.** The script passes. With no detach pending, the new routing was tried with generic plans, pruning at run time, rows that move, writing CTEs, a cursor, a view, a trigger and `EXPLAIN`. Nothing failed.

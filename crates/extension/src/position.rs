@@ -265,6 +265,7 @@ pub fn schema_changes() -> u64 {
 /// Holds snapshots at the current position until this applier's transaction has sent its invalidations.
 pub fn expect_schema_change() {
     IS_ANNOUNCING.set(true);
+    shared().schema_changes.fetch_add(1, SeqCst);
     shared().announced.store(visible().0, SeqCst);
     // PostgreSQL calls back for each owner, children first, and releases the locks with the last.
     // SAFETY: a transaction is running, and deletes its owner's children.

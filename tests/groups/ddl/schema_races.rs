@@ -542,3 +542,30 @@ fn a_load_after_a_truncation_survives_a_change_to_another_table() {
     writer.run("COMMIT");
     group.assert_identical();
 }
+
+#[test]
+fn an_internal_error_becomes_a_conflict_only_if_a_race_can_explain_it() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE t ()");
+    let (changer, other) = (group.session(1), group.session(1));
+    changer.run("SET interlock.retries = 0");
+    let missing_type = "PERFORM array_in('{}', 999999, -1)";
+    let rival = "CREATE TYPE unrelated AS ENUM (); DROP TYPE unrelated";
+    for (failure, beside, code) in [
+        (missing_type, rival, "40001"),
+        (missing_type, "SELECT", "XX000"),
+        ("RAISE internal_error", rival, "XX000"),
+    ] {
+        other.run(&format!(
+            "CREATE OR REPLACE FUNCTION broken() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN
+                 PERFORM pg_advisory_xact_lock(1); {failure}; END $$"
+        ));
+        other.run("SELECT pg_advisory_lock(1)");
+        let change = changer.send("ALTER TABLE t ADD n int DEFAULT broken()");
+        let is_running = "SELECT count(*) FROM pg_locks WHERE relation = 't'::regclass AND mode = 'AccessExclusiveLock'";
+        wait_until("it is under way", || other.number(is_running) == 1);
+        other.run(beside);
+        other.run("SELECT pg_advisory_unlock(1)");
+        assert_eq!(change.wait().unwrap_err().code, code, "{failure}, beside {beside}");
+    }
+}

@@ -6,6 +6,7 @@ use std::ffi::{c_int, c_void};
 
 use pgrx::{PgSqlErrorCode, pg_sys};
 
+use crate::backend::text;
 use crate::position;
 
 unsafe extern "C-unwind" {
@@ -13,7 +14,7 @@ unsafe extern "C-unwind" {
     fn errcode(code: c_int) -> c_int;
 }
 
-/// Runs a statement. An internal error becomes `40001` if a schema change has committed meanwhile.
+/// Runs a statement. An internal error of PostgreSQL's becomes `40001` if a schema change has committed meanwhile.
 pub fn as_conflicts(run: impl FnOnce()) {
     struct Restore(*mut pg_sys::ErrorContextCallback);
     impl Drop for Restore {
@@ -40,8 +41,25 @@ unsafe extern "C-unwind" fn recode(changes_before: *mut c_void) {
     unsafe {
         if geterrcode() == PgSqlErrorCode::ERRCODE_INTERNAL_ERROR as c_int
             && position::schema_changes() != *changes_before.cast::<u64>()
+            && is_postgresqls()
         {
             errcode(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE as c_int);
         }
+    }
+}
+
+/// Whether the error comes neither from our own code nor from a user's `RAISE`.
+///
+/// # Safety
+/// PostgreSQL is finishing a report, in a transaction.
+unsafe fn is_postgresqls() -> bool {
+    // SAFETY: a copy must not be made in the context of errors. It goes with the transaction.
+    unsafe {
+        let outer = pg_sys::MemoryContextSwitchTo(pg_sys::CurTransactionContext);
+        let error = &*pg_sys::CopyErrorData();
+        pg_sys::MemoryContextSwitchTo(outer);
+        let [file, function] =
+            [error.filename, error.funcname].map(|it| it.as_ref().map(|_| text(it)));
+        !file.is_some_and(|it| it.ends_with(".rs")) && function != Some("exec_stmt_raise")
     }
 }
