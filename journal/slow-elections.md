@@ -51,6 +51,6 @@ the test with real members.
 
 ## What is not covered
 
-The growth of the limit for TCP's own handshake has no test: our relay accepts at once, and the kernel
-that we had could not delay packets. A state transfer still gives a donor 3 s to answer, so a member
+The growth of the limit for TCP's own handshake is tested in `handshake.rs`, with a listener whose queue
+is full. A state transfer still gives a donor 3 s to answer, so a member
 behind a link of seconds can vote but cannot fetch a database.

@@ -23,3 +23,13 @@ reader judged it as strict as promise 7.
 
 `a_large_schema_change_that_fails_only_at_its_commit_is_voided_and_saved_whole` held its trial up with a reader of a sequence, and so relied on a sequence's lock not being
 passed on to the trial. That was a bug, and is mended. The test now uses an index's lock, and asserts what it did.
+
+## A second reader's judgement
+
+The first four changes above were read by someone who did not write them. None is looser than what it replaced, except the rule for silence, which was wrong.
+
+- **The interleavings** are stricter: a wrong outcome now fails unless the replay differs in its waits. One gap is left. Waits are compared by their place in the story, so a race that gives a wrong answer
+  *and* moves a later wait, or that blocks a statement wrongly, still passes for a slow machine. Only a group that says when a statement is blocked would close that.
+- **`interlock bench`** is stricter in every code that changed, and a pause that lasts to the end of a run counts. But every other test passes `--any-speed`, so in `make test` a shed or unanswered buyer still fails nothing.
+- **`outrun_the_log`** is as it was before it was loosened.
+- **The rule for silence** is right. A transaction that met only silence still follows all that its client had heard, and the next one follows that too. One row or one error binds it again, and the planted test shows both.

@@ -18,3 +18,6 @@ position of the report, so a member that finds the void goes on at once.
 `faults::voiding::while_a_member_is_missing_*` expected a wiped member to get no database from stuck ones. It now expects that member to be stuck at the same commit.
 
 **Cost.** A new request and a new answer between members. An empty `reported` from an earlier version means what it did.
+
+**Independent attack.** A stuck donor with a large job open gave a database that passed the check of its digest, and the members ended identical. That is now
+`a_stuck_member_gives_its_database_while_a_large_job_is_open`. The change to `while_a_member_is_missing_*` is sound: the wiped member's lack of a database was the bug, and the test now asks for one more report.

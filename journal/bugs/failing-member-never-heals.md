@@ -19,3 +19,6 @@ start has the unit test in `relapses.rs`.
 **Cost.** None.
 
 **Rejected.** Calling every `XX001` damage at once. One that meets the replicator's control connection would pass for the fault of a commit that is still being applied.
+
+**Independent attack.** The database's owner set some twenty parameters for the database, among them `force_parallel_mode`, `exit_on_error` and a tablespace that does not exist, revoked all rights on it and
+dropped `public`. A member that was then restarted came online as usual. No way was found for an ordinary role to make the replicator's own statements fail.

@@ -15,3 +15,6 @@ Without a timeout nothing ends such a job but a cancel, as in PostgreSQL.
 **Test.** `ddl::jobs::statement_timeout_ends_a_job_that_no_member_finishes`.
 
 **Cost.** One more field in the hand-off, which is not stored.
+
+**Independent attack.** The timeout held in a `DO` block that commits, and beside a temporary table. It was still ignored if the same transaction also wrote a megabyte of rows.
+Such a job now has the same limit, from when its last fragment is sent. The test has both sizes, and failed without that.

@@ -16,3 +16,6 @@ The second rule is from [the work that was set aside](../set-aside-work.md).
 That takes over one case of `a_job_that_a_majority_never_finishes_is_aborted`, and asks for the abort after 4 s, where it was 60.
 
 **Cost.** Such a job used to commit once enough members were back, and must now be sent again.
+
+**Independent attack.** By reading only. The case that left the coordinator's older test demanded a wait of 60 s, which was the bug. The new test has the same input and asks for
+an abort sooner, and the older one keeps its other cases, so nothing is looser.

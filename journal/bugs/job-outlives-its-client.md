@@ -13,3 +13,5 @@
 **Test.** `ddl::jobs::a_job_ends_when_its_client_has_said_goodbye`.
 
 **Cost.** A large transaction whose client sends `COMMIT` and leaves without reading the answer is rolled back if it takes over 5 s. Nobody was told that it had committed.
+
+**Independent attack.** The job also ended when it came from a session or a transaction with a temporary table, from a `DO` block that commits, and from the middle of a query string.

@@ -20,3 +20,8 @@ only when it is overloaded or full. One member served about half of what five di
 To do that as fast, a member closes up to 28% of its sessions a second (18% before), and begins at 1.35 times the least load (1.5 before).
 
 **Rejected.** Having the client declare its hosts. The member that it is sent on to may have died, be full, or be out of its reach.
+
+**Independent attack.** The scripts were run again, and pass. The old tests of spreading were wrong in that only the refusals could meet them: clients that go through their hosts in turn
+need 636 closes before nobody queues, and 1,000 for an even spread, where the limit was 500. They take 967. But the new limit alone could hide closes in vain, so the test now also demands that there be none: each client is
+closed exactly once for each member that it passes. Clients that always begin with the first host had dropped out of the tests of a fault, and are back: they must be left alone within 10 s. That they are no longer spread is a real loss, and is in `docs/known-defects.md`.
+The group's test is as strict as it can be without refusals, and also demands that there be none.

@@ -15,3 +15,5 @@ since. If the commit comes before that, the earlier life may have acknowledged i
 that arrive at any time, and finds a lost commit if a late one is heeded.
 
 **Cost.** A new command in the log, which earlier versions cannot read. So the protocol between members has a new version.
+
+**Independent attack.** By reading only. A note could mislead after a forced recovery only if it outlived its connection and its sender's whole transfer. Nothing was found.

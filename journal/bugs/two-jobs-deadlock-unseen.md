@@ -15,3 +15,12 @@ one job is aborted with `40P01`. The delay passes over the waits among trials th
 
 **Cost.** One small query on each member every 400 ms while a job is open, and one more message between members. One PostgreSQL would let all four commit, by reordering its queues.
 Here one change must be sent again, because its trial already holds the table on some member.
+
+**Independent attack.** Two faults were found, and mended.
+
+- Two `DROP INDEX CONCURRENTLY` and two readers still waited for ever. The victim was named by its transaction's locks, which a concurrent step does not carry. It is now named by its `Running` key.
+  Test: `ddl::jobs::a_deadlock_of_two_concurrent_changes_with_two_readers_is_found`.
+- By reading: a job that only waited for the end of another shared that one's workers in the graph, and so could get `40P01` in its place. Such a wait is now an edge of its own kind.
+  Test: `a_job_that_waits_behind_a_deadlock_is_not_its_victim` in the lock manager, which needs that new kind and so was not run without it.
+
+A cycle of one concurrent step and one `ALTER TABLE` was found as it was. Both changes alter the messages between members.

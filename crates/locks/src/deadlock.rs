@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use interlock_link::{Lock, LockMode};
-use interlock_writeset::{LockOwner, MemberId};
+use interlock_writeset::{Key, LockOwner, MemberId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::protocol::LocalWait;
@@ -24,8 +24,8 @@ pub struct Graph {
     reported: FxHashMap<Party, Vec<Party>>,
     /// The reported waits that are only for a place in a queue.
     queued: FxHashMap<Party, Vec<Party>>,
-    /// The workers that each job's transaction waits for.
-    workers: BTreeMap<Party, Vec<Party>>,
+    /// For each job's transaction, the key that it holds as `Running`, and its workers.
+    workers: BTreeMap<Party, (Key, Vec<Party>)>,
     /// Those in `queued` that their members must let go first.
     pub passes: Vec<Party>,
 }
@@ -48,10 +48,15 @@ impl Graph {
             }
             LocalWait::Worker { key, worker } => {
                 for holder in table.holders(Lock { key, mode: LockMode::Running }) {
-                    self.workers.entry(holder).or_default().push(party(worker));
+                    self.workers.entry(holder).or_insert((key, Vec::new())).1.push(party(worker));
                     // A worker keeps its locks until the job ends, which takes every other worker.
                     self.reported.entry(holder).or_default().push(party(worker));
                     self.reported.entry(party(worker)).or_default().push(holder);
+                }
+            }
+            LocalWait::Behind { key, worker } => {
+                for holder in table.holders(Lock { key, mode: LockMode::Running }) {
+                    self.reported.entry(holder).or_default().push(party(worker));
                 }
             }
         }
@@ -85,10 +90,10 @@ impl Graph {
         }
     }
 
-    /// The transactions of the jobs that wait for themselves: one of their workers waits for somebody
-    /// who cannot go on before the job ends. Nobody in such a cycle need wait in the table.
-    pub fn jobs_in_cycles(&self, table: &Table) -> Vec<Party> {
-        let is_in_cycle = |&(&job, workers): &(&Party, &Vec<Party>)| {
+    /// The transactions and keys of the jobs that wait for themselves: one of their workers waits for
+    /// somebody who cannot go on before the job ends. Nobody in such a cycle need wait in the table.
+    pub fn jobs_in_cycles(&self, table: &Table) -> Vec<(Party, Key)> {
+        let is_in_cycle = |&(&job, (_, workers)): &(&Party, &(Key, Vec<Party>))| {
             let blockers = workers.iter().flat_map(|&worker| self.successors(table, worker));
             // The edges between a job and its workers go both ways, and are no waits.
             let mut untried: Vec<_> =
@@ -103,7 +108,7 @@ impl Graph {
             }
             false
         };
-        self.workers.iter().filter(is_in_cycle).map(|(&job, _)| job).collect()
+        self.workers.iter().filter(is_in_cycle).map(|(&job, &(key, _))| (job, key)).collect()
     }
 
     fn blockers(&self, table: &Table, party: Party) -> Option<Blockers> {

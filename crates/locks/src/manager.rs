@@ -285,13 +285,13 @@ impl Manager {
     fn break_cycle_of_jobs(&mut self, graph: &Graph) {
         let now = self.ticks;
         self.jobs_in_cycles.retain(|_, (_, last)| now.wrapping_sub(*last) <= JOB_CYCLE_GAP_TICKS);
-        for job in graph.jobs_in_cycles(&self.table) {
+        for (job, key) in graph.jobs_in_cycles(&self.table) {
             let (first, last) = self.jobs_in_cycles.entry(job).or_insert((now, now));
             *last = now;
             if now.wrapping_sub(*first) >= JOB_CYCLE_TICKS
                 && let Some(link) = self.links.get_mut(&job.member)
             {
-                link.channel.send(ToProxy::AbortJob(job.owner));
+                link.channel.send(ToProxy::AbortJob(key));
                 return self.jobs_in_cycles.clear();
             }
         }
@@ -480,6 +480,33 @@ mod tests {
         certifier.change_roster(MemberId(2), RosterCommand::Register { life: 1 });
         manager.flush(&certifier, |_, _| {});
         assert_eq!(manager.table.list().count(), 1);
+    }
+
+    /// Jobs 2 and 3 have the workers `n1` and `n2`, of which the first waits for a reader that
+    /// waits for the other job. Job 1 only waits for the end of job 2.
+    #[test]
+    fn a_job_that_waits_behind_a_deadlock_is_not_its_victim() {
+        let (mut manager, _) = start();
+        let key = |job: i32| Key::from_hash(2 * job as u64);
+        for job in 1..=3 {
+            let locks = vec![Lock { key: key(job), mode: LockMode::Running }];
+            let (owner, scope, policy) = (owner(job), LockScope::Transaction, WaitPolicy::Block);
+            let request = LockRequest { owner, number: 1, scope, policy, locks };
+            manager.take(MEMBER, ToManager::Acquire(request));
+        }
+        let mut graph = Graph::new(0);
+        let mut add = |wait| graph.add(&manager.table, MEMBER, wait);
+        for worker in [21, 22, 31, 32] {
+            add(LocalWait::Worker { key: key(worker / 10), worker: owner(worker) });
+        }
+        for (waiter, blocker) in [(21, 8), (8, 32), (31, 9), (9, 22)] {
+            add(LocalWait::Backend { waiter: owner(waiter), blocker: owner(blocker) });
+        }
+        for worker in [21, 22] {
+            add(LocalWait::Behind { key: key(1), worker: owner(worker) });
+        }
+        let victims = graph.jobs_in_cycles(&manager.table).into_iter().map(|it| it.1);
+        assert_eq!(victims.collect::<Vec<_>>(), [key(2), key(3)]);
     }
 
     #[test]

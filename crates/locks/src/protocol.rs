@@ -81,8 +81,8 @@ pub enum ToProxy {
     Wanted,
     /// This backend is to go first in the queue in which it waits there.
     LetPass(i32),
-    /// This owner's job is the victim of a deadlock.
-    AbortJob(LockOwner),
+    /// The job whose transaction holds this key as `Running` is the victim of a deadlock.
+    AbortJob(Key),
 }
 
 /// A wait that the lock table does not know of. `B` names a backend.
@@ -95,6 +95,8 @@ pub enum LocalWait<B> {
     Queued { waiter: B, blocker: B },
     /// Whoever holds `key` as `Running`, on any member, and this backend end together.
     Worker { key: Key, worker: B },
+    /// Whoever holds `key` as `Running` waits for the end of the job that this backend works for.
+    Behind { key: Key, worker: B },
 }
 
 impl Message for ToManager {

@@ -7,7 +7,7 @@ use interlock_certifier::{Epoch, Roster, RosterCommand};
 use interlock_link::{
     Grant, LockAnswer, LockListing, LockRefusal, LockRelease, LockRequest, LockScope,
 };
-use interlock_writeset::{HeldLocks, LockOwner, MemberId, Position, Registration};
+use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration};
 use rustc_hash::FxHashMap;
 
 use crate::channel::Channel;
@@ -93,7 +93,7 @@ pub struct Proxy<W> {
     is_wanted: bool,
     /// The backends that are to pass their queues. Each is named once.
     passes: Vec<i32>,
-    victim: Option<LockOwner>,
+    victim: Option<Key>,
     answers: Vec<(W, LockAnswer)>,
 }
 
@@ -378,7 +378,7 @@ impl<W> Proxy<W> {
                 ToProxy::Wanted => self.is_wanted = true,
                 ToProxy::LetPass(pid) if self.passes.contains(&pid) => {}
                 ToProxy::LetPass(pid) => self.passes.push(pid),
-                ToProxy::AbortJob(owner) => self.victim = Some(owner),
+                ToProxy::AbortJob(key) => self.victim = Some(key),
             }
         }
         self.set_applied(self.applied);
@@ -420,8 +420,8 @@ impl<W> Proxy<W> {
         self.probe.take()
     }
 
-    /// The owner whose job is the victim of a deadlock. If it is not aborted, it is named again.
-    pub fn take_victim(&mut self) -> Option<LockOwner> {
+    /// The `Running` key of the job that is the victim of a deadlock. If it is not aborted, it is named again.
+    pub fn take_victim(&mut self) -> Option<Key> {
         self.victim.take()
     }
 
@@ -449,6 +449,9 @@ impl<W> Proxy<W> {
                 }
                 LocalWait::Worker { key, worker } => {
                     LocalWait::Worker { key, worker: owner(worker) }
+                }
+                LocalWait::Behind { key, worker } => {
+                    LocalWait::Behind { key, worker: owner(worker) }
                 }
             });
             self.channel.send(ToManager::Waits(probe, named.collect()));

@@ -23,6 +23,7 @@ const THREADS: usize = 2;
 /// thread that starts it. Returns an error only for what no restart from within could cure.
 pub fn run(config: Config) -> Result<()> {
     config.validate()?;
+    crate::config::check_memory()?;
     abort_on_panic();
     #[cfg(target_env = "gnu")]
     give_back_large_blocks();

@@ -55,8 +55,8 @@ pub struct Locks {
     peer: Peer,
     own_notes: mpsc::Sender<Note>,
     probes: watch::Sender<u64>,
-    /// The last owner whose job was the victim of a deadlock.
-    victims: watch::Sender<Option<LockOwner>>,
+    /// The `Running` key of the last job that was the victim of a deadlock.
+    victims: watch::Sender<Option<Key>>,
     /// How far into the log the proxy has followed the roster.
     followed: watch::Sender<Index>,
     /// What the holder of each key that is held as `Running` waits for.
@@ -174,11 +174,11 @@ impl Locks {
         self.add_edge((key, Awaited::Job(other)))
     }
 
-    /// Returns once the job of the transaction that holds these is the victim of a deadlock.
-    pub async fn deadlock_of(&self, held: Option<HeldLocks>) {
+    /// Returns once the job of the transaction that holds `running` is the victim of a deadlock.
+    pub async fn deadlock_of(&self, running: Option<Key>) {
         let mut victims = self.victims.subscribe();
         while victims.changed().await.is_ok() {
-            if *victims.borrow_and_update() == held.map(|it| it.owner) {
+            if *victims.borrow_and_update() == running {
                 return;
             }
         }
@@ -199,7 +199,10 @@ impl Locks {
             let of_job = || {
                 edges.iter().filter(|it| Awaited::Job(it.0) == awaited).find_map(|it| pid_of(it.1))
             };
-            Some(LocalWait::Worker { key, worker: pid_of(awaited).or_else(of_job)? })
+            match awaited {
+                Awaited::Worker(worker) => Some(LocalWait::Worker { key, worker }),
+                Awaited::Job(_) => Some(LocalWait::Behind { key, worker: of_job()? }),
+            }
         };
         edges.iter().filter_map(resolve).collect()
     }

@@ -381,6 +381,16 @@ fn a_job_ends_when_its_client_has_said_goodbye() {
     assert_timetable(&group, UNCHANGED);
 }
 
+fn wait_until_two_jobs_wait_for_a_reader_each(group: &Group) {
+    wait_until("each waits for its reader alone", || {
+        let count = |job: &JobStatus, vote| job.votes.values().filter(|&&it| it == vote).count();
+        let is_held_up = |job: &&JobStatus| {
+            (count(job, Vote::Ready), count(job, Vote::WaitingForLock)) == (2, 1)
+        };
+        jobs(group, 1).iter().filter(is_held_up).count() == 2
+    });
+}
+
 #[test]
 fn a_deadlock_of_two_jobs_with_two_readers_is_found() {
     let group = Group::start(3);
@@ -393,13 +403,7 @@ fn a_deadlock_of_two_jobs_with_two_readers_is_found() {
         one.send("ALTER TABLE booking ADD note text"),
         other.send("ALTER TABLE fare ADD note text"),
     ];
-    wait_until("each waits for its reader alone", || {
-        let count = |job: &JobStatus, vote| job.votes.values().filter(|&&it| it == vote).count();
-        let is_held_up = |job: &&JobStatus| {
-            (count(job, Vote::Ready), count(job, Vote::WaitingForLock)) == (2, 1)
-        };
-        jobs(&group, 1).iter().filter(is_held_up).count() == 2
-    });
+    wait_until_two_jobs_wait_for_a_reader_each(&group);
     let reads = [ann.send("TABLE fare; COMMIT"), bob.send("TABLE booking; COMMIT")];
     let errors: Vec<_> = changes.into_iter().filter_map(|it| Some(it.wait().err()?.code)).collect();
     // On a very slow machine, the second may be chosen before the first has been rolled back.
@@ -408,11 +412,34 @@ fn a_deadlock_of_two_jobs_with_two_readers_is_found() {
     group.assert_identical();
 }
 
+/// The steps of a concurrent change are jobs that are committed apart from any transaction.
+#[test]
+fn a_deadlock_of_two_concurrent_changes_with_two_readers_is_found() {
+    let group = Group::start(3);
+    group.wait_until_acquainted();
+    group.run("CREATE TABLE booking (id int); CREATE INDEX booking_id ON booking (id)");
+    group.run("CREATE TABLE fare (id int); CREATE INDEX fare_id ON fare (id)");
+    let [one, other, ann, bob] = [1, 1, 2, 3].map(|member| group.synchronized(member));
+    ann.run("BEGIN; TABLE booking");
+    bob.run("BEGIN; TABLE fare");
+    let changes = [
+        one.send("DROP INDEX CONCURRENTLY booking_id"),
+        other.send("DROP INDEX CONCURRENTLY fare_id"),
+    ];
+    wait_until_two_jobs_wait_for_a_reader_each(&group);
+    let reads = [ann.send("ANALYZE fare; COMMIT"), bob.send("ANALYZE booking; COMMIT")];
+    let errors: Vec<_> = changes.into_iter().filter_map(|it| Some(it.wait().err()?.code)).collect();
+    assert!(!errors.is_empty() && errors.iter().all(|code| code == "40P01"), "{errors:?}");
+    reads.into_iter().for_each(|read| drop(read.wait().unwrap()));
+    group.run("DROP INDEX IF EXISTS booking_id, fare_id");
+    group.assert_identical();
+}
+
 #[test]
 fn statement_timeout_ends_a_job_that_no_member_finishes() {
     let group = Group::start(3);
     group.run(&format!(
-        "{TIMETABLE};
+        "{TIMETABLE}; CREATE TABLE bulk (filler text);
          CREATE FUNCTION endless_if_repeated(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
          DECLARE stack text; BEGIN
              GET DIAGNOSTICS stack = PG_CONTEXT;
@@ -422,8 +449,11 @@ fn statement_timeout_ends_a_job_that_no_member_finishes() {
     ));
     let changer = group.synchronized(1);
     changer.run("SET statement_timeout = '2s'");
-    let index = "DO $$ BEGIN CREATE INDEX ON timetable (endless_if_repeated(id)); END $$";
-    changer.fails(index, "57014");
+    // A megabyte of rows makes it a large job, which is sent in fragments.
+    for rows in ["", "INSERT INTO bulk SELECT repeat('x', 1100) FROM generate_series(1, 1000);"] {
+        let index = "CREATE INDEX ON timetable (endless_if_repeated(id))";
+        changer.fails(&format!("DO $$ BEGIN {rows} {index}; END $$"), "57014");
+    }
     group.run(CHANGE);
     assert_timetable(&group, CHANGED);
 }

@@ -5,6 +5,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::{Command, Stdio};
 
 use interlock_dev::{Disk, DiskFailure, Rig};
+use interlock_replicator::Vote;
 use interlock_tests::{Group, MemberId, State, eventually, executable, wait_until};
 
 use super::state_transfer::{CRAWL, outrun_the_log, set, transfer_under_way};
@@ -54,6 +55,17 @@ fn a_member_that_once_reported_a_commit_gives_its_database_after_a_restart() {
     eventually(|| group.session(3).try_run("INSERT INTO bulk VALUES ('sold')"));
 }
 
+fn void_without_member_2(group: &Group) {
+    group.wait_for_state(3, State::Stuck);
+    wait_for_silence(group, &[1], 2);
+    let stuck = || group.status(3).replication?.stuck;
+    let position = eventually(|| stuck().ok_or("it is not stuck")).position.to_string();
+    wait_until("the order is taken", || {
+        command(group, 1, &["void", &position, "--accept-loss"]);
+        group.state(1) == Some(State::Online)
+    });
+}
+
 /// The order needs a majority with a database, and only the stuck member has one.
 fn a_stuck_member_gives_its_database(restarts: bool) {
     let group = Group::start_with(3, &[SHORT_LOG, FAILS]);
@@ -68,15 +80,7 @@ fn a_stuck_member_gives_its_database(restarts: bool) {
         group.restart(1);
     }
     group.restart(3);
-    group.wait_for_state(3, State::Stuck);
-    wait_for_silence(&group, &[1], 2);
-
-    let stuck = || group.status(3).replication?.stuck;
-    let position = eventually(|| stuck().ok_or("it is not stuck")).position.to_string();
-    wait_until("the order is taken", || {
-        command(&group, 1, &["void", &position, "--accept-loss"]);
-        group.state(1) == Some(State::Online)
-    });
+    void_without_member_2(&group);
     group.assert_identical_on(&[1, 3]);
     assert_eq!(group.session(3).number(sold), before);
     assert_eq!(group.session(3).number("SELECT count(*) FROM poison"), 0);
@@ -90,6 +94,33 @@ fn a_stuck_member_gives_its_database_so_that_the_commit_can_be_voided() {
 #[test]
 fn a_stuck_member_gives_its_database_after_a_restart_too() {
     a_stuck_member_gives_its_database(true);
+}
+
+/// The recipient needs the log from where the job began, and must be able to finish it.
+#[test]
+fn a_stuck_member_gives_its_database_while_a_large_job_is_open() {
+    let group = Group::start_with(3, &[SHORT_LOG, FAILS]);
+    group.run(&format!("{TABLES}; CREATE TABLE fare (id int)"));
+    leave_one_behind(&group);
+    let (changer, client, reader) = (group.session(1), group.session(1), group.session(2));
+    reader.run("BEGIN; TABLE fare");
+    let _change = changer.send(
+        "ALTER TABLE fare ADD note text;
+         INSERT INTO fare SELECT n, repeat('x', 1000) FROM generate_series(1, 1500) n",
+    );
+    let jobs = |id| group.status(id).replication.map(|it| it.jobs).unwrap_or_default();
+    wait_until("member 1 is ready", || {
+        jobs(1).iter().any(|it| it.votes.get(&MemberId(1)) == Some(&Vote::Ready))
+    });
+    let _commit = client.send(POISON);
+    wait_stuck(&group, &[1, 2]);
+    group.kill(2);
+    group.restart(3);
+    void_without_member_2(&group);
+    wait_until("the job has ended", || jobs(1).is_empty() && jobs(3).is_empty());
+    group.assert_identical_on(&[1, 3]);
+    assert!([0, 1500].contains(&group.session(3).number("SELECT count(*) FROM fare")));
+    assert_eq!(group.log(3).matches(" MB from member 1").count(), 1);
 }
 
 #[test]

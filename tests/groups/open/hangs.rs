@@ -1,1 +1,60 @@
 //! Open bugs: hangs.
+
+use interlock_replicator::Vote;
+use interlock_tests::{Group, Stopped, eventually, expect_open, wait_until};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+/// A member restarts a PostgreSQL that hangs as a whole after 15 s. It is given longer here.
+#[test]
+fn a_member_ends_an_applier_that_hangs() {
+    let group = Group::start_with(1, &["replication.appliers=1"]);
+    group.run("CREATE TABLE booking (id int)");
+    let client = group.synchronized(1);
+    client.run("INSERT INTO booking VALUES (0)");
+    let appliers = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'SELECT interlock.apply%'";
+    let pids = group.operator(1).run(appliers);
+    let _hung = Stopped::new(pids.iter().map(|pid| pid.parse().unwrap()));
+    let sale = client.send("INSERT INTO booking VALUES (1)");
+    let is_stalled = || group.status(1).stall.is_some_and(|it| it.seconds > 20.0);
+    wait_until("it heals, or has stalled for long", || sale.is_answered() || is_stalled());
+    expect_open("hung-applier-is-never-ended", !sale.is_answered());
+}
+
+/// The index takes for ever to build after a restart, as a large one takes hours.
+#[test]
+fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
+    let group = Group::start(3);
+    group.wait_until_acquainted();
+    let now = group.session(1).value("SELECT now()");
+    group.run(&format!(
+        "CREATE TABLE booking (id int); CREATE TABLE fare AS SELECT 1 id;
+         CREATE FUNCTION slow(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             IF pg_postmaster_start_time() > '{now}' THEN
+                 RAISE LOG 'building it again'; PERFORM pg_sleep(1000);
+             END IF;
+             RETURN id;
+         END $$"
+    ));
+    let [changer, reader] = [1, 3].map(|id| group.synchronized(id));
+    let watcher = group.operator(2);
+    reader.run("BEGIN; TABLE fare");
+    let change = changer.send("ALTER TABLE fare ADD note text; CREATE INDEX ON fare (slow(id))");
+    wait_until("the job waits for the reader alone", || {
+        let jobs = group.status(2).replication.map(|it| it.jobs).unwrap_or_default();
+        let votes = [Vote::Ready, Vote::Ready, Vote::WaitingForLock];
+        jobs.iter().any(|job| job.votes.values().eq(&votes))
+    });
+    let holder = "SELECT DISTINCT pid FROM pg_locks WHERE relation = 'fare'::regclass";
+    let worker = watcher.number(holder);
+    let stopped = Stopped::new([worker]);
+    kill(Pid::from_raw(worker as i32), Signal::SIGTERM).unwrap();
+    reader.run("COMMIT");
+    change.wait().unwrap();
+    drop(stopped);
+
+    wait_until("it builds the index again", || group.log(2).contains("LOG:  building it again"));
+    let before = group.status(1).applied;
+    eventually(|| changer.try_run("INSERT INTO booking VALUES (1)"));
+    expect_open("lost-trial-holds-up-sales", group.status(2).applied <= before);
+}

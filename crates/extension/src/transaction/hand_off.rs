@@ -41,15 +41,15 @@ pub fn refuse_to_prepare() -> ! {
 }
 
 /// A trial repeats statements that have each kept within `statement_timeout` here. So it gets that
-/// on top of what they took, as far as pacing can stretch it. Rows need no limit: they always end.
-fn trial_timeout_ms(job: &JobSpec) -> Option<u64> {
+/// on top of what they took, as far as pacing can stretch it. Rows alone need no limit: they always end.
+fn trial_timeout_ms() -> Option<u64> {
     const STRETCH_MAX: u64 = 16;
     // SAFETY: a plain global, and a transaction is running.
     let (timeout_ms, took_us) = unsafe {
         let took_us = pg_sys::GetCurrentTimestamp() - pg_sys::GetCurrentTransactionStartTimestamp();
         (pg_sys::StatementTimeout as u64, took_us.max(0) as u64)
     };
-    (timeout_ms > 0 && job.spool.is_none()).then(|| timeout_ms + STRETCH_MAX * took_us / 1000)
+    (timeout_ms > 0 && super::is_job()).then(|| timeout_ms + STRETCH_MAX * took_us / 1000)
 }
 
 /// Turns the transaction into the report that hands it off.
@@ -79,7 +79,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     // Even a job that is merely large may wait, with its locks, for another that waits for readers.
     let job = with(Transaction::take_job_spec);
     let job = job.map(|spec| JobSpec { running: super::begin_wait_for_workers(), ..spec });
-    let trial_timeout_ms = job.as_ref().and_then(trial_timeout_ms);
+    let trial_timeout_ms = trial_timeout_ms();
     let (is_job, locks) = (job.is_some(), crate::locks::held());
 
     let (write_set, tables) = with(|it| {

@@ -127,8 +127,8 @@ impl World {
 
 #[test]
 fn a_crowd_on_the_first_member_up_is_spread_within_twenty_seconds_and_then_left_alone() {
-    // One that goes to the next host is closed once for each member that it passes, which takes 660
-    // closes at the least.
+    // One that goes to the next host is closed once for each member that it passes, so an even
+    // spread takes two closes for each client.
     for (hosts, closes_max) in [(Hosts::AtRandom, CLIENTS), (Hosts::FromTheNext, 2 * CLIENTS)] {
         let mut world = World::new(hosts, Preference::Auto);
         world.balancers[0].note_fault(world.now);
@@ -140,6 +140,10 @@ fn a_crowd_on_the_first_member_up_is_spread_within_twenty_seconds_and_then_left_
         world.run(100);
         assert_eq!(world.closes, closes);
         assert!(closes < closes_max, "{closes} sessions were closed");
+        if matches!(hosts, Hosts::FromTheNext) {
+            let needed: usize = world.clients.iter().map(|it| it.member).sum();
+            assert_eq!(closes, needed, "some clients were sent round in a circle");
+        }
     }
 }
 
@@ -164,9 +168,9 @@ fn without_a_fault_clients_stay_where_they_chose_to_be() {
 }
 
 #[test]
-fn clients_with_one_host_are_soon_left_alone() {
-    for crowded in [1, 2] {
-        let mut world = World::new(Hosts::OnlyOne, Preference::Auto);
+fn clients_that_come_straight_back_are_soon_left_alone() {
+    for (hosts, crowded) in [(Hosts::OnlyOne, 1), (Hosts::OnlyOne, 2), (Hosts::FromTheFirst, 1)] {
+        let mut world = World::new(hosts, Preference::Auto);
         world.balancers.iter_mut().for_each(|it| it.note_fault(world.now));
         world.fill(|number| number % crowded);
         world.run(10);

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use interlock_writeset::MemberId;
 use serde::{Deserialize, Serialize};
 pub use size::Size;
-pub(crate) use sizing::Sizing;
+pub(crate) use sizing::{Sizing, check_memory};
 pub(crate) use validate::{is_address, is_name};
 
 use crate::error::{Context, Error, Result};

@@ -8,6 +8,7 @@ use nix::sched::{CpuSet, sched_getaffinity};
 use nix::unistd::getpid;
 
 use super::{Config, Size};
+use crate::error::{Error, Result};
 
 /// Dedicated machines on which loops are pinned. A smaller one cannot spare two cores for the log and
 /// the appliers, and a larger one would need too many loops to use its cores.
@@ -16,6 +17,9 @@ const PINNED_LOOPS_MAX: usize = 20;
 
 /// With fewer, the real-time threads would queue behind one another.
 const REAL_TIME_CORES_MIN: usize = 2;
+
+/// What a machine of 512 MB leaves to its processes. With 256 MB, a load or a transfer is fatal.
+const MEMORY_MIN: Size = Size::megabytes(420);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Sizing {
@@ -73,6 +77,19 @@ impl Sizing {
     }
 }
 
+/// Refuses a machine on which the member would be killed for memory as soon as it is busy.
+pub(crate) fn check_memory() -> Result<()> {
+    check_memory_of(machine_memory())
+}
+
+fn check_memory_of(memory: Size) -> Result<()> {
+    if memory >= MEMORY_MIN {
+        return Ok(());
+    }
+    let has = memory.rounded();
+    Err(Error::Refused(format!("a member needs 512MB of memory, but this process may use {has}")))
+}
+
 /// The machine's memory, or the tightest limit on this process's control groups.
 fn machine_memory() -> Size {
     let installed = nix::sys::sysinfo::sysinfo().map_or(1 << 30, |info| info.ram_total());
@@ -97,6 +114,12 @@ mod tests {
         );
         let sizing = Sizing::on(&toml::from_str(&text).unwrap(), (8..16).collect(), usable);
         (sizing.loop_cores, sizing.real_time_cores)
+    }
+
+    #[test]
+    fn a_machine_with_too_little_memory_is_refused() {
+        assert!(check_memory_of(Size::megabytes(256)).is_err());
+        assert!(check_memory_of(Size::megabytes(460)).is_ok());
     }
 
     #[test]

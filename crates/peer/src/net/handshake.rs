@@ -244,3 +244,44 @@ fn end_when_unreachable(socket: &TcpStream, limit: Duration) -> nix::Result<()> 
     setsockopt(socket, sockopt::TcpKeepInterval, &1)?;
     setsockopt(socket, sockopt::KeepAlive, &true)
 }
+
+#[cfg(test)]
+mod tests {
+    use parking_lot::Mutex;
+    use tokio::net::TcpSocket;
+    use tokio::runtime::Handle;
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    /// The kernel drops a SYN while a listener's queue is full, and the caller repeats it later.
+    #[tokio::test]
+    async fn the_limit_for_connecting_doubles_only_once_a_late_attempt_has_succeeded() {
+        let network = Arc::new(Network {
+            id: MemberId(1),
+            incarnation: 1,
+            sent_bytes: 0.into(),
+            group: GroupId(1),
+            tls: None,
+            runtime: Handle::current(),
+            events: mpsc::channel(1).0,
+            state: Mutex::default(),
+        });
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = socket.listen(1).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let patience = || network.with_patience(&address, |it| *it);
+
+        let (mut queued, mut limit) = (Vec::new(), patience().connect);
+        while let Ok(socket) = network.connect(&address).await {
+            queued.push(socket);
+            limit = patience().connect;
+        }
+        assert_eq!((patience().connect, patience().is_watching), (limit, true));
+        while patience().is_watching {
+            let _ = timeout(Duration::from_millis(20), listener.accept()).await;
+        }
+        assert_eq!(patience().connect, 2 * limit);
+    }
+}

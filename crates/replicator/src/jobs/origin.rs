@@ -41,11 +41,11 @@ pub async fn run(
     let spool = spool.map(|contents| SpoolReader::open(&shared.config.spool_dir, contents));
     let spool = spool.transpose().map_err(|error| JobError::unreadable(&error))?;
     let (snapshot, _pin) = (set.snapshot, shared.archive.pin(history::oldest_position(&set)));
-    let held = set.locks;
+    let running = set.job.as_ref().and_then(|spec| spec.running);
     let cancel = async {
         tokio::select! {
             () = cancel => JobError::canceled(),
-            () = shared.locks.deadlock_of(held) => JobError::deadlock(),
+            () = shared.locks.deadlock_of(running) => JobError::deadlock(),
         }
     };
     let (mut cancel, mut revalidations) = (pin!(cancel), 0);
@@ -198,13 +198,13 @@ impl<'a> Open<'a> {
             if let Some(upload) = upload {
                 upload.send().await?;
             }
-            std::future::pending::<Result<(), JobError>>().await
+            trials_time_out(self.shared, self.id, trial_timeout).await;
+            Err::<(), _>(JobError::trials_timed_out())
         };
         let error = tokio::select! {
             biased;
             reply = &mut self.ending => return self.conclude(reply),
             error = cancel => error,
-            () = trials_time_out(self.shared, self.id, trial_timeout) => JobError::trials_timed_out(),
             Err(error) = failure => error,
         };
         // Only the log can say whether the abort came in time.
