@@ -18,3 +18,4 @@ Without a timeout nothing ends such a job but a cancel, as in PostgreSQL.
 
 **Independent attack.** The timeout held in a `DO` block that commits, and beside a temporary table. It was still ignored if the same transaction also wrote a megabyte of rows.
 Such a job now has the same limit, from when its last fragment is sent. The test has both sizes, and failed without that.
+It was also ignored for a minute if just a minority finished. The clock now runs until a majority is ready (`statement_timeout_ends_a_job_that_only_its_origin_finishes`).

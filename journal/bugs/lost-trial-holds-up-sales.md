@@ -4,7 +4,7 @@
 
 **Scripts:** none. `journal/jobs.md` had it as possible.
 
-**How it showed.** One member's worker was ended after its vote, and the job committed before the vote could be withdrawn. That member restarted its PostgreSQL, built the index again in its turn, and applied nothing meanwhile.
+**How it showed.** One member's worker was ended after its vote, and the job committed before the vote could be withdrawn. That member restarted its PostgreSQL, rewrote the table again in its turn, and applied nothing meanwhile.
 The others went on. If a majority loses its trials at that moment, all sales wait for as long as the job takes.
 
 **Cause.** A vote is not a promise: a trial is an open transaction, and commits are applied in order.
@@ -15,4 +15,4 @@ The others went on. If a majority loses its trials at that moment, all sales wai
 
 ## What to avoid
 
-Do not restart several members, or end the backends of `interlock_system`, as a long schema change is about to commit. Build large indexes with `CONCURRENTLY`.
+Do not restart several members, or end the backends of `interlock_system`, as a long schema change is about to commit.

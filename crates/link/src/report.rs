@@ -69,7 +69,7 @@ pub struct HandOff<'a> {
     pub write_set: &'a [u8],
     /// It commits in two phases, which may take long.
     pub is_job: bool,
-    /// How long a job may be tried with no member finishing, by the client's `statement_timeout`.
+    /// How long a job may be tried with no majority finishing, by the client's `statement_timeout`.
     pub trial_timeout_ms: Option<u64>,
     /// The fence that the transaction raised. From now on it is the receiver's to lift.
     pub fence: Option<FenceId>,

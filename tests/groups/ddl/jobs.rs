@@ -458,6 +458,26 @@ fn statement_timeout_ends_a_job_that_no_member_finishes() {
     assert_timetable(&group, CHANGED);
 }
 
+#[test]
+fn statement_timeout_ends_a_job_that_only_its_origin_finishes() {
+    let group = Group::start(3);
+    group.superuser(1).run(
+        "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'show_config_by_name'",
+    );
+    group.run(&format!(
+        "{TIMETABLE};
+         CREATE FUNCTION endless_elsewhere(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+         BEGIN
+             WHILE public.setting('interlock.member_id') <> '1' LOOP END LOOP;
+             RETURN id;
+         END $$"
+    ));
+    let changer = group.synchronized(1);
+    changer.run("SET statement_timeout = '2s'");
+    changer.fails("CREATE INDEX ON timetable (endless_elsewhere(id))", "57014");
+}
+
 /// The same rule applies to five members of which one is dead: only a bare majority is ready.
 #[test]
 fn a_frozen_worker_does_not_keep_a_table_reserved() {

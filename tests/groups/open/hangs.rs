@@ -1,7 +1,7 @@
 //! Open bugs: hangs.
 
 use interlock_replicator::Vote;
-use interlock_tests::{Group, Stopped, eventually, expect_open, wait_until};
+use interlock_tests::{Group, State, Stopped, eventually, expect_open, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -21,17 +21,34 @@ fn a_member_ends_an_applier_that_hangs() {
     expect_open("hung-applier-is-never-ended", !sale.is_answered());
 }
 
-/// The index takes for ever to build after a restart, as a large one takes hours.
+#[test]
+fn sales_go_on_without_an_operator_after_a_commit_that_crashes_postgres() {
+    let group = Group::start_with(1, &["postgres.settings.interlock.rehearse_crash_on=poison"]);
+    group.run("CREATE TABLE booking (id int); CREATE TABLE poison (n int)");
+    assert!(group.session(1).try_run("INSERT INTO poison VALUES (1)").is_err());
+    let has_sold = || group.try_session(1)?.try_run("INSERT INTO booking VALUES (1)");
+    let is_stuck = || group.state(1) == Some(State::Stuck);
+    wait_until("it is stuck, or sells", || {
+        is_stuck() || group.status(1).failures >= 3 && has_sold().is_ok()
+    });
+    expect_open("crashing-commit-needs-an-operator", is_stuck());
+}
+
+/// The rewrite takes for ever after a restart, as a large one takes hours.
 #[test]
 fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
     let group = Group::start(3);
     group.wait_until_acquainted();
+    group.superuser(1).run(
+        "CREATE FUNCTION started() RETURNS timestamptz IMMUTABLE LANGUAGE internal
+             AS 'pg_postmaster_start_time'",
+    );
     let now = group.session(1).value("SELECT now()");
     group.run(&format!(
         "CREATE TABLE booking (id int); CREATE TABLE fare AS SELECT 1 id;
          CREATE FUNCTION slow(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
-             IF pg_postmaster_start_time() > '{now}' THEN
-                 RAISE LOG 'building it again'; PERFORM pg_sleep(1000);
+             IF public.started() > '{now}' THEN
+                 RAISE LOG 'doing it again'; LOOP END LOOP;
              END IF;
              RETURN id;
          END $$"
@@ -39,7 +56,7 @@ fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
     let [changer, reader] = [1, 3].map(|id| group.synchronized(id));
     let watcher = group.operator(2);
     reader.run("BEGIN; TABLE fare");
-    let change = changer.send("ALTER TABLE fare ADD note text; CREATE INDEX ON fare (slow(id))");
+    let change = changer.send("ALTER TABLE fare ALTER id TYPE bigint USING slow(id)");
     wait_until("the job waits for the reader alone", || {
         let jobs = group.status(2).replication.map(|it| it.jobs).unwrap_or_default();
         let votes = [Vote::Ready, Vote::Ready, Vote::WaitingForLock];
@@ -53,7 +70,7 @@ fn a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales() {
     change.wait().unwrap();
     drop(stopped);
 
-    wait_until("it builds the index again", || group.log(2).contains("LOG:  building it again"));
+    wait_until("it does the job again", || group.log(2).contains("doing it again"));
     let before = group.status(1).applied;
     eventually(|| changer.try_run("INSERT INTO booking VALUES (1)"));
     expect_open("lost-trial-holds-up-sales", group.status(2).applied <= before);

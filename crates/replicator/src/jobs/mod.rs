@@ -146,7 +146,7 @@ impl JobError {
     }
 
     fn trials_timed_out() -> Self {
-        let detail = "No member finished repeating the transaction.";
+        let detail = "Too few members finished repeating the transaction.";
         Self::new("57014", "canceling statement due to statement timeout", Some(detail))
     }
 

@@ -29,7 +29,7 @@ const TRIAL_OVERHEAD: Duration = Duration::from_secs(5);
 
 /// Puts a write set to the vote, and returns its verdict once that is visible here. While another
 /// job is in its way, it waits and tries again. `cancel` asks for an abort, which may come too late.
-/// So does `trial_timeout`, if it passes while no member is ready and none waits for a reader.
+/// So does `trial_timeout`, if it passes while no majority is ready and none waits for a reader.
 pub async fn run(
     shared: &Shared,
     mut set: WriteSet<'_>,
@@ -118,11 +118,13 @@ async fn await_voters(shared: &Shared, set: &WriteSet<'_>) -> Result<(), CommitE
     Ok(())
 }
 
-/// Returns once the job has been tried for that long, with no member ready or waiting for a reader.
+/// Returns once the job has been tried for that long, with no majority ready and no reader waited for.
 async fn trials_time_out(shared: &Shared, id: JobId, timeout: Option<Duration>) {
     let Some(timeout) = timeout else { return std::future::pending().await };
-    let is_fruitless =
-        |job: &Job| job.id() == id && job.votes.values().all(|&it| it == Vote::Working);
+    let is_fruitless = |job: &Job| {
+        let waits = job.votes.values().any(|&it| it == Vote::WaitingForLock);
+        job.id() == id && job.ready_count() < job.quorum && !waits
+    };
     let mut since = shared.now();
     while shared.now() - since < timeout + TRIAL_OVERHEAD {
         tokio::time::sleep(VOTERS_POLL).await;
