@@ -430,7 +430,9 @@ fn a_deadlock_of_two_concurrent_changes_with_two_readers_is_found() {
     let reads = [ann.send("ANALYZE fare; COMMIT"), bob.send("ANALYZE booking; COMMIT")];
     let errors: Vec<_> = changes.into_iter().filter_map(|it| Some(it.wait().err()?.code)).collect();
     assert!(!errors.is_empty() && errors.iter().all(|code| code == "40P01"), "{errors:?}");
-    reads.into_iter().for_each(|read| drop(read.wait().unwrap()));
+    // `ANALYZE` locks as a writer does, so the next step of the other change may roll it back.
+    assert!(reads.into_iter().all(|read| read.wait().err().is_none_or(|it| it.code == "40001")));
+    drop((ann, bob));
     group.run("DROP INDEX IF EXISTS booking_id, fare_id");
     group.assert_identical();
 }
