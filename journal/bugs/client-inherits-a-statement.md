@@ -16,4 +16,7 @@ travel with the session, and a transaction removes all others before it uses any
 **Tests.** `clients/leftovers.rs`.
 
 **Cost.** Each new client has its statements parsed once more on each backend that it uses. Any change to `pg_class`, by a vacuum or a temporary table too, makes backends plan again.
-A custom setting that was set only in a transaction that rolled back is null afterwards, where PostgreSQL says `''`. The session's bytes, which are never stored, have a new field.
+The session's bytes, which are never stored, have a new field.
+
+**Independent attack.** `placeholders.rs` was read against PostgreSQL 15's `guc.c`, and 2,500 random steps of four clients on one backend were compared with a model, with names in mixed case
+and names equal to its stand-ins. Nothing was wrong but [the names of a rollback](custom-setting-is-null-after-a-rollback.md). A client with 2,000 names pays 0.15 s each time it follows another on a backend.

@@ -20,3 +20,6 @@ is carried over from b1fc1ab, which mended the case of the Sync.
 
 **Cost.** In an overload a reset, a lone `SET`, and the rest of a pipeline that has committed something wait for a backend for as long as it takes.
 An idle connection is still closed at the end of a shutdown, and a reset can meet that, as on PostgreSQL.
+
+**Independent attack.** asyncpg's reset and `DISCARD ALL` passed on a member that was cut off, with synchronized reads, temporary tables and `LISTEN`. Reading `sql::only_resets` found no text that it misreads.
+A shutdown, and a lost advisory lock, [still denied a commit](shutdown-denies-a-commit-to-a-pool.md).

@@ -1,13 +1,14 @@
-# `DEALLOCATE` of an unknown name succeeds inside a function
+# `DEALLOCATE` of an unknown name succeeded inside a function
 
-**State:** open
+**State:** mended
 
-**How it shows.** PostgreSQL says `26000`. So it does for a name that the same query string or pipeline has just deallocated, which succeeds here too. No data is affected.
+**How it showed.** PostgreSQL says `26000`. So it does for a name that the same query string or pipeline has just deallocated, which succeeded here too. No data was affected.
 
-**Cause.** Only the gateway knows the names of statements that were prepared through the protocol. It marks the unknown ones in the text that it sends, and cannot see a function's.
+**Cause.** Only the gateway knows the names of statements that were prepared through the protocol. It marked the unknown ones in the text that it sent, and cannot see a function's.
 
-**Tried.** The marks mended every other form ([small-differences-of-protocol.md](small-differences-of-protocol.md)). Having the backend ask its gateway was not tried.
+**Fix.** The backend asks its gateway (`session/deallocate.rs`), which answers as of that message of the pipeline. Only the first `DEALLOCATE` of a simple query
+goes unasked, if the gateway has marked no doubt. PDO, DBD::Pg and psqlODBC send it so and ignore its answer, so a timeout must have no wait there to fail.
 
-**Test.** `a_function_cannot_deallocate_an_unknown_name`.
+**Test.** `a_name_is_deallocated_only_once_in_a_function_a_string_or_a_pipeline`.
 
-**What to avoid.** Do not rely on that error to learn whether a statement exists.
+**Cost.** A round trip within the member for every other `DEALLOCATE` of one name, and a new report from the extension.

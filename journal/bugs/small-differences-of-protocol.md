@@ -2,8 +2,8 @@
 
 **State:** mended
 
-- **`DEALLOCATE` of an unknown name succeeded,** unless it was a simple query by itself. The gateway now names the unknown ones in a comment after any string, and also for
-  the extended protocol. One that a function runs, or that repeats another in the same string or pipeline, still succeeds. Test: `deallocating_an_unknown_name_fails_however_it_is_sent`.
+- **`DEALLOCATE` of an unknown name succeeded,** unless it was a simple query by itself. The backend now asks its gateway
+  ([function-deallocates-an-unknown-name.md](function-deallocates-an-unknown-name.md)). Test: `deallocating_an_unknown_name_fails_however_it_is_sent`.
 - **Describing the unnamed statement in a failed block got `25P02`** if a convoy had parsed it. The convoy now hands the description back to its rider.
   Test: `a_rider_learns_how_its_unnamed_statement_was_described`.
 - **A client that closed its sending half got no answer,** since the gateway took it for gone. It is now served, and probed every 20 ms with a ParameterStatus.

@@ -15,3 +15,6 @@ A Flush that the client sends by itself still gets the tag. A deferred constrain
 `a_member_that_is_cut_off_fails_neither_a_savepoint_nor_a_reset_and_confirms_no_write`.
 
 **Cost.** None.
+
+**Independent attack.** The random transactions of [driver-confirms-a-lost-sale.md](driver-confirms-a-lost-sale.md), with the Sync sent at once or late, never got their last tag before an error unless they had flushed it.
+COPY and notices were only read, not run. The changed test is as strict as the old one, which asserted the bug.

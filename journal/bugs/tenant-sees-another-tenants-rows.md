@@ -12,3 +12,6 @@ clients' settings would not do: the function may as well read a `SET LOCAL`, or 
 **Test.** `a_tenant_does_not_get_a_plan_with_another_tenant_folded_in`.
 
 **Cost.** A backend plans all its statements again after each transaction that folds such a call.
+
+**Independent attack.** The same function in PL/pgSQL, cursors, defaults, default arguments and a table's check stayed with its tenant. In a domain's check it did not: PostgreSQL keeps
+that folded with the type, so one tenant's value was refused and another's let in. Those are now invalidated too (`a_tenant_does_not_get_a_domain_with_another_tenant_folded_in`).

@@ -183,7 +183,18 @@ pub struct VerdictSocket {
 
 impl VerdictSocket {
     pub fn bind() -> Self {
-        let path = socket_path(&format!("v{}", std::process::id()));
+        Self::bind_as(&format!("v{}", std::process::id()))
+    }
+
+    /// For a wait that may be canceled. A late answer must not pass for the next, nor for a verdict.
+    pub fn bind_for_question() -> Self {
+        static NUMBER: Local<u8> = Local::new(0);
+        NUMBER.with(|number| *number = number.wrapping_add(1));
+        Self::bind_as(&format!("q{}-{}", std::process::id(), NUMBER.get()))
+    }
+
+    fn bind_as(name: &str) -> Self {
+        let path = socket_path(name);
         // A backend that was ended while it waited has left its file behind.
         let _ = std::fs::remove_file(&path);
         let bound = UnixDatagram::bind(&path).and_then(|it| it.set_nonblocking(true).map(|()| it));
@@ -194,7 +205,7 @@ impl VerdictSocket {
         &self.path
     }
 
-    /// Sends what is queued, and waits for the verdict's SQLSTATE. The caller must hold cancels off.
+    /// Sends what is queued, and waits for the verdict's SQLSTATE. A commit must hold cancels off.
     /// The gateway is told of one, and calls the commit off if it still can.
     pub fn wait(self) -> String {
         let (mut sqlstate, mut is_canceled) = ([0; 5], false);

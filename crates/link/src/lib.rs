@@ -33,7 +33,7 @@ pub use lock::{
 };
 pub use report::{
     Abandoned, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Reading, Report,
-    Resume, Session, Waiter,
+    Resume, Session, UNKNOWN_STATEMENT_SQLSTATE, Waiter,
 };
 
 /// The superuser that the member itself connects as. No client may log in as it.
@@ -59,12 +59,5 @@ pub const CANNOT_RIDE_SQLSTATE: &str = "03000";
 /// text search dictionaries.
 pub const MISSING_FILE_SQLSTATE: &str = "F0000";
 
-/// Ends a string that deallocates names which the client has not prepared through the protocol.
-/// They follow it, each as [`remark_on`] gives it.
-pub const UNKNOWN_NAME_REMARK: &str = "\n-- not prepared through the protocol";
-
-/// A name in hexadecimal, so that it cannot end the comment.
-pub fn remark_on(name: &[u8]) -> String {
-    let digits: String = name.iter().map(|byte| format!("{byte:02x}")).collect();
-    format!(" {digits}.")
-}
+/// Ends a query string whose `DEALLOCATE` may name a statement that the client does not have.
+pub const DOUBTFUL_NAME_REMARK: &str = "\n-- perhaps not prepared through the protocol";

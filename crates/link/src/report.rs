@@ -10,6 +10,8 @@ pub const REPORT_MESSAGE_TYPE: u8 = b'i';
 /// means something only straight after a [`Report::HandOff`].
 pub const HAND_OFF_SQLSTATE: &str = "IL000";
 
+pub const UNKNOWN_STATEMENT_SQLSTATE: &str = "26000";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report<'a> {
     /// The transaction reached its commit, and is rolled back in this backend.
@@ -44,6 +46,9 @@ pub enum Report<'a> {
     Pinning(bool),
     /// The statement that is being parsed, and those after it, are read like this.
     Reading(Reading),
+    /// Asks whether the client has prepared a statement of this name through the protocol. The answer
+    /// goes to a socket like a [`Waiter`]'s, and is [`UNKNOWN_STATEMENT_SQLSTATE`] if it has not.
+    IsPrepared { name: &'a str, socket: &'a str },
 }
 
 /// The settings by which the bytes of a statement become its tokens.
@@ -138,6 +143,8 @@ pub struct Session {
     pub state: Vec<u8>,
     /// How much of `state` is settings and role. The rest is sequence memory.
     pub settings_bytes: usize,
+    /// How much of that is values. The rest is the names of custom settings, which outlast a rollback.
+    pub values_bytes: usize,
     /// A hash of the settings that change how a statement is parsed. Sessions that agree on it
     /// may share a prepared statement.
     pub parsing: u64,
@@ -154,6 +161,16 @@ pub struct Session {
 impl Session {
     pub fn settings(&self) -> &[u8] {
         &self.state[..self.settings_bytes]
+    }
+
+    pub fn values(&self) -> &[u8] {
+        &self.state[..self.values_bytes]
+    }
+
+    /// This session, as if nothing had run since `before` that a rollback does not take back.
+    pub fn without_traces_since(&self, before: &Self) -> Self {
+        let state = [self.values(), &before.state[before.values_bytes..]].concat();
+        Self { settings_bytes: state.len() - before.sequence_memory().len(), state, ..*self }
     }
 
     pub fn sequence_memory(&self) -> &[u8] {

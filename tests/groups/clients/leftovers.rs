@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use interlock_tests::requests::*;
 use interlock_tests::{Group, Raw, Stopped, wait_until};
+use interlock_wire::frontend::Target;
 
 fn one_loop(schema: &str) -> Group {
     let group = Group::start_with(1, &["clients.loops=1"]);
@@ -92,13 +93,37 @@ fn a_tenant_does_not_get_a_plan_with_another_tenant_folded_in() {
 }
 
 #[test]
+fn a_tenant_does_not_get_a_domain_with_another_tenant_folded_in() {
+    let group = one_loop(
+        "CREATE FUNCTION agency() RETURNS int IMMUTABLE LANGUAGE sql
+             AS $$ SELECT current_setting('app.agency')::int $$;
+         CREATE DOMAIN own AS int CHECK (VALUE = agency())",
+    );
+    for set in ["SET", "SET LOCAL"] {
+        for (agency, other) in [(1, 2), (2, 1)] {
+            let tenant = group.session(1);
+            let cast = |it| format!("BEGIN; {set} app.agency = {agency}; SELECT {it}::own; COMMIT");
+            tenant.run(&cast(agency));
+            assert_eq!(tenant.try_run(&cast(other)).unwrap_err().code, "23514", "{set}");
+        }
+    }
+}
+
+#[test]
 fn a_custom_setting_is_null_until_this_client_has_set_it() {
     let group = one_loop("CREATE TABLE sale (seat int)");
+    group.superuser(1).run(
+        "CREATE FUNCTION with_tenant() RETURNS int SET app.tenant = 7 LANGUAGE sql AS 'SELECT 1'",
+    );
     let read = "SELECT current_setting('app.tenant', true)";
     for sql in [
         "SELECT set_config('app.tenant', '7', true)",
         "BEGIN; SET LOCAL app.tenant = 7; INSERT INTO sale VALUES (1); COMMIT",
         "SET app.tenant = 7; RESET app.tenant",
+        "BEGIN; SET app.tenant = 7; ROLLBACK",
+        "DO $$ BEGIN SET app.tenant = 7; ROLLBACK; INSERT INTO sale VALUES (1); COMMIT; END $$",
+        "SELECT with_tenant()",
+        "INSERT INTO sale VALUES (with_tenant())",
     ] {
         let (setter, stranger) = (group.session(1), group.session(1));
         setter.run(sql);
@@ -109,6 +134,24 @@ fn a_custom_setting_is_null_until_this_client_has_set_it() {
         assert_eq!(group.session(1).value(read), "NULL", "{sql}");
         assert_eq!(stranger.value("SHOW interlock.retries"), "20");
     }
+}
+
+#[test]
+fn a_transaction_that_names_a_custom_setting_is_run_again_as_it_first_was() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY, n int); INSERT INTO seat VALUES (1, 0)");
+    let (watcher, mut client) = (group.synchronized(1), Raw::connect(&group.url(1)));
+    client.send(&[query(
+        "SELECT current_setting('app.tenant', true) IS NULL; SET LOCAL app.tenant = 7;
+         UPDATE seat SET n = n + 1; SELECT pg_sleep(600) FROM seat WHERE n = 1",
+    )]);
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    wait_until("the first attempt holds the seat", || watcher.number(sleepers) == 1);
+    group.session(2).run("UPDATE seat SET n = 10");
+    let replies = client.replies_through("Z");
+    assert!(row(&replies) == "t" && replies.contains("C:UPDATE 1"), "{replies}");
+    assert_eq!(watcher.number("SELECT n FROM seat"), 11);
+    assert_eq!(row(&client.query("SELECT current_setting('app.tenant') = ''")), "t");
 }
 
 #[test]
@@ -140,6 +183,32 @@ fn deallocating_an_unknown_name_fails_however_it_is_sent() {
     let deallocate = [pipeline(&["DEALLOCATE b"]), vec![Sync]].concat();
     assert_eq!(client.exchange(&deallocate), "1, 2, C:DEALLOCATE, Z:I");
     assert_eq!(client.exchange(&deallocate), "1, 2, E:26000, Z:I");
+}
+
+#[test]
+fn a_name_is_deallocated_only_once_in_a_function_a_string_or_a_pipeline() {
+    let group = one_loop("SELECT");
+    let mut client = Raw::connect(&group.url(1));
+    let prepare = [parse("a", "SELECT 1"), Sync];
+    let in_function = "DO $$ BEGIN EXECUTE 'DEALLOCATE a'; END $$";
+    assert_eq!(client.query(in_function), "E:26000, Z:I");
+    for (first, tag) in
+        [(in_function, "DO"), ("DEALLOCATE a", "DEALLOCATE"), ("DEALLOCATE ALL", "DEALLOCATE ALL")]
+    {
+        client.exchange(&prepare);
+        let replies = client.query(&format!("{first}; DEALLOCATE a"));
+        assert_eq!(replies, format!("C:{tag}, E:26000, Z:I"));
+        client.exchange(&prepare);
+        let replies = client.exchange(&[pipeline(&[first, "DEALLOCATE a"]), vec![Sync]].concat());
+        assert_eq!(replies, format!("1, 2, C:{tag}, 1, 2, E:26000, Z:I"));
+    }
+
+    // What comes later in the pipeline makes no difference.
+    let deallocate = pipeline(&[in_function]);
+    assert_eq!(client.exchange(&[&deallocate[..], &prepare].concat()), "1, 2, E:26000, Z:I");
+    client.exchange(&prepare);
+    let close = [Request::Close(Target::Statement(b"a")), Sync];
+    assert_eq!(client.exchange(&[&deallocate[..], &close].concat()), "1, 2, C:DO, 3, Z:I");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 
 use interlock_tests::requests::*;
 use interlock_tests::{Group, Raw, State};
+use interlock_wire::frontend::Target;
 use tokio_postgres::config::Host;
 
 const TAKE_SEAT: &str = "UPDATE seat SET buyer = 'ann'";
@@ -106,6 +107,13 @@ fn what_a_lost_transaction_closes_on_a_pinned_backend_is_gone() {
         assert!(client.query(closing).ends_with("Z:T"));
         assert_eq!(client.query("ROLLBACK"), "C:ROLLBACK, Z:I");
     }
+    assert_eq!(client.query(define), "C:PREPARE, C:DECLARE CURSOR, Z:I");
+    client.query(&format!("BEGIN; {TAKE_SEAT}"));
+    lose_the_seat(&group);
+    let closing =
+        [Request::Close(Target::Statement(b"p")), Request::Close(Target::Portal(b"c")), Sync];
+    assert_eq!(client.exchange(&closing), "3, 3, Z:T");
+    assert_eq!(client.query("ROLLBACK"), "C:ROLLBACK, Z:I");
     assert_eq!(client.query("EXECUTE p"), "E:26000, Z:I");
     assert_eq!(client.query("FETCH c"), "E:34000, Z:I");
 }

@@ -119,7 +119,7 @@ fn finish_rider() {
         pg_sys::MyXactFlags & pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32 != 0
             || !pg_guard_ffi_boundary(|| ThereAreNoReadyPortals())
     };
-    if leaves_something || UNFIT.get() {
+    if leaves_something || UNFIT.get() || crate::session::has_new_custom_settings() {
         refuse_at_once();
     }
     // Without a cut, a row that one rider inserts and the next deletes would claim nothing.

@@ -7,6 +7,7 @@
 mod advisory;
 pub mod compiled;
 mod consistency;
+mod deallocate;
 mod functions;
 mod identity;
 mod kept;
@@ -25,7 +26,7 @@ pub mod unbound;
 
 use std::ffi::CStr;
 
-use interlock_link::{Report, Session, UNKNOWN_NAME_REMARK, remark_on};
+use interlock_link::{Report, Session};
 use interlock_writeset::codec;
 use pgrx::{PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,7 @@ pub use self::advisory::any_for_session as has_advisory_locks;
 pub use self::advisory::{after_statement, on_commit_begun};
 pub use self::consistency::{before_next_transaction, before_query, before_table_lock};
 pub use self::kept::Kept;
+pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;
 pub use self::plans::{IS_PLANNING, after_analysis};
 use self::settings::Settings;
@@ -133,6 +135,7 @@ fn adopt(bytes: &[u8]) {
 
 fn forget() -> Option<Settings> {
     timeout::disarm();
+    placeholders::changed_client();
     if !BACKEND.with(|backend| backend.pooled) {
         timeout::shield_adoptions();
         plans::watch_names();
@@ -204,10 +207,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
             T_DeallocateStmt => {
                 let name = (*node.cast::<pg_sys::DeallocateStmt>()).name;
                 let name = (!name.is_null()).then(|| CStr::from_ptr(name));
-                let source = CStr::from_ptr(utility.source).to_string_lossy();
-                let unknown = source.rsplit_once(UNKNOWN_NAME_REMARK).map_or("", |it| it.1);
-                let is_unknown = name.is_some_and(|it| unknown.contains(&remark_on(it.to_bytes())));
-                deallocate(name, is_unknown, run);
+                deallocate::around(utility, name, run);
             }
             T_DeclareCursorStmt => {
                 run();
@@ -249,23 +249,6 @@ fn discarded(target: pg_sys::DiscardMode::Type) {
     }
     temporary::touch();
     consistency::after_set();
-}
-
-/// Statements that the client prepared through the protocol have other names on this backend, or
-/// are not on it at all. Only the gateway can forget those, or say that it has none by that name.
-fn deallocate(name: Option<&CStr>, is_unknown: bool, run: impl FnOnce()) {
-    match name {
-        Some(name) if pins::is_prepared(name) || !BACKEND.with(|backend| backend.pooled) => run(),
-        Some(name) if is_unknown => fail(
-            PgSqlErrorCode::ERRCODE_INVALID_SQL_STATEMENT_NAME,
-            format!("prepared statement \"{}\" does not exist", name.to_string_lossy()),
-        ),
-        Some(name) => tell_gateway(&Report::Deallocate(Some(&name.to_string_lossy()))),
-        None => {
-            run();
-            tell_gateway(&Report::Deallocate(None));
-        }
-    }
 }
 
 fn is_pooled() -> bool {
@@ -371,7 +354,6 @@ pub fn after_transaction(committed: bool) {
     identity::after_transaction();
     terminate::after_transaction();
     consistency::after_transaction();
-    placeholders::after_transaction();
     plans::after_transaction();
     compiled::after_transaction();
     timeout::after_transaction();
@@ -384,6 +366,7 @@ pub fn after_transaction(committed: bool) {
         }
         None => report_if_stale(),
     }
+    placeholders::after_transaction();
 }
 
 pub fn after_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
@@ -394,8 +377,14 @@ pub fn after_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
 
 /// Reports what has changed whatever becomes of the transaction.
 fn report_if_stale() {
+    let has_new_names = placeholders::are_new();
+    if has_new_names {
+        let names = placeholders::names();
+        BACKEND.with(|backend| backend.settings.as_mut().map(|it| it.placeholders = names));
+    }
     // A convoy leaves the sequence memory of whichever rider ran last.
     if memory::take_changed()
+        || has_new_names
         || crate::convoy::is_running()
         || BACKEND.with(|backend| backend.known.1) != pins::any()
     {
@@ -417,13 +406,15 @@ fn report_if_changed() {
 }
 
 fn describe(settings: Settings, sequences: Memory) -> Session {
+    let settings_bytes = codec::encode(&settings).len();
     Session {
         parsing: settings.parsing(),
         consistency: consistency::of(&settings),
         locking: crate::isolation::is_locking(),
         retries: consistency::retries_of(&settings),
         pinned: pins::any(),
-        settings_bytes: codec::encode(&settings).len(),
+        settings_bytes,
+        values_bytes: settings_bytes - codec::encode(&settings.placeholders).len(),
         state: codec::encode(&State { settings, sequences }),
     }
 }

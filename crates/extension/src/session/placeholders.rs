@@ -17,6 +17,21 @@ use crate::compat;
 /// Whether the running transaction has yet to look.
 static IS_DUE: Local<bool> = Local::new(false);
 
+/// How many settings, and how many placeholders, there were when it had looked.
+static COUNTS: Local<Option<(usize, usize)>> = Local::new(None);
+
+/// Whether the running transaction has made a placeholder, which no rollback takes back.
+pub fn are_new() -> bool {
+    COUNTS.get().is_some_and(|(all, custom)| {
+        all != compat::guc_variables().len() && custom != placeholders().count()
+    })
+}
+
+/// The running transaction installs another session, so what it makes says nothing about that one.
+pub fn changed_client() {
+    COUNTS.set(None);
+}
+
 /// The placeholders that this backend has now.
 pub fn names() -> BTreeSet<CString> {
     placeholders().map(|it| name_of(it).to_owned()).collect()
@@ -24,6 +39,7 @@ pub fn names() -> BTreeSet<CString> {
 
 pub fn after_transaction() {
     IS_DUE.set(true);
+    COUNTS.set(None);
 }
 
 /// Must come before the transaction reads or changes any setting. The last one's end is too early,
@@ -43,6 +59,7 @@ pub fn before_use() {
         remove(&foreign);
     }
     known.iter().filter(|name| compat::find_guc(name).is_none()).for_each(|name| add(name));
+    COUNTS.set(Some((compat::guc_variables().len(), placeholders().count())));
 }
 
 fn placeholders() -> impl Iterator<Item = &'static config_generic> {

@@ -25,6 +25,9 @@ static ANALYZED_UNDER: Local<Option<u64>> = Local::new(None);
 /// Whether the running transaction may have cached a statement that is good only for itself.
 static IS_MIXED: Local<bool> = Local::new(false);
 
+/// Likewise for the constraints of a domain, which PostgreSQL plans once and keeps with the type.
+static HAS_MIXED_DOMAIN: Local<bool> = Local::new(false);
+
 /// An error may leave it set until the transaction ends, which errs on the safe side.
 pub static IS_PLANNING: Local<bool> = Local::new(false);
 
@@ -51,11 +54,22 @@ pub fn before_function(function: pg_sys::Oid) {
     let is_folded = |it: pg_sys::FormData_pg_proc| {
         it.prolang != C_LANGUAGE && it.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE
     };
-    if IS_PLANNING.get()
-        && function.to_u32() >= pg_sys::FirstNormalObjectId
-        && catalog::function(function).is_some_and(is_folded)
-    {
+    if function.to_u32() < pg_sys::FirstNormalObjectId {
+        return;
+    }
+    let is_for_domain = is_planning_domain();
+    if (IS_PLANNING.get() || is_for_domain) && catalog::function(function).is_some_and(is_folded) {
         IS_MIXED.set(true);
+        HAS_MIXED_DOMAIN.with(|it| *it |= is_for_domain);
+    }
+}
+
+/// That passes no hook, and shows only in the memory that is in use.
+fn is_planning_domain() -> bool {
+    // SAFETY: the current context and its ancestors are alive, and each has a name.
+    unsafe {
+        std::iter::successors(pg_sys::CurrentMemoryContext.as_ref(), |it| it.parent.as_ref())
+            .any(|it| CStr::from_ptr(it.name) == c"Domain constraints")
     }
 }
 
@@ -120,6 +134,10 @@ fn may_read_the_clock(source: &[u8]) -> bool {
 
 pub fn after_transaction() {
     IS_PLANNING.set(false);
+    if HAS_MIXED_DOMAIN.with(std::mem::take) {
+        // SAFETY: the callbacks only mark their caches, as for an invalidation message.
+        unsafe { pg_sys::CallSyscacheCallbacks(pg_sys::SysCacheIdentifier::CONSTROID as _, 0) };
+    }
     if IS_MIXED.with(std::mem::take) {
         invalidate();
     }

@@ -51,7 +51,8 @@ pub struct Settings {
     defaults: BTreeMap<CString, Value>,
     /// From `SET` and `set_config`.
     sets: BTreeMap<CString, Value>,
-    /// The custom settings that the session has ever set, even if they have no value now.
+    /// The custom settings that the session has ever set, even if they have no value now. It must
+    /// come last, for [`Session::values`](interlock_link::Session::values).
     pub placeholders: BTreeSet<CString>,
 }
 

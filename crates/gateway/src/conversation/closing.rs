@@ -1,14 +1,20 @@
 //! The end of a conversation, whoever ends it.
 
+use std::time::Duration;
+
 use interlock_replicator::CommitError;
 use interlock_wire::frontend::Request;
 use interlock_wire::{Diagnostic, Severity};
 
 use super::ending::Ending;
 use super::in_place::Wakeup;
-use super::{Conversation, Need, Phase, Transaction};
+use super::{Conditions, Conversation, Drain, Need, Phase, Transaction};
 use crate::errors;
 use crate::pool::Activity;
+
+/// How long a drain leaves a session open after its commit. Its pool may be about to reset it, and
+/// would raise the end of the session as the failure of that transaction.
+pub(super) const RESET_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How far load balancing has got with sending the client to another member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +49,13 @@ impl Conversation {
         self.moving = Move::Done;
         self.close(Some(&errors::moved()));
         true
+    }
+
+    /// Whether a session that has sent nothing new is to be closed, because the member shuts down.
+    pub(super) fn is_due_to_be_drained(&self, conditions: &Conditions) -> bool {
+        conditions.drain == Drain::Closing
+            && self.is_between_transactions()
+            && self.committed_at.is_none_or(|at| conditions.now >= at + RESET_PATIENCE)
     }
 
     /// The client will send no more. It may still be listening, so what it has sent is served.
@@ -103,7 +116,8 @@ impl Conversation {
     pub fn close(&mut self, error: Option<&Diagnostic>) {
         self.say_last_word(error);
         if let Some(socket) = self.waiter().map(|waiter| waiter.socket.into()) {
-            self.wakeup = Some(Wakeup { socket, sqlstate: CommitError::Unknown.sqlstate().into() });
+            let sqlstate = CommitError::Unknown.sqlstate().into();
+            self.wakeup = Some(Wakeup { socket, sqlstate, is_verdict: true });
         }
         self.interrupt |= !matches!(self.phase, Phase::Unwinding(_));
         self.just_leased = false;
@@ -119,6 +133,12 @@ impl Conversation {
         self.say_last_word(Some(error));
         (self.phase, self.transaction, self.backend) = (Phase::Closed, Transaction::None, None);
         self.expected.clear();
+    }
+
+    /// A pool raises whatever ends its reset as the failure of the transaction before it.
+    fn is_resetting_after_commit(&self) -> bool {
+        self.follows_commit
+            && matches!(&self.transaction, Transaction::Running(it) if it.only_resets)
     }
 
     fn say_last_word(&mut self, error: Option<&Diagnostic>) {
@@ -138,7 +158,7 @@ impl Conversation {
                 unknown = errors::interrupted_after_commit();
                 error.and(Some(&unknown))
             }
-            _ if self.may_have_committed => {
+            _ if self.may_have_committed || self.is_resetting_after_commit() => {
                 unknown = errors::closed_after_commit();
                 error.and(Some(&unknown))
             }

@@ -314,10 +314,10 @@ impl Conversation {
                 self.output.show();
                 unit.output_before = 0;
             }
-            // A rollback does not take back what the attempt drew from sequences.
+            // A rollback does not take back what the attempt drew from sequences, nor its new settings' names.
             if let Some(before) = unit.session.as_ref().filter(|it| it.state != self.session.state)
             {
-                self.session = Rc::new(self.session.with_sequence_memory(before.sequence_memory()));
+                self.session = Rc::new(self.session.without_traces_since(before));
             }
             self.transaction =
                 if unit.deferred { Transaction::Deferred } else { Transaction::None };

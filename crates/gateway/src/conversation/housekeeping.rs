@@ -110,9 +110,7 @@ impl Conversation {
             }
             Housekeeping::Deallocate(name) => {
                 let name = name.as_deref();
-                let is_ours =
-                    |it: &[u8]| self.statements.get(it).is_some() || it.starts_with(SLOT_PREFIX);
-                if !name.is_some_and(is_ours) {
+                if !name.is_some_and(|it| self.is_of_gateway(it)) {
                     self.close_later(name.map(Target::Statement), b"DEALLOCATE ALL");
                     self.closures.drops_slots |= name.is_none() && self.session.pinned;
                 }
@@ -123,6 +121,17 @@ impl Conversation {
             }
         }
         put_command_complete(&mut self.output.bytes, housekeeping.tag());
+    }
+
+    /// A Close message can name what SQL has made, too.
+    pub(super) fn close_on_pinned_backend(&mut self, target: Target) {
+        if !matches!(target, Target::Statement(name) if self.is_of_gateway(name)) {
+            self.close_later(Some(target), b"");
+        }
+    }
+
+    fn is_of_gateway(&self, name: &[u8]) -> bool {
+        self.statements.get(name).is_some() || name.starts_with(SLOT_PREFIX)
     }
 
     /// What SQL has prepared, and held cursors, outlive a rollback. Either pins the backend.

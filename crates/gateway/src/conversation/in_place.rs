@@ -18,6 +18,8 @@ use crate::{Cause, errors};
 pub struct Wakeup {
     pub socket: Box<str>,
     pub sqlstate: Box<str>,
+    /// For anything else the backend may have stopped waiting.
+    pub is_verdict: bool,
 }
 
 /// What has committed since the last ReadyForQuery, and must not be denied by an error.
@@ -51,7 +53,8 @@ impl Conversation {
     }
 
     pub(super) fn wake(&mut self, waiter: Waiter, sqlstate: &str) {
-        self.wakeup = Some(Wakeup { socket: waiter.socket.into(), sqlstate: sqlstate.into() });
+        let (socket, sqlstate) = (waiter.socket.into(), sqlstate.into());
+        self.wakeup = Some(Wakeup { socket, sqlstate, is_verdict: true });
     }
 
     pub(super) fn committed(&self) -> Committed {

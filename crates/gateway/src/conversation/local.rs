@@ -29,6 +29,7 @@ impl Conversation {
             },
             // Only a backend that the session has kept can have anything else to close.
             Request::Close(target) if rolled_back || self.backend.is_none() => {
+                self.close_on_pinned_backend(target);
                 match target {
                     Target::Statement(name) => self.statements.set(message.at, name, None),
                     Target::Portal(name) => {

@@ -105,7 +105,7 @@ pub enum Drain {
     No,
     /// A new transaction is answered with 57P01, which tells its client that it did not run.
     Refusing,
-    /// Idle clients are closed as well.
+    /// Idle clients are closed as well, unless they have only just committed.
     Closing,
 }
 
@@ -153,6 +153,10 @@ pub struct Conversation {
     unit: Option<Unit>,
     /// Since the last ReadyForQuery, a transaction has committed or may have.
     may_have_committed: bool,
+    /// When that was last so.
+    committed_at: Option<Duration>,
+    /// Whether it was so at the last ReadyForQuery.
+    follows_commit: bool,
     /// Since the last ReadyForQuery, the client has asked to cancel what it had sent.
     is_canceled: bool,
     /// It has no client, and its replies are dealt out to its riders.
@@ -224,6 +228,8 @@ impl Conversation {
             closures: Closures::default(),
             unit: None,
             may_have_committed: false,
+            committed_at: None,
+            follows_commit: false,
             is_canceled: false,
             is_convoy: false,
             postponed: None,
@@ -260,6 +266,9 @@ impl Conversation {
     /// Does all that can be done without the shell. Call it after every input.
     pub fn advance(&mut self, conditions: &Conditions) -> Need {
         let mut steps = StepLimit::default();
+        if self.may_have_committed {
+            self.committed_at = Some(conditions.now);
+        }
         self.need = loop {
             if steps.is_exceeded(self.cursor) {
                 self.terminate(&errors::no_progress());
@@ -436,7 +445,8 @@ impl Conversation {
     /// Sends ReadyForQuery, after which the client has seen everything.
     fn ready(&mut self) {
         self.output.release();
-        (self.may_have_committed, self.is_canceled) = (false, false);
+        self.follows_commit = std::mem::take(&mut self.may_have_committed);
+        self.is_canceled = false;
         if self.parameters != self.parameters_told {
             self.parameters.put_news(&self.parameters_told, &mut self.output.bytes);
             self.parameters_told = self.parameters.clone();

@@ -3,12 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::{UNKNOWN_NAME_REMARK, remark_on};
+use interlock_link::{DOUBTFUL_NAME_REMARK, UNKNOWN_STATEMENT_SQLSTATE, Waiter};
 use interlock_wire::Diagnostic;
 use interlock_wire::frontend::{Request, Target};
 
 use super::Conversation;
 use super::backend::{SLOT_PREFIX, Slot, SlotKey};
+use super::in_place::Wakeup;
 use super::replies::{Preparation, Reply};
 use super::statements::{Form, Statement};
 use crate::{errors, sql};
@@ -74,9 +75,6 @@ impl Conversation {
         if let Some(error) = self.running().mismatch.take() {
             return Resolved::Refused(*error);
         }
-        if let Some(slot) = self.with_remark(&statement) {
-            return Resolved::Slot(slot);
-        }
         if name.is_empty() {
             return self.resolve_unnamed(statement);
         }
@@ -111,24 +109,19 @@ impl Conversation {
         Resolved::Later
     }
 
-    /// What must follow a text, so that the backend fails a DEALLOCATE of a name that nobody knows.
-    pub(super) fn remark_for(&self, text: &[u8]) -> String {
-        let unknown = sql::deallocated_names(text).filter(|it| self.statements.get(it).is_none());
-        let names: String = unknown.map(|name| remark_on(&name)).collect();
-        if names.is_empty() { names } else { format!("{UNKNOWN_NAME_REMARK}{names}") }
+    /// What must follow a query string, so that the backend asks before it lets a DEALLOCATE succeed.
+    pub(super) fn remark_for(&self, text: &[u8]) -> &'static str {
+        let may_have_gone = || self.expected.iter().any(|it| matches!(it.reply, Reply::Execute));
+        let is_doubtful = |name: Vec<u8>| self.statements.get(&name).is_none() || may_have_gone();
+        if sql::deallocated_names(text).any(is_doubtful) { DOUBTFUL_NAME_REMARK } else { "" }
     }
 
-    /// Parses a DEALLOCATE for one use, if it needs a remark.
-    fn with_remark(&mut self, statement: &Statement) -> Option<Slot> {
-        let remark = statement.housekeeping.as_ref().map(|_| self.remark_for(&statement.text))?;
-        (!remark.is_empty()).then(|| {
-            let (slot, text) = (self.new_slot(), [&statement.text, remark.as_bytes()].concat());
-            let parse =
-                Request::Parse { name: slot.name(), text: &text, types: &statement.declared };
-            self.send(parse, Reply::Reload);
-            self.backend().unwanted.push(slot);
-            slot
-        })
+    /// Tells the backend whether the client has this statement, as of the message at `at`.
+    pub(super) fn answer_if_prepared(&mut self, at: u64, name: &str, socket: &str) {
+        let exists = self.statements.exists_at(at, name.as_bytes());
+        let sqlstate = if exists { Waiter::COMMITTED } else { UNKNOWN_STATEMENT_SQLSTATE };
+        self.wakeup =
+            Some(Wakeup { socket: socket.into(), sqlstate: sqlstate.into(), is_verdict: false });
     }
 
     /// Where a statement belongs if it is parsed now.

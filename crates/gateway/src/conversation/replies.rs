@@ -172,7 +172,7 @@ impl Conversation {
             Report::HandOff(hand_off) => self.on_hand_off(body, &hand_off)?,
             Report::Session(session) => {
                 // A procedure has committed a SET, which a second run would find in force.
-                let has_committed = session.settings() != self.session.settings()
+                let has_committed = session.values() != self.session.values()
                     && self.expected.front().is_some_and(|it| it.reply.is_for_client());
                 self.session = Rc::new(session);
                 self.backend().session = Some(self.session.clone());
@@ -191,6 +191,10 @@ impl Conversation {
                 let at = self.expected.front().ok_or(Violation::Format)?.at;
                 self.statements.deallocate(at, name);
                 self.show();
+            }
+            Report::IsPrepared { name, socket } => {
+                let at = self.expected.front().ok_or(Violation::Format)?.at;
+                self.answer_if_prepared(at, name, socket);
             }
             Report::Reading(reading) => self.backend().reading = reading,
             Report::Contended(row) => self.contended = Some(row),

@@ -110,7 +110,7 @@ impl Conversation {
         }
         let mut message = match self.message(input) {
             Ok(Some(message)) => message,
-            Ok(None) if conditions.drain == Drain::Closing && self.is_between_transactions() => {
+            Ok(None) if self.is_due_to_be_drained(conditions) => {
                 return self.close_in_turn(Some(errors::shutting_down()));
             }
             Ok(None) => return Step::Wait(Need::Nothing),

@@ -148,6 +148,12 @@ impl Statements {
         self.by_name.get(name)
     }
 
+    /// Whether the message at `at` finds this statement, whatever later ones have done to it.
+    pub fn exists_at(&self, at: u64, name: &[u8]) -> bool {
+        let next = self.changes.iter().find(|it| it.at > at && *it.name == *name);
+        next.map_or(self.by_name.contains_key(name), |it| it.before.is_some())
+    }
+
     /// The parameter types of a statement that is known to return no rows, which is all that there
     /// is to say about it.
     pub fn types_if_rowless(&self, name: &[u8]) -> Option<Box<[u8]>> {

@@ -37,6 +37,7 @@ impl Script {
         let session = Rc::new(Session {
             state: vec![1],
             settings_bytes: 1,
+            values_bytes: 1,
             parsing: 0,
             consistency,
             locking: false,
@@ -508,7 +509,7 @@ fn no_way_of_closing_denies_a_commit_whose_sync_is_still_to_come() {
     type Closing = fn(&mut Script);
     let closings: [(Closing, &str); 5] = [
         (|it| it.conditions.drain = Drain::Refusing, "ZI"),
-        (|it| it.conditions.drain = Drain::Closing, "ZI E57P01"),
+        (|it| it.conditions.drain = Drain::Closing, "ZI"),
         (|it| it.conversation.move_on(), "ZI"),
         (|it| it.conversation.dismiss(), "ZI E57P01"),
         (|it| it.conversation.terminate(&errors::shutting_down()), "E08007"),
@@ -517,6 +518,38 @@ fn no_way_of_closing_denies_a_commit_whose_sync_is_still_to_come() {
         let mut it = committed();
         close(&mut it);
         it.client_sends(&[Request::Sync]);
+        assert_eq!(it.client_gets(), expected);
+    }
+}
+
+#[test]
+fn a_drain_leaves_a_pool_time_to_reset_the_session_after_its_commit() {
+    let mut it = Script::local();
+    it.query("UPDATE");
+    it.backend_gets();
+    it.conditions.drain = Drain::Closing;
+    it.backend_says("i ZI");
+    it.decide(Ok(Verdict::Commit));
+    assert_eq!(it.client_gets(), "C ZI");
+    it.query("RESET ALL");
+    it.backend_gets();
+    it.backend_says("CRESET ZI");
+    assert_eq!(it.client_gets(), "C ZI");
+    it.conditions.now += closing::RESET_PATIENCE;
+    assert_eq!(it.client_gets(), "E57P01");
+}
+
+#[test]
+fn a_session_that_ends_in_the_reset_after_its_commit_does_not_deny_that() {
+    for (next, expected) in [("RESET ALL", "E08007"), ("SELECT", "E57P01")] {
+        let mut it = Script::local();
+        it.query("UPDATE");
+        it.backend_gets();
+        it.backend_says("i ZI");
+        it.decide(Ok(Verdict::Commit));
+        assert_eq!(it.client_gets(), "C ZI");
+        it.query(next);
+        it.conversation.terminate(&errors::terminated());
         assert_eq!(it.client_gets(), expected);
     }
 }

@@ -120,7 +120,8 @@ pub struct Unit {
     pub output_before: usize,
     /// It starts inside a deferred BEGIN.
     pub deferred: bool,
-    /// The session as it was at the start. Each attempt begins with its `currval` and `lastval`.
+    /// The session as it was at the start. Each attempt begins with its `currval`, `lastval` and
+    /// names of custom settings.
     pub session: Option<Rc<Session>>,
     pub retries: u32,
     /// It has been put off a convoy.

@@ -1,6 +1,7 @@
 //! One client's task: moves bytes for its conversation, and gets it what it needs.
 
 use std::future::poll_fn;
+use std::io::ErrorKind;
 use std::os::unix::net::UnixDatagram;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
@@ -362,10 +363,12 @@ impl<'a> Client<'a> {
             socket.set_nonblocking(true)?;
             socket.send_to(wakeup.sqlstate.as_bytes(), &*wakeup.socket)
         });
-        if sent.is_err() {
+        let has_left = |kind| matches!(kind, ErrorKind::NotFound | ErrorKind::ConnectionRefused);
+        let has_failed = sent.is_err_and(|error| wakeup.is_verdict || !has_left(error.kind()));
+        if has_failed {
             self.conversation.terminate(&errors::backend_lost());
         }
-        sent.is_ok()
+        !has_failed
     }
 
     pub fn count_losses(&mut self) {

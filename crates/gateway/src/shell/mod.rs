@@ -49,6 +49,9 @@ use crate::{GatewayConfig, Stats};
 /// statement did not run; if it is closed just as it speaks, its driver cannot tell.
 const DRAIN_GRACE: Duration = Duration::from_millis(300);
 
+/// While draining, how often idle clients look whether their time has come.
+const DRAIN_ROUSE_PERIOD: Duration = Duration::from_millis(100);
+
 /// How long transactions in flight are given to finish before they are rolled back.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -223,8 +226,11 @@ impl Gateway {
         for (drain, patience) in [(Drain::Refusing, DRAIN_GRACE), (Drain::Closing, DRAIN_TIME_MAX)]
         {
             self.shared.drain.fetch_max(drain as u8, SeqCst);
-            self.shared.rouse();
-            self.wait_for_no_clients(patience).await;
+            let deadline = now() + patience;
+            while self.shared.clients.load(Relaxed) > 0 && now() < deadline {
+                self.shared.rouse();
+                self.wait_for_no_clients(DRAIN_ROUSE_PERIOD).await;
+            }
         }
         self.detach();
         self.wait_for_no_clients(DRAIN_GRACE).await;

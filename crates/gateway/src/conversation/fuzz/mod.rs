@@ -97,6 +97,7 @@ impl Client {
         let session = Session {
             state: vec![number],
             settings_bytes: 1,
+            values_bytes: 1,
             parsing: 0,
             consistency: None,
             locking: false,
