@@ -17,4 +17,4 @@ Entries still travel by name, since the names now agree.
 
 **Cost.** The format of a logged statement has a new field. Members that already differ are not mended: `interlock check` names the indexes, and that member must be wiped.
 
-**Independent attack.** The script passes, and reading `order.rs` showed no fault. A planted wraparound with two equal unique indexes [kept a foreign key from being made](foreign-key-relies-on-another-index.md).
+**Independent attack.** The script passes, and reading `order.rs` showed no fault. A planted wraparound with two equal unique indexes [kept a foreign key from being made](foreign-key-relies-on-another-index.md), and [had members attach different ones](partition-attaches-another-index.md).

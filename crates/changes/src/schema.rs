@@ -119,6 +119,8 @@ pub struct Outline {
     pub changed: Vec<Key>,
     /// If it made up names for several indexes: each, with a hash of its definition.
     pub namesakes: Vec<(Name, Key)>,
+    /// If it attached an index that was there before: all that it attached, each with its parent.
+    pub attached: Vec<(Name, Name)>,
     /// The foreign keys that it made, by a hash of their names, each with the index that it relies on.
     pub relied_on: Vec<(Key, Name)>,
 }
@@ -133,6 +135,7 @@ impl Outline {
             made_up: taken.iter().filter(|it| looks_made_up(&it.relation)).cloned().collect(),
             changed: Vec::new(),
             namesakes: Vec::new(),
+            attached: Vec::new(),
             relied_on: Vec::new(),
         }
     }

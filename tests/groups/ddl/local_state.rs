@@ -207,3 +207,27 @@ fn a_foreign_key_relies_on_the_same_index_on_a_member_whose_oids_have_wrapped_ar
     }
     group.assert_identical();
 }
+
+#[test]
+fn a_member_whose_oids_have_wrapped_around_attaches_the_indexes_that_the_others_do() {
+    let group = Group::start(3);
+    let older = "CREATE INDEX older ON may (day); ALTER TABLE may ADD CONSTRAINT older_key UNIQUE (day, seat)";
+    let indexes = "CREATE INDEX ON booking (day); ALTER TABLE booking ADD UNIQUE (day, seat);
+                   CREATE TABLE meal (day int, seat int, FOREIGN KEY (day, seat) REFERENCES booking (day, seat))";
+    let attach = "ALTER TABLE booking ATTACH PARTITION may DEFAULT";
+    for (before, after) in [(indexes, attach), (attach, indexes)] {
+        group.run(&format!(
+            "CREATE TABLE booking (day int, seat int) PARTITION BY LIST (day); CREATE TABLE may (LIKE booking);
+             {before}; {older}; {}",
+            older.replace("older", "newer")
+        ));
+        group
+            .backdoor(3)
+            .run(&format!("DROP INDEX older; ALTER TABLE may DROP CONSTRAINT older_key; {older}"));
+        group.synchronized(1).run(after);
+        group.run("DROP INDEX newer; ALTER TABLE may DROP CONSTRAINT newer_key");
+        let report = group.admin(1).check().unwrap();
+        assert!(report.passed(), "{report}");
+        group.run("DROP TABLE meal, booking");
+    }
+}

@@ -1,6 +1,7 @@
 //! Finds what a statement has read and written in the catalogs, so that it conflicts only with
 //! changes to those. README.md, beside this directory, has the argument.
 
+mod attached;
 mod namesakes;
 mod reach;
 mod relied_on;
@@ -26,6 +27,8 @@ use super::tree::{Tree, all};
 use super::{alter_table, claims};
 use crate::values::is_founding;
 
+const INHERITANCE: Oid = Oid::from_u32(2611);
+
 /// Waits for the open jobs that change something which the statement spells. Returns whether there
 /// were any.
 pub fn wait_for_related(text: &str, tree: Tree) -> bool {
@@ -36,7 +39,6 @@ pub fn wait_for_related(text: &str, tree: Tree) -> bool {
 /// Whether the transaction has added, changed or removed, since `mark`, any row of the catalogs that the
 /// other members have too.
 pub fn alters_replicated(mark: Mark) -> bool {
-    const INHERITANCE: Oid = Oid::from_u32(2611);
     let Difference { added, removed, .. } = Edit::since(mark).difference;
     // A temporary child may inherit from any table, which it marks as having had children.
     let is_of_temporary_child = |row: &Row| {
@@ -126,9 +128,10 @@ impl Trace {
         let creates_role = added.iter().any(|row| row.catalog == ROLE && is_new(row));
         let changed = footprint.written.iter().take(waiting::LOCKS_MAX).map(Subject::key).collect();
         let namesakes = namesakes::of(&edit.difference);
+        let attached = attached::of(&edit.difference);
         let relied_on = relied_on::of(&edit.difference);
         Self {
-            outline: Outline { changed, namesakes, relied_on, ..edit.outline() },
+            outline: Outline { changed, namesakes, attached, relied_on, ..edit.outline() },
             footprint,
             seen,
             covered,
@@ -175,6 +178,7 @@ pub fn before_replay(outline: &Outline) -> Mark {
 /// Fails a replay that has not taken the names that its origin did, or depends on other objects.
 pub fn verify(mark: Mark, outline: &Outline) {
     namesakes::align(&outline.namesakes, || Edit::since(mark).difference);
+    attached::align(&outline.attached, || Edit::since(mark).difference);
     relied_on::align(&outline.relied_on, || Edit::since(mark).difference);
     if Edit::since(mark).outline().digest != outline.digest {
         claims::lose_to_schema_change();
