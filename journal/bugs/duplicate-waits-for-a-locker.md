@@ -13,3 +13,5 @@
 **Test.** `transactions::as_postgresql::statements_that_would_not_wait_in_postgresql_are_answered_at_once`.
 
 **Cost.** A second round trip for a row that is locked and then written, as by an upsert or under a `BEFORE` trigger. The lock protocol has three more modes, which `interlock.locks` shows.
+
+**Independent attack.** [Random schedules](../random-schedules.md) found [a sibling](duplicate-deadlocks-with-the-writer.md), and [waits that remain](unique-values-wait-needlessly.md).

@@ -13,3 +13,5 @@
 **Test.** `transactions::crowds::a_cycle_that_only_the_order_of_a_members_queue_closes_is_no_deadlock`.
 
 **Cost.** Such a cycle stands for one more probe, 400 ms. The lock protocol has two more messages, and the extension two more functions.
+
+**Independent attack.** For 35 s, twelve clients mixed row locks, shared and exclusive advisory locks, `LOCK TABLE` and `ALTER TABLE` on three members. No transaction took over 3.5 s, and all sums were right. Whether a job's worker passed a queue was not observed.

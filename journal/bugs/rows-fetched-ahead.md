@@ -20,3 +20,6 @@ it skips in both modes. On one very busy machine, through a follower, an insert 
 Statements of one row, and `COPY`, cost what they did.
 
 **Tried and failed.** On paper, stricter conditions for fetching ahead. Any expression that can raise an error tells, by which of two errors comes first.
+
+**Independent attack.** [Random schedules](../random-schedules.md) found no trace of it. The cost grows with the distance to the leader: at 10 ms each way, an `UPDATE` or a `FOR UPDATE` of 500 rows took 13 s,
+and held its first rows all that time.

@@ -15,3 +15,7 @@ Unlike there, a row that has changed during the statement is followed to its new
 
 **Cost.** Only without a key: one more claim for each row, and one more round trip at the commit with locking on or after `SKIP LOCKED`. The buyers of the last few equal rows can
 get `40001`, and so does a query that must skip over 1,024. Claims and the lock protocol have changed, so all members must be upgraded together.
+
+**Independent attack.** Twelve clients on three members restocked, changed and sold equal tickets, with savepoints, caught errors and all lock modes, in both modes of locking, while members were killed, frozen and cut off.
+After 24,666 transactions every ticket was accounted for, no acknowledged sale was missing, and the members agreed. Convoys were not forced. With locking on and no fault, 2% got `40001`.
+The claim on a key that is changed and changed back rightly leaves out rows without a key: their net effect is an update or a delete, and either claims the row `FOR UPDATE`.

@@ -14,3 +14,5 @@
 **Test.** `transactions::as_postgresql::an_upsert_that_has_waited_finds_the_row_although_another_index_clashes_too`.
 
 **Cost.** One more search of the arbiter index, in tables with another unique one.
+
+**Independent attack.** [Random schedules](../random-schedules.md) with upserts on tables with a second unique column, a partial index or an exclusion constraint gave no `23505` that PostgreSQL could not.

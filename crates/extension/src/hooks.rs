@@ -305,6 +305,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     executors::before_function(function);
     schema::note_call(function);
     session::libraries::before_look_up(function);
+    session::effects::before_call(function);
     sequences::bypass::check(function);
     schema::event_triggers::is_of_interest(function)
         || sandbox::needs_hook(function)

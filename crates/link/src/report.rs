@@ -49,6 +49,8 @@ pub enum Report<'a> {
     /// Asks whether the client has prepared a statement of this name through the protocol. The answer
     /// goes to a socket like a [`Waiter`]'s, and is [`UNKNOWN_STATEMENT_SQLSTATE`] if it has not.
     IsPrepared { name: &'a str, socket: &'a str },
+    /// The running transaction may act outside the database, which no rollback takes back.
+    Unrepeatable,
 }
 
 /// The settings by which the bytes of a statement become its tokens.

@@ -311,6 +311,31 @@ fn each_member_computes_its_own_entries_for_a_function_that_exposes_an_oid() {
 }
 
 #[test]
+fn a_unique_key_may_not_be_an_oid_that_a_function_looks_up() {
+    let group = Group::start(3);
+    let all = sessions(&group);
+    all[0].run("CREATE TABLE t (name text)");
+    let look_up = |column| format!("(SELECT {column} FROM pg_catalog.pg_class WHERE relname = $1)");
+    for (column, is_refused) in [("oid::int8", true), ("relnatts::int8", false)] {
+        let query = look_up(column);
+        for body in
+            [format!("sql AS 'SELECT {query}'"), format!("plpgsql AS 'BEGIN RETURN {query}; END'")]
+        {
+            all[0].run(&format!(
+                "DELETE FROM t; DROP FUNCTION IF EXISTS number CASCADE;
+                 CREATE FUNCTION number(text) RETURNS int8 IMMUTABLE LANGUAGE {body};
+                 CREATE UNIQUE INDEX ON t (number(name))"
+            ));
+            let insert = "SELECT number('t'); INSERT INTO t VALUES ('t')";
+            let answers = [&all[0], &all[1]].map(|it| it.try_run(insert).err().map(|it| it.code));
+            let expected = if is_refused { [Some("0A000"); 2] } else { [None, Some("23505")] };
+            assert_eq!(answers.each_ref().map(Option::as_deref), expected, "{body}");
+        }
+    }
+    group.assert_identical();
+}
+
+#[test]
 fn no_function_may_choose_a_partition_by_an_oid() {
     let group = Group::start(3);
     let all = sessions(&group);

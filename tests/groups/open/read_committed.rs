@@ -1,13 +1,20 @@
 //! Open bugs: read committed.
 
-use interlock_tests::{Group, expect_open};
+use interlock_tests::{Group, Session, expect_open};
 
-/// Whether Bob's statement waits for Ann's, in a table of two equal rows. In PostgreSQL it does not.
-fn waits(anns: &str, bobs: &str) -> bool {
+const TOKENS: &str = "CREATE TABLE token (n int); INSERT INTO token VALUES (1), (1)";
+
+fn start(table: &str) -> (Group, Session, Session) {
     let group = Group::start(3);
     group.superuser(1).run("ALTER DATABASE interlock SET interlock.locking = on");
-    group.run("CREATE TABLE token (n int); INSERT INTO token VALUES (1), (1)");
+    group.run(table);
     let (ann, bob) = (group.session(1), group.session(2));
+    (group, ann, bob)
+}
+
+/// Whether Bob's statement waits for Ann's. In PostgreSQL it does not.
+fn waits(table: &str, anns: &str, bobs: &str) -> bool {
+    let (_group, ann, bob) = start(table);
     ann.run(&format!("BEGIN; {anns}"));
     let answer = bob.try_run(&format!("SET lock_timeout = '2s'; {bobs}"));
     answer.inspect_err(|error| assert_eq!(error.code, "55P03")).is_err()
@@ -15,7 +22,7 @@ fn waits(anns: &str, bobs: &str) -> bool {
 
 #[test]
 fn an_update_of_a_row_without_any_key_waits_for_key_share() {
-    let shows = waits("SELECT FROM token FOR KEY SHARE", "UPDATE token SET n = 2");
+    let shows = waits(TOKENS, "SELECT FROM token FOR KEY SHARE", "UPDATE token SET n = 2");
     expect_open("rows-without-a-key-wait-needlessly", shows);
 }
 
@@ -24,5 +31,27 @@ fn equal_rows_that_are_told_apart_by_their_place_wait_for_each_other() {
     let [first, last] = ["min", "max"].map(|end| {
         format!("SELECT FROM token WHERE ctid = (SELECT {end}(ctid) FROM token) FOR UPDATE")
     });
-    expect_open("rows-without-a-key-wait-needlessly", waits(&first, &last));
+    expect_open("rows-without-a-key-wait-needlessly", waits(TOKENS, &first, &last));
+}
+
+#[test]
+fn key_share_skips_a_row_without_any_key_that_is_being_updated() {
+    let (_group, ann, bob) = start(TOKENS);
+    ann.run("BEGIN; UPDATE token SET n = 2");
+    let shows = bob.run("SELECT n FROM token FOR KEY SHARE SKIP LOCKED").is_empty();
+    expect_open("rows-without-a-key-wait-needlessly", shows);
+}
+
+#[test]
+fn a_value_of_a_deferred_constraint_is_waited_for_at_once() {
+    let insert = "INSERT INTO seat VALUES (1)";
+    let table = "CREATE TABLE seat (n int UNIQUE DEFERRABLE INITIALLY DEFERRED)";
+    expect_open("unique-values-wait-needlessly", waits(table, insert, &format!("BEGIN; {insert}")));
+}
+
+#[test]
+fn a_new_value_under_an_unknown_comparison_waits_for_any_delete() {
+    let table = "CREATE TABLE phrase (words tsvector PRIMARY KEY); INSERT INTO phrase VALUES ('a')";
+    let shows = waits(table, "DELETE FROM phrase", "INSERT INTO phrase VALUES ('b')");
+    expect_open("unique-values-wait-needlessly", shows);
 }

@@ -1,6 +1,6 @@
 //! Statements that once got another answer than PostgreSQL's, or waited where it does not.
 
-use interlock_tests::{Group, Session, eventually, wait_until};
+use interlock_tests::{Group, Session, block_on, eventually, wait_until};
 
 use super::row_locks::blocked;
 
@@ -131,6 +131,26 @@ fn rows_are_locked_one_by_one_although_the_comparison_of_their_key_is_unknown() 
 }
 
 #[test]
+fn writers_that_update_and_then_insert_under_an_unknown_comparison_do_not_deadlock() {
+    let (group, ann, bob) = start(
+        "on",
+        "CREATE TABLE phrase (words tsvector PRIMARY KEY, n int DEFAULT 0);
+         INSERT INTO phrase VALUES ('a'), ('b'), ('c')",
+    );
+    let cyd = group.synchronized(3);
+    for (session, words) in [(&ann, "a"), (&bob, "b"), (&cyd, "c")] {
+        session.run(&format!("BEGIN; UPDATE phrase SET n = 1 WHERE words = '{words}'"));
+    }
+    ann.run("SET LOCAL lock_timeout = '20s'; INSERT INTO phrase VALUES ('d')");
+    let waiting = [(&bob, "INSERT INTO phrase VALUES ('e'); COMMIT"), (&cyd, "COMMIT")]
+        .map(|(session, sql)| blocked(&group, session, sql));
+    ann.run("COMMIT");
+    assert_eq!(waiting.map(|it| it.wait().err()), [None, None]);
+    assert_eq!(ann.run("SELECT count(*) || ' ' || sum(n) FROM phrase"), ["5 3"]);
+    group.assert_identical();
+}
+
+#[test]
 fn a_waiter_for_a_row_without_a_primary_key_is_not_in_its_holders_way() {
     let (group, ann, bob) = start("on", "CREATE TABLE hold (seat int UNIQUE, minutes int)");
     for first in ["UPDATE hold SET minutes = 10", "SELECT FROM hold FOR KEY SHARE"] {
@@ -141,6 +161,53 @@ fn a_waiter_for_a_row_without_a_primary_key_is_not_in_its_holders_way() {
         assert_eq!(waiting.wait(), Ok(Vec::new()), "{first}");
     }
     group.assert_identical();
+}
+
+#[test]
+fn a_duplicate_waits_for_the_writer_of_its_row_and_is_not_in_its_way() {
+    let (group, ann, bob) =
+        start("on", "CREATE TABLE hold (id int PRIMARY KEY, seat int UNIQUE, minutes int)");
+    let (beside, observer) = (group.synchronized(1), group.superuser(1));
+    let waits = "SELECT (SELECT count(*) FROM pg_locks WHERE NOT granted)
+                      + (SELECT count(*) FROM interlock.locks WHERE NOT granted)";
+    for other in [&beside, &bob] {
+        ann.run("DELETE FROM hold; INSERT INTO hold VALUES (1, 7, 5)");
+        ann.run("BEGIN; UPDATE hold SET minutes = 0");
+        let waiting = other.send("INSERT INTO hold VALUES (2, 7, 5)");
+        wait_until("the duplicate waits", || waiting.is_answered() || observer.number(waits) > 0);
+        ann.run("DELETE FROM hold; COMMIT");
+        waiting.wait().unwrap();
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn key_share_that_has_waited_sees_what_the_holder_wrote() {
+    let (group, ann, bob) = start(
+        "on",
+        "CREATE TABLE train (id int PRIMARY KEY, platform int);
+         INSERT INTO train VALUES (1, 1), (2, 1), (3, 1)",
+    );
+    ann.run("BEGIN; SELECT FROM train FOR UPDATE; UPDATE train SET platform = id * 10");
+    let query = "SELECT platform FROM train WHERE platform < 30 ORDER BY id FOR KEY SHARE";
+    let waiting = blocked(&group, &bob, query);
+    ann.run("COMMIT");
+    assert_eq!(waiting.wait().unwrap(), ["10", "20"]);
+}
+
+#[test]
+fn a_transaction_does_not_skip_a_row_that_it_has_written_itself() {
+    let (_group, ann, bob) = start(
+        "off",
+        "CREATE TABLE seat (id int PRIMARY KEY, buyer int); INSERT INTO seat VALUES (1)",
+    );
+    ann.run("BEGIN; SELECT FROM seat FOR UPDATE");
+    bob.run("BEGIN; UPDATE seat SET buyer = 2");
+    for policy in ["SKIP LOCKED", "NOWAIT"] {
+        assert_eq!(bob.run(&format!("SELECT buyer FROM seat FOR UPDATE {policy}")), ["2"]);
+    }
+    bob.run("COMMIT");
+    assert_eq!(ann.try_run("UPDATE seat SET buyer = 1; COMMIT").unwrap_err().code, "40001");
 }
 
 #[test]
@@ -236,6 +303,35 @@ fn nextval_waits_for_an_open_change_of_its_sequence() {
         ann.run(end);
         assert_eq!(waiting.wait().unwrap(), [value]);
     }
+}
+
+#[test]
+fn a_statement_that_has_acted_through_dblink_is_not_run_again() {
+    let (group, ann, _) = start(
+        "off",
+        "CREATE TABLE seat (id int PRIMARY KEY, sold int); INSERT INTO seat VALUES (1, 0);
+         CREATE TABLE payment (amount int)",
+    );
+    let bob = group.superuser(2);
+    bob.run("CREATE EXTENSION dblink");
+    ann.run("SELECT pg_advisory_lock(1)");
+    let pay = format!("dblink_exec('{}', 'INSERT INTO public.payment VALUES (5)')", group.url(3));
+    let sale = format!(
+        "SELECT {pay} FROM seat; UPDATE seat SET sold = sold + 1; SELECT pg_advisory_xact_lock(1)"
+    );
+    let waiting = blocked(&group, &bob, &sale);
+    ann.run("UPDATE seat SET sold = sold + 1");
+    ann.run("SELECT pg_advisory_unlock(1)");
+    let answer = waiting.wait().map_err(|error| error.code);
+    assert_eq!(ann.number("SELECT count(*) FROM payment"), 1);
+    assert_eq!(answer, Err("40001".to_owned()));
+
+    // A rider would be run again by itself, so it is stopped before it acts.
+    bob.run("BEGIN");
+    let no_sequences = [0u8; 3].as_slice();
+    block_on(bob.client().execute("SELECT interlock.board($1)", &[&no_sequences])).unwrap();
+    assert!(bob.try_run(&format!("SELECT {pay}")).unwrap_err().message.contains("in a convoy"));
+    assert_eq!(ann.number("SELECT count(*) FROM payment"), 1);
 }
 
 /// Its key's lock falls with its member's registration, though nobody else wants that key.

@@ -12,6 +12,8 @@ use interlock_changes::net::Place;
 use interlock_writeset::{Claim, Key};
 use pgrx::pg_sys::LockTupleMode;
 
+pub use self::comparison::code_of;
+use crate::isolation;
 use crate::locks::twins;
 use crate::table::{OpenIndexes, Table, Tuple};
 use crate::values::Purpose;
@@ -134,7 +136,21 @@ impl Claimant<'_> {
                 self.claim_value(at, new, Origin::New);
             } else if row_index != Some(at) {
                 // A kept primary key is the row key, which the update has claimed already.
-                self.claim_value(at, new, Origin::Kept);
+                self.claim_kept_value(at, new);
+            }
+        }
+    }
+
+    /// Where other values may have the same key, the claim and its lock wait until the end of the cut.
+    /// Two writers that shared that lock any earlier would deadlock if both went on to insert.
+    fn claim_kept_value(&mut self, at: usize, version: &Tuple) {
+        let (index, before) = (&self.table.indexes[at], self.claims.len());
+        self.claim_value(at, version, Origin::Kept);
+        if index.is_unique && !index.has_exact_keys() && isolation::is_locking() {
+            if !self.is_at_cut {
+                self.claims.truncate(before);
+            } else if twins::has_room() {
+                self.claims.drain(before..).for_each(twins::defer);
             }
         }
     }

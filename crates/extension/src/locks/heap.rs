@@ -295,7 +295,14 @@ unsafe extern "C-unwind" fn tuple_lock(
             let wait =
                 if blocks && attempt.outcome != Outcome::Unasked { LockWaitSkip } else { wait };
             let result = match guarded(|| catch_up(relation, row, operation)) {
-                Row::AsSeen => lock(row, wait, flags),
+                Row::AsSeen => match guarded(|| replacement(relation, row, strength, flags)) {
+                    None => lock(row, wait, flags),
+                    Some(newest) => {
+                        let result = lock(newest, wait, flags);
+                        (*failure).traversed = true;
+                        result
+                    }
+                },
                 Row::Newest => match lock(row, wait, flags | FIND_LAST_VERSION) {
                     TM_Result::TM_Deleted => {
                         guarded(|| attempt.end(TM_Result::TM_Deleted));
@@ -382,6 +389,22 @@ unsafe fn lock_twin(
 }
 
 const FIND_LAST_VERSION: u8 = pg_sys::TUPLE_LOCK_FLAG_FIND_LAST_VERSION as u8;
+
+/// The version that `FOR KEY SHARE` locks in place of the one at `tid`, if it has waited for `FOR UPDATE`.
+/// An applier's update does not show that lock, so the heap would be content with the old version.
+///
+/// # Safety
+/// `relation` is open, and the snapshot sees the version at `tid`.
+unsafe fn replacement(
+    relation: Relation,
+    tid: ItemPointerData,
+    strength: Strength,
+    flags: u8,
+) -> Option<ItemPointerData> {
+    let follows = strength == Strength::KeyShare && flags & FIND_LAST_VERSION != 0;
+    // SAFETY: as the caller promises.
+    (follows && held::has_awaited_key()).then(|| unsafe { rows::successor(relation, tid) })?
+}
 
 /// Which version of a row is to be locked.
 enum Row {

@@ -25,6 +25,9 @@ static CHECKED: Local<usize> = Local::new(0);
 /// The latest of the transaction's grants' [`Grant::released`].
 static LAST_RELEASE: Local<Position> = Local::new(Position(0));
 
+/// The start of the client's statement that last had to wait for `FOR KEY SHARE`.
+static KEY_AWAITED_IN: Local<pg_sys::TimestampTz> = Local::new(0);
+
 /// A moment in the transaction, to which its locks can be released.
 #[derive(Clone, Copy)]
 pub struct Mark {
@@ -49,6 +52,12 @@ pub fn count() -> usize {
 /// A position after which no commit conflicts with a lock that this backend has been granted.
 pub fn last_conflict() -> Position {
     LAST_CONFLICT.get()
+}
+
+/// Whether the client's statement has had to wait for `FOR KEY SHARE`.
+pub fn has_awaited_key() -> bool {
+    // SAFETY: it only reads a global.
+    KEY_AWAITED_IN.get() == unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
 }
 
 /// Raises `40001` if the snapshot misses what the last holder of a row did through other
@@ -128,6 +137,10 @@ pub fn acquire_first_free(locks: &[Lock]) -> Option<Option<usize>> {
 pub fn add(locks: &[Lock], grant: &Grant) {
     // SAFETY: a transaction is running.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    if grant.has_waited && locks.iter().any(|it| it.mode == LockMode::KeyShare) {
+        // SAFETY: it only reads a global.
+        KEY_AWAITED_IN.set(unsafe { pg_sys::GetCurrentStatementStartTimestamp() });
+    }
     LAST_CONFLICT.with(|last| *last = grant.last_conflict.max(*last));
     LAST_RELEASE.with(|last| *last = grant.released.max(*last));
     HELD.with(|held| {

@@ -83,6 +83,8 @@ struct Needs {
     strength: Option<Strength>,
     /// Other rows may equal this one.
     is_twin: bool,
+    /// The transaction has written the row's newest version.
+    is_own: bool,
     /// The transaction had the row locked before, perhaps less strongly.
     was_held: bool,
     claims: Vec<Claim>,
@@ -255,7 +257,7 @@ fn lock_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut V
     locks.extend(values.map(|lock| if is_exact { as_unique(lock) } else { lock }));
 }
 
-/// Likewise for a value that is in the table already. If other values of a unique index may have its
+/// Likewise for a value that is being deleted. If other values of a unique index may have its
 /// key, it is enough to keep new ones out.
 fn lock_old_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut Values) {
     let index = &claimant.table.indexes[at];
@@ -310,6 +312,8 @@ impl Needs {
             }
             match asked {
                 Outcome::Unasked => return outcome,
+                // It wrote the row without a lock, and would overlook its own work. The claims decide.
+                Outcome::Refused if self.is_own && !isolation::is_locking() => return outcome,
                 Outcome::Refused => return Outcome::Refused,
                 Outcome::Granted => outcome = Outcome::Granted,
             }
@@ -344,7 +348,7 @@ impl Needs {
         self.locks.clear();
         self.claims.clear();
         self.values.clear();
-        (self.row_lock, self.strength, self.is_twin) = (None, None, false);
+        (self.row_lock, self.strength, self.is_twin, self.is_own) = (None, None, false, false);
         let memory = Scratch::new();
         // SAFETY: as the caller promises. The slots hold rows of this table.
         unsafe {
@@ -424,7 +428,7 @@ impl Needs {
         let mut claimant =
             Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
         let row = claimant.lock(old, place_of(newest), strength);
-        self.is_twin = table.may_have_twins(old);
+        (self.is_twin, self.is_own) = (table.may_have_twins(old), version.is_own());
         let intent = match operation {
             // Only a partial index or an exclusion constraint can find a duplicate in such a row.
             _ if self.is_twin => Intent::Hold,
@@ -434,7 +438,7 @@ impl Needs {
         // Whoever wrote a version has kept out all but `FOR KEY SHARE` already.
         let is_covered = self.is_twin || isolation::is_locking() && strength < Strength::Update;
         let lock = Lock { key: row.key, mode: intent.mode(strength) };
-        self.row_lock = Some(lock).filter(|_| !(is_covered && version.is_own()));
+        self.row_lock = Some(lock).filter(|_| !(is_covered && self.is_own));
         self.strength = Some(strength);
 
         // Whoever wants a value that is going away waits to see whether it does.
@@ -446,9 +450,12 @@ impl Needs {
                     if !index.is_unique || index.reads_any(changed) {
                         lock_value(&mut claimant, at, old, values);
                         lock_value(&mut claimant, at, new, values);
-                    } else if !index.has_exact_keys() {
-                        // So may these, and the kept value shares its key.
-                        lock_old_value(&mut claimant, at, old, values);
+                    } else if index.has_exact_keys()
+                        && index.is_immediate
+                        && table.row_index() != Some(at)
+                    {
+                        // A duplicate would take this lock and then wait for us in the heap.
+                        lock_value(&mut claimant, at, old, values);
                     }
                 }
             }
@@ -472,6 +479,21 @@ pub unsafe fn is_outdated(relation: Relation, tid: ItemPointerData) -> bool {
     let is_outdated = version.is_outdated();
     version.release();
     is_outdated
+}
+
+/// The version that another transaction has committed last in place of the one at `tid`, if any.
+///
+/// # Safety
+/// As for [`is_outdated`].
+pub unsafe fn successor(relation: Relation, tid: ItemPointerData) -> Option<ItemPointerData> {
+    // SAFETY: as the caller promises, and that snapshot keeps newer versions.
+    unsafe {
+        let newest = newest_version(relation, tid);
+        let version = Version::pin(relation, place_of(newest));
+        let is_own = version.is_own();
+        version.release();
+        (place_of(newest) != place_of(tid) && !is_own).then_some(newest)
+    }
 }
 
 /// The last committed version of the row at `tid`, or this transaction's own.

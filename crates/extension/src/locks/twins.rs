@@ -87,6 +87,11 @@ pub(super) fn end() {
     TWINS.set(None);
 }
 
+/// Whether claims other than those on sets may still be put off.
+pub fn has_room() -> bool {
+    with(|it| it.deferred.len() < NUMBERED_MAX)
+}
+
 /// Puts a claim on a set off until [`claim_sets`]. [`end_table`] must follow.
 pub fn defer(claim: Claim) {
     with(|it| it.deferred.push(claim));

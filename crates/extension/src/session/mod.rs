@@ -8,6 +8,7 @@ mod advisory;
 pub mod compiled;
 mod consistency;
 mod deallocate;
+pub mod effects;
 mod functions;
 mod identity;
 mod kept;
@@ -277,6 +278,7 @@ pub fn on_role_access(access: pg_sys::ObjectAccessType::Type, role: pg_sys::Oid)
 /// A client's statement is about to call this function, perhaps many times.
 pub fn before_function(function: pg_sys::Oid) {
     timeout::before_function(function);
+    effects::before_call(function);
     placeholders::before_use();
     plans::before_function(function);
     match function.to_u32() {

@@ -109,17 +109,21 @@ fn is_users_sql(function: Oid) -> bool {
 }
 
 /// Examines a query that is about to be planned, and says whether its plan is to be marked. Only a
-/// function's queries matter, and an immutable one uses no table.
+/// function's queries matter. An immutable one should use no table, but may look an OID up.
 ///
 /// # Safety
 /// These are the planner's arguments.
 pub unsafe fn examine(query: *mut pg_sys::Query, source: *const c_char) -> bool {
     // SAFETY: as the caller promises.
     unsafe {
-        if source == pg_sys::debug_query_string || !is_client() || walk(uses_table, query.cast()) {
+        if source == pg_sys::debug_query_string || !is_client() {
             return false;
         }
-        let exposes = exposes_oids(query.cast());
+        let looks_up = walk(uses_catalog, query.cast()) && walk(returns_oid, query.cast());
+        if !looks_up && walk(uses_table, query.cast()) {
+            return false;
+        }
+        let exposes = looks_up || exposes_oids(query.cast());
         IS_EXPOSED.with(|it| *it |= exposes && IS_WATCHING.get());
         let is_marked = exposes || walk(calls_users_sql, query.cast());
         HAS_UNCHECKED_PLANS.with(|it| *it |= exposes || is_marked && !IS_WATCHING.get());
@@ -137,6 +141,41 @@ pub unsafe fn mark(plan: *mut pg_sys::PlannedStmt) {
         let type_ = NodeTag::T_PlanInvalItem;
         item.write(pg_sys::PlanInvalItem { type_, cacheId: MARK.0 as _, hashValue: MARK.1 });
         (*plan).invalItems = pg_sys::lappend((*plan).invalItems, item.cast());
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn uses_catalog(node: *mut Node, context: *mut c_void) -> bool {
+    // SAFETY: `node` is part of an analyzed query, and its tag says what it is.
+    unsafe {
+        match node.as_ref().map(|it| it.type_) {
+            None => false,
+            Some(NodeTag::T_RangeTblEntry) => {
+                let entry = &*node.cast::<pg_sys::RangeTblEntry>();
+                entry.rtekind == pg_sys::RTEKind::RTE_RELATION && is_founding(entry.relid)
+            }
+            Some(NodeTag::T_Query) => {
+                let flags = pg_sys::QTW_EXAMINE_RTES_BEFORE as _;
+                pg_sys::query_tree_walker(node.cast(), Some(uses_catalog), context, flags)
+            }
+            Some(_) => pg_sys::expression_tree_walker(node, Some(uses_catalog), context),
+        }
+    }
+}
+
+/// Whether a result is, or is computed from, a column of type `oid`. Conditions do not count.
+#[pg_guard]
+unsafe extern "C-unwind" fn returns_oid(node: *mut Node, context: *mut c_void) -> bool {
+    // SAFETY: `node` is part of an analyzed query, and its tag says what it is.
+    unsafe {
+        match node.as_ref().map(|it| it.type_) {
+            None => false,
+            Some(NodeTag::T_Var) => (*node.cast::<pg_sys::Var>()).vartype == pg_sys::OIDOID,
+            Some(NodeTag::T_Query) => {
+                walk(returns_oid, (*node.cast::<pg_sys::Query>()).targetList.cast())
+            }
+            Some(_) => pg_sys::expression_tree_walker(node, Some(returns_oid), context),
+        }
     }
 }
 

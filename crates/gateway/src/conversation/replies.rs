@@ -203,6 +203,7 @@ impl Conversation {
                 self.running().index_logged = true;
                 self.show();
             }
+            Report::Unrepeatable => self.show(),
             Report::Synchronized => self.running().is_synchronized = true,
             Report::Pinning(is_pinning) => self.running().is_pinning = is_pinning,
             Report::Terminating(token) => self.termination_token = Some(token),

@@ -1,0 +1,17 @@
+# `SKIP LOCKED` skipped a row that its own transaction had written
+
+**State:** mended
+
+**Scripts:** none. [Random schedules](../random-schedules.md) found it.
+
+**How it showed.** With locking off, a transaction updated a seat, asked for it with `SKIP LOCKED`, got nothing, and committed. `NOWAIT` failed.
+
+**Cause.** Writers take no lock, so a client of another member could hold the row's.
+
+**Fix.** A refused lock is done without if the newest version is the transaction's own. The claims let only one of the two commit, as before.
+
+**Test.** `transactions::as_postgresql::a_transaction_does_not_skip_a_row_that_it_has_written_itself`.
+
+**Cost.** None.
+
+**What remains.** A row that it has only referred to by a foreign key is still skipped while another member's client holds it.

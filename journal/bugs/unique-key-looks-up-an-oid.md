@@ -1,0 +1,17 @@
+# A unique index admitted a value once through each member
+
+**State:** mended
+
+**Scripts:** none. It was a documented difference.
+
+**How it showed.** Its function was declared `IMMUTABLE`, and looked a name up in `pg_class`. Three inserts of one name committed.
+
+**Cause.** The key was an OID, and those differ between members. Queries that use a table were not examined for that.
+
+**Fix.** A query that uses a catalog and returns a column of type `oid` counts as exposing one. So the rows are refused with `0A000`, and any other index is computed by each member. Such a function is not immutable, and PostgreSQL's users rarely index one.
+
+**Test.** `ddl::user_code::a_unique_key_may_not_be_an_oid_that_a_function_looks_up`.
+
+**Cost.** That refusal.
+
+**What remains.** A function that is falsely declared `IMMUTABLE` can still read something else that differs between members, or hide an OID in a subquery's text.

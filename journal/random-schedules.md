@@ -1,0 +1,26 @@
+# Random schedules
+
+Somebody who wrote none of the fixes for READ COMMITTED compared a group of three with plain PostgreSQL, by `scripts/compare-schedules`.
+
+Three clients each run a transaction of up to three random statements on four rows, in a random order: locks in all modes, `NOWAIT` and `SKIP LOCKED`, joins, updates of keys, deletes, upserts, `MERGE`,
+foreign keys and savepoints. There are eleven kinds of table. The clients are on three members, on two or on one. Each answer and each wait is compared. If any differs, PostgreSQL is searched for a schedule
+in which the same transactions commit with the same answers, and leave the same rows. There are no faults, and no race within a statement.
+
+| | Locking | Schedules | The same, step by step | Another schedule explains it | Judged by hand |
+|---|---|--:|--:|--:|--:|
+| Before the fixes below | On | 1,638 | 1,545 | 87 | 6 |
+| | Off | 2,959 | 1,464 | 1,485 | 10 |
+| After them, with new seeds | On | 1,639 | 1,566 | 72 | 1 |
+| | Off | 2,616 | 1,129 | 1,481 | 6 |
+
+Nothing hung, and no internal error was raised.
+
+**Mended:** [a transaction skipped its own row](bugs/skip-locked-skips-its-own-row.md), [`FOR KEY SHARE` returned old values](bugs/key-share-returns-the-old-row.md), and
+[a duplicate deadlocked with its row's writer](bugs/duplicate-deadlocks-with-the-writer.md).
+
+**Open:** [rows without a key](bugs/rows-without-a-key-wait-needlessly.md), which is the last case with locking on, and [waits for unique values](bugs/unique-values-wait-needlessly.md).
+
+With locking on, the other differences were the victim of a deadlock, the order of two waiters, and a `40001` that the gateway had retried.
+
+With locking off, writers do not wait, so most schedules differ. In the last six cases nothing wrong was written. In five, `SKIP LOCKED` skipped a row that another transaction did hold,
+which then lost or rolled back; on PostgreSQL one of the two would have waited at an earlier statement. In one, an `UPDATE` did not wait, and was rolled back to a savepoint.
