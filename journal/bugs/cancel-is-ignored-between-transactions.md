@@ -11,3 +11,5 @@
 **Test.** `a_procedure_that_waits_for_the_group_between_its_transactions_can_be_canceled`.
 
 **Cost.** None.
+
+**Independent attack.** The fix was read, and its script run again. No variant was tried.

@@ -22,6 +22,6 @@ It now asserts that the next statement and the `COMMIT` fail.
 **Cost.** None in speed. In a lost transaction a savepoint's or a cursor's name is not checked. `make test` needs PHP, DBD::Pg and ODBC.
 
 **Independent attack.** Fifteen clients sent random transactions with savepoints, `DEALLOCATE`, `CLOSE` and empty queries, as strings and as pipelines with and without Flush, through a partition, a restart,
-a freeze and schema changes. No housekeeping failed, and what was stored agreed with every answer. A Close message in a lost transaction left a pinned backend's `PREPARE` or held cursor
+a freeze and schema changes, with locking off and on. Forty did so on three backends, with random cancels. No housekeeping failed, and what was stored agreed with every answer. A Close message in a lost transaction left a pinned backend's `PREPARE` or held cursor
 in place, which is mended (`what_a_lost_transaction_closes_on_a_pinned_backend_is_gone`). Of several portals with housekeeping only the last is known, but the `COMMIT` fails all the same.
 The old form of the changed test did assert the bug, and the new one is stricter. On an empty system, `scripts/install-packages` resolves to all that `clients/losers.rs` needs (checked with `apt-get --simulate`).

@@ -11,3 +11,5 @@
 **Test.** `what_an_idle_client_keeps_is_counted_or_freed`.
 
 **Cost.** A client with very long settings can now get `53200`.
+
+**Independent attack.** The fix was read, and its script run again. No variant was tried.

@@ -17,4 +17,4 @@ A Flush that the client sends by itself still gets the tag. A deferred constrain
 **Cost.** None.
 
 **Independent attack.** The random transactions of [driver-confirms-a-lost-sale.md](driver-confirms-a-lost-sale.md), with the Sync sent at once or late, never got their last tag before an error unless they had flushed it.
-COPY and notices were only read, not run. The changed test is as strict as the old one, which asserted the bug.
+Nor did they with 70 kB of notices from a deferred trigger, nor did a `COPY` that lost. The changed test is as strict as the old one, which asserted the bug.
