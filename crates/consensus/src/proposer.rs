@@ -16,6 +16,14 @@ const PACKED_BYTES_MAX: usize = 256 << 10;
 /// A proposal is given time to travel at this slow rate before it is taken for lost.
 pub const TRAVEL_BYTES_PER_MILLISECOND: usize = 10_000;
 
+/// That time grows fourfold whenever it proves too short, up to this, since each copy of a large
+/// proposal makes a narrow link later still.
+const TRAVEL_STRETCHED_MAX: Duration = Duration::from_secs(30);
+const STRETCHES_MAX: u32 = 6;
+
+/// It is short again after this long without a copy.
+const STRETCH_MEMORY: Duration = Duration::from_secs(60);
+
 /// The caller bounds what is in flight, and with it both queues.
 pub struct Proposer {
     member: MemberId,
@@ -31,6 +39,8 @@ pub struct Proposer {
     sent: usize,
     /// When the first proposal on its way became the first.
     awaited_since: Duration,
+    /// How often the time to travel has grown, and until when that counts.
+    stretches: (u32, Duration),
 }
 
 impl Proposer {
@@ -46,6 +56,7 @@ impl Proposer {
             logged: VecDeque::new(),
             sent: 0,
             awaited_since: Duration::ZERO,
+            stretches: (0, Duration::ZERO),
         }
     }
 
@@ -102,10 +113,19 @@ impl Proposer {
     }
 
     pub fn is_overdue(&self, now: Duration, patience: Duration) -> bool {
-        let travel = |entry: &Entry| (entry.body.len() / TRAVEL_BYTES_PER_MILLISECOND) as u64;
-        self.has_travelling()
-            && now - self.awaited_since
-                > patience + Duration::from_millis(travel(&self.packed[self.logged.len()]))
+        let Some((_, bytes)) = self.first_unlogged() else { return false };
+        let travel = Duration::from_millis((bytes / TRAVEL_BYTES_PER_MILLISECOND) as u64);
+        let stretched = (travel * 4_u32.pow(self.stretches(now))).min(TRAVEL_STRETCHED_MAX);
+        self.has_travelling() && now - self.awaited_since > patience + travel.max(stretched)
+    }
+
+    /// Gives large proposals more time from now on.
+    pub fn stretch(&mut self, now: Duration) {
+        self.stretches = ((self.stretches(now) + 1).min(STRETCHES_MAX), now + STRETCH_MEMORY);
+    }
+
+    fn stretches(&self, now: Duration) -> u32 {
+        if now < self.stretches.1 { self.stretches.0 } else { 0 }
     }
 
     /// The log no longer holds what it held from `index` on.

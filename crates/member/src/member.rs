@@ -196,6 +196,10 @@ impl Member {
         let group = group.unwrap_or_default();
         let replication = parts.replicator.as_ref().map(Replicator::stats);
         let expiries = *self.expiries.lock();
+        let cuts = (replication.iter().flat_map(|it| &it.cut_off_from))
+            .map(|id| format!("its link to member {id} is down, though others reach that member"));
+        let warnings: Vec<_> =
+            expiries.warning(SystemTime::now()).into_iter().chain(cuts).collect();
         Status {
             id: self.config.id,
             group: self.config.group.clone(),
@@ -206,7 +210,7 @@ impl Member {
             reason: parts.reason(&group),
             stall: parts.stall.clone(),
             stalls: parts.stalls,
-            warning: expiries.warning(SystemTime::now()),
+            warning: (!warnings.is_empty()).then(|| warnings.join("; ")),
             leader: group.leader == Some(self.config.id),
             leader_id: group.leader,
             term: group.term,

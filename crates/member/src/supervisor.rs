@@ -248,9 +248,12 @@ impl Supervisor {
             member.serve();
             Ok::<_, Error>(replicator.failed().await)
         };
-        let silent = |silent| match silent {
-            true => member.enter(State::Stopped, "PostgreSQL is not answering"),
-            false => member.serve(),
+        let silent = |silent| {
+            member.replicator().iter().for_each(|it| it.set_unresponsive(silent));
+            match silent {
+                true => member.enter(State::Stopped, "PostgreSQL is not answering"),
+                false => member.serve(),
+            }
         };
         Err(tokio::select! {
             cause = server.ended() => postgres_trouble("PostgreSQL crashed", cause),

@@ -8,7 +8,7 @@
 //! last commits, so nothing that was known about the previous life is carried over.
 //!
 //! The decisions are in `ledger`, `jobs::{board, coordinator, throttle}`,
-//! `apply::schedule` and `flow::{monitor, pace, reach, fences}`, which do no I/O. `README.md` has the argument.
+//! `apply::schedule` and `flow::{monitor, pace, reach, cuts, fences}`, which do no I/O. `README.md` has the argument.
 
 #![forbid(unsafe_code)]
 
@@ -283,6 +283,11 @@ impl Replicator {
     /// Caps the transactions applied each second. Zero lifts the cap.
     pub fn set_apply_rate(&self, per_second: u64) {
         self.shared.apply_rate.store(per_second, Relaxed);
+    }
+
+    /// Says whether PostgreSQL has stopped answering, so that nobody waits for this member's locks.
+    pub fn set_unresponsive(&self, is_unresponsive: bool) {
+        self.shared.is_unresponsive.store(is_unresponsive, Relaxed);
     }
 
     pub fn stats(&self) -> Stats {

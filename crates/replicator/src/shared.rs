@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use crate::apply::EarlyWorkers;
 use crate::command::{Command, Reply, Ticket};
-use crate::flow::{GOSSIP_CHANNEL, Monitor};
+use crate::flow::{Cuts, GOSSIP_CHANNEL, Monitor};
 use crate::history::Archive;
 use crate::jobs::{Coordinator, GroupView, Job, Pacing};
 use crate::ledger::Ledger;
@@ -90,6 +90,8 @@ pub struct Shared {
     pub tally: Mutex<Tally>,
     pub slow_appliers: Mutex<SlowAppliers>,
     pub apply_rate: AtomicU64,
+    pub is_unresponsive: AtomicBool,
+    pub cuts: Mutex<Cuts>,
     /// Copies of what the hot path asks, which take no lock to read.
     standing: AtomicU8,
     pub has_leader: AtomicBool,
@@ -112,6 +114,7 @@ impl Shared {
     ) -> Self {
         Self {
             monitor: Mutex::new(Monitor::new(config.staleness_max)),
+            cuts: Mutex::new(Cuts::new(config.member)),
             gossip: Mutex::new(peer.listen(GOSSIP_CHANNEL)),
             config,
             peer,
@@ -134,6 +137,7 @@ impl Shared {
             tally: Mutex::default(),
             slow_appliers: Mutex::default(),
             apply_rate: AtomicU64::new(0),
+            is_unresponsive: AtomicBool::new(false),
             standing: AtomicU8::new(Standing::Recovering as u8),
             has_leader: AtomicBool::new(false),
             fresh_until_micros: AtomicU64::new(0),

@@ -31,6 +31,9 @@ pub struct Stats {
     pub stuck: Option<StuckCommit>,
     pub tally: Tally,
     pub others: Vec<MemberProgress>,
+    /// The members that others are in touch with, and this one has long not been.
+    #[serde(default)]
+    pub cut_off_from: Vec<MemberId>,
 }
 
 /// The whole group's log as this replicator has read it, since it started.
@@ -125,6 +128,7 @@ impl Stats {
             let monitor = shared.monitor.lock();
             (monitor.others(now), monitor.staleness(now))
         };
+        let cut_off_from = shared.cuts.lock().lasting();
         let fence_holders: Vec<_> = shared.fences.borrow().iter().map(|it| it.1).collect();
         Self {
             standing: shared.standing(),
@@ -140,6 +144,7 @@ impl Stats {
             stuck: shared.voiding.stuck_commit(),
             tally: *shared.tally.lock(),
             others,
+            cut_off_from,
         }
     }
 }

@@ -237,3 +237,36 @@ fn a_member_whose_postgresql_hangs_loses_a_lock_that_others_want() {
     drop((holder, appliers));
     group.assert_identical();
 }
+
+#[test]
+fn a_member_whose_postmaster_hangs_loses_its_locks_without_a_restart() {
+    let (group, sick) = start(&[]);
+    let healthy = group.others(&[sick])[0];
+    let ann = group.session(sick);
+    ann.run("BEGIN; SELECT pg_advisory_xact_lock(7); LOCK train; UPDATE train SET sold = 100");
+    let postmaster = Stopped::new([i64::from(group.status(sick).postgres_pid.unwrap())]);
+    insist(&group, healthy, "SELECT pg_advisory_xact_lock(7); UPDATE train SET sold = 1");
+    drop(postmaster);
+    assert!(group.log(sick).contains("now lagging"), "only the restart freed the locks");
+    assert!(ann.try_run("COMMIT").is_err(), "it committed without its locks");
+    group.assert_identical();
+}
+
+#[test]
+fn a_member_that_is_cut_off_from_the_leader_alone_sells_again() {
+    let (group, cut_off) = start(&[]);
+    let leader = group.leader();
+    let bridge = group.others(&[leader, cut_off])[0];
+    group.dev().cut(&[(MemberId(leader), MemberId(cut_off))]).unwrap();
+    wait_until("the member that reaches both leads", || group.status(bridge).leader);
+    for (member, other) in [(leader, cut_off), (cut_off, leader)] {
+        sell_locked_row(&group, member);
+        let link = format!("its link to member {other} is down");
+        wait_until("it warns", || {
+            group.status(member).warning.is_some_and(|it| it.contains(&link))
+        });
+    }
+    group.heal();
+    wait_until("the warning ends", || group.status(leader).warning.is_none());
+    group.assert_identical();
+}

@@ -90,9 +90,13 @@ impl Node {
     pub(super) fn tick_follower(&mut self) {
         // While this log is behind, a proposal may well be in the part that has yet to arrive.
         if self.leading.is_none()
-            && self.last_index() >= self.following.leader_commit.1
+            && self.last_index() >= self.following.leader_commit.1.max(self.progress.leader_last)
             && self.proposer.is_overdue(self.now, self.timing.silence)
         {
+            // The leader hears this member, so the proposal is more likely late than lost.
+            if self.progress.echoed == self.proposer.first_unlogged().map(|it| it.0) {
+                self.proposer.stretch(self.now);
+            }
             self.proposer.resend();
         }
     }

@@ -2,6 +2,7 @@
 //! serve and how fast to answer its writers. Nothing here bears on a verdict.
 
 mod backlog;
+mod cuts;
 mod fences;
 mod monitor;
 mod pace;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+pub use cuts::Cuts;
 use interlock_writeset::{MemberId, codec};
 pub use monitor::{Monitor, Standing};
 
@@ -67,6 +69,7 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
             is_held_up: shared.slow_appliers.lock().is_held_up(shared.now()),
             is_occupied: applied.borrow().index < shared.peer.commit_index(),
             is_obstructed: peer.is_obstructed,
+            is_unresponsive: shared.is_unresponsive.load(Relaxed),
             applied: position,
             voters: peer.voters.len(),
             has_quorum: peer.has_quorum,
@@ -76,6 +79,7 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
         let leads = peer.leader == Some(shared.config.member);
         control.tick(seen, leads);
         control.pulse();
+        control.watch_cuts(leads, &peer.voters);
         control.watch_log(&peer.voters)?;
         control.watch_hold_up()?;
         if leads {
@@ -199,6 +203,22 @@ impl Control {
         }
         if self.quiet.1.take_if(|since| now - *since >= PULSE_AFTER).is_some() {
             shared.announce(Command::Pulse);
+        }
+    }
+
+    /// A member that cannot reach the leader cannot serve, so the lead moves to one that all reach.
+    fn watch_cuts(&mut self, leads: bool, voters: &[MemberId]) {
+        let (shared, now) = (&self.shared, self.shared.now());
+        let (monitor, mut cuts) = (shared.monitor.lock(), shared.cuts.lock());
+        cuts.tick(now, monitor.hearing());
+        let is_fit = |member| voters.contains(&member) && monitor.is_at_ease(member);
+        if leads
+            && self.handed_over_at.is_none_or(|at| now - at > HAND_OVER_PAUSE)
+            && let Some(successor) = cuts.better_leader(is_fit)
+        {
+            tracing::info!("handing over: member {successor} reaches all, and this one does not");
+            self.handed_over_at = Some(now);
+            hand_over(shared, Some(successor));
         }
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 use interlock_writeset::{MemberId, Position};
 use serde::{Deserialize, Serialize};
 
+use super::cuts::Hearing;
 use super::trail::Trail;
 use crate::MemberProgress;
 use crate::jobs::Feedback;
@@ -167,6 +168,8 @@ pub struct Observation {
     pub is_held_up: bool,
     /// Its link to the leader loses what is large.
     pub is_obstructed: bool,
+    /// Its PostgreSQL does not answer, though some backends may still work.
+    pub is_unresponsive: bool,
     pub applied: Position,
     pub voters: usize,
     /// Stays set through an ordinary election.
@@ -363,6 +366,9 @@ impl Monitor {
             _ if self.seen.is_obstructed => {
                 Some((Standing::Lagging, "commits do not pass between it and the leader"))
             }
+            _ if self.seen.is_unresponsive && self.is_wanted() && self.majority_is_at_ease() => {
+                Some((Standing::Lagging, "its PostgreSQL does not answer, and others wait for it"))
+            }
             _ if self.seen.is_held_up && lag > self.staleness_max * HELD_UP_FACTOR => {
                 Some((Standing::Lagging, "a backend that holds up a commit does not exit"))
             }
@@ -380,6 +386,7 @@ impl Monitor {
                 let is_shunned = self.now < self.shunned_until && self.was_far_within(FAR_MEMORY);
                 let keeps_up = caught_up
                     && !is_shunned
+                    && !self.seen.is_unresponsive
                     && (self.strain < STRAIN_LOW || !self.majority_is_at_ease());
                 let since = self.keeping_up_since.unwrap_or(self.now);
                 self.keeping_up_since = keeps_up.then_some(since);
@@ -404,7 +411,7 @@ impl Monitor {
     pub fn is_stalled(&self) -> bool {
         self.standing == Standing::Lagging
             && self.now - self.standing_since >= STALLED_AFTER
-            && (self.seen.is_obstructed || self.is_behind())
+            && (self.seen.is_obstructed || self.seen.is_unresponsive || self.is_behind())
     }
 
     /// Whether it trails the majority by more than the staleness bound.
@@ -454,6 +461,16 @@ impl Monitor {
     /// Whether `member` has spoken to this one since any that is now silent fell so.
     pub fn hears(&self, now: Duration, member: MemberId) -> bool {
         self.others.get(&member).is_some_and(|it| now.saturating_sub(it.0) < SILENCE / 2)
+    }
+
+    /// The members that this one hears, and whom each of them does.
+    pub fn hearing(&self) -> Hearing {
+        let heard = self.others.iter().filter(|(_, it)| self.now.saturating_sub(it.0) < SILENCE);
+        heard.map(|(&id, (_, it))| (id, it.heard.iter().map(|heard| heard.0).collect())).collect()
+    }
+
+    pub fn is_at_ease(&self, member: MemberId) -> bool {
+        self.present().any(|(id, it)| id == member && it.at_ease)
     }
 
     /// What at least half of the members present have applied. Those that a client's backend holds
@@ -510,7 +527,9 @@ impl Monitor {
     }
 
     pub fn gossip(&self) -> Gossip {
-        let at_ease = self.standing == Standing::Online && self.strain < STRAIN_LOW;
+        let at_ease = self.standing == Standing::Online
+            && self.strain < STRAIN_LOW
+            && !self.seen.is_unresponsive;
         let troubled = self.now < self.troubled_until;
         let heard = (self.others.iter())
             .map(|(&member, (at, it))| (member, self.now.saturating_sub(*at), it.condition()));

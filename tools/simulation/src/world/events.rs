@@ -182,6 +182,7 @@ impl World {
         if let Some(is_jammed) = self.narrows.get_mut(&(from, to)).filter(|_| is_bulk) {
             *is_jammed |= bytes.len() > PACKET_BYTES_MAX;
             if *is_jammed {
+                self.tally.add("large messages lost", (bytes.len() > PACKET_BYTES_MAX).into());
                 return;
             }
         }

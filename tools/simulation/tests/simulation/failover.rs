@@ -97,6 +97,30 @@ fn a_follower_that_gets_no_large_packets_says_so() {
     assert_eq!(world.elections(), 1);
 }
 
+/// The leader would log each copy, and send it over the link that is too narrow already.
+#[test]
+fn a_proposal_that_the_leader_has_logged_is_not_sent_again() {
+    let (mut world, all) = group(0, 3, None);
+    let before = world.node(all[0]).last_index();
+    world.lose_large_packets(&all[..1], &all[1..]);
+    world.write(all[1], 2000);
+    world.run_for(1400 * MILLISECOND);
+    assert_eq!(world.node(all[0]).last_index(), before + 1);
+}
+
+#[test]
+fn a_large_proposal_that_is_late_is_sent_again_ever_more_seldom() {
+    let (mut world, all) = group(0, 3, None);
+    world.lose_large_packets(&all[2..], &all[..2]);
+    world.write(all[2], 256 << 10);
+    world.run_for(10 * SECOND);
+    let before = world.tally.get("large messages lost");
+    world.run_for(30 * SECOND);
+    assert!(world.tally.get("large messages lost") - before <= 2);
+    world.heal();
+    assert!(world.run_until(35 * SECOND, |world| world.is_idle(all[2])));
+}
+
 #[test]
 fn a_leader_stays_if_all_disks_are_slow() {
     let (mut world, all) = group(0, 3, None);
