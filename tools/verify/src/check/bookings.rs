@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::ledger::Ledger;
 use super::{Anomaly, Findings};
-use crate::history::{History, Serial, Statement, Step, Tables, Transaction};
-use crate::workloads::bookings::{Action, Booking, IfTaken, alias_column, coach_of};
+use crate::history::{History, Micros, Serial, Statement, Step, Tables, Transaction};
+use crate::workloads::bookings::{Action, Booking, IfTaken, Reference, alias_column, coach_of};
 
 pub fn check(history: &History, tables: &Tables, ledger: &Ledger, findings: &mut Findings) {
     let mut reported = BTreeSet::new();
@@ -105,36 +105,83 @@ fn rows_inserted(step: &Step) -> Option<std::ops::RangeInclusive<usize>> {
     }
 }
 
-/// What committed in this workload that could make a constraint refuse another transaction.
-/// Bookings move and go, so only their coach is known.
+/// Something that a commit did, and that can make a constraint refuse another transaction.
+/// Bookings move, so only their coach is known.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Obstacle {
+    Booking { coach: u32 },
+    Code(u32),
+    RestrictingExtra { coach: u32 },
+    Release { coach: u32 },
+    Recode { coach: u32 },
+}
+
+impl Obstacle {
+    fn left_by(action: Action) -> Vec<Self> {
+        match action {
+            Action::Book { seat, code, .. } => code
+                .map(Self::Code)
+                .into_iter()
+                .chain([Self::Booking { coach: coach_of(seat) }])
+                .collect(),
+            Action::Recode { seat, code } => {
+                vec![Self::Code(code), Self::Recode { coach: coach_of(seat) }]
+            }
+            Action::Release { seat } => vec![Self::Release { coach: coach_of(seat) }],
+            Action::AddExtra { seat, reference: Reference::Restricting } => {
+                vec![Self::RestrictingExtra { coach: coach_of(seat) }]
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
 pub struct Obstacles<'a> {
-    booked_coaches: BTreeSet<u32>,
+    /// When the first transaction began that left each.
+    first_at: BTreeMap<Obstacle, Micros>,
     tables: &'a Tables,
 }
 
 impl<'a> Obstacles<'a> {
     pub fn new(history: &History, tables: &'a Tables, ledger: &Ledger) -> Self {
-        let committed = history.transactions.iter().filter(|t| ledger.committed(t.serial));
-        let coaches = committed.flat_map(Transaction::statements).filter_map(|it| match it {
-            Statement::Booking(Action::Book { seat, .. }) => Some(coach_of(seat)),
-            _ => None,
-        });
-        Self { booked_coaches: coaches.collect(), tables }
+        let mut first_at = BTreeMap::new();
+        for transaction in history.transactions.iter().filter(|t| ledger.committed(t.serial)) {
+            for statement in transaction.statements() {
+                let Statement::Booking(action) = statement else { continue };
+                for obstacle in Obstacle::left_by(action) {
+                    let at = first_at.entry(obstacle).or_insert(transaction.began);
+                    *at = transaction.began.min(*at);
+                }
+            }
+        }
+        Self { first_at, tables }
     }
 
-    /// Whether `action` may rightly have failed with this SQLSTATE.
-    pub fn explain(&self, action: Action, code: &str, is_read_committed: bool) -> bool {
+    /// Whether `action`, a part of `refused`, may rightly have failed with this SQLSTATE.
+    pub fn explain(&self, action: Action, code: &str, refused: &Transaction) -> bool {
+        let met = |obstacle| self.first_at.get(&obstacle).is_some_and(|&at| at <= refused.ended);
         match (code, action) {
             (
                 "23P01",
                 Action::Book { seat, if_taken: IfTaken::Fail, .. } | Action::Move { seat, .. },
-            )
-            | ("23505", Action::Book { seat, if_taken: IfTaken::Fail, code: Some(_), .. })
-            | ("23505", Action::Recode { seat, .. })
-            | ("23503", Action::Release { seat }) => self.booked_coaches.contains(&coach_of(seat)),
+            ) => met(Obstacle::Booking { coach: coach_of(seat) }),
+            (
+                "23505",
+                Action::Book { if_taken: IfTaken::Fail, code: Some(code), .. }
+                | Action::Recode { code, .. },
+            ) => met(Obstacle::Code(code)),
+            ("23503", Action::Release { seat }) => {
+                met(Obstacle::RestrictingExtra { coach: coach_of(seat) })
+            }
             // The check has a newer snapshot than the search for the booking, which may be gone.
             ("23503", Action::AddExtra { seat, .. } | Action::MoveExtras { seat }) => {
-                is_read_committed && self.booked_coaches.contains(&coach_of(seat))
+                let coach = coach_of(seat);
+                let is_by_code =
+                    matches!(action, Action::AddExtra { reference: Reference::ByCode, .. });
+                refused.is_read_committed
+                    && met(Obstacle::Booking { coach })
+                    && (met(Obstacle::Release { coach })
+                        || is_by_code && met(Obstacle::Recode { coach }))
             }
             ("23505", Action::TakeAlias { key, .. }) => {
                 self.tables.aliases.binary_search_by_key(&key, |alias| alias.key).is_ok()

@@ -76,9 +76,7 @@ fn check_refusal(
             tables.seats.binary_search_by_key(&seat, |&(seat, _)| seat).is_ok()
         }
         ("23503", Statement::Board { train }) => !runs(tables, train),
-        (code, Statement::Booking(action)) => {
-            obstacles.explain(action, code, transaction.is_read_committed)
-        }
+        (code, Statement::Booking(action)) => obstacles.explain(action, code, transaction),
         _ => false,
     });
     if !has_cause {

@@ -3,7 +3,9 @@
 use interlock_verify::check::Anomaly::*;
 use interlock_verify::history::Statement::Stamp;
 use interlock_verify::history::*;
-use interlock_verify::workloads::bookings::{Action, Alias, Booking, Extra, IfTaken, Refund};
+use interlock_verify::workloads::bookings::{
+    Action, Alias, Booking, Extra, IfTaken, Reference, Refund,
+};
 use interlock_verify::workloads::locks::Lock;
 use interlock_verify::workloads::mutexes::{Entry, Mutex};
 use interlock_verify::workloads::restore::Restore;
@@ -108,6 +110,29 @@ fn a_booking_is_refused_in_an_empty_coach() {
     let mut story = Story::default();
     story.vanish(book(booking(1, 0, 3, None)), error("23P01"));
     story.shows(&[WrongError]);
+}
+
+#[test]
+fn a_booking_is_refused_for_one_that_was_sold_later() {
+    let (mut story, later) = (Story::default(), booking(2, 0, 3, None));
+    story.vanish(book(booking(1, 0, 3, None)), error("23P01"));
+    story.commit(book(later));
+    story.tampered_shows(stamped(&[2], |tables| tables.bookings = vec![later]), &[WrongError]);
+}
+
+#[test]
+fn a_key_refuses_although_nobody_took_the_code_or_touched_the_reference() {
+    let first = booking(1, 0, 3, Some(1));
+    for (action, code, anomalies) in [
+        (Action::Recode { seat: 1, code: 1 }, "23505", &[][..]),
+        (Action::Recode { seat: 1, code: 2 }, "23505", &[WrongError]),
+        (Action::Release { seat: 0 }, "23503", &[WrongError]),
+        (Action::AddExtra { seat: 0, reference: Reference::Cascading }, "23503", &[WrongError]),
+    ] {
+        let mut story = sold(&[first]);
+        story.vanish([run(Statement::Booking(action))], error(code)).is_read_committed = true;
+        story.tampered_shows(stamped(&[1], |tables| tables.bookings = vec![first]), anomalies);
+    }
 }
 
 #[test]
