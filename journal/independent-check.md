@@ -419,3 +419,24 @@ disks were wiped at once. With locking on, 9 of 24,240 inserts that conflict wit
 on another; locks inside functions; `NOWAIT`, `lock_timeout` and the order of queues; waits for unique values and foreign keys, except by `verify`; that `40001` is
 rare with locking on; that a moved statement had no effect outside its transaction; how evenly clients are spread; that a transfer sends less when it resumes; whether jobs were
 in fact paced, or hints used; any speed.
+
+## A read that "went backward" under slow members
+
+The recorder that checks the list of promises once reported this in its run 8 (slow and hung members, locking off). That record was lost. **We reproduced the report, and it was the recorder's fault, not the server's.**
+
+After 3 s without an answer its client goes on through a new connection, and half of the time leaves the old one open. The check keeps one clock for each *client*, so a late answer on the old connection
+binds the next read on the new one. Promise 4 is about one connection, and promise 7 about what was seen before reconnecting. A client with two connections [must ask for `synchronized`](../docs/applications.md#what-a-read-sees).
+
+With that patience cut to 0.3 s, 100 s of run 8 gave two reports. Both were of this kind:
+
+| The old connection, to member 1 | The new one, to member 2 | The read that was blamed |
+|---|---|---|
+| Asked at 67.192 s, answered at 67.955 | First used at 67.702 | Began at 67.969, and not synchronized |
+| Asked at 61.303 s, answered at 61.880 | First used at 61.752 | Began at 61.888, and not synchronized |
+
+We judged the same record by the promises' own words: a clock for each connection, and every read bound by all that its client had seen when that connection was first used. It passed, and that check still caught
+all 137 doctored histories. We cannot show that the lost record was of this kind too.
+
+**A second fault of the recorder** spoiled an unchanged rerun of run 8, with a "lost commit" and 93 other reports. A builder of indexes that had been given up on took its client's new connection while that was in use. Python raised
+an error, and each later reply on that connection was taken for the next request's: the lost commit was "acknowledged" in 0.1 ms. Every report was about that one connection, or about a table that it had wrongly been told was made.
+A run that says `a client raised RuntimeError('readexactly() …')` is no evidence. The cure is for a builder to keep to its own connection.

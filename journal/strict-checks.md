@@ -11,6 +11,16 @@
 | The fuzzer: `08P01` | All | Only from a binary `COPY`. |
 | The fuzzer: `XX000` | Ten texts, anywhere in any message | The message must start so. A missing object must not be built in, a race on a catalog's row must not strike a statement on rows, and "cannot alter constraint" needs `ALTER CONSTRAINT`. A user's object that is missing for good still passes: a member applies a drop later than the log of statements shows it, so overlap proves nothing. |
 | `schema/races.rs` | By its text, any internal error became `40001` if a schema change had committed meanwhile. In fact [none did](bugs/lost-race-gets-an-internal-error.md). | It works again, but not for one from our own code or a user's `RAISE`. It takes all of PostgreSQL's, since its races have no fixed list of texts, but the fuzzer judges such a `40001` as it would the `XX000`. |
+| `verify`'s refusals by a constraint | Any, if that coach was ever booked, even later | A commit that began before the refusal must have left the obstacle: that very code, a booking in the coach, an extra that restricts, or for the `23503` of READ COMMITTED a refund or a change of code. |
+
+## Checks that were judged, and left
+
+| Check | Verdict |
+|---|---|
+| `verify`'s tests pass `--pause-max=60` | As strict as before, when 60 s was the only limit, and it now covers pauses in the middle of a fault and under a mutex. So no test holds the default of 8 s; tests share their machine. |
+| A job's coordinator | The old test demanded that a job wait for ever for two stragglers of five, which let a minority keep a table closed. The new one is as exact, and no job commits without a majority. |
+| A full lock table | The loop repeats the staging and not the check: each round must fill the table, apply the commit and show it, and no commit may fail to apply. Only the end of the hoarder may take several rounds, since the applier may get by without it. |
+| `verify` allows `40001`, `25006`, `53000` and `57P03` at any time, and `unknown` after 10,000 transactions | **Still tolerant.** A busy machine makes a member lag without any fault, so tying these to faults would fail sound groups. No promise says how long outcomes are kept. |
 
 ## One check that was wrong
 

@@ -12,4 +12,4 @@
 
 **Test.** `a_job_outlasts_a_cut_between_two_followers`.
 
-**Cost.** About ten bytes of gossip for each member. Both stay `online`; the cut shows as `silent_for` in `interlock.members`.
+**Cost.** About ten bytes of gossip for each member. Both stay `online`; the cut shows as `silent_for` in `interlock.members`, and after 5 s as a warning in the status of both.

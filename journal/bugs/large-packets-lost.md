@@ -21,4 +21,5 @@ proposal at under 10 MB a second. A member with such a link is `online` until so
 
 **Rejected.** A timer on the commit index, which slow disks and busy cores would set off. Padded probes, which load a link that is already narrow.
 
-**What remains.** A member that reaches a majority but not the leader is still out of service, since entries are not relayed. It says so, and the others go on.
+**Independent attack.** Links of 1 MB a second under a 5 MB transaction caused no election. They showed [an older bug](copies-choke-a-narrow-link.md), now mended, as is
+[a cut from the leader alone](cut-from-the-leader-alone.md). Single entries of tens of megabytes over such links were not tried.

@@ -11,3 +11,5 @@
 **Tests.** The check, with no excuse, and `regular_heartbeats_shorten_the_wait_for_a_leader_but_not_for_votes`.
 
 **Cost.** None that we know of.
+
+**Independent attack.** By reading only. The simulation's check now has no excuse and the same limit, so it is stricter.

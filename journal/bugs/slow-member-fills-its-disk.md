@@ -14,3 +14,6 @@ It does so only while a majority is online without it, since it counts for no co
 **Tests.** `a_member_that_cannot_keep_up_takes_a_database_instead_of_filling_its_disk`, and that of `flow/backlog.rs`.
 
 **Cost.** The disk needs room for twice the retention, besides what piles up during a transfer. A member that stays slow is given a database again and again.
+
+**Independent attack.** By reading only. The database is given up only while a majority of the other voters is online. The price is real, though: if one of three dies during such a transfer,
+[the majority waits for it](majority-waits-for-a-transfer.md), where the slow member's log would have counted.

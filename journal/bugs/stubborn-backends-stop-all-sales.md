@@ -16,3 +16,5 @@ before, since they are in the log of a majority. If all members are held up for 
 
 **Cost.** In a quiet group such a member refuses logins after 5 s, where it took 10. We first tried 1.5 s, and a function of three seconds then turned clients away (`forced-exit-crashes-postgres.py`).
 A majority that is held up keeps all the log that it has not applied.
+
+**Independent attack.** By reading only. The restored test is stricter: it no longer makes the 190 commits that avoided the rule, and asserts why the member stepped aside.
