@@ -67,7 +67,7 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
             has_waited_for_lock: shared.locks.has_waited.swap(false, Relaxed),
             is_wanted: shared.locks.take_wanted() | control.has_fenced_others(),
             is_held_up: shared.slow_appliers.lock().is_held_up(shared.now()),
-            is_occupied: applied.borrow().index < shared.peer.commit_index(),
+            queued_entries: shared.peer.commit_index().saturating_sub(applied.borrow().index),
             is_obstructed: peer.is_obstructed,
             is_unresponsive: shared.is_unresponsive.load(Relaxed),
             applied: position,

@@ -51,11 +51,12 @@ const HELD_UP_FACTOR: u32 = 5;
 const WANTED_MEMORY: Duration = Duration::from_millis(1500);
 
 /// A member that sets a queue's rate is never far behind, but nearly always a little. It is taken
-/// for that if it has commits to apply for over the first share of about this long, and most members
-/// for under the second.
+/// for that if it has commits to apply for over this share of about this long, and most members
+/// have a quarter as many waiting, on average. A burst counts for no more than `QUEUE_ENTRIES_MAX`.
 const OCCUPANCY_MEMORY: Duration = Duration::from_secs(1);
 const OCCUPANCY_HIGH: f64 = 0.75;
-const OCCUPANCY_LOW: f64 = 0.25;
+const QUEUE_FACTOR: f32 = 4.0;
+const QUEUE_ENTRIES_MAX: u64 = 32;
 
 /// A member that has lagged for this long, and is still too far behind, is stalled. It then loses
 /// its fences, and its locks too if others want them.
@@ -133,7 +134,7 @@ pub struct Gossip {
     applied: Position,
     at_ease: bool,
     troubled: bool,
-    is_mostly_idle: bool,
+    mean_queue: f32,
     is_stalled: bool,
     is_held_up: bool,
     pub for_jobs: Feedback,
@@ -162,8 +163,8 @@ pub struct Observation {
     pub has_waited_for_lock: bool,
     /// Its locks or fences have been in another member's way, since the last tick.
     pub is_wanted: bool,
-    /// It knows of a commit that it has not applied.
-    pub is_occupied: bool,
+    /// The entries that it knows to be committed, and has not applied.
+    pub queued_entries: u64,
     /// A commit waits for a backend that was told to exit, and does not.
     pub is_held_up: bool,
     /// Its link to the leader loses what is large.
@@ -199,6 +200,7 @@ pub struct Monitor {
     contended_until: Duration,
     strain: f64,
     occupancy: f64,
+    mean_queue: f32,
     far_at: Option<Duration>,
     wanted_until: Duration,
     /// It has held others up by being far, and stays aside while it is far, until this time.
@@ -229,6 +231,7 @@ impl Monitor {
             contended_until: Duration::ZERO,
             strain: 0.0,
             occupancy: 0.0,
+            mean_queue: 0.0,
             far_at: None,
             wanted_until: Duration::ZERO,
             shunned_until: Duration::ZERO,
@@ -286,7 +289,9 @@ impl Monitor {
             || self.behind_majority.age(now) >= STRAINED_LAG
             || self.was_far_within(STRAINED_WHEN_FAR);
         let weight = (now - then).min(QUIET_TICK).div_duration_f64(OCCUPANCY_MEMORY);
-        self.occupancy += weight * (f64::from(seen.is_occupied) - self.occupancy);
+        self.occupancy += weight * (f64::from(seen.queued_entries > 0) - self.occupancy);
+        let queue = seen.queued_entries.min(QUEUE_ENTRIES_MAX) as f32;
+        self.mean_queue += weight as f32 * (queue - self.mean_queue);
         let slows_queues =
             self.is_wanted() && (self.was_far_within(FAR_MEMORY) || self.is_bottleneck());
         let weight = (now - then).min(QUIET_TICK).div_duration_f64(STRAIN_MEMORY);
@@ -318,7 +323,8 @@ impl Monitor {
     }
 
     fn is_bottleneck(&self) -> bool {
-        let idle = self.present().filter(|(_, it)| it.is_mostly_idle).count();
+        let is_idle = |it: &Gossip| it.mean_queue * QUEUE_FACTOR < self.mean_queue;
+        let idle = self.present().filter(|(_, it)| is_idle(it)).count();
         self.occupancy > OCCUPANCY_HIGH && 2 * idle > self.present().count() + 1
     }
 
@@ -538,7 +544,7 @@ impl Monitor {
             applied: self.seen.applied,
             at_ease,
             troubled,
-            is_mostly_idle: self.occupancy < OCCUPANCY_LOW,
+            mean_queue: self.mean_queue,
             is_stalled: self.is_stalled(),
             is_held_up: self.seen.is_held_up,
             for_jobs: Feedback::None,

@@ -357,7 +357,7 @@ fn a_member_that_sets_the_rate_of_a_queue_steps_aside_however_little_it_is_behin
         applied: Position(u64::MAX),
         voters: 3,
         has_quorum: true,
-        is_occupied: true,
+        queued_entries: 1,
         ..Observation::default()
     };
     let wanted = Observation { is_wanted: true, ..seen };
@@ -368,6 +368,14 @@ fn a_member_that_sets_the_rate_of_a_queue_steps_aside_however_little_it_is_behin
         other.tick(Duration::from_millis(100 * tenths), seen);
     }
     assert_eq!(lags_after(&other.gossip(), wanted, None), None, "the others are as busy");
+
+    // As at 400 sales a second, with one member capped at 320.
+    for tenths in 30..90 {
+        let queued_entries = u64::from(tenths % 3 == 0);
+        other.tick(Duration::from_millis(100 * tenths), Observation { queued_entries, ..seen });
+    }
+    let capped = Observation { queued_entries: 4, ..wanted };
+    assert!(lags_after(&other.gossip(), capped, None).is_some_and(|it| it.as_secs() < 3));
 }
 
 #[test]
