@@ -244,10 +244,12 @@ fn a_member_whose_postmaster_hangs_loses_its_locks_without_a_restart() {
     let healthy = group.others(&[sick])[0];
     let ann = group.session(sick);
     ann.run("BEGIN; SELECT pg_advisory_xact_lock(7); LOCK train; UPDATE train SET sold = 100");
-    let postmaster = Stopped::new([i64::from(group.status(sick).postgres_pid.unwrap())]);
+    let pid = group.status(sick).postgres_pid;
+    let postmaster = Stopped::new(pid.map(i64::from));
     insist(&group, healthy, "SELECT pg_advisory_xact_lock(7); UPDATE train SET sold = 1");
     drop(postmaster);
-    assert!(group.log(sick).contains("now lagging"), "only the restart freed the locks");
+    group.wait_online(&[sick]);
+    assert_eq!(group.status(sick).postgres_pid, pid, "only the restart freed the locks");
     assert!(ann.try_run("COMMIT").is_err(), "it committed without its locks");
     group.assert_identical();
 }
