@@ -21,6 +21,8 @@
 | A job's coordinator | The old test demanded that a job wait for ever for two stragglers of five, which let a minority keep a table closed. The new one is as exact, and no job commits without a majority. |
 | A full lock table | The loop repeats the staging and not the check: each round must fill the table, apply the commit and show it, and no commit may fail to apply. Only the end of the hoarder may take several rounds, since the applier may get by without it. |
 | `verify` allows `40001`, `25006`, `53000` and `57P03` at any time, and `unknown` after 10,000 transactions | **Still tolerant.** A busy machine makes a member lag without any fault, so tying these to faults would fail sound groups. No promise says how long outcomes are kept. |
+| `holders_of_conflicting_table_locks_never_both_commit` | `55P03` from a short `lock_timeout` counted as the loss, so the claims behind a wait were not tried. | There is no timeout, and only `40001` counts. A waiter gets its lock with an old snapshot and must lose, at REPEATABLE READ by the verdict alone. It fails if those claims are weakened. |
+| A rider's session lock | Only a convoy that was run by hand | A crowd through the gateway is back beside it. Each lock must be its caller's, and be gone after one unlock. Without the refusal in a convoy it failed; whether a run meets that is chance, so both tests stay. |
 
 ## One check that was wrong
 
@@ -32,7 +34,8 @@ reader judged it as strict as promise 7.
 ## One test that was staged anew
 
 `a_large_schema_change_that_fails_only_at_its_commit_is_voided_and_saved_whole` held its trial up with a reader of a sequence, and so relied on a sequence's lock not being
-passed on to the trial. That was a bug, and is mended. The test now uses an index's lock, and asserts what it did.
+passed on to the trial. That was a bug, and is mended. The test now uses an index's lock, and asserts what it did. A second reader found it as strict: only the gate differs, and the
+test still waits until the reader is seen to queue, and then the trial.
 
 ## A second reader's judgement
 

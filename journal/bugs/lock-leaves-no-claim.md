@@ -15,3 +15,6 @@ transaction is handed off. One that changes nothing else still commits on its me
 **Test.** `a_lock_that_leaves_no_change_behind_is_claimed_all_the_same`, in `transactions/snapshots.rs`.
 
 **Cost.** Of two concurrent writers that both `ANALYZE` one table within their transactions, one gets `40001`.
+
+**Independent attack.** Keys changed and changed back by `DELETE` and `INSERT`, an upsert, `MERGE`, across a savepoint and across a cut; `REINDEX` in a savepoint and a
+`DO`; `CLUSTER`. With locking on and off, both never committed. They did beside `REINDEX INDEX` of the parent's other index, which a foreign key's check needs only for planning.

@@ -11,3 +11,5 @@
 **Test.** `a_write_set_from_before_an_eviction_keeps_no_later_lock_of_its_backend`, in `locks/src/proxy.rs`.
 
 **Cost.** None.
+
+**Independent attack.** The test fails once the fix is taken out.

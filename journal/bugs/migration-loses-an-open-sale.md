@@ -17,12 +17,15 @@ before a change that is still being announced. A snapshot does not move past a r
 table's schema was altered after it may have looked up the name (`schema/renames.rs`).
 
 An announcement now ends before the change's locks are released, and not after. A writer that had waited for those locks could otherwise count as
-concurrent, which is the likely cause of one failure of `a_writer_that_waited_for_an_index_build_commits` on a busy machine.
+concurrent, which accounts for one failure of `a_writer_that_waited_for_an_index_build_commits` on a busy machine: with that moment stretched, the old order fails it.
 
 **Test.** In `transactions/snapshots.rs`: `a_table_is_claimed_from_its_first_use_whatever_is_redefined_later`,
-`a_sale_that_was_parsed_before_a_swap_of_schemas_does_not_go_to_the_old_table`. No test forces the instant between a commit and its announcement; the
-second script meets it by chance.
+`a_sale_that_was_parsed_before_a_swap_of_schemas_does_not_go_to_the_old_table`. Also `a_change_to_a_table_that_is_mistaken_for_another_hides_no_lock_on_that`, which makes two
+OIDs collide, and both tests of `ddl/announcements.rs`, which hold a commit up before its invalidations and after its locks.
 
 **Cost.** A transaction that is open during `ALTER SCHEMA`, and writes in that schema, gets `40001` even if it writes only afterwards.
 
 **Rejected.** Having the replay lock every table of the schema, which can fill PostgreSQL's lock table.
+
+**Independent attack.** Those last three tests were written for it, and each fails once its part of the fix is taken out. No wrong commit was found, but
+[a needless `40001`](sale-loses-to-an-old-rename.md) was.

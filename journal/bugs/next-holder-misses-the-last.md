@@ -23,3 +23,7 @@ may have worked under the lock. If the lock is its first statement, its snapshot
 
 **Cost.** A grant after a rollback or an unlock waits for a read index, as do a new manager's first. More `40001` for those who read a busy table
 before they lock. A field of the grant between members has a new meaning.
+
+**Independent attack.** 24 pairs of locks, on keyless and partitioned tables and views too, with three endings and with locking on and off; and REPEATABLE READ over the
+extended protocol. Row locks, advisory locks and strong table locks held against their own kind. Found: [work through `dblink`](failing-statement-hides-its-work.md),
+[`SHARE UPDATE EXCLUSIVE`](two-migrations-hold-one-table-lock.md), and [locks of different kinds](locks-that-do-not-meet.md). The manager's unit test fails if a grant does not wait for its date.

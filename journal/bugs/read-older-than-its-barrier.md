@@ -22,3 +22,6 @@ way. The gateway passes a barrier for the Execute of a write that arrived after 
 session's level costs one. A new report on the link, `Synchronized`.
 
 **Rejected.** Sending a Sync after a lone Parse: it does nothing for a Parse within a block.
+
+**Independent attack.** 19 ways to begin a transaction on a slow member, with locking on and off: `PREPARE`, savepoints, a failed statement, `AND CHAIN`, cursors, `DO`,
+and `SET` in several places. No read was stale.

@@ -13,3 +13,6 @@
 **Test.** `a_snapshot_does_not_move_past_a_setval_of_a_sequence_that_it_has_drawn_from`, in `transactions/snapshots.rs`.
 
 **Cost.** Such a sale gets `40001`.
+
+**Independent attack.** Serial and identity columns, `setval` and `RESTART`, and a row, table or advisory lock afterwards, with locking on and off. The sale and the
+reset never both committed.

@@ -430,6 +430,10 @@ unsafe extern "C-unwind" fn executor_run(
     let is_last = once || count == 0;
     // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
     unsafe {
+        // A portal that is taken up again passes no other hook.
+        if (*query).already_executed && is_client() {
+            passage::hook(|| locks::before_statement(false));
+        }
         let execute = move |query| running::around(query, || next(query, direction, count, once));
         if rerun::before_run(query, direction, is_last) {
             passage::hook(|| rerun::run(query, execute));

@@ -57,6 +57,7 @@ pub extern "C-unwind" fn _PG_init() {
     rows::speculation::install();
     table::insert_guard::install();
     locks::heap::install();
+    locks::pings::install();
     values::dropped::install();
     busy_rows::install();
     table::watch_catalog();

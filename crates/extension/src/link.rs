@@ -18,18 +18,19 @@ use crate::error::{fail, fail_with};
 use crate::session;
 use crate::settings::is_client;
 
-/// The start of `PQcommMethods`, which pgrx does not bind.
+/// `PQcommMethods`, which pgrx does not bind.
 #[repr(C)]
-struct CommMethods {
-    comm_reset: unsafe extern "C-unwind" fn(),
-    flush: unsafe extern "C-unwind" fn() -> c_int,
-    flush_if_writable: unsafe extern "C-unwind" fn() -> c_int,
-    is_send_pending: unsafe extern "C-unwind" fn() -> bool,
-    putmessage: unsafe extern "C-unwind" fn(c_char, *const c_char, usize) -> c_int,
+pub struct CommMethods {
+    pub comm_reset: unsafe extern "C-unwind" fn(),
+    pub flush: unsafe extern "C-unwind" fn() -> c_int,
+    pub flush_if_writable: unsafe extern "C-unwind" fn() -> c_int,
+    pub is_send_pending: unsafe extern "C-unwind" fn() -> bool,
+    pub putmessage: unsafe extern "C-unwind" fn(c_char, *const c_char, usize) -> c_int,
+    pub putmessage_noblock: unsafe extern "C-unwind" fn(c_char, *const c_char, usize),
 }
 
 unsafe extern "C" {
-    static PqCommMethods: *const CommMethods;
+    pub static mut PqCommMethods: *const CommMethods;
 }
 
 /// Queues a report. It leaves with PostgreSQL's next flush, at the latest with ReadyForQuery.

@@ -6,6 +6,7 @@
 pub mod heap;
 mod held;
 mod local;
+pub mod pings;
 mod queues;
 pub mod recheck;
 pub mod rerun;
@@ -59,6 +60,10 @@ struct State {
     has_advisory_locks: bool,
     /// When the client's message began that last asked for locks, and its first request.
     message: (pg_sys::TimestampTz, u64),
+    /// The number of the last request for locks.
+    last_request: u64,
+    /// The message, and the last ask, at which a function may last have used another connection.
+    reached_out: (pg_sys::TimestampTz, u64),
     /// The transaction is failing before its client has heard of the grants from this request on.
     unheard_from: Option<u64>,
     /// When the client's message began for which the locks were last found to stand.
@@ -77,6 +82,8 @@ static STATE: Local<State> = Local::new(State {
     first_requests: Vec::new(),
     has_advisory_locks: false,
     message: (0, 0),
+    last_request: 0,
+    reached_out: (0, 0),
     unheard_from: None,
     checked_in: 0,
     session_requests: 0,
@@ -194,6 +201,7 @@ fn try_request(
         if state.message.0 != message_start() {
             state.message = (message_start(), number);
         }
+        state.last_request = number;
         state.send(&LockAsk::Acquire { request, timeout })
     });
     let number = sent.unwrap_or_else(|error| lose_connection(error));
@@ -276,17 +284,21 @@ fn message_start() -> pg_sys::TimestampTz {
 /// Unless the check `is_exact`, it goes by as much of the log as the member has read. That is
 /// enough after a barrier, and before a verdict.
 pub fn check_not_lost(is_exact: bool) {
+    if is_any_lost(is_exact) {
+        raise_lost();
+    }
+}
+
+fn is_any_lost(is_exact: bool) -> bool {
     let ask = |state: &mut State| {
         state.holds_any().then(|| {
             let owner = state.owner();
             (state.send(&LockAsk::Registration { owner, is_exact }), state.registration)
         })
     };
-    let Some((sent, granted_under)) = STATE.with(ask) else { return };
+    let Some((sent, granted_under)) = STATE.with(ask) else { return false };
     let answer = wait_for_answer(sent.unwrap_or_else(|error| lose_connection(error)));
-    if granted_under.is_none() || answer != LockAnswer::Registration(granted_under) {
-        raise_lost();
-    }
+    granted_under.is_none() || answer != LockAnswer::Registration(granted_under)
 }
 
 /// Checks the locks that are older than the client's message, once for each message. A convoy's
@@ -394,13 +406,36 @@ pub fn end() {
     });
 }
 
-/// The client's statement is about to fail, because it got a lock too late for its snapshot. The
-/// client has done nothing under that statement's locks, so they make no other waiter late. If they
-/// did, a queue of waiters would never commit.
-pub fn note_unheard() {
+/// The grants under which a failing statement cannot have done anything.
+#[derive(Clone, Copy)]
+pub enum Unused {
+    /// The one that has just come. Under earlier ones a function may have worked through `dblink`.
+    Last,
+    /// Those since this moment, of a query whose rows were held back, unless it has reached out.
+    Since(held::Mark),
+    /// Those of the client's whole message, unless that has called a function which can reach out.
+    OfMessage,
+}
+
+/// The client's statement is about to fail, because it got a lock too late for its snapshot. Locks
+/// that it has not used make no other waiter late. If they did, a queue of waiters would never commit.
+pub fn note_unheard(unused: Unused) {
     STATE.with(|state| {
-        state.unheard_from = Some(state.message.1).filter(|_| state.message.0 == message_start());
+        let first = match unused {
+            Unused::Last => state.last_request,
+            Unused::Since(mark) if state.reached_out.1 > mark.last_ask => return,
+            Unused::Since(mark) => mark.last_ask + 1,
+            Unused::OfMessage if state.reached_out.0 == message_start() => return,
+            Unused::OfMessage => state.message.1,
+        };
+        state.unheard_from = Some(first).filter(|_| state.message.0 == message_start());
     });
+}
+
+/// A query is about to call a function whose effects no rollback may undo, such as `dblink`'s.
+pub fn before_opaque_function() {
+    STATE.with(|state| state.reached_out = (message_start(), state.last_ask));
+    rerun::forgo();
 }
 
 /// Waits a while until the group knows of the releases so far, because our client may next tell

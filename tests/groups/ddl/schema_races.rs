@@ -333,24 +333,41 @@ fn holders_of_conflicting_table_locks_never_both_commit() {
          CREATE TABLE parent (x int) PARTITION BY LIST (x); CREATE TABLE child PARTITION OF parent DEFAULT",
     );
     let (ann, bob) = (group.synchronized(1), group.synchronized(2));
-    // A strong lock waits for another, so there it is this limit that keeps both from committing.
-    bob.run("SET interlock.retries = 0; SET lock_timeout = '200ms'");
+    bob.run("SET interlock.retries = 0");
+    let sale = "INSERT INTO ticket SELECT count(*) FROM ticket";
     for (first, second, conflict) in [
-        ("gate IN SHARE UPDATE EXCLUSIVE MODE", "gate IN SHARE UPDATE EXCLUSIVE MODE", true),
         ("gate IN ROW EXCLUSIVE MODE", "gate IN SHARE MODE", true),
         ("gate IN ROW SHARE MODE", "gate IN EXCLUSIVE MODE", true),
-        ("a_view", "a_view", true),
-        ("parted", "parted", true),
         ("ONLY parent", "gate IN ACCESS SHARE MODE; INSERT INTO parent VALUES (1)", true),
         ("gate IN ROW EXCLUSIVE MODE", "gate IN SHARE UPDATE EXCLUSIVE MODE", false),
     ] {
-        ann.run(&format!("BEGIN; LOCK {first}; INSERT INTO ticket VALUES (1)"));
-        let sql = format!("BEGIN; LOCK {second}; INSERT INTO ticket VALUES (2); COMMIT");
+        ann.run(&format!("BEGIN; LOCK {first}; {sale}"));
+        let sql = format!("BEGIN; LOCK {second}; {sale}; COMMIT");
         let losses = [bob.try_run(&sql), ann.try_run("COMMIT")].into_iter().filter_map(Result::err);
         let losses: Vec<_> = losses.map(|error| error.code).collect();
-        assert!(losses.iter().all(|code| code == "40001" || code == "55P03"), "{losses:?}");
-        assert_eq!(losses.len(), usize::from(conflict), "{first}, then {second}");
+        assert_eq!(losses, Vec::from_iter(conflict.then_some("40001")), "{first}, then {second}");
         bob.run("ROLLBACK");
+    }
+    // These wait for each other. Bob's snapshot cannot move past Ann's commit, so he must still lose.
+    // At REPEATABLE READ only the verdict on his claims can tell.
+    let (observer, waiters) = (group.session(3), "SELECT FROM interlock.locks WHERE NOT granted");
+    for lock in
+        ["gate IN SHARE UPDATE EXCLUSIVE MODE", "gate IN EXCLUSIVE MODE", "a_view", "parted"]
+    {
+        for level in ["READ COMMITTED", "REPEATABLE READ"] {
+            bob.run(&format!("BEGIN ISOLATION LEVEL {level}; TABLE ticket"));
+            ann.run(&format!("BEGIN; LOCK {lock}; {sale}"));
+            let selling = bob.send(&format!("LOCK {lock}; {sale}; COMMIT"));
+            wait_until("he waits", || selling.is_answered() || !observer.run(waiters).is_empty());
+            assert!(!selling.is_answered(), "{lock}");
+            ann.run("COMMIT");
+            assert_eq!(
+                selling.wait().map_err(|it| it.code),
+                Err("40001".into()),
+                "{lock}, {level}"
+            );
+            bob.run("ROLLBACK");
+        }
     }
 }
 

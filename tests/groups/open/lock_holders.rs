@@ -1,1 +1,34 @@
 //! Open bugs: lock holders.
+
+use interlock_tests::{Group, expect_open};
+
+/// On PostgreSQL, each of Bob's locks would wait for Ann's.
+#[test]
+fn locks_that_do_not_meet_in_the_group_are_held_at_once() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE series (id int PRIMARY KEY, n int); INSERT INTO series VALUES (1, 0)");
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    bob.run("SET lock_timeout = '100ms'");
+    let (row, table) = ("TABLE series FOR UPDATE", "LOCK series IN EXCLUSIVE MODE");
+    let read_only = format!("SET TRANSACTION READ ONLY; {table}");
+    let both_hold = |(hers, his): (&str, &str)| {
+        ann.run(&format!("BEGIN; {hers}"));
+        let both_hold = bob.try_run(&format!("BEGIN; {his}")).is_ok();
+        [&ann, &bob].iter().for_each(|it| drop(it.run("ROLLBACK")));
+        both_hold
+    };
+    let pairs = [(table, row), (row, "UPDATE series SET n = n"), (&read_only, &read_only)];
+    expect_open("locks-that-do-not-meet", pairs.into_iter().any(both_hold));
+}
+
+/// A ping succeeds in a block that the gateway has rolled back, so that the news waits for its COMMIT.
+#[test]
+fn a_ping_does_not_tell_a_holder_that_it_was_rolled_back() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE series (id int PRIMARY KEY, n int); INSERT INTO series VALUES (1, 0)");
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    ann.run("BEGIN; SELECT pg_advisory_xact_lock(1); UPDATE series SET n = 1");
+    bob.run("UPDATE series SET n = 2");
+    bob.run("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    expect_open("ping-after-a-rollback", ann.try_run("-- ping").is_ok());
+}

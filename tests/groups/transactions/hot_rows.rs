@@ -630,6 +630,40 @@ fn a_rider_leaves_no_session_lock_behind_in_its_convoy() {
     assert!(rider.unwrap_err().message.contains("in a convoy"));
 }
 
+/// The same through the gateway. A lock that stayed with a convoy's backend would refuse its own
+/// rider, which runs again alone.
+#[test]
+fn a_rider_that_asks_for_a_session_lock_gets_it_and_nobody_else_does() {
+    let group = start(
+        "CREATE FUNCTION sell(lock_key bigint) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE train SET sold = sold + 1 WHERE id = 1;
+            IF lock_key % 16 > 0 THEN RETURN true; END IF;
+            RETURN pg_try_advisory_lock(lock_key); END $$",
+    );
+    let keys = AtomicU64::new(0);
+    let client = |_, member, goes_on: &dyn Fn() -> bool| {
+        let session = group.session(member);
+        let sell = || {
+            let key = keys.fetch_add(1, Relaxed);
+            let sale = unless_lost(session.try_run(&format!("SELECT sell({key})")));
+            if key.is_multiple_of(16) {
+                let had_it = session.value(&format!("SELECT pg_advisory_unlock({key})")) == "t";
+                assert_eq!(had_it, sale.is_some(), "key {key}, which was answered with {sale:?}");
+                let holders = format!(
+                    "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = {key}"
+                );
+                assert!(session.run(&holders).is_empty(), "key {key} is still locked");
+            }
+            sale
+        };
+        std::iter::from_fn(|| goes_on().then(sell)).flatten().collect()
+    };
+    let answers = crowd(client, || wait_for_followers(&group, 200));
+    assert!(answers.iter().all(|got| *got == ["t"]), "a key that nobody had used was taken");
+    let free = "SELECT bool_and(pg_try_advisory_xact_lock(key)) FROM generate_series";
+    assert_eq!(group.run(&format!("{free}(0, {}, 16) key", keys.into_inner())), ["t"]);
+}
+
 #[test]
 fn a_rider_skips_a_row_that_is_locked_on_any_member() {
     let group = start(

@@ -1,6 +1,7 @@
 //! A holder that has lost its lock cannot act on it, and the next holder sees what the last one did.
 
-use interlock_tests::{Group, Load, Session, State, wait_until};
+use interlock_tests::requests::*;
+use interlock_tests::{Group, Load, Raw, Session, State, wait_until};
 
 use super::row_locks::blocked;
 use super::snapshots::{PATIENT, set_locking};
@@ -51,6 +52,57 @@ fn a_lock_protects_what_is_written_through_another_connection_however_its_holder
     keeper.run("ROLLBACK");
     waiting.wait().unwrap();
     bob.run(&format!("{NEXT}; COMMIT"));
+    assert_sold_once(&group);
+}
+
+/// Ecto keeps two migrations apart in this way.
+#[test]
+fn a_table_lock_that_lets_writers_pass_protects_what_is_written_through_another_connection() {
+    let group = start();
+    let [keeper, ann, bob] = [1, 1, 2].map(|id| group.synchronized(id));
+    let lock = "LOCK series IN SHARE UPDATE EXCLUSIVE MODE";
+    keeper.run(&format!("BEGIN; {lock}"));
+    bob.fails(&format!("BEGIN; {lock} NOWAIT"), "55P03");
+    bob.run("ROLLBACK; INSERT INTO series VALUES (2)");
+    let waiting = blocked(&group, &bob, &format!("BEGIN; SELECT; {lock}"));
+    ann.run(NEXT);
+    keeper.run("COMMIT");
+    waiting.wait().unwrap();
+    bob.run(&format!("{NEXT}; COMMIT"));
+    for end in ["COMMIT", "UPDATE office SET n = 1; COMMIT"] {
+        bob.run("BEGIN; TABLE ticket");
+        keeper.run(&format!("BEGIN; {lock}"));
+        ann.run(NEXT);
+        keeper.run(end);
+        bob.fails(&format!("{lock}; TABLE ticket"), "40001");
+        bob.run("ROLLBACK");
+    }
+    assert_sold_once(&group);
+}
+
+/// Bob's statement fails for being late for its second lock, but he has sold under the first.
+#[test]
+fn what_a_failing_statement_did_through_dblink_is_seen_by_the_next_holder() {
+    let group = start();
+    group.superuser(1).run("CREATE EXTENSION dblink");
+    let [keeper, ann, bob, cyd] = [1, 1, 2, 3].map(|id| group.synchronized(id));
+    let sell = format!("dblink_exec('{}', '{NEXT}')", group.url(1));
+    let (first, second) = ("pg_advisory_xact_lock(1)", "pg_advisory_xact_lock(2)");
+    for (lock, sale) in [
+        (format!("SELECT {first}"), format!("SELECT {first}; SELECT {sell}; SELECT {second}")),
+        (ROW.into(), format!("{ROW}; SELECT {sell}; SELECT {second}")),
+    ] {
+        bob.run("BEGIN; TABLE ticket");
+        keeper.run(&format!("BEGIN; SELECT {second}"));
+        ann.run(NEXT);
+        keeper.run("ROLLBACK");
+        cyd.run("BEGIN; TABLE ticket");
+        let sold = ann.number("SELECT count(*) FROM ticket");
+        bob.fails(&sale, "40001");
+        assert_eq!(ann.number("SELECT count(*) FROM ticket"), sold + 1, "{sale}");
+        cyd.fails(&format!("{lock}; {NEXT}; COMMIT"), "40001");
+        [&bob, &cyd].iter().for_each(|it| drop(it.run("ROLLBACK")));
+    }
     assert_sold_once(&group);
 }
 
@@ -126,6 +178,31 @@ fn a_holder_learns_at_its_next_statement_that_its_lock_is_gone() {
     });
     let _bob = evict(&group, id, &locks.join(";"));
     holders.iter().for_each(|holder| drop(holder.fails("SELECT 1", "40001")));
+}
+
+#[test]
+fn a_holder_that_sends_no_statement_learns_that_its_lock_is_gone() {
+    const PG_BACKEND_PID: u32 = 2026;
+    let group = start();
+    let id = group.follower();
+    let call = Request::FunctionCall { function: PG_BACKEND_PID, arguments: &[0; 6] };
+    let pings = [
+        (vec![query("-- ping")], "E:57P01, closed"),
+        (vec![parse("", ""), bind(""), EXECUTE, Sync], "E:57P01, closed"),
+        (vec![call], "E:40001, Z:E"),
+        (vec![Request::Execute { portal: b"c", rows_max: 1 }, Sync], "E:40001, Z:E"),
+    ];
+    let mut holders = pings.each_ref().map(|(ping, _)| {
+        let mut holder = Raw::connect(&group.url(id));
+        holder.query("BEGIN; SELECT pg_advisory_xact_lock_shared(1)");
+        holder.query("DECLARE c CURSOR FOR SELECT generate_series(1, 9)");
+        assert!(holder.exchange(ping).ends_with("Z:T"));
+        holder
+    });
+    let _bob = evict(&group, id, "SELECT pg_advisory_xact_lock(1)");
+    let replies = pings.iter().zip(&mut holders).map(|((ping, _), holder)| holder.exchange(ping));
+    let replies: Vec<_> = replies.map(|it| it.replace("1, 2, ", "")).collect();
+    assert_eq!(replies, pings.map(|(_, expected)| expected));
 }
 
 /// Her statements are waiting when her member wakes up, and it has yet to read of its eviction.

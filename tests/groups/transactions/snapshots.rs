@@ -1,7 +1,7 @@
 //! A snapshot is never older than its barrier or its locks, and never moves under what has used it.
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Raw, Session};
+use interlock_tests::{Group, Raw, Session, wait_until};
 use interlock_wire::frontend::NO_VALUES;
 
 use super::row_locks::blocked;
@@ -174,6 +174,29 @@ fn a_table_is_claimed_from_its_first_use_whatever_is_redefined_later() {
     }
 }
 
+/// Relations whose OIDs differ by a multiple of 65,536 share their record of when they last changed.
+#[test]
+fn a_change_to_a_table_that_is_mistaken_for_another_hides_no_lock_on_that() {
+    let group = Group::start(2);
+    commit(&group, "CREATE TABLE booking (seat int); CREATE TABLE payment (seat int)");
+    let admin = group.superuser(2);
+    let oid = |table: &str| admin.number(&format!("SELECT '{table}'::regclass::oid"));
+    let (draw, last) = ("pg_nextoid('pg_class', 'oid', 'pg_class_oid_index')", oid("booking") - 1);
+    let skip = format!("WHILE ({draw}::bigint - {last}) % 65536 <> 0 LOOP END LOOP");
+    wait_until("nothing else has taken the OID", || {
+        admin.run(&format!("DO $$ BEGIN {skip}; END $$"));
+        commit(&group, "DROP TABLE IF EXISTS twin; CREATE TABLE twin ()");
+        (oid("twin") - oid("booking")) % 65536 == 0
+    });
+    let clerk = group.synchronized(2);
+    clerk.run("BEGIN; TABLE payment; TABLE booking");
+    commit(&group, "INSERT INTO payment VALUES (1)");
+    clerk.run("INSERT INTO booking VALUES (1)");
+    let audit = "LOCK booking IN SHARE MODE; TABLE booking; ALTER TABLE twin ADD n int";
+    commit(&group, &format!("BEGIN; {audit}; COMMIT"));
+    clerk.fails("INSERT INTO booking VALUES (2); COMMIT", "40001");
+}
+
 #[test]
 fn a_sale_that_was_parsed_before_a_swap_of_schemas_does_not_go_to_the_old_table() {
     let group = Group::start(3);
@@ -193,6 +216,19 @@ fn a_sale_that_was_parsed_before_a_swap_of_schemas_does_not_go_to_the_old_table(
         migration.run("ALTER SCHEMA live RENAME TO next");
         migration.run("GRANT USAGE ON SCHEMA next TO PUBLIC; INSERT INTO next.booking VALUES (3)");
     }
+}
+
+#[test]
+fn a_sale_does_not_lose_to_a_swap_of_schemas_that_came_before_it() {
+    let group = Group::start(3);
+    commit(&group, SCHEMAS);
+    let clerk = group.synchronized(2);
+    // This keeps her backend, which is idle during the swap.
+    clerk.run("PREPARE keep AS SELECT");
+    commit(&group, SWAP);
+    clerk.run(&format!("BEGIN; {SALE}"));
+    commit(&group, "CREATE SCHEMA unrelated");
+    clerk.run("COMMIT");
 }
 
 #[test]

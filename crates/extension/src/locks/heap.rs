@@ -18,7 +18,7 @@ use pgrx::pg_sys::{
 use super::rerun::{self, Missed};
 use super::rows::{self, Attempt, Intent, Operation, Outcome};
 use super::twin_search::TwinSearch;
-use super::{held, local, recheck, upsert};
+use super::{Unused, held, local, recheck, upsert};
 use crate::backend::{Local, text};
 use crate::error::fail;
 use crate::keys::Strength;
@@ -422,7 +422,7 @@ unsafe fn catch_up(relation: Relation, tid: ItemPointerData, operation: Operatio
     if !rerun::applies() {
         // A convoy's snapshot never moves.
         if isolation::stands_in_for_read_committed() {
-            held::check_not_late();
+            held::check_not_late(Unused::Last);
         }
         return Row::AsSeen;
     }
@@ -438,7 +438,7 @@ unsafe fn catch_up(relation: Relation, tid: ItemPointerData, operation: Operatio
         && !snapshot::advance()
         && !rerun::request(Missed::Commit)
     {
-        held::check_with_old_snapshot();
+        held::check_with_old_snapshot(Unused::Last);
     }
     Row::AsSeen
 }

@@ -7,7 +7,7 @@ use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, SubTransactionId};
 use rustc_hash::FxBuildHasher;
 
-use super::twins;
+use super::{Unused, twins};
 use crate::backend::Local;
 use crate::error::fail;
 use crate::{convoy, position, transaction};
@@ -32,7 +32,7 @@ static KEY_AWAITED_IN: Local<pg_sys::TimestampTz> = Local::new(0);
 #[derive(Clone, Copy)]
 pub struct Mark {
     pub held: usize,
-    last_ask: u64,
+    pub(super) last_ask: u64,
 }
 
 /// What came of asking for some locks.
@@ -62,17 +62,17 @@ pub fn has_awaited_key() -> bool {
 
 /// Raises `40001` if the snapshot misses what the last holder of a row did through other
 /// connections. No claim would tell.
-pub fn check_not_late() {
+pub fn check_not_late(unused: Unused) {
     if LAST_RELEASE.get() > transaction::snapshot::position() {
-        super::note_unheard();
+        super::note_unheard(unused);
         transaction::raise_missed_holder();
     }
 }
 
 /// Like [`check_not_late`], for a snapshot that may also miss a holder's commit. The verdict would
 /// tell, but the client may act on what it reads next and never commit.
-pub fn check_with_old_snapshot() {
-    check_not_late();
+pub fn check_with_old_snapshot(unused: Unused) {
+    check_not_late(unused);
     HELD.with(|held| {
         let new = held.keys().skip(CHECKED.with(|count| std::mem::replace(count, held.len())));
         transaction::check_before_use(new.filter_map(|lock| match lock.mode {

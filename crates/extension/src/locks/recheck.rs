@@ -119,7 +119,7 @@ pub unsafe fn offer_newest(
 }
 
 fn lose() -> ! {
-    super::note_unheard();
+    super::note_unheard(super::Unused::Last);
     fail(ERRCODE_T_R_SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
 }
 

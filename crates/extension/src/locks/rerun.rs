@@ -81,6 +81,11 @@ pub unsafe fn before_start(query: *mut QueryDesc) {
     }
 }
 
+/// The query that is starting must fail as soon as it is late, and not when it has run to its end.
+pub fn forgo() {
+    STARTED.set(None);
+}
+
 /// Whether the transaction has one snapshot, but would rather have a newer one than an error.
 pub fn applies() -> bool {
     crate::transaction::is_capturing()
@@ -139,6 +144,7 @@ pub unsafe fn before_run(
 /// [`before_run`] has said so, and `execute` only calls `ExecutorRun` for the query that it is given.
 pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy) {
     let (_, used_before) = STARTED.with(Option::take).expect("the query is wanted");
+    let unused = super::Unused::Since(super::held::mark());
     // SAFETY: as the caller promises. All that is made here is in the query's memory, and a file
     // of the tuple store belongs to the resource owner, so an error leaves nothing behind.
     unsafe {
@@ -166,10 +172,10 @@ pub unsafe fn run(query: *mut QueryDesc, execute: impl Fn(*mut QueryDesc) + Copy
             end(again);
         }
         if missed == Missed::Commit {
-            super::held::check_with_old_snapshot();
+            super::held::check_with_old_snapshot(unused);
         }
         if missed == Missed::Change {
-            super::note_unheard();
+            super::note_unheard(unused);
             let message = "could not serialize access due to concurrent update";
             fail(ERRCODE_T_R_SERIALIZATION_FAILURE, message);
         }

@@ -40,6 +40,9 @@ pub fn lock(utility: &Utility) {
     let mode = tree.get::<pg_sys::LockStmt>().map_or(0, |lock| lock.mode as u32);
     if mode < pg_sys::ShareLock {
         note_weak_lock(mode);
+        if mode == pg_sys::ShareUpdateExclusiveLock {
+            fences::queue_without_fence(tree, &Targets::of(tree));
+        }
         return utility.run();
     }
     crate::session::before_table_lock();

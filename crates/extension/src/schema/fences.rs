@@ -6,8 +6,9 @@
 
 use std::time::{Duration, Instant};
 
+use interlock_changes::keys;
 use interlock_link::{Ask, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
-use interlock_writeset::{FenceId, Key};
+use interlock_writeset::{Claim, FenceId, Key};
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, AclMode, Oid, SubTransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -17,7 +18,7 @@ use super::targets::{ExpectedLock, Targets};
 use super::tree::Tree;
 use crate::backend::{Local, random};
 use crate::error::fail;
-use crate::{compat, link, locks, transaction};
+use crate::{compat, isolation, link, locks, transaction};
 
 /// How long a schema change waits for local writers to drain before it queues behind them.
 const CLEARING_TIME_MAX: Duration = Duration::from_millis(250);
@@ -70,6 +71,15 @@ fn raise(tables: &[Class], may_wait: bool) -> bool {
     if unsafe { pg_sys::XactReadOnly } {
         return false;
     }
+    let has_waited = queue(tables, may_wait);
+    // A materialized view has no writers.
+    let written = tables.iter().filter(|table| !table.is(pg_sys::RELKIND_MATVIEW));
+    enclose(written.map(|table| (table.name().key(), Some(table.0.oid))));
+    has_waited
+}
+
+/// Takes these tables' locks in the group. Returns whether it had to wait.
+fn queue(tables: &[Class], may_wait: bool) -> bool {
     let mut tables: Vec<_> = tables.iter().map(|table| (table.name().key(), table)).collect();
     tables.retain(|&(key, _)| !encloses(key));
     // All members take them in one order.
@@ -91,10 +101,22 @@ fn raise(tables: &[Class], may_wait: bool) -> bool {
         has_waited |= grant.has_waited;
         super::snapshots::require(grant.released);
     }
-    // A materialized view has no writers.
-    tables.retain(|(_, table)| !table.is(pg_sys::RELKIND_MATVIEW));
-    enclose(tables.iter().map(|(key, table)| (*key, Some(table.0.oid))));
     has_waited
+}
+
+/// Queues for a `LOCK TABLE` in `SHARE UPDATE EXCLUSIVE` mode. That lets writers pass, but keeps out
+/// its like and all stronger locks. Migration tools hold it while they work through another connection.
+pub fn queue_without_fence(tree: Tree, targets: &Targets) {
+    // SAFETY: a plain global.
+    if unsafe { pg_sys::XactReadOnly } {
+        return;
+    }
+    let tables = lockable(targets.locked_targets(tree), LOCK_RIGHTS);
+    queue(&tables, tree.get::<pg_sys::LockStmt>().is_none_or(|lock| !lock.nowait));
+    if !transaction::snapshot::advance() && isolation::stands_in_for_read_committed() {
+        let claim = |table: &Class| Claim::exclusive(keys::maintenance(table.name().key()));
+        transaction::check_before_use(tables.iter().map(claim));
+    }
 }
 
 /// Puts keys behind the fence, each with the table that it stands for.

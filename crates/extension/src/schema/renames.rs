@@ -4,11 +4,12 @@
 //! lock, and then looks the name up again. The replay of a schema's rename locks no table, so here a
 //! statement that was parsed before it would go on to write the old one.
 
+use std::collections::BTreeSet;
 use std::ffi::c_int;
 
 use interlock_writeset::Position;
 use pgrx::pg_guard;
-use pgrx::pg_sys::{self, Datum, SysCacheIdentifier};
+use pgrx::pg_sys::{self, Datum, Oid, SysCacheIdentifier};
 
 use super::catalog::{self, Class};
 use super::claims;
@@ -19,52 +20,69 @@ use crate::{last_change, position};
 /// The caches knew of every rename up to here before the running transaction looked up any name.
 static KNOWN: Local<Position> = Local::new(Position(0));
 
-/// Whether they have heard of a change to any schema since it began.
-static HAS_HEARD: Local<bool> = Local::new(false);
+/// The schemas of which they have heard a change since it began, by the hashes of their OIDs.
+static HEARD: Local<BTreeSet<u32>> = Local::new(BTreeSet::new());
+
+/// PostgreSQL's hash for all entries of a cache. It also stands for those past [`HEARD_MAX`].
+const ALL: u32 = 0;
+const HEARD_MAX: usize = 256;
+
+const CACHE: c_int = SysCacheIdentifier::NAMESPACEOID as c_int;
 
 pub fn watch() {
-    let cache = SysCacheIdentifier::NAMESPACEOID as c_int;
     // SAFETY: it only adds to a static table, which every backend inherits.
-    unsafe { pg_sys::CacheRegisterSyscacheCallback(cache, Some(on_invalidation), Datum::null()) };
+    unsafe { pg_sys::CacheRegisterSyscacheCallback(CACHE, Some(on_invalidation), Datum::null()) };
 }
 
 #[pg_guard]
-unsafe extern "C-unwind" fn on_invalidation(_argument: Datum, _cache: c_int, _hash: u32) {
+unsafe extern "C-unwind" fn on_invalidation(_argument: Datum, _cache: c_int, hash: u32) {
     // SAFETY: it only reads the transaction's state. One that is still starting has used no name.
     if unsafe { pg_sys::IsTransactionState() } {
-        HAS_HEARD.set(true);
+        HEARD.with(|heard| heard.insert(if heard.len() < HEARD_MAX { hash } else { ALL }));
     }
 }
 
 /// Brings what is known up to date, before a statement that may itself change a schema.
 pub fn before_definition() {
-    KNOWN.set(last_known());
+    let announced = hear();
+    if HEARD.with(|heard| heard.is_empty()) {
+        KNOWN.set(announced);
+    }
 }
 
-/// No name that the transaction has looked up is older than this position.
-fn last_known() -> Position {
+/// Has the caches hear of every change up to the position that it returns.
+fn hear() -> Position {
     let announced = position::announced();
     // SAFETY: a transaction is running.
     unsafe { pg_sys::AcceptInvalidationMessages() };
-    if HAS_HEARD.get() { KNOWN.get() } else { announced }
+    announced
+}
+
+fn has_heard_of(schema: Oid) -> bool {
+    let none = Datum::null();
+    // SAFETY: the cache has one key, an OID.
+    let hash = unsafe { pg_sys::GetSysCacheHashValue(CACHE, schema.into(), none, none, none) };
+    HEARD.with(|heard| heard.contains(&hash) || heard.contains(&ALL))
 }
 
 /// Raises `40001` if the schema of a table that was written or locked has been altered since the
 /// transaction began. The transaction is about to be handed off.
 pub fn check() {
-    let since = last_known();
-    if last_change::of_schema() <= since {
+    let announced = hear();
+    if last_change::of_schema() <= announced && HEARD.with(|heard| heard.is_empty()) {
         return;
     }
+    // A change that was announced, and not heard of meanwhile, came before the transaction.
+    let since = |schema| if has_heard_of(schema) { KNOWN.get() } else { announced };
     let modes = [pg_sys::RowShareLock, pg_sys::RowExclusiveLock];
     let is_locked = |&table: &_| modes.iter().any(|&mode| catalog::holds_lock(table, mode));
     let mut tables = snapshot::used().into_iter().filter(is_locked).filter_map(Class::of);
-    if tables.any(|it| last_change::of_meaning(it.0.relnamespace) > since) {
+    if tables.any(|it| last_change::of_meaning(it.0.relnamespace) > since(it.0.relnamespace)) {
         claims::lose_to_schema_change();
     }
 }
 
 pub fn on_transaction_end() {
     KNOWN.set(position::announced());
-    HAS_HEARD.set(false);
+    HEARD.with(BTreeSet::clear);
 }

@@ -201,7 +201,7 @@ impl Targets {
     }
 
     /// The target tables, with their descendants if the statement recurses to those.
-    fn locked_targets(&self, tree: Tree) -> Vec<Oid> {
+    pub fn locked_targets(&self, tree: Tree) -> Vec<Oid> {
         use NodeTag::*;
         let stays_at = |table: Oid| match tree.tag() {
             T_AlterObjectSchemaStmt | T_AlterPolicyStmt | T_CreatePolicyStmt | T_RuleStmt => true,

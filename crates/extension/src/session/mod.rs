@@ -287,6 +287,7 @@ pub fn before_function(function: pg_sys::Oid) {
         // Functions in C, such as pg_trgm's `set_limit`, change settings with no statement.
         oid if oid >= pg_sys::FirstNormalObjectId && is_volatile_c(function) => {
             SETTINGS_TOUCHED.set(true);
+            locks::before_opaque_function();
         }
         _ => {}
     }

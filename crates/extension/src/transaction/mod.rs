@@ -246,7 +246,7 @@ pub fn lock_granted(claim: Claim, is_for_session: bool, released_at: Position) {
         if snapshot::advance_in_first_statement() {
             return;
         }
-        crate::locks::note_unheard();
+        crate::locks::note_unheard(crate::locks::Unused::Last);
         raise_missed_holder();
     }
     with(|it| {
@@ -255,7 +255,7 @@ pub fn lock_granted(claim: Claim, is_for_session: bool, released_at: Position) {
     });
 }
 
-/// Has these claims of row locks checked before a table is next used.
+/// Has these claims of locks checked before a table is next used.
 pub fn check_before_use(claims: impl Iterator<Item = Claim>) {
     with(|it| it.unchecked_locks.extend(claims));
 }
@@ -264,7 +264,7 @@ pub fn check_before_use(claims: impl Iterator<Item = Claim>) {
 /// transaction is about to be handed off.
 pub fn check_late_locks() {
     if with(|it| !it.late_locks.is_empty()) {
-        crate::locks::note_unheard();
+        crate::locks::note_unheard(crate::locks::Unused::OfMessage);
         raise_missed_holder();
     }
 }

@@ -1,0 +1,53 @@
+//! Checks a holder's locks before a reply that no statement has led to.
+//!
+//! Drivers test a connection with an empty query, and a program takes the answer to mean that its
+//! open transaction still has its locks. Neither that nor a fast-path call passes any hook. Outside
+//! a block, the commit that follows makes the check.
+
+use std::ffi::{c_char, c_int};
+
+use pgrx::PgSqlErrorCode::ERRCODE_ADMIN_SHUTDOWN;
+use pgrx::pg_sys::panic::pgrx_extern_c_guard;
+use pgrx::{ereport, pg_sys};
+
+use crate::backend::Local;
+use crate::link::{CommMethods, PqCommMethods};
+
+const EMPTY_QUERY_RESPONSE: u8 = b'I';
+const FUNCTION_CALL_RESPONSE: u8 = b'V';
+
+/// PostgreSQL's methods as they were before the wrapper.
+static SOCKET: Local<*const CommMethods> = Local::new(std::ptr::null());
+
+pub fn install() {
+    // SAFETY: the methods are static, and the postmaster has one thread.
+    unsafe {
+        SOCKET.set(PqCommMethods);
+        PqCommMethods = Box::leak(Box::new(CommMethods { putmessage, ..*PqCommMethods }));
+    }
+}
+
+unsafe extern "C-unwind" fn putmessage(kind: c_char, body: *const c_char, length: usize) -> c_int {
+    // SAFETY: these are the caller's arguments, and this frame owns nothing. PostgreSQL sends both
+    // replies where an error may be raised.
+    unsafe {
+        if matches!(kind as u8, EMPTY_QUERY_RESPONSE | FUNCTION_CALL_RESPONSE) {
+            pgrx_extern_c_guard(|| before_reply(kind as u8));
+        }
+        ((*SOCKET.get()).putmessage)(kind, body, length)
+    }
+}
+
+fn before_reply(kind: u8) {
+    // SAFETY: these only read the transaction's state.
+    if unsafe { !pg_sys::IsTransactionBlock() || !pg_sys::IsTransactionState() } {
+        return;
+    }
+    if kind == FUNCTION_CALL_RESPONSE {
+        super::before_statement(false);
+    } else if super::is_any_lost(true) {
+        // A ping fails in no other way on PostgreSQL, so a driver may ignore a mere error.
+        let message = "terminating connection because its locks were lost";
+        ereport!(FATAL, ERRCODE_ADMIN_SHUTDOWN, message, "This member lost touch with its group.");
+    }
+}

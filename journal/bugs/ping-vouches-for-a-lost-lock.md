@@ -1,0 +1,17 @@
+# A ping succeeded in a transaction whose lock had gone to another
+
+**State:** mended
+
+**Scripts:** none. It is a variant of `holder-is-not-told-that-its-lock-is-gone.py`.
+
+**How it showed.** After its member had been frozen, a holder in an open block was answered as usual when it sent an empty query, which is what pgx and
+JDBC test a connection with. So was a fast-path call, and an Execute of an open portal.
+
+**Cause.** The check was in the hooks that begin a statement, and these pass none.
+
+**Fix.** It is also made before the reply to the first two (`locks/pings.rs`), and when a portal is taken up again. An empty query ends the session, as a
+ping that fails does on PostgreSQL: a driver may ignore a mere error there, and then take the transaction for committed.
+
+**Test.** `a_holder_that_sends_no_statement_learns_that_its_lock_is_gone`, in `transactions/lock_holders.rs`.
+
+**Cost.** A round trip to a majority for each such message of a lock's holder. [One case](ping-after-a-rollback.md) is open.

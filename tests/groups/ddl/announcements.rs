@@ -1,0 +1,89 @@
+//! A schema change is visible a moment before other backends' caches hear of it. These tests stretch
+//! that moment.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use interlock_tests::{Group, Session, run, scratch_dir, wait_until};
+use tempfile::TempDir;
+
+/// One member, whose PostgreSQL has loaded `announcements.c` from that directory.
+fn start() -> (Group, TempDir) {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/groups/ddl/announcements.c");
+    let headers = run(Command::new("pg_config").arg("--includedir-server")).succeeds();
+    let dir = scratch_dir();
+    let library = dir.path().join("announcements.so");
+    let options = ["-shared", "-fPIC", "-I", headers.trim(), source, "-o"];
+    run(Command::new("cc").args(options).arg(&library)).succeeds();
+    let preload = format!("postgres.settings.shared_preload_libraries={}", library.display());
+    (Group::start_with(1, &[&preload, "replication.staleness_max_ms=120000"]), dir)
+}
+
+/// A session that gets the first error, where the gateway might have run its statement again.
+fn client(group: &Group) -> Session {
+    let session = group.local(1);
+    session.run("SET interlock.retries = 0");
+    session
+}
+
+/// Commits `changer`'s block as far as `moment`. It goes on when the file that is returned is removed.
+fn commit_until(group: &Group, changer: &Session, moment: &str) -> PathBuf {
+    let dir = PathBuf::from(group.operator(1).value("SHOW data_directory"));
+    fs::write(dir.join(moment), "").unwrap();
+    drop(changer.send("COMMIT"));
+    wait_until("the commit is held up", || dir.join("held").exists());
+    dir.join("held")
+}
+
+#[test]
+fn a_sale_with_a_label_that_has_just_been_renamed_does_not_commit() {
+    let (group, _library) = start();
+    group.run("CREATE TABLE basket ()");
+    let tally = || group.status(1).replication.unwrap().tally;
+    let sale = "INSERT INTO booking VALUES ('paid')";
+    // A transaction that has written cannot move its snapshot past the change.
+    let beginnings = ["SELECT", "INSERT INTO basket DEFAULT VALUES", sale];
+    for (locking, beginning) in ["off", "on"].into_iter().flat_map(|it| beginnings.map(|b| (it, b)))
+    {
+        group.run(&format!("ALTER DATABASE interlock SET interlock.locking = {locking}"));
+        group.run("CREATE TYPE state AS ENUM ('paid'); CREATE TABLE booking (state state)");
+        let (changer, clerk) = (client(&group), client(&group));
+        // This keeps her backend, and the first sale fills its caches.
+        clerk.run("PREPARE keep AS SELECT");
+        clerk.run(sale);
+        clerk.run(&format!("BEGIN; {beginning}"));
+        changer.run("BEGIN; ALTER TYPE state RENAME VALUE 'paid' TO 'settled'");
+        let held = commit_until(&group, &changer, "hold-before-invalidations");
+        let (before, selling) = (tally(), clerk.send(&format!("{sale}; COMMIT")));
+        wait_until("it is decided", || {
+            let now = tally();
+            selling.is_answered() || now.commits + now.conflicts > before.commits + before.conflicts
+        });
+        assert_eq!(tally().commits, before.commits, "{beginning}, with locking {locking}");
+        fs::remove_file(held).unwrap();
+        assert_eq!(selling.wait().unwrap_err().code, "40001");
+        clerk.run("ROLLBACK");
+        assert_eq!(group.run("TABLE booking"), ["settled"]);
+        group.run("DROP TABLE booking; DROP TYPE state");
+    }
+}
+
+#[test]
+fn a_writer_that_gets_a_lock_the_moment_that_a_change_releases_it_commits() {
+    let (group, _library) = start();
+    group.run("CREATE TABLE train (id int PRIMARY KEY, name text)");
+    let (changer, writer, observer) = (client(&group), client(&group), group.operator(1));
+    changer.run("BEGIN; CREATE INDEX ON train (name)");
+    writer.run("BEGIN; SELECT");
+    let writing = writer.send("INSERT INTO train VALUES (1); COMMIT");
+    let waits = "SELECT FROM pg_locks WHERE NOT granted AND relation = 'train'::regclass";
+    wait_until("the writer waits", || !observer.run(waits).is_empty());
+    let held = commit_until(&group, &changer, "hold-after-locks");
+    let holds =
+        "SELECT FROM pg_locks WHERE relation = 'train'::regclass AND mode = 'RowExclusiveLock'
+                 AND pid IN (SELECT pid FROM pg_stat_activity WHERE usename = 'app')";
+    wait_until("the writer has handed off", || observer.run(holds).is_empty());
+    fs::remove_file(held).unwrap();
+    writing.wait().unwrap();
+}
