@@ -12,6 +12,8 @@
 | The fuzzer: `XX000` | Ten texts, anywhere in any message | The message must start so. A missing object must not be built in, a race on a catalog's row must not strike a statement on rows, and "cannot alter constraint" needs `ALTER CONSTRAINT`. A user's object that is missing for good still passes: a member applies a drop later than the log of statements shows it, so overlap proves nothing. |
 | `schema/races.rs` | By its text, any internal error became `40001` if a schema change had committed meanwhile. In fact [none did](bugs/lost-race-gets-an-internal-error.md). | It works again, but not for one from our own code or a user's `RAISE`. It takes all of PostgreSQL's, since its races have no fixed list of texts, but the fuzzer judges such a `40001` as it would the `XX000`. |
 | `verify`'s refusals by a constraint | Any, if that coach was ever booked, even later | A commit that began before the refusal must have left the obstacle: that very code, a booking in the coach, an extra that restricts, or for the `23503` of READ COMMITTED a refund or a change of code. |
+| `holders_of_conflicting_table_locks_never_both_commit` | `55P03` from a short `lock_timeout` counted as the loss, so the claims behind a wait were not tried. | There is no timeout, and only `40001` counts. A waiter gets its lock with an old snapshot and must lose, at REPEATABLE READ by the verdict alone. It fails if those claims are weakened. |
+| A rider's session lock | Only a convoy that was run by hand | A crowd through the gateway is back beside it. Each lock must be its caller's, and be gone after one unlock. Without the refusal in a convoy it failed; whether a run meets that is chance, so both tests stay. |
 
 ## Checks that were judged, and left
 
@@ -21,8 +23,6 @@
 | A job's coordinator | The old test demanded that a job wait for ever for two stragglers of five, which let a minority keep a table closed. The new one is as exact, and no job commits without a majority. |
 | A full lock table | The loop repeats the staging and not the check: each round must fill the table, apply the commit and show it, and no commit may fail to apply. Only the end of the hoarder may take several rounds, since the applier may get by without it. |
 | `verify` allows `40001`, `25006`, `53000` and `57P03` at any time, and `unknown` after 10,000 transactions | **Still tolerant.** A busy machine makes a member lag without any fault, so tying these to faults would fail sound groups. No promise says how long outcomes are kept. |
-| `holders_of_conflicting_table_locks_never_both_commit` | `55P03` from a short `lock_timeout` counted as the loss, so the claims behind a wait were not tried. | There is no timeout, and only `40001` counts. A waiter gets its lock with an old snapshot and must lose, at REPEATABLE READ by the verdict alone. It fails if those claims are weakened. |
-| A rider's session lock | Only a convoy that was run by hand | A crowd through the gateway is back beside it. Each lock must be its caller's, and be gone after one unlock. Without the refusal in a convoy it failed; whether a run meets that is chance, so both tests stay. |
 
 ## One check that was wrong
 

@@ -26,5 +26,5 @@ leader. So a contended row that is taken `FOR UPDATE` step by step is held longe
 **Independent attack.** Pings by empty query, fast-path calls and open portals [passed no check](ping-vouches-for-a-lost-lock.md) within a block. Outside one, a ping
 ended the session, as it should.
 
-`the_locks_of_a_lost_member_fall_and_their_holders_write_no_more` failed in 4 of some 60 runs at `596d477`. A log of the proposals showed why: the former manager, just back from its
-partition, evicted the two healthy members. `9dfaedf` has since tied an eviction to its epoch (`a_former_manager_evicts_nobody`), and 48 runs after it passed.
+`the_locks_of_a_lost_member_fall_and_their_holders_write_no_more` failed in 8 of 82 runs at `596d477`. A log of the proposals showed why: the former manager, just back from its
+partition, evicted healthy members. `9dfaedf` has since tied an eviction to its epoch (`a_former_manager_evicts_nobody`), and 48 runs after it passed.

@@ -23,4 +23,5 @@ interleavings.
 **Cost.** An entry in the log for each such question, and `40001` for some transactions that only read.
 
 **Independent attack.** Reads after a row, table or advisory lock whose last holder committed were current or failed, on keyless tables too. The three changed tests were
-judged: they keep their interleavings and demand the violation that PostgreSQL gives, which rules out the miss that the old ones required. They are stricter.
+judged: they keep their interleavings and demand the violation that PostgreSQL gives, which rules out the miss that the old ones required. They are stricter, though they no longer reach the claim behind
+such a miss.

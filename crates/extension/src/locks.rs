@@ -145,6 +145,11 @@ fn note_grant(locks: &[Lock], number: u64, grant: &Grant) {
     }
     // SAFETY: a transaction is running.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
+    let is_first_lock = !grant.granted.is_empty() && STATE.with(|it| it.first_requests.is_empty());
+    // SAFETY: it only reads the transaction's state.
+    if is_first_lock && unsafe { pg_sys::IsTransactionBlock() } && !crate::convoy::is_running() {
+        crate::session::tell_gateway(&Report::Locked);
+    }
     STATE.with(|state| {
         let is_first = state.first_requests.last().is_none_or(|&(last, _)| last < subtransaction);
         if is_first && !grant.granted.is_empty() {

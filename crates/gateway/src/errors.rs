@@ -224,6 +224,11 @@ pub fn backend_lost() -> Diagnostic {
     Diagnostic::new("08006", "terminating connection because contact with its backend was lost")
 }
 
+pub fn pinged_without_locks() -> Diagnostic {
+    Diagnostic::new("57P01", "terminating connection because its locks were lost")
+        .detail("Its transaction has been rolled back.")
+}
+
 pub fn no_progress() -> Diagnostic {
     Diagnostic::new("XX000", "terminating connection because its messages cannot be served")
         .detail("The gateway made no progress with them, which is a defect of Interlock.")

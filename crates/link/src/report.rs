@@ -51,6 +51,8 @@ pub enum Report<'a> {
     IsPrepared { name: &'a str, socket: &'a str },
     /// The running transaction may act outside the database, which no rollback takes back.
     Unrepeatable,
+    /// The transaction block has got a lock in the group.
+    Locked,
 }
 
 /// The settings by which the bytes of a statement become its tokens.

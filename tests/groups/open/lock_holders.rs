@@ -20,15 +20,3 @@ fn locks_that_do_not_meet_in_the_group_are_held_at_once() {
     let pairs = [(table, row), (row, "UPDATE series SET n = n"), (&read_only, &read_only)];
     expect_open("locks-that-do-not-meet", pairs.into_iter().any(both_hold));
 }
-
-/// A ping succeeds in a block that the gateway has rolled back, so that the news waits for its COMMIT.
-#[test]
-fn a_ping_does_not_tell_a_holder_that_it_was_rolled_back() {
-    let group = Group::start(3);
-    group.run("CREATE TABLE series (id int PRIMARY KEY, n int); INSERT INTO series VALUES (1, 0)");
-    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
-    ann.run("BEGIN; SELECT pg_advisory_xact_lock(1); UPDATE series SET n = 1");
-    bob.run("UPDATE series SET n = 2");
-    bob.run("BEGIN; SELECT pg_advisory_xact_lock(1)");
-    expect_open("ping-after-a-rollback", ann.try_run("-- ping").is_ok());
-}

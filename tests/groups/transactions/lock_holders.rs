@@ -205,6 +205,26 @@ fn a_holder_that_sends_no_statement_learns_that_its_lock_is_gone() {
     assert_eq!(replies, pings.map(|(_, expected)| expected));
 }
 
+#[test]
+fn a_ping_does_not_succeed_in_a_holder_that_was_rolled_back_to_make_way() {
+    let group = start();
+    let bob = group.synchronized(2);
+    let (simple, extended) = (vec![query("-- ping")], vec![parse("", ""), bind(""), EXECUTE, Sync]);
+    for ping in [simple, extended] {
+        let mut ann = Raw::connect(&group.url(1));
+        // An earlier transaction's lock does not count.
+        ann.query("BEGIN; SELECT pg_advisory_xact_lock(1)");
+        for (lock, end) in [("", "I, Z:T"), ("SELECT pg_advisory_xact_lock(1)", "E:57P01, closed")]
+        {
+            ann.query("ROLLBACK");
+            ann.query(&format!("BEGIN; UPDATE office SET n = 1; {lock}"));
+            bob.run("UPDATE office SET n = n + 1");
+            group.synchronized(1).run("SELECT");
+            assert_eq!(ann.exchange(&ping).replace("1, 2, ", ""), end);
+        }
+    }
+}
+
 /// Her statements are waiting when her member wakes up, and it has yet to read of its eviction.
 #[test]
 fn a_member_that_was_frozen_does_not_vouch_for_its_locks() {

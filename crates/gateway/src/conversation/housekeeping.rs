@@ -4,6 +4,9 @@
 //! transaction. Drivers send these by themselves and ignore the answer, and would then take the
 //! transaction for committed. So in a block that the gateway has rolled back they succeed, and the
 //! error waits for a statement of the program's own, or for the COMMIT.
+//!
+//! An empty query is also a ping, whose success says that the block's locks stand. If it had any, the
+//! session ends instead.
 
 use std::rc::Rc;
 
@@ -50,7 +53,12 @@ impl Conversation {
             Transaction::Failed(_) if housekeeping == Housekeeping::RollbackTo => {}
             _ => return None,
         }
+        let is_ping = housekeeping == Housekeeping::Empty && self.cursor.skip == 0;
         match message.request {
+            Request::Query { .. } | Request::Execute { .. } if is_ping && self.has_locked => {
+                self.terminate(&errors::pinged_without_locks());
+                return Some(Step::Again);
+            }
             Request::Query { .. } => {
                 self.perform(&housekeeping, message.at);
                 if let Some(rest_at) = rest_at {

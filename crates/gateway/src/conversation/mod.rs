@@ -149,6 +149,8 @@ pub struct Conversation {
     bound_housekeeping: Option<BoundHousekeeping>,
     /// Whether the transaction block may have a savepoint to go back to.
     has_savepoint: bool,
+    /// The client's block has taken a lock in the group.
+    has_locked: bool,
     closures: Closures,
     unit: Option<Unit>,
     /// Since the last ReadyForQuery, a transaction has committed or may have.
@@ -225,6 +227,7 @@ impl Conversation {
             bound_ending: None,
             bound_housekeeping: None,
             has_savepoint: false,
+            has_locked: false,
             closures: Closures::default(),
             unit: None,
             may_have_committed: false,
@@ -468,6 +471,7 @@ impl Conversation {
     /// The transaction has ended, and its portals and savepoints with it.
     fn forget_block(&mut self) {
         (self.bound_ending, self.bound_housekeeping, self.has_savepoint) = (None, None, false);
+        self.has_locked = false;
     }
 
     /// Lets the client see what has been held back, which ends the unit.

@@ -204,6 +204,7 @@ impl Conversation {
                 self.show();
             }
             Report::Unrepeatable => self.show(),
+            Report::Locked => self.has_locked |= self.is_serving(),
             Report::Synchronized => self.running().is_synchronized = true,
             Report::Pinning(is_pinning) => self.running().is_pinning = is_pinning,
             Report::Terminating(token) => self.termination_token = Some(token),
