@@ -22,4 +22,4 @@ The work that was set aside has a fix for `chown -R` too. It is not carried over
 **Tried and failed.** Judging by pages after a real power cut too. That keeps a file's time and loses its pages, and three of 30 such cuts made a member
 fetch the database. So pages decide only while the file system has stayed mounted.
 
-**Limit.** Like PostgreSQL, a member does not notice a tool that writes to its files while it runs.
+**Limit.** [A tool that writes while PostgreSQL runs](file-written-while-postgres-runs.md) is not always noticed.

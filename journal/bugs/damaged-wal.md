@@ -7,10 +7,14 @@
 **Cause.** PostgreSQL takes a bad record for the end of its WAL. Its tables held later commits, which the member applied again.
 
 **Fix.** After a crash the member reads the WAL before PostgreSQL does. It notes five times a second how far the WAL is flushed. If the WAL ends before
-that, or goes on past a bad record while some page is newer than that record, the database is treated as a torn copy.
+that, or some page is newer than its end, or it goes on past a bad record and the status of transactions has been written since the last checkpoint, the database is treated as a torn copy.
 
 **Test.** `faults::damaged_databases`: `a_flipped_bit_in_the_wal_doubles_no_booking`, `a_wal_that_has_lost_its_end_doubles_no_booking`.
 
-**Cost.** The WAL is read twice after a crash. One more connection to PostgreSQL.
+**Cost.** After a crash the WAL is read twice, and so is each table's file that was written both since the last checkpoint and in the last minute. One more connection to
+PostgreSQL, and five small flushes a second.
 
-**Limit.** The note is not flushed. WAL that is newer than the note which survives, and that is lost with all that follows it, still looks like the end.
+**Independent attack.** A WAL that lost its end after the last surviving note was not noticed, and a power cut can lose half a minute of unflushed notes. Now the note is flushed, and
+pages are compared with the WAL's end after every crash (`a_wal_that_has_lost_its_end_after_the_last_note_…`).
+
+**Limit.** Lost WAL that is newer than the last note is still missed if nothing but `pg_xact` was written from it.

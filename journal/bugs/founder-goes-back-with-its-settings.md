@@ -8,6 +8,8 @@
 
 **Why it stays.** That machine is bit for bit a group of one that has rebooted. The only cure is that no group of one ever starts without an operator, not even for the first time.
 
+**Independent attack.** The argument holds: that cure would break the promise that a group resumes once all its members are back. It extends to [the first few members](first-members-go-back-together.md).
+
 **Test.** `open::disks::a_founder_that_goes_back_with_its_settings_serves_alone`.
 
 ## What to avoid

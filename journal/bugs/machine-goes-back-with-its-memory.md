@@ -4,11 +4,15 @@
 
 **Scripts:** none.
 
-**How it showed.** A member moves to another machine, or its machine is saved with its memory. It acknowledges a sale with one other member. The old machine is started again
+**How it showed.** A machine is saved with its memory. Its member acknowledges a sale with one other member. The saved machine is resumed
 while that other is down. Its disk matches its witness, so it votes, and the sale is lost.
 
 **Why there is no fix.** The old machine, and the members that missed the sale, are bit for bit as they would be if that member had only been stopped or paused. A
 member that waited here would have to wait after every restart and pause, and one dead server would then stop sales. An expiry of the witness only shortens the window, by a clock that goes back too.
+
+**Independent attack.** That argument was also made for a member that has moved, and was wrong there: [that is mended](disk-left-behind-votes.md), and with it a saved
+machine that has rebooted since. It holds where the member has not been a suspect since it was saved, or nobody in the new quorum has heard of that. The test
+moved the member by copying, so it now carries the generation back with the disk.
 
 **Test.** `open::disks::a_machine_that_goes_back_with_its_memory_loses_a_sale`.
 

@@ -11,6 +11,8 @@
 **Why the rest stays.** A wrong `vouch` for a snapshot leaves the members exactly as a right one does, after which a recent outcome must be known. After a `void`
 the commit is rolled back on all members, so `committed` would be false. In both cases `aborted` is true of the data, and it is safe to run the transaction again.
 
+**Independent attack.** By reading only. A new timeline after every `vouch` would make a true `aborted` into `unknown`, and leave every client in doubt after a right one. No other fix was found.
+
 **Test.** `open::disks::a_commit_that_a_wrong_vouch_lost_is_called_aborted`.
 
 ## What to avoid

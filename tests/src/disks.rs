@@ -64,6 +64,13 @@ impl Group {
         file.unwrap().write_all(&left.witness).unwrap();
     }
 
+    /// The first file of a table in this member's database.
+    #[track_caller]
+    pub fn table_file(&self, id: u64, table: &str) -> PathBuf {
+        let name = self.session(id).value(&format!("SELECT pg_relation_filepath('{table}')"));
+        self.data_dir(id).join("pg").join(name)
+    }
+
     fn witness_file(&self, id: u64) -> PathBuf {
         self.dev().config(MemberId(id)).unwrap().witness_file()
     }

@@ -6,6 +6,7 @@
 //! incoming/     a database on its way to becoming pg/
 //! log/          the group's log, or a link to it if `log_dir` is set
 //! receipt       how far the log has been written
+//! generations   when each member last started as a suspect
 //! heartbeat inventory   when PostgreSQL last ran, and on which files; see `inventory.rs`
 //! certifier/    the replicator's checkpoint
 //! lib/ etc/     the extension and PostgreSQL's settings, written at each start
@@ -35,6 +36,7 @@ pub const INCOMING: &str = "incoming";
 pub const LOG: &str = "log";
 pub const CERTIFIER: &str = "certifier";
 pub const RECEIPT: &str = "receipt";
+pub const GENERATIONS: &str = "generations";
 pub const LIB: &str = "lib";
 pub const ETC: &str = "etc";
 pub const RUN: &str = "run";
@@ -201,8 +203,17 @@ impl DataDir {
         self.write_label(None, Some(Provenance::of(&self.path(PG))?))
     }
 
+    /// Makes the database pass for a torn copy from now on.
+    pub fn distrust_database(&self) -> Result<()> {
+        self.write_label(None, None)
+    }
+
     /// Call it once PostgreSQL has shut down. A copy that is taken from now on will be used.
     pub fn seal_database(&self) -> Result<()> {
+        if let Some(path) = inventory::put_back(&self.root) {
+            tracing::warn!("{path:?} was put back while PostgreSQL ran");
+            return self.distrust_database();
+        }
         inventory::beat_durably(&self.root)?;
         inventory::take(&self.root);
         let provenance = self.label()?.and_then(|label| label.provenance);

@@ -15,12 +15,13 @@ use std::time::{Duration, Instant, SystemTime};
 
 use interlock_writeset::codec;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::data_dir::PG;
 use crate::error::{Context, Result};
 use crate::files;
 use crate::postgres::wal::{self, CONTROL_FILE, Control};
-use crate::provenance::{birth, mtime};
+use crate::provenance::{birth, is_touched, mtime};
 
 const HEARTBEAT: &str = "heartbeat";
 const INVENTORY: &str = "inventory";
@@ -35,7 +36,7 @@ const INVENTORY_EVERY_MIN: Duration = Duration::from_secs(1);
 const SLACK_NANOS: i64 = 2_000_000_000;
 
 /// A power cut may keep a file's time, and lose the heartbeats of this long.
-const UNFLUSHED_NANOS: i64 = 60_000_000_000;
+pub const UNFLUSHED_NANOS: i64 = 60_000_000_000;
 
 /// Times are in nanoseconds since 1970.
 #[derive(Default, Serialize, Deserialize)]
@@ -56,6 +57,16 @@ impl Inventory {
         Ok(Self { mount: mount(root)?, control_mtime, mtimes, ..Self::default() })
     }
 
+    /// A file that a tool has made older since the inventory `then`. If the clock goes back,
+    /// PostgreSQL does that too, but leaves it no later `ctime`.
+    fn put_back_since(&self, then: &Self, root: &Path) -> Option<PathBuf> {
+        let is_put_back = |&(path, time): &(&PathBuf, &i64)| {
+            then.mtimes.get(path).is_some_and(|then| time < then)
+                && fs::metadata(root.join(PG).join(path)).is_ok_and(|it| is_touched(path, &it))
+        };
+        self.mtimes.iter().find(is_put_back).map(|(path, _)| path.clone())
+    }
+
     /// Not flushed: an earlier one, or none, only excuses less.
     fn save(&mut self, root: &Path, draft: &str) -> io::Result<()> {
         let draft = root.join(INVENTORY).with_extension(draft);
@@ -73,6 +84,11 @@ impl Inventory {
 /// Lists a database that is at rest. If that fails, a change of owner only passes for a copy.
 pub fn take(root: &Path) {
     let _ = Inventory::take(root).and_then(|mut it| it.save(root, "rest"));
+}
+
+/// A file that a tool has put back since the last inventory.
+pub fn put_back(root: &Path) -> Option<PathBuf> {
+    Inventory::take(root).ok()?.put_back_since(&Inventory::load(root)?, root)
 }
 
 /// Names this boot of the machine, and this mounting of the file system that holds `path`.
@@ -96,6 +112,7 @@ fn identity(file: &Metadata) -> (u64, Option<i64>) {
 /// Keeps the heartbeat and the inventory until it is dropped.
 pub struct Keeper {
     _stops: [mpsc::Sender<()>; 2],
+    put_back: watch::Receiver<Option<PathBuf>>,
 }
 
 impl Keeper {
@@ -103,11 +120,19 @@ impl Keeper {
         let (for_beats, root) = (root.to_owned(), root.to_owned());
         let mut last = Inventory::default();
         let mut due = Instant::now();
+        let (found, put_back) = watch::channel(None);
         let take_inventory = move || {
             let (began, control) = (Instant::now(), root.join(PG).join(CONTROL_FILE));
             if began >= due || mtime(&fs::metadata(control)?) != last.control_mtime {
                 let mut next = Inventory::take(&root)?;
-                if (next.control_mtime, &next.mtimes) != (last.control_mtime, &last.mtimes) {
+                found.send_if_modified(|found| {
+                    *found = found.take().or_else(|| next.put_back_since(&last, &root));
+                    found.is_some()
+                });
+                // A later inventory would excuse that file.
+                if found.borrow().is_none()
+                    && (next.control_mtime, &next.mtimes) != (last.control_mtime, &last.mtimes)
+                {
                     next.save(&root, "new")?;
                     last = next;
                 }
@@ -116,7 +141,19 @@ impl Keeper {
             Ok(())
         };
         let beats = repeat(HEARTBEAT, move || beat(&for_beats))?;
-        Ok(Self { _stops: [beats, repeat(INVENTORY, take_inventory)?] })
+        Ok(Self { _stops: [beats, repeat(INVENTORY, take_inventory)?], put_back })
+    }
+
+    /// Waits until a tool has put an older file in the place of one that PostgreSQL is using.
+    pub fn file_put_back(&self) -> impl Future<Output = PathBuf> + use<> {
+        let mut put_back = self.put_back.clone();
+        async move {
+            let found = put_back.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+            match found {
+                Some(path) => path,
+                None => std::future::pending().await,
+            }
+        }
     }
 }
 

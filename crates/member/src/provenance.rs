@@ -42,7 +42,7 @@ impl Provenance {
             if path == Path::new("PG_VERSION") {
                 found.version_file = (mtime, ctime);
             } else if file.is_file() {
-                let touch = Some(ctime).filter(|ctime| is_late(ctime) && is_never_renamed(&path));
+                let touch = is_touched(&path, &file).then_some(ctime);
                 found.last_touch = found.last_touch.max(touch.unwrap_or(0));
                 found.last_replacement =
                     found.last_replacement.max(birth.filter(is_late).unwrap_or(0));
@@ -85,6 +85,13 @@ fn list(database: &Path) -> Result<BTreeMap<PathBuf, Metadata>> {
     // The slash follows a `pg` that is a link itself.
     files::walk(&database.join(""), &mut note).on("read", database)?;
     Ok(found)
+}
+
+/// Whether a tool has done something to this file of the database since it was last written.
+pub fn is_touched(path: &Path, file: &Metadata) -> bool {
+    file.is_file()
+        && is_never_renamed(path)
+        && ctime(file) > mtime(file).saturating_add(SLACK_NANOS)
 }
 
 /// The control file, and those of relations and of transactions' status. A rename changes a `ctime`.

@@ -235,6 +235,7 @@ impl Supervisor {
         let member = self.member.clone();
         self.start_postgres().await?;
         let server = self.server.as_mut().expect("PostgreSQL has started");
+        let put_back = server.keeper.file_put_back();
         let replicating = async {
             crate::locales::check(&member).await?;
             let config = wiring::replicator(&member);
@@ -260,6 +261,13 @@ impl Supervisor {
             hang = watch_for_hang(&member.postgres, silent) => Trouble::Passing(hang),
             never = space_checkpoints(&member.postgres, &member.config) => match never {},
             never = wal::note_flushes(&member.postgres) => match never {},
+            path = put_back => {
+                // If this fails, the last inventory still shows it.
+                let dir = member.dir.clone();
+                member.gateway.detach();
+                let _ = in_background(move || dir.distrust_database()).await;
+                Trouble::Passing(format!("{path:?} was put back while PostgreSQL ran"))
+            }
             failure = replicating => match failure {
                 Ok(failure @ Failure::Forked(_)) => {
                     member.recipient.lock().database_forked();

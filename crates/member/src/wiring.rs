@@ -11,7 +11,7 @@ use interlock_writeset::Spool;
 use nix::sys::resource::{Resource, getrlimit};
 
 use crate::config::{Config, Sizing};
-use crate::data_dir::{CERTIFIER, LOG, PG, RECEIPT};
+use crate::data_dir::{CERTIFIER, GENERATIONS, LOG, PG, RECEIPT};
 use crate::error::Result;
 use crate::member::Member;
 use crate::postgres::{PORT, Postgres};
@@ -45,6 +45,7 @@ pub fn peer(member: &Member, files: Files) -> Result<PeerConfig> {
         disk_trust: DiskTrust {
             witness_file: Some(config.witness_file()),
             receipt_file: Some(dir.path(RECEIPT)),
+            generations_file: Some(dir.path(GENERATIONS)),
             // Without a database, nothing would show that the log is a copy.
             never_rolled_back: config.replication.disk_never_rolled_back && files.has_database,
             state: files.own_checkpoint(),

@@ -26,6 +26,8 @@ pub struct DiskTrust {
     pub witness_file: Option<PathBuf>,
     /// A file beside the state, which records how far the log has been written.
     pub receipt_file: Option<PathBuf>,
+    /// A file on the disk, which records where each member has last started anew.
+    pub generations_file: Option<PathBuf>,
     /// The operator promises that the disk never goes back in time, so it needs no witness.
     pub never_rolled_back: bool,
     /// The member's state needs the entries after this one. `None` if that state is missing, damaged
@@ -38,6 +40,7 @@ impl Default for DiskTrust {
         Self {
             witness_file: None,
             receipt_file: None,
+            generations_file: None,
             never_rolled_back: false,
             state: Some(Index::MAX),
         }

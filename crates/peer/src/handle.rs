@@ -78,7 +78,9 @@ impl Peer {
             .build()
             .map_err(PeerError::Thread)?;
         let (events, inbound) = mpsc::channel(EVENTS_MAX);
-        let network = Network::new(&config, incarnation, tls, runtime.handle(), events.clone());
+        let generations = storage.generations.clone();
+        let network =
+            Network::new(&config, incarnation, generations, tls, runtime.handle(), events.clone());
         let shared = Arc::new(Shared {
             inbox: Mutex::default(),
             wake: Notify::new(),

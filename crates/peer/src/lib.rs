@@ -11,6 +11,7 @@ mod config;
 mod credentials;
 mod driver;
 mod error;
+mod generations;
 mod handle;
 mod net;
 mod offline;

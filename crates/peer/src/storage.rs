@@ -17,6 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::mpsc;
 
 use crate::driver::Event;
+use crate::generations::Generations;
 use crate::shared::Shared;
 use crate::{Index, PeerConfig, offline, witness};
 
@@ -61,6 +62,7 @@ pub struct Storage {
     pub directory: Arc<Directory>,
     pub shelf: Arc<Shelf>,
     pub continuity: Continuity,
+    pub generations: Arc<Generations>,
     /// Only for its lock.
     witness: Option<fs::File>,
     /// The core bounds these.
@@ -96,8 +98,11 @@ impl Storage {
         };
         let Opened { log, repair, continuity } =
             Log::open_with(directory.clone(), config.group.0, limits, evidence, has_others)?;
+        let generations = Generations::load(config.id, config.disk_trust.generations_file.clone());
         if continuity == Continuity::Current {
             tracing::info!("the disk is current, so this member counts in elections and commits");
+        } else {
+            generations.begin_next()?;
         }
         let last = log.shelf().outline().last();
         match repair {
@@ -116,6 +121,7 @@ impl Storage {
             directory,
             shelf: log.shelf().clone(),
             continuity,
+            generations: Arc::new(generations),
             witness,
             writes: Mailbox::new(),
             upkeep: Mailbox::new(),
@@ -175,6 +181,10 @@ impl Storage {
             && let Err(error) = self.shelf.abandon_from(index)
         {
             tracing::error!("could not set the damaged part of the log aside: {error}");
+        }
+        let distrust = || self.shelf.abandon_from(Index::MAX).map_err(io::Error::other);
+        if let Err(error) = self.generations.give_way(distrust) {
+            tracing::error!("could not note that this disk is an old one: {error}");
         }
         let _ = self.witness.as_ref().map(fs::File::unlock);
         self.directory.unlock();

@@ -61,6 +61,33 @@ fn a_change_of_owner_does_not_hide_a_file_that_was_put_back_in_place() {
 }
 
 #[test]
+fn a_file_that_is_put_back_while_postgres_runs_is_noticed_by_its_time() {
+    let group = railway(&[]);
+    sell(&group, 1, 100);
+    let (table, early) = (group.table_file(3, "booking"), group.dir().join("early"));
+    copy(&table, &early);
+    let (time, now) =
+        (|path| fs::metadata(path).unwrap().modified().unwrap(), group.dir().join("now"));
+    // A tool shows by a `ctime` well after the `mtime`.
+    wait_until("the copy is old", || {
+        fs::write(&now, "now").unwrap();
+        time(&now) > time(&early) + std::time::Duration::from_millis(200)
+    });
+    sell(&group, 101, 1000);
+    // The second inventory from now is taken wholly after that checkpoint.
+    for _ in 0..2 {
+        fs::remove_file(group.data_dir(3).join("inventory")).ok();
+        wait_until("it has listed its files", || {
+            group.superuser(3).run("CHECKPOINT");
+            group.data_dir(3).join("inventory").exists()
+        });
+    }
+    copy(&early, &table);
+    wait_until("it has noticed", || group.log(3).contains(TORN));
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 1000);
+}
+
+#[test]
 fn a_change_of_mode_after_a_power_cut_makes_no_copy() {
     let group = railway(&[]);
     group.run("INSERT INTO booking VALUES (1, 'Ann')");
@@ -79,7 +106,7 @@ fn a_change_of_mode_after_a_power_cut_makes_no_copy() {
 }
 
 /// `damage` is given the segment of the WAL that holds an early sale, and the sale's place in it.
-fn the_wal_is_damaged(damage: fn(fs::File, u64)) {
+fn the_wal_is_damaged(damage: fn(fs::File, u64), is_noted: bool) {
     let settings =
         ["postgres.settings.shared_buffers=1MB", "postgres.settings.wal_compression=off"];
     let group = railway(&settings);
@@ -100,6 +127,9 @@ fn the_wal_is_damaged(damage: fn(fs::File, u64)) {
     group.cut_power(3);
     let (segment, at) = find_in_files(&group.data_dir(3).join("pg/pg_wal"), "an early sale");
     damage(segment, at);
+    if !is_noted {
+        fs::write(&note, [1_u64, !1].map(u64::to_ne_bytes).concat()).unwrap();
+    }
     group.restart(3);
     assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 4002);
     assert!(group.log(3).contains("WAL cannot be read past"));
@@ -107,15 +137,23 @@ fn the_wal_is_damaged(damage: fn(fs::File, u64)) {
 
 #[test]
 fn a_flipped_bit_in_the_wal_doubles_no_booking() {
-    the_wal_is_damaged(|segment, at| segment.write_all_at(b"A", at).unwrap());
+    the_wal_is_damaged(|segment, at| segment.write_all_at(b"A", at).unwrap(), true);
+}
+
+fn lose_the_end(segment: fs::File, at: u64) {
+    let size = segment.metadata().unwrap().len();
+    segment.set_len(at).and_then(|()| segment.set_len(size)).unwrap();
 }
 
 #[test]
 fn a_wal_that_has_lost_its_end_doubles_no_booking() {
-    the_wal_is_damaged(|segment, at| {
-        let size = segment.metadata().unwrap().len();
-        segment.set_len(at).and_then(|()| segment.set_len(size)).unwrap();
-    });
+    the_wal_is_damaged(lose_the_end, true);
+}
+
+/// A disk that drops flushed writes drops the latest notes with them.
+#[test]
+fn a_wal_that_has_lost_its_end_after_the_last_note_doubles_no_booking() {
+    the_wal_is_damaged(lose_the_end, false);
 }
 
 #[test]

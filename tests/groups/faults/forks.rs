@@ -218,6 +218,63 @@ fn a_snapshot_of_the_founders_disk_from_when_it_was_alone_waits_for_the_others()
 }
 
 #[test]
+fn two_copies_from_when_the_group_had_two_members_wait_for_the_others() {
+    let group = railway(2, &[]);
+    let files = |id| group.dir().join(format!("files-{id}"));
+    [1, 2].into_iter().for_each(|id| group.stop(id));
+    [1, 2].into_iter().for_each(|id| copy(&group.data_dir(id), &files(id)));
+    [1, 2].into_iter().for_each(|id| group.restart(id));
+    for id in [3, 4, 5] {
+        group.wait_online(&group.members());
+        group.dev().add_member().unwrap();
+        wait_until("it votes", || group.status(id).voters.contains(&MemberId(id)));
+    }
+    sell(&group, 3, 0..5, "Ann");
+
+    group.partition(&[1, 2]);
+    [1, 2].into_iter().for_each(|id| group.wipe(id));
+    [1, 2].into_iter().for_each(|id| copy(&files(id), &group.data_dir(id)));
+    [1, 2].into_iter().for_each(|id| group.restart(id));
+    assert!(!group.is_online_before_saying(1, MAY_HAVE_BEEN_JOINED));
+    group.heal();
+    group.assert_identical();
+    assert_eq!(bookings(&group, 1), 5);
+}
+
+#[test]
+fn a_group_of_two_that_is_moved_by_copying_resumes_after_one_vouch() {
+    let group = railway(2, &[]);
+    [1, 2].into_iter().for_each(|id| drop(group.leave_disk_behind(id)));
+    [1, 2].into_iter().for_each(|id| group.restart(id));
+    vouch_once_asked(&group, 1, MAY_HAVE_BEEN_JOINED);
+    sell(&group, 2, 0..1, "Ann");
+}
+
+/// The old machine has stayed up, so the disk that was left there matches its witness.
+#[test]
+fn a_disk_that_stayed_behind_when_its_member_moved_does_not_vote() {
+    let group = railway(3, &[]);
+    wait_until("all count", || (1..=3).all(|id| !group.status(id).suspect));
+    let left = group.leave_disk_behind(2);
+    group.restart(2);
+    group.wait_online(&[1, 2, 3]);
+    wait_until("it counts again", || !group.status(2).suspect);
+    // Member 3 hears of the move from both others, and must remember it through a restart.
+    group.stop(3);
+    group.restart(3);
+    group.wait_online(&[1, 2, 3]);
+    group.stop(3);
+    sell(&group, 1, 0..1, "Ann");
+    group.kill(1);
+    group.go_back_with_memory_to(&left);
+    [2, 3].into_iter().for_each(|id| group.restart(id));
+    assert!(!group.is_online_before_saying(3, "data is missing on 2"));
+    group.restart(1);
+    group.assert_identical();
+    assert_eq!(bookings(&group, 2), 1);
+}
+
+#[test]
 fn vouch_fails_where_only_a_forced_recovery_helps() {
     let group = railway(3, &[]);
     group.members().into_iter().for_each(|id| group.cut_power(id));

@@ -1,5 +1,7 @@
 //! Open bugs: disks.
 
+use std::fs;
+
 use interlock_tests::{Group, MemberId, eventually, expect_open, wait_until};
 
 fn railway(members: u64) -> Group {
@@ -43,7 +45,13 @@ fn forget_a_sale(group: &Group, go_back: fn(&Group, &interlock_tests::LeftBehind
 #[test]
 fn a_machine_that_goes_back_with_its_memory_loses_a_sale() {
     let group = railway(3);
-    forget_a_sale(&group, Group::go_back_with_memory_to);
+    // Such a machine need not have rebooted meanwhile, and then it is still in the same generation.
+    forget_a_sale(&group, |group, left| {
+        let path = group.data_dir(2).join("generations");
+        let generations = fs::read(&path).unwrap();
+        group.go_back_with_memory_to(left);
+        fs::write(path, generations).unwrap();
+    });
     let is_lost = group.is_online_before_saying(3, "all members (no word from 1)")
         && group.synchronized(3).number("SELECT count(*) FROM booking") == 0;
     expect_open("machine-goes-back-with-its-memory", is_lost);
@@ -83,4 +91,43 @@ fn a_founder_that_goes_back_with_its_settings_serves_alone() {
     let is_lost = group.is_online_before_saying(1, "vouch")
         && group.synchronized(1).number("SELECT count(*) FROM booking") == 0;
     expect_open("founder-goes-back-with-its-settings", is_lost);
+}
+
+#[test]
+fn a_file_that_is_written_over_while_postgres_runs_is_served() {
+    let group = railway(3);
+    let sell = |seat| {
+        group.synchronized(3).run(&format!("INSERT INTO booking VALUES ({seat})"));
+        group.superuser(3).run("CHECKPOINT");
+    };
+    sell(1);
+    let table = group.table_file(3, "booking");
+    let early = fs::read(&table).unwrap();
+    sell(2);
+    fs::write(&table, early).unwrap();
+    // The restart only empties PostgreSQL's buffers.
+    group.stop(3);
+    group.restart(3);
+    let seats = group.synchronized(3).run("SELECT seat::text || '' FROM booking");
+    expect_open("file-written-while-postgres-runs", seats == ["1"]);
+}
+
+#[test]
+fn two_snapshots_from_when_the_group_had_two_members_serve_together() {
+    let group = railway(2);
+    let left = [1, 2].map(|id| group.leave_disk_behind(id));
+    [1, 2].into_iter().for_each(|id| group.restart(id));
+    if !group.is_online_before_saying(1, "vouch") {
+        group.operate(1, &["vouch"]).succeeds();
+    }
+    group.wait_online(&[1, 2]);
+    group.dev().add_member().unwrap();
+    wait_until("it votes", || group.status(3).voters.contains(&MemberId(3)));
+    group.synchronized(3).run("INSERT INTO booking VALUES (1)");
+    group.kill(3);
+    left.iter().for_each(|left| group.go_back_to(left));
+    [1, 2].into_iter().for_each(|id| group.restart(id));
+    let is_lost = group.is_online_before_saying(1, "before they joined")
+        && group.synchronized(1).number("SELECT count(*) FROM booking") == 0;
+    expect_open("first-members-go-back-together", is_lost);
 }

@@ -81,7 +81,10 @@ impl Node {
                 || self.contacts.get(voter).is_some_and(|it| it.trust >= Trust::Suspect)
         };
         let voters = &self.membership.voters;
-        let suffices = has_quorum || 2 * voters.iter().filter(counts).count() > voters.len();
+        // Two voters need only one sound disk between them, if the other is in touch.
+        let is_pair = voters.len() == 2 && voters.iter().any(|it| self.contacts.contains_key(it));
+        let suffices =
+            has_quorum || is_pair || 2 * voters.iter().filter(counts).count() > voters.len();
         if suffices { Ok(()) } else { Err(VouchError::TooFew) }
     }
 

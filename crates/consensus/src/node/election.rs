@@ -106,10 +106,17 @@ impl Node {
             && (!is_behind && !self.may_have_been_joined() || self.survivors.is_some())
     }
 
-    /// Whether this member is the only voter by a disk that may date from before others joined.
+    /// Whether the voters are one or two, by disks that may all date from before others joined.
     pub(super) fn may_have_been_joined(&self) -> bool {
-        let has_doubt = !self.trusted && (self.is_incomplete || self.knows_of_others);
-        has_doubt && self.membership.voters.len() == 1
+        let may_be_current =
+            |id| self.contacts.get(id).is_some_and(|it| it.trust >= Trust::Suspect);
+        let voters = &self.membership.voters;
+        !self.trusted
+            && match voters.len() {
+                1 => self.is_incomplete || self.knows_of_others,
+                2 => self.is_incomplete && !voters.iter().any(may_be_current),
+                _ => false,
+            }
     }
 
     /// Says that there are other members, or were, whatever the log says.

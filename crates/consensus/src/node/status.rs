@@ -38,7 +38,7 @@ pub enum Waiting {
     Data { absent: Vec<MemberId>, incomplete: Vec<MemberId> },
     /// A majority has empty disks, so even everyone may lack a commit. It takes a forced recovery.
     Recovery { empty: Vec<MemberId> },
-    /// This member is the only voter by its log, which may date from before others joined.
+    /// The voters are one or two, by logs that may date from before others joined.
     Alone,
     /// A majority is in touch, and has elected nobody that this member can reach.
     Leader { absent: Vec<MemberId> },
@@ -79,9 +79,6 @@ impl Node {
         {
             return Waiting::Databases { lacking };
         }
-        if self.may_have_been_joined() && self.survivors.is_none() {
-            return Waiting::Alone;
-        }
         // The last words of a leader do not show that it is still in touch.
         let lost_at = self.working_at.map_or(Duration::ZERO, |at| at + self.timing.silence);
         let is_recent = |at| lost_at <= at && self.now < at + 2 * self.timing.quorum_grace;
@@ -97,7 +94,9 @@ impl Node {
             present.clone().copied().filter(|voter| trust(voter) == Trust::Blank).collect();
         let incomplete: Vec<MemberId> =
             present.copied().filter(|voter| trust(voter) < Trust::Suspect).collect();
-        if 2 * empty.len() > voters.len() {
+        if self.may_have_been_joined() && self.survivors.is_none() && absent.is_empty() {
+            Waiting::Alone
+        } else if 2 * empty.len() > voters.len() {
             Waiting::Recovery { empty }
         } else if 2 * absent.len() >= voters.len() {
             Waiting::Majority { absent }

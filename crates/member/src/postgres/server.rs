@@ -37,7 +37,7 @@ pub struct Server {
     dir: Arc<DataDir>,
     output: Arc<Output>,
     following: JoinHandle<()>,
-    _keeper: Keeper,
+    pub keeper: Keeper,
 }
 
 impl Server {
@@ -51,7 +51,7 @@ impl Server {
         // It would override the settings that the promises rest on.
         files::remove(&dir.path(PG).join("postgresql.auto.conf"))?;
 
-        let _keeper = Keeper::start(&dir.path(""))?;
+        let keeper = Keeper::start(&dir.path(""))?;
         let mut command = postgres.server_program(&[], PG);
         bequeath(&mut command, presence.as_raw_fd());
         command.stdout(Stdio::null()).stderr(Stdio::piped());
@@ -60,7 +60,7 @@ impl Server {
         let pipe = child.stderr.take().expect("its errors are piped");
         let following = tokio::spawn(output.clone().follow(pipe));
         let pid = child.id().expect("it has not been waited for");
-        Ok(Self { child, pid, dir, output, following, _keeper })
+        Ok(Self { child, pid, dir, output, following, keeper })
     }
 
     /// Kills whatever is left of an earlier PostgreSQL in this directory. All its processes

@@ -82,10 +82,11 @@ pub async fn note_flushes(postgres: &Postgres) -> Infallible {
             let lsn = u64::from(client.query_one(&ask, &[]).await?.get::<_, PgLsn>(0));
             if std::mem::replace(&mut noted, lsn) != lsn {
                 let (path, bytes) = (path.clone(), [lsn, !lsn].map(u64::to_ne_bytes).concat());
-                // Not flushed: an earlier note is true as well.
-                let mut options = File::options();
-                let write =
-                    move || options.write(true).create(true).open(path)?.write_at(&bytes, 0);
+                let write = move || {
+                    let file =
+                        File::options().write(true).create(true).truncate(false).open(path)?;
+                    file.write_all_at(&bytes, 0).and_then(|()| file.sync_data())
+                };
                 tokio::task::spawn_blocking(write).await??;
             }
             tokio::time::sleep(NOTE_EVERY).await;
@@ -113,28 +114,38 @@ pub fn early_end(database: &Path) -> Result<Option<PgLsn>> {
         // A flush ends with a record, or with a page. In the latter case it may end inside a record.
         let is_flush_missing =
             flushed > if flushed.is_multiple_of(PAGE_BYTES) { wal.at } else { end };
+        // What depends on WAL after the note was written after the note, give or take a delay.
+        let noted_at = fs::metadata(database.join(FLUSHED_FILE)).ok().filter(|_| is_noted);
+        let since = noted_at.map_or(0, |it| mtime(&it) - inventory::UNFLUSHED_NANOS);
         // A power cut can keep a later page of a write and lose an earlier, so that alone is no damage.
         let is_early = end <= control.checkpoint
             || is_flush_missing
-            || wal.goes_on()? && is_any_file_past(database, &control, end)?;
+            || is_any_page_past(database, since.max(control.mtime), end)?
+            || wal.goes_on()? && has_written_status(database, &control)?;
         Ok(is_early.then_some(end.into()))
     };
     judge().on("read the WAL of", database)
 }
 
-/// Whether PostgreSQL may have written something that depends on the WAL after `end`.
-fn is_any_file_past(database: &Path, control: &Control, end: u64) -> io::Result<bool> {
+/// Whether a file that was written `since` has a page that depends on the WAL after `end`.
+fn is_any_page_past(database: &Path, since: i64, end: u64) -> io::Result<bool> {
     for (path, file) in inventory::watched(database)? {
-        // The status of transactions has no LSN to go by.
         if file.is_file()
-            && mtime(&file) >= control.mtime
-            && (path.starts_with("pg_xact") && mtime(&file) > control.mtime
-                || holds_logged_pages(&path) && has_page(&database.join(path), |lsn| lsn > end)?)
+            && mtime(&file) >= since
+            && holds_logged_pages(&path)
+            && has_page(&database.join(path), |lsn| lsn > end)?
         {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// Whether the status of transactions, which has no LSN to go by, is newer than the last checkpoint.
+fn has_written_status(database: &Path, control: &Control) -> io::Result<bool> {
+    let is_status = |path: &Path| path.starts_with("pg_xact");
+    let mut files = inventory::watched(database)?.into_iter();
+    Ok(files.any(|(path, file)| is_status(&path) && file.is_file() && mtime(&file) > control.mtime))
 }
 
 /// Whether this is the main fork of a relation that is not temporary, such as `base/5/16384.2`.

@@ -17,10 +17,11 @@ use tokio::time::timeout;
 
 use super::patience::Patience;
 use super::{Network, Stream, tls};
+use crate::generations::Known;
 use crate::{GroupId, PeerError};
 
 const MAGIC: &[u8; 8] = b"ILOCKNET";
-const VERSION: u32 = 7;
+const VERSION: u32 = 8;
 const GREETING_BYTES_MAX: u32 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +40,7 @@ pub struct Hello {
     pub to: Option<MemberId>,
     pub purpose: Purpose,
     pub roster: Membership,
+    pub generations: Known,
 }
 
 /// Worded for the caller's operator.
@@ -164,8 +166,10 @@ impl Network {
             None => Box::new(socket),
         };
         let (group, from, incarnation) = (self.group, self.id, self.incarnation);
-        let roster = self.state.lock().membership.clone();
-        send(&mut stream, &Hello { group, from, incarnation, to, purpose, roster }).await?;
+        let (roster, generations) =
+            (self.state.lock().membership.clone(), self.generations.known());
+        let hello = Hello { group, from, incarnation, to, purpose, roster, generations };
+        send(&mut stream, &hello).await?;
         let roster = receive::<Answer>(&mut stream).await?.map_err(DialError::Refused)?;
         if purpose == Purpose::Roster {
             self.hear_of(roster);
@@ -253,6 +257,7 @@ mod tests {
     use tokio::sync::mpsc;
 
     use super::*;
+    use crate::generations::Generations;
 
     /// The kernel drops a SYN while a listener's queue is full, and the caller repeats it later.
     #[tokio::test]
@@ -262,6 +267,7 @@ mod tests {
             incarnation: 1,
             sent_bytes: 0.into(),
             group: GroupId(1),
+            generations: Arc::new(Generations::load(MemberId(1), None)),
             tls: None,
             runtime: Handle::current(),
             events: mpsc::channel(1).0,

@@ -18,6 +18,7 @@ use super::handshake::{self, Answer, Hello, Purpose, Refusal};
 use super::link::PING_EVERY;
 use super::{Network, Stream, tls};
 use crate::driver::Event;
+use crate::generations::{Heard, Known};
 
 /// Connections that have yet to prove themselves. Past it the oldest is closed, so that strangers
 /// who say nothing cannot keep a member out.
@@ -93,6 +94,7 @@ impl Network {
         handshake::send(&mut stream, &answer).await?;
         answer.map_err(io::Error::other)?;
 
+        self.compare_generations(&hello.generations).await?;
         self.hear_of(hello.roster);
         match hello.purpose {
             Purpose::Lane(lane) => self.attach(hello.from, hello.incarnation, lane, stream),
@@ -101,6 +103,25 @@ impl Network {
                 let _ = streams.map(|streams| streams.try_send((hello.from, stream)));
             }
             Purpose::Roster => {}
+        }
+        Ok(())
+    }
+
+    /// Fails if the caller knows that this member has run on another disk since this one. Members
+    /// listen only on connections that were greeted here, so it then has no part in that caller's quorums.
+    async fn compare_generations(&self, known: &Known) -> io::Result<()> {
+        match self.generations.hear(known) {
+            Heard::Nothing => {}
+            Heard::News => {
+                let generations = self.generations.clone();
+                let warn = |error| tracing::warn!("could not save the generations: {error}");
+                tokio::task::spawn_blocking(move || generations.save().unwrap_or_else(warn));
+            }
+            Heard::Superseded => {
+                let reason = "this member has run on another disk since it last ran on this one";
+                let _ = self.events.send(Event::Failed(reason.into())).await;
+                return Err(io::Error::other(reason));
+            }
         }
         Ok(())
     }

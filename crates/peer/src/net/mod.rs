@@ -27,6 +27,7 @@ pub use self::handshake::caller_in;
 use self::handshake::{DialError, Purpose, Refusal};
 use self::link::{DUPLICATE_WAIT_MAX, Link, REDIAL_WAIT_MAX};
 use crate::driver::Event;
+use crate::generations::Generations;
 use crate::{GroupId, PeerConfig, PeerError, PeerStatus};
 
 /// Notes on one channel that may wait for their listener. Further ones are dropped.
@@ -72,6 +73,7 @@ pub struct Network {
     pub incarnation: u64,
     pub sent_bytes: AtomicU64,
     group: GroupId,
+    generations: Arc<Generations>,
     tls: Option<tls::Context>,
     runtime: Handle,
     events: mpsc::Sender<Event>,
@@ -91,13 +93,25 @@ impl Network {
     pub fn new(
         config: &PeerConfig,
         incarnation: u64,
+        generations: Arc<Generations>,
         tls: Option<tls::Context>,
         runtime: &Handle,
         events: mpsc::Sender<Event>,
     ) -> Arc<Self> {
         let state = Mutex::new(State { blocked: config.blocked.clone(), ..State::default() });
         let (id, group, runtime) = (config.id, config.group, runtime.clone());
-        Arc::new(Self { id, incarnation, sent_bytes: 0.into(), group, tls, runtime, events, state })
+        let sent_bytes = 0.into();
+        Arc::new(Self {
+            id,
+            incarnation,
+            sent_bytes,
+            group,
+            generations,
+            tls,
+            runtime,
+            events,
+            state,
+        })
     }
 
     pub fn set_membership(&self, membership: &Membership) {
