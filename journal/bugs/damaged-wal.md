@@ -11,7 +11,8 @@ that, or some page is newer than its end, or it goes on past a bad record and th
 
 **Test.** `faults::damaged_databases`: `a_flipped_bit_in_the_wal_doubles_no_booking`, `a_wal_that_has_lost_its_end_doubles_no_booking`.
 
-**Cost.** After a crash the WAL is read twice, and so is each table's file that was written both since the last checkpoint and in the last minute. One more connection to
+**Cost.** After a crash the WAL is read twice, and so is each table's file that was written both since the last checkpoint and in the last minute. The member
+does not vote until that is done, which takes long on a large database that is written all over. One more connection to
 PostgreSQL, and five small flushes a second.
 
 **Independent attack.** A WAL that lost its end after the last surviving note was not noticed, and a power cut can lose half a minute of unflushed notes. Now the note is flushed, and

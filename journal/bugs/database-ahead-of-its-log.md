@@ -18,3 +18,6 @@ names the term of its last entry, which the log must hold. Otherwise the member 
 backups. A sole survivor in this state stays down until an operator founds a group on its database.
 
 **Tried and failed.** Comparing positions alone misses a log that has since grown past the database.
+
+**Independent attack.** Taking out the digest, the check of the replicator's own start, or that of a checkpoint past the log each fails a test at its main point. Taking out the
+comparison of the checkpoint's term does not, since another check catches that test's case too. The checkpoint that a halted donor rebuilds was only read: it carries the digest and the term.

@@ -11,3 +11,5 @@
 **Test.** `transfer::pages::tests::damage_to_a_pages_header_does_not_excuse_it`.
 
 **Cost.** A page that is caught in a write delays the transfer by 20 ms.
+
+**Independent attack.** The fix was read, and taken out for a run. That failed the test.

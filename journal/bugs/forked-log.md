@@ -20,3 +20,5 @@ A returning member's commit index also kept the others from standing, so one fro
 **Cost.** Terms are large after such an order. The member's log is kept as `*.damaged` until an operator deletes it, and its database is replaced.
 
 **Rejected.** A hash for each entry, which every message and the log's outline would have to carry. Unique terms give the same with no change of protocol.
+
+**Independent attack.** Without the skipped terms or the follower's comparison a test fails, and without the rule on a returning member's commit index its test does not end.

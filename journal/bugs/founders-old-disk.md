@@ -14,3 +14,6 @@ into the founder's settings. What is left is in [another entry](founder-goes-bac
 **Test.** `faults::forks`: `a_copy_of_the_founders_disk_…` and `a_snapshot_of_the_founders_disk_…`; `the_founders_settings_name_the_first_member_that_joins`.
 
 **Cost.** A group of one needs `interlock vouch` after its directory is moved by copying. If it has seeds, it needs it after every reboot.
+
+**Independent attack.** Both tests of old disks fail at their main assertion without the fix, and that of the seed too. The same bug showed with [two old disks](first-members-go-back-together.md).
+The simulation's planted `NoSuspects` bug used to vouch, which now skips terms. It now starts the member as trusted, and the same stories still catch it.

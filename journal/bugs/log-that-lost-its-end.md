@@ -14,3 +14,5 @@ the receipt is flushed before the write is reported. Elsewhere it is not, since 
 **Test.** `faults::forks`: `a_log_that_has_lost_its_end_…` and `damage_to_the_last_write_of_a_sole_voter_…`. In `logstore`, `the_receipt_tells_a_lost_end_from_a_torn_write`.
 
 **Cost.** One small write for each flush. With that setting or on a sole voter, a second flush in every commit's path. The simulation keeps no receipt.
+
+**Independent attack.** The fix was read, and taken out for a run. That failed all three tests.

@@ -11,3 +11,5 @@
 **Test.** In the simulation, `members_that_know_themselves_behind_name_only_the_one_that_is_missing`.
 
 **Cost.** A few messages a second while there is no leader.
+
+**Independent attack.** The fix was read, and taken out for a run. That failed the test.

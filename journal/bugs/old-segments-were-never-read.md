@@ -9,3 +9,5 @@
 **Test.** In `peer`, `damage_to_an_old_segment_is_found_before_anyone_needs_it`.
 
 **Cost.** That reading. It goes through the page cache, so it sees the disk only once a segment has left that.
+
+**Independent attack.** The fix was read, and taken out for a run. That failed the test.

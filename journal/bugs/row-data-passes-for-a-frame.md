@@ -11,3 +11,5 @@
 **Test.** In `logstore`, `a_header_that_is_made_from_a_segments_name_does_not_pass_for_a_frame`.
 
 **Cost.** The log is of version 2. An older one is refused.
+
+**Independent attack.** The fix was read, and taken out for a run. That failed the test.

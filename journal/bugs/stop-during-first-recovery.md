@@ -15,3 +15,5 @@
 **Real power cuts.** What those leave of a transfer had only been argued. With this fix, three members ran on ext4 images that were shut down
 without a flush. Twelve transfers met five such cuts on the recipient and four on the donor, among other faults. Every one ended, and no promise
 was broken. That needs root and loop devices, so `make test` does not repeat it.
+
+**Independent attack.** The fix was read, and taken out for a run. That failed the test.

@@ -11,3 +11,5 @@
 **Test.** `faults::forks::vouch_fails_where_only_a_forced_recovery_helps`.
 
 **Cost.** None.
+
+**Independent attack.** The fix was read, and taken out for a run. That failed the test.

@@ -112,7 +112,8 @@ fn the_wal_is_damaged(damage: fn(fs::File, u64), is_noted: bool) {
     let group = railway(&settings);
     sell(&group, 1, 1);
     let session = group.session(1);
-    session.run("INSERT INTO booking VALUES (2, 'an early sale')");
+    // Twice, since a page of the WAL may end inside one of them.
+    session.run("INSERT INTO booking VALUES (2, 'an early sale, an early sale')");
     for _ in 0..20 {
         session.run("INSERT INTO booking SELECT generate_series(1, 200), repeat('x', 1000)");
     }
