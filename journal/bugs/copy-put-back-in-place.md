@@ -25,7 +25,7 @@ fetch the database. So pages decide only while the file system has stayed mounte
 **Limit.** [A tool that writes while PostgreSQL runs](file-written-while-postgres-runs.md) is not always noticed.
 
 **Independent attack.** A file that was put back with its old time while PostgreSQL ran was excused by the next inventory; that is mended. No member took its database for a copy without
-cause in recorded histories with real power cuts. The table of cases lost none in its move.
+cause in recorded histories with real power cuts, one of which had 37 cuts of one member and 14 of several at once. The table of cases lost none in its move.
 
 The change to `verify` is right. A `cp` that waits 150 ms before it sets one file's owner makes `a_disk_that_was_rolled_back_in_place_…` fail without the fitted `ctime`, and
 pass with it. The same imitation serves `only_suspicion_keeps_…`, which had also failed on a starved machine. Neither test's assertions have changed.

@@ -32,6 +32,8 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 /// The one process that is heard as a given member.
 pub struct Caller {
     incarnation: u64,
+    /// Where it says that it can be found.
+    pub address: Option<String>,
     heard_at: Instant,
     lanes: [Option<AbortHandle>; 2],
 }
@@ -95,9 +97,9 @@ impl Network {
         answer.map_err(io::Error::other)?;
 
         self.compare_generations(&hello.generations).await?;
-        self.hear_of(hello.roster);
+        self.hear_of(hello.roster.clone());
         match hello.purpose {
-            Purpose::Lane(lane) => self.attach(hello.from, hello.incarnation, lane, stream),
+            Purpose::Lane(lane) => self.attach(&hello, lane, stream),
             Purpose::Stream => {
                 let streams = self.state.lock().streams.clone();
                 let _ = streams.map(|streams| streams.try_send((hello.from, stream)));
@@ -150,12 +152,15 @@ impl Network {
         }
     }
 
-    fn attach(self: &Arc<Self>, from: MemberId, incarnation: u64, lane: Lane, stream: Stream) {
+    fn attach(self: &Arc<Self>, hello: &Hello, lane: Lane, stream: Stream) {
+        let Hello { from, incarnation, .. } = *hello;
         let task = tokio::spawn(self.clone().receive(from, lane, stream)).abort_handle();
         let mut state = self.state.lock();
         state.callers.retain(|&id, caller| id != from || caller.incarnation == incarnation);
-        let fresh = || Caller { incarnation, heard_at: Instant::now(), lanes: [None, None] };
+        let fresh =
+            || Caller { incarnation, address: None, heard_at: Instant::now(), lanes: [None, None] };
         let caller = state.callers.entry(from).or_insert_with(fresh);
+        caller.address = hello.roster.addresses.get(&from).cloned();
         caller.lanes[lane as usize].replace(task).iter().for_each(AbortHandle::abort);
         state.links.get(&from).iter().for_each(|link| link.redial());
         drop(state);
@@ -195,5 +200,43 @@ impl Network {
                 None
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlock_consensus::Membership;
+
+    use super::*;
+    use crate::GroupId;
+    use crate::generations::Generations;
+
+    #[tokio::test]
+    async fn an_old_list_of_members_does_not_hide_the_address_of_a_caller() {
+        let network = Arc::new(Network {
+            id: MemberId(1),
+            incarnation: 1,
+            sent_bytes: 0.into(),
+            group: GroupId(1),
+            generations: Arc::new(Generations::load(MemberId(1), None)),
+            tls: None,
+            runtime: tokio::runtime::Handle::current(),
+            events: tokio::sync::mpsc::channel(1).0,
+            state: Default::default(),
+        });
+        let members = [1, 2, 3].map(|id| (MemberId(id), format!("127.0.0.1:{id}")));
+        let hello = Hello {
+            group: GroupId(1),
+            from: MemberId(3),
+            incarnation: 1,
+            to: None,
+            purpose: Purpose::Lane(Lane::Control),
+            roster: Membership::of_voters(&members),
+            generations: Known::new(),
+        };
+        network.hear_of(hello.roster.clone());
+        network.attach(&hello, Lane::Control, Box::new(tokio::io::duplex(1).0));
+        network.hear_of(Membership::of_voters(&members[..2]));
+        assert_eq!(network.addresses(MemberId(3)), ["127.0.0.1:3"]);
     }
 }

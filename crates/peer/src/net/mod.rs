@@ -133,10 +133,12 @@ impl Network {
     }
 
     /// Where `member` may be found: by this log, and by hearsay in case this log is out of date.
+    /// The last hearsay may be as old, so a member that is calling is also asked where it says.
     fn addresses(&self, member: MemberId) -> Vec<String> {
         let state = self.state.lock();
         let known = [&state.membership, &state.hearsay].map(|list| list.addresses.get(&member));
         let mut addresses: Vec<String> = known.into_iter().flatten().cloned().collect();
+        addresses.extend(state.callers.get(&member).and_then(|caller| caller.address.clone()));
         addresses.dedup();
         addresses
     }
