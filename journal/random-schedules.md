@@ -24,3 +24,5 @@ With locking on, the other differences were the victim of a deadlock, the order 
 
 With locking off, writers do not wait, so most schedules differ. In the last six cases nothing wrong was written. In five, `SKIP LOCKED` skipped a row that another transaction did hold,
 which then lost or rolled back; on PostgreSQL one of the two would have waited at an earlier statement. In one, an `UPDATE` did not wait, and was rolled back to a savepoint.
+
+After the fixes, the outside checker of pairs of programs ran 2,117 interleavings in each mode, which is 4 for each pair and placing in place of its usual 20. It found nothing. Both programs committed in 1,714 with locking off, and in 1,878 with it on.

@@ -19,3 +19,4 @@ get `40001`, and so does a query that must skip over 1,024. Claims and the lock 
 **Independent attack.** Twelve clients on three members restocked, changed and sold equal tickets, with savepoints, caught errors and all lock modes, in both modes of locking, while members were killed, frozen and cut off.
 After 24,666 transactions every ticket was accounted for, no acknowledged sale was missing, and the members agreed. Convoys were not forced. With locking on and no fault, 2% got `40001`.
 The claim on a key that is changed and changed back rightly leaves out rows without a key: their net effect is an update or a delete, and either claims the row `FOR UPDATE`.
+The lock manager's test was seen to fail when a search for a free lock was answered at once.
