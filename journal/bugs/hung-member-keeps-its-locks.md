@@ -22,7 +22,7 @@ Those of `flow/simulation.rs` on wanted locks and on a queue's rate, and the pro
 **Cost.** A member that falls 3 s behind the majority while another wants its advisory lock loses all its locks, and the sessions that held them, even if it
 was only applying something large. The log has a new command, `Pulse`, of which a wait across members adds about one a second to an idle log. Older logs are read as before.
 
-**Independent attack.** The brief's own case still failed: in `bench slow-leader --workload quota --locking --rate 400` on three members, the capped leader held the group to 320 a second for 40 s.
+**Independent attack.** The case of a member that applies slowly still failed: in `bench slow-leader --workload quota --locking --rate 400` on three members, the capped leader held the group to 320 a second for 40 s.
 The rule wanted the others idle three quarters of the time, and healthy members at that rate are about that busy. Members now compare the mean length of their queues of commits, and one with four times the others' steps aside.
 That took 3 s in one run, after which the group sold 400 a second. The test of a queue's rate has the new case. A [hung postmaster](hung-postmaster-keeps-its-locks.md) kept its locks too.
 A change of manager beside a member that is far behind was only read, and nothing was found. While one member of three is troubled, and for a minute after, a second steps aside only for lag, not for being often late.
