@@ -306,6 +306,24 @@ fn nextval_waits_for_an_open_change_of_its_sequence() {
 }
 
 #[test]
+fn the_rollback_of_a_long_failed_transaction_leaves_nothing_to_the_next() {
+    let (group, ann, _) = start("on", "CREATE TABLE sale (seat int)");
+    // A reader keeps the row versions of that time.
+    let reader = group.session(1);
+    reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE sale");
+    ann.run("BEGIN");
+    ann.fails("SELECT 1 / count(*) FROM sale", "22012");
+    // More commits than a member remembers, so that only a table has that snapshot's position.
+    let (bob, sell) = (group.session(1), "INSERT INTO sale VALUES (1)");
+    for _ in 0..4200 {
+        bob.run(sell);
+    }
+    ann.run("ROLLBACK");
+    assert_eq!(ann.number("SELECT 1"), 1);
+    ann.run(sell);
+}
+
+#[test]
 fn a_statement_that_has_acted_through_dblink_is_not_run_again() {
     let (group, ann, _) = start(
         "off",

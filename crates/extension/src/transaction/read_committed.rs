@@ -52,9 +52,13 @@ fn with<R>(use_it: impl FnOnce(&mut Positions) -> R) -> R {
 }
 
 /// A statement is about to run, perhaps without a snapshot.
+///
+/// The `ROLLBACK` of a failed transaction finds the failed statement's snapshot still active. The abort
+/// is over by then, so a position that was noted or a lock that was taken would pass to the next.
 pub fn before_statement() {
-    // SAFETY: it only looks at the stack of snapshots.
-    if isolation::is_read_committed() && unsafe { pg_sys::ActiveSnapshotSet() } {
+    // SAFETY: they only look at the transaction's state and at the stack of snapshots.
+    let has_snapshot = || unsafe { pg_sys::IsTransactionState() && pg_sys::ActiveSnapshotSet() };
+    if isolation::is_read_committed() && has_snapshot() {
         first_position();
     }
 }
