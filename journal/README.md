@@ -3,6 +3,13 @@
 Why things are as they are: each problem, the options, what was measured, and what we got wrong. An
 entry's figures are those of the day it was written. [docs/](../docs) describes the system as it is now.
 
+## Bugs
+
+- [bugs/](bugs/README.md): a file for each bug that was mended or is open.
+- [cost-of-the-fixes](cost-of-the-fixes.md): speed, availability, formats and protocols, all fixes together.
+- [strict-checks](strict-checks.md): checks that could not fail, and what they demand now.
+- [set-aside-work](set-aside-work.md): features that were built and did not land, and the fixes that came from them.
+
 ## The whole
 
 - [architecture](architecture.md): stock PostgreSQL behind a gateway, and why only the applier commits.

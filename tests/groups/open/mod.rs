@@ -14,3 +14,36 @@ mod rights;
 mod sessions;
 mod slow_members;
 mod snapshots;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+/// The texts of a directory's files, by their names without an extension.
+fn texts(dir: &Path) -> impl Iterator<Item = (String, String)> {
+    fs::read_dir(dir).unwrap().map(|entry| {
+        let path = entry.unwrap().path();
+        (path.file_stem().unwrap().to_str().unwrap().to_owned(), fs::read_to_string(path).unwrap())
+    })
+}
+
+#[test]
+fn the_known_issues_are_the_open_bugs_and_the_tests_that_are_expected_to_fail() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let entries = texts(&root.join("journal/bugs"));
+    let open: BTreeSet<_> =
+        entries.filter(|(_, text)| text.contains("**State:** open")).map(|it| it.0).collect();
+
+    let mut expected = BTreeSet::new();
+    for (_, text) in texts(&root.join("tests/groups/open")).filter(|it| it.0 != "mod") {
+        let calls = text.split("expect_open(").skip(1);
+        expected.extend(calls.map(|call| call.split('"').nth(1).unwrap().to_owned()));
+    }
+    assert_eq!(expected, open);
+
+    let readme = fs::read_to_string(root.join("README.md")).unwrap();
+    let section = readme.split("\n## ").find(|it| it.starts_with("Known issues")).unwrap();
+    let links = section.split("(journal/bugs/").skip(1);
+    let listed: BTreeSet<_> = links.map(|it| it.split(".md").next().unwrap().to_owned()).collect();
+    assert_eq!(listed, open);
+}

@@ -1,0 +1,44 @@
+# What the fixes cost
+
+Each file in [bugs/](bugs/README.md) has its own cost. This is all of them together, against `ed69019`. Nothing was tuned.
+
+## Speed
+
+Five members and the driver on one machine of 32 cores that ran nothing else, with release builds, taken in turns. Every run is listed, and every audit passed.
+
+    interlock bench sale --workload seat --clients 200 --seconds 15
+    interlock bench sale --workload quota --locking --clients 100 --seconds 15
+
+| | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms | Both with their loads, s |
+|---|--:|--:|--:|--:|--:|
+| `ed69019` | 17,841 / 15,140 / 17,767 | 20 / 24 / 19 | 803 / 825 / 813 | 635 / 758 / 676 | 64 / 64 / 64 |
+| `945cb8a`, midway | 18,842 / 19,252 / 15,839 | 18 / 18 / 22 | 502 / 770 / 748 | 1,012 / 582 / 860 | 248 / 225 / 247 |
+
+- The plain sale's ranges overlap, so these runs show no cost.
+- **With locking on, a statement that writes many rows is far slower,** since it [locks each by itself](bugs/rows-fetched-ahead.md), with a round trip to the leader. That is the
+  three minutes in the last column, by its effect on a smaller load: the bench inserts two million seats. `COPY` is not affected. `SELECT ... FOR UPDATE` of many rows pays that in both modes.
+- With locking off, [each statement of a lock's holder](bugs/holder-is-not-told.md) takes a round trip to a majority. That was not measured.
+- A sole voter, and a member with `disk_never_rolled_back`, [flush twice](bugs/log-that-lost-its-end.md) for each commit. That was not measured.
+
+## Availability
+
+- Clients that try their hosts in one order, as with libpq before 16, are [no longer spread](bugs/logins-refused-for-balance.md) until their first member is overloaded or full.
+- A member that is 3 s behind [loses its locks](bugs/hung-member-keeps-its-locks.md), and the sessions that held them, if another wants one.
+- A member that stays slow [is given a database again and again](bugs/slow-member-fills-its-disk.md), and a disk needs room for twice `log_retention`.
+- A member fetches the database [whenever its files are in doubt](bugs/copy-put-back-in-place.md). A group of one [needs `interlock vouch`](bugs/founders-old-disk.md) after it was copied, and after a reboot if it has seeds.
+  A sole survivor whose [database is ahead of its log](bugs/database-ahead-of-its-log.md) stays down until an operator founds a group on it.
+- A member stays stopped [if its locales or time zones have changed](bugs/members-with-other-locales.md), and does not start [with too little memory](bugs/member-starts-with-too-little-memory.md).
+- There is more `40001`: for whoever [reads a busy table before locking](bugs/next-holder-misses-the-last.md), for [writers beside `ALTER SEQUENCE`](bugs/renumbering-repeats-a-number.md), and for
+  [a job without voters](bugs/job-keeps-its-tables-without-voters.md).
+- Newly refused: [C libraries that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
+
+## Formats and protocols
+
+| | Now | An older one |
+|---|---|---|
+| Data directory | 5 | Refused, and left untouched. `interlock init --from` takes its backup. |
+| Log | 2, with a salt in each segment, new commands and new fields | Refused |
+| Checkpoint | 3 | Refused |
+| Protocol between members | 7 | Turned away, so there is no rolling upgrade |
+
+The database has two more tables, `interlock.locales` and `interlock.dropped`, and `interlock.applied` has a digest. Builds from between `ed69019` and this one are not told apart, and must not be mixed.
