@@ -27,6 +27,7 @@ Five members and the driver on one machine of 32 cores that ran nothing else, wi
 - A member that stays slow [is given a database again and again](bugs/slow-member-fills-its-disk.md), and a disk needs room for twice `log_retention`.
 - A member fetches the database [whenever its files are in doubt](bugs/copy-put-back-in-place.md). A group of one [needs `interlock vouch`](bugs/founders-old-disk.md) after it was copied, and after a reboot if it has seeds.
   A sole survivor whose [database is ahead of its log](bugs/database-ahead-of-its-log.md) stays down until an operator founds a group on it.
+- After a crash, a member [scans its recently written tables](bugs/damaged-wal.md) before it votes, which will be slow on a large database. That was not measured.
 - A member stays stopped [if its locales or time zones have changed](bugs/members-with-other-locales.md), and does not start [with too little memory](bugs/member-starts-with-too-little-memory.md).
 - There is more `40001`: for whoever [reads a busy table before locking](bugs/next-holder-misses-the-last.md), for [writers beside `ALTER SEQUENCE`](bugs/renumbering-repeats-a-number.md), and for
   [a job without voters](bugs/job-keeps-its-tables-without-voters.md).
@@ -39,6 +40,6 @@ Five members and the driver on one machine of 32 cores that ran nothing else, wi
 | Data directory | 5 | Refused, and left untouched. `interlock init --from` takes its backup. |
 | Log | 2, with a salt in each segment, new commands and new fields | Refused |
 | Checkpoint | 3 | Refused |
-| Protocol between members | 7 | Turned away, so there is no rolling upgrade |
+| Protocol between members | 8 | Turned away, so there is no rolling upgrade |
 
 The database has two more tables, `interlock.locales` and `interlock.dropped`, and `interlock.applied` has a digest. Builds from between `ed69019` and this one are not told apart, and must not be mixed.

@@ -102,6 +102,11 @@ impl SqlError {
         self.code == "53100"
     }
 
+    /// Whether a disk is full, is failing, or has damaged a file.
+    pub fn is_of_the_disk(&self) -> bool {
+        self.is_disk_full() || self.code == "58030" || self.is_corruption()
+    }
+
     pub fn is_corruption(&self) -> bool {
         matches!(self.code.as_str(), "XX001" | "XX002")
     }

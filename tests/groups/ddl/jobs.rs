@@ -438,6 +438,27 @@ fn a_deadlock_of_two_concurrent_changes_with_two_readers_is_found() {
 }
 
 #[test]
+fn another_members_full_disk_gives_an_error_that_says_to_try_again() {
+    let group = Group::start(3);
+    group.wait_until_acquainted();
+    group.superuser(1).run(
+        "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'show_config_by_name'",
+    );
+    group.run(&format!(
+        "{TIMETABLE};
+         CREATE FUNCTION fills_one_disk(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             IF public.setting('interlock.member_id') = '2' THEN RAISE disk_full; END IF;
+             RETURN id;
+         END $$"
+    ));
+    let index = "CREATE INDEX ON timetable (fills_one_disk(id))";
+    let error = group.synchronized(1).fails(index, "40001");
+    assert!(error.detail.starts_with("Member 2 reports"), "{error:?}");
+    group.synchronized(2).fails(index, "53100");
+}
+
+#[test]
 fn statement_timeout_ends_a_job_that_no_member_finishes() {
     let group = Group::start(3);
     group.run(&format!(

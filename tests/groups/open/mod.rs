@@ -20,7 +20,7 @@ use std::fs;
 use std::path::Path;
 
 /// The texts of a directory's files, by their names without an extension.
-fn texts(dir: &Path) -> impl Iterator<Item = (String, String)> {
+fn texts(dir: &Path) -> impl Iterator<Item = (String, String)> + use<> {
     fs::read_dir(dir).unwrap().map(|entry| {
         let path = entry.unwrap().path();
         (path.file_stem().unwrap().to_str().unwrap().to_owned(), fs::read_to_string(path).unwrap())

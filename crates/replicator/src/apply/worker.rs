@@ -4,6 +4,7 @@
 //! or after losing its trial, does the work there and then.
 
 use std::convert::Infallible;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -276,7 +277,17 @@ impl Run {
     fn explain(&self, interruption: Interruption) -> JobError {
         let member = self.workshop.shared.config.member;
         let place = format!("It failed on member {member}, and was rolled back on all members.");
+        let is_ours = |job: &Job| job.id() == self.source.job && job.origin == member;
+        let is_origin = self.workshop.shared.jobs.borrow().iter().any(is_ours);
+        let member_failed = |failure: &dyn Display| {
+            let message = "transaction was rolled back because a member failed while trying it";
+            JobError::new("40001", message, Some(&format!("Member {member} reports: {failure}.")))
+        };
         match interruption {
+            // Nothing is wrong with the transaction, or with the server that its client knows.
+            Interruption::Error(error) if error.is_of_the_disk() && !is_origin => {
+                member_failed(&error.text)
+            }
             Interruption::Error(SqlError { code, text, detail, .. }) => {
                 let detail = detail.map_or(place.clone(), |detail| format!("{detail}\n{place}"));
                 JobError::new(&code, &text, Some(&detail))
@@ -287,12 +298,7 @@ impl Run {
             }
             // The job may have caused it, and would then do the same to every member at every start.
             Interruption::NoBackend(failure) | Interruption::Failure(failure) => {
-                let message = "transaction was rolled back because a member failed while trying it";
-                JobError::new(
-                    "40001",
-                    message,
-                    Some(&format!("Member {member} reports: {failure}.")),
-                )
+                member_failed(&failure)
             }
         }
     }
