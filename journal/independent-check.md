@@ -440,3 +440,5 @@ all 137 doctored histories. We cannot show that the lost record was of this kind
 **A second fault of the recorder** spoiled an unchanged rerun of run 8, with a "lost commit" and 93 other reports. A builder of indexes that had been given up on took its client's new connection while that was in use. Python raised
 an error, and each later reply on that connection was taken for the next request's: the lost commit was "acknowledged" in 0.1 ms. Every report was about that one connection, or about a table that it had wrongly been told was made.
 A run that says `a client raised RuntimeError('readexactly() …')` is no evidence. The cure is for a builder to keep to its own connection.
+
+With that cure alone, run 8 then passed (57,685 transactions), and so did run 13, unchanged (67,917). Each ran once.

@@ -15,3 +15,5 @@ by when it has lost its quorum or its place.
 
 **Cost.** A new form of eviction in the log; the old one keeps its meaning. A member that is cut off from the leader alone keeps its locks until it reports no quorum,
 about 2 s. So does a dead one while no majority gossips.
+
+**Independent attack.** The script still passes. Two minutes of the recorder under 33 faults, among them a frozen or killed manager, narrow links and overload, gave no lock two holders. Evictions in overload were not counted.
