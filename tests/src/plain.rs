@@ -1,11 +1,11 @@
 //! A PostgreSQL without Interlock, to compare a group with.
 
 use std::io::{BufRead, BufReader};
-use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
+use interlock_dev::Reservation;
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, Uid};
@@ -51,8 +51,9 @@ impl Plain {
         ]))
         .succeeds();
 
-        let free = TcpListener::bind("127.0.0.1:0").and_then(|it| it.local_addr());
-        let port = free.expect("no port is free").port();
+        // Held until the server listens.
+        let reservation = Reservation::find(1).expect("no port is free");
+        let port = reservation.first;
         let mut server = program("postgres");
         server.args(["-p", &port.to_string(), "-h", "127.0.0.1", "-k", "", "-F"]);
         server.args(["--default_transaction_isolation=repeatable read", "--log_min_messages=log"]);

@@ -150,6 +150,23 @@ fn a_member_whose_port_is_taken_says_so_and_leaves_no_postgres_running() {
 }
 
 #[test]
+fn no_other_group_gets_the_ports_of_members_that_are_down() {
+    let scratch = scratch_dir();
+    let dir = &scratch.path().join("site");
+    let _cleanup = Cleanup(dir);
+    dev(dir, "up --small --members 2 --port 0").succeeds();
+    dev(dir, "add").succeeds();
+    for member in 1..=3 {
+        dev(dir, &format!("kill {member}")).succeeds();
+    }
+    for member in status(dir) {
+        let (_, port) = member["http"].as_str().unwrap().rsplit_once(':').unwrap();
+        let block = port.parse::<u16>().unwrap() / 16 * 16;
+        assert!(Reservation::take(block, 16).is_none(), "port {port} is given out again");
+    }
+}
+
+#[test]
 fn a_wrong_password_is_refused() {
     let group = Group::start(1);
     let error = Session::connect(&group.url(1).replacen('@', "x@", 1)).err().unwrap();

@@ -5,11 +5,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use interlock_member::{Config, State, Status, admin, secret, setup};
 use serde::Serialize;
 
-use crate::ports::check_free;
 use crate::processes::{Family, Process};
 use crate::site::create_passable_dir;
 use crate::wait::{map_in_parallel, wait_until};
@@ -230,7 +229,7 @@ impl DevGroup {
         config.peers.advertise = None;
         let addresses = self.members().into_iter().map(|id| Ok(self.config(id)?.peers.address()));
         config.peers.seeds = addresses.collect::<Result<_>>()?;
-        let [clients, peers, http] = self.unused_ports()?;
+        let [clients, peers, http] = self.site.claim_ports()?;
         config.clients.listen.set_port(clients);
         config.peers.listen.set_port(peers);
         config.http.listen.set_port(http);
@@ -268,21 +267,6 @@ impl DevGroup {
     fn online_member(&self, except: Option<MemberId>) -> Result<MemberId> {
         let online = self.status()?.into_iter().find(|m| m.is_online() && Some(m.id) != except);
         online.map(|member| member.id).context("no other member is online to make the change")
-    }
-
-    /// Three free ports above those of every member of the site, running or not.
-    fn unused_ports(&self) -> Result<[u16; 3]> {
-        let mut highest = 0;
-        for group in self.site.groups() {
-            for id in group.members() {
-                highest = highest.max(group.config(id)?.http.listen.port());
-            }
-        }
-        let mut free = (highest..u16::MAX).map(|p| p + 1).filter(|&port| check_free(port).is_ok());
-        match (free.next(), free.next(), free.next()) {
-            (Some(clients), Some(peers), Some(http)) => Ok([clients, peers, http]),
-            _ => bail!("there are no free ports above {highest}"),
-        }
     }
 
     /// Makes a member's directory, with its settings and its credential.

@@ -1,9 +1,12 @@
 //! Finds ports that are free, and that stay free while a member is down.
 
+use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::symlink;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
@@ -18,7 +21,7 @@ const BLOCK: usize = 16;
 pub struct Reservation {
     pub first: u16,
     /// Abstract sockets serve as locks that a crash cannot leave behind.
-    _locks: Vec<UnixDatagram>,
+    locks: Vec<UnixDatagram>,
 }
 
 impl Reservation {
@@ -30,14 +33,46 @@ impl Reservation {
         found.with_context(|| format!("could not find {count} consecutive free ports"))
     }
 
-    fn take(first: u16, count: usize) -> Option<Self> {
+    /// The ports from `first`, which begins a block, if nobody has them.
+    pub fn take(first: u16, count: usize) -> Option<Self> {
         let end = first.checked_add(count.try_into().ok()?).filter(|&end| end <= SEARCHED.end)?;
         let lock = |block| {
             let name = SocketAddr::from_abstract_name(format!("interlock-dev-ports-{block}"));
             UnixDatagram::bind_addr(&name.ok()?).ok()
         };
         let locks = (first..end).step_by(BLOCK).map(lock).collect::<Option<_>>()?;
-        (first..end).all(|port| check_free(port).is_ok()).then_some(Self { first, _locks: locks })
+        let is_free = (first..end).step_by(BLOCK).all(clear_stale_claim)
+            && (first..end).all(|port| check_free(port).is_ok());
+        is_free.then_some(Self { first, locks })
+    }
+
+    /// Keeps the ports for as long as the file `owner` exists, which may be after this process.
+    pub(crate) fn claim_for(self, owner: &Path) -> Result<()> {
+        (self.first..).step_by(BLOCK).take(self.locks.len()).map(claim_path).try_for_each(|claim| {
+            symlink(owner, &claim)
+                .with_context(|| format!("could not create \"{}\"", claim.display()))
+        })
+    }
+}
+
+/// A link to the file that owns the block. Only the holder of the block's lock makes one.
+fn claim_path(block: u16) -> PathBuf {
+    format!("/dev/shm/interlock-dev-ports-{block}").into()
+}
+
+/// Returns whether the block is without a claim afterwards.
+fn clear_stale_claim(block: u16) -> bool {
+    let claim = claim_path(block);
+    let Ok(owner) = fs::read_link(&claim) else { return true };
+    owner.try_exists().is_ok_and(|exists| !exists) && fs::remove_file(claim).is_ok()
+}
+
+/// Call it while `owner` still exists, so that no search replaces one of its claims meanwhile.
+pub(crate) fn release_claims_of(owner: &Path) {
+    for claim in SEARCHED.step_by(BLOCK).map(claim_path) {
+        if fs::read_link(&claim).is_ok_and(|it| it == owner) {
+            let _ = fs::remove_file(claim);
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use interlock_member::{Config, secret};
 use serde::{Deserialize, Serialize};
 
 use crate::group::{DATABASE, DevGroup, OWNER, SUPERUSER};
-use crate::ports::{Reservation, check_free};
+use crate::ports::{Reservation, check_free, release_claims_of};
 use crate::processes::spawn_detached;
 use crate::share::{Machine, Share};
 use crate::wait::map_in_parallel;
@@ -25,9 +25,6 @@ const MANIFEST: &str = "interlock-dev.json";
 
 const MEMBERS_MAX: u64 = 9;
 
-/// Ports set aside for members that are added later, three for each.
-const SPARE_PORTS: usize = 3 * 7;
-
 /// Generous, because a hundred members may be starting on two cores.
 const START_TIME_MAX: Duration = Duration::from_secs(300);
 
@@ -36,8 +33,8 @@ const START_TIME_MAX: Duration = Duration::from_secs(300);
 pub struct Site {
     pub(crate) dir: PathBuf,
     pub(crate) manifest: Arc<Manifest>,
-    /// The ports stay reserved, and a temporary site stays up, while any clone lives.
-    _held: Arc<(Option<Reservation>, Option<ChildStdin>)>,
+    /// A temporary site stays up while any clone lives.
+    _janitor: Arc<Option<ChildStdin>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,7 +91,7 @@ impl Site {
             other => other.with_context(|| format!("could not read \"{}\"", dir.display()))?,
         };
         let manifest = Arc::new(serde_json::from_str(&text)?);
-        Ok(Self { dir: dir.canonicalize()?, manifest, _held: Arc::default() })
+        Ok(Self { dir: dir.canonicalize()?, manifest, _janitor: Arc::default() })
     }
 
     pub fn exists(dir: &Path) -> bool {
@@ -116,6 +113,7 @@ impl Site {
         let removed = map_in_parallel(&self.groups(), cores(), DevGroup::remove);
         removed.into_iter().collect::<Result<()>>()?;
         if Self::exists(&self.dir) {
+            release_claims_of(&self.dir.join(MANIFEST));
             fs::remove_file(self.dir.join(MANIFEST))?;
         }
         let _ = fs::remove_dir(&self.dir);
@@ -149,9 +147,16 @@ impl Site {
             groups: plan.groups,
         };
         secret::write(&dir.join(MANIFEST), &serde_json::to_string_pretty(&manifest)?)?;
+        reservation.map(|it| it.claim_for(&dir.join(MANIFEST))).transpose()?;
         let janitor = plan.is_temporary.then(|| hire_janitor(&manifest.executable, &dir));
-        let held = Arc::new((reservation, janitor.transpose()?));
-        Ok(Self { dir, manifest: Arc::new(manifest), _held: held })
+        Ok(Self { dir, manifest: Arc::new(manifest), _janitor: Arc::new(janitor.transpose()?) })
+    }
+
+    /// Three more ports, which are this site's until it is taken down.
+    pub(crate) fn claim_ports(&self) -> Result<[u16; 3]> {
+        let reservation = Reservation::find(3)?;
+        let ports = [0, 1, 2].map(|offset| reservation.first + offset);
+        reservation.claim_for(&self.dir.join(MANIFEST)).map(|()| ports)
     }
 
     fn found_and_start(&self, plan: &Plan, first_port: u16) -> Result<()> {
@@ -220,7 +225,7 @@ fn choose_ports(first: Option<u16>, count: u64) -> Result<(u16, Option<Reservati
     let count =
         u16::try_from(count).ok().context("there are not enough ports for so many members")?;
     let Some(first) = first else {
-        let reservation = Reservation::find(usize::from(count) + SPARE_PORTS)?;
+        let reservation = Reservation::find(usize::from(count))?;
         return Ok((reservation.first, Some(reservation)));
     };
     let last = first.checked_add(count - 1);
