@@ -296,6 +296,19 @@ fn views_show_the_group_and_its_conflicts() {
 }
 
 #[test]
+fn a_timeout_that_comes_too_late_for_its_statement_strikes_no_other() {
+    let group = Group::start_with(1, &["clients.loops=1"]);
+    let (ann, bob) = (group.session(1), group.session(1));
+    ann.run("SET statement_timeout = 1");
+    // PostgreSQL checks for no interrupt while it reads a comment, nor afterwards if that is all.
+    let comment = format!("/*{}*/", " * ".repeat(1 << 20));
+    for _ in 0..10 {
+        let _ = ann.try_run(&comment);
+        bob.run("SELECT 1");
+    }
+}
+
+#[test]
 fn the_timeouts_and_lost_rights_of_one_client_harm_no_other() {
     let group = Group::start_with(3, &["clients.loops=1"]);
     group.run("CREATE ROLE clerk; GRANT clerk TO CURRENT_USER");

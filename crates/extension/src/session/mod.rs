@@ -191,6 +191,8 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 if matches!(kind, TRANS_STMT_COMMIT | TRANS_STMT_ROLLBACK) && utility.is_top_level()
                 {
                     consistency::expect_another(statement::rest_at(utility).is_some());
+                    // The end of a failed block calls no callback.
+                    timeout::drop_unserved();
                 }
             }
             T_CopyStmt => {

@@ -4,6 +4,10 @@
 //! has the former client's settings. If it expired before the call could stop it, the new client would
 //! lose its connection. So a cancel is ignored from the start of a FunctionCall until it turns out
 //! to be a client's own.
+//!
+//! A timer may also expire after its statement's last check for interrupts. PostgreSQL then commits,
+//! says that it is ready, and fails the next message instead, whoever sends it. So such a timeout is
+//! dropped when its transaction ends.
 
 use std::ffi::c_int;
 use std::sync::atomic::AtomicBool;
@@ -57,6 +61,23 @@ pub fn disarm() {
     }
 }
 
+/// The statement that ends the transaction has run, and is past being timed out.
+pub fn drop_unserved() {
+    // SAFETY: it is for this backend to say when its timers no longer count.
+    unsafe {
+        for timer in [unbound::STATEMENT_TIMEOUT, unbound::LOCK_TIMEOUT] {
+            unbound::disable_timeout(timer, true);
+            if unbound::get_timeout_indicator(timer, true) {
+                pg_sys::QueryCancelPending = 0;
+            }
+        }
+    }
+}
+
 pub fn after_transaction() {
     HAS_CALLED_ANOTHER.store(false, Relaxed);
+    // SAFETY: a plain global. A statement that commits on its way, as a procedure may, has a portal.
+    if unsafe { pg_sys::ActivePortal.is_null() } && super::is_pooled() {
+        drop_unserved();
+    }
 }
