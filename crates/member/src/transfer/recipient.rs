@@ -149,7 +149,7 @@ fn explain_wait(member: &Member, need: Need) -> String {
         let words = match answer {
             None => "does not answer",
             Some(Willingness::Unable) => "has no working database",
-            Some(Willingness::Halted) => "waits for a commit to be voided",
+            Some(Willingness::Halted) => "is halted until the group decides on a commit",
             Some(Willingness::Later) => "is not up to date",
             Some(Willingness::Busy) => "is giving to another",
             Some(Willingness::Willing | Willingness::LastResort) => continue,
