@@ -22,6 +22,12 @@ pub struct Fence {
     keys: BTreeSet<Key>,
 }
 
+impl Fence {
+    pub fn keys(&self) -> &BTreeSet<Key> {
+        &self.keys
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fences(Vec<Fence>);
 

@@ -36,6 +36,12 @@ pub fn fenced(table: Option<&str>) -> Diagnostic {
     serialization_failure("concurrent schema change or batch", detail, table)
 }
 
+pub fn sequence_changed(sequence: Option<&str>) -> Diagnostic {
+    let name = sequence.unwrap_or_default();
+    let detail = format!("This transaction drew from sequence \"{name}\", which another alters.");
+    serialization_failure("concurrent schema change", detail, sequence)
+}
+
 pub fn snapshot_too_old() -> Diagnostic {
     let detail = "The group no longer remembers all that committed since this transaction began.";
     serialization_failure("an old snapshot", detail.to_owned(), None)

@@ -59,6 +59,8 @@ pub enum Ask<'a> {
     /// What [`OFFERED_EXTENSIONS_SQL`] gives on each other member that answers.
     Extensions,
     Sessions(SessionAsk),
+    /// Whether another member's fence stands around this key, as far as this member has read the log.
+    IsFenced(Key),
 }
 
 /// The table locks of one backend.
@@ -117,4 +119,5 @@ pub enum Answer {
         sqlstate: String,
         message: String,
     },
+    IsFenced(bool),
 }

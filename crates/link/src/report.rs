@@ -90,6 +90,8 @@ pub struct HandOff<'a> {
     /// length and its table's name, in the order of `WriteSet::all_claims`.
     #[serde(borrow)]
     pub tables: Vec<(u32, &'a str)>,
+    /// The claims that stand for draws, whose names are those of sequences.
+    pub draws: std::ops::Range<u32>,
     #[serde(borrow)]
     pub resume: Resume<'a>,
     /// The session's state if the verdict is to commit, where the rollback would lose it. The

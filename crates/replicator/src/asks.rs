@@ -96,6 +96,7 @@ impl Backend {
                 }
                 Answer::Done
             }
+            Ask::IsFenced(key) => Answer::IsFenced(self.replicator.shared.is_fenced(key)),
             Ask::TakeOverLocks { fence, held } => {
                 self.replicator.shared.early_workers.open(fence, &held).await;
                 Answer::Done

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use interlock_certifier::Fence;
 use interlock_peer::{Index, Peer, PeerStatus, Vigil};
-use interlock_writeset::{FenceId, JobId, MemberId, Position, Timeline, codec};
+use interlock_writeset::{FenceId, JobId, Key, MemberId, Position, Timeline, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -69,6 +69,8 @@ pub struct Shared {
     /// Writers are answered up to this position.
     pub pace: watch::Sender<Position>,
     pub fences: watch::Sender<Vec<(FenceId, MemberId)>>,
+    /// The same with their keys. It is a hint, and misses an exchange of keys within one round.
+    fenced: Mutex<Vec<Fence>>,
     /// The open jobs, as far as the log has been read.
     pub jobs: watch::Sender<Vec<Job>>,
     pub coordinator: Mutex<Coordinator>,
@@ -122,6 +124,7 @@ impl Shared {
             applied: watch::Sender::default(),
             pace: watch::Sender::new(Position(u64::MAX)),
             fences: watch::Sender::default(),
+            fenced: Mutex::default(),
             jobs: watch::Sender::default(),
             coordinator: Mutex::default(),
             pacing: Pacing::default(),
@@ -315,6 +318,16 @@ impl Shared {
         if *self.fences.borrow() != standing {
             self.fences.send_replace(standing);
         }
+        let (mut fenced, outline) = (self.fenced.lock(), |it: &Fence| (it.id, it.keys().len()));
+        if !fenced.iter().map(outline).eq(fences.iter().map(outline)) {
+            *fenced = fences.to_vec();
+        }
+    }
+
+    /// Whether another member has fenced this key. On this one, PostgreSQL's own lock is in the way.
+    pub fn is_fenced(&self, key: Key) -> bool {
+        let is_foreign = |fence: &&Fence| fence.holder != self.config.member;
+        self.fenced.lock().iter().filter(is_foreign).any(|fence| fence.keys().contains(&key))
     }
 
     pub fn set_jobs(&self, open: &[Job]) {

@@ -306,6 +306,37 @@ fn nextval_waits_for_an_open_change_of_its_sequence() {
 }
 
 #[test]
+fn a_writer_with_leased_values_waits_for_an_open_change_of_its_sequence() {
+    let (group, ann, bob) = start("on", "CREATE TABLE ticket (number serial)");
+    let sell = "INSERT INTO ticket DEFAULT VALUES";
+    for end in ["ROLLBACK", "COMMIT"] {
+        // Leases grow while they are used up, so some values are left over.
+        let has_spare_values = || {
+            let drawn =
+                bob.number("SELECT max(nextval('ticket_number_seq')) FROM generate_series(1, 9)");
+            bob.number("SELECT last_value FROM ticket_number_seq") > drawn
+        };
+        wait_until("a lease has values left", has_spare_values);
+        ann.run("BEGIN; ALTER SEQUENCE ticket_number_seq INCREMENT BY 1; TABLE ticket");
+        bob.run("BEGIN");
+        let waiting = blocked(&group, &bob, sell);
+        ann.run(end);
+        waiting.wait().unwrap();
+        bob.run("COMMIT");
+    }
+    assert_eq!(ann.number("SELECT count(DISTINCT number) FROM ticket"), 2);
+}
+
+#[test]
+fn a_writer_that_drew_before_a_change_of_its_sequence_is_told_so() {
+    let (_group, ann, bob) = start("on", "CREATE TABLE ticket (number serial)");
+    bob.run("BEGIN; INSERT INTO ticket DEFAULT VALUES");
+    ann.run("BEGIN; ALTER SEQUENCE ticket_number_seq INCREMENT BY 1; TABLE ticket");
+    let detail = bob.fails("COMMIT", "40001").detail;
+    assert!(detail.contains("sequence \"ticket_number_seq\""), "{detail}");
+}
+
+#[test]
 fn the_rollback_of_a_long_failed_transaction_leaves_nothing_to_the_next() {
     let (group, ann, _) = start("on", "CREATE TABLE sale (seat int)");
     // A reader keeps the row versions of that time.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use interlock_changes::lease::Limits;
 use interlock_changes::schema::Sequence;
-use interlock_link::{Lock, LockMode};
+use interlock_link::{Answer, Ask, Lock, LockMode};
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
@@ -26,7 +26,7 @@ use crate::schema::snapshots;
 use crate::schema::tree::Tree;
 use crate::settings::{is_client, refuse_in_background};
 use crate::sql_function;
-use crate::{convoy, isolation, locks};
+use crate::{convoy, isolation, link, locks};
 
 sql_function!("interlock_nextval", nextval);
 sql_function!("interlock_setval", setval);
@@ -41,8 +41,12 @@ fn arguments<'a>(call: FunctionCallInfo) -> &'a [pg_sys::NullableDatum] {
     unsafe { (*call).args.as_slice((*call).nargs as _) }
 }
 
+fn oid_argument(call: FunctionCallInfo) -> Oid {
+    Oid::from(arguments(call)[0].value.value() as u32)
+}
+
 fn sequence_argument(call: FunctionCallInfo) -> PgRelation {
-    open(Oid::from(arguments(call)[0].value.value() as u32))
+    open(oid_argument(call))
 }
 
 /// Like PostgreSQL, keeps `ALTER SEQUENCE` out until the transaction ends.
@@ -97,6 +101,7 @@ fn is_shared(sequence: &PgRelation, function: &std::ffi::CStr) -> bool {
 }
 
 fn nextval(call: FunctionCallInfo) -> Datum {
+    await_known_change(oid_argument(call));
     let mut polled = Duration::ZERO;
     loop {
         let sequence = sequence_argument(call);
@@ -108,6 +113,20 @@ fn nextval(call: FunctionCallInfo) -> Datum {
         // A job may have reserved it without its lock, as one does that renames its schema.
         std::thread::sleep(RESERVATION_POLL);
         polled += RESERVATION_POLL;
+    }
+}
+
+/// With locking on, a transaction's first use of a sequence waits for whoever is known to be altering
+/// it. A value from this member's lease would need nobody's consent, and then fail the commit.
+fn await_known_change(sequence: Oid) {
+    let may_wait = is_client() && isolation::is_locking() && !convoy::is_running();
+    if !may_wait || catalog::holds_lock(sequence, pg_sys::RowExclusiveLock) {
+        return;
+    }
+    let class = Class::of(sequence).filter(|it| it.is(pg_sys::RELKIND_SEQUENCE));
+    let Some(key) = class.filter(Class::is_lockable).map(|it| it.name().key()) else { return };
+    if matches!(link::ask(&Ask::IsFenced(key)), Answer::IsFenced(true)) {
+        locks::await_free(Lock { key, mode: LockMode::StrongTable });
     }
 }
 

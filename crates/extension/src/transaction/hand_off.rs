@@ -67,7 +67,9 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     let snapshot = with(|it| it.encoded_at).map_or(snapshot, |it| it.min(snapshot));
     crate::schema::renames::check();
     crate::schema::table_locks::claim_used();
+    let draws_from = with(|it| it.late_claims.len());
     crate::sequences::claim_draws();
+    let draws_to = with(|it| it.late_claims.len());
     for lock in with(|it| std::mem::take(&mut it.lock_claims)) {
         if isolation::is_read_committed() {
             // Its statements saw the earlier holders' commits, and a lost lock fails it anyway.
@@ -82,7 +84,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     let trial_timeout_ms = trial_timeout_ms();
     let (is_job, locks) = (job.is_some(), crate::locks::held());
 
-    let (write_set, tables) = with(|it| {
+    let (write_set, tables, draws) = with(|it| {
         it.claims.push(Claim::shared(keys::SCHEMA_EPOCH));
         let set = WriteSet {
             snapshot,
@@ -111,8 +113,9 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
             Some((length, _)) => *length += 1,
             None => tables.push((1, "".into())),
         }
+        let late_from: u32 = tables.iter().map(|&(length, _)| length).sum();
         tables.extend(it.late_claims.iter().map(|(_, _, table)| (1, table.clone())));
-        (bytes, tables)
+        (bytes, tables, late_from + draws_from as u32..late_from + draws_to as u32)
     });
     if is_job {
         crate::schema::lock_transfer::offer();
@@ -129,6 +132,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
         // A job may wait for the locks of the very transactions that would wait for it.
         xid: if is_job { None } else { crate::hand_offs::mark() },
         tables: tables.iter().map(|(length, table)| (*length, &**table)).collect(),
+        draws,
         resume: Resume { tag: &tag, rest_at: last.rest_at, chain: chain.as_deref() },
         session,
         waiter,

@@ -170,6 +170,14 @@ impl Conversation {
                     None => self.resume(&handed_off, hand_off, now),
                 };
             }
+            Ok(Verdict::Conflict { claim, .. }) if hand_off.draws.contains(&claim) => {
+                (Cause::Conflict, errors::sequence_changed(hand_off.table_of(claim)))
+            }
+            Ok(Verdict::Fenced { claim, .. } | Verdict::Reserved { claim, .. })
+                if hand_off.draws.contains(&claim) =>
+            {
+                (Cause::Fenced, errors::sequence_changed(hand_off.table_of(claim)))
+            }
             Ok(Verdict::Conflict { claim, .. }) => {
                 (Cause::Conflict, errors::conflict(hand_off.table_of(claim)))
             }

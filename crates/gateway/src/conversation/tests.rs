@@ -100,6 +100,7 @@ impl Script {
                         trial_timeout_ms: None,
                         fence: None,
                         tables: Vec::new(),
+                        draws: 0..0,
                         resume,
                         session: None,
                     };

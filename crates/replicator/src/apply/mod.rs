@@ -372,10 +372,11 @@ impl Follower {
         while let Some((_, ended)) = self.entries.pop_front_if(|(last, _)| *last <= position) {
             index = ended;
         }
+        // Whoever has passed a barrier must find the fences that came before it.
+        self.shared.set_fences(self.ledger.certifier.fences());
         let applied = Applied { position, index };
         self.shared.applied.send_if_modified(|old| std::mem::replace(old, applied) != applied);
         self.locks.flush(&self.ledger, position);
-        self.shared.set_fences(self.ledger.certifier.fences());
         self.shared.set_jobs(self.ledger.jobs.open());
         *self.shared.tally.lock() = self.tally;
         *self.shared.timeline.lock() = self.ledger.lineage.timeline;

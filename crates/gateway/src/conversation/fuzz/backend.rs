@@ -256,6 +256,7 @@ impl ModelBackend {
             waiter: None,
             write_set: write_set.as_bytes(),
             tables: Vec::new(),
+            draws: 0..0,
             resume,
             session: None,
             is_job: false,
