@@ -46,3 +46,10 @@ The first four changes above were read by someone who did not write them. None i
 - **`interlock bench`** is stricter in every code that changed, and a pause that lasts to the end of a run counts. But every other test passes `--any-speed`, so in `make test` a shed or unanswered buyer still fails nothing.
 - **`outrun_the_log`** is as it was before it was loosened.
 - **The rule for silence** is right. A transaction that met only silence still follows all that its client had heard, and the next one follows that too. One row or one error binds it again, and the planted test shows both.
+
+Four later changes were read by someone who did not write them.
+
+- **`rows_that_differ_only_in_dropped_objects_…`** is as strict. Overloads can now be told apart, so it deletes their records to reach the refusal, and asserts what it did. A new test covers the overloads.
+- **The unit tests of the fuzzer's `answers.rs`** are stricter. Every old case is kept, but for an excuse of `tuple concurrently updated` that now holds only outside statements on rows. No case covers the ending that follows `53300`.
+- **`holders_of_conflicting_table_locks_never_both_commit`** is stricter. Every pair is kept, a timeout no longer counts as a loss, and the waits are forced by a condition.
+- **The rider's test through the gateway** only adds to the one by hand. It can miss a defect by chance, as its author says, and asserts no speed.

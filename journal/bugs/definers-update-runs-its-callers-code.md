@@ -16,3 +16,6 @@ path, as every cascade has, it also used the caller's schemas.
 
 **Cost.** Such a transaction compiles a PL/pgSQL index function twice more, and with locking on for each row. That was not measured.
 The table's schema and `public` stay on a borrowed path that has them, so a role that may create there must be trusted, as PostgreSQL's manual says.
+
+**Independent attack,** by reading only. Who may create in a schema is asked of the current role, so a schema of the table's owner that the caller filled before a `SET ROLE` stays on an unpinned path.
+PostgreSQL uses that path too for any update that needs an index entry, so the caller gains nothing new.

@@ -14,3 +14,5 @@ A `VACUUM` or an `ANALYZE` is left to autovacuum (`schema/worker.rs`).
 **Test.** `rights::functions::a_function_that_never_returns_keeps_no_other_index_from_being_built`.
 
 **Cost.** A long honest build on such a table scans it again in each turn. Other work still waits for the turn that is under way, which may last about as long as the endless index has existed. Dropping that index ends the wait.
+
+**Independent attack,** by reading only. Nothing was found. The only other user of the deadline is the applier, so calls do not nest.

@@ -18,3 +18,6 @@ it has not served (`session/timeout.rs`). So does a top-level `COMMIT` or `ROLLB
 We found no way to force the same moment for `lock_timeout` or a failed block, so those two have no test.
 
 **Cost.** None that we know of.
+
+**Independent attack,** by reading only. A user's cancel is dropped only together with a timeout that has expired, since PostgreSQL has one flag for both, and only once the statement has run.
+A cancel in that instant does not stop the rest of a message of several transactions. PostgreSQL does not promise that a cancel takes effect, so this was left.

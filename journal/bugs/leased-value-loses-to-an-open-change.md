@@ -18,3 +18,9 @@ change, and so does a convoy's attempt, which is run again. That error now names
 `a_writer_that_drew_before_a_change_of_its_sequence_is_told_so`.
 
 **Cost.** With locking on, one exchange with the own member for each sequence that a transaction draws from. Nothing on disk or between members changes.
+
+**Independent attack.** The waiting writer held a row and an advisory lock, and the altering transaction then asked for them. `UPDATE`, `FOR UPDATE` and the advisory lock got `40P01` at once, and the
+writer committed. After `LOCK` or `ALTER TABLE`, the writer got `40001`. Nothing hung, one of the two committed each time, and the members stayed identical.
+
+The new wording is true. It is chosen by the number of the claim that lost, and only a lock on that sequence claims the drawers' key against it. It has a price, though. The recorded histories' checker
+excuses a `40001` beside a schema change unless it names a table, so it would now excuse this very bug. Its passing is no evidence for the fix; the first test above is.

@@ -20,3 +20,18 @@ fn locks_that_do_not_meet_in_the_group_are_held_at_once() {
     let pairs = [(table, row), (row, "UPDATE series SET n = n"), (&read_only, &read_only)];
     expect_open("locks-that-do-not-meet", pairs.into_iter().any(both_hold));
 }
+
+/// On PostgreSQL, Ann would not get the seat, and Bob would.
+#[test]
+fn a_row_that_a_transaction_refers_to_is_taken_from_it_and_skipped() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1);
+         CREATE TABLE booking (seat int REFERENCES seat)",
+    );
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    let take = "SELECT id FROM seat FOR UPDATE SKIP LOCKED";
+    bob.run("BEGIN; INSERT INTO booking VALUES (1)");
+    ann.run(&format!("BEGIN; {take}"));
+    expect_open("skip-locked-skips-a-row-it-refers-to", bob.run(take).is_empty());
+}

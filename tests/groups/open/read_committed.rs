@@ -2,6 +2,8 @@
 
 use interlock_tests::{Group, Session, expect_open};
 
+use crate::transactions::row_locks::blocked;
+
 const TOKENS: &str = "CREATE TABLE token (n int); INSERT INTO token VALUES (1), (1)";
 
 fn start(table: &str) -> (Group, Session, Session) {
@@ -54,4 +56,30 @@ fn a_new_value_under_an_unknown_comparison_waits_for_any_delete() {
     let table = "CREATE TABLE phrase (words tsvector PRIMARY KEY); INSERT INTO phrase VALUES ('a')";
     let shows = waits(table, "DELETE FROM phrase", "INSERT INTO phrase VALUES ('b')");
     expect_open("unique-values-wait-needlessly", shows);
+}
+
+const TRAINS: &str = "CREATE TABLE train (id int PRIMARY KEY, platform int);
+                      INSERT INTO train VALUES (1, 1), (2, 1)";
+
+/// PostgreSQL returns the second train as of Bob's snapshot, since Ann has only updated it.
+#[test]
+fn key_share_that_has_waited_for_one_row_rechecks_another() {
+    let (group, ann, bob) = start(TRAINS);
+    bob.run("SET interlock.retries = 0");
+    ann.run("BEGIN; SELECT FROM train WHERE id = 1 FOR UPDATE");
+    ann.run("UPDATE train SET platform = 2 WHERE id = 2");
+    let query = "SELECT id FROM train WHERE platform = 1 ORDER BY id FOR KEY SHARE";
+    let waiting = blocked(&group, &bob, query);
+    ann.run("COMMIT");
+    expect_open("key-share-picks-another-version", waiting.wait().unwrap() != ["1", "2"]);
+}
+
+/// PostgreSQL returns the new platform, since Ann had the row `FOR UPDATE`.
+#[test]
+fn key_share_that_has_not_waited_misses_what_a_holder_wrote() {
+    let (group, ann, bob) = start(TRAINS);
+    bob.run("BEGIN; DECLARE next CURSOR FOR SELECT platform FROM train WHERE id = 1 FOR KEY SHARE");
+    ann.run("BEGIN; SELECT FROM train FOR UPDATE; UPDATE train SET platform = 2; COMMIT");
+    group.synchronized(2).run("SELECT");
+    expect_open("key-share-picks-another-version", bob.run("FETCH next") != ["2"]);
 }

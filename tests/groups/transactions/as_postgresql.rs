@@ -355,6 +355,25 @@ fn the_rollback_of_a_long_failed_transaction_leaves_nothing_to_the_next() {
 }
 
 #[test]
+fn a_statement_that_has_run_a_program_is_not_run_again() {
+    let (group, ann, _) = start(
+        "off",
+        "CREATE TABLE seat (id int PRIMARY KEY, sold int); INSERT INTO seat VALUES (1, 0)",
+    );
+    group.synchronized(2).run("SELECT");
+    let bob = group.superuser(2);
+    ann.run("SELECT pg_advisory_lock(1)");
+    let sale = "COPY (SELECT 5 FROM seat) TO PROGRAM 'cat >> payments';
+                UPDATE seat SET sold = sold + 1; SELECT pg_advisory_xact_lock(1)";
+    let waiting = blocked(&group, &bob, sale);
+    ann.run("UPDATE seat SET sold = sold + 1");
+    ann.run("SELECT pg_advisory_unlock(1)");
+    let answer = waiting.wait().map_err(|error| error.code);
+    assert_eq!(bob.value("SELECT pg_read_file('payments')"), "5\n");
+    assert_eq!(answer, Err("40001".to_owned()));
+}
+
+#[test]
 fn a_statement_that_has_acted_through_dblink_is_not_run_again() {
     let (group, ann, _) = start(
         "off",

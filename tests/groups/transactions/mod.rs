@@ -17,6 +17,6 @@ mod moving_rows;
 mod outcomes;
 mod procedures;
 mod reads;
-mod row_locks;
+pub mod row_locks;
 mod snapshots;
 mod twins;

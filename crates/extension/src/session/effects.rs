@@ -21,6 +21,13 @@ struct Language {
 /// This function may be about to be called, by an expression or as a trigger.
 pub fn before_call(function: Oid) {
     if function.to_u32() >= pg_sys::FirstNormalObjectId && is_client() && acts_outside(function) {
+        before_acting();
+    }
+}
+
+/// Something is about to be done that no rollback undoes.
+pub fn before_acting() {
+    if is_client() {
         convoy::refuse_at_once();
         super::tell_gateway(&Report::Unrepeatable);
         link::flush();

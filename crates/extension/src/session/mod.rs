@@ -197,7 +197,11 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
             }
             T_CopyStmt => {
                 before_query();
-                consistency::around_copy((*node.cast::<pg_sys::CopyStmt>()).is_from, run);
+                let copy = &*node.cast::<pg_sys::CopyStmt>();
+                if copy.is_program {
+                    effects::before_acting();
+                }
+                consistency::around_copy(copy.is_from, run);
             }
             T_DiscardStmt => {
                 run();
