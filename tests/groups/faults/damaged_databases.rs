@@ -193,3 +193,20 @@ fn a_crash_during_the_first_recovery_of_a_received_database_does_not_ruin_it() {
     assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 300_000);
     assert_eq!(transfers(), before);
 }
+
+/// PostgreSQL writes such pages past its buffers, and does not flush their WAL first.
+#[test]
+fn a_power_cut_while_an_index_is_built_makes_no_copy() {
+    let group = Group::start_with(1, &["postgres.settings.wal_writer_delay=10s"]);
+    group.run(
+        "CREATE TABLE booking AS SELECT g seat, point(g, g) at FROM generate_series(1, 2000) g",
+    );
+    for index in ["btree (seat)", "gist (at)", "hash (seat)"] {
+        let builder = group.synchronized(1);
+        builder.run(&format!("BEGIN; CREATE INDEX ON booking USING {index}"));
+        group.cut_power(1);
+        group.restart(1);
+        assert!(group.is_online_before_saying(1, TORN), "{index}");
+    }
+    assert_eq!(group.synchronized(1).number("SELECT count(*) FROM booking"), 2000);
+}

@@ -131,3 +131,19 @@ fn two_snapshots_from_when_the_group_had_two_members_serve_together() {
         && group.synchronized(1).number("SELECT count(*) FROM booking") == 0;
     expect_open("first-members-go-back-together", is_lost);
 }
+
+/// It shows unless something happens to flush the WAL just before the cut, hence the further tries.
+#[test]
+fn a_power_cut_while_a_table_is_clustered_makes_a_sound_database_pass_for_a_torn_one() {
+    let group = Group::start_with(1, &["postgres.settings.wal_writer_delay=10s"]);
+    group.run("CREATE TABLE booking (seat int PRIMARY KEY)");
+    group.run("INSERT INTO booking SELECT generate_series(1, 2000)");
+    let is_refused = (0..10).any(|_| {
+        let rewriter = group.synchronized(1);
+        rewriter.run("BEGIN; CLUSTER booking USING booking_pkey");
+        group.cut_power(1);
+        group.restart(1);
+        !group.is_online_before_saying(1, "a copy that was taken without a shutdown")
+    });
+    expect_open("crash-during-a-rewrite-discards-the-database", is_refused);
+}

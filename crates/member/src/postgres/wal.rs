@@ -36,6 +36,11 @@ const XLOG_SWITCH: u8 = 0x40;
 /// Shutting down, in crash recovery, and in production.
 const STATES_OF_A_CRASH: [u32; 3] = [3, 4, 6];
 
+/// Where the special space begins in a page of a B-tree, a GiST or a hash index.
+const INDEX_SPECIAL_AT: u16 = 8176;
+/// `LH_UNUSED_PAGE` and `HASHO_PAGE_ID`.
+const UNUSED_HASH_PAGE_END: [u16; 2] = [0, 0xff80];
+
 fn u32_at(bytes: &[u8], at: usize) -> u32 {
     u32::from_ne_bytes(std::array::from_fn(|byte| bytes[at + byte]))
 }
@@ -133,12 +138,25 @@ fn is_any_page_past(database: &Path, since: i64, end: u64) -> io::Result<bool> {
         if file.is_file()
             && mtime(&file) >= since
             && holds_logged_pages(&path)
-            && has_page(&database.join(path), |lsn| lsn > end)?
+            && has_page_past(&database.join(path), end)?
         {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// PostgreSQL flushes the WAL before it writes a page from its buffers. But it builds a B-tree or a
+/// GiST index past them, with the first page last, and so it extends a hash index. That shows nothing.
+fn has_page_past(path: &Path, end: u64) -> io::Result<bool> {
+    let first = File::open(path.with_extension("")).and_then(|it| files::read_up_to(&it, 0, 8));
+    let is_unfinished =
+        first.is_ok_and(|it| it.len() == 8 && !(1..=end).contains(&lsn_of_page(&it)));
+    any_page(path, |page| {
+        let is_of_those_indexes = page[16..18] == INDEX_SPECIAL_AT.to_ne_bytes();
+        let is_unused = page.ends_with(UNUSED_HASH_PAGE_END.map(u16::to_ne_bytes).as_flattened());
+        lsn_of_page(page) > end && !(is_of_those_indexes && (is_unfinished || is_unused))
+    })
 }
 
 /// Whether the status of transactions, which has no LSN to go by, is newer than the last checkpoint.
@@ -158,10 +176,18 @@ pub fn holds_logged_pages(path: &Path) -> bool {
 
 /// Whether a relation's file has a page with such an LSN.
 pub fn has_page(path: &Path, is_wanted: impl Fn(u64) -> bool) -> io::Result<bool> {
+    any_page(path, |page| is_wanted(lsn_of_page(page)))
+}
+
+fn lsn_of_page(page: &[u8]) -> u64 {
+    u64::from(u32_at(page, 0)) << 32 | u64::from(u32_at(page, 4))
+}
+
+fn any_page(path: &Path, is_wanted: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
     let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
     let mut page = [0; PAGE_BYTES as usize];
     while read_page(&mut file, &mut page)? {
-        if is_wanted(u64::from(u32_at(&page, 0)) << 32 | u64::from(u32_at(&page, 4))) {
+        if is_wanted(&page) {
             return Ok(true);
         }
     }
