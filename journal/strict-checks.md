@@ -53,3 +53,8 @@ Four later changes were read by someone who did not write them.
 - **The unit tests of the fuzzer's `answers.rs`** are stricter. Every old case is kept, but for an excuse of `tuple concurrently updated` that now holds only outside statements on rows. No case covers the ending that follows `53300`.
 - **`holders_of_conflicting_table_locks_never_both_commit`** is stricter. Every pair is kept, a timeout no longer counts as a loss, and the waits are forced by a condition.
 - **The rider's test through the gateway** only adds to the one by hand. It can miss a defect by chance, as its author says, and asserts no speed.
+
+## Refusals by a constraint, judged by another
+
+`d6d06d6` asks which earlier commit explains each refusal. Both of its tests fail with the checker as it was before. By reading, it cannot make a run unsteady: whatever causes a refusal has committed,
+and so began, before the refused transaction ended, on the one clock that all clients share. And each action that can cause one under `schema.sql` is counted as an obstacle.

@@ -17,3 +17,6 @@ The tests' plain PostgreSQL had a like gap, between asking the kernel for a port
 **Test.** `no_other_group_gets_the_ports_of_members_that_are_down`.
 
 **Cost.** An added member's ports no longer follow the others'. Ports that are given with `--port` are still the caller's to keep free, and a reboot forgets the claims.
+
+**Independent attack.** By reading only. A claim whose manifest is gone is cleared by the next search. A site that is abandoned with its directory keeps its blocks, of 360, and so does a stale claim of
+another user, which `/dev/shm` does not let us remove. A search passes over both, so it takes hundreds to harm a later run.

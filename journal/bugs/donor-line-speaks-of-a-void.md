@@ -16,3 +16,6 @@ A member that cannot apply a commit, or voids one, still says so in its own log.
 **Test.** None, as only a message changed.
 
 **Cost.** None.
+
+**Independent attack.** The logs bear this out. The three lines fall while members 1 and 3 were stuck at 14945, within two seconds before the operator's void, and every voided commit wrote the planted table.
+They were the record's only violations. So the alarm was false. The rewording mends no behaviour, and the record of that run still fails the check as it is.

@@ -16,6 +16,9 @@ moved the member by copying, so it now carries the generation back with the disk
 
 **Test.** `open::disks::a_machine_that_goes_back_with_its_memory_loses_a_sale`.
 
+**Judgement of that change.** It is fair. The copy began a generation that a resumed machine would not have, so the old test showed a case that is mended now and has
+its own test. The assertion is the same, and the bug showed in 8 runs of 8.
+
 ## What to avoid
 
 Never resume a saved machine with its memory; boot it. When a member moves, empty its old data directory, or reboot the old machine.

@@ -13,3 +13,5 @@ A pool's reset also got `57P01`, which says that nothing has committed, if the s
 `no_way_of_closing_denies_a_commit_whose_sync_is_still_to_come` asserted the `57P01` right behind ReadyForQuery, which was the bug. The first new test asserts it a second later.
 
 **Cost.** A shutdown takes up to a second longer. A pool that waits longer than that with its reset meets a closed connection, as on PostgreSQL.
+
+**Independent attack.** By reading only. The old expectation was the bug. The changed test still compares the whole reply, and the new one asserts the `57P01` that it lost, so nothing is looser.

@@ -24,3 +24,6 @@ Here one change must be sent again, because its trial already holds the table on
   Test: `a_job_that_waits_behind_a_deadlock_is_not_its_victim` in the lock manager, which needs that new kind and so was not run without it.
 
 A cycle of one concurrent step and one `ALTER TABLE` was found as it was. Both changes alter the messages between members.
+
+**Judgement of `d87525c`.** The test now lets a reader fail with `40001`. That is looser, but right: `ANALYZE` locks as a writer does, and a schema change may roll a writer back.
+It still demands `40P01` of a change, an answer to all four, and identical members. It passed 8 runs of 8 on busy cores.
