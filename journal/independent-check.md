@@ -7,7 +7,7 @@ partition is a filter inside the member and a kill leaves the page cache intact.
 **What we did.** Someone who wrote none of it listed the promises, wrote a second recorder and checker
 without reading `verify`'s (`tools/audit`, Python on libpq), and ran them on separate virtual
 machines with real faults. `make audit` repeats the check on one machine, in about five minutes.
-The newest outcome is [at the end](#repeated-for-locks-and-page-by-page-transfers).
+The newest outcome is [at the end](#repeated-after-the-fixes-for-correctness).
 
 ## The promises, and how each is checked
 
@@ -442,3 +442,34 @@ an error, and each later reply on that connection was taken for the next request
 A run that says `a client raised RuntimeError('readexactly() …')` is no evidence. The cure is for a builder to keep to its own connection.
 
 With that cure alone, run 8 then passed (57,685 transactions), and so did run 13, unchanged (67,917). Each ran once.
+
+## Repeated after the fixes for correctness
+
+The recorder of [the list of promises](../docs/promises.md) ran its 17 standard runs. **The recorded histories were not extended with new requests or faults.**
+So they say nothing of a bug that needs a request or a fault which they lack, and most of the mended ones do.
+
+### At `945cb8a`, on a very busy machine
+
+17 runs, 328 faults, 543,721 transactions, 293,034 acknowledged commits and 19 violations. No commit was lost, and no seat was sold twice. Five runs failed:
+
+| Seed | What was recorded | What became of it |
+|--:|---|---|
+| 5 | One `57014` for a `statement_timeout` that the client did not have | [Mended](bugs/late-timeout-strikes-next-client.md), with a test. The record cannot prove that this was its cause. |
+| 6 | One `XX000`, "lock reference is not owned by resource owner" | [Mended](bugs/rollback-leaves-a-lock-behind.md), with a test. It had also crashed PostgreSQL. |
+| 9 | A new member exited 11 times and never came online, since its port was in use | [Mended](bugs/dev-gives-out-ports-twice.md) in `interlock dev`, with a test. |
+| 10 | Three alarms, for a log line that spoke of a void | [A false alarm](bugs/donor-line-speaks-of-a-void.md). It was ended by rewording that line, and no behaviour changed. |
+| 17 | Two needless `40001`, beside an `ALTER SEQUENCE` | [Mended](bugs/leased-value-loses-to-an-open-change.md), with a test, for a transaction that draws after its member knows of the change. One that drew before still gets it. |
+
+**A later pass of seed 10 or 17 is no evidence of a fix.** The line that set off seed 10's alarm no longer has the word that the check looks for. And seed 17's check excuses a `40001` beside a schema change
+unless its detail names a table. That detail was corrected to name a sequence, so the check now excuses this very case.
+
+### The reproduction scripts, at `e733b43`
+
+221 of 225 pass. Three show open bugs, and one gave no verdict:
+
+| Script | Result |
+|---|---|
+| `asyncpg-never-gets-past-a-member-that-is-cut-off.py` | [Open](bugs/old-drivers-stop-at-a-refusal.md) |
+| `statements-wait-and-deadlock-where-postgres-would-not.py` | [Open](bugs/rows-without-a-key-wait-needlessly.md) |
+| `majority-waits-for-a-whole-transfer.py` | [Open](bugs/majority-waits-for-a-transfer.md) |
+| `schema-change-outlives-history.py` | Ran past its limit of 400 s, because of [the cost of locking rows one by one](bugs/rows-fetched-ahead.md). Its control took 188 s and committed; the case that it is about never finished. It did the same at `945cb8a`. |
