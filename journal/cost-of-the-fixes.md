@@ -7,16 +7,24 @@ Each file in [bugs/](bugs/README.md) has its own cost. This is all of them toget
 Five members and the driver on one machine of 32 cores that ran nothing else, with release builds, taken in turns. Every run is listed, and every audit passed.
 
     interlock bench sale --workload seat --clients 200 --seconds 15
-    interlock bench sale --workload quota --locking --clients 100 --seconds 15
+    interlock bench sale --workload quota --locking --clients 100 --services 200 --seconds 15
+
+| | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms | Inserting 100,000 seats with locking, s |
+|---|--:|--:|--:|--:|--:|
+| `ed69019` | 18,062 / 18,361 / 16,200 | 20 / 19 / 34 | 779 / 771 / 775 | 750 / 786 / 709 | 0.8 / 0.9 / 0.8 |
+| `e733b43` | 17,577 / 17,108 / 19,506 | 19 / 20 / 18 | 744 / 722 / 782 | 860 / 717 / 811 | 3.5 / 3.3 / 9.6 |
+
+Two small fixes came after `e733b43`, neither on a sale's path. An earlier comparison had the default of two million seats for both workloads:
 
 | | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms | Both with their loads, s |
 |---|--:|--:|--:|--:|--:|
 | `ed69019` | 17,841 / 15,140 / 17,767 | 20 / 24 / 19 | 803 / 825 / 813 | 635 / 758 / 676 | 64 / 64 / 64 |
-| `945cb8a`, midway | 18,842 / 19,252 / 15,839 | 18 / 18 / 22 | 502 / 770 / 748 | 1,012 / 582 / 860 | 248 / 225 / 247 |
+| `945cb8a` | 18,842 / 19,252 / 15,839 | 18 / 18 / 22 | 502 / 770 / 748 | 1,012 / 582 / 860 | 248 / 225 / 247 |
 
-- The plain sale's ranges overlap, so these runs show no cost.
-- **With locking on, a statement that writes many rows is far slower,** since it [locks each by itself](bugs/rows-fetched-ahead.md), with a round trip to the leader. That is the
-  three minutes in the last column, by its effect on a smaller load: the bench inserts two million seats. `COPY` is not affected. `SELECT ... FOR UPDATE` of many rows pays that in both modes.
+- The plain sale's ranges overlap, so these runs show no cost. The contended workload's median fell by 4% and by 8%, and its worst run by 38%.
+- **A statement that locks many rows is far slower,** since it [locks each by itself](bugs/rows-fetched-ahead.md), with a round trip to the leader. With locking on that is every
+  statement that writes many, except `COPY`. In both modes it is `SELECT ... FOR UPDATE`: one of 100,000 rows took 12 s on a busy machine. The test of a transaction that is
+  older than the history takes over ten minutes for that reason, and sets the length of `make test`.
 - With locking off, [each statement of a lock's holder](bugs/holder-is-not-told.md) takes a round trip to a majority. That was not measured.
 - A sole voter, and a member with `disk_never_rolled_back`, [flush twice](bugs/log-that-lost-its-end.md) for each commit. That was not measured.
 
