@@ -473,3 +473,11 @@ unless its detail names a table. That detail was corrected to name a sequence, s
 | `statements-wait-and-deadlock-where-postgres-would-not.py` | [Open](bugs/rows-without-a-key-wait-needlessly.md) |
 | `majority-waits-for-a-whole-transfer.py` | [Open](bugs/majority-waits-for-a-transfer.md) |
 | `schema-change-outlives-history.py` | Ran past its limit of 400 s, because of [the cost of locking rows one by one](bugs/rows-fetched-ahead.md). Its control took 188 s and committed; the case that it is about never finished. It did the same at `945cb8a`. |
+
+### Real drivers, at `e452b60`
+
+17 drivers and pools sold contended seats, once in each of four settings: locking off and on, with members stopped, killed, frozen and cut off; crowded onto one member; and on plain PostgreSQL.
+**The check failed, with one false error.** With locking off, psqlODBC got `25P02` in one of its 2,290 sales, though its program had seen no error that ends a transaction.
+No confirmed sale was missing, none that was denied was stored, none was stored in half or twice, no seat was sold twice, and no client hung. The other three settings had no violation.
+
+The record keeps only the error's text, and no logs, so it shows neither the statement nor the cause. Nothing in it points to a fault of the check, so it counts against D10. It was not run again, and it has no test.
