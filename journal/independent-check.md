@@ -474,6 +474,14 @@ unless its detail names a table. That detail was corrected to name a sequence, s
 | `majority-waits-for-a-whole-transfer.py` | [Open](bugs/majority-waits-for-a-transfer.md) |
 | `schema-change-outlives-history.py` | Ran past its limit of 400 s, because of [the cost of locking rows one by one](bugs/rows-fetched-ahead.md). Its control took 188 s and committed; the case that it is about never finished. It did the same at `945cb8a`. |
 
+### At `e452b60`
+
+Run once, by someone who wrote none of the fixes, with the same seeds and options. **All 17 runs passed:** 443 faults, 788,465 transactions, 435,841 acknowledged commits and no violation.
+Each of the 66 promises that the recorder covers was put to the test. All 137 doctored histories were caught, and no client of the recorder raised an error.
+
+Seeds 5, 6 and 9 had each failed on a rare coincidence, and a seed does not fix the timing. So their tests say more for those fixes than these passes do.
+With a majority well, the longest pause of one kind of work was 7.7 s, and the next was 6.4 s, beside a slow disk. The recorder took neither for a stall.
+
 ### Real drivers, at `e452b60`
 
 17 drivers and pools sold contended seats, once in each of four settings: locking off and on, with members stopped, killed, frozen and cut off; crowded onto one member; and on plain PostgreSQL.
