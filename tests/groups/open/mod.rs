@@ -5,7 +5,6 @@ mod commit_replies;
 mod disks;
 mod divergence;
 mod hangs;
-mod import;
 mod lock_holders;
 mod logins;
 mod read_committed;
@@ -13,7 +12,6 @@ mod recovery;
 mod rights;
 mod sessions;
 mod slow_members;
-mod snapshots;
 
 use std::collections::BTreeSet;
 use std::fs;
