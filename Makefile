@@ -20,7 +20,8 @@ test:
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) build --workspace --lib --bins --tests --locked
-	INTERLOCK_BUILT=1 RUST_TEST_THREADS=$(TEST_THREADS) $(CARGO) test --workspace --locked --no-fail-fast
+	INTERLOCK_BUILT=1 RUST_TEST_THREADS=$(TEST_THREADS) scripts/failures-last \
+		$(CARGO) test --workspace --locked --no-fail-fast
 
 ## Checks the promises again, with a recorder and a checker that share no code with the rest.
 audit: build

@@ -6,19 +6,20 @@ use std::time::{Duration, Instant};
 
 use interlock_dev::Rig;
 use interlock_tests::{
-    Group, Output, Plain, Session, eventually, executable, interlock, run, scratch_dir, wait_until,
+    Group, Output, Plain, Session, executable, interlock, run, scratch_dir, wait_until,
 };
 use serde_json::Value;
 
 /// The machine is shared with other tests, so how long buyers wait says nothing.
 fn bench(group: &Group, arguments: &str) -> Output {
-    bench_strictly(group, &format!("{arguments} --any-speed"))
+    run(bench_command(group, arguments).arg("--any-speed"))
 }
 
-fn bench_strictly(group: &Group, arguments: &str) -> Output {
+fn bench_command(group: &Group, arguments: &str) -> Command {
     let mut command = Command::new(executable());
     command.arg("bench").args(arguments.split(' ')).args(["--services=4", "--clients=6", "--json"]);
-    run(command.arg("--dir").arg(group.dir()).current_dir(group.dir()))
+    command.arg("--dir").arg(group.dir()).current_dir(group.dir());
+    command
 }
 
 #[test]
@@ -85,14 +86,9 @@ fn a_slow_disk_and_a_slow_link_delay_commits_and_sales_beside_them_pass_the_audi
 #[test]
 fn the_audit_misses_no_lost_payment() {
     let group = Group::start(1);
-    let output = thread::scope(|scope| {
-        let bench = scope.spawn(|| bench(&group, "sale --seconds=5 --rate=50"));
-        let steal = "DELETE FROM tollgate.payment WHERE id = 1 RETURNING id";
-        eventually(|| {
-            group.session(1).try_run(steal).ok().and_then(|mut ids| ids.pop()).ok_or("no sale")
-        });
-        bench.join().unwrap()
-    });
+    let steal = "DELETE FROM payment WHERE id = (SELECT min(id) FROM payment)";
+    let mut command = bench_command(&group, "sale --seconds=5 --rate=50 --any-speed");
+    let output = run(command.args(["--damage", steal]));
     let report: Value = serde_json::from_str(&output.stdout).unwrap();
     assert_eq!(report["audit"][0]["claim"], "every acknowledged sale is present");
     assert_eq!(report["audit"][0]["violations"], 1);
@@ -103,7 +99,7 @@ fn the_audit_misses_no_lost_payment() {
 fn a_run_whose_sales_stop_does_not_pass() {
     let group = Group::start(1);
     let output = thread::scope(|scope| {
-        let bench = scope.spawn(|| bench_strictly(&group, "sale --seconds=20 --rate=50"));
+        let bench = scope.spawn(|| run(&mut bench_command(&group, "sale --seconds=20 --rate=50")));
         let session = group.session(1);
         let has_sold = || session.try_run("TABLE tollgate.payment").is_ok_and(|it| !it.is_empty());
         wait_until("sales have begun", has_sold);
@@ -138,24 +134,16 @@ fn every_workload_passes_its_audit_on_a_group() {
 /// Each audit must notice the damage that its workload could suffer.
 #[test]
 fn every_workload_passes_its_audit_at_read_committed_unless_its_tables_are_damaged() {
-    let twin = "INSERT INTO ticket SELECT -id, service, seat, legs, 0, '' FROM ticket RETURNING id";
+    let twin = "INSERT INTO ticket SELECT -id, service, seat, legs, 0, '' FROM ticket";
     let damages = [
         (
             "legs",
             &*format!("ALTER TABLE ticket DROP CONSTRAINT ticket_service_seat_legs_excl; {twin}"),
             "no leg",
         ),
-        ("advisory", "UPDATE ticket SET pence = 1 RETURNING id", "every ticket"),
-        (
-            "accounts",
-            "UPDATE account SET balance = balance + 1 WHERE id = 1 RETURNING id",
-            "every account",
-        ),
-        (
-            "quota",
-            "UPDATE quota SET peak = places + 1 WHERE service = 1 RETURNING peak",
-            "no quota",
-        ),
+        ("advisory", "UPDATE ticket SET pence = 1", "every ticket"),
+        ("accounts", "UPDATE account SET balance = balance + 1 WHERE id = 1", "every account"),
+        ("quota", "UPDATE quota SET peak = places + 1 WHERE service = 1", "no quota"),
     ];
     let (plain, dir) = (Plain::start(), scratch_dir());
     let session = Session::connect(&plain.url).unwrap();
@@ -172,15 +160,7 @@ fn every_workload_passes_its_audit_at_read_committed_unless_its_tables_are_damag
         run(&mut bench(workload)).succeeds();
     }
     for (workload, damage, claim) in damages {
-        let mut command = bench(workload);
-        let output = thread::scope(|scope| {
-            let bench = scope.spawn(|| run(&mut command));
-            let has_rows = |sql: &str| session.try_run(sql).is_ok_and(|rows| !rows.is_empty());
-            wait_until("sales have begun", || has_rows("TABLE tollgate.payment LIMIT 1"));
-            let damage = format!("SET search_path = tollgate; {damage}");
-            wait_until("the damage is done", || has_rows(&damage));
-            bench.join().unwrap()
-        });
+        let output = run(bench(workload).args(["--damage", damage]));
         let report: Value = serde_json::from_str(&output.stdout).unwrap();
         let mut findings = report["audit"].as_array().unwrap().iter();
         let finding = findings.find(|it| it["claim"].as_str().unwrap().starts_with(claim)).unwrap();

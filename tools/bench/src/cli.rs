@@ -68,6 +68,9 @@ pub struct BenchArgs {
     /// Pass although buyers were kept waiting or turned away, as on a machine that is busy with other work
     #[arg(long)]
     any_speed: bool,
+    /// Run this SQL between the load and the audit, to see whether the audit notices
+    #[arg(long, value_name = "SQL", hide = true)]
+    damage: Option<String>,
     /// Where to write the chart [default: SCENARIO.svg]
     #[arg(long)]
     chart: Option<PathBuf>,
@@ -184,6 +187,9 @@ fn measure(args: &BenchArgs, groups: &[DevGroup]) -> Result<Report> {
         ran.map(|failures| failed_steps = Some(failures))
     })?;
     stretch(true)?;
+    if let Some(sql) = &args.damage {
+        runtime.block_on(railways[0].damage(sql))?;
+    }
     eprintln!("Auditing");
     let mut findings = runtime.block_on(audit(&railways))?;
     findings.extend(audit_logs(groups));

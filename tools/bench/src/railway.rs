@@ -144,6 +144,11 @@ impl Railway {
         Ok(())
     }
 
+    /// Changes the tables behind the ledger's back.
+    pub async fn damage(&self, sql: &str) -> Result<()> {
+        execute(&self.connect(0, true).await?, sql).await
+    }
+
     async fn load_chunks(&self, firsts: &[i32]) -> Result<()> {
         let client = self.connect(0, true).await?;
         for first in firsts {
