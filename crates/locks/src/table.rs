@@ -52,7 +52,7 @@ struct Entry {
     /// of a table may share one lock, so nothing here looks at all holders of a harmless mode.
     holders: Vec<(LockMode, FxHashMap<Party, u32>)>,
     queue: VecDeque<(Party, LockMode)>,
-    /// The holder of a turn at the last look.
+    /// The holder of a turn at the last look, if it had all its turns by then.
     seen: Option<Party>,
 }
 
@@ -217,16 +217,20 @@ impl Table {
     /// Takes each turn from a holder that had it at the last call too, if another member waits for
     /// it. The holder's member is probably slow or dead, so its other requests for that turn go
     /// ahead without one, rather than hold up the queue once each.
+    ///
+    /// A holder that still queues for its next turn has not begun, and is not late. Whoever waits
+    /// for it is kept waiting by the holder of that turn.
     pub fn expire_turns(&mut self) {
         let wanted = self.waiting.values().map(|it| resource(it.request.locks[it.next]));
         let wanted: rustc_hash::FxHashSet<_> = wanted.filter(|it| it.0 == Kind::Turn).collect();
+        let in_the_way: rustc_hash::FxHashSet<_> =
+            wanted.iter().filter_map(|&turn| self.turn_in_the_way(turn)).collect();
         for turn in wanted {
             let Some(entry) = self.entries.get_mut(&turn) else { continue };
-            let Some(holder) = entry.holders_in(|_| true).next() else { continue };
-            let is_late = entry.seen.replace(holder) == Some(holder);
-            if !is_late || entry.queue.iter().all(|it| it.0.member == holder.member) {
-                continue;
-            }
+            let holder = entry.holders_in(|_| true).find(|it| !self.waiting.contains_key(it));
+            let seen = std::mem::replace(&mut entry.seen, holder);
+            let is_late = holder == seen && in_the_way.contains(&turn);
+            let Some(holder) = holder.filter(|_| is_late) else { continue };
             let waiters = entry.queue.iter().map(|it| it.0);
             for party in waiters.filter(|it| it.member == holder.member).collect::<Vec<_>>() {
                 self.end_wait(party, |next| Ok((0..next).collect()));
@@ -234,6 +238,20 @@ impl Table {
             self.drop_held(holder, false, |held| resource(held.lock) == turn);
         }
         self.settle();
+    }
+
+    /// If another member than its holder's waits for `turn`, the turn that must end first: that
+    /// one, or the one that its holder queues for, and so on.
+    fn turn_in_the_way(&self, turn: Resource) -> Option<Resource> {
+        let holder = |turn: &Resource| self.entries.get(turn)?.holders_in(|_| true).next();
+        let member = holder(&turn)?.member;
+        self.entries[&turn].queue.iter().find(|it| it.0.member != member)?;
+        let next = |turn: &Resource| {
+            let waiting = self.waiting.get(&holder(turn)?)?;
+            Some(resource(waiting.request.locks[waiting.next]))
+        };
+        // Turns are taken in order, but nothing here relies on that.
+        std::iter::successors(Some(turn), next).take(1 + self.waiting.len()).last()
     }
 
     /// Ends a party's wait with a deadlock. It keeps its locks until it releases them.
@@ -420,10 +438,21 @@ mod tests {
 
     /// Owner 21 is the first of member 2.
     fn ask(table: &mut Table, serial: u64) {
-        let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Turn }];
+        ask_for(table, serial, &[2]);
+    }
+
+    fn ask_for(table: &mut Table, serial: u64, keys: &[u64]) {
+        let lock = |&key: &u64| Lock { key: Key::from_hash(key), mode: LockMode::Turn };
+        let locks = keys.iter().map(lock).collect();
         let (owner, scope) = (LockOwner { pid: 0, serial }, LockScope::Transaction);
         let request = LockRequest { owner, number: 0, scope, policy: WaitPolicy::Block, locks };
         table.acquire(MemberId(serial / 10), request);
+    }
+
+    fn end(table: &mut Table, serial: u64) {
+        let (owner, scope) = (LockOwner { pid: 0, serial }, LockScope::Transaction);
+        let release = LockRelease { owner, scope, requests: 0..=0, is_barrier: false };
+        table.release(MemberId(serial / 10), &release);
     }
 
     fn answered(table: &mut Table) -> Vec<u64> {
@@ -439,9 +468,7 @@ mod tests {
             if serial == 21 {
                 ask(&mut table, 23);
             }
-            let (owner, scope) = (LockOwner { pid: 0, serial }, LockScope::Transaction);
-            let release = LockRelease { owner, scope, requests: 0..=0, is_barrier: false };
-            table.release(MemberId(serial / 10), &release);
+            end(&mut table, serial);
         }
         assert_eq!(order, [11, 21, 22, 12, 13, 31, 23]);
         assert!(table.entries.is_empty());
@@ -457,5 +484,28 @@ mod tests {
         assert_eq!(answered(&mut table), [12, 21]);
         (0..3).for_each(|_| table.expire_turns());
         assert_eq!(answered(&mut table), [], "no other member waits");
+    }
+
+    #[test]
+    fn a_holder_keeps_its_turn_while_it_queues_for_its_next() {
+        let mut table = Table::default();
+        [31, 32, 33].into_iter().for_each(|serial| ask_for(&mut table, serial, &[4]));
+        ask_for(&mut table, 11, &[2, 4]);
+        [21, 12].into_iter().for_each(|serial| ask(&mut table, serial));
+        for serial in [31, 32, 33, 11, 21, 12] {
+            table.expire_turns();
+            assert_eq!(answered(&mut table), [serial]);
+            end(&mut table, serial);
+        }
+    }
+
+    #[test]
+    fn a_member_that_waits_for_itself_does_not_keep_a_turn_from_another() {
+        let mut table = Table::default();
+        ask_for(&mut table, 11, &[4]);
+        ask_for(&mut table, 12, &[2, 4]);
+        ask(&mut table, 21);
+        (0..4).for_each(|_| table.expire_turns());
+        assert_eq!(answered(&mut table), [11, 12, 21]);
     }
 }
