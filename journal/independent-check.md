@@ -489,4 +489,4 @@ With a majority well, the longest pause of one kind of work was 7.7 s, and the n
 No confirmed sale was missing, none that was denied was stored, none was stored in half or twice, no seat was sold twice, and no client hung. The other three settings had no violation.
 
 The record keeps only the error's text, and no logs, so it shows neither the statement nor the cause. Nothing in it points to a fault of the check, so it counts against D10. It was not run again.
-The same error was then provoked with the driver's trace on, which showed [its likely cause](bugs/driver-swallows-a-conflict.md). That bug is open.
+The same error was then provoked with the driver's trace on, which showed [its likely cause](bugs/driver-swallows-a-conflict.md). That bug has since been mended.

@@ -1,17 +1,21 @@
-# psqlODBC now and then reports a conflict as `25P02`
+# psqlODBC now and then reported a conflict as `25P02`
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. The run with real drivers met it once in 2,290 sales.
 
-**How it showed.** A statement failed with `25P02`, and the program had been told of no earlier error. Nothing was stored, and a `COMMIT` would have failed with `40001`.
+**How it showed.** A statement failed with `25P02`, and the program had been told of no earlier error. Nothing was stored.
 
-**Cause.** The first time that a connection returns a table's column, psqlODBC reads the catalogs about it, and ignores an error. If the transaction has just been pre-empted,
-that query takes the `40001`. We saw that in the driver's own trace, once in 40,000 contended transactions without any fault. The audit's case left no trace, so this is its likely cause.
+**Cause.** The first time that a connection returns a table's column, psqlODBC reads the catalogs about it, and ignores an error. If the transaction had just been pre-empted,
+that query took the `40001`. We saw that in the driver's own trace, once in 40,000 contended transactions without any fault. The audit's case left no trace, so this is its likely cause.
+If the query found the transaction's locks gone, the block failed in its backend, and a `COMMIT` then got the tag `ROLLBACK`, which drivers take for success.
 
-**Tried.** Nothing was built. The gateway cannot answer such a query in a lost transaction, as it does [housekeeping](driver-confirms-a-lost-sale.md). It could repeat `40001` in place of `25P02`
-until the block ends, which is not what PostgreSQL does, and must first be tried with the drivers that act on `25P02`.
+**Fix.** The gateway cannot answer such a query in a lost transaction, as it does [housekeeping](driver-confirms-a-lost-sale.md). But no driver writes by itself. So in a block that the gateway has rolled back,
+`40001`, `25006`, `57P03` or `53000` is repeated until an `INSERT`, `UPDATE`, `DELETE`, `MERGE` or `COPY` has had it, and only then comes `25P02`.
+If the extension gives one of them to `SHOW` or to a query that names a catalog, the gateway rolls the block back.
 
-**Test.** `open::commit_replies`. It sends such a query by hand, since the driver cannot be stopped between its two.
+**Tests.** In `clients/losers.rs`: `a_program_hears_of_a_conflict_that_its_drivers_own_query_has_met` and `a_commit_fails_after_a_drivers_own_query_has_found_its_locks_gone`.
+They send the query by hand, since the driver cannot be stopped between its two. `a_loser_may_still_prepare_statements_and_is_told_when_it_runs_one` asserted `25P02` for the write after
+a failed Parse, whose error pgbench ignores. That was this bug. It now asserts `40001` for that write, and `25P02` for the next.
 
-**What to avoid.** With ODBC, roll back and retry after `25P02` as you do after `40001`.
+**Cost.** A program that goes on after such an error to a read gets it again, where PostgreSQL says `25P02`.

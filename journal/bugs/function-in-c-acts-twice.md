@@ -1,16 +1,16 @@
 # What a function in C did outside the database was done twice
 
-**State:** open
+**State:** mended
 
-**Scripts:** none. It is what remains of [statement-repeats-its-outside-effects](statement-repeats-its-outside-effects.md).
+**Scripts:** none. It is what remained of [statement-repeats-its-outside-effects](statement-repeats-its-outside-effects.md).
 
-**How it showed.** A statement appended to a file through `adminpack`, lost a conflict, and was run again, unknown to its client. The file had the payment twice.
-By reading, so it is for any function in C but `dblink`'s, for a `DO` block in an untrusted language, and for a function that is wrongly declared `STABLE`.
+**How it showed.** A statement appended to a file through `adminpack`, lost a conflict, and was run again, unknown to its client. The file had the payment twice. So it was with a `DO` block in PL/Python.
 
-**Cause.** Nothing says whether a function in C acts outside.
+**Cause.** Nothing says whether a function in C acts outside, and only `dblink`'s were taken to.
 
-**Tried.** `COPY` with a program is mended, and nothing else was built. Counting every volatile function in C would end the retries of all who use `uuid-ossp` or `pgcrypto`, so it needs a list of harmless ones.
+**Fix.** Every volatile function in C now is, unless its library is on a list of harmless ones (`session/effects.rs`), such as `uuid-ossp` and `pgcrypto`. The handler that runs a `DO` block is such a function.
+One that is declared `STABLE` has promised not to act, and PostgreSQL too calls it as often as it likes.
 
-**Test.** `open::sessions::a_statement_that_has_acted_through_a_function_in_c_is_run_again`.
+**Test.** `transactions/outside_effects.rs`. The `DO` block was checked once in the same way, before and after, since the suite does not install PL/Python.
 
-**What to avoid.** Set `interlock.retries = 0` in sessions that act outside the database in these ways.
+**Cost.** A statement that calls a volatile function of a library that is not on the list, or has a `DO` block in another language than PL/pgSQL, gets `40001` where it was retried, and rides in no convoy.

@@ -14,6 +14,6 @@
 
 **Cost.** Such a statement gets `40001` where it was retried. The extension has one more report.
 
-**What remains.** Other functions in C, and a `DO` block in an untrusted language, are [still run again](function-in-c-acts-twice.md).
+**What remains.** Other functions in C, and a `DO` block in an untrusted language, were [mended later](function-in-c-acts-twice.md).
 
 **Independent attack.** `COPY TO PROGRAM` paid three times in the same way. Now no `COPY` with a program is run again (`a_statement_that_has_run_a_program_is_not_run_again`), at the same cost.

@@ -1,6 +1,6 @@
 # A temporary row lost its reference to a table that the same transaction created
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. It was a documented difference.
 
@@ -8,12 +8,11 @@
 
 **Cause.** The transaction is rolled back, and the table is made again with another OID. Temporary rows are kept as they were.
 
-**Fix.** None.
+**Fix.** A refusal. The commit gets `0A000`, before anything has changed, if a temporary table that it wrote and keeps holds the OID of a permanent object that it created (`session/temporary/values.rs`).
+That covers `oid` and the `reg*` types, also within arrays and composites. Programs rarely send this: a staging table that is dropped or emptied by the commit does not count.
 
-**Test.** `open::sessions`.
+**Test.** `clients::temporary::a_temporary_row_cannot_keep_the_oid_of_a_permanent_object_of_the_same_transaction`.
 
-**Cost.** None.
+**Cost.** PostgreSQL commits such a transaction. One that creates permanent objects reads once more those of its temporary tables that have such a column.
 
-**Tried and failed,** on paper. The rows and their index entries would have to be rewritten after the verdict, where an error can only end the session. A plain `oid` cannot be told from a number at all.
-
-**What to avoid.** Commit a new object before you store its `regclass` or OID in a temporary table, or store its name.
+**Not done.** Rewriting the rows and their index entries, which could happen only after the verdict, where no user's function may run. An OID that is cast to a number or kept by a client cannot be followed at all.

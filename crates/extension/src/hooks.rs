@@ -285,6 +285,9 @@ unsafe extern "C-unwind" fn object_access(
         // SAFETY: that is the argument for this kind of access.
         session::search_path::on_schema_search(object, unsafe { &mut *argument.cast() });
     }
+    if access == pg_sys::ObjectAccessType::OAT_POST_CREATE && part == 0 && is_client() {
+        session::note_created(catalog, object);
+    }
     if catalog == pg_sys::AuthIdRelationId {
         session::on_role_access(access, object);
     }

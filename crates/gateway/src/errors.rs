@@ -136,6 +136,11 @@ pub fn is_cancel(error: &Diagnostic) -> bool {
     &*error.sqlstate == "57014"
 }
 
+/// Whether the group can give this code to any statement, even one that PostgreSQL would not fail.
+pub fn is_of_group(sqlstate: &[u8]) -> bool {
+    matches!(sqlstate, b"40001" | b"25006" | b"57P03" | b"53000")
+}
+
 pub fn rolled_back_by_cancel() -> Diagnostic {
     Diagnostic::new("40001", "transaction was rolled back when a statement was canceled")
         .hint(RETRY)

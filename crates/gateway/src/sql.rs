@@ -151,6 +151,23 @@ pub fn may_hold_several(text: &[u8]) -> bool {
     !Words(text).is_last()
 }
 
+/// Whether a string starts with `SHOW`, or with a query that names a catalog. Housekeeping may come
+/// before either.
+pub fn is_inquiry(mut text: &[u8]) -> bool {
+    while let Some((_, Some(rest_at))) = Housekeeping::first(text) {
+        text = &text[rest_at..];
+    }
+    // A name that a bracket follows is a function's.
+    let is_catalog = |word: &[u8]| {
+        word.get(..3).is_some_and(|it| it.eq_ignore_ascii_case(b"pg_")) && !word.ends_with(b"(")
+    };
+    let mut words = text.split_inclusive(|it| !it.is_ascii_alphanumeric() && !b"_.".contains(it));
+    match Head::of(text).kind {
+        Kind::Select => words.any(is_catalog),
+        _ => Words(text.trim_ascii_start()).take("show"),
+    }
+}
+
 pub fn asks_if_read_only(text: &[u8]) -> bool {
     let mut words = Words(text);
     words.take("show transaction_read_only") && words.at_end() && words.is_last()

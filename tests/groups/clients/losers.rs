@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Raw, State};
+use interlock_tests::{Group, Raw, State, eventually};
 use interlock_wire::frontend::Target;
 use tokio_postgres::config::Host;
 
@@ -93,6 +93,45 @@ fn housekeeping_succeeds_and_the_error_waits_for_a_statement_or_the_commit() {
     assert_eq!(client.query("SELECT 1"), "E:40001, Z:E");
     assert_eq!(client.query("COMMIT"), "E:40001, Z:I");
     assert_eq!(client.exchange(&[parse("a", "SELECT 2"), Sync]), "1, Z:I");
+}
+
+/// psqlODBC sends such a query by itself, and goes on to the program's next statement if it fails.
+const DRIVERS_QUERY: &str = "select attname from pg_catalog.pg_attribute limit 1";
+
+#[test]
+fn a_program_hears_of_a_conflict_that_its_drivers_own_query_has_met() {
+    let group = box_office();
+    let mut client = Raw::connect(&group.url(1));
+    for read in [DRIVERS_QUERY, "SHOW max_identifier_length", "SELECT current_schema()"] {
+        client.query(&format!("BEGIN; {TAKE_SEAT}"));
+        lose_the_seat(&group);
+        assert_eq!(client.query(read), "E:40001, Z:E");
+        assert_eq!(client.query("SAVEPOINT s"), "E:25P02, Z:E");
+        assert_eq!(extended(&mut client, &[read]), "E:40001, Z:E");
+        assert_eq!(client.query("INSERT INTO booking VALUES (1)"), "E:40001, Z:E");
+        assert_eq!(client.query("SELECT 1"), "E:25P02, Z:E");
+        assert_eq!(client.query("COMMIT"), "E:40001, Z:I");
+    }
+}
+
+#[test]
+fn a_commit_fails_after_a_drivers_own_query_has_found_its_locks_gone() {
+    let group = box_office();
+    let (cut_off, observer) = (group.follower(), group.session(group.leader()));
+    let ann = group.session(cut_off);
+    eventually(|| {
+        ann.run("ROLLBACK");
+        ann.try_run("BEGIN; SELECT pg_advisory_xact_lock(1); INSERT INTO booking VALUES (1)")
+    });
+    group.partition(&[cut_off]);
+    eventually(|| observer.try_run("SELECT pg_advisory_xact_lock(1)"));
+    group.heal();
+    eventually(|| group.try_session(cut_off)?.try_run("SELECT pg_advisory_xact_lock(2)"));
+
+    let told = ann.try_run(DRIVERS_QUERY).unwrap_err().code;
+    assert!(["40001", "25006", "57P03"].contains(&&*told), "{told}");
+    ann.fails("INSERT INTO booking VALUES (2)", &told);
+    ann.fails("COMMIT", &told);
 }
 
 #[test]

@@ -228,3 +228,33 @@ fn a_loss_passes_over_what_a_crash_left_in_the_temporary_schema() {
         session.run(&format!("{create}; {SALE}; TABLE t"));
     }
 }
+
+#[test]
+fn a_temporary_row_cannot_keep_the_oid_of_a_permanent_object_of_the_same_transaction() {
+    let group = Group::start(1);
+    let ann = group.session(1);
+    ann.run("CREATE TABLE train (); CREATE TYPE pair AS (n int, what regproc)");
+    ann.run("CREATE TEMP TABLE note (what regclass, id oid, types regtype[], pair pair)");
+    let create = "CREATE TABLE fare (); CREATE FUNCTION price() RETURNS int RETURN 1";
+    for store in [
+        "INSERT INTO note (what) VALUES ('fare')",
+        "INSERT INTO note (id) VALUES ('fare'::regclass)",
+        "INSERT INTO note (types) VALUES ('{int, NULL, fare}')",
+        "INSERT INTO note (pair) VALUES ('(1,price)')",
+        "CREATE TEMP TABLE tables AS SELECT oid FROM pg_class",
+    ] {
+        ann.run(&format!("BEGIN; {create}; {store}"));
+        ann.fails("COMMIT", "0A000");
+        assert_eq!(ann.number("SELECT count(*) FROM pg_class WHERE relname = 'fare'"), 0);
+    }
+
+    // Older objects and temporary ones keep their OIDs, and rows that are gone do not count.
+    ann.run(&format!(
+        "BEGIN; {create}; CREATE TEMP TABLE draft ();
+         CREATE TEMP TABLE staged ON COMMIT DROP AS SELECT 'fare'::regclass;
+         INSERT INTO note VALUES ('fare'), ('train'), ('draft');
+         DELETE FROM note WHERE what = 'fare'::regclass; COMMIT"
+    ));
+    ann.run("INSERT INTO note VALUES ('fare')");
+    assert_eq!(ann.run("SELECT what::text FROM note ORDER BY 1"), ["draft", "fare", "train"]);
+}

@@ -15,6 +15,7 @@ mod lock_queues;
 mod locking;
 mod moving_rows;
 mod outcomes;
+mod outside_effects;
 mod procedures;
 mod reads;
 pub mod row_locks;

@@ -12,7 +12,6 @@ use interlock_changes::net::Place;
 use interlock_writeset::{Claim, Key};
 use pgrx::pg_sys::LockTupleMode;
 
-pub use self::comparison::code_of;
 use crate::isolation;
 use crate::locks::twins;
 use crate::table::{OpenIndexes, Table, Tuple};

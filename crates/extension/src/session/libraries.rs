@@ -38,7 +38,7 @@ pub fn before_look_up(function: Oid) {
 }
 
 /// The library of a function in C.
-fn file_of(function: Oid) -> Option<String> {
+pub(super) fn file_of(function: Oid) -> Option<String> {
     catalog::function(function).filter(|it| it.prolang == catalog::C_LANGUAGE)?;
     let cache = SysCacheIdentifier::PROCOID;
     // SAFETY: the row is pinned while its column, which is text, is copied.

@@ -40,6 +40,7 @@ pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;
 pub use self::plans::{IS_PLANNING, after_analysis};
 use self::settings::Settings;
+pub use self::temporary::note_created;
 pub use self::temporary::touch as after_temporary_definition;
 use crate::backend::{Local, text};
 use crate::error::{fail, sqlstate};

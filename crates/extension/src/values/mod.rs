@@ -144,6 +144,11 @@ impl Type {
         self.form == Form::Stored
     }
 
+    /// Whether it is `oid` or a `reg*` type.
+    pub fn is_oid(&self) -> bool {
+        self.base == pg_sys::OIDOID || matches!(self.form, Form::Object(_))
+    }
+
     /// Whether a value may hold the name of a database object. That is not cached, because a
     /// composite can gain such a field.
     pub fn names_objects(&self) -> bool {

@@ -339,7 +339,10 @@ impl Conversation {
         (self.bound_ending, self.bound_housekeeping) = (None, None);
         self.output.withdraw();
         // 40001 would have the client run again what it has just asked to stop.
-        match self.is_canceled && &*error.sqlstate == "40001" && !self.may_have_committed {
+        let is_cancel = self.is_canceled && &*error.sqlstate == "40001" && !self.may_have_committed;
+        self.is_error_due =
+            in_block && !is_cancel && errors::is_of_group(error.sqlstate.as_bytes());
+        match is_cancel {
             true => errors::canceled().put(&mut self.output.bytes, Severity::Error),
             false => error.put(&mut self.output.bytes, Severity::Error),
         }

@@ -5,6 +5,9 @@
 //! transaction for committed. So in a block that the gateway has rolled back they succeed, and the
 //! error waits for a statement of the program's own, or for the COMMIT.
 //!
+//! Drivers also send queries of their own, which cannot succeed there. So the error is repeated,
+//! in place of `25P02`, until a write has had it.
+//!
 //! An empty query is also a ping, whose success says that the block's locks stand. If it had any, the
 //! session ends instead.
 
@@ -23,7 +26,7 @@ use super::statements::Statement;
 use super::transaction::QueryProgress;
 use super::{Conversation, Transaction};
 use crate::errors;
-use crate::sql::{Head, Housekeeping};
+use crate::sql::{self, Head, Housekeeping};
 
 /// A housekeeping statement that the client has bound to a portal, and may yet execute.
 pub struct BoundHousekeeping {
@@ -198,6 +201,17 @@ impl Conversation {
     pub(super) fn was_keeping_house(&mut self, at: u64) -> bool {
         let progress = self.running().query;
         self.what_is_left(at, progress).is_some_and(|(_, it)| self.housekeeping_in(it).is_some())
+    }
+
+    /// Whether the message at `at` asks about the catalogs or a setting, as drivers do by themselves.
+    pub(super) fn was_inquiring(&self, at: u64) -> bool {
+        match self.what_is_left(at, None).map(|it| it.1) {
+            Some(Request::Query { text } | Request::Parse { text, .. }) => sql::is_inquiry(text),
+            Some(Request::Bind { statement, .. }) => {
+                self.statements.get(statement).is_some_and(|it| sql::is_inquiry(&it.text))
+            }
+            _ => false,
+        }
     }
 
     /// The part of the message at `at` that has not been answered, if the gateway can tell.

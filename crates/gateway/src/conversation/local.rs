@@ -208,9 +208,15 @@ impl Conversation {
     fn reject(&mut self, message: Message) -> Step {
         match std::mem::replace(&mut self.transaction, Transaction::None) {
             Transaction::Doomed { error, in_block } => self.fail(message.at, *error, in_block),
+            Transaction::Failed(cause)
+                if self.is_error_due && self.housekeeping_in(message.request).is_none() =>
+            {
+                self.fail(message.at, *cause, true);
+            }
             Transaction::Failed(cause) => {
+                let is_error_due = self.is_error_due;
                 self.fail(message.at, errors::in_failed_block(), false);
-                self.transaction = Transaction::Failed(cause);
+                (self.transaction, self.is_error_due) = (Transaction::Failed(cause), is_error_due);
             }
             _ => unreachable!("only a transaction that was rolled back rejects messages"),
         }

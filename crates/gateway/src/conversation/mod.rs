@@ -151,6 +151,8 @@ pub struct Conversation {
     has_savepoint: bool,
     /// The client's block has taken a lock in the group.
     has_locked: bool,
+    /// The block has failed, but no write has been told why, so its program may not know yet.
+    is_error_due: bool,
     closures: Closures,
     unit: Option<Unit>,
     /// Since the last ReadyForQuery, a transaction has committed or may have.
@@ -228,6 +230,7 @@ impl Conversation {
             bound_housekeeping: None,
             has_savepoint: false,
             has_locked: false,
+            is_error_due: false,
             closures: Closures::default(),
             unit: None,
             may_have_committed: false,
@@ -471,7 +474,7 @@ impl Conversation {
     /// The transaction has ended, and its portals and savepoints with it.
     fn forget_block(&mut self) {
         (self.bound_ending, self.bound_housekeeping, self.has_savepoint) = (None, None, false);
-        self.has_locked = false;
+        (self.has_locked, self.is_error_due) = (false, false);
     }
 
     /// Lets the client see what has been held back, which ends the unit.

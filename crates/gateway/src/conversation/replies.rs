@@ -469,9 +469,10 @@ impl Conversation {
             return;
         }
         let conflict = field(b'C') == Some(b"40001") && field(b'R') != Some(b"exec_stmt_raise");
-        // PostgreSQL itself gives none of these for housekeeping, so a driver would not hear them.
-        let is_unheard = matches!(field(b'C'), Some(b"40001" | b"25006" | b"57P03"))
-            && self.was_keeping_house(at)
+        // PostgreSQL itself gives none of these for what drivers send, so they would not hear them.
+        let is_unheard = field(b'C').is_some_and(errors::is_of_group)
+            && (self.was_keeping_house(at)
+                || field(b'R') == Some(b"interlock") && self.was_inquiring(at))
             && self.backend().status != Status::Idle;
         if was_begin || is_unheard || conflict && self.can_retry() {
             let mut error = Diagnostic::decode(frame.body());

@@ -262,6 +262,10 @@ impl Conversation {
     fn pass_over(&mut self, message: Message) -> Option<Step> {
         use Request::*;
         let finished = self.cursor.skip > 0 && message.head.kind == Kind::Empty;
+        // No driver writes by itself, so this error has reached the program.
+        if self.skip == Skip::Failed && matches!(message.head.kind, Kind::Modify | Kind::Copy) {
+            self.is_error_due = false;
+        }
         match (self.skip, message.request) {
             (_, Terminate) => return Some(self.close_in_turn(None)),
             (Skip::Answered | Skip::Failed, Query { .. } | FunctionCall { .. } | Sync) => {

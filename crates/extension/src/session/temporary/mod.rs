@@ -8,12 +8,14 @@ mod files;
 mod image;
 mod references;
 mod tuples;
+mod values;
 
 use pgrx::pg_sys::{self, Oid};
 
 use self::image::{Image, Object};
 use self::references::References;
 use self::tuples::Writers;
+pub use self::values::note_created;
 use crate::backend::Local;
 use crate::compat;
 use crate::hooks::Utility;
@@ -79,6 +81,7 @@ pub fn before_local_commit() {
 
 pub fn after_transaction(committed: bool) {
     EMPTIED_ON_COMMIT.with(Vec::clear);
+    values::forget();
     if let Some(any) = PENDING.with(Option::take).filter(|_| committed) {
         COMMITTED.set(any);
     }
@@ -172,6 +175,7 @@ impl Changes {
                 compat::has_file_of_this_transaction(&catalog::open(table, pg_sys::AccessShareLock))
             }));
             let references = with_snapshot(|| References::of(&image));
+            with_snapshot(|| values::check(&tables, &image));
             let mut emptied_on_commit = EMPTIED_ON_COMMIT.with(std::mem::take);
             emptied_on_commit.retain(|&table| Class::of(table).is_some());
             Definitions { references, image, emptied_on_commit }
