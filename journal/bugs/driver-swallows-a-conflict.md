@@ -15,7 +15,7 @@ If the query found the transaction's locks gone, the block failed in its backend
 If the extension gives one of them to `SHOW` or to a query that names a catalog, the gateway rolls the block back.
 
 **Tests.** In `clients/losers.rs`: `a_program_hears_of_a_conflict_that_its_drivers_own_query_has_met` and `a_commit_fails_after_a_drivers_own_query_has_found_its_locks_gone`.
-They send the query by hand, since the driver cannot be stopped between its two. `a_loser_may_still_prepare_statements_and_is_told_when_it_runs_one` asserted `25P02` for the write after
-a failed Parse, whose error pgbench ignores. That was this bug. It now asserts `40001` for that write, and `25P02` for the next.
+They send the query by hand, since the driver cannot be stopped between its two. `a_preempted_transaction_fails_at_its_next_statement_for_good` asserted `25P02` after
+only a read had been told, which was this bug. It now first asserts `40001` for a write, and then the same `25P02`.
 
 **Cost.** A program that goes on after such an error to a read gets it again, where PostgreSQL says `25P02`.

@@ -1,17 +1,18 @@
-# `CONNECTION LIMIT` counts on each member, and `idle_session_timeout` is ignored
+# `CONNECTION LIMIT` counted on each member, and `idle_session_timeout` was ignored
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. It was a documented difference.
 
-**How it showed.** A role with a limit of one logged in on two members. A session outlasted its timeout.
+**How it showed.** A role with a limit of one logged in on two members. A session outlasted its timeout, and `SHOW` gave `0` for it.
 
-**Cause.** Each gateway counts its own clients. An idle client has no backend, whose timer would end it.
+**Cause.** Each gateway counted its own clients. An idle client has no backend, whose timer would end it.
 
-**Fix.** None was tried: the first needs a count for the whole group, and the second a timer in the gateway. No query gets a wrong answer.
+**Fix.** The login of a role that has a limit asks the other members how many of its clients they have (`shell/census.rs`). The timeout is reported with the session,
+and the client's task keeps the timer. In the backend the setting has a variable of its own, on which PostgreSQL does not act.
 
-**Test.** `open::sessions`.
+**Tests.** `clients/limits.rs`. `the_timeouts_and_lost_rights_of_one_client_harm_no_other` had one session with both timeouts, which would now end at once. It has separate ones.
 
-**Cost.** None.
+**Cost.** A round trip to the other members for each login of a role that has a limit, and half a second if one of them has just stopped answering. The members have one more kind of note, and a session's report one more field.
 
-**What to avoid.** Divide a role's limit by the number of members, and let your pool close idle connections.
+**By design.** The clients of a member that is out of service or does not answer do not count, so that they can fail over. A role can so exceed its limit until they leave. PostgreSQL's limit is approximate too.

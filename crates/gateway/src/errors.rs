@@ -231,6 +231,10 @@ pub fn terminated() -> Diagnostic {
     Diagnostic::new("57P01", "terminating connection due to administrator command")
 }
 
+pub fn idle_for_too_long() -> Diagnostic {
+    Diagnostic::new("57P05", "terminating connection due to idle-session timeout")
+}
+
 pub fn backend_lost() -> Diagnostic {
     Diagnostic::new("08006", "terminating connection because contact with its backend was lost")
 }

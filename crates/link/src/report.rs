@@ -160,6 +160,8 @@ pub struct Session {
     pub locking: bool,
     /// `interlock.retries`.
     pub retries: u32,
+    /// `idle_session_timeout`, or zero.
+    pub idle_timeout_ms: u32,
     /// The backend holds something that cannot move, such as a temporary table.
     pub pinned: bool,
 }

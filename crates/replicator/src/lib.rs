@@ -280,6 +280,16 @@ impl Replicator {
         self.shared.peer.listen(flow::LOAD_CHANNEL)
     }
 
+    /// Sends a note about a role's clients to another gateway. It may be lost.
+    pub fn send_census_note(&self, to: MemberId, note: Bytes) {
+        self.shared.peer.tell(Some(to), flow::CENSUS_CHANNEL, note);
+    }
+
+    /// The other gateways' notes from now on. It replaces any earlier receiver.
+    pub fn census_notes(&self) -> mpsc::Receiver<(MemberId, Bytes)> {
+        self.shared.peer.listen(flow::CENSUS_CHANNEL)
+    }
+
     /// Caps the transactions applied each second. Zero lifts the cap.
     pub fn set_apply_rate(&self, per_second: u64) {
         self.shared.apply_rate.store(per_second, Relaxed);

@@ -4,6 +4,7 @@ mod applications;
 pub mod balance;
 mod fairness;
 mod leftovers;
+mod limits;
 mod logins;
 mod losers;
 mod notifications;

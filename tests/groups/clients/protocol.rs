@@ -97,6 +97,7 @@ fn a_preempted_transaction_fails_at_its_next_statement_for_good() {
     assert_eq!(idle.query("SELECT 1"), "E:40001, Z:E");
     assert_eq!(idle.query("ROLLBACK TO a"), "C:ROLLBACK, Z:T");
     assert_eq!(idle.query("SELECT 1"), "E:40001, Z:E");
+    assert_eq!(idle.query("UPDATE t SET n = -1"), "E:40001, Z:E");
     assert_eq!(idle.exchange(&[parse("", "SELECT 1"), bind(""), EXECUTE, Sync]), "E:25P02, Z:E");
     assert_eq!(idle.query("ROLLBACK; SELECT n FROM t"), "C:ROLLBACK, T:n, D:100, C:SELECT 1, Z:I");
 

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use interlock_tests::{Group, Load, Session, SqlError, wait_until};
+use interlock_tests::{Group, Load, Raw, Session, SqlError, wait_until};
 
 const SEAT: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text)";
 
@@ -313,10 +313,16 @@ fn the_timeouts_and_lost_rights_of_one_client_harm_no_other() {
     let group = Group::start_with(3, &["clients.loops=1"]);
     group.run("CREATE ROLE clerk; GRANT clerk TO CURRENT_USER");
     let (ann, bob, cyd) = (group.session(1), group.session(1), group.session(1));
-    ann.run("SET idle_session_timeout = 1; SET statement_timeout = 1");
+    ann.run("SET statement_timeout = 1");
     bob.run("SELECT set_config('app.s' || n, '', false) FROM generate_series(1, 2000) n");
     for _ in 0..100 {
         let _ = ann.try_run("SELECT 1");
+        bob.run("SELECT 1");
+    }
+    for _ in 0..5 {
+        let mut dee = Raw::connect(&group.url(1));
+        dee.query("SET idle_session_timeout = 1");
+        assert_eq!(dee.reply(), "E:57P05");
         bob.run("SELECT 1");
     }
 

@@ -9,7 +9,6 @@ mod logins;
 mod read_committed;
 mod recovery;
 mod rights;
-mod sessions;
 mod slow_members;
 
 use std::collections::BTreeSet;

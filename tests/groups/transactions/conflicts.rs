@@ -115,7 +115,6 @@ fn a_loser_may_still_prepare_statements_and_is_told_when_it_runs_one() {
     // What is missing may have been created by the transaction that was rolled back.
     lose();
     assert_eq!(prepare("SELECT FROM gone").unwrap_err().code, "40001");
-    bob.fails("INSERT INTO seat VALUES (12, 'bob')", "40001");
     bob.fails("INSERT INTO seat VALUES (12, 'bob')", "25P02");
     bob.run("ROLLBACK");
 

@@ -85,6 +85,7 @@ pub fn define() {
     consistency::define();
     identity::define();
     temporary::allow_any_buffer_count();
+    timeout::leave_idle_sessions_to_gateway();
     settings::remember_configuration();
 }
 
@@ -356,8 +357,6 @@ pub fn before_hand_off() -> Option<Session> {
 
 /// The transaction has committed here, or has been rolled back.
 pub fn after_transaction(committed: bool) {
-    // SAFETY: a plain global. It would end the backend just as another client is given it.
-    unsafe { pg_sys::IdleSessionTimeout = 0 };
     SETTINGS_TOUCHED.set(false);
     notify::clear();
     advisory::after_transaction();
@@ -422,6 +421,7 @@ fn describe(settings: Settings, sequences: Memory) -> Session {
         consistency: consistency::of(&settings),
         locking: crate::isolation::is_locking(),
         retries: consistency::retries_of(&settings),
+        idle_timeout_ms: timeout::idle_ms_of(&settings),
         pinned: pins::any(),
         settings_bytes,
         values_bytes: settings_bytes - codec::encode(&settings.placeholders).len(),

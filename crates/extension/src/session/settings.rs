@@ -178,11 +178,11 @@ impl Settings {
         hasher.finish()
     }
 
-    /// The value of one of our own settings in this session, whose defaults must be installed.
+    /// The value of a setting that is no string in this session, whose defaults must be installed.
     pub fn get(&self, name: &CStr) -> CString {
         match self.sets.get(name) {
             Some(value) => value.text.clone(),
-            // SAFETY: our settings are not strings, so the result is never null.
+            // SAFETY: it is not a string, so the result is never null.
             None => unsafe { CStr::from_ptr(pg_sys::GetConfigOptionResetString(name.as_ptr())) }
                 .to_owned(),
         }

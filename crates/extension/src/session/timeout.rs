@@ -9,12 +9,13 @@
 //! says that it is ready, and fails the next message instead, whoever sends it. So such a timeout is
 //! dropped when its transaction ends.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pgrx::pg_sys;
 
+use super::settings::Settings;
 use super::unbound;
 use crate::compat;
 
@@ -23,6 +24,24 @@ const SESSION_FUNCTIONS: [u32; 2] = [16001, 16002];
 
 /// Whether the running transaction has called any other function. A signal handler reads it.
 static HAS_CALLED_ANOTHER: AtomicBool = AtomicBool::new(false);
+
+const IDLE_TIMEOUT: &CStr = c"idle_session_timeout";
+
+/// Has that setting kept where PostgreSQL does not act on it. It would end a pooled backend just as
+/// another client is given it, and no client with it.
+pub fn leave_idle_sessions_to_gateway() {
+    static mut VALUE_MS: c_int = 0;
+    let setting = crate::settings::builtin(IDLE_TIMEOUT).cast::<pg_sys::config_int>();
+    // SAFETY: the setting is of this kind, and PostgreSQL assigns it only through this pointer.
+    unsafe {
+        VALUE_MS = (*setting).variable.replace(0);
+        (*setting).variable = &raw mut VALUE_MS;
+    }
+}
+
+pub fn idle_ms_of(settings: &Settings) -> u32 {
+    settings.get(IDLE_TIMEOUT).to_string_lossy().parse().expect("PostgreSQL checked the range")
+}
 
 /// The gateway holds this backend from now on.
 pub fn shield_adoptions() {

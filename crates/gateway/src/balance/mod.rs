@@ -260,12 +260,18 @@ impl Balancer {
         self.others.values().any(|(_, report)| report.is_online)
     }
 
+    /// The other members that are online, and have just said so.
+    pub fn responsive(&self) -> impl Iterator<Item = MemberId> {
+        self.others.iter().filter(|(_, it)| self.is_available(it)).map(|(&member, _)| member)
+    }
+
+    fn is_available(&self, (heard_at, report): &(Duration, Report)) -> bool {
+        report.is_online && self.now.saturating_sub(*heard_at) < REPORT_AGE_MAX
+    }
+
     /// The other members that could take a client.
     fn available(&self) -> impl Iterator<Item = &Report> {
-        let available = self.others.values().filter(|(heard_at, report)| {
-            report.is_online && self.now.saturating_sub(*heard_at) < REPORT_AGE_MAX
-        });
-        available.map(|(_, report)| report)
+        self.others.values().filter(|it| self.is_available(it)).map(|(_, report)| report)
     }
 
     /// The mean load of this member and the available ones.

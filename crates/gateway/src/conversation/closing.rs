@@ -58,6 +58,18 @@ impl Conversation {
             && self.committed_at.is_none_or(|at| conditions.now >= at + RESET_PATIENCE)
     }
 
+    /// The session's `idle_session_timeout`, if it has one and is idle now. With it comes how far the
+    /// client has got, which tells one idle spell from the next.
+    pub fn idle_timeout(&self) -> Option<(u64, Duration)> {
+        let is_due = self.session.idle_timeout_ms > 0
+            && self.need == Need::Nothing
+            && matches!(self.phase, Phase::Serving)
+            && self.is_between_transactions()
+            && self.output.bytes.is_empty()
+            && !self.quantum.is_exhausted();
+        is_due.then(|| (self.cursor.at, Duration::from_millis(self.session.idle_timeout_ms.into())))
+    }
+
     /// The client will send no more. It may still be listening, so what it has sent is served.
     pub fn end_input(&mut self) {
         self.has_input_ended = true;

@@ -42,6 +42,7 @@ impl Script {
             consistency,
             locking: false,
             retries: 1,
+            idle_timeout_ms: 0,
             pinned: false,
         });
         let mut backend = Box::new(Backend::new());

@@ -121,6 +121,8 @@ pub(super) struct Client<'a> {
     writing: bool,
     /// Runs once the client has closed its half.
     next_probe: Option<Pin<Box<Sleep>>>,
+    /// Runs while the session is idle, if it has a timeout. The number stands for that spell.
+    idle_timer: Option<(u64, Pin<Box<Sleep>>)>,
     /// TLS may be holding on to bytes that it took.
     unflushed: bool,
     logged_in_at: Duration,
@@ -156,6 +158,7 @@ impl<'a> Client<'a> {
             reading: true,
             writing: true,
             next_probe: None,
+            idle_timer: None,
             unflushed: false,
             logged_in_at: now(),
             shed_at: None,
@@ -308,7 +311,8 @@ impl<'a> Client<'a> {
             }
             let with_backend = self.write_backend(cx) | self.read_backend(cx);
             progressed |= with_backend;
-            if !(with_backend | self.write_client(cx) | self.read_client(cx) | self.check_pin()) {
+            let with_client = self.write_client(cx) | self.read_client(cx);
+            if !(with_backend | with_client | self.check_pin() || self.check_idle_time(cx)) {
                 break need;
             }
         };
@@ -470,6 +474,19 @@ impl<'a> Client<'a> {
             self.conversation.terminate(&errors::too_many_pinned());
         }
         refused
+    }
+
+    /// Returns true if the session had to be closed.
+    fn check_idle_time(&mut self, cx: &mut Context) -> bool {
+        let idle = self.conversation.idle_timeout().filter(|_| self.stream.is_some());
+        self.idle_timer.take_if(|timer| idle.is_none_or(|(spell, _)| spell != timer.0));
+        let Some((spell, limit)) = idle else { return false };
+        let timer = self.idle_timer.get_or_insert_with(|| (spell, Box::pin(sleep(limit))));
+        let has_expired = timer.1.as_mut().poll(cx).is_ready();
+        if has_expired {
+            self.conversation.close(Some(&errors::idle_for_too_long()));
+        }
+        has_expired
     }
 
     // Each of the four below returns whether anything happened.

@@ -8,6 +8,7 @@ mod backend_socket;
 mod backlog;
 mod balance;
 mod budget;
+mod census;
 mod client;
 mod convoy;
 mod event_loop;
@@ -96,8 +97,7 @@ struct Shared {
     balance: balance::Balance,
     budget: budget::Budget,
     clients: AtomicUsize,
-    /// Clients of each role, by OID.
-    clients_by_role: Mutex<FxHashMap<u32, usize>>,
+    census: census::Census,
 }
 
 struct LoopHandle {
@@ -149,7 +149,7 @@ impl Gateway {
             backends: Mutex::default(),
             doubted: Mutex::default(),
             clients: AtomicUsize::new(0),
-            clients_by_role: Mutex::default(),
+            census: census::Census::default(),
         });
         let mut heartbeats = Vec::new();
         for (index, inbox) in inboxes.into_iter().enumerate() {
@@ -192,6 +192,7 @@ impl Gateway {
             ended,
         });
         self.control.spawn(balance::exchange_reports(self.shared.clone(), attachment.clone()));
+        self.control.spawn(census::serve(self.shared.clone(), attachment.clone()));
         self.replace_attachment(Some(attachment));
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
@@ -21,6 +22,17 @@ const SESSION_CLASSES: [&str; 6] = ["08", "22", "28", "3D", "42", "57"];
 /// How the postmaster words a data directory that it cannot even begin with.
 const DAMAGE_PHRASES: [&str; 4] =
     ["control file", "pg_control", "not a valid data directory", "could not open directory \"pg_"];
+
+/// Any role can have its backend print, as with `RAISE LOG`. So backends may add this much to the
+/// member's log at once, and this much each second. What they print past that is only counted.
+const BURST_BYTES_MAX: f64 = 1024.0 * 1024.0;
+const BYTES_PER_SECOND_MAX: f64 = 8.0 * 1024.0;
+
+/// Once that is used up, this much must be free again, which bounds the warnings about it too.
+const RESUME_BYTES: f64 = 32.0 * 1024.0;
+
+/// What the log itself adds to a line.
+const LINE_OVERHEAD_BYTES: usize = 64;
 
 /// Why PostgreSQL ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +67,8 @@ impl Output {
     pub async fn follow(self: Arc<Self>, pipe: impl AsyncRead + Unpin) {
         let mut pipe = BufReader::new(pipe);
         let (mut bytes, mut is_cut_short, mut is_relayed) = (Vec::new(), false, false);
+        // Clients have one to themselves, so that they cannot silence the other processes.
+        let (mut allowances, mut is_clients) = ([Allowance::new(), Allowance::new()], false);
         while let Ok(1..) = (&mut pipe).take(LINE_BYTES_MAX).read_until(b'\n', &mut bytes).await {
             let text = String::from_utf8_lossy(&bytes);
             // The rest of a message may quote anything that a client sent. PostgreSQL indents it.
@@ -63,9 +77,13 @@ impl Output {
             } else {
                 let line = Line::parse(text.trim_end());
                 is_relayed = self.note(&line);
+                is_clients = ["client backend", "parallel worker", ""].contains(&line.process);
                 line.text
             };
-            match is_relayed {
+            // A carriage return or an escape could make a client's text pass for a line of the member's.
+            let text = text.replace(|it: char| it.is_control() && it != '\t', " ");
+            match is_relayed && allowances[usize::from(is_clients)].take(text.len(), Instant::now())
+            {
                 true => tracing::info!("PostgreSQL: {text}"),
                 false => tracing::debug!("PostgreSQL: {text}"),
             }
@@ -86,6 +104,38 @@ impl Output {
         // What follows the first cause is its consequence.
         self.cause.lock().get_or_insert(cause);
         false
+    }
+}
+
+/// A token bucket for lines.
+struct Allowance {
+    bytes: f64,
+    counted_at: Instant,
+    lines_left_out: u64,
+}
+
+impl Allowance {
+    fn new() -> Self {
+        Self { bytes: BURST_BYTES_MAX, counted_at: Instant::now(), lines_left_out: 0 }
+    }
+
+    /// Whether a line of this length may be passed on.
+    fn take(&mut self, length: usize, now: Instant) -> bool {
+        let elapsed = now - std::mem::replace(&mut self.counted_at, now);
+        self.bytes = BURST_BYTES_MAX.min(self.bytes + elapsed.as_secs_f64() * BYTES_PER_SECOND_MAX);
+        let cost = (length + LINE_OVERHEAD_BYTES) as f64;
+        if self.bytes < if self.lines_left_out > 0 { RESUME_BYTES } else { cost } {
+            if self.lines_left_out == 0 {
+                tracing::warn!("PostgreSQL prints too much, so some of it is left out");
+            }
+            self.lines_left_out += 1;
+            return false;
+        }
+        if let count @ 1.. = std::mem::take(&mut self.lines_left_out) {
+            tracing::warn!("{count} lines of PostgreSQL's were left out");
+        }
+        self.bytes -= cost;
+        true
     }
 }
 
@@ -154,6 +204,14 @@ mod tests {
         output.set_serving(true);
         output.clone().follow(printed.as_bytes()).await;
         assert_eq!(output.cause().map(|it| (it.message, it.damage)), Some((crash.into(), false)));
+    }
+
+    #[test]
+    fn lines_are_passed_on_again_after_a_flood() {
+        let (mut allowance, now) = (Allowance::new(), Instant::now());
+        assert_eq!((0..5000).filter(|_| allowance.take(960, now)).count(), 1024);
+        assert!(!allowance.take(960, now + std::time::Duration::from_secs(1)));
+        assert!(allowance.take(960, now + std::time::Duration::from_secs(5)));
     }
 
     #[test]

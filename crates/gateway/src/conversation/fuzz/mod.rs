@@ -102,6 +102,7 @@ impl Client {
             consistency: None,
             locking: false,
             retries: random.random_range(0..3),
+            idle_timeout_ms: 0,
             pinned: random.random_ratio(1, 8),
         };
         let (name, parameters) = (format!("client{number}"), Parameters::default());

@@ -27,6 +27,7 @@ use self::password::authenticate;
 pub use self::session::Openings;
 use self::session::{Opened, open_session};
 use super::balance::Placement;
+use super::census::RolePlace;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::PoolRole;
 use super::roles::Role;
@@ -193,7 +194,10 @@ async fn admit<'a>(
     let place = place.ok_or_else(|| {
         pass_on(&seat.home, Diagnostic::new("53300", "sorry, too many clients already"))
     })?;
-    let role_place = RolePlace::take(shared, &user, role)?;
+    let role_place = RolePlace::take(shared, &attachment, (role.oid, &user), role.connections_max);
+    let role_place = role_place
+        .await
+        .ok_or_else(|| refuse("53300", format!("too many connections for role \"{user}\"")))?;
 
     seat.mailbox.presence.log_in(role.oid, terminations);
     // The right to become another role may be revoked at any moment.
@@ -271,32 +275,5 @@ fn check_rights(shared: &Shared, user: &str, database: &str, role: &Role) -> Res
         Err(Failure::Refused(error.detail("User does not have CONNECT privilege.")))
     } else {
         Ok(())
-    }
-}
-
-/// Counts a client against its role's connection limit, on this member, until it is dropped.
-pub struct RolePlace<'a> {
-    shared: &'a Shared,
-    oid: u32,
-}
-
-impl<'a> RolePlace<'a> {
-    fn take(shared: &'a Shared, user: &str, role: &Role) -> Result<Self, Failure> {
-        let mut counts = shared.clients_by_role.lock();
-        if role.connections_max.is_some_and(|limit| counts.get(&role.oid).unwrap_or(&0) >= &limit) {
-            return Err(refuse("53300", format!("too many connections for role \"{user}\"")));
-        }
-        *counts.entry(role.oid).or_default() += 1;
-        Ok(Self { shared, oid: role.oid })
-    }
-}
-
-impl Drop for RolePlace<'_> {
-    fn drop(&mut self) {
-        let mut counts = self.shared.clients_by_role.lock();
-        match counts.get_mut(&self.oid) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(counts.remove(&self.oid)),
-        }
     }
 }
