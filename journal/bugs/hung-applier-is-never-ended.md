@@ -1,18 +1,21 @@
-# An applier that hangs is never ended
+# An applier that hung was never ended
 
-**State:** open
+**State:** mended
 
-**Scripts:** none. `crates/replicator/src/voiding/README.md` has it among its limits.
+**Scripts:** none.
 
 **How it showed.** The applier of a group of one was frozen, while the rest of PostgreSQL answered. Nothing committed, and the member did nothing but report the stall. We know of no SQL that makes an applier hang.
 
-**Cause.** Only an error or a crash counts as a failure to apply. For a like reason, a member that is `stuck` does not try its commit again until it is restarted: its report promises that it will not.
+**Cause.** Only an error or a crash counted as a failure to apply.
 
-**Why it is not mended.** No code was tried. A member cannot tell a hang from a long job or a slow disk, and three endings of one commit report it as a crash, for which the operator is advised to void it.
-A limit that is too short would turn a slow commit into a lost one.
+**Fix.** While commits or a job wait and nothing is applied, the member looks at the replicator's backends once a second (`member/src/postgres/hangs.rs`). One that is stopped, or asleep without a wait event, and
+uses no processor time for 15 looks in a row, makes it restart PostgreSQL. A process that is starved, waits for the disk or waits for a lock never counts. The restart is not counted as a crash, so it never leads to a void,
+and a second one at the same commit takes twice as long, so a commit that only looks hung gets through in the end.
 
-**Test.** `open::hangs::a_member_ends_an_applier_that_hangs`, which is expected to fail.
+**Tests.** `a_member_ends_an_applier_that_hangs` and `a_member_whose_appliers_all_hang_catches_up_by_itself` in `faults::supervision`, and those of `hangs.rs`.
+Other tests stop appliers to order events, so the harness gives their groups an hour.
 
-## What to avoid
+**Cost.** A new setting, `replication.hang_max_ms`. The restart drops that member's clients.
 
-Do not leave the alert on `interlock_stall_seconds` unwatched. If the status says `long_commit` and that process does no work, restart the member. Restart a member that is `stuck` once you have removed the cause.
+**What remains.** An applier that *computes* without end cannot be told from a long commit, and a restart would not cure a hung disk. Such a member steps aside, and the status names the process.
+A member that is `stuck` does not try its commit again until it is restarted, as its report promises.

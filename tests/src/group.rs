@@ -76,10 +76,14 @@ impl Group {
     #[track_caller]
     pub fn found(members: u64, settings: &[&str], rigs: &[Rig]) -> Self {
         let (executable, dir) = (executable().to_owned(), scratch_dir());
+        // Tests stop appliers to order events, however long that takes. An older build lacks this.
+        let is_this_build = std::env::var_os("INTERLOCK_EXECUTABLE").is_none();
+        let patient = is_this_build.then_some(&"replication.hang_max_ms=3600000");
+        let settings = patient.into_iter().chain(settings);
         let plan = Plan {
             executable: Some(executable),
             is_temporary: !is_kept_on_failure(),
-            settings: settings.iter().map(|text| text.parse().expect("a bad setting")).collect(),
+            settings: settings.map(|text| text.parse().expect("a bad setting")).collect(),
             rigs: rigs.to_vec(),
             ..Plan::small(dir.path(), members)
         };

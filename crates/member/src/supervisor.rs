@@ -18,7 +18,7 @@ use crate::data_dir::PG;
 use crate::error::{Error, Result, failed, is_out_of_space, may_pass};
 use crate::files::in_background;
 use crate::member::Member;
-use crate::postgres::{Cause, Server, space_checkpoints, wal, watch_for_hang};
+use crate::postgres::{Cause, Hangs, Server, space_checkpoints, wal, watch_for_hang};
 use crate::relapses::{Relapses, STEADY_AFTER};
 use crate::{State, stop_hazard, transfer, visit, wiring};
 
@@ -33,6 +33,8 @@ const HAND_OVER_WAIT_MAX: Duration = Duration::from_secs(3);
 enum Trouble {
     /// Starting PostgreSQL and the replicator again may be enough.
     Passing(String),
+    /// The same, and whatever was being applied is not to blame.
+    Hang(String),
     /// The same, unless it keeps coming back. Then the database is to blame.
     Doubtful(String),
     /// Only another member's database helps.
@@ -53,6 +55,7 @@ pub struct Supervisor {
     /// The last failure that blamed the database.
     database_failure: String,
     relapses: Relapses,
+    hangs: Hangs,
     /// Until a part has started once, its failure is taken for a mistake in the settings, unless
     /// the disk is full or failing.
     files_are_prepared: bool,
@@ -63,6 +66,7 @@ pub struct Supervisor {
 impl Supervisor {
     pub fn new(member: Arc<Member>) -> Self {
         Self {
+            hangs: Hangs::new(member.config.replication.hang_max_ms),
             member,
             server: None,
             errands: JoinSet::new(),
@@ -85,9 +89,12 @@ impl Supervisor {
             if began.elapsed() > STEADY_AFTER {
                 pause = PAUSE_MIN;
             }
+            let is_hang = matches!(trouble, Trouble::Hang(_));
             let (mut reason, reopen_log) = match self.judge(trouble, began.elapsed()) {
                 Trouble::Fatal(error) => return error,
-                Trouble::Passing(reason) | Trouble::Doubtful(reason) => (reason, false),
+                Trouble::Passing(reason) | Trouble::Hang(reason) | Trouble::Doubtful(reason) => {
+                    (reason, false)
+                }
                 Trouble::Log(reason) => (reason, true),
                 Trouble::Database(reason) => {
                     self.member.recipient.lock().database_failed();
@@ -107,7 +114,7 @@ impl Supervisor {
             }
             // Every member may run out of room at the same commit, which is no reason to void it.
             let may_be_commit =
-                !reopen_log && !is_out_of_space(&reason) && !self.member.dir.is_full();
+                !reopen_log && !is_hang && !is_out_of_space(&reason) && !self.member.dir.is_full();
             self.member.crashes.lock().settle(may_be_commit);
             self.member.count_failure();
             self.member.enter(State::Stopped, &reason);
@@ -259,6 +266,7 @@ impl Supervisor {
         Err(tokio::select! {
             cause = server.ended() => postgres_trouble("PostgreSQL crashed", cause),
             hang = watch_for_hang(&member.postgres, silent) => Trouble::Passing(hang),
+            hang = self.hangs.watch(&member) => Trouble::Hang(hang),
             never = space_checkpoints(&member.postgres, &member.config) => match never {},
             never = wal::note_flushes(&member.postgres) => match never {},
             path = put_back => {

@@ -8,7 +8,7 @@ use std::process::Command;
 
 use interlock_member::admin::Freeze;
 use interlock_tests::{
-    Group, Load, Machine, MemberId, State, eventually, processes_in, run, wait_until,
+    Group, Load, Machine, MemberId, State, Stopped, eventually, processes_in, run, wait_until,
 };
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -227,4 +227,32 @@ fn a_first_start_of_postgres_that_runs_out_of_room_is_tried_again() {
     wait_until("it has tried twice", || group.status(1).failures >= 2);
     fs::remove_file(full).unwrap();
     group.wait_for_state(1, State::Online);
+}
+
+#[test]
+fn a_member_ends_an_applier_that_hangs() {
+    let group = Group::start_with(1, &["replication.appliers=1", "replication.hang_max_ms=2000"]);
+    group.run("CREATE TABLE booking (id int)");
+    let client = group.synchronized(1);
+    client.run("INSERT INTO booking VALUES (0)");
+    let appliers = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'SELECT interlock.apply%'";
+    let pids = group.operator(1).run(appliers);
+    let _hung = Stopped::new(pids.iter().map(|pid| pid.parse().unwrap()));
+    let sale = client.send("INSERT INTO booking VALUES (1)");
+    wait_until("the client is answered", || sale.is_answered());
+    assert_eq!(eventually(|| group.try_session(1)?.try_run("TABLE booking")), ["0", "1"]);
+    assert!(group.log(1).contains("hangs, and holds up the commits"));
+}
+
+#[test]
+fn a_member_whose_appliers_all_hang_catches_up_by_itself() {
+    let group = Group::start_with(3, &["replication.hang_max_ms=2000"]);
+    group.run("CREATE TABLE booking (id int)");
+    group.assert_identical();
+    let sick = group.follower();
+    let _hung = Stopped::appliers(&group, &[sick]);
+    eventually(|| group.try_session(group.leader())?.try_run("INSERT INTO booking VALUES (1)"));
+    wait_until("it restarts", || group.log(sick).contains("hangs, and holds up the commits"));
+    group.wait_online(&[sick]);
+    group.assert_identical();
 }

@@ -5,22 +5,6 @@ use interlock_tests::{Group, State, Stopped, eventually, expect_open, wait_until
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-/// A member restarts a PostgreSQL that hangs as a whole after 15 s. It is given longer here.
-#[test]
-fn a_member_ends_an_applier_that_hangs() {
-    let group = Group::start_with(1, &["replication.appliers=1"]);
-    group.run("CREATE TABLE booking (id int)");
-    let client = group.synchronized(1);
-    client.run("INSERT INTO booking VALUES (0)");
-    let appliers = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'SELECT interlock.apply%'";
-    let pids = group.operator(1).run(appliers);
-    let _hung = Stopped::new(pids.iter().map(|pid| pid.parse().unwrap()));
-    let sale = client.send("INSERT INTO booking VALUES (1)");
-    let is_stalled = || group.status(1).stall.is_some_and(|it| it.seconds > 20.0);
-    wait_until("it heals, or has stalled for long", || sale.is_answered() || is_stalled());
-    expect_open("hung-applier-is-never-ended", !sale.is_answered());
-}
-
 #[test]
 fn sales_go_on_without_an_operator_after_a_commit_that_crashes_postgres() {
     let group = Group::start_with(1, &["postgres.settings.interlock.rehearse_crash_on=poison"]);

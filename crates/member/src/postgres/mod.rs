@@ -2,6 +2,7 @@
 
 mod account;
 mod checkpoints;
+mod hangs;
 mod offline;
 mod output;
 mod server;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 pub use account::Account;
 pub use checkpoints::space_checkpoints;
+pub use hangs::Hangs;
 use interlock_link::SYSTEM_ROLE;
 use nix::sys::signal::Signal;
 pub use offline::{quote_literal, quote_name, run_named};

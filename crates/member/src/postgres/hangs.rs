@@ -1,0 +1,155 @@
+//! Notices one of the replicator's backends that hangs, in a PostgreSQL that still answers.
+//!
+//! Time alone cannot tell a hang from a long job, a slow disk or a busy machine. So a process counts
+//! as hung only while it uses no processor, wants none, waits for no disk, and has not told PostgreSQL
+//! that it waits for something.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use interlock_writeset::Position;
+use tokio::time::{sleep, timeout};
+
+use super::Postgres;
+use crate::member::Member;
+
+const LOOK: Duration = Duration::from_secs(1);
+const QUERY_WAIT_MAX: Duration = Duration::from_secs(5);
+
+/// Unless `replication.hang_max_ms` is set.
+const HANG_MAX_MS: u64 = 15_000;
+
+/// The processes that commits may depend on, and whether each may sleep. A lightweight lock does
+/// not show who holds it, so a wait for one makes it all of them.
+const SUSPECTS: &str = "
+    WITH everyone AS MATERIALIZED (
+        SELECT pid, wait_event_type,
+               application_name = 'interlock replicator' AND usename = current_user AS is_ours
+        FROM pg_stat_activity)
+    SELECT pid, wait_event_type IS NOT NULL OR is_ours IS NOT TRUE FROM everyone
+    WHERE is_ours OR EXISTS (SELECT FROM everyone WHERE is_ours AND wait_event_type = 'LWLock')";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Sample {
+    pid: i32,
+    /// As in `/proc`: `S` is asleep, and `T` or `t` is stopped.
+    state: char,
+    processor_ticks: u64,
+    may_sleep: bool,
+}
+
+impl Sample {
+    fn take(pid: i32, may_sleep: bool) -> Option<Self> {
+        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+        let ticks = |at: usize| fields.get(at)?.parse::<u64>().ok();
+        let state = fields.first()?.chars().next()?;
+        Some(Self { pid, state, processor_ticks: ticks(11)? + ticks(12)?, may_sleep })
+    }
+
+    fn is_still(&self) -> bool {
+        matches!(self.state, 'T' | 't') || self.state == 'S' && !self.may_sleep
+    }
+}
+
+/// Decides from samples whether a process hangs. It outlives PostgreSQL, in the member's memory.
+pub struct Hangs {
+    /// Counts looks and not time, so that a pause of the whole machine counts as one.
+    looks_max: u64,
+    /// The processes that were still at the last look, and for how many looks in a row.
+    still: BTreeMap<i32, (Sample, u64)>,
+    /// Where the last hang was, and how many looks it took. Another that is no further gets twice
+    /// as many, so a commit that only looks hung gets through in the end.
+    last: Option<(Position, u64)>,
+}
+
+impl Hangs {
+    pub fn new(hang_max_ms: Option<u64>) -> Self {
+        let looks_max = hang_max_ms.unwrap_or(HANG_MAX_MS).div_ceil(LOOK.as_millis() as u64);
+        Self { looks_max: looks_max.max(1), still: BTreeMap::new(), last: None }
+    }
+
+    /// Returns once PostgreSQL must be restarted.
+    pub async fn watch(&mut self, member: &Member) -> String {
+        let (mut client, mut before) = (None, None);
+        loop {
+            sleep(LOOK).await;
+            let stats = member.replicator().ok().map(|it| it.stats());
+            let waiting = stats.filter(|it| it.tally.certified > it.applied || !it.jobs.is_empty());
+            let applied = waiting.as_ref().map(|it| it.applied);
+            let stands = std::mem::replace(&mut before, applied) == applied;
+            let Some(stats) = waiting.filter(|_| stands) else {
+                self.still.clear();
+                client = None;
+                continue;
+            };
+            let asked = timeout(QUERY_WAIT_MAX, suspects(&member.postgres, &mut client)).await;
+            let Ok(Some(suspects)) = asked else { continue };
+            // A trial's function may take its time, since no commit waits for it.
+            let is_trial = stats.tally.certified <= stats.applied;
+            let take = |(pid, may_sleep)| Sample::take(pid, may_sleep || is_trial);
+            if let Some(pid) = self.observe(stats.applied, suspects.into_iter().filter_map(take)) {
+                return format!("process {pid} hangs, and holds up the commits here");
+            }
+        }
+    }
+
+    /// Takes one look at a member that has applied nothing since the last. Returns who hangs.
+    fn observe(&mut self, applied: Position, samples: impl Iterator<Item = Sample>) -> Option<i32> {
+        let count = |sample: Sample| {
+            let same = self.still.get(&sample.pid).filter(|(last, _)| *last == sample);
+            (sample.pid, (sample, same.map_or(0, |(_, looks)| looks + 1)))
+        };
+        self.still = samples.filter(Sample::is_still).map(count).collect();
+        let again = self.last.filter(|&(at, _)| applied <= at);
+        let looks_max = again.map_or(self.looks_max, |(_, looks)| 2 * looks);
+        let (&pid, _) = self.still.iter().find(|(_, (_, looks))| *looks >= looks_max)?;
+        self.last = Some((again.map_or(applied, |(at, _)| at), looks_max));
+        self.still.clear();
+        Some(pid)
+    }
+}
+
+async fn suspects(
+    postgres: &Postgres,
+    kept: &mut Option<tokio_postgres::Client>,
+) -> Option<Vec<(i32, bool)>> {
+    let client = match kept.take() {
+        Some(client) => client,
+        None => postgres.connect().await.ok()?,
+    };
+    let rows = client.query(SUSPECTS, &[]).await.ok()?;
+    *kept = Some(client);
+    Some(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ASLEEP: Sample = Sample { pid: 7, state: 'S', processor_ticks: 0, may_sleep: false };
+
+    /// After how many looks at this position it is found hung, of a thousand.
+    fn looks(hangs: &mut Hangs, at: u64, sample: impl Fn(u64) -> Sample) -> Option<u64> {
+        (0..1000).find(|&look| hangs.observe(Position(at), [sample(look)].into_iter()).is_some())
+    }
+
+    #[test]
+    fn only_a_process_that_neither_works_nor_waits_for_anything_hangs() {
+        let after = |sample: fn(u64) -> Sample| looks(&mut Hangs::new(None), 1, sample);
+        assert_eq!(after(|_| ASLEEP), Some(15));
+        assert_eq!(after(|_| Sample { state: 'T', may_sleep: true, ..ASLEEP }), Some(15));
+
+        assert_eq!(after(|_| Sample { state: 'R', ..ASLEEP }), None, "it is starved");
+        assert_eq!(after(|_| Sample { state: 'D', ..ASLEEP }), None, "the disk is slow");
+        assert_eq!(after(|_| Sample { may_sleep: true, ..ASLEEP }), None, "it waits for a lock");
+        assert_eq!(after(|n| Sample { processor_ticks: n / 10, ..ASLEEP }), None, "it is paced");
+    }
+
+    #[test]
+    fn a_commit_that_seems_to_hang_again_gets_twice_as_long() {
+        let mut hangs = Hangs::new(None);
+        let after = [5, 5, 4, 5, 6].map(|at| looks(&mut hangs, at, |_| ASLEEP).unwrap());
+        assert_eq!(after, [15, 30, 60, 120, 15]);
+    }
+}
