@@ -12,9 +12,9 @@
 
 **Test.** `rights::functions::no_function_holds_up_an_applier_or_passes_for_a_damaged_disk`.
 
-**Cost.** A subtransaction for each such entry. A role can still stall the appliers for five seconds with each of its commits, as SECURITY.md says.
+**Cost.** A subtransaction for each such entry.
 
 **Rejected.** Never calling the function in an applier. Every insert would then invalidate an honest index on such a function, and lock its readers out to do so.
 
-**Independent attack.** The script passes. Such a function could still [hold the maintenance worker](endless-function-holds-the-worker.md), which is mended. That appliers call it at all is [open](applier-calls-a-users-function.md).
+**Independent attack.** The script passes. Such a function could still [hold the maintenance worker](endless-function-holds-the-worker.md), which is mended. That appliers called it at all is [mended too](applier-calls-a-users-function.md).
 A range type's `subtype_diff`, which GiST would call in an applier, is refused.

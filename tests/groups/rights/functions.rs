@@ -140,6 +140,55 @@ fn no_function_holds_up_an_applier_or_passes_for_a_damaged_disk() {
     }
 }
 
+/// Has a function log its call and never return, wherever the member calls it.
+const HOLD_UP: &str = "
+    IF session_user = 'interlock_system' THEN RAISE LOG 'called by the member'; LOOP END LOOP; END IF";
+
+#[test]
+fn no_applier_calls_a_users_function_after_the_verdict() {
+    let group = Group::start(1);
+    group.run(&format!(
+        "CREATE FUNCTION key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN {HOLD_UP}; RETURN n; END $$;
+         CREATE TABLE note (about regclass); CREATE INDEX i ON note (key(about::int));
+         CREATE TABLE booking (id int)"
+    ));
+    let [author, reader, seller] = [1; 3].map(|id| group.synchronized(id));
+    // The function runs out of time, and whoever has called it then needs the table to itself.
+    reader.run("BEGIN; TABLE note");
+    let note = author.send("INSERT INTO note VALUES ('note')");
+    wait_until("the function is called", || group.log(1).contains("called by the member"));
+    seller.run("INSERT INTO booking VALUES (1)");
+    assert_eq!(seller.number("SELECT count(*) FROM booking"), 1);
+    assert!(!note.is_answered(), "the sale waited for the function");
+    reader.run("COMMIT");
+    note.wait().unwrap();
+}
+
+#[test]
+fn the_copy_that_reindex_is_making_takes_the_entries_of_its_original() {
+    let group = Group::start(1);
+    group.run(&format!(
+        "CREATE FUNCTION key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN {HOLD_UP}; RETURN -n; END $$;
+         CREATE TABLE note (n int); CREATE INDEX other ON note (key(n + 1));
+         CREATE INDEX i ON note (key(n)) WHERE n > 1 AND key(n) > -4"
+    ));
+    let [owner, reader, writer] = [1; 3].map(|id| group.synchronized(id));
+    reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    let rebuilt = owner.send("REINDEX INDEX CONCURRENTLY i");
+    let is_ready = "SELECT FROM pg_index WHERE indexrelid = to_regclass('i_ccnew') AND indisready";
+    wait_until("the copy takes entries", || !writer.run(is_ready).is_empty());
+    writer.run("INSERT INTO note VALUES (1), (2), (3), (4)");
+    assert!(!group.log(1).contains("called by the member"));
+    reader.run("COMMIT");
+    rebuilt.wait().unwrap();
+    let query = "SELECT n FROM note WHERE n > 1 AND key(n) > -4 ORDER BY key(n)";
+    writer.run("SET enable_seqscan = off");
+    assert!(writer.run(&format!("EXPLAIN {query}")).concat().contains("using i on"));
+    assert_eq!(writer.run(query), ["3", "2"]);
+}
+
 #[test]
 fn a_schema_that_is_not_on_the_clients_path_lends_no_function_to_an_index() {
     let group = Group::start(1);

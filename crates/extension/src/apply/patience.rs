@@ -1,7 +1,8 @@
 //! Keeps a user's function from holding up an applier, or from failing it.
 //!
-//! An applier computes the few index entries that cannot travel. Their commit stands, so whatever
-//! the function does, the worst outcome must be an index that is set aside.
+//! Each member computes the few index entries that cannot travel, in the trial of a job. One that
+//! missed the trial does so when the commit stands, so whatever the function does, the worst outcome
+//! must be an index that is set aside.
 
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;

@@ -270,7 +270,11 @@ impl Target {
         sent: &[(&str, &[u8])],
     ) {
         let index = &self.table.indexes[at];
-        let is_its = |name: &str| index.sends_entries && name == self.indexes.name(&self.table, at);
+        let original =
+            || self.table.indexes.iter().position(|it| it.sends_entries && index.is_copy_of(it));
+        let sender = index.sends_entries.then_some(at).or_else(original);
+        let is_its =
+            |name: &str| sender.is_some_and(|it| name == self.indexes.name(&self.table, it));
         let entry = match sent.iter().map(|(name, _)| *name).position(is_its) {
             Some(found) => Entry::read(index, sent[found].1),
             None if index.runs_user_code => self.compute_with_user_code(at),

@@ -11,7 +11,7 @@ use crate::backend::Scratch;
 use crate::error::{fail, refuse};
 use crate::keys::{Claimant, Precision, Strength};
 use crate::locks::twins;
-use crate::table::{Coverage, OpenIndexes, PartitionKeys, Table, Tuple, Version};
+use crate::table::{Coverage, Index, OpenIndexes, PartitionKeys, Table, Tuple, Version};
 use crate::values::Purpose;
 use crate::{isolation, position, transaction};
 
@@ -298,6 +298,14 @@ impl RowWriter {
                 let row = Row::Entry { index: indexes.name(table, at), values: &self.fields };
                 stream::write(&row, &mut self.stream);
             }
+        }
+        let is_called_everywhere = |(at, index): (usize, &Index)| {
+            let is_sent = index.sends_entries && !indexes.exposes_oids(at);
+            index.runs_user_code && !is_sent && !index.is_spare
+        };
+        if table.indexes.iter().enumerate().any(is_called_everywhere) {
+            // In a trial, no other commit waits for the function.
+            self.weight = self.weight.max(transaction::JOB_WEIGHT_MIN);
         }
     }
 

@@ -44,6 +44,10 @@ pub struct Index {
     /// computed index, unless it exposes each member's own OIDs. A user's function may still turn
     /// out to do so ([`OpenIndexes::exposes_oids`](super::OpenIndexes::exposes_oids)).
     pub sends_entries: bool,
+    /// It is the copy that `REINDEX CONCURRENTLY` is making on this member.
+    pub is_spare: bool,
+    /// The expressions and the predicate as text, if they run a user's code.
+    definition: Option<String>,
     pub constraint: Option<Constraint>,
     /// An applier can find rows with it.
     pub can_find: bool,
@@ -187,6 +191,10 @@ impl Index {
                 sends_entries: !is_spare
                     && is_computed
                     && !trees.iter().any(|&tree| exposes_oids(tree)),
+                is_spare,
+                definition: runs_user_code.then(|| {
+                    trees.map(|tree| text(pg_sys::nodeToString(tree.cast()))).join(" WHERE ")
+                }),
                 constraint: Constraint::of(relation, table, &numbers[..keys], &types[..keys]),
                 can_find,
                 bounds: Bounds::of(relation, &types, keys),
@@ -195,6 +203,13 @@ impl Index {
                 is_btree,
             }
         }
+    }
+
+    /// Whether it is a spare, and so has the same entries as `original`.
+    pub fn is_copy_of(&self, original: &Self) -> bool {
+        self.is_spare
+            && self.definition.is_some()
+            && (&self.definition, &self.columns) == (&original.definition, &original.columns)
     }
 
     /// The table's columns that are keys of the index, in the index's order.

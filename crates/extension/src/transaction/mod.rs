@@ -55,7 +55,7 @@ const SEARCHED_CLAIMS_MAX: usize = 256;
 
 /// A transaction of this weight is a job: 2,048 rows, or fewer if they have many index entries.
 /// Applying it in turn would hold up the commits behind it for more than about ten milliseconds.
-const JOB_WEIGHT_MIN: usize = 2048 * ROW_WEIGHT_MIN;
+pub const JOB_WEIGHT_MIN: usize = 2048 * ROW_WEIGHT_MIN;
 
 /// A row weighs one, and one more for each index entry, but no less than this.
 pub const ROW_WEIGHT_MIN: usize = 4;
