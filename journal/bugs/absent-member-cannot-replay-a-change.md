@@ -1,6 +1,6 @@
-# A member that was away fetches the database, because it cannot build an index that a schema change needs
+# A member that was away fetched the database, because it could not build an index that a schema change needs
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. `journal/review.md` had it as not reproduced.
 
@@ -9,11 +9,11 @@ that commit three times, and fetched another's database. It lost nothing, and th
 
 **Cause.** `ATTACH PARTITION`, `CLUSTER` and a parent's index need a valid index, and a change that has committed cannot be refused.
 
-**Why it is not mended.** No code was tried. Going on without the index would leave that member with another schema, which is worse than the transfer. Since
-[GiST no longer fails over the order of rows](distant-keys-overflow-gist.md), it takes a function that fails on one machine only. A majority has built the index before the change commits, so the group does not stop.
+**Fix.** As its last resort, the replay has such an index pass for valid during the statement, and leaves it invalid (`without_those_relied_on` in `schema/index.rs`). The schema is then the same as on the others.
+`CLUSTER` only marks its index, since following one that lacks entries would lose rows.
 
-**Test.** `open::recovery::a_member_that_was_away_keeps_its_database_when_an_index_that_it_set_aside_is_needed`, which is expected to fail.
+**Test.** `ddl::local_state::a_member_that_was_away_keeps_its_database_when_an_index_that_it_set_aside_is_needed`.
 
-## What to avoid
+**Cost.** That member's rows are not in the order of such a `CLUSTER`.
 
-If `interlock check` reports an index that is invalid on one member, mend that before you attach or cluster its table, or do so while all members are online.
+**What remains.** A statement that [builds the index on its way](absent-member-cannot-rewrite-a-table.md) still fails there.

@@ -1,6 +1,6 @@
 //! What only one member has, or has in another order, must not get into what all of them share.
 
-use interlock_tests::{Group, wait_until};
+use interlock_tests::{Group, eventually, wait_until};
 
 const BOOKINGS: &str = "
     CREATE TABLE booking (day int, seat int, state text) PARTITION BY RANGE (day);
@@ -230,4 +230,53 @@ fn a_member_whose_oids_have_wrapped_around_attaches_the_indexes_that_the_others_
         assert!(report.passed(), "{report}");
         group.run("DROP TABLE meal, booking");
     }
+}
+
+/// Fails on member 2 for `n = 2`. Whether a function fails can depend on the machine, such as on its memory.
+pub const PICKY_KEY: &str = "((1 / (n - setting('interlock.member_id')::int)))";
+
+/// A group whose member 2 has set aside the index `picky` of the table `part`.
+pub fn group_with_an_index_set_aside() -> Group {
+    let group = Group::start(3);
+    group.superuser(1).run(
+        "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'show_config_by_name'",
+    );
+    group.run("CREATE TABLE part AS SELECT 2 n, 0 other");
+    assert!(!makes_member_2_fetch(&group, &[&format!("CREATE INDEX picky ON part {PICKY_KEY}")]));
+    group
+}
+
+/// Commits these while member 2 is away. Says whether it then fetches the database.
+pub fn makes_member_2_fetch(group: &Group, statements: &[&str]) -> bool {
+    let fetches = || group.log(2).matches("receiving the database").count();
+    let (before, owner) = (fetches(), group.synchronized(1));
+    group.behind_the_back_of(2, || {
+        statements.iter().for_each(|sql| drop(eventually(|| owner.try_run(sql))));
+    });
+    eventually(|| group.try_session(2)?.try_run("SELECT"));
+    fetches() > before
+}
+
+#[test]
+fn a_member_that_was_away_keeps_its_database_when_an_index_that_it_set_aside_is_needed() {
+    let group = group_with_an_index_set_aside();
+    let changes = [
+        "CREATE INDEX plain ON part (n)",
+        "ALTER TABLE part CLUSTER ON picky",
+        "CLUSTER part USING plain",
+        "CLUSTER part USING picky",
+        "CLUSTER part",
+        "CREATE TABLE whole (n int, other int) PARTITION BY LIST (n)",
+        &format!("CREATE INDEX ON whole {PICKY_KEY}"),
+        "ALTER TABLE whole ATTACH PARTITION part FOR VALUES IN (2)",
+    ];
+    assert!(!makes_member_2_fetch(&group, &changes));
+    let indexes = "SELECT relname, relispartition, indisclustered, indisvalid
+                   FROM pg_index JOIN pg_class ON oid = indexrelid
+                   WHERE indrelid = 'part'::regclass ORDER BY 1";
+    let ask = |id, sql| eventually(|| group.try_session(id)?.try_run(sql));
+    assert_eq!(ask(1, indexes), ["picky|t|t|t", "plain|f|f|t"]);
+    assert_eq!(ask(2, indexes), ["picky|t|t|f", "plain|f|f|t"]);
+    assert_eq!(ask(2, "SELECT n FROM whole"), ["2"]);
 }

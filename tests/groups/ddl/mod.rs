@@ -5,7 +5,7 @@ mod extensions;
 mod fences;
 mod fuzzed;
 mod jobs;
-mod local_state;
+pub mod local_state;
 mod lock_scope;
 mod nesting;
 mod objects;

@@ -1,7 +1,8 @@
 //! Open bugs: recovery.
 
-use interlock_tests::{Group, State, eventually, expect_open, wait_until};
+use interlock_tests::{Group, State, expect_open, wait_until};
 
+use crate::ddl::local_state::{group_with_an_index_set_aside, makes_member_2_fetch};
 use crate::faults::state_transfer::{CRAWL, outrun_the_log, set, transfer_under_way};
 
 #[test]
@@ -28,25 +29,8 @@ fn a_majority_sells_while_one_of_it_fetches_the_database() {
 }
 
 #[test]
-fn a_member_that_was_away_keeps_its_database_when_an_index_that_it_set_aside_is_needed() {
-    let group = Group::start(3);
-    // Whether a function fails in a build can depend on the machine, such as on its memory.
-    group.superuser(1).run(
-        "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
-             AS 'show_config_by_name'",
-    );
-    let (owner, key) = (group.synchronized(1), "((1 / (n - setting('interlock.member_id')::int)))");
-    owner.run(&format!(
-        "CREATE TABLE part AS SELECT 2 n;
-         CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE INDEX ON whole {key}"
-    ));
-    let fetches = || group.log(2).matches("receiving the database").count();
-    let fetches_after = |sql: &str| {
-        group.behind_the_back_of(2, || drop(eventually(|| owner.try_run(sql))));
-        eventually(|| group.try_session(2)?.try_run("SELECT"));
-        fetches()
-    };
-    let before = fetches_after(&format!("CREATE INDEX ON part {key}"));
-    let after = fetches_after("ALTER TABLE whole ATTACH PARTITION part FOR VALUES IN (2)");
-    expect_open("absent-member-cannot-replay-a-change", after > before);
+fn a_member_that_was_away_keeps_its_database_when_a_rewrite_builds_an_index_that_it_cannot() {
+    let group = group_with_an_index_set_aside();
+    let fetches = makes_member_2_fetch(&group, &["ALTER TABLE part ALTER other TYPE bigint"]);
+    expect_open("absent-member-cannot-rewrite-a-table", fetches);
 }

@@ -432,3 +432,40 @@ pub fn finish_those_relied_on(tree: Tree) {
         unfinished(&tables).into_iter().for_each(finish);
     }
 }
+
+/// Runs a statement that has committed, although indexes that it relies on cannot be finished here.
+/// They pass for valid while it runs, so the schema comes out as on the others. No query uses them
+/// meanwhile, since they are withheld from this transaction.
+pub fn without_those_relied_on(tree: Tree, run: impl FnOnce()) {
+    let tables = relied_on(tree);
+    let mut invalid = if tables.is_empty() { Vec::new() } else { unfinished(&tables) };
+    for &index in &invalid {
+        let lock = pg_sys::ShareUpdateExclusiveLock as _;
+        // SAFETY: the index is looked up again once its table is locked.
+        unsafe { pg_sys::LockRelationOid(catalog::table_of(index), lock) };
+    }
+    let is_invalid = |index| flags(index).is_some_and(|it| !it.indisvalid);
+    invalid.retain(|&index| Stage::of(index) == Stage::Settled && is_invalid(index));
+    if let Some(request) = tree.get::<pg_sys::ClusterStmt>().filter(|_| !invalid.is_empty()) {
+        // It would build them again, and lose the rows that are missing from the one it follows.
+        return cluster_in_name_only(request);
+    }
+    invalid.iter().for_each(|&index| set_valid(index, true));
+    run();
+    for index in invalid.into_iter().filter(|&index| flags(index).is_some()) {
+        set_valid(index, false);
+        worker::wake();
+    }
+}
+
+/// Marks the index that a `CLUSTER` names. The order of the rows is each member's own affair.
+fn cluster_in_name_only(request: &pg_sys::ClusterStmt) {
+    let table = resolve(Tree::of(request.relation)).and_then(Class::of);
+    let Some(table) = table.filter(|_| !request.indexname.is_null()) else { return };
+    // SAFETY: the name is the statement's own.
+    let chosen = unsafe { pg_sys::get_relname_relid(request.indexname, table.0.relnamespace) };
+    let sql = c"SELECT indexrelid FROM pg_index WHERE indrelid = $1[1]";
+    for index in catalog::query_oids(sql, &[table.0.oid]) {
+        edit(index, |it| it.indisclustered = index == chosen);
+    }
+}

@@ -210,8 +210,16 @@ fn execute(statement: &Statement, build: Build, raw: *mut pg_sys::RawStmt, sourc
         let created = resend::without_calls(|| index::create_empty(tree, source));
         return created.into_iter().for_each(|it| index::report_invalid(it, "its build failed"));
     }
-    extensions::pin_version(tree, &statement.extensions);
+    if build == Build::IfPossible {
+        return index::without_those_relied_on(tree, || process(statement, raw, source));
+    }
     index::finish_those_relied_on(tree);
+    process(statement, raw, source);
+}
+
+fn process(statement: &Statement, raw: *mut pg_sys::RawStmt, source: *const c_char) {
+    let tree = tree::statement_of(raw);
+    extensions::pin_version(tree, &statement.extensions);
     alter_table::adjust(tree);
     statement.bound.iter().for_each(|bound| outcome::substitute_bound(tree, bound));
     let restoration = alter_table::spare_evaluation(tree, &statement.fills);
