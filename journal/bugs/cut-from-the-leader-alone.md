@@ -12,4 +12,4 @@
 
 **Cost.** One hand-over, and a new field `cut_off_from` in the status.
 
-**What remains.** With [several cuts](several-cuts-leave-a-member-out.md) that leave no member in touch with all, the lead stays, and whoever cannot reach it is out of service. The others sell.
+**What remained.** With [several cuts](several-cuts-leave-a-member-out.md) that leave no member in touch with all, the lead stays. Others now relay.

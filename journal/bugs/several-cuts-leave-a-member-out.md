@@ -1,13 +1,16 @@
-# With several links down, a member that others reach stays out of service
+# With several links down, a member that others reach stayed out of service
 
-**State:** open
+**State:** mended
 
-**How it shows.** Of four members, 1 and 2 cannot reach each other, and neither can 3 and 4. Whoever leads, one member refuses its clients until a link is back. The other three sell.
+**How it showed.** Of four members, 1 and 2 could not reach each other, and neither could 3 and 4. Whoever led, one member refused its clients until a link was back. The other three sold.
 
-**Cause.** Entries are not relayed, and [the lead moves](cut-from-the-leader-alone.md) only to a member that is in touch with all.
+**Cause.** Nothing was relayed, and [the lead moves](cut-from-the-leader-alone.md) only to a member that is in touch with all.
 
-**Tried.** Nothing. It takes a relay for the log, for proposals and for locks.
+**Fix.** After 5 s, if no voter is in touch with all, the two ends of a cut connect through a member that reaches both (`peer/src/net/relay.rs`, `flow/cuts.rs`). It passes on the bytes of an ordinary connection,
+so the log, proposals and locks need no change, and the ends check each other's identity and disk as before. The status goes on warning of the link.
 
-**Test.** `open::slow_members::all_members_serve_although_cuts_leave_none_in_touch_with_all`.
+**Tests.** `faults::slow_members::all_members_serve_although_cuts_leave_none_in_touch_with_all`, and one in `flow/cuts.rs`.
 
-**What to avoid.** Give clients the addresses of all members, and mend a link that the `warning` of a status names.
+**Cost.** Two new kinds of hello, which an older member turns away. A relay carries the others' traffic on its consensus thread. Going back to the direct link is like a broken connection, which can cost that member its locks.
+
+**What remains.** There is one hop at most, so a member that is three links from the leader stays out.

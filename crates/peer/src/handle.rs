@@ -209,6 +209,16 @@ impl Peer {
         self.shared.network.is_connected(member)
     }
 
+    /// Has what is sent to `to` go through `via`, unless the direct link works or until it does.
+    pub fn suggest_relay(&self, to: MemberId, via: MemberId) {
+        self.shared.network.suggest_relay(to, via);
+    }
+
+    /// The members that are reached only through a relay.
+    pub fn relayed(&self) -> Vec<MemberId> {
+        self.shared.network.relayed()
+    }
+
     /// The notes that arrive on `channel` from now on. It replaces any earlier receiver.
     pub fn listen(&self, channel: u8) -> mpsc::Receiver<(MemberId, Bytes)> {
         self.shared.network.listen(channel)

@@ -128,7 +128,10 @@ impl Stats {
             let monitor = shared.monitor.lock();
             (monitor.others(now), monitor.staleness(now))
         };
-        let cut_off_from = shared.cuts.lock().lasting();
+        let mut cut_off_from = shared.cuts.lock().lasting();
+        cut_off_from.extend(shared.peer.relayed());
+        cut_off_from.sort();
+        cut_off_from.dedup();
         let fence_holders: Vec<_> = shared.fences.borrow().iter().map(|it| it.1).collect();
         Self {
             standing: shared.standing(),

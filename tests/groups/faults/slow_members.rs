@@ -272,3 +272,32 @@ fn a_member_that_is_cut_off_from_the_leader_alone_sells_again() {
     wait_until("the warning ends", || group.status(leader).warning.is_none());
     group.assert_identical();
 }
+
+/// Whoever leads has a quorum, and one member reaches it only by way of the other two.
+#[test]
+fn all_members_serve_although_cuts_leave_none_in_touch_with_all() {
+    let group = Group::start(4);
+    group.run(TABLES);
+    group.assert_identical();
+    group.dev().cut(&[(MemberId(1), MemberId(2)), (MemberId(3), MemberId(4))]).unwrap();
+    for member in group.members() {
+        sell_locked_row(&group, member);
+        insist(
+            &group,
+            member,
+            "UPDATE train SET sold = 0; INSERT INTO ticket VALUES (repeat('x', 2000000))",
+        );
+    }
+    group.wait_online(&group.members());
+    let warns = |id| group.status(id).warning.is_some_and(|it| it.contains("its link to member"));
+    wait_until("all warn", || (1..=4).all(warns));
+
+    // Nothing gets past a partition through a relay.
+    group.partition(&[1, 2]);
+    wait_until("none has a quorum", || (1..=4).all(|id| group.state(id) == Some(State::Minority)));
+
+    group.heal();
+    group.wait_online(&group.members());
+    wait_until("all links are direct", || !(1..=4).any(warns));
+    group.assert_identical();
+}

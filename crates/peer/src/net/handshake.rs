@@ -30,6 +30,10 @@ pub enum Purpose {
     Stream,
     /// Only the answer is wanted.
     Roster,
+    /// What follows is to be passed on to this member.
+    Relay(MemberId),
+    /// What follows is a connection that another member has asked the caller to pass on.
+    Relayed,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -143,11 +147,12 @@ impl Network {
     ) -> Result<Stream, DialError> {
         let socket = self.connect(address).await?;
         let patience = self.with_patience(address, |patience| *patience);
-        if let Purpose::Lane(_) = purpose {
+        if let Purpose::Lane(_) | Purpose::Relay(_) | Purpose::Relayed = purpose {
             end_when_unreachable(&socket, patience.unacknowledged()).map_err(io::Error::from)?;
         }
         let began = Instant::now();
-        let greeted = timeout(patience.handshake, self.say_hello(socket, to, purpose)).await;
+        let greeted =
+            timeout(patience.handshake, self.say_hello(Box::new(socket), to, purpose)).await;
         // A connection that broke says nothing of how long a whole handshake takes.
         if !matches!(greeted, Ok(Err(DialError::Absent(_)))) {
             self.with_patience(address, |patience| patience.handshake_ended(began.elapsed()));
@@ -155,15 +160,15 @@ impl Network {
         greeted.map_err(io::Error::from)?
     }
 
-    async fn say_hello(
+    pub(super) async fn say_hello(
         &self,
-        socket: TcpStream,
+        socket: Stream,
         to: Option<MemberId>,
         purpose: Purpose,
     ) -> Result<Stream, DialError> {
         let mut stream = match &self.tls {
             Some(tls) => tls.connect(socket, to).await?,
-            None => Box::new(socket),
+            None => socket,
         };
         let (group, from, incarnation) = (self.group, self.id, self.incarnation);
         let (roster, generations) =

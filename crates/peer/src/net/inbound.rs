@@ -70,16 +70,27 @@ impl Network {
 
     async fn greet(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
         // The caller reports a refusal. Doing so here would let any stranger fill the log.
-        if let Ok(Err(error)) = timeout(self.callers_wait_max(), self.answer(socket)).await {
+        let answer = async {
+            socket.set_nodelay(true)?;
+            if let Some((relay, stream)) = self.answer(Box::new(socket), None).await? {
+                self.answer(stream, Some(relay)).await?;
+            }
+            io::Result::Ok(())
+        };
+        if let Ok(Err(error)) = timeout(self.callers_wait_max(), answer).await {
             tracing::debug!("turned away {address}: {error}");
         }
     }
 
-    async fn answer(self: &Arc<Self>, socket: TcpStream) -> io::Result<()> {
-        socket.set_nodelay(true)?;
+    /// Returns the caller and its connection if it is a relay, through which another is to be answered.
+    async fn answer(
+        self: &Arc<Self>,
+        socket: Stream,
+        relay: Option<MemberId>,
+    ) -> io::Result<Option<(MemberId, Stream)>> {
         let (mut stream, certificate) = match &self.tls {
             Some(tls) => tls.accept(socket).await.map(|(stream, proof)| (stream, Some(proof)))?,
-            None => (Box::new(socket) as Stream, None),
+            None => (socket, None),
         };
         let hello: Hello = match handshake::receive(&mut stream).await {
             Ok(hello) => hello,
@@ -89,9 +100,10 @@ impl Network {
                 return Err(error);
             }
         };
+        let neighbor = relay.unwrap_or(hello.from);
         let answer = match certificate {
             Some(proof) if !tls::is_issued_to(&proof, hello.from) => Err(Refusal::WrongCertificate),
-            _ => self.judge(&hello),
+            _ => self.judge(&hello, neighbor),
         };
         handshake::send(&mut stream, &answer).await?;
         answer.map_err(io::Error::other)?;
@@ -99,14 +111,16 @@ impl Network {
         self.compare_generations(&hello.generations).await?;
         self.hear_of(hello.roster.clone());
         match hello.purpose {
-            Purpose::Lane(lane) => self.attach(&hello, lane, stream),
+            Purpose::Lane(lane) => self.attach(&hello, neighbor, lane, stream),
             Purpose::Stream => {
                 let streams = self.state.lock().streams.clone();
                 let _ = streams.map(|streams| streams.try_send((hello.from, stream)));
             }
+            Purpose::Relay(to) => self.relay(hello.from, to, stream),
+            Purpose::Relayed => return Ok(Some((hello.from, stream))),
             Purpose::Roster => {}
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Fails if the caller knows that this member has run on another disk since this one. Members
@@ -128,7 +142,8 @@ impl Network {
         Ok(())
     }
 
-    fn judge(&self, hello: &Hello) -> Answer {
+    /// `neighbor` is the member at the other end of the socket: the caller, or its relay.
+    fn judge(&self, hello: &Hello, neighbor: MemberId) -> Answer {
         let state = self.state.lock();
         let is_rival = |caller: &Caller| {
             caller.incarnation != hello.incarnation
@@ -145,16 +160,16 @@ impl Network {
             Err(Refusal::Expelled)
         } else if state.roster().removed.contains(&hello.from) {
             Err(Refusal::Removed)
-        } else if !is_lane && state.blocked.contains(&hello.from) {
+        } else if !is_lane && state.blocked.contains(&neighbor) {
             Err(Refusal::Blocked)
         } else {
             Ok(state.membership.clone())
         }
     }
 
-    fn attach(self: &Arc<Self>, hello: &Hello, lane: Lane, stream: Stream) {
+    fn attach(self: &Arc<Self>, hello: &Hello, neighbor: MemberId, lane: Lane, stream: Stream) {
         let Hello { from, incarnation, .. } = *hello;
-        let task = tokio::spawn(self.clone().receive(from, lane, stream)).abort_handle();
+        let task = tokio::spawn(self.clone().receive(from, neighbor, lane, stream)).abort_handle();
         let mut state = self.state.lock();
         state.callers.retain(|&id, caller| id != from || caller.incarnation == incarnation);
         let fresh =
@@ -167,10 +182,16 @@ impl Network {
         self.tend_links();
     }
 
-    async fn receive(self: Arc<Self>, from: MemberId, lane: Lane, stream: Stream) {
+    async fn receive(
+        self: Arc<Self>,
+        from: MemberId,
+        neighbor: MemberId,
+        lane: Lane,
+        stream: Stream,
+    ) {
         let mut stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         while let Ok(incoming) = frame::read(&mut stream, lane).await {
-            if let Some(event) = self.sort(from, incoming) {
+            if let Some(event) = self.sort(from, neighbor, incoming) {
                 let _ = self.events.send(event).await;
             }
         }
@@ -180,7 +201,7 @@ impl Network {
                 caller.lanes[lane as usize] = None;
             }
             state.callers.retain(|_, caller| caller.lanes.iter().any(Option::is_some));
-            state.blocked.contains(&from)
+            state.blocked.contains(&neighbor)
         };
         // Either lane may end last, after messages that made the member look alive again.
         if !is_blocked {
@@ -188,11 +209,11 @@ impl Network {
         }
     }
 
-    fn sort(&self, from: MemberId, incoming: Incoming) -> Option<Event> {
+    fn sort(&self, from: MemberId, neighbor: MemberId, incoming: Incoming) -> Option<Event> {
         let mut state = self.state.lock();
         state.callers.get_mut(&from)?.heard_at = Instant::now();
         match incoming {
-            _ if state.blocked.contains(&from) => None,
+            _ if state.blocked.contains(&neighbor) => None,
             Incoming::Ping => None,
             Incoming::Message(message) => Some(Event::Message(from, message)),
             Incoming::Note(channel, note) => {
@@ -235,7 +256,7 @@ mod tests {
             generations: Known::new(),
         };
         network.hear_of(hello.roster.clone());
-        network.attach(&hello, Lane::Control, Box::new(tokio::io::duplex(1).0));
+        network.attach(&hello, hello.from, Lane::Control, Box::new(tokio::io::duplex(1).0));
         network.hear_of(Membership::of_voters(&members[..2]));
         assert_eq!(network.addresses(MemberId(3)), ["127.0.0.1:3"]);
     }

@@ -9,9 +9,9 @@ use interlock_consensus::Lane;
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::frame::{self, Outgoing};
 use super::handshake::{DialError, Purpose, Refusal};
@@ -37,6 +37,9 @@ pub const REDIAL_WAIT_MAX: Duration = Duration::from_millis(250);
 /// One that is refused for longer really is one.
 pub const DUPLICATE_WAIT_MAX: Duration = Duration::from_secs(5);
 
+/// How often the direct way is tried, while a relay is in use or is being suggested.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 struct Queue {
     /// The frames and their size.
@@ -51,6 +54,9 @@ pub struct Link {
     tasks: Mutex<Vec<AbortHandle>>,
     trouble: Mutex<Option<String>>,
     duplicate_since: Mutex<Option<Instant>>,
+    /// The member through which the lanes go, if they are not direct.
+    relay: watch::Sender<Option<MemberId>>,
+    suggested_relay: watch::Sender<Option<MemberId>>,
 }
 
 impl Link {
@@ -58,14 +64,43 @@ impl Link {
         let link = Arc::new(Self::default());
         let spawn = |lane| network.runtime.spawn(link.clone().run(network.clone(), to, lane));
         *link.tasks.lock() = [Lane::Control, Lane::Bulk].map(|l| spawn(l).abort_handle()).into();
+        let router = network.runtime.spawn(link.clone().route(network.clone(), to));
+        link.tasks.lock().push(router.abort_handle());
         link
+    }
+
+    pub fn relay(&self) -> Option<MemberId> {
+        *self.relay.borrow()
+    }
+
+    pub fn suggest_relay(&self, via: MemberId) {
+        self.suggested_relay.send_replace(Some(via));
+    }
+
+    /// Uses the relay that was last suggested, for as long as the member cannot be dialled directly.
+    async fn route(self: Arc<Self>, network: Arc<Network>, to: MemberId) {
+        let mut suggested = self.suggested_relay.subscribe();
+        loop {
+            if self.relay().is_none() {
+                let _ = suggested.changed().await;
+            }
+            let is_down = network.dial_member(to, Purpose::Roster).await.is_err();
+            let relay = suggested.borrow_and_update().filter(|_| is_down);
+            if self.relay.send_if_modified(|old| mem::replace(old, relay) != relay) {
+                match relay {
+                    Some(via) => tracing::warn!("reaching member {to} through member {via}"),
+                    None => tracing::info!("reaching member {to} directly again"),
+                }
+            }
+            sleep(PROBE_EVERY).await;
+        }
     }
 
     /// What is already queued still goes out: it may tell the member that it has been removed.
     pub fn close(&self) {
         let tasks = mem::take(&mut *self.tasks.lock());
         tokio::spawn(async move {
-            tokio::time::sleep(PING_EVERY).await;
+            sleep(PING_EVERY).await;
             tasks.iter().for_each(AbortHandle::abort);
         });
     }
@@ -96,16 +131,27 @@ impl Link {
     }
 
     async fn run(self: Arc<Self>, network: Arc<Network>, to: MemberId, lane: Lane) {
+        let mut relay = self.relay.subscribe();
+        loop {
+            tokio::select! {
+                biased;
+                () = self.keep_connected(&network, to, lane) => {}
+                _ = relay.changed() => {}
+            }
+        }
+    }
+
+    async fn keep_connected(&self, network: &Arc<Network>, to: MemberId, lane: Lane) {
         let queue = &self.queues[lane as usize];
         let mut wait = REDIAL_WAIT_MIN;
         loop {
-            let dialled = network.dial_member(to, Purpose::Lane(lane)).await;
+            let dialled = network.reach(to, Purpose::Lane(lane)).await;
             if lane == Lane::Control {
-                self.note_outcome(&network, to, dialled.as_ref().err());
+                self.note_outcome(network, to, dialled.as_ref().err());
             }
             if let Ok(stream) = dialled {
                 wait = REDIAL_WAIT_MIN;
-                pump(&network, queue, stream, lane).await;
+                pump(network, queue, stream, lane).await;
             }
             *queue.frames.lock() = Default::default();
             let _ = timeout(wait, queue.redial.notified()).await;

@@ -6,6 +6,7 @@ mod handshake;
 mod inbound;
 mod link;
 mod patience;
+mod relay;
 pub mod tls;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
+use tokio::task::AbortHandle;
 
 use self::frame::Outgoing;
 pub use self::handshake::caller_in;
@@ -58,6 +60,8 @@ struct State {
     /// By address, for those of the members and seeds that have been slow.
     patience: BTreeMap<String, patience::Patience>,
     blocked: Vec<MemberId>,
+    /// The connections that this member carries for others, oldest first.
+    relayed: Vec<AbortHandle>,
     channels: BTreeMap<u8, mpsc::Sender<(MemberId, Bytes)>>,
     streams: Option<mpsc::Sender<(MemberId, Stream)>>,
 }
@@ -205,12 +209,12 @@ impl Network {
     }
 
     pub async fn open_stream(self: &Arc<Self>, to: MemberId) -> Result<Stream, PeerError> {
-        if self.state.lock().blocked.contains(&to) {
+        if self.state.lock().blocked.contains(&to) && !self.relayed().contains(&to) {
             return Err(PeerError::Unreachable(to, "it is blocked".into()));
         }
         let began = Instant::now();
         loop {
-            match self.dial_member(to, Purpose::Stream).await {
+            match self.reach(to, Purpose::Stream).await {
                 // Just after a restart, the other may not have noticed that the old process is gone.
                 Err(DialError::Refused(Refusal::Duplicate))
                     if began.elapsed() < DUPLICATE_WAIT_MAX =>

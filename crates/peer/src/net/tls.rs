@@ -10,7 +10,6 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore, ServerConfig};
-use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::Stream;
@@ -115,13 +114,13 @@ impl Context {
         Ok(())
     }
 
-    pub async fn connect(&self, socket: TcpStream, to: Option<MemberId>) -> io::Result<Stream> {
+    pub async fn connect(&self, socket: Stream, to: Option<MemberId>) -> io::Result<Stream> {
         let connector = self.ends.read().connector.clone();
         Ok(Box::new(connector.connect(server_name(to), socket).await?))
     }
 
     /// Also returns the caller's certificate, which the authority has signed.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, CertificateDer<'static>)> {
+    pub async fn accept(&self, socket: Stream) -> io::Result<(Stream, CertificateDer<'static>)> {
         let acceptor = self.ends.read().acceptor.clone();
         let stream = acceptor.accept(socket).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();

@@ -43,6 +43,25 @@ impl Cuts {
     /// A member that is in touch with all, if this one has long not been. It will not hand back.
     pub fn better_leader(&self, is_fit: impl Fn(MemberId) -> bool) -> Option<MemberId> {
         self.lasting().first()?;
+        self.in_touch_with_all(is_fit)
+    }
+
+    /// Members that have long been cut off, each with one that can relay, if no voter is in touch
+    /// with all and so moving the lead would not do. A relay that does not help gives way to the next.
+    pub fn relays(&self, voters: &[MemberId]) -> Vec<(MemberId, MemberId)> {
+        let relay = |far: MemberId| {
+            let is_bridge =
+                |&it: &MemberId| self.are_linked(self.me, it) && self.are_linked(it, far);
+            let bridges: Vec<_> =
+                self.hearing.keys().copied().filter(|&it| it != far).filter(is_bridge).collect();
+            let turn = (self.now - self.since[&far].0 - LASTING).as_secs() / LASTING.as_secs();
+            Some((far, bridges[(turn as usize).checked_rem(bridges.len())?]))
+        };
+        let is_needed = |_: &MemberId| self.in_touch_with_all(|it| voters.contains(&it)).is_none();
+        self.lasting().into_iter().filter(is_needed).filter_map(relay).collect()
+    }
+
+    fn in_touch_with_all(&self, is_fit: impl Fn(MemberId) -> bool) -> Option<MemberId> {
         let others = self.others();
         let reaches_all =
             |it| others.iter().chain([&self.me]).all(|&to| to == it || self.are_linked(it, to));
@@ -72,13 +91,18 @@ mod tests {
     use super::*;
 
     /// What member 1 of four makes of these lost directions, from speaker to listener.
-    fn after(seconds: u32, lost: &[(u64, u64)]) -> (Vec<u64>, Option<u64>) {
+    fn cuts_after(seconds: u32, lost: &[(u64, u64)]) -> Cuts {
         let heard_by = |to| (1..=4).filter(move |&from| from != to && !lost.contains(&(from, to)));
         let hearing = heard_by(1).map(|it| (MemberId(it), heard_by(it).map(MemberId).collect()));
         let (hearing, mut cuts): (Hearing, _) = (hearing.collect(), Cuts::new(MemberId(1)));
         for tick in 0..5 * seconds {
             cuts.tick(Duration::from_millis(200) * tick, hearing.clone());
         }
+        cuts
+    }
+
+    fn after(seconds: u32, lost: &[(u64, u64)]) -> (Vec<u64>, Option<u64>) {
+        let cuts = cuts_after(seconds, lost);
         (
             cuts.lasting().iter().map(|it| it.0).collect(),
             cuts.better_leader(|_| true).map(|it| it.0),
@@ -92,6 +116,19 @@ mod tests {
             assert_eq!(after(6, lost), (vec![2], Some(3)));
         }
         assert_eq!(after(6, &[(1, 2), (2, 1), (2, 3), (3, 2)]), (vec![2], Some(4)));
+    }
+
+    #[test]
+    fn relays_take_turns_and_only_where_no_member_reaches_all() {
+        let relays = |seconds, lost: &[_]| -> Vec<_> {
+            let relays = cuts_after(seconds, lost).relays(&[1, 2, 3, 4].map(MemberId));
+            relays.iter().map(|(far, via)| (far.0, via.0)).collect()
+        };
+        let two_cuts = [(1, 2), (2, 1), (3, 4), (4, 3)];
+        assert_eq!(relays(4, &two_cuts), []);
+        assert_eq!(relays(6, &two_cuts), [(2, 3)]);
+        assert_eq!(relays(11, &two_cuts), [(2, 4)]);
+        assert_eq!(relays(6, &two_cuts[..2]), []);
     }
 
     #[test]

@@ -208,10 +208,12 @@ impl Control {
     }
 
     /// A member that cannot reach the leader cannot serve, so the lead moves to one that all reach.
+    /// If there is none, others relay.
     fn watch_cuts(&mut self, leads: bool, voters: &[MemberId]) {
         let (shared, now) = (&self.shared, self.shared.now());
         let (monitor, mut cuts) = (shared.monitor.lock(), shared.cuts.lock());
         cuts.tick(now, monitor.hearing());
+        cuts.relays(voters).into_iter().for_each(|(to, via)| shared.peer.suggest_relay(to, via));
         let is_fit = |member| voters.contains(&member) && monitor.is_at_ease(member);
         if leads
             && self.handed_over_at.is_none_or(|at| now - at > HAND_OVER_PAUSE)
