@@ -1,15 +1,18 @@
-# After a crash during `CLUSTER` or `VACUUM FULL`, a sound database passes for a torn copy
+# After a crash during `CLUSTER` or `VACUUM FULL`, a sound database passed for a torn copy
 
-**State:** open
+**State:** mended
 
-**How it shows.** The member says that its "WAL cannot be read past" some point, and fetches the database. If no member has another, as in a group of one or if all
-crashed in the rewrite, sales wait for an operator. Nothing is lost. It was seen with `CLUSTER`; `VACUUM FULL` shares that code.
+**How it showed.** The member said that its "WAL cannot be read past" some point, and fetched the database. If no member had another, as in a group of one or if all
+crashed in the rewrite, sales waited for an operator.
 
-**Cause.** As [with an index](crash-during-an-index-build-discards-the-database.md), PostgreSQL writes the new file without flushing its WAL first, and [the check for lost WAL](damaged-wal.md) finds pages past the end.
+**Cause.** As [with an index](crash-during-an-index-build-discards-the-database.md), PostgreSQL writes the new file without flushing its WAL first, and [the check for lost WAL](damaged-wal.md) found pages past the end.
 
-**Tried.** Such a page looks like any other of a table. To undo that part of the check would bring back doubled bookings, which is worse.
-A fix must learn which files belong to transactions that have not committed, from the WAL or from a note that the extension writes first.
+**Fix.** The extension marks the new file on disk before its first page (`rewrites.rs`). After the last it flushes the WAL and removes the mark, all before the commit. The check
+passes over marked files. So it excuses no file that recovery would use, and WAL that is lost after the rewrite still shows.
 
-**Test.** `open::disks::a_power_cut_while_a_table_is_clustered_makes_a_sound_database_pass_for_a_torn_one`.
+**Test.** `faults::damaged_databases`: `a_power_cut_after_a_table_was_clustered_…` and `a_power_cut_in_the_middle_of_a_rewrite_…` failed before.
+`a_wal_that_has_lost_a_finished_rewrite_is_noticed` guards the other side.
 
-**What to avoid.** Do not kill members during `CLUSTER` or `VACUUM FULL`. If all of them wait after such a crash, and no disk is in doubt, run `interlock accept-copy` on one of them.
+**Cost.** Four small flushes for each table that is rewritten.
+
+**Rejected.** Excusing every file whose transaction has no commit in the WAL. That commit may be the very thing that was lost, and it has emptied the old file.

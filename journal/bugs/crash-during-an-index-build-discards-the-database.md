@@ -10,10 +10,10 @@ All members build an index at once, so a power cut on all could do that to any g
 **Cause.** Any page that was newer than the end of the WAL was taken for proof of lost WAL. But PostgreSQL writes a new B-tree, a sorted GiST index and the last page of
 a hash index's new buckets past its buffers, without flushing their WAL first.
 
-**Fix.** Pages of those three kinds of index prove nothing if the index's first page, which a build writes last, is blank or past the end too. Neither does an unused page of a hash index.
+**Fix.** Pages of those three kinds of index prove nothing if the index's first page, which a build writes last, is blank or no older than they are. Neither does an unused page of a hash index.
 
 **Test.** `a_power_cut_while_an_index_is_built_makes_no_copy`, which failed before. The three tests of a damaged WAL are unchanged.
 
 **Cost.** WAL that a disk loses after the last note goes unnoticed if only such an index was written from it, with its first page.
 
-**What remains.** [`CLUSTER` and `VACUUM FULL`](crash-during-a-rewrite-discards-the-database.md) write tables in the same way.
+**Sibling.** [`CLUSTER` and `VACUUM FULL`](crash-during-a-rewrite-discards-the-database.md) write tables in the same way.

@@ -71,10 +71,37 @@ impl Group {
         self.data_dir(id).join("pg").join(name)
     }
 
+    /// Cuts the member's power. Its disk loses the WAL from [`WAL_LANDMARK`] on, and every note of a flush.
+    #[track_caller]
+    pub fn lose_the_wal_from_the_landmark(&self, id: u64) {
+        self.cut_power(id);
+        let pg = self.data_dir(id).join("pg");
+        let (segment, at) = find_in_files(&pg.join("pg_wal"), "lost from here");
+        let size = segment.metadata().unwrap().len();
+        segment.set_len(at).and_then(|()| segment.set_len(size)).unwrap();
+        fs::write(pg.join("pgsql_tmp_interlock_flushed"), "").unwrap();
+    }
+
+    /// Does for one commit what the start of a checkpoint would have done just before the power failed.
+    #[track_caller]
+    pub fn write_commit_status(&self, id: u64, xid: i64) {
+        use std::os::unix::fs::FileExt;
+
+        let (path, at) = (self.data_dir(id).join("pg/pg_xact/0000"), xid as usize / 4);
+        let byte = fs::read(&path).unwrap()[at] | 1 << (xid % 4 * 2);
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[byte], at as u64).unwrap();
+        fs::File::create(self.data_dir(id).join("heartbeat")).unwrap();
+    }
+
     fn witness_file(&self, id: u64) -> PathBuf {
         self.dev().config(MemberId(id)).unwrap().witness_file()
     }
 }
+
+/// Writes a text to the WAL. It does so twice, since a page may end inside one of them.
+pub const WAL_LANDMARK: &str =
+    "SELECT pg_logical_emit_message(true, '', repeat('lost from here ', 2))";
 
 /// `cp -aT`, which keeps owners and times, and writes over files that are there.
 #[track_caller]

@@ -36,7 +36,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 pub use defects::{expect_open, script_shows_bug};
-pub use disks::{LeftBehind, copy, find_in_files};
+pub use disks::{LeftBehind, WAL_LANDMARK, copy, find_in_files};
 pub use group::{Death, Group};
 pub use interlock_dev::MemberId;
 pub use interlock_member::{StallCause, State, Status};

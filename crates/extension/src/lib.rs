@@ -25,6 +25,7 @@ mod memory;
 mod pacing;
 mod passage;
 mod position;
+mod rewrites;
 mod rows;
 mod sandbox;
 mod schema;
@@ -52,6 +53,7 @@ pub extern "C-unwind" fn _PG_init() {
     session::define();
     settings::protect_builtins();
     isolation::enforce();
+    rewrites::install();
     rows::duplicates::install();
     rows::locks::install();
     rows::speculation::install();

@@ -61,3 +61,7 @@ pub const MISSING_FILE_SQLSTATE: &str = "F0000";
 
 /// Ends a query string whose `DEALLOCATE` may name a statement that the client does not have.
 pub const DOUBTFUL_NAME_REMARK: &str = "\n-- perhaps not prepared through the protocol";
+
+/// With a relation's file number, it names an empty file in PostgreSQL's data directory. That marks a
+/// file whose pages may be ahead of the flushed WAL. The name keeps it out of base backups.
+pub const REWRITE_MARK_PREFIX: &str = "pgsql_tmp_interlock_rewrite_";

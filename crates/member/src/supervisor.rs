@@ -303,7 +303,8 @@ impl Supervisor {
             });
         }
         self.postgres_has_started = true;
-        Ok(())
+        wal::remove_rewrite_marks(&member.dir.path(PG))
+            .map_err(|error| Trouble::Passing(error.to_string()))
     }
 
     /// What to make of it when PostgreSQL does not start, and its files are not to blame.

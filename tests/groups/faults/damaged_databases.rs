@@ -4,7 +4,9 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
-use interlock_tests::{Death, Group, MemberId, copy, eventually, find_in_files, run, wait_until};
+use interlock_tests::{
+    Death, Group, MemberId, WAL_LANDMARK, copy, eventually, find_in_files, run, wait_until,
+};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -209,4 +211,89 @@ fn a_power_cut_while_an_index_is_built_makes_no_copy() {
         assert!(group.is_online_before_saying(1, TORN), "{index}");
     }
     assert_eq!(group.synchronized(1).number("SELECT count(*) FROM booking"), 2000);
+}
+
+/// A group of one that notices lost WAL has no donor, and so goes on saying it.
+fn lone_railway() -> Group {
+    let settings =
+        ["postgres.settings.wal_writer_delay=10s", "postgres.settings.wal_compression=off"];
+    let group = Group::start_with(1, &settings);
+    group.run("CREATE TABLE booking (seat int PRIMARY KEY, buyer text)");
+    group.run("INSERT INTO booking SELECT generate_series(1, 2000), 'Ann'");
+    group
+}
+
+#[test]
+fn a_power_cut_after_a_table_was_clustered_makes_no_copy() {
+    let group = lone_railway();
+    for _ in 0..3 {
+        let rewriter = group.synchronized(1);
+        rewriter.run("BEGIN; CLUSTER booking USING booking_pkey");
+        group.cut_power(1);
+        group.restart(1);
+        assert!(group.is_online_before_saying(1, TORN));
+    }
+    assert_eq!(group.synchronized(1).number("SELECT count(*) FROM booking"), 2000);
+}
+
+/// The rewrite has written pages when it comes to a long value, and waits to read that.
+#[test]
+fn a_power_cut_in_the_middle_of_a_rewrite_makes_no_copy() {
+    let group = lone_railway();
+    group.run("INSERT INTO booking SELECT 2001, string_agg(md5(g::text), '') FROM generate_series(1, 500) g");
+    let (holder, rewriter, watcher) = (group.backdoor(1), group.backdoor(1), group.backdoor(1));
+    let toast =
+        holder.value("SELECT reltoastrelid::regclass FROM pg_class WHERE relname = 'booking'");
+    holder.run("SET allow_system_table_mods = on");
+    holder.run(&format!("BEGIN; ALTER INDEX {toast}_index SET TABLESPACE pg_default"));
+    let _rewriting = rewriter.send("VACUUM FULL public.booking");
+    wait_until("it waits", || {
+        watcher.number("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0
+    });
+    group.cut_power(1);
+    group.restart(1);
+    assert!(group.is_online_before_saying(1, TORN));
+    assert_eq!(group.synchronized(1).number("SELECT count(*) FROM booking"), 2001);
+}
+
+/// The commit has emptied the old file, to which recovery would go back.
+#[test]
+fn a_wal_that_has_lost_a_finished_rewrite_is_noticed() {
+    let group = lone_railway();
+    group.superuser(1).run("CHECKPOINT");
+    group.backdoor(1).run(WAL_LANDMARK);
+    group.run("VACUUM FULL booking");
+    group.lose_the_wal_from_the_landmark(1);
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, TORN));
+}
+
+/// A checkpoint writes `pg_xact` before any page, and the power fails between the two.
+#[test]
+fn a_wal_that_has_lost_a_commit_which_only_pg_xact_knows_is_noticed() {
+    let group = lone_railway();
+    group.superuser(1).run("CHECKPOINT");
+    let session = group.backdoor(1);
+    session.run("BEGIN; SET LOCAL synchronous_commit = on");
+    let xid = session.number("INSERT INTO booking VALUES (2001) RETURNING xmin");
+    session.run(&format!("{WAL_LANDMARK}; COMMIT"));
+    group.lose_the_wal_from_the_landmark(1);
+    group.write_commit_status(1, xid);
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, TORN));
+    assert!(group.log(1).contains("WAL cannot be read past"));
+}
+
+#[test]
+fn a_power_cut_after_subtransactions_have_committed_makes_no_copy() {
+    let group = lone_railway();
+    group.superuser(1).run("CHECKPOINT");
+    let session = group.backdoor(1);
+    session.run("BEGIN; SET LOCAL synchronous_commit = on; CREATE TABLE other (); SAVEPOINT a");
+    let xid = session.number("INSERT INTO booking VALUES (2001) RETURNING xmin");
+    session.run("COMMIT");
+    group.cut_power(1);
+    group.write_commit_status(1, xid);
+    group.restart(1);
+    assert!(group.is_online_before_saying(1, TORN));
 }

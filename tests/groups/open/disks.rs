@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use interlock_tests::{Group, MemberId, eventually, expect_open, wait_until};
+use interlock_tests::{Group, MemberId, WAL_LANDMARK, eventually, expect_open, wait_until};
 
 fn railway(members: u64) -> Group {
     let group = Group::start(members);
@@ -132,18 +132,22 @@ fn two_snapshots_from_when_the_group_had_two_members_serve_together() {
     expect_open("first-members-go-back-together", is_lost);
 }
 
-/// It shows unless something happens to flush the WAL just before the cut, hence the further tries.
+/// The disk loses the commit's WAL and the notes of flushes, and keeps the commit's status.
 #[test]
-fn a_power_cut_while_a_table_is_clustered_makes_a_sound_database_pass_for_a_torn_one() {
-    let group = Group::start_with(1, &["postgres.settings.wal_writer_delay=10s"]);
-    group.run("CREATE TABLE booking (seat int PRIMARY KEY)");
-    group.run("INSERT INTO booking SELECT generate_series(1, 2000)");
-    let is_refused = (0..10).any(|_| {
-        let rewriter = group.synchronized(1);
-        rewriter.run("BEGIN; CLUSTER booking USING booking_pkey");
-        group.cut_power(1);
-        group.restart(1);
-        !group.is_online_before_saying(1, "a copy that was taken without a shutdown")
-    });
-    expect_open("crash-during-a-rewrite-discards-the-database", is_refused);
+fn a_lost_commit_of_a_transaction_from_before_the_checkpoint_goes_unnoticed() {
+    let group = Group::start_with(1, &["postgres.settings.wal_compression=off"]);
+    group.run("CREATE TABLE booking (seat int)");
+    // So that all that is lost lies in one segment.
+    group.backdoor(1).run("SELECT pg_switch_wal()");
+    let session = group.backdoor(1);
+    session.run("BEGIN; SET LOCAL synchronous_commit = on");
+    let xid = session.number("INSERT INTO booking VALUES (1) RETURNING xmin");
+    group.superuser(1).run("CHECKPOINT");
+    session.run(&format!("{WAL_LANDMARK}; INSERT INTO booking VALUES (2); COMMIT"));
+    group.lose_the_wal_from_the_landmark(1);
+    group.write_commit_status(1, xid);
+    group.restart(1);
+    let is_half = group.is_online_before_saying(1, "has lost part")
+        && group.synchronized(1).run("SELECT seat FROM booking") == ["1"];
+    expect_open("lost-wal-leaves-no-trace", is_half);
 }

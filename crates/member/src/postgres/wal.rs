@@ -3,6 +3,7 @@
 //! PostgreSQL takes the first record that it cannot read for the end of its WAL. If that record is
 //! damaged, the tables may already hold later commits, which the member would then apply again.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
@@ -10,10 +11,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use crc32c::{crc32c, crc32c_append};
+use crc32c::crc32c;
+use interlock_link::REWRITE_MARK_PREFIX;
 use tokio_postgres::types::PgLsn;
 
 use super::Postgres;
+use super::records::{self, Record};
 use crate::data_dir::PG;
 use crate::error::{Context, Result};
 use crate::provenance::mtime;
@@ -31,8 +34,6 @@ const PAGE_HEADER_BYTES: u64 = 24;
 const LONG_PAGE_HEADER_BYTES: u64 = 40;
 const PAGE_CONTINUES_RECORD: u16 = 1;
 const PAGE_OVERWRITES_RECORD: u16 = 8;
-const RECORD_HEADER_BYTES: usize = 24;
-const XLOG_SWITCH: u8 = 0x40;
 /// Shutting down, in crash recovery, and in production.
 const STATES_OF_A_CRASH: [u32; 3] = [3, 4, 6];
 
@@ -41,7 +42,7 @@ const INDEX_SPECIAL_AT: u16 = 8176;
 /// `LH_UNUSED_PAGE` and `HASHO_PAGE_ID`.
 const UNUSED_HASH_PAGE_END: [u16; 2] = [0, 0xff80];
 
-fn u32_at(bytes: &[u8], at: usize) -> u32 {
+pub(super) fn u32_at(bytes: &[u8], at: usize) -> u32 {
     u32::from_ne_bytes(std::array::from_fn(|byte| bytes[at + byte]))
 }
 
@@ -112,7 +113,8 @@ pub fn early_end(database: &Path) -> Result<Option<PgLsn>> {
     let Some(control) = control else { return Ok(None) };
     let judge = || {
         let Some(mut wal) = Wal::open(database, &control)? else { return Ok(None) };
-        let end = wal.read_to_end()?;
+        let mut unfinished = BTreeSet::new();
+        let end = wal.read_to_end(|record| record.follow_transactions(&mut unfinished))?;
         let note = fs::read(database.join(FLUSHED_FILE)).unwrap_or_default();
         let is_noted = note.len() == 16 && u64_at(&note, 0) == !u64_at(&note, 8);
         let flushed = if is_noted { u64_at(&note, 0) } else { 0 };
@@ -125,6 +127,7 @@ pub fn early_end(database: &Path) -> Result<Option<PgLsn>> {
         // A power cut can keep a later page of a write and lose an earlier, so that alone is no damage.
         let is_early = end <= control.checkpoint
             || is_flush_missing
+            || is_any_committed(database, &unfinished)?
             || is_any_page_past(database, since.max(control.mtime), end)?
             || wal.goes_on()? && has_written_status(database, &control)?;
         Ok(is_early.then_some(end.into()))
@@ -138,8 +141,41 @@ fn is_any_page_past(database: &Path, since: i64, end: u64) -> io::Result<bool> {
         if file.is_file()
             && mtime(&file) >= since
             && holds_logged_pages(&path)
+            && !is_being_rewritten(database, &path)
             && has_page_past(&database.join(path), end)?
         {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether the extension has marked this file as the unfinished work of `CLUSTER` or `VACUUM FULL`.
+fn is_being_rewritten(database: &Path, path: &Path) -> bool {
+    let number = path.file_stem().unwrap_or_default().display();
+    database.join(format!("{REWRITE_MARK_PREFIX}{number}")).exists()
+}
+
+/// Call it once PostgreSQL has recovered, and before it has clients. A number may be used again.
+pub fn remove_rewrite_marks(database: &Path) -> Result<()> {
+    let entries = fs::read_dir(database).on("read", database)?.flatten();
+    let mut marks =
+        entries.filter(|it| it.file_name().to_string_lossy().starts_with(REWRITE_MARK_PREFIX));
+    marks.try_for_each(|mark| files::remove(&mark.path()))
+}
+
+/// Whether `pg_xact` says of any of these that it has committed. PostgreSQL flushes the record of a
+/// commit before it writes that there.
+fn is_any_committed(database: &Path, transactions: &BTreeSet<u32>) -> io::Result<bool> {
+    const PER_FILE: u32 = 32 * 4 * PAGE_BYTES as u32;
+    const COMMITTED: u8 = 1;
+    for xid in transactions {
+        let file = match File::open(database.join(format!("pg_xact/{:04X}", xid / PER_FILE))) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            file => file?,
+        };
+        let byte = files::read_up_to(&file, u64::from(xid % PER_FILE / 4), 1)?;
+        if byte.first().is_some_and(|byte| byte >> (xid % 4 * 2) & 3 == COMMITTED) {
             return Ok(true);
         }
     }
@@ -150,12 +186,15 @@ fn is_any_page_past(database: &Path, since: i64, end: u64) -> io::Result<bool> {
 /// GiST index past them, with the first page last, and so it extends a hash index. That shows nothing.
 fn has_page_past(path: &Path, end: u64) -> io::Result<bool> {
     let first = File::open(path.with_extension("")).and_then(|it| files::read_up_to(&it, 0, 8));
-    let is_unfinished =
-        first.is_ok_and(|it| it.len() == 8 && !(1..=end).contains(&lsn_of_page(&it)));
+    let built_until = match first.ok().filter(|it| it.len() == 8).map(|it| lsn_of_page(&it)) {
+        Some(0) => u64::MAX,
+        first => first.unwrap_or(0),
+    };
     any_page(path, |page| {
         let is_of_those_indexes = page[16..18] == INDEX_SPECIAL_AT.to_ne_bytes();
         let is_unused = page.ends_with(UNUSED_HASH_PAGE_END.map(u16::to_ne_bytes).as_flattened());
-        lsn_of_page(page) > end && !(is_of_those_indexes && (is_unfinished || is_unused))
+        let lsn = lsn_of_page(page);
+        lsn > end && !(is_of_those_indexes && (lsn <= built_until || is_unused))
     })
 }
 
@@ -202,7 +241,7 @@ fn read_page(file: &mut impl Read, page: &mut [u8]) -> io::Result<bool> {
 }
 
 /// How the reading of a record ended.
-enum Record {
+enum Reading {
     Whole,
     /// An earlier recovery has written over the rest of it.
     Overwritten,
@@ -217,6 +256,8 @@ struct Wal {
     /// The next byte to read. It is in `page`, unless it is the first of another.
     at: u64,
     page: Vec<u8>,
+    /// The last that was read.
+    record: Record,
     /// The open segment, which stands at this LSN.
     file: Option<(BufReader<File>, u64)>,
 }
@@ -234,7 +275,8 @@ impl Wal {
         let mut entries = fs::read_dir(&dir).into_iter().flatten().flatten();
         let Some(segment_bytes) = entries.find_map(size_of_segment) else { return Ok(None) };
         let (timeline, at, page) = (control.timeline, control.redo, vec![0; PAGE_BYTES as usize]);
-        let mut wal = Self { dir, timeline, segment_bytes, at, page, file: None };
+        let record = Record::default();
+        let mut wal = Self { dir, timeline, segment_bytes, at, page, record, file: None };
         wal.load(at / PAGE_BYTES * PAGE_BYTES)?;
         Ok(Some(wal))
     }
@@ -268,51 +310,52 @@ impl Wal {
     }
 
     /// Returns where the last whole record ends.
-    fn read_to_end(&mut self) -> io::Result<u64> {
+    fn read_to_end(&mut self, mut visit: impl FnMut(&Record)) -> io::Result<u64> {
         let mut end = self.at;
         loop {
             match self.read_record()? {
-                Record::Whole => end = self.at,
-                Record::Overwritten => {}
-                Record::Unreadable => return Ok(end),
+                Reading::Whole => {
+                    visit(&self.record);
+                    end = self.at;
+                }
+                Reading::Overwritten => {}
+                Reading::Unreadable => return Ok(end),
             }
         }
     }
 
-    fn read_record(&mut self) -> io::Result<Record> {
+    fn read_record(&mut self) -> io::Result<Reading> {
         if self.at.is_multiple_of(PAGE_BYTES) && self.enter_page()?.is_none() {
-            return Ok(Record::Unreadable);
+            return Ok(Reading::Unreadable);
         }
         let mut left = u32_at(&self.page, (self.at % PAGE_BYTES) as usize) as usize;
-        if left < RECORD_HEADER_BYTES {
-            return Ok(Record::Unreadable);
+        if left < records::HEADER_BYTES {
+            return Ok(Reading::Unreadable);
         }
-        let (mut header, mut crc) = (Vec::with_capacity(RECORD_HEADER_BYTES), 0);
+        self.record.clear();
         while left > 0 {
             if self.at.is_multiple_of(PAGE_BYTES) {
                 match self.enter_page()? {
                     Some(flags) if flags & PAGE_OVERWRITES_RECORD != 0 => {
-                        return Ok(Record::Overwritten);
+                        return Ok(Reading::Overwritten);
                     }
                     Some(flags)
                         if flags & PAGE_CONTINUES_RECORD != 0
                             && u32_at(&self.page, 16) as usize == left => {}
-                    _ => return Ok(Record::Unreadable),
+                    _ => return Ok(Reading::Unreadable),
                 }
             }
             let rest = &self.page[(self.at % PAGE_BYTES) as usize..];
             let part = &rest[..left.min(rest.len())];
-            let (head, body) = part.split_at(part.len().min(RECORD_HEADER_BYTES - header.len()));
-            header.extend(head);
-            crc = crc32c_append(crc, body);
+            self.record.extend(part);
             (self.at, left) = (self.at + part.len() as u64, left - part.len());
         }
-        if crc32c_append(crc, &header[..20]) != u32_at(&header, 20) {
-            return Ok(Record::Unreadable);
+        if !self.record.is_intact() {
+            return Ok(Reading::Unreadable);
         }
-        let is_switch = (header[16] & 0xf0, header[17]) == (XLOG_SWITCH, 0);
+        let is_switch = self.record.is_switch();
         self.at = self.at.next_multiple_of(if is_switch { self.segment_bytes } else { 8 });
-        Ok(Record::Whole)
+        Ok(Reading::Whole)
     }
 
     /// Whether a page of this WAL lies after the one where reading stopped, in this segment or the next.
