@@ -9,8 +9,14 @@
 **Mended.** Two voters that both know their disks to be copies, old or damaged now wait for word from others, or for `interlock vouch` on one of them. The tests are
 `faults::forks::two_copies_from_when_the_group_had_two_members_…` and `a_group_of_two_that_is_moved_by_copying_…`. The cost is that `vouch`, when a group of two is moved by copying.
 
-**Why the rest stays.** Snapshots are bit for bit a group that has lost power, which must resume once all its members are back. Copies of three or four first
-members, in a group that has since grown to seven or nine, are likewise a whole group that was moved by copying.
+**Why the rest stays.** Take snapshots of all members at one moment, and two runs.
+
+1. The power fails on all at that moment. They boot later, and nobody ever joined.
+2. The group grows, and sells. The snapshots boot at that same time, and no message of the later members reaches them.
+
+They have the same disks and clocks in both, and hear only each other. In the first they must resume without an operator (promise 1, and D41 in [the list](../../docs/promises.md)), so they
+serve in the second. Nothing that a join writes can help, since it comes after the snapshots. Nor can generations: only the later members know the higher ones.
+Copies of three or four first members, in a group that has since grown to seven or nine, are likewise a whole group that was moved by copying.
 
 **Test.** `open::disks::two_snapshots_from_when_the_group_had_two_members_serve_together`.
 

@@ -6,7 +6,15 @@
 
 **How it showed.** The founder's disk and its settings both go back to when it was alone, in a snapshot. It boots out of reach of the others, and answers from old data.
 
-**Why it stays.** That machine is bit for bit a group of one that has rebooted. The only cure is that no group of one ever starts without an operator, not even for the first time.
+**Why it stays.** Take a snapshot of the founder while it is alone, and two runs.
+
+1. The power fails at that moment. The machine boots at some later time, and nobody ever joined.
+2. Others join, and seats are sold. The snapshot boots at that same time, and no message of theirs reaches it.
+
+The disk, the settings and the clock are the same, the memory is empty, and no message comes. So the member acts alike in both. In the first it must resume without an
+operator, since all its members are up (promise 1, and D41 in [the list](../../docs/promises.md)). So it serves in the second. Whatever a join writes comes after the snapshot, and
+the founder cannot call members whose addresses it has never known. A wait for their calls only helps if they can reach it, and then they correct it anyway.
+It would take a record outside the machine, which a group of one does not have.
 
 **Independent attack.** The argument holds: that cure would break the promise that a group resumes once all its members are back. It extends to [the first few members](first-members-go-back-together.md).
 

@@ -1,4 +1,4 @@
-# A machine that goes back in time with its memory votes with an old log, and a sale can be lost
+# A machine that goes back in time with its memory can vote with an old log, and a sale can be lost
 
 **State:** open
 
@@ -7,17 +7,24 @@
 **How it showed.** A machine is saved with its memory. Its member acknowledges a sale with one other member. The saved machine is resumed
 while that other is down. Its disk matches its witness, so it votes, and the sale is lost.
 
-**Why there is no fix.** The old machine, and the members that missed the sale, are bit for bit as they would be if that member had only been stopped or paused. A
-member that waited here would have to wait after every restart and pause, and one dead server would then stop sales. An expiry of the witness only shortens the window, by a clock that goes back too.
+**Mended.** This entry used to say that the others could not know. They can, if they saw the member run on after it was saved. So its [generation](disk-left-behind-votes.md) now also
+rises every five seconds while its log grows, and it tells the others once that is on its disk. The resumed machine's connections are out of step, so it is greeted anew, hears
+of its own future, and starts again as incomplete. The test is `faults::forks::a_machine_that_goes_back_with_its_memory_does_not_vote_with_one_that_saw_it_run_on`.
 
-**Independent attack.** That argument was also made for a member that has moved, and was wrong there: [that is mended](disk-left-behind-votes.md), and with it a saved
-machine that has rebooted since. It holds where the member has not been a suspect since it was saved, or nobody in the new quorum has heard of that. The test
-moved the member by copying, so it now carries the generation back with the disk.
+**Cost.** While commits go on, each member replaces and flushes one small file every five seconds for each member. The protocol's version is the same: an older member drops the note.
 
-**Test.** `open::disks::a_machine_that_goes_back_with_its_memory_loses_a_sale`.
+**What stays.** Nobody in the new quorum has heard of the member's later life: they were down or cut off from about the time of the save, or the machine goes back by seconds.
 
-**Judgement of that change.** It is fair. The copy began a generation that a resumed machine would not have, so the old test showed a case that is mended now and has
-its own test. The assertion is the same, and the bug showed in 8 runs of 8.
+**Why no member can mend that.** Take members A, B and C, of which C has been down since B was saved.
+
+1. B is paused, A dies, B goes on, and C starts. Nothing was sold meanwhile.
+2. B runs on and sells a seat with A. Then A dies, the saved B is resumed for as late a time, and C starts.
+
+B and C have the same memory, disks, clocks and messages in both runs, so they act alike. In the first, one dead server must not stop sales (promise 1, and D42 in
+[the list](../../docs/promises.md)). So they sell in the second too. Only a hypervisor could tell the runs apart, by a VM generation ID. Linux reports a change of it after the
+member is already running again, and we have no such machine to test on.
+
+**Test.** `open::disks::a_machine_that_goes_back_with_its_memory_loses_a_sale`. It moves the member by copying, and so carries the last generation that C can know back with the disk.
 
 ## What to avoid
 

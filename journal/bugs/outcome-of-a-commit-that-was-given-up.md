@@ -8,10 +8,15 @@
 
 **Mended.** A `vouch` on a member that knows it has lost data now starts a new timeline, so the answer is `unknown`. `faults::forks::members_end_identical_…` tests it.
 
-**Why the rest stays.** A wrong `vouch` for a snapshot leaves the members exactly as a right one does, after which a recent outcome must be known. After a `void`
-the commit is rolled back on all members, so `committed` would be false. In both cases `aborted` is true of the data, and it is safe to run the transaction again.
+**Why the rest stays.** No answer keeps both D17 and D18 of [the list](../../docs/promises.md): that the answer is true and final, and that it is `unknown` only in the cases named there.
 
-**Independent attack.** By reading only. A new timeline after every `vouch` would make a true `aborted` into `unknown`, and leave every client in doubt after a right one. No other fix was found.
+- *After a `vouch`.* In one run, A dies with a transaction that nobody else has stored, and B only reboots. In another, A and B commit it, and B boots from a snapshot from before.
+  B and C are the same in both, and the operator vouches in both. `committed` is false in the first run, and D18 forbids `unknown` there. So the answer is `aborted` in both.
+  Waiting for A is no way out, since a `vouch` is for when A may never return.
+- *After a `void`.* The commit is rolled back on all members. `committed` would keep its client from selling the seat again, and `unknown` would hide what the group knows.
+
+In both cases `aborted` is true of the data for good, and it is safe to run the transaction again. A new timeline after every `vouch` would take one line. It would only weaken D18,
+and leave in doubt every client whose commit was cut off by the outage that called for the `vouch`.
 
 **Test.** `open::disks::a_commit_that_a_wrong_vouch_lost_is_called_aborted`.
 

@@ -68,7 +68,10 @@ pub unsafe fn shrink_dropped_files() {
             let path =
                 pg_sys::GetRelationPath(node.dbNode, node.spcNode, node.relNode, backend, fork);
             let path = text(path);
-            if std::fs::metadata(path).is_ok_and(|it| it.len() > 2 * SHRINK_BYTES) {
+            // Without the mark, the member would take the shorter file for an old copy.
+            if std::fs::metadata(path).is_ok_and(|it| it.len() > 2 * SHRINK_BYTES)
+                && crate::rewrites::mark(node.relNode.to_u32()).is_ok()
+            {
                 pg_sys::DropRelFileNodesAllBuffers(&mut pg_sys::smgropen(node, backend), 1);
                 let later = (1..).map(|segment| format!("{path}.{segment}"));
                 let paths = std::iter::once(path.to_owned()).chain(later);

@@ -78,8 +78,9 @@ unsafe extern "C-unwind" fn copy_rows(
     }
 }
 
-/// A rewrite that fails leaves its mark. Those whose files have gone since are removed here.
-fn mark(file: u32) -> io::Result<()> {
+/// A rewrite that fails leaves its mark, and so does a file that is dropped bit by bit. Those whose
+/// files have gone since are removed here.
+pub fn mark(file: u32) -> io::Result<()> {
     // SAFETY: a plain global.
     let dirs = [format!("base/{}", unsafe { pg_sys::MyDatabaseId }.to_u32()), "global".into()];
     for entry in fs::read_dir(".")? {

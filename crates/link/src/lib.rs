@@ -63,5 +63,6 @@ pub const MISSING_FILE_SQLSTATE: &str = "F0000";
 pub const DOUBTFUL_NAME_REMARK: &str = "\n-- perhaps not prepared through the protocol";
 
 /// With a relation's file number, it names an empty file in PostgreSQL's data directory. That marks a
-/// file whose pages may be ahead of the flushed WAL. The name keeps it out of base backups.
+/// file which is not in use: one whose pages may be ahead of the flushed WAL, or one that is being
+/// emptied. The name keeps it out of base backups.
 pub const REWRITE_MARK_PREFIX: &str = "pgsql_tmp_interlock_rewrite_";

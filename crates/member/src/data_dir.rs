@@ -6,7 +6,7 @@
 //! incoming/     a database on its way to becoming pg/
 //! log/          the group's log, or a link to it if `log_dir` is set
 //! receipt       how far the log has been written
-//! generations   when each member last started as a suspect
+//! generations   the highest that is known of each member
 //! heartbeat inventory   when PostgreSQL last ran, and on which files; see `inventory.rs`
 //! certifier/    the replicator's checkpoint
 //! lib/ etc/     the extension and PostgreSQL's settings, written at each start
@@ -105,7 +105,7 @@ impl DataDir {
 
     /// Makes `log` a link into `log_dir`, under a name that no other member uses. A log that lies
     /// elsewhere is never left behind, and a volume that is not mounted is not taken for an empty one.
-    fn link_log(&self) -> Result<()> {
+    pub fn link_log(&self) -> Result<()> {
         let Some(volume) = &self.log_dir else { return Ok(()) };
         let volume = fs::canonicalize(volume).on("open the directory for the log", volume)?;
         let (link, place) = (self.path(LOG), volume.join(format!("{}-{}", self.group, self.id)));
@@ -249,6 +249,14 @@ impl DataDir {
         free(&self.root).min(free(&self.path(LOG)))
     }
 
+    /// How much log to keep for others: `wanted_bytes`, if its volume is large enough.
+    pub fn log_retention_bytes(&self, wanted_bytes: u64) -> u64 {
+        let disk = nix::sys::statvfs::statvfs(&self.path(LOG)).ok().filter(|it| it.blocks() > 0);
+        disk.map_or(wanted_bytes, |it| {
+            retention_within(it.blocks() * it.fragment_size(), wanted_bytes)
+        })
+    }
+
     pub fn is_full(&self) -> bool {
         self.free_bytes() < FREE_BYTES_MIN
     }
@@ -301,6 +309,11 @@ impl DataDir {
         let root = self.root.display();
         Error::Refused(format!("cannot use the data directory \"{root}\": {objection}"))
     }
+}
+
+/// A log may reach twice its retention before its member gives up, and has a spare segment besides.
+fn retention_within(volume_bytes: u64, wanted_bytes: u64) -> u64 {
+    wanted_bytes.min(volume_bytes.saturating_sub(FREE_BYTES_MIN) / 3)
 }
 
 fn lock(path: &Path) -> Result<File> {

@@ -10,6 +10,8 @@ use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -20,6 +22,7 @@ use tokio::sync::watch;
 use crate::data_dir::PG;
 use crate::error::{Context, Result};
 use crate::files;
+use crate::landmarks::Landmarks;
 use crate::postgres::wal::{self, CONTROL_FILE, Control};
 use crate::provenance::{birth, is_touched, mtime};
 
@@ -113,6 +116,7 @@ fn identity(file: &Metadata) -> (u64, Option<i64>) {
 pub struct Keeper {
     _stops: [mpsc::Sender<()>; 2],
     put_back: watch::Receiver<Option<PathBuf>>,
+    has_recovered: Arc<AtomicBool>,
 }
 
 impl Keeper {
@@ -121,12 +125,22 @@ impl Keeper {
         let mut last = Inventory::default();
         let mut due = Instant::now();
         let (found, put_back) = watch::channel(None);
+        let (mut landmarks, has_recovered) =
+            (Landmarks::default(), Arc::new(AtomicBool::new(false)));
+        let follows_pages = has_recovered.clone();
         let take_inventory = move || {
             let (began, control) = (Instant::now(), root.join(PG).join(CONTROL_FILE));
             if began >= due || mtime(&fs::metadata(control)?) != last.control_mtime {
+                let (database, follows_pages) = (root.join(PG), follows_pages.load(Relaxed));
+                let redo = Control::read(&database).map(|it| it.redo);
                 let mut next = Inventory::take(&root)?;
+                let listing = began.elapsed();
+                let gone_back =
+                    follows_pages.then(|| landmarks.look(&database, &next.mtimes, redo));
+                let gone_back = gone_back.and_then(|it| it.ok()?);
                 found.send_if_modified(|found| {
-                    *found = found.take().or_else(|| next.put_back_since(&last, &root));
+                    *found =
+                        found.take().or(gone_back).or_else(|| next.put_back_since(&last, &root));
                     found.is_some()
                 });
                 // A later inventory would excuse that file.
@@ -136,12 +150,17 @@ impl Keeper {
                     next.save(&root, "new")?;
                     last = next;
                 }
-                due = began + INVENTORY_EVERY_MIN.max(began.elapsed() * 100);
+                due = began + INVENTORY_EVERY_MIN.max(listing * 100).max(began.elapsed() * 10);
             }
             Ok(())
         };
         let beats = repeat(HEARTBEAT, move || beat(&for_beats))?;
-        Ok(Self { _stops: [beats, repeat(INVENTORY, take_inventory)?], put_back })
+        Ok(Self { _stops: [beats, repeat(INVENTORY, take_inventory)?], put_back, has_recovered })
+    }
+
+    /// Call it once PostgreSQL has recovered. Until then it may write older pages over newer ones.
+    pub fn follow_pages(&self) {
+        self.has_recovered.store(true, Relaxed);
     }
 
     /// Waits until a tool has put an older file in the place of one that PostgreSQL is using.

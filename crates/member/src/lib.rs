@@ -17,6 +17,7 @@ mod extensions;
 mod files;
 mod http;
 mod inventory;
+mod landmarks;
 mod locales;
 mod margin;
 mod member;

@@ -197,6 +197,8 @@ impl Supervisor {
         let cleared = Server::clear_leftovers(&member.dir).await;
         cleared.map_err(|error| Trouble::Passing(error.to_string()))?;
         let start = move || {
+            // Its volume may have been emptied or replaced while the member ran.
+            member.dir.link_log()?;
             let files = transfer::examine(&member)?;
             let peer = Peer::start(wiring::peer(&member, files)?);
             Ok((peer.map_err(failed("join the group"))?, files))
@@ -208,6 +210,10 @@ impl Supervisor {
             }
             Err(error) => return Err(Trouble::Fatal(error)),
         };
+        // Now, since a log that has filled its volume would keep the next checkpoint from coming.
+        if let Some(index) = files.own_checkpoint().filter(|&it| it <= peer.log_figures().last) {
+            peer.release(index);
+        }
         (self.log_has_opened, self.files) = (true, Some(files));
         self.member.replace_peer(Some(peer.clone()));
         self.errands.spawn(visit::receive_visits(self.member.clone(), peer.clone()));

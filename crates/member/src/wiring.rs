@@ -53,7 +53,7 @@ pub fn peer(member: &Member, files: Files) -> Result<PeerConfig> {
         listen: peers.listen,
         seeds: peers.seeds.clone(),
         tls: tls.map(|((authority, certificate), key)| Tls { authority, certificate, key }),
-        retention_bytes: config.replication.log_retention.0,
+        retention_bytes: dir.log_retention_bytes(config.replication.log_retention.0),
         timing: Timing::default(),
         real_time_cores: Sizing::of(config).real_time_cores,
         blocked: member.blocked(),
@@ -63,6 +63,7 @@ pub fn peer(member: &Member, files: Files) -> Result<PeerConfig> {
 pub fn replicator(member: &Member) -> ReplicatorConfig {
     let Config { replication, .. } = &member.config;
     let sizing = Sizing::of(&member.config);
+    let log_retention_bytes = member.dir.log_retention_bytes(replication.log_retention.0);
     ReplicatorConfig {
         member: member.config.id,
         group: group_id(&member.config).0,
@@ -73,9 +74,9 @@ pub fn replicator(member: &Member) -> ReplicatorConfig {
         database: member.config.database.clone(),
         appliers: sizing.appliers,
         real_time_cores: sizing.real_time_cores,
-        checkpoint_bytes: (replication.log_retention.0 / 4).clamp(1, CHECKPOINT_BYTES_MAX),
+        checkpoint_bytes: (log_retention_bytes / 4).clamp(1, CHECKPOINT_BYTES_MAX),
         spool_dir: member.dir.path(PG).join(Spool::DIRECTORY),
-        log_retention_bytes: replication.log_retention.0,
+        log_retention_bytes,
         staleness_max: Duration::from_millis(replication.staleness_max_ms),
         fence_age_max: match replication.fence_max_ms {
             0 => Duration::MAX,

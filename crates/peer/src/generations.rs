@@ -3,18 +3,33 @@
 //! A disk that stays behind when its member moves still matches the witness that stays with it.
 //! But the member starts as a suspect in its new place, and each such start begins a higher
 //! *generation*. Members pass on the highest that they know of each other whenever they connect.
+//!
+//! A machine that is saved with its memory runs on, and may be resumed later without any start. So
+//! the generation also rises by one every few seconds while the log grows, and the others are told.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, SystemTime};
 
 use interlock_writeset::{MemberId, codec};
 use parking_lot::Mutex;
 
+use crate::shared::Shared;
+
+/// A machine that goes back by less than this may not be noticed. Each step costs two flushes.
+const ADVANCE_EVERY: Duration = Duration::from_secs(5);
+
+/// For notes that carry a [`Known`].
+const CHANNEL: u8 = 0xff;
+
 /// Past this many members, the one whose generation is the oldest is forgotten.
 const MEMBERS_KNOWN_MAX: usize = 64;
+
+pub const SUPERSEDED: &str = "this member has run on another disk since it last ran on this one";
 
 pub type Known = BTreeMap<MemberId, u64>;
 
@@ -56,6 +71,18 @@ impl Generations {
         self.save()
     }
 
+    /// Begins the next generation of a running member. Nobody learns of it before it is saved, or a
+    /// crash would look like going back in time.
+    fn advance(&self) -> io::Result<()> {
+        let _saving = self.saving.lock();
+        let mut known = self.known();
+        let next =
+            *known.entry(self.id).and_modify(|own| *own = own.saturating_add(1)).or_insert(1);
+        self.write(&known)?;
+        self.known.lock().insert(self.id, next);
+        Ok(())
+    }
+
     pub fn known(&self) -> Known {
         self.path.as_ref().map(|_| self.known.lock().clone()).unwrap_or_default()
     }
@@ -90,14 +117,49 @@ impl Generations {
     }
 
     pub fn save(&self) -> io::Result<()> {
-        let Some(path) = &self.path else { return Ok(()) };
         let _saving = self.saving.lock();
-        let (draft, bytes) = (path.with_extension("new"), codec::encode(&self.known()));
+        self.write(&self.known())
+    }
+
+    fn write(&self, known: &Known) -> io::Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        let (draft, bytes) = (path.with_extension("new"), codec::encode(known));
         let mut file = File::create(&draft)?;
         file.write_all(&bytes)?;
         file.sync_all()?;
         fs::rename(draft, path)?;
         path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+    }
+}
+
+/// Advances this member's generation while its log grows, and tells the others.
+pub async fn announce(shared: Arc<Shared>) {
+    let mut last_index = shared.last_index.load(Relaxed);
+    while shared.storage.generations.path.is_some() {
+        tokio::time::sleep(ADVANCE_EVERY).await;
+        let now = shared.last_index.load(Relaxed);
+        if std::mem::replace(&mut last_index, now) == now || shared.network.linked().is_empty() {
+            continue;
+        }
+        let generations = shared.storage.generations.clone();
+        if let Ok(Ok(())) = tokio::task::spawn_blocking(move || generations.advance()).await {
+            let known = codec::encode(&shared.storage.generations.known());
+            shared.network.tell(None, CHANNEL, &known.into());
+        }
+    }
+}
+
+/// Takes in what the others announce.
+pub async fn listen(shared: Arc<Shared>) {
+    let mut notes = shared.network.listen(CHANNEL);
+    while let Some((_, note)) = notes.recv().await {
+        let Ok(known) = codec::decode(&note) else { continue };
+        let generations = shared.storage.generations.clone();
+        match generations.hear(&known) {
+            Heard::Nothing => {}
+            Heard::News => drop(tokio::task::spawn_blocking(move || generations.save()).await),
+            Heard::Superseded => shared.fail(SUPERSEDED.into()),
+        }
     }
 }
 

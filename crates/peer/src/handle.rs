@@ -98,6 +98,8 @@ impl Peer {
         runtime.spawn(network.clone().accept(listener));
         runtime.spawn(network.consult(config.seeds, shared.status.subscribe()));
         runtime.spawn(storage::scrub_log(shared.clone()));
+        runtime.spawn(crate::generations::announce(shared.clone()));
+        runtime.spawn(crate::generations::listen(shared.clone()));
         let vigil = Vigil::default();
         runtime.spawn(vigil.keep());
 

@@ -89,6 +89,67 @@ fn a_file_that_is_put_back_while_postgres_runs_is_noticed_by_its_time() {
     assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 1000);
 }
 
+/// Makes member 3 look at its files at once, as it does when a checkpoint has written the control file.
+fn hasten_a_look(group: &Group) {
+    let control = fs::File::open(group.data_dir(3).join("pg/global/pg_control"));
+    let _ = control.and_then(|it| it.set_modified(std::time::SystemTime::now()));
+}
+
+/// Waits until member 3 has twice looked at its files as they are now.
+fn await_looks(group: &Group) {
+    let inventory = group.data_dir(3).join("inventory");
+    for _ in 0..3 {
+        fs::remove_file(&inventory).ok();
+        wait_until("it has listed its files", || {
+            hasten_a_look(group);
+            inventory.exists()
+        });
+    }
+}
+
+fn a_file_is_written_over_while_postgres_runs(last_seat: u32) {
+    let group = railway(&[]);
+    sell(&group, 1, 100);
+    let (table, early) = (group.table_file(3, "booking"), group.dir().join("early"));
+    copy(&table, &early);
+    sell(&group, 101, last_seat);
+    await_looks(&group);
+    // As `rsync` does it, so that the file is never empty.
+    let draft = group.data_dir(3).join("draft");
+    fs::write(&draft, fs::read(early).unwrap()).unwrap();
+    fs::rename(draft, table).unwrap();
+    hasten_a_look(&group);
+    wait_until("it has noticed", || group.log(3).contains(TORN));
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), i64::from(last_seat));
+}
+
+#[test]
+fn a_file_that_is_written_over_while_postgres_runs_is_noticed_by_an_older_page() {
+    a_file_is_written_over_while_postgres_runs(101);
+}
+
+#[test]
+fn a_file_that_is_written_over_while_postgres_runs_is_noticed_by_a_missing_page() {
+    a_file_is_written_over_while_postgres_runs(1000);
+}
+
+#[test]
+fn files_that_postgres_shortens_or_empties_are_not_taken_for_old_copies() {
+    let group = railway(&[]);
+    group.run("CREATE TABLE doomed AS SELECT generate_series(1, 1000) n");
+    sell(&group, 1, 2000);
+    await_looks(&group);
+    group.run("DELETE FROM booking WHERE seat > 100; DROP TABLE doomed");
+    group.synchronized(3).run("SELECT FROM booking");
+    let (table, vacuumer) = (group.table_file(3, "booking"), group.backdoor(3));
+    wait_until("the table is short", || {
+        vacuumer.run("VACUUM (TRUNCATE) booking");
+        table.metadata().unwrap().len() == 8192
+    });
+    await_looks(&group);
+    assert!(!group.log(3).contains("was put back"));
+}
+
 #[test]
 fn a_change_of_mode_after_a_power_cut_makes_no_copy() {
     let group = railway(&[]);

@@ -1,5 +1,6 @@
 //! A member serves only if its database goes with its log, and its log with the group's.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use interlock_tests::{Group, MemberId, copy, eventually, find_in_files, wait_until};
@@ -267,6 +268,40 @@ fn a_disk_that_stayed_behind_when_its_member_moved_does_not_vote() {
     sell(&group, 1, 0..1, "Ann");
     group.kill(1);
     group.go_back_with_memory_to(&left);
+    [2, 3].into_iter().for_each(|id| group.restart(id));
+    assert!(!group.is_online_before_saying(3, "data is missing on 2"));
+    group.restart(1);
+    group.assert_identical();
+    assert_eq!(bookings(&group, 2), 1);
+}
+
+/// Member 2 does not start anew between the moment that is saved and the sale that it forgets.
+#[test]
+fn a_machine_that_goes_back_with_its_memory_does_not_vote_with_one_that_saw_it_run_on() {
+    let group = railway(3, &[]);
+    group.run("CREATE TABLE visit (n int)");
+    let file = |id| group.data_dir(id).join("generations");
+    let generation_in = |bytes: &[u8]| {
+        interlock_writeset::codec::decode::<BTreeMap<MemberId, u64>>(bytes)
+            .unwrap()
+            .remove(&MemberId(2))
+    };
+    wait_until("all count", || (1..=3).all(|id| !group.status(id).suspect));
+    let left = group.leave_disk_behind(2);
+    group.restart(2);
+    group.wait_online(&[1, 2, 3]);
+    wait_until("it counts again", || !group.status(2).suspect);
+    // The copy has begun a generation, which a machine that is saved would have too.
+    let saved = fs::read(file(2)).unwrap();
+    wait_until("member 3 has seen it run on", || {
+        group.run("INSERT INTO visit VALUES (1)");
+        generation_in(&fs::read(file(3)).unwrap()) > generation_in(&saved)
+    });
+    group.stop(3);
+    sell(&group, 1, 0..1, "Ann");
+    group.kill(1);
+    group.go_back_with_memory_to(&left);
+    fs::write(file(2), saved).unwrap();
     [2, 3].into_iter().for_each(|id| group.restart(id));
     assert!(!group.is_online_before_saying(3, "data is missing on 2"));
     group.restart(1);

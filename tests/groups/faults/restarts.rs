@@ -149,6 +149,47 @@ fn a_stop_that_would_stop_the_group_is_warned_of() {
 }
 
 #[test]
+fn a_member_whose_log_volume_is_emptied_while_it_runs_comes_back_by_itself() {
+    let volume = interlock_tests::scratch_dir();
+    let group = Group::start_with(3, &[&format!("log_dir={}", volume.path().display())]);
+    group.run("CREATE TABLE t (filler text)");
+    let id = group.follower();
+    let log = std::fs::canonicalize(group.data_dir(id).join("log")).unwrap();
+    wait_until("the log is gone", || std::fs::remove_dir_all(&log).is_ok());
+    // It notices when it needs another file.
+    let writer = group.session(group.others(&[id])[0]);
+    wait_until("it has noticed", || {
+        let _ =
+            writer.try_run("INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 200)");
+        group.log(id).contains("leaving the group's agreement")
+    });
+    wait_until("it has a log again", || log.exists());
+    group.wait_online(&[id]);
+    group.assert_identical();
+}
+
+/// Under its new retention it has read too little for a checkpoint, and must go by its last.
+#[test]
+fn a_log_is_trimmed_at_once_when_its_retention_is_lowered() {
+    let group = Group::start_with(1, &["replication.log_retention=16MB"]);
+    group.run("CREATE TABLE t (filler text)");
+    let checkpoint = group.data_dir(1).join("certifier/checkpoint");
+    let write = "INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 100)";
+    let taken = std::fs::read(&checkpoint).ok();
+    wait_until("it has taken a checkpoint", || {
+        group.run(write);
+        std::fs::read(&checkpoint).ok() != taken
+    });
+    let log = group.status(1).log;
+    group.stop(1);
+    let lower = format!("replication.log_retention={}MB", (log.size_bytes >> 20) / 2);
+    group.dev().set(MemberId(1), &lower.parse().unwrap()).unwrap();
+    group.restart(1);
+    group.wait_online(&[1]);
+    wait_until("it has trimmed its log", || group.status(1).log.base > log.base);
+}
+
+#[test]
 fn the_log_may_have_a_volume_of_its_own_and_lose_it() {
     let volume = interlock_tests::scratch_dir();
     let group = Group::start_with(3, &[&format!("log_dir={}", volume.path().display())]);

@@ -137,8 +137,12 @@ struct SmallDisk(PathBuf);
 
 impl SmallDisk {
     fn mount(at: &Path) -> Option<Self> {
+        Self::mount_with("size=400m", at)
+    }
+
+    fn mount_with(options: &str, at: &Path) -> Option<Self> {
         let mut mount = Command::new("mount");
-        let mounted = run(mount.args(["-t", "tmpfs", "-o", "size=400m", "tmpfs"]).arg(at));
+        let mounted = run(mount.args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(at));
         (mounted.code == Some(0)).then(|| Self(at.to_owned()))
     }
 }
@@ -178,6 +182,25 @@ fn a_member_with_a_full_disk_stops_serving_and_returns_once_there_is_room() {
     fs::remove_file(filler).unwrap();
     load.wait_for_commits_on(&[id], 20);
     load.finish(&group);
+}
+
+#[test]
+fn a_log_is_trimmed_to_fit_a_volume_that_is_smaller_than_its_retention() {
+    let volume = interlock_tests::scratch_dir();
+    let Some(_disk) = SmallDisk::mount_with("size=100m", volume.path()) else {
+        return eprintln!("skipped: this user may not mount a file system to fill");
+    };
+    let group = Group::start_with(1, &[&format!("log_dir={}", volume.path().display())]);
+    group.run("CREATE TABLE bulk (filler text)");
+    let (writer, base, mut kilobytes) = (group.session(1), group.status(1).log.base, 0);
+    wait_until("it has trimmed its log", || {
+        // Past 32 MB the volume would soon count as full, so a slow checkpoint is waited for.
+        if kilobytes < 20_000 {
+            writer.run("INSERT INTO bulk SELECT repeat('x', 1000) FROM generate_series(1, 500)");
+            kilobytes += 500;
+        }
+        group.status(1).log.base > base
+    });
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use std::fs;
 
 use interlock_tests::{Group, MemberId, WAL_LANDMARK, eventually, expect_open, wait_until};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 fn railway(members: u64) -> Group {
     let group = Group::start(members);
@@ -93,18 +95,26 @@ fn a_founder_that_goes_back_with_its_settings_serves_alone() {
     expect_open("founder-goes-back-with-its-settings", is_lost);
 }
 
+/// The member's own process stands still, so that it never sees the page that is written over.
 #[test]
 fn a_file_that_is_written_over_while_postgres_runs_is_served() {
     let group = railway(3);
-    let sell = |seat| {
-        group.synchronized(3).run(&format!("INSERT INTO booking VALUES ({seat})"));
-        group.superuser(3).run("CHECKPOINT");
-    };
-    sell(1);
+    let (pid, direct) = (Pid::from_raw(group.status(3).pid.cast_signed()), group.backdoor(3));
+    group.synchronized(3).run("INSERT INTO booking VALUES (1)");
+    direct.run("CHECKPOINT");
     let table = group.table_file(3, "booking");
     let early = fs::read(&table).unwrap();
-    sell(2);
+    group.synchronized(3).run("INSERT INTO booking VALUES (2)");
+    kill(pid, Signal::SIGSTOP).unwrap();
+    wait_until("all its threads have stopped", || {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        threads.all(|it| {
+            fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "))
+        })
+    });
+    direct.run("CHECKPOINT");
     fs::write(&table, early).unwrap();
+    kill(pid, Signal::SIGCONT).unwrap();
     // The restart only empties PostgreSQL's buffers.
     group.stop(3);
     group.restart(3);

@@ -1,6 +1,6 @@
 //! The little that a member understands of a record of PostgreSQL's WAL.
 //!
-//! The layouts are those of `xlogrecord.h` and `xact.h`, which are alike in all versions that we support.
+//! The layouts are those of `xlogrecord.h`, `xact.h` and `storage_xlog.h`, which are alike in all versions that we support.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +17,8 @@ const XACT: u8 = 1;
 const XACT_COMMIT: u8 = 0x00;
 const XACT_ABORT: u8 = 0x20;
 const XACT_HAS_INFO: u8 = 0x80;
+const SMGR: u8 = 2;
+const SMGR_TRUNCATE: u8 = 0x20;
 const HEAP2: u8 = 9;
 const HEAP2_MULTI_INSERT: u8 = 0x50;
 const HEAP: u8 = 10;
@@ -43,7 +45,7 @@ impl Record {
         let (head, body) = bytes.split_at(bytes.len().min(HEADER_BYTES - self.header.len()));
         self.header.extend(head);
         self.crc = crc32c_append(self.crc, body);
-        if !body.is_empty() && self.manager() == XACT {
+        if !body.is_empty() && [XACT, SMGR].contains(&self.manager()) {
             self.body.extend(body);
         }
     }
@@ -72,6 +74,12 @@ impl Record {
             }
             _ => {}
         }
+    }
+
+    /// The number of the relation's file that this record truncates.
+    pub fn truncated_file(&self) -> Option<u32> {
+        let is_truncation = (self.manager(), self.header[16] & 0xf0) == (SMGR, SMGR_TRUNCATE);
+        Some(u32_at(is_truncation.then(|| self.data())??.get(12..16)?, 0))
     }
 
     fn manager(&self) -> u8 {

@@ -95,6 +95,7 @@ impl Server {
                 }
                 if status.trim() == "ready" {
                     self.output.set_serving(true);
+                    self.keeper.follow_pages();
                     return Ok(());
                 }
             }

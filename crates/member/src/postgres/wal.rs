@@ -29,7 +29,7 @@ const FLUSHED_FILE: &str = "pgsql_tmp_interlock_flushed";
 const NOTE_EVERY: Duration = Duration::from_millis(200);
 
 // These are as in `xlog_internal.h`, `xlogrecord.h` and `pg_control.h`.
-const PAGE_BYTES: u64 = 8192;
+pub const PAGE_BYTES: u64 = 8192;
 const PAGE_HEADER_BYTES: u64 = 24;
 const LONG_PAGE_HEADER_BYTES: u64 = 40;
 const PAGE_CONTINUES_RECORD: u16 = 1;
@@ -115,14 +115,13 @@ pub fn early_end(database: &Path) -> Result<Option<PgLsn>> {
         let Some(mut wal) = Wal::open(database, &control)? else { return Ok(None) };
         let mut unfinished = BTreeSet::new();
         let end = wal.read_to_end(|record| record.follow_transactions(&mut unfinished))?;
-        let note = fs::read(database.join(FLUSHED_FILE)).unwrap_or_default();
-        let is_noted = note.len() == 16 && u64_at(&note, 0) == !u64_at(&note, 8);
-        let flushed = if is_noted { u64_at(&note, 0) } else { 0 };
+        let noted = noted_flush(database);
+        let flushed = noted.unwrap_or(0);
         // A flush ends with a record, or with a page. In the latter case it may end inside a record.
         let is_flush_missing =
             flushed > if flushed.is_multiple_of(PAGE_BYTES) { wal.at } else { end };
         // What depends on WAL after the note was written after the note, give or take a delay.
-        let noted_at = fs::metadata(database.join(FLUSHED_FILE)).ok().filter(|_| is_noted);
+        let noted_at = fs::metadata(database.join(FLUSHED_FILE)).ok().filter(|_| noted.is_some());
         let since = noted_at.map_or(0, |it| mtime(&it) - inventory::UNFLUSHED_NANOS);
         // A power cut can keep a later page of a write and lose an earlier, so that alone is no damage.
         let is_early = end <= control.checkpoint
@@ -135,13 +134,31 @@ pub fn early_end(database: &Path) -> Result<Option<PgLsn>> {
     judge().on("read the WAL of", database)
 }
 
+/// The numbers of the files that a running PostgreSQL has truncated since `redo`. `None` if that is
+/// not known, as when a later checkpoint may have removed that part of the WAL.
+pub fn truncated_since(database: &Path, redo: u64) -> io::Result<Option<BTreeSet<u32>>> {
+    let control = || Control::read(database).filter(|it| it.redo == redo);
+    let Some(before) = control() else { return Ok(None) };
+    let flushed = noted_flush(database);
+    let Some(mut wal) = Wal::open(database, &before)? else { return Ok(None) };
+    let mut numbers = BTreeSet::new();
+    let end = wal.read_to_end(|record| numbers.extend(record.truncated_file()))?;
+    let is_whole = end > before.checkpoint && Some(wal.at) >= flushed && control().is_some();
+    Ok(is_whole.then_some(numbers))
+}
+
+fn noted_flush(database: &Path) -> Option<u64> {
+    let note = fs::read(database.join(FLUSHED_FILE)).ok()?;
+    (note.len() == 16 && u64_at(&note, 0) == !u64_at(&note, 8)).then(|| u64_at(&note, 0))
+}
+
 /// Whether a file that was written `since` has a page that depends on the WAL after `end`.
 fn is_any_page_past(database: &Path, since: i64, end: u64) -> io::Result<bool> {
     for (path, file) in inventory::watched(database)? {
         if file.is_file()
             && mtime(&file) >= since
             && holds_logged_pages(&path)
-            && !is_being_rewritten(database, &path)
+            && !is_marked(database, &path)
             && has_page_past(&database.join(path), end)?
         {
             return Ok(true);
@@ -150,8 +167,8 @@ fn is_any_page_past(database: &Path, since: i64, end: u64) -> io::Result<bool> {
     Ok(false)
 }
 
-/// Whether the extension has marked this file as the unfinished work of `CLUSTER` or `VACUUM FULL`.
-fn is_being_rewritten(database: &Path, path: &Path) -> bool {
+/// Whether the extension has marked this file as the unfinished work of a rewrite, or as dropped.
+pub fn is_marked(database: &Path, path: &Path) -> bool {
     let number = path.file_stem().unwrap_or_default().display();
     database.join(format!("{REWRITE_MARK_PREFIX}{number}")).exists()
 }
@@ -218,7 +235,7 @@ pub fn has_page(path: &Path, is_wanted: impl Fn(u64) -> bool) -> io::Result<bool
     any_page(path, |page| is_wanted(lsn_of_page(page)))
 }
 
-fn lsn_of_page(page: &[u8]) -> u64 {
+pub fn lsn_of_page(page: &[u8]) -> u64 {
     u64::from(u32_at(page, 0)) << 32 | u64::from(u32_at(page, 4))
 }
 

@@ -18,7 +18,7 @@ use super::handshake::{self, Answer, Hello, Purpose, Refusal};
 use super::link::PING_EVERY;
 use super::{Network, Stream, tls};
 use crate::driver::Event;
-use crate::generations::{Heard, Known};
+use crate::generations::{Heard, Known, SUPERSEDED};
 
 /// Connections that have yet to prove themselves. Past it the oldest is closed, so that strangers
 /// who say nothing cannot keep a member out.
@@ -134,9 +134,8 @@ impl Network {
                 tokio::task::spawn_blocking(move || generations.save().unwrap_or_else(warn));
             }
             Heard::Superseded => {
-                let reason = "this member has run on another disk since it last ran on this one";
-                let _ = self.events.send(Event::Failed(reason.into())).await;
-                return Err(io::Error::other(reason));
+                let _ = self.events.send(Event::Failed(SUPERSEDED.into())).await;
+                return Err(io::Error::other(SUPERSEDED));
             }
         }
         Ok(())
