@@ -47,7 +47,6 @@ pub fn install() {
 
 /// # Safety
 /// As for `table_relation_copy_for_cluster`.
-#[expect(clippy::too_many_arguments)]
 unsafe extern "C-unwind" fn copy_rows(
     old: Relation,
     new: Relation,
