@@ -1,20 +1,22 @@
-# A range that is reserved in two transactions, without a lock, can hold numbers that were drawn
+# A range that was reserved through a member that was behind held numbers that had been drawn
 
-**State:** open
+**State:** mended
 
-**Scripts:** none; what is left of [this](range-reserved-under-another-connections-lock.md)
+**Scripts:** none; what was left of [this](range-reserved-under-another-connections-lock.md)
 
-**How it shows.** Clients take turns by means that the drawing session does not show. One calls `nextval` on a member that has not yet applied another member's lease, without
-`synchronized` reads, and `setval` in a later transaction. The range holds numbers that the other member gave out. By reading, so it does if the client learns the first value only by
-reading back a row that it inserted, or if the text of its `setval` holds `max(`.
+**How it showed.** Clients took turns by means that the drawing session did not show. One called `nextval` on a member that had not yet applied another member's lease, without
+`synchronized` reads, and `setval` in a later transaction. The range held numbers that the other member had given out. So it did if the client learned the first value only by
+reading back a row that it had inserted.
 
-**Cause.** That member cannot know that its lease is not the newest. At the `setval`, a lease that it learned of late looks like one that was taken after the draw.
+**Cause.** A value was judged when it was drawn, and that member could not know that its lease was not the newest.
 
-**Tried.** The refusal that mended the rest. Widening it to every later lease would fail any `setval` to a higher constant by a session that has ever drawn. A barrier before each
-draw that a client may see would add a round trip to each sale, and that is what `synchronized` already offers.
+**Fix.** It is judged at the `setval`. The session remembers when it drew. The member remembers which position each of its barriers and commits has shown to cover all before it
+(`replicator/src/soundings.rs`). Unless the member's own lease is the newest, `setval` asks the group whether the sequence has moved after the position that covers the draw. If not, it gets `40001`.
+A value counts as known to the client once any query has returned rows of a table. [A `setval` with `max(`](range-reserved-by-a-maximum.md) is still let through.
 
-**Test.** `open::divergence::a_range_is_reserved_through_a_member_that_is_behind`.
+**Test.** In `data::sequences`: `a_range_is_not_reserved_through_a_member_that_was_behind` and `a_range_is_not_built_on_an_overtaken_value_that_was_read_back`.
 
-## What to avoid
+**Cost.** No round trip for a draw, and it no longer reads the sequence's page. A `setval` to a higher value may cost an entry in the log. One to a higher constant gets `40001` in two more cases, until anybody leases again or the
+session runs `DISCARD SEQUENCES`: after an insert and a query, and if its member passed no barrier and made no commit between an unsynchronized draw and the last lease.
 
-Call `nextval` and `setval` in one transaction. Or draw the numbers with `SELECT nextval(...) FROM generate_series(...)`, which never repeats one.
+**Rejected.** A barrier before each draw that a client may see would add a round trip to each sale.

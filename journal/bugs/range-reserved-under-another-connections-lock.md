@@ -11,7 +11,7 @@
 
 **Fix.** A session remembers that it was told such a value, by a query, `RETURNING`, `currval` or `lastval` (`sequences/ranges.rs`). A `setval` beyond it gets `40001` until the session
 draws again, so sending the statement again does not help. Within one transaction the check no longer asks for a lock, and is repeated once the member has caught up.
-[What is left](range-reserved-through-a-member-that-is-behind.md) is open.
+What was left has [its own entry](range-reserved-through-a-member-that-is-behind.md).
 
 **Test.** `data::sequences::a_range_that_is_reserved_under_a_lock_that_no_member_sees_…`. Without the fix it repeated 552 numbers.
 

@@ -10,7 +10,7 @@ the row.
 
 **Cause.** All rested on the verdict, which a transaction that only reads, or is rolled back, never gets.
 
-**Fix.** `LOCK TABLE` in a read-only transaction passes a barrier. If a snapshot cannot move past a lock, the group is asked about the lock's claim
+**Fix.** `LOCK TABLE` in a read-only transaction passes a barrier, which is now [its fence](table-lock-and-row-lock-are-held-at-once.md). If a snapshot cannot move past a lock, the group is asked about the lock's claim
 before a table is read. A constraint's check that may have missed a row starts again, as it did only within a savepoint. Both exceptions are gone from
 the documents.
 

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**What remains.** A row that it has only referred to by a foreign key is [still skipped](skip-locked-skips-a-row-it-refers-to.md) while another member's client holds it.
+**What remained.** A row that it had only referred to by a foreign key was [still skipped](skip-locked-skips-a-row-it-refers-to.md) while another member's client held it.

@@ -407,8 +407,12 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             if flags & pg_sys::EXEC_FLAG_EXPLAIN_ONLY as c_int != 0 {
                 return;
             }
+            if transaction::is_capturing() {
+                locks::tables::before_run(&*(*query).plannedstmt);
+            }
             if is_client() {
                 schema::snapshots::check_query(&*query);
+                sequences::before_query(&*(*query).plannedstmt);
                 crate::rows::routing::omit_detaching(&*query);
             }
             if transaction::is_capturing() {

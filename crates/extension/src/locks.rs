@@ -12,6 +12,7 @@ pub mod recheck;
 pub mod rerun;
 mod rows;
 pub mod running;
+pub mod tables;
 mod twin_search;
 pub mod twins;
 mod upsert;

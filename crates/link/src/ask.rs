@@ -5,8 +5,10 @@
 
 use std::ffi::CStr;
 
+use std::time::Duration;
+
 use interlock_writeset::{
-    FenceId, JobId, Key, MemberId, Outcome, Timeline, TransactionId, Verdict, codec,
+    FenceId, JobId, Key, MemberId, Outcome, Position, Timeline, TransactionId, Verdict, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +63,9 @@ pub enum Ask<'a> {
     Sessions(SessionAsk),
     /// Whether another member's fence stands around this key, as far as this member has read the log.
     IsFenced(Key),
+    /// The earliest position that this member knows to cover all that was acknowledged anywhere before
+    /// this time on `CLOCK_MONOTONIC`. Answered once that is visible here.
+    Covering(Duration),
 }
 
 /// The table locks of one backend.
@@ -120,4 +125,5 @@ pub enum Answer {
         message: String,
     },
     IsFenced(bool),
+    Covering(Position),
 }

@@ -29,7 +29,7 @@ pub use batch::{Attempt, Batch, Changes, Fragment};
 pub use locales::LOCALES_IN_USE_SQL;
 pub use lock::{
     Grant, LOCK_SOCKET_NAME, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockListing,
-    LockMode, LockRefusal, LockRelease, LockRequest, LockScope, WaitPolicy,
+    LockMode, LockRefusal, LockRelease, LockRequest, LockScope, TableMode, WaitPolicy,
 };
 pub use report::{
     Abandoned, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Reading, Report,

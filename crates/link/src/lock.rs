@@ -15,7 +15,7 @@ pub const LOCK_SOCKET_NAME: &str = "locks";
 /// The most locks in one request.
 pub const LOCKS_PER_REQUEST_MAX: usize = 1024;
 
-/// Modes of different kinds (row, table, advisory, turn, completion) never conflict, even on one key.
+/// Modes of different kinds (row, all rows, table, advisory, turn, completion) never conflict, even on one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockMode {
     // PostgreSQL's row modes, weakest first. The key is the row's, which its writers claim.
@@ -43,6 +43,50 @@ pub enum LockMode {
     Completion,
     /// Orders the transactions that lock a table against writers, in whichever of PostgreSQL's modes.
     StrongTable,
+    /// PostgreSQL's lock on a table, for one who has it on its own member.
+    Table(TableMode),
+    /// The same, for one who has yet to get it there. It is in the way only of other members' owners,
+    /// since those of its own may have their locks there already.
+    TableElsewhere(TableMode),
+}
+
+/// PostgreSQL's modes for a table, weakest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum TableMode {
+    AccessShare,
+    RowShare,
+    RowExclusive,
+    ShareUpdateExclusive,
+    Share,
+    ShareRowExclusive,
+    Exclusive,
+    AccessExclusive,
+}
+
+impl TableMode {
+    pub const ALL: [Self; 8] = [
+        Self::AccessShare,
+        Self::RowShare,
+        Self::RowExclusive,
+        Self::ShareUpdateExclusive,
+        Self::Share,
+        Self::ShareRowExclusive,
+        Self::Exclusive,
+        Self::AccessExclusive,
+    ];
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::AccessShare => "ACCESS SHARE",
+            Self::RowShare => "ROW SHARE",
+            Self::RowExclusive => "ROW EXCLUSIVE",
+            Self::ShareUpdateExclusive => "SHARE UPDATE EXCLUSIVE",
+            Self::Share => "SHARE",
+            Self::ShareRowExclusive => "SHARE ROW EXCLUSIVE",
+            Self::Exclusive => "EXCLUSIVE",
+            Self::AccessExclusive => "ACCESS EXCLUSIVE",
+        }
+    }
 }
 
 impl LockMode {
@@ -77,6 +121,7 @@ impl LockMode {
             Self::Running => "running",
             Self::Completion => "completion",
             Self::StrongTable => "table lock",
+            Self::Table(mode) | Self::TableElsewhere(mode) => mode.name(),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use interlock_certifier::{Certifier, Roster, RosterCommand};
 use interlock_changes::keys;
-use interlock_link::{Lock, LockMode, LockRelease, LockRequest, WaitPolicy};
+use interlock_link::{Lock, LockMode, LockRelease, LockRequest, TableMode, WaitPolicy};
 use interlock_writeset::{Claim, MemberId, Position, Registration};
 
 use crate::channel::Channel;
@@ -368,6 +368,8 @@ fn last_commit(certifier: &Certifier, lock: Lock, applied: Position) -> Option<P
         LockMode::KeyShare => last(Claim::shared(reference())),
         LockMode::Share | LockMode::TableShared => last(Claim::shared(row)),
         LockMode::NoKeyUpdate | LockMode::Turn => last(Claim::exclusive(row)),
+        // Every release that conflicts with these is dated.
+        LockMode::Table(mode) if mode <= TableMode::RowExclusive => Some(Position::default()),
         LockMode::Update => {
             Some(last(Claim::exclusive(row))?.max(last(Claim::exclusive(reference()))?))
         }

@@ -1,6 +1,7 @@
 //! Which lock modes conflict.
 
 use interlock_link::LockMode::{self, *};
+use interlock_link::TableMode;
 
 /// Modes of different kinds have queues of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -11,6 +12,7 @@ pub enum Kind {
     Turn,
     Completion,
     StrongTable,
+    Relation,
 }
 
 pub fn kind(mode: LockMode) -> Kind {
@@ -21,11 +23,15 @@ pub fn kind(mode: LockMode) -> Kind {
         Turn => Kind::Turn,
         Running | Completion => Kind::Completion,
         StrongTable => Kind::StrongTable,
+        Table(_) | TableElsewhere(_) => Kind::Relation,
     }
 }
 
 /// Whether two owners cannot hold these modes on one key. The row modes follow PostgreSQL's table.
 pub fn conflicts(one: LockMode, other: LockMode) -> bool {
+    if let (Table(one) | TableElsewhere(one), Table(other) | TableElsewhere(other)) = (one, other) {
+        return table_modes_conflict(one, other);
+    }
     if one == UniqueValue || other == UniqueValue {
         return [one, other].iter().all(|mode| matches!(mode, WriteNoKey | WriteKey | UniqueValue));
     }
@@ -36,6 +42,22 @@ pub fn conflicts(one: LockMode, other: LockMode) -> bool {
         (_, _) if kind(one) != kind(other) => false,
         (_, _) => is_exclusive(one) || is_exclusive(other),
     }
+}
+
+fn table_modes_conflict(one: TableMode, other: TableMode) -> bool {
+    let stronger = one.max(other);
+    match one.min(other) {
+        TableMode::AccessShare => stronger == TableMode::AccessExclusive,
+        TableMode::RowShare => stronger >= TableMode::Exclusive,
+        TableMode::RowExclusive => stronger >= TableMode::Share,
+        TableMode::Share => stronger > TableMode::Share,
+        _ => true,
+    }
+}
+
+/// Whether two owners on one member leave it to their PostgreSQL to keep these modes apart.
+pub fn meet_locally(one: LockMode, other: LockMode) -> bool {
+    [one, other].iter().any(|mode| matches!(mode, TableElsewhere(_)))
 }
 
 /// Whether it conflicts with itself.
@@ -56,6 +78,16 @@ mod tests {
         let row = |one| modes.map(|other| if conflicts(one, other) { "X" } else { "." }).concat();
         assert_eq!(modes.map(row), ["...X", "..XX", ".XXX", "XXXX"]);
         assert!(!conflicts(Update, Turn) && !conflicts(Update, AdvisoryExclusive));
+    }
+
+    #[test]
+    fn the_table_modes_conflict_as_in_postgres() {
+        let mark =
+            |one, other| if conflicts(Table(one), TableElsewhere(other)) { "X" } else { "." };
+        let rows = TableMode::ALL.map(|one| TableMode::ALL.map(|other| mark(one, other)).concat());
+        let weak = [".......X", "......XX", "....XXXX", "...XXXXX"];
+        let strong = ["..XX.XXX", "..XXXXXX", ".XXXXXXX", "XXXXXXXX"];
+        assert_eq!(rows[..], [weak, strong].concat());
     }
 
     #[test]

@@ -103,7 +103,7 @@ impl Message for ToManager {
     fn bytes(&self) -> usize {
         32 + match self {
             Self::Declare(_, Holding { locks, .. }) | Self::Acquire(LockRequest { locks, .. }) => {
-                9 * locks.len()
+                10 * locks.len()
             }
             Self::Waits(_, waits) => 28 * waits.len(),
             _ => 0,

@@ -4,8 +4,9 @@
 use std::collections::VecDeque;
 
 use interlock_certifier::{Epoch, Roster, RosterCommand};
+use interlock_link::TableMode::{RowExclusive, RowShare};
 use interlock_link::{
-    Grant, LockAnswer, LockListing, LockRefusal, LockRelease, LockRequest, LockScope,
+    Grant, LockAnswer, LockListing, LockMode, LockRefusal, LockRelease, LockRequest, LockScope,
 };
 use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration};
 use rustc_hash::FxHashMap;
@@ -234,7 +235,10 @@ impl<W> Proxy<W> {
     /// For a member that refuses their commits anyway, and whose backends may be frozen.
     pub fn give_up_row_locks(&mut self) {
         let is_on_rows = |it: &Holding| {
-            it.locks.iter().any(|lock| matches!(kind(lock.mode), Kind::Row | Kind::Table))
+            it.locks.iter().any(|lock| match lock.mode {
+                LockMode::Table(mode) => [RowShare, RowExclusive].contains(&mode),
+                mode => matches!(kind(mode), Kind::Row | Kind::Table),
+            })
         };
         let mut releases = Vec::new();
         for (&owner, account) in self.accounts.iter().filter(|(_, it)| it.keepers == 0) {
@@ -482,7 +486,7 @@ impl<W> Proxy<W> {
 #[cfg(test)]
 mod tests {
     use interlock_certifier::Certifier;
-    use interlock_link::{Lock, LockMode};
+    use interlock_link::Lock;
     use interlock_writeset::Key;
 
     use super::*;

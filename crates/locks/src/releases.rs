@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 
-use interlock_link::Lock;
 use interlock_link::LockMode::{self, *};
+use interlock_link::{Lock, TableMode};
 use interlock_writeset::Position;
 use rustc_hash::FxHashMap;
 
@@ -31,6 +31,10 @@ const GUARDS: [LockMode; 9] = [
     AdvisoryExclusive,
     StrongTable,
 ];
+
+fn guards() -> impl Iterator<Item = LockMode> {
+    GUARDS.into_iter().chain(TableMode::ALL.map(Table))
+}
 
 /// Rounds count from 1. Zero stands for never.
 type Round = u64;
@@ -62,7 +66,7 @@ pub struct Releases {
 impl Releases {
     pub fn record(&mut self, by: Party, lock: Lock) {
         let lock = Lock { mode: lock.mode.without_write(), ..lock };
-        if !GUARDS.contains(&lock.mode) {
+        if !guards().any(|it| it == lock.mode) {
             return;
         }
         let last = self.find(lock);
@@ -101,10 +105,10 @@ impl Releases {
     /// lock that conflicts with this one. There is none until that release is dated.
     pub fn last_conflict(&self, party: Party, wanted: Lock) -> Option<Position> {
         let wanted = Lock { mode: wanted.mode.without_write(), ..wanted };
-        if !GUARDS.contains(&wanted.mode) {
+        if !guards().any(|it| it == wanted.mode) {
             return Some(Position::default());
         }
-        let rivals = GUARDS.into_iter().filter(|&mode| conflicts(mode, wanted.mode));
+        let rivals = guards().filter(|&mode| conflicts(mode, wanted.mode));
         let releases = rivals.filter_map(|mode| self.find(Lock { mode, ..wanted }));
         let rounds = releases.map(|it| if it.by == party { it.other_round } else { it.round });
         match rounds.fold(self.floor, Round::max) {

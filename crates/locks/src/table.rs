@@ -4,12 +4,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 
 use interlock_link::{
-    Lock, LockListing, LockMode, LockRelease, LockRequest, LockScope, WaitPolicy,
+    Lock, LockListing, LockMode, LockRelease, LockRequest, LockScope, TableMode, WaitPolicy,
 };
 use interlock_writeset::{Key, LockOwner, MemberId};
 use rustc_hash::FxHashMap;
 
-use crate::modes::{Kind, conflicts, kind};
+use crate::modes::{Kind, conflicts, kind, meet_locally};
 use crate::protocol::Holding;
 use crate::releases::Releases;
 
@@ -45,6 +45,10 @@ fn resource(lock: Lock) -> Resource {
     (kind(lock.mode), lock.key)
 }
 
+fn is_in_the_way((one, its): (Party, LockMode), (other, mode): (Party, LockMode)) -> bool {
+    one != other && conflicts(its, mode) && !(one.member == other.member && meet_locally(its, mode))
+}
+
 /// Exists while anybody holds or wants its resource.
 #[derive(Default)]
 struct Entry {
@@ -62,7 +66,9 @@ impl Entry {
     }
 
     fn conflicting_holders(&self, party: Party, mode: LockMode) -> impl Iterator<Item = Party> {
-        self.holders_in(move |held| conflicts(mode, held)).filter(move |&holder| holder != party)
+        let rivals = self.holders.iter().filter(move |it| conflicts(mode, it.0));
+        let holders = rivals.flat_map(|(held, by)| by.keys().map(|&holder| (holder, *held)));
+        holders.filter(move |&it| is_in_the_way(it, (party, mode))).map(|it| it.0)
     }
 
     fn add_holder(&mut self, party: Party, mode: LockMode) {
@@ -95,7 +101,7 @@ impl Entry {
     ) -> impl Iterator<Item = Party> {
         let passes = kind(mode) == Kind::Row || self.is_held_by(party);
         let ahead = self.queue.iter().take(if passes { 0 } else { place });
-        ahead.filter(move |it| conflicts(mode, it.1)).map(|it| it.0)
+        ahead.filter(move |&&it| is_in_the_way(it, (party, mode))).map(|it| it.0)
     }
 
     /// Where a new waiter joins the queue. Those of one member take their turns in a run, which
@@ -290,7 +296,7 @@ impl Table {
         let mut seen = rustc_hash::FxHashSet::default();
         for &party in self.waiting.keys() {
             if let Some(lock) = self.wanted(party, u64::MAX)
-                && seen.insert((party.member, lock.key, lock.mode as u8))
+                && seen.insert((party.member, lock.key, lock.mode))
             {
                 members.extend(self.foreign_holders(party, lock));
             }
@@ -322,7 +328,8 @@ impl Table {
         entry.into_iter().flat_map(move |it| it.holders_in(move |mode| mode == lock.mode))
     }
 
-    /// Every lock that is wanted, and then every lock that is held.
+    /// Every lock that is wanted, and then every lock that is held. PostgreSQL's own table locks are
+    /// listed only while they are wanted, since nearly every holder of rows has some.
     pub fn list(&self) -> impl Iterator<Item = LockListing> {
         let row = |party: Party, lock, blockers: Vec<Party>| LockListing {
             member: party.member,
@@ -341,7 +348,8 @@ impl Table {
             row(party, lock, blockers)
         });
         let held = self.held.iter().flat_map(move |(&party, held)| {
-            held.iter().map(move |it| row(party, it.lock, Vec::new()))
+            let listed = held.iter().filter(|it| kind(it.lock.mode) != Kind::Relation);
+            listed.map(move |it| row(party, it.lock, Vec::new()))
         });
         wanted.chain(held)
     }
@@ -400,7 +408,8 @@ impl Table {
         let Some(held) = self.held.get_mut(&party) else { return };
         for Held { lock, .. } in held.extract_if(.., |held| goes(held)) {
             self.entries.entry(resource(lock)).or_default().remove_holder(party, lock.mode);
-            if is_barrier {
+            // Those who only use a table would otherwise have to look for its lockers' claims.
+            if is_barrier || matches!(lock.mode, LockMode::Table(it) if it >= TableMode::Share) {
                 self.releases.record(party, lock);
             }
             self.changed.push(resource(lock));

@@ -80,6 +80,10 @@ impl Backend {
                 Ok(()) => Answer::Done,
                 Err(why) => Answer::Failed { sqlstate: "57P03".into(), message: why.to_string() },
             },
+            Ask::Covering(time) => match self.replicator.covering(time).await {
+                Ok(position) => Answer::Covering(position),
+                Err(why) => Answer::Failed { sqlstate: "57P03".into(), message: why.to_string() },
+            },
             Ask::Commit(write_set) => {
                 Answer::Verdict(self.replicator.commit(Bytes::copy_from_slice(write_set)).await?)
             }

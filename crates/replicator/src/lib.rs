@@ -28,6 +28,7 @@ mod lineage;
 mod locks;
 mod postgres;
 mod shared;
+mod soundings;
 mod stats;
 mod voiding;
 
@@ -123,6 +124,15 @@ impl Replicator {
         }
     }
 
+    /// A visible position that covers all that was acknowledged anywhere before `time`.
+    async fn covering(&self, time: Duration) -> Result<Position, Unavailable> {
+        let known = self.shared.soundings.lock().covering(time);
+        match known {
+            Some(position) => Ok(position),
+            None => self.synchronize().await.map(|()| self.shared.applied.borrow().position),
+        }
+    }
+
     /// Puts an encoded write set through the log, and returns its verdict once that position is
     /// visible here. A loser waits too, so that its retry sees the winner.
     pub async fn commit(&self, write_set: Bytes) -> Result<Verdict, CommitError> {
@@ -167,6 +177,7 @@ impl Replicator {
         turn: Option<Turn>,
         locks: Option<KeptLocks>,
     ) -> Result<Verdict, CommitError> {
+        let began = soundings::now();
         let (command, reply) =
             self.shared.enroll(next_ticket(), Command::Write(&write_set), locks).await?;
         drop(write_set);
@@ -176,7 +187,10 @@ impl Replicator {
         let reply = reply.await.map_err(|_| CommitError::Unknown)?;
         self.shared.pacing.note_commit(proposed_at.elapsed());
         match reply {
-            Reply::Verdict(verdict) => Ok(verdict),
+            Reply::Verdict(verdict) => {
+                self.shared.note_caught_up(began);
+                Ok(verdict)
+            }
             Reply::Aborted(error) => Err(CommitError::Aborted(error)),
             _ => unreachable!("a write set is answered with a verdict, unless it is voided"),
         }

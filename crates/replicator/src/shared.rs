@@ -20,6 +20,7 @@ use crate::history::Archive;
 use crate::jobs::{Coordinator, GroupView, Job, Pacing};
 use crate::ledger::Ledger;
 use crate::locks::{KeptLocks, Locks};
+use crate::soundings::{self, Soundings};
 use crate::stats::SlowAppliers;
 use crate::voiding::Voiding;
 use crate::{CommitError, Failure, Hooks, ReplicatorConfig, Standing, Tally};
@@ -90,6 +91,7 @@ pub struct Shared {
     pub monitor: Mutex<Monitor>,
     gossip: Mutex<mpsc::Receiver<(MemberId, Bytes)>>,
     pub tally: Mutex<Tally>,
+    pub soundings: Mutex<Soundings>,
     pub slow_appliers: Mutex<SlowAppliers>,
     pub apply_rate: AtomicU64,
     pub is_unresponsive: AtomicBool,
@@ -138,6 +140,7 @@ impl Shared {
             is_log_quiet: AtomicBool::new(false),
             standings: watch::Sender::new(Standing::Recovering),
             tally: Mutex::default(),
+            soundings: Mutex::default(),
             slow_appliers: Mutex::default(),
             apply_rate: AtomicU64::new(0),
             is_unresponsive: AtomicBool::new(false),
@@ -190,9 +193,16 @@ impl Shared {
 
     /// Waits until all that was committed before this call is applied.
     pub async fn barrier(&self) {
-        let began = self.now();
+        let (began, on_the_machines_clock) = (self.now(), soundings::now());
         self.applied_through(self.peer.read_index().await).await;
         self.keep_fresh_until(began + self.config.staleness_max);
+        self.note_caught_up(on_the_machines_clock);
+    }
+
+    /// All that was acknowledged anywhere before this time of [`soundings::now`] is visible.
+    pub fn note_caught_up(&self, time: Duration) {
+        let position = self.applied.borrow().position;
+        self.soundings.lock().note(time, position);
     }
 
     /// A copy of the ledger as far as the log has been read, unless the replicator has stopped.

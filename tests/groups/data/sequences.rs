@@ -266,3 +266,56 @@ fn a_range_that_is_reserved_under_a_lock_that_no_member_sees_holds_no_value_that
         loader.run(&format!("SELECT setval({sequence}, {reset})"));
     }
 }
+
+const DRAW_MANY: &str = "SELECT max(nextval('number')) FROM generate_series(1, 40)";
+
+#[test]
+fn a_range_is_not_reserved_through_a_member_that_was_behind() {
+    let group = Group::start(3);
+    group.run("CREATE SEQUENCE number");
+    let number = |rows: &[String]| rows[0].parse::<i64>().unwrap();
+    // It takes a lease that has values left, and a connection that lasts. No round is sure of those.
+    let is_refused = (0..40).any(|_| {
+        let behind = group.follower();
+        let (loader, seller) = (group.session(behind), group.session(group.others(&[behind])[0]));
+        let begin = "BEGIN; SET LOCAL statement_timeout = '5s'; SELECT";
+        let is_ready = loader.try_run(DRAW_MANY).and_then(|_| loader.try_run(begin)).is_ok();
+        group.partition(&[behind]);
+        let sold = number(&eventually(|| seller.try_run(DRAW_MANY)));
+        let first = loader.try_run("SELECT nextval('number')").map(|it| number(&it));
+        group.heal();
+        group.wait_online(&group.members());
+        let Some(first) = first.ok().filter(|&it| is_ready && it <= sold) else { return false };
+        let reserve = format!("SELECT setval('number', {first} + 100000)");
+        let _ = loader.try_run("ROLLBACK");
+        loader.try_run(&reserve).expect_err("the range holds sold numbers").code == "40001"
+    });
+    assert!(is_refused, "no round drew from an old lease");
+}
+
+#[test]
+fn a_range_is_not_built_on_an_overtaken_value_that_was_read_back() {
+    let group = Group::start(3);
+    group.run("CREATE SEQUENCE number; CREATE TABLE ticket (n int DEFAULT nextval('number'))");
+    let (loader, seller) = (group.synchronized(1), group.synchronized(2));
+    wait_until("the loader's value is overtaken", || {
+        loader.run(&format!("DELETE FROM ticket; {DRAW_MANY}"));
+        let sold = seller.number(DRAW_MANY);
+        loader.run("INSERT INTO ticket DEFAULT VALUES");
+        loader.number("TABLE ticket") < sold
+    });
+    loader
+        .fails(&format!("SELECT setval('number', {} + 9)", loader.number("TABLE ticket")), "40001");
+}
+
+/// Her commit shows her member that the other lease came after her draw.
+#[test]
+fn a_sequence_is_set_by_a_client_that_drew_before_the_last_lease() {
+    let group = Group::start(3);
+    group.run("CREATE SEQUENCE number; CREATE TABLE ticket (n int DEFAULT nextval('number'))");
+    let (operator, seller) = (group.session(1), group.synchronized(2));
+    operator.run("SELECT");
+    operator.run("INSERT INTO ticket DEFAULT VALUES RETURNING n");
+    seller.run(DRAW_MANY);
+    operator.run("SELECT setval('number', 5000)");
+}

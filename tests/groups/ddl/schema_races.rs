@@ -336,8 +336,6 @@ fn holders_of_conflicting_table_locks_never_both_commit() {
     bob.run("SET interlock.retries = 0");
     let sale = "INSERT INTO ticket SELECT count(*) FROM ticket";
     for (first, second, conflict) in [
-        ("gate IN ROW EXCLUSIVE MODE", "gate IN SHARE MODE", true),
-        ("gate IN ROW SHARE MODE", "gate IN EXCLUSIVE MODE", true),
         ("ONLY parent", "gate IN ACCESS SHARE MODE; INSERT INTO parent VALUES (1)", true),
         ("gate IN ROW EXCLUSIVE MODE", "gate IN SHARE UPDATE EXCLUSIVE MODE", false),
     ] {
@@ -351,12 +349,17 @@ fn holders_of_conflicting_table_locks_never_both_commit() {
     // These wait for each other. Bob's snapshot cannot move past Ann's commit, so he must still lose.
     // At REPEATABLE READ only the verdict on his claims can tell.
     let (observer, waiters) = (group.session(3), "SELECT FROM interlock.locks WHERE NOT granted");
-    for lock in
-        ["gate IN SHARE UPDATE EXCLUSIVE MODE", "gate IN EXCLUSIVE MODE", "a_view", "parted"]
-    {
+    let alike =
+        ["gate IN SHARE UPDATE EXCLUSIVE MODE", "gate IN EXCLUSIVE MODE", "a_view", "parted"];
+    let unlike = [
+        ("gate IN ROW EXCLUSIVE MODE", "gate IN SHARE MODE"),
+        ("gate IN ROW SHARE MODE", "gate IN EXCLUSIVE MODE"),
+    ];
+    let pairs = unlike.into_iter().flat_map(|(one, other)| [(one, other), (other, one)]);
+    for (hers, lock) in pairs.chain(alike.map(|it| (it, it))) {
         for level in ["READ COMMITTED", "REPEATABLE READ"] {
             bob.run(&format!("BEGIN ISOLATION LEVEL {level}; TABLE ticket"));
-            ann.run(&format!("BEGIN; LOCK {lock}; {sale}"));
+            ann.run(&format!("BEGIN; LOCK {hers}; {sale}"));
             let selling = bob.send(&format!("LOCK {lock}; {sale}; COMMIT"));
             wait_until("he waits", || selling.is_answered() || !observer.run(waiters).is_empty());
             assert!(!selling.is_answered(), "{lock}");

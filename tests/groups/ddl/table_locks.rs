@@ -2,6 +2,8 @@
 
 use interlock_tests::{Group, Load, Session, wait_until};
 
+use crate::transactions::row_locks::blocked;
+
 fn start() -> Group {
     let group = Group::start(2);
     group.run(
@@ -223,7 +225,6 @@ fn a_writer_loses_to_the_locks_that_would_have_waited_for_it() {
         ("TABLE fare", "fare", true),
         ("TABLE fare", "fare IN EXCLUSIVE MODE", false),
         ("TABLE tariff", "tariff", true),
-        ("SELECT FROM fare WHERE false FOR SHARE", "fare IN EXCLUSIVE MODE", true),
         ("SELECT FROM fare WHERE false FOR SHARE", "fare IN SHARE MODE", false),
         ("DELETE FROM fare WHERE false", "fare IN SHARE MODE", true),
         ("INSERT INTO payment VALUES (1)", "ONLY payment IN SHARE MODE", true),
@@ -237,6 +238,12 @@ fn a_writer_loses_to_the_locks_that_would_have_waited_for_it() {
         let code = writer.try_run("COMMIT").err().map(|error| error.code);
         assert_eq!(code.as_deref(), loses.then_some("40001"), "{statement} beside LOCK {lock}");
     }
+    // This one is waited for, as on PostgreSQL.
+    let (writer, locker) = (having_read(&group, 2, "migration"), group.session(1));
+    writer.run("SELECT FROM fare WHERE false FOR SHARE; INSERT INTO booking VALUES (0, 10)");
+    let locking = blocked(&group, &locker, "BEGIN; LOCK fare IN EXCLUSIVE MODE; TABLE booking");
+    writer.run("COMMIT");
+    assert!(locking.wait().unwrap().contains(&"0|10".to_owned()));
 }
 
 #[test]

@@ -1,29 +1,17 @@
 //! Open bugs: divergence.
 
-use interlock_tests::{Group, eventually, expect_open};
+use interlock_tests::{Group, expect_open, wait_until};
 
 #[test]
-fn a_range_is_reserved_through_a_member_that_is_behind() {
+fn a_range_is_reserved_by_a_statement_that_finds_a_maximum() {
     let group = Group::start(3);
-    group.run("CREATE SEQUENCE number");
-    let behind = group.follower();
+    group.run("CREATE SEQUENCE number; CREATE TABLE batch AS SELECT 1000 AS size");
+    let (loader, seller) = (group.synchronized(1), group.synchronized(2));
     let draw = "SELECT max(nextval('number')) FROM generate_series(1, 40)";
-    // It takes a lease that has values left, and a connection that lasts. No round is sure of those.
-    let shows = (0..20).any(|_| {
-        let (loader, seller) = (group.session(behind), group.session(group.others(&[behind])[0]));
+    wait_until("the loader's value is overtaken", || {
         loader.run(draw);
-        loader.run("BEGIN; SET LOCAL statement_timeout = '5s'; SELECT");
-        group.partition(&[behind]);
-        let sold = eventually(|| seller.try_run(draw));
-        let first = loader.try_run("SELECT nextval('number')");
-        group.heal();
-        group.wait_online(&group.members());
-        let number = |rows: &[String]| rows[0].parse::<i64>().unwrap();
-        let reserve = |first: i64| {
-            loader.try_run("ROLLBACK; SET interlock.consistency = synchronized")?;
-            loader.try_run(&format!("SELECT setval('number', {first} + 100000)"))
-        };
-        first.is_ok_and(|first| reserve(number(&first)).is_ok() && number(&first) <= number(&sold))
+        seller.number(draw) > loader.number("SELECT nextval('number')")
     });
-    expect_open("range-reserved-through-a-member-that-is-behind", shows);
+    let reserve = "SELECT setval('number', currval('number') + max(size)) FROM batch";
+    expect_open("range-reserved-by-a-maximum", loader.try_run(reserve).is_ok());
 }

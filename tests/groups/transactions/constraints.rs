@@ -295,6 +295,7 @@ fn row_locks() {
     let update = "UPDATE seat SET buyer = 'ann' WHERE id = 1";
     track.race(
         "CREATE TABLE seat (id int PRIMARY KEY, buyer text); CREATE TABLE twin (v int);
+         CREATE TABLE ticket (seat int REFERENCES seat ON DELETE CASCADE);
          CREATE VIEW held AS SELECT * FROM seat FOR UPDATE;
          CREATE FUNCTION hold(int) RETURNS void LANGUAGE plpgsql
          AS 'BEGIN PERFORM FROM seat WHERE id = $1 FOR UPDATE; END'",
@@ -303,7 +304,7 @@ fn row_locks() {
             clash("SELECT FROM seat WHERE id = 1 FOR UPDATE", update),
             clash("SELECT FROM seat WHERE id = 1 FOR SHARE", update),
             clash("SELECT FROM seat FOR NO KEY UPDATE", update),
-            clash("SELECT FROM seat FOR UPDATE", "SELECT FROM seat FOR KEY SHARE"),
+            clash("SELECT FROM seat FOR UPDATE", "INSERT INTO ticket VALUES (1)"),
             clash("SELECT FROM seat FOR KEY SHARE", "DELETE FROM seat WHERE id = 1"),
             clash("SELECT hold(1)", update),
             clash("SELECT FROM held WHERE id = 1", update),

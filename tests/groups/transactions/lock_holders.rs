@@ -135,14 +135,14 @@ fn a_late_holder_at_repeatable_read_catches_up_or_never_hears_of_its_lock() {
 fn a_function_that_finds_a_row_free_sees_what_its_last_holder_did() {
     let group = with_tables(Group::start_with(3, &[PATIENT]));
     set_locking(&group, "on");
-    let [keeper, ann, bob, gate] = [1, 1, 2, 2].map(|id| group.session(id));
+    let ([keeper, ann, bob], gate) = ([1, 1, 2].map(|id| group.session(id)), group.superuser(2));
     let activity = "SELECT count(*) FROM pg_locks WHERE NOT granted";
-    group.run("CREATE TABLE gate (); CREATE TABLE junk ()");
+    group.run("CREATE TABLE junk ()");
     group.slow(2, 20);
     // A lock that is local to his member holds him up, and brings him no commit.
-    gate.run("BEGIN READ ONLY; LOCK gate IN SHARE MODE");
+    gate.run("BEGIN; LOCK pg_seclabel");
     keeper.run(&format!("BEGIN; {ROW}"));
-    let wait = "LOCK gate IN ROW EXCLUSIVE MODE";
+    let wait = "PERFORM FROM pg_seclabel";
     let sale = bob.send(&format!("DO 'BEGIN {wait}; PERFORM FROM series FOR UPDATE; {NEXT}; END'"));
     let observer = group.session(2);
     wait_until("he is at the gate", || observer.number(activity) > 0);

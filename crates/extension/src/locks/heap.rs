@@ -18,7 +18,7 @@ use pgrx::pg_sys::{
 use super::rerun::{self, Missed};
 use super::rows::{self, Attempt, Intent, Operation, Outcome};
 use super::twin_search::TwinSearch;
-use super::{Unused, held, local, recheck, upsert};
+use super::{Unused, held, local, recheck, tables, upsert};
 use crate::backend::{Local, text};
 use crate::error::fail;
 use crate::keys::Strength;
@@ -93,6 +93,7 @@ unsafe fn locked(
                 _ => write(),
             };
         }
+        guarded(|| tables::before_write((*relation).rd_id));
         let attempt = guarded(|| rows::begin(relation, operation));
         let result = write();
         guarded(|| attempt.end(result));
@@ -146,7 +147,10 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
         if is_captured(relation) {
             guarded(|| table::note_writer(relation));
         }
-        let begin = || guarded(|| rows::begin(relation, Operation::Insert(&[slot])));
+        let begin = || {
+            guarded(|| tables::before_write((*relation).rd_id));
+            guarded(|| rows::begin(relation, Operation::Insert(&[slot])))
+        };
         SPECULATION.set((isolation::is_locking() && is_captured(relation)).then(begin));
         if SPECULATION.get().is_some() {
             guarded(|| upsert::look_again(relation, slot));
@@ -271,13 +275,15 @@ unsafe extern "C-unwind" fn tuple_lock(
             *tid = row;
             heap!(tuple_lock)(relation, tid, snapshot, slot, command, mode, wait, flags, failure)
         };
-        if !is_captured(relation) || !is_locking && strength == Strength::KeyShare {
+        let is_key_share = strength == Strength::KeyShare;
+        if !is_captured(relation) || is_key_share && guarded(tables::is_unlocked_check) {
             return lock(first, wait, flags);
         }
         if !is_locking && !is_selected {
             return local::after_writer(relation, first, XLTW_Lock, || lock(first, wait, flags));
         }
-        let has_changed = Cell::new(false);
+        // Most writers are not in the way of `FOR KEY SHARE`.
+        let (has_changed, meets_writers) = (Cell::new(false), !is_locking && !is_key_share);
         let lock_in_group = |row, flags, awaits_verdicts: bool| loop {
             let is_free =
                 !awaits_verdicts || guarded(|| local::wait_for_verdict(relation, row, blocks));
@@ -324,12 +330,12 @@ unsafe extern "C-unwind" fn tuple_lock(
         let among_twins = (wait == LockWaitSkip).then(|| {
             // A twin that has been handed off is counted by its number already.
             lock_twin(relation, first, strength, flags, |row, has_met_twins| {
-                lock_in_group(row, flags & !FIND_LAST_VERSION, !is_locking && !has_met_twins)
+                lock_in_group(row, flags & !FIND_LAST_VERSION, meets_writers && !has_met_twins)
             })
         });
         let Some(result) = among_twins.flatten() else {
             has_changed.set(false);
-            let result = lock_in_group(first, flags, !is_locking);
+            let result = lock_in_group(first, flags, meets_writers);
             if has_changed.get() && guarded(|| recheck::offer_newest(relation, first, slot)) {
                 (*failure).traversed = true;
                 return TM_Result::TM_Ok;
@@ -427,7 +433,7 @@ unsafe fn catch_up(relation: Relation, tid: ItemPointerData, operation: Operatio
         return Row::AsSeen;
     }
     // SAFETY: as the caller promises.
-    if unsafe { rows::is_outdated(relation, tid) } {
+    if !operation.may_lock_old_version() && unsafe { rows::is_outdated(relation, tid) } {
         let skips = matches!(operation, Operation::Lock(.., LockWaitPolicy::LockWaitSkip));
         if skips && rerun::is_snapshot_fresh() {
             return Row::Changed;

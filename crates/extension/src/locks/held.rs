@@ -1,6 +1,7 @@
 //! The row locks that the running transaction holds in the group, so that it asks for each once.
 
 use indexmap::IndexMap;
+use interlock_changes::keys;
 use interlock_link::{Grant, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
 use interlock_writeset::{Claim, Mode, Position};
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
@@ -54,6 +55,11 @@ pub fn last_conflict() -> Position {
     LAST_CONFLICT.get()
 }
 
+/// A position that covers what earlier holders of its locks did through other connections.
+pub fn last_release() -> Position {
+    LAST_RELEASE.get()
+}
+
 /// Whether the client's statement has had to wait for `FOR KEY SHARE`.
 pub fn has_awaited_key() -> bool {
     // SAFETY: it only reads a global.
@@ -76,6 +82,7 @@ pub fn check_with_old_snapshot(unused: Unused) {
     HELD.with(|held| {
         let new = held.keys().skip(CHECKED.with(|count| std::mem::replace(count, held.len())));
         transaction::check_before_use(new.filter_map(|lock| match lock.mode {
+            LockMode::KeyShare => Some(Claim::shared(keys::reference(lock.key))),
             LockMode::Share => Some(Claim::shared(lock.key)),
             LockMode::NoKeyUpdate | LockMode::Update => Some(Claim::exclusive(lock.key)),
             _ => None,

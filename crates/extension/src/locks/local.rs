@@ -2,7 +2,7 @@
 //! as every writer has while `interlock.locking` is off.
 
 use interlock_writeset::Key;
-use pgrx::pg_sys::{self, ItemPointerData, Relation, TransactionId, XLTW_Oper};
+use pgrx::pg_sys::{self, ItemPointerData, MultiXactStatus, Relation, TransactionId, XLTW_Oper};
 
 use super::rows::newest_version;
 use crate::keys::{Claimant, Precision, Strength};
@@ -85,6 +85,32 @@ pub unsafe fn wait_for_verdict(relation: Relation, tid: ItemPointerData, may_wai
         }
     }
     true
+}
+
+/// The strongest lock that this transaction has on a version which it has not written.
+pub fn own_lock(version: &Version) -> Option<Strength> {
+    let (holder, mask) = version.last_holder()?;
+    // SAFETY: the mask says what kind of id the holder is, and the members are as many as counted.
+    unsafe {
+        let is_own = |xid| pg_sys::TransactionIdIsCurrentTransactionId(xid);
+        if mask & pg_sys::HEAP_XMAX_IS_MULTI == 0 {
+            return is_own(holder).then_some(match mask & pg_sys::HEAP_LOCK_MASK {
+                pg_sys::HEAP_XMAX_KEYSHR_LOCK => Strength::KeyShare,
+                pg_sys::HEAP_XMAX_EXCL_LOCK => Strength::NoKeyUpdate,
+                _ => Strength::Share,
+            });
+        }
+        let mut members = std::ptr::null_mut();
+        let only_locked = mask & pg_sys::HEAP_XMAX_LOCK_ONLY != 0;
+        let count = pg_sys::GetMultiXactIdMembers(holder, &mut members, false, only_locked);
+        let own = (0..count).map(|at| *members.add(at as usize)).filter(|it| is_own(it.xid));
+        let strength = |member: pg_sys::MultiXactMember| match member.status {
+            MultiXactStatus::MultiXactStatusForKeyShare => Strength::KeyShare,
+            MultiXactStatus::MultiXactStatusForShare => Strength::Share,
+            _ => Strength::NoKeyUpdate,
+        };
+        own.map(strength).max()
+    }
 }
 
 /// Another transaction that wrote this version, and whether it has the version to itself.

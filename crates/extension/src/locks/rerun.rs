@@ -10,9 +10,9 @@ use std::ffi::c_int;
 use std::ptr::null_mut;
 
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
-use pgrx::pg_sys::{self, DestReceiver, Oid, QueryDesc, RowMarkType, ScanDirection};
+use pgrx::pg_sys::{self, DestReceiver, Oid, QueryDesc, ScanDirection};
 
-use crate::backend::{Local, pointers};
+use crate::backend::Local;
 use crate::error::fail;
 use crate::schema::catalog;
 use crate::transaction::snapshot;
@@ -65,11 +65,8 @@ unsafe extern "C-unwind" {
 pub unsafe fn before_start(query: *mut QueryDesc) {
     // SAFETY: as the caller promises.
     let planned = unsafe { &*(*query).plannedstmt };
-    // SAFETY: the list is of row marks.
-    let locks_rows = unsafe {
-        let mut marks = pointers::<pg_sys::PlanRowMark>(planned.rowMarks);
-        marks.any(|mark| (*mark).markType <= RowMarkType::ROW_MARK_SHARE)
-    };
+    // SAFETY: as the caller promises.
+    let locks_rows = unsafe { super::tables::locks_selected_rows(planned) };
     STARTED.set(None);
     super::twin_search::before_start(query);
     if locks_rows && applies() && snapshot::advance() {

@@ -16,7 +16,7 @@ use crate::backend::{Local, Scratch};
 use crate::keys::{Claimant, Precision, Strength};
 use crate::sequences::memory::is_current_value;
 use crate::table::{OpenIndexes, Table, Tuple, Version, place_of};
-use crate::transaction::read_committed;
+use crate::transaction::{self, read_committed};
 use crate::{compat, isolation, position};
 
 /// A statement that has locked this many rows of one table is a bulk statement. If it changes rows
@@ -85,6 +85,8 @@ struct Needs {
     is_twin: bool,
     /// The transaction has written the row's newest version.
     is_own: bool,
+    /// How strongly it has locked that version on this member, if it may have no such lock in the group.
+    local_lock: Option<Strength>,
     /// The transaction had the row locked before, perhaps less strongly.
     was_held: bool,
     claims: Vec<Claim>,
@@ -192,7 +194,7 @@ impl Operation<'_> {
     }
 
     /// `FOR KEY SHARE` lets others replace the version that it has locked.
-    fn may_lock_old_version(self) -> bool {
+    pub fn may_lock_old_version(self) -> bool {
         matches!(self, Self::Lock(.., Strength::KeyShare, _))
     }
 }
@@ -314,7 +316,10 @@ impl Needs {
                 Outcome::Unasked => return outcome,
                 // It wrote the row without a lock, and would overlook its own work. The claims decide.
                 Outcome::Refused if self.is_own && !isolation::is_locking() => return outcome,
-                Outcome::Refused => return Outcome::Refused,
+                Outcome::Refused => {
+                    self.check_not_taken();
+                    return Outcome::Refused;
+                }
                 Outcome::Granted => outcome = Outcome::Granted,
             }
             let before = std::mem::replace(&mut version, newest());
@@ -326,6 +331,17 @@ impl Needs {
                 held::release_since(mark);
             }
         }
+    }
+
+    /// Raises `40001` if another has been granted a row that this transaction has locked on its member
+    /// alone. PostgreSQL would have kept the other out, so to skip the row would be a wrong answer.
+    fn check_not_taken(&self) {
+        let (Some(row), Some(strength)) = (self.row_lock, self.local_lock) else { return };
+        let (mark, mode) = (held::mark(), mode_of(strength));
+        if held::acquire(&mut vec![Lock { mode, ..row }], false) == Outcome::Refused {
+            transaction::raise_missed_holder();
+        }
+        held::release_since(mark);
     }
 
     /// The lock on the table that goes with that on the row, and keeps a bulk statement waiting.
@@ -429,6 +445,8 @@ impl Needs {
             Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
         let row = claimant.lock(old, place_of(newest), strength);
         (self.is_twin, self.is_own) = (table.may_have_twins(old), version.is_own());
+        let is_in_doubt = !isolation::is_locking() && !self.is_twin && !operation.may_wait();
+        self.local_lock = is_in_doubt.then(|| super::local::own_lock(&version)).flatten();
         let intent = match operation {
             // Only a partial index or an exclusion constraint can find a duplicate in such a row.
             _ if self.is_twin => Intent::Hold,

@@ -19,7 +19,7 @@ use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::table::LockKeys;
-use crate::{compat, rows, sequences, transaction};
+use crate::{compat, isolation, locks, rows, sequences, transaction};
 
 /// A statement is filling a relation, and will be logged only when it has.
 static FILLING: Local<bool> = Local::new(false);
@@ -37,15 +37,17 @@ pub fn is_filling() -> bool {
 /// Locks that conflict on this member must conflict across members too.
 pub fn lock(utility: &Utility) {
     let tree = Tree(utility.node());
-    let mode = tree.get::<pg_sys::LockStmt>().map_or(0, |lock| lock.mode as u32);
+    let lock = tree.get::<pg_sys::LockStmt>().expect("it is a LOCK TABLE");
+    let (mode, may_wait) = (lock.mode as u32, !lock.nowait);
     if mode < pg_sys::ShareLock {
         note_weak_lock(mode);
-        if mode == pg_sys::ShareUpdateExclusiveLock {
-            fences::queue_without_fence(tree, &Targets::of(tree));
+        if is_dump(mode) {
+            return utility.run();
         }
-        return utility.run();
+        fences::queue_without_fence(&Targets::of(tree).locked_targets(tree), mode, may_wait);
+        utility.run();
+        return locks::tables::confirm(&locked_by(tree, mode), mode, may_wait);
     }
-    crate::session::before_table_lock();
     let foothold = fences::clear_the_way(tree, &Targets::of(tree));
     utility.run();
     foothold.release();
@@ -62,7 +64,27 @@ pub fn lock(utility: &Utility) {
     }
     // Locking a view locks its tables too.
     fences::behind_lock(locked.iter().copied());
+    locks::tables::confirm(&locked_by(tree, mode), mode, may_wait);
     table_locks::note_locked(&catalog::lockable(locked), &[]);
+}
+
+/// `pg_dump` locks tables only to keep their definitions, for which its own member's lock is enough.
+/// A lock in the group could be lost, and would take the dump with it.
+fn is_dump(mode: u32) -> bool {
+    // SAFETY: a plain global.
+    let is_read_only = unsafe { pg_sys::XactReadOnly };
+    mode == pg_sys::AccessShareLock && is_read_only && isolation::asked_for_repeatable_read()
+}
+
+/// The tables that a `LOCK TABLE` has just locked. If it names a view, all that are held in its mode.
+fn locked_by(tree: Tree, mode: u32) -> Vec<Class> {
+    let mut tables = Targets::of(tree).locked_targets(tree);
+    if tables.iter().any(|&it| Class::of(it).is_some_and(|it| it.is(pg_sys::RELKIND_VIEW))) {
+        tables = catalog::locked_at_least(mode);
+    }
+    let mut tables = catalog::lockable(tables);
+    tables.retain(|it| catalog::holds_lock(it.0.oid, mode) && !it.is(pg_sys::RELKIND_SEQUENCE));
+    tables
 }
 
 pub fn note_weak_lock(mode: u32) {

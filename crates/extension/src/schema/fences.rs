@@ -50,7 +50,14 @@ pub fn encloses(key: Key) -> bool {
 
 /// Fences tables that the statement is about to lock, if the user may lock them.
 pub fn ahead_of_lock(tables: impl IntoIterator<Item = Oid>) {
-    raise(&lockable(tables, LOCK_RIGHTS), true);
+    if !is_read_only() {
+        raise(&lockable(tables, LOCK_RIGHTS), true);
+    }
+}
+
+fn is_read_only() -> bool {
+    // SAFETY: a plain global.
+    unsafe { pg_sys::XactReadOnly }
 }
 
 /// Fences tables that the transaction has locked against writers.
@@ -67,10 +74,6 @@ pub fn around_keys(keys: Vec<(Key, Oid)>) {
 /// away other writers, and waits for those already certified. Without that, an applier would need
 /// the lock and take it from us. Returns whether it had to queue.
 fn raise(tables: &[Class], may_wait: bool) -> bool {
-    // SAFETY: a plain global.
-    if unsafe { pg_sys::XactReadOnly } {
-        return false;
-    }
     let has_waited = queue(tables, may_wait);
     // A materialized view has no writers.
     let written = tables.iter().filter(|table| !table.is(pg_sys::RELKIND_MATVIEW));
@@ -104,15 +107,20 @@ fn queue(tables: &[Class], may_wait: bool) -> bool {
     has_waited
 }
 
-/// Queues for a `LOCK TABLE` in `SHARE UPDATE EXCLUSIVE` mode. That lets writers pass, but keeps out
-/// its like and all stronger locks. Migration tools hold it while they work through another connection.
-pub fn queue_without_fence(tree: Tree, targets: &Targets) {
-    // SAFETY: a plain global.
-    if unsafe { pg_sys::XactReadOnly } {
-        return;
+/// Queues for a `LOCK TABLE` in a mode that lets writers pass. `SHARE UPDATE EXCLUSIVE` keeps out its
+/// like and all stronger locks. Migration tools hold it while they work through another connection.
+pub fn queue_without_fence(targets: &[Oid], mode: u32, may_wait: bool) {
+    let rights = match mode {
+        pg_sys::AccessShareLock => pg_sys::ACL_SELECT,
+        pg_sys::RowExclusiveLock => LOCK_RIGHTS | pg_sys::ACL_INSERT,
+        _ => LOCK_RIGHTS,
+    };
+    let tables = lockable(targets.iter().copied(), rights);
+    if mode < pg_sys::ShareUpdateExclusiveLock {
+        return locks::tables::approach(&tables, mode, may_wait);
     }
-    let tables = lockable(targets.locked_targets(tree), LOCK_RIGHTS);
-    queue(&tables, tree.get::<pg_sys::LockStmt>().is_none_or(|lock| !lock.nowait));
+    locks::tables::approach_strongly(&tables, mode, may_wait);
+    queue(&tables, may_wait);
     if !transaction::snapshot::advance() && isolation::stands_in_for_read_committed() {
         let claim = |table: &Class| Claim::exclusive(keys::maintenance(table.name().key()));
         transaction::check_before_use(tables.iter().map(claim));
@@ -121,10 +129,6 @@ pub fn queue_without_fence(tree: Tree, targets: &Targets) {
 
 /// Puts keys behind the fence, each with the table that it stands for.
 fn enclose(wanted: impl IntoIterator<Item = (Key, Option<Oid>)>) {
-    // SAFETY: a plain global.
-    if unsafe { pg_sys::XactReadOnly } {
-        return;
-    }
     // SAFETY: a transaction is running.
     let savepoint = unsafe { pg_sys::GetCurrentSubTransactionId() };
     // An id is not used again once its fence has fallen, since the lifting may still be on its way.
@@ -239,16 +243,20 @@ impl Foothold {
 /// this member, and then fences the tables.
 pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
     let mut expected = targets.expected_locks(tree);
-    if expected.is_empty() {
+    let lock = tree.get::<pg_sys::LockStmt>();
+    if expected.is_empty() || is_read_only() && lock.is_none() {
         return Foothold::default();
     }
     let tables = lockable(expected.iter().map(|it| it.table), rights_for(tree, targets));
     let allowed: FxHashSet<Oid> = tables.iter().map(|table| table.0.oid).collect();
     expected.retain(|it| allowed.contains(&it.table));
 
-    let may_wait = tree.get::<pg_sys::LockStmt>().is_none_or(|lock| !lock.nowait);
+    let may_wait = lock.is_none_or(|lock| !lock.nowait);
     if may_wait && surely_locks_its_tables(tree) {
         expected.iter().filter(|it| it.is_named).for_each(|it| await_holders(it.table, it.mode));
+    }
+    if let Some(lock) = lock {
+        locks::tables::approach_strongly(&tables, lock.mode as u32, may_wait);
     }
     let has_waited = raise(&tables, may_wait);
     // The statement's own functions and triggers may read rows once it has its locks.

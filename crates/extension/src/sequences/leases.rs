@@ -178,6 +178,7 @@ pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> bool {
     persevere(sequence, |seen| {
         // This member may only now have learned of a later lease.
         check();
+        super::ranges::check(sequence, last_value);
         Ok(publish(sequence, seen, (last_value, is_called), true)?.then_some(true))
     })
     .unwrap_or_else(|Reserved| give_up(sequence))

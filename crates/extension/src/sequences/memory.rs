@@ -5,6 +5,7 @@ use pgrx::pg_sys::Oid;
 use serde::{Deserialize, Serialize};
 
 use super::private;
+use super::ranges::Moment;
 use crate::backend::Local;
 use crate::schema::catalog;
 
@@ -18,7 +19,6 @@ pub struct Memory {
     values: Vec<(u32, i64)>,
     /// The sequence that `nextval` last drew from.
     last_drawn: Option<u32>,
-    /// Most sequences have none.
     notes: Vec<(u32, Note)>,
 }
 
@@ -27,8 +27,8 @@ enum Note {
     /// Its OID went with the rollback of the transaction that created it. By this name [`restore`]
     /// finds the one that the applier gave it.
     Named(Name),
-    /// `ranges.rs` found its value overtaken, while the sequence had this mark.
-    OvertakenAt(i64),
+    /// Its value came from a lease at this moment.
+    Leased { at: Moment, is_told: bool },
 }
 
 impl Memory {
@@ -57,16 +57,33 @@ pub(super) fn current(sequence: Oid) -> Option<i64> {
     MEMORY.with(|memory| memory.values.iter().find(|it| it.0 == sequence.to_u32()).map(|it| it.1))
 }
 
-pub(super) fn note_overtaken(sequence: Oid, mark: i64) {
-    MEMORY.with(|memory| {
-        memory.notes.retain(|it| it.0 != sequence.to_u32());
-        memory.notes.push((sequence.to_u32(), Note::OvertakenAt(mark)));
-    });
-    CHANGED.set(true);
+/// The value that was just remembered has come from a lease.
+pub(super) fn note_leased(sequence: Oid, at: Moment, is_told: bool) {
+    MEMORY.with(|memory| memory.notes.push((sequence.to_u32(), Note::Leased { at, is_told })));
 }
 
-pub(super) fn is_overtaken_at(sequence: Oid, mark: i64) -> bool {
-    MEMORY.with(|memory| memory.notes.contains(&(sequence.to_u32(), Note::OvertakenAt(mark))))
+/// The client may learn the current values of the chosen sequences.
+pub(super) fn note_told(is_chosen: impl Fn(Oid) -> bool) {
+    MEMORY.with(|memory| {
+        for (sequence, note) in &mut memory.notes {
+            if let Note::Leased { is_told: is_told @ false, .. } = note
+                && is_chosen((*sequence).into())
+            {
+                *is_told = true;
+                CHANGED.set(true);
+            }
+        }
+    });
+}
+
+/// When the sequence's current value came from a lease, if it did and the client may know it.
+pub(super) fn told_draw(sequence: Oid) -> Option<Moment> {
+    MEMORY.with(|memory| {
+        memory.notes.iter().find_map(|it| match it.1 {
+            Note::Leased { at, is_told: true } if it.0 == sequence.to_u32() => Some(at),
+            _ => None,
+        })
+    })
 }
 
 pub(super) fn last() -> Option<(Oid, i64)> {

@@ -20,6 +20,7 @@ use pgrx::{PgRelation, PgSqlErrorCode};
 pub use self::draws::{claim as claim_draws, on_transaction_end};
 use self::leases::Reserved;
 pub use self::leases::{attach_memory, request_memory};
+pub use self::ranges::before_query;
 use crate::error::fail;
 use crate::schema::catalog::{self, Class};
 use crate::schema::snapshots;
@@ -160,8 +161,8 @@ fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Res
         crate::compat::next_value(sequence.oid())
     });
     memory::remember(sequence.oid(), value, true);
-    if leased.is_some() && ranges::is_telling() {
-        ranges::note_told(sequence, value);
+    if leased.is_some() {
+        memory::note_leased(sequence.oid(), ranges::Moment::now(), ranges::is_telling());
     }
     Ok(value)
 }
@@ -199,8 +200,8 @@ fn setval(call: FunctionCallInfo) -> Datum {
 fn currval(call: FunctionCallInfo) -> Datum {
     let sequence = sequence_argument(call);
     require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
-    let value = memory::current(sequence.oid()).inspect(|&it| ranges::note_told(&sequence, it));
-    value.map(Datum::from).unwrap_or_else(|| {
+    memory::note_told(|it| it == sequence.oid());
+    memory::current(sequence.oid()).map(Datum::from).unwrap_or_else(|| {
         fail(
             PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
             format!(
@@ -218,7 +219,7 @@ fn lastval(_: FunctionCallInfo) -> Datum {
     };
     let sequence = open(sequence);
     require(&sequence, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
-    ranges::note_told(&sequence, value);
+    memory::note_told(|it| it == sequence.oid());
     value.into()
 }
 

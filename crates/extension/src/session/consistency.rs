@@ -145,13 +145,13 @@ pub fn before_statement() {
     locks::before_statement(isolation::is_locking() && level != LOCAL);
 }
 
-/// A transaction that only reads raises no fence for a table's lock, and so waits here instead.
-pub fn before_table_lock() {
-    // SAFETY: plain globals.
-    if unsafe { pg_sys::XactReadOnly && LEVEL != LOCAL }
-        && isolation::stands_in_for_read_committed()
-    {
-        link::ask(&Ask::Synchronize);
+/// Whether all is visible that was acknowledged before the client sent its running message.
+pub fn has_message_passed_barrier() -> bool {
+    // SAFETY: these only read globals.
+    unsafe {
+        let is_first = !pg_sys::IsTransactionBlock()
+            || pg_sys::GetCurrentTransactionStartTimestamp() == message_start();
+        LEVEL == SYNCHRONIZED && is_first || LEVEL != LOCAL && isolation::is_read_committed()
     }
 }
 

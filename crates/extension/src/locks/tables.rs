@@ -1,0 +1,128 @@
+//! PostgreSQL's table locks, in the group: those of `LOCK TABLE`, and those that go with a statement
+//! which locks its rows there. `README.md` has the argument.
+
+use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock, LockMode, TableMode, WaitPolicy};
+use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
+use pgrx::pg_sys::{self, Oid, RowMarkType};
+
+use super::Unused;
+use super::held::{self, Outcome};
+use crate::backend::pointers;
+use crate::error::fail;
+use crate::schema::catalog::{self, Class};
+use crate::schema::snapshots;
+use crate::table::LockKeys;
+use crate::transaction::snapshot;
+use crate::{convoy, isolation};
+
+/// `mode` is one of PostgreSQL's, which count from 1.
+fn table_mode(mode: u32) -> TableMode {
+    TableMode::ALL[mode as usize - 1]
+}
+
+/// Waits for the holders on other members, before `LOCK TABLE` takes its locks on this one.
+pub fn approach(tables: &[Class], mode: u32, may_wait: bool) {
+    take(tables, LockMode::TableElsewhere(table_mode(mode)), may_wait);
+}
+
+/// Like [`approach`], for a lock that must also queue as `StrongTable`. It waits for neither while it
+/// has the other, unless that changes hands meanwhile: the holder of one may yet ask for the other.
+pub fn approach_strongly(tables: &[Class], mode: u32, may_wait: bool) {
+    let mark = held::mark();
+    approach(tables, mode, may_wait);
+    let mut queued = locks_on(tables, LockMode::StrongTable);
+    if may_wait && held::acquire(&mut queued, false) == Outcome::Refused {
+        held::release_since(mark);
+        take(tables, LockMode::StrongTable, true);
+        approach(tables, mode, true);
+    }
+}
+
+/// `LOCK TABLE` has its locks on this member. Waits for the verdicts on their last holders here, and
+/// has the transaction see what all earlier holders did.
+pub fn confirm(tables: &[Class], mode: u32, may_wait: bool) {
+    take(tables, LockMode::Table(table_mode(mode)), may_wait);
+    snapshots::require(held::last_release());
+}
+
+/// All members take them in one order.
+fn locks_on(tables: &[Class], mode: LockMode) -> Vec<Lock> {
+    let mut locks: Vec<_> = tables.iter().map(|it| Lock { key: it.name().key(), mode }).collect();
+    locks.sort_unstable_by_key(|lock| lock.key);
+    locks
+}
+
+fn take(tables: &[Class], mode: LockMode, may_wait: bool) {
+    let mut locks = locks_on(tables, mode);
+    locks.retain(|&lock| !held::covers(lock));
+    let skip = WaitPolicy::Skip { granted_max: u32::MAX };
+    for locks in locks.chunks(LOCKS_PER_REQUEST_MAX) {
+        let policy = if may_wait { WaitPolicy::Block } else { skip };
+        let Ok(grant) = super::acquire(locks, policy) else { continue };
+        held::add(locks, &grant);
+        let Some(refused) = locks.iter().find(|&&lock| !held::covers(lock)) else { continue };
+        let mut names = tables.iter().map(Class::name).filter(|it| it.key() == refused.key);
+        let name = names.next().map(|it| it.relation).unwrap_or_default();
+        fail(ERRCODE_LOCK_NOT_AVAILABLE, format!("could not obtain lock on relation \"{name}\""));
+    }
+}
+
+/// Whether the rows that this plan selects `FOR ...` are locked in the group. With locking off, the
+/// check of a foreign key is left to its claims.
+///
+/// # Safety
+/// `planned` is about to be run.
+pub unsafe fn locks_selected_rows(planned: &pg_sys::PlannedStmt) -> bool {
+    let is_locked = |kind| match kind {
+        RowMarkType::ROW_MARK_KEYSHARE => !is_unlocked_check(),
+        kind => kind <= RowMarkType::ROW_MARK_SHARE,
+    };
+    // SAFETY: the list is of row marks.
+    unsafe { pointers::<pg_sys::PlanRowMark>(planned.rowMarks).any(|it| is_locked((*it).markType)) }
+}
+
+/// Whether `FOR KEY SHARE` is now the check of a foreign key, with locking off.
+pub fn is_unlocked_check() -> bool {
+    // SAFETY: it only reads a global, which the queries behind a foreign key set.
+    !isolation::is_locking() && unsafe { pg_sys::InNoForceRLSOperation() }
+}
+
+/// Takes the table locks that go with a statement's row locks, even if it will find no row.
+///
+/// # Safety
+/// The executor has started this plan, and has not yet run it.
+pub unsafe fn before_run(planned: &pg_sys::PlannedStmt) {
+    let strongest = match isolation::is_locking() {
+        true => pg_sys::RowExclusiveLock,
+        // SAFETY: as the caller promises.
+        false if unsafe { locks_selected_rows(planned) } => pg_sys::RowShareLock,
+        false => return,
+    };
+    // SAFETY: the list is of such entries. Only that of a relation has a mode.
+    let used = unsafe {
+        let entries = pointers::<pg_sys::RangeTblEntry>(planned.rtable);
+        entries.map(|it| ((*it).relid, (*it).rellockmode as u32))
+    };
+    let is_wanted = |it: &(Oid, u32)| (pg_sys::RowShareLock..=strongest).contains(&it.1);
+    let used: Vec<_> = used.filter(is_wanted).collect();
+    if catalog::is_querying() || !share(&used) || held::last_release() <= snapshot::position() {
+        return;
+    }
+    let has_moved = !convoy::is_running() && snapshot::advance();
+    if !has_moved && isolation::stands_in_for_read_committed() {
+        held::check_not_late(Unused::Last);
+    }
+}
+
+/// With locking on, for a table that no plan has named: that of a `COPY`, or a row's partition.
+pub fn before_write(table: Oid) {
+    share(&[(table, pg_sys::RowExclusiveLock)]);
+}
+
+/// Takes locks that the transaction has on this member already. Returns whether it had to ask.
+fn share(tables: &[(Oid, u32)]) -> bool {
+    let lock = |&(table, mode): &(Oid, u32)| {
+        Some(Lock { key: LockKeys::of(table)?.writers, mode: LockMode::Table(table_mode(mode)) })
+    };
+    held::acquire(&mut tables.iter().filter_map(lock).collect(), true) == Outcome::Granted
+}

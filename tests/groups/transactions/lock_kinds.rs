@@ -1,0 +1,172 @@
+//! Locks of different kinds wait for each other across members, and so guard work on a second connection.
+
+use interlock_tests::{Group, Session};
+
+use super::row_locks::blocked;
+use super::snapshots::set_locking;
+
+const MODES: [&str; 8] = [
+    "ACCESS SHARE",
+    "ROW SHARE",
+    "ROW EXCLUSIVE",
+    "SHARE UPDATE EXCLUSIVE",
+    "SHARE",
+    "SHARE ROW EXCLUSIVE",
+    "EXCLUSIVE",
+    "ACCESS EXCLUSIVE",
+];
+
+/// PostgreSQL's table of conflicts.
+const CONFLICTS: [&str; 8] = [
+    ".......X", "......XX", "....XXXX", "...XXXXX", "..XX.XXX", "..XXXXXX", ".XXXXXXX", "XXXXXXXX",
+];
+
+const NEXT: &str = "INSERT INTO ticket SELECT count(*) FROM ticket";
+const ROW: &str = "TABLE series FOR UPDATE";
+
+fn lock(mode: &str) -> String {
+    format!("LOCK series IN {mode} MODE")
+}
+
+fn start(locking: &str) -> (Group, [Session; 2]) {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE series (id serial PRIMARY KEY, n int) PARTITION BY HASH (id);
+         CREATE TABLE part PARTITION OF series FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+         CREATE VIEW shown AS TABLE series; INSERT INTO series (n) VALUES (0);
+         CREATE TABLE ticket (number int); CREATE TABLE booking (series int REFERENCES series)",
+    );
+    set_locking(&group, locking);
+    let sessions = [1, 2].map(|id| group.synchronized(id));
+    sessions.iter().for_each(|it| drop(it.run("SET interlock.retries = 0")));
+    (group, sessions)
+}
+
+/// Bob waits for Ann, who sells through a second connection. He then sees that sale.
+#[track_caller]
+fn assert_in_turn(group: &Group, [ann, bob]: &[Session; 2], hers: &str, his: &str) {
+    ann.run(&format!("BEGIN; {hers}"));
+    let waiting = blocked(group, bob, &format!("BEGIN; {his}"));
+    let clerk = group.synchronized(3);
+    clerk.run(NEXT);
+    ann.run("ROLLBACK");
+    waiting.wait().unwrap();
+    let count = "SELECT count(*) FROM ticket";
+    assert_eq!(bob.number(count), clerk.number(count), "{hers}, and then {his}");
+    bob.run("ROLLBACK");
+}
+
+#[test]
+fn table_locks_conflict_across_members_as_on_one_server() {
+    let (_group, [ann, bob]) = start("off");
+    for begin in ["BEGIN", "BEGIN READ ONLY"] {
+        for (hers, conflicts) in MODES.into_iter().zip(CONFLICTS) {
+            ann.run(&format!("{begin}; {}", lock(hers)));
+            for (his, conflict) in MODES.into_iter().zip(conflicts.chars()) {
+                if conflict == 'X' {
+                    bob.fails(&format!("{begin}; {} NOWAIT", lock(his)), "55P03");
+                // Two in `SHARE` mode wait for each other, as `differences.md` says.
+                } else if [hers, his] != ["SHARE"; 2] {
+                    bob.run(&format!("{begin}; {}", lock(his)));
+                }
+                bob.run("ROLLBACK");
+            }
+            ann.run("ROLLBACK");
+        }
+    }
+}
+
+fn assert_explicit_locks_take_turns(group: &Group, sessions: &[Session; 2]) {
+    let (exclusive, no_row) = (lock("EXCLUSIVE"), "SELECT FROM series WHERE n < 0 FOR SHARE");
+    let read_only = format!("SET TRANSACTION READ ONLY; {exclusive}");
+    for (one, other) in [
+        (&*exclusive, ROW),
+        (&exclusive, no_row),
+        (&exclusive, "TABLE series FOR KEY SHARE"),
+        (&exclusive, &lock("ROW SHARE")),
+        (&lock("SHARE"), &lock("ROW EXCLUSIVE")),
+        (&read_only, &read_only),
+        (&read_only, ROW),
+        ("LOCK ONLY series", ROW),
+        ("LOCK part IN EXCLUSIVE MODE", "TABLE shown FOR UPDATE"),
+        ("LOCK shown IN EXCLUSIVE MODE", "TABLE part FOR UPDATE"),
+        (ROW, "TABLE series FOR KEY SHARE"),
+    ] {
+        assert_in_turn(group, sessions, one, other);
+        assert_in_turn(group, sessions, other, one);
+    }
+}
+
+#[test]
+fn locks_of_different_kinds_take_turns() {
+    let (group, sessions) = start("off");
+    assert_explicit_locks_take_turns(&group, &sessions);
+}
+
+#[test]
+fn with_locking_on_writers_and_table_locks_take_turns_too() {
+    let (group, sessions) = start("on");
+    assert_explicit_locks_take_turns(&group, &sessions);
+    for (table, write) in [
+        (lock("SHARE"), "UPDATE series SET n = n"),
+        (lock("SHARE"), "DELETE FROM series WHERE n < 0"),
+        ("LOCK part IN SHARE MODE".into(), "INSERT INTO series (n) VALUES (1)"),
+        (lock("EXCLUSIVE"), "INSERT INTO booking VALUES (1)"),
+    ] {
+        assert_in_turn(&group, &sessions, &table, write);
+        assert_in_turn(&group, &sessions, write, &table);
+    }
+}
+
+#[test]
+fn a_snapshot_that_misses_the_holder_of_another_kind_of_lock_is_not_used() {
+    let (group, [ann, bob]) = start("off");
+    let (clerk, exclusive, weak) = (group.synchronized(3), lock("EXCLUSIVE"), lock("ROW SHARE"));
+    for keeper in [&ann, &group.synchronized(2)] {
+        for (hers, his) in
+            [(&*exclusive, ROW), (ROW, &exclusive), (&exclusive, &weak), (&weak, &exclusive)]
+        {
+            for end in ["ROLLBACK", "COMMIT"] {
+                bob.run("BEGIN; TABLE ticket");
+                keeper.run(&format!("BEGIN; {hers}"));
+                clerk.run(NEXT);
+                keeper.run(end);
+                bob.fails(&format!("{his}; TABLE ticket"), "40001");
+                bob.run("ROLLBACK");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_holder_of_rows_passes_whoever_waits_for_its_table() {
+    let (group, [ann, bob]) = start("off");
+    ann.run(&format!("BEGIN; {ROW}"));
+    let waiting = blocked(&group, &bob, &format!("BEGIN; {}", lock("EXCLUSIVE")));
+    ann.run(&format!("{}; UPDATE series SET n = 7; COMMIT", lock("EXCLUSIVE")));
+    waiting.wait().unwrap();
+    assert_eq!(bob.value("SELECT n FROM series"), "7");
+}
+
+/// On PostgreSQL, Ann would not get the seat, and Bob would.
+#[test]
+fn a_transaction_does_not_skip_a_row_that_it_refers_to() {
+    let (group, [ann, bob]) = start("off");
+    let (refer, neighbour) = ("BEGIN; INSERT INTO booking VALUES (1)", group.synchronized(2));
+    for is_shared in [false, true] {
+        if is_shared {
+            neighbour.run(refer);
+        }
+        for policy in ["SKIP LOCKED", "NOWAIT"] {
+            bob.run(refer);
+            ann.run(&format!("BEGIN; {ROW}"));
+            bob.fails(&format!("{ROW} {policy}"), "40001");
+            [&ann, &bob].iter().for_each(|it| drop(it.run("ROLLBACK")));
+        }
+    }
+    neighbour.run("ROLLBACK");
+    // This lock lets a foreign key's check pass on PostgreSQL too.
+    bob.run(refer);
+    ann.run("BEGIN; TABLE series FOR NO KEY UPDATE");
+    assert!(bob.run(&format!("{ROW} SKIP LOCKED")).is_empty());
+}
