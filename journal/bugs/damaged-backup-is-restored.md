@@ -13,3 +13,5 @@
 **Test.** `operations::import::a_damaged_backup_is_not_restored`.
 
 **Cost.** A restore reads the backup once more.
+
+**Independent attack.** By reading, it holds for any backup that has its manifest. The test was run again. A source without one [had no checksums either](imported-database-is-less-guarded.md).

@@ -15,4 +15,5 @@ event triggers that fire on replicas, reserved names of triggers, a `subtype_dif
 
 **Cost.** Such a database must be changed before it is imported. `init` reads each table that has an index with a limit on its values.
 
-**Independent attack.** Only the scripts were run again, on a later tree. They pass.
+**Independent attack.** The scripts pass. It found [more that was accepted](imported-foreign-table-is-written-twice.md), and [guards that an import lacked](imported-database-is-less-guarded.md).
+A pending detach, a base backup with temporary objects, a `pg_wal` that is a link, a publication, large objects and a founder that is no superuser any more all held.

@@ -14,4 +14,4 @@
 
 **Cost.** None. A group that was founded before keeps what it was given: look at `\dp interlock.*`.
 
-**Independent attack.** Only the scripts were run again, on a later tree. They pass.
+**Independent attack.** The scripts pass. Catalogs that were closed to `PUBLIC` stayed so, but [failed schema changes](closed-catalogs-fail-schema-changes.md).

@@ -14,4 +14,5 @@
 
 **Cost.** None. A group that was founded before must create such views and rules again.
 
-**Independent attack.** Only the scripts were run again, on a later tree. They pass.
+**Independent attack.** The scripts pass. A user's function of a like name [failed the import](import-fails-on-a-namesake.md). A stored `regproc` *value* that named
+one of the replaced functions prints as its old number, alike on every member; [differences.md](../../docs/differences.md) now says so.

@@ -13,3 +13,6 @@
 **Test.** `rights::functions::a_function_that_is_called_at_the_commit_changes_nothing`.
 
 **Cost.** Such a function can no longer run `SET`, or write a temporary table. One that is truly `IMMUTABLE` does neither.
+
+**Independent attack.** Functions that act only at the commit, in a transaction that also keeps a temporary table: a large object, `nextval` after a reset of
+`transaction_read_only`, a write within `query_to_xml` and a change of `session_authorization` were refused. A notification, an advisory lock and a setting left the members identical.

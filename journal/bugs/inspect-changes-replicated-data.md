@@ -13,3 +13,6 @@
 **Test.** `rights::local_commits::inspect_changes_nothing_that_is_replicated`.
 
 **Cost.** None.
+
+**Independent attack.** Of twenty statements none changed anything. But an ordinary commit sent `psql` a report that it could not read, and a `COMMIT` in a `DO` block
+waited for a verdict for ever. Both now get the same refusal, and the test has them.

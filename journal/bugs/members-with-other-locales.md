@@ -15,3 +15,6 @@ replay fails unless it has its origin's. Time zones were added: those that a key
 
 **Cost.** A logged statement has a new field, and the database a new table, which a member adds to an older one. A member stays stopped after an upgrade that changes what it depends on,
 until `reindex_for_locales` is set. A fingerprint samples an order, and is checked at a start only: files that are replaced under a running member go unnoticed until then.
+
+**Independent attack.** It found that [any role could stop a member](collation-version-stops-every-member.md), and that the new query
+[needed rights on catalogs](closed-catalogs-fail-schema-changes.md). By reading, a zone or a collation that only a function's body or a column's value names has no fingerprint of its own.

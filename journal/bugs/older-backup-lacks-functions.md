@@ -16,3 +16,5 @@
 
 **Also tried,** with a real group of `ed69019`. The new build refuses its data directory, names both formats, and changes no file. With an empty disk it is refused by the old members,
 whose logs name both versions of the protocol. Its own log says only that it waits for a donor.
+
+**Independent attack.** The scripts of `ed69019` and of today were compared once more. Nothing else is missing.

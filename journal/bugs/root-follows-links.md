@@ -13,3 +13,7 @@
 **Test.** `replacing_a_file_follows_no_link` and `a_walk_is_not_led_out_of_its_tree` in `member/src/files.rs`, and the test in `owner.rs`, which shows its bug only to root.
 
 **Cost.** None.
+
+**Independent attack.** Reading found four more places. Root wrote its note of the flushed WAL through a link in `pg`, and would have emptied the target of one in a spool's place.
+A donor, and `init --from`, read any file for PostgreSQL's user, through a linked directory or any link. The first two now follow no link, and the others only to that user's own files
+(`files::open_within`), so a source with a link to a file of root's is refused. The tests are in `wal.rs`, `spool.rs` and `files.rs`.

@@ -21,7 +21,8 @@ BEGIN
     FOR old IN
         SELECT oid, proname, proisstrict, oid::regprocedure::text AS signature,
             prorettype::regtype AS result, obj_description(oid, 'pg_proc') AS comment
-        FROM pg_proc WHERE proname ~ '^pg_(notify$|(try_)?advisory_)'
+        FROM pg_proc
+        WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^pg_(notify$|(try_)?advisory_)'
     LOOP
         DELETE FROM pg_description WHERE classoid = 'pg_proc'::regclass AND objoid = old.oid;
         DELETE FROM pg_proc WHERE oid = old.oid;

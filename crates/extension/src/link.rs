@@ -73,13 +73,17 @@ pub fn ask_for_commit(ask: &Ask) -> Answer {
     }
 }
 
-fn ask_quietly(ask: &Ask) -> Answer {
-    if matches!(ask, Ask::Commit(_) | Ask::Fence { .. })
-        && is_client()
-        && !session::is_from_gateway()
-    {
+/// Refuses a change by a client that did not come through the gateway.
+pub fn require_gateway() {
+    if is_client() && !session::is_from_gateway() {
         let code = PgSqlErrorCode::ERRCODE_READ_ONLY_SQL_TRANSACTION;
         fail(code, "cannot change replicated data through a member's private socket");
+    }
+}
+
+fn ask_quietly(ask: &Ask) -> Answer {
+    if matches!(ask, Ask::Commit(_) | Ask::Fence { .. }) {
+        require_gateway();
     }
     // The socket is put back only after a whole exchange, so that an interrupt closes it.
     let (answer, socket) = ask_on(ASK_SOCKET.with(Option::take), ask);

@@ -28,7 +28,10 @@ pub async fn install(client: &Client) -> Result<()> {
         let is_missing = "SELECT to_regclass($1) IS NULL AND to_regproc($1) IS NULL";
         if client.query_one(is_missing, &[&name]).await.map_err(failed(&action))?.get(0) {
             let adopt = |object| format!("ALTER EXTENSION interlock ADD {object};");
-            let script = script.to_owned() + &objects.iter().map(adopt).collect::<String>();
+            let mut script = script.to_owned() + &objects.iter().map(adopt).collect::<String>();
+            if name == "interlock.locales" {
+                script += &crate::locales::adoption();
+            }
             client.batch_execute(&script).await.map_err(failed(&action))?;
         }
     }

@@ -3,7 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use crate::error::{Context, Error, Result};
@@ -96,19 +96,44 @@ pub fn walk_anchored(
     descend(root, Path::new(""), visit)
 }
 
-/// Copies a tree, following links, so that a `pg_wal` kept elsewhere comes along. Not flushed.
-pub fn copy_tree(from: &Path, to: &Path) -> Result<()> {
-    make_dir(to, 0o700)?;
-    for entry in fs::read_dir(from).on("read", from)? {
-        let entry = entry.on("read", from)?;
-        let (source, target) = (entry.path(), to.join(entry.file_name()));
-        if source.is_dir() {
-            copy_tree(&source, &target)?;
-        } else {
-            fs::copy(&source, &target).on("copy", &source)?;
-        }
+/// Opens a file of a tree for reading. If the tree is another user's than root, a link in it leads
+/// only to files of that user, who could otherwise have root read any for it.
+pub fn open_within(root: &Path, name: &Path) -> io::Result<File> {
+    let (root, owner) = (fs::canonicalize(root)?, fs::metadata(root)?.uid());
+    let path = root.join(name);
+    let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(&path)?;
+    if ![0, file.metadata()?.uid()].contains(&owner)
+        && fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))? != path
+    {
+        return Err(io::Error::other("a link leads from there to another user's file"));
     }
-    Ok(())
+    Ok(file)
+}
+
+/// Copies a tree, following links as [`open_within`] does, so that a `pg_wal` kept elsewhere comes
+/// along. Not flushed.
+pub fn copy_tree(from: &Path, to: &Path) -> Result<()> {
+    fn descend(root: &Path, dir: &Path, to: &Path) -> Result<()> {
+        let from = root.join(dir);
+        make_dir(to, 0o700)?;
+        for entry in fs::read_dir(&from).on("read", &from)? {
+            let entry = entry.on("read", &from)?;
+            let (name, target) = (dir.join(entry.file_name()), to.join(entry.file_name()));
+            let copy = || {
+                let mut source = open_within(root, &name)?;
+                let mut options = File::options();
+                options.write(true).create(true).truncate(true).mode(0o600);
+                io::copy(&mut source, &mut options.open(&target)?)
+            };
+            if entry.path().is_dir() {
+                descend(root, &name, &target)?;
+            } else {
+                copy().on("copy", &entry.path())?;
+            }
+        }
+        Ok(())
+    }
+    descend(&fs::canonicalize(from).on("read", from)?, Path::new(""), to)
 }
 
 /// Flushes a tree. Flushes that wait side by side share a commit of the file system's journal,
@@ -168,6 +193,27 @@ mod tests {
         };
         walk_anchored(&tree, &mut remove_file).unwrap();
         assert!(outside.join("file").exists() && !top.path().join("moved/file").exists());
+    }
+
+    #[test]
+    fn a_link_in_a_users_tree_leads_only_to_that_users_files() {
+        let top = tempfile::tempdir().unwrap();
+        let [tree, wal, copy] = ["tree", "wal", "copy"].map(|it| top.path().join(it));
+        for dir in [&tree, &wal] {
+            fs::create_dir(dir).unwrap();
+        }
+        fs::write(wal.join("segment"), "own").unwrap();
+        symlink(&wal, tree.join("pg_wal")).unwrap();
+        let user = nix::unistd::geteuid().is_root().then_some(12_345);
+        for path in [&tree, &wal.join("segment")] {
+            std::os::unix::fs::chown(path, user, user).unwrap();
+        }
+        fs::write(tree.join("left by root"), "").unwrap();
+        copy_tree(&tree, &copy).unwrap();
+        assert_eq!(fs::read_to_string(copy.join("pg_wal/segment")).unwrap(), "own");
+        // Only root can make a file that is another user's.
+        fs::write(wal.join("secret"), "root's").unwrap();
+        assert_eq!(copy_tree(&tree, &copy).is_err(), user.is_some());
     }
 
     #[test]

@@ -11,13 +11,10 @@ use crate::error::{Error, Result, failed};
 use crate::member::Member;
 use crate::{State, additions};
 
-/// The locales that behave otherwise than was noted. Where we have no note, as in a database that
-/// was adopted, PostgreSQL's note of the version decides.
+/// The locales that behave otherwise than was noted. One without a note is in no key yet.
 const CHANGED: &str = "
-    SELECT DISTINCT format('%s (%s here, %s in the database)', name, here.fingerprint,
-                           coalesce(noted.fingerprint, 'another version'))
-    FROM here LEFT JOIN interlock.locales noted USING (name)
-    WHERE coalesce(noted.fingerprint <> here.fingerprint, is_stale)";
+    SELECT DISTINCT format('%s (%s here, %s in the database)', name, here.fingerprint, noted.fingerprint)
+    FROM here JOIN interlock.locales noted USING (name) WHERE noted.fingerprint <> here.fingerprint";
 
 /// Makes the notes equal to what is in use. It writes nothing if they are.
 const NOTE: &str = "
@@ -42,7 +39,7 @@ const REBUILDS: &str = "
 /// operator has allowed it, rebuilds the indexes under this machine's instead.
 pub async fn check(member: &Member) -> Result<()> {
     let client = member.postgres.connect().await.map_err(explain_missing)?;
-    additions::install(&client).await?;
+    additions::install(&client).await.map_err(explain_missing)?;
     let changed = query(&client, &with_locales(CHANGED)).await?;
     if !changed.is_empty() {
         let changed = changed.join(", and in ");
@@ -61,6 +58,14 @@ pub async fn check(member: &Member) -> Result<()> {
         query(&client, &with_locales(NOTE_VERSIONS)).await?;
     }
     query(&client, &with_locales(NOTE)).await.map(drop)
+}
+
+/// The statement for a database that was written without our notes. PostgreSQL's own then decide,
+/// and only then: any role can create a collation with a version of its choosing.
+pub fn adoption() -> String {
+    with_locales(
+        "INSERT INTO interlock.locales SELECT DISTINCT name, 'another version' FROM here WHERE is_stale;",
+    )
 }
 
 fn with_locales(statement: &str) -> String {

@@ -109,6 +109,63 @@ fn what_a_group_would_not_create_is_not_imported() {
 }
 
 #[test]
+fn what_a_group_could_neither_keep_safe_nor_undo_is_not_imported() {
+    let (_machine, output) = import(
+        "CREATE FOREIGN DATA WRAPPER remote; CREATE SERVER office FOREIGN DATA WRAPPER remote;
+         CREATE FOREIGN TABLE payment (seat int) SERVER office;
+         CREATE TABLE seat (id int PRIMARY KEY); CREATE TABLE booking (seat int REFERENCES seat);
+         ALTER TABLE booking DISABLE TRIGGER ALL;
+         CREATE UNLOGGED SEQUENCE \"ticket\nnumber\";
+         GRANT pg_execute_server_program TO app;
+         ALTER ROLE ALL SET session_preload_libraries = auto_explain;
+         ALTER DATABASE interlock CONNECTION LIMIT 0",
+    );
+    for obstacle in [
+        "foreign table public.payment",
+        "table public.booking does not enforce",
+        "\"ticket number\" is unlogged",
+        "role app is a member of pg_execute_server_program",
+        "setting session_preload_libraries",
+        "the database limits connections",
+    ] {
+        assert!(output.stderr.contains(obstacle), "{obstacle}: {output:?}");
+    }
+    output.fails_with("cannot found a group");
+}
+
+#[test]
+fn a_users_function_may_be_named_like_one_that_we_replace() {
+    let machine = start(
+        "SET ROLE app; CREATE FUNCTION pg_advisory_lock(name text) RETURNS void
+         RETURN pg_advisory_lock(hashtext(name))",
+    );
+    let session = machine.session("secret");
+    session.run("SELECT pg_advisory_lock('coach 7'::text)");
+    assert_eq!(session.number("SELECT count(*) FROM interlock.locks WHERE granted"), 1);
+}
+
+#[test]
+fn an_imported_database_is_guarded_like_a_new_one() {
+    let machine = start("GRANT pg_write_all_data TO app; CREATE TABLE booking AS SELECT 1 AS seat");
+    let session = machine.session("secret");
+    assert_eq!(session.value("SHOW data_checksums"), "on");
+    session.fails("DELETE FROM interlock.dropped", "0A000");
+    session.run("INSERT INTO booking VALUES (2); CREATE TABLE later ()");
+    assert_eq!(session.value("SELECT 'later'::regclass::oid > 'booking'::regclass::oid"), "t");
+}
+
+#[test]
+fn an_index_that_was_built_under_another_version_of_a_collation_is_not_served() {
+    let (mut machine, output) = import(
+        "CREATE COLLATION old (provider = icu, locale = 'en', version = '1');
+         CREATE TABLE guest (name text COLLATE old PRIMARY KEY)",
+    );
+    output.succeeds();
+    machine.start();
+    super::locales::wait_for_complaint(&machine, "another version in the database");
+}
+
+#[test]
 fn a_damaged_backup_is_not_restored() {
     let group = Group::start(1);
     group.run("CREATE TABLE booking AS SELECT generate_series(1, 1000) AS seat");

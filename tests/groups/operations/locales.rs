@@ -42,7 +42,7 @@ fn add(machine: &mut Machine, sponsor: &Machine, id: &str) {
 }
 
 #[track_caller]
-fn wait_for_complaint(machine: &Machine, complaint: &str) {
+pub(super) fn wait_for_complaint(machine: &Machine, complaint: &str) {
     let reason = || machine.admin().status().ok().and_then(|status| status.reason);
     wait_until(&format!("it says {complaint}"), || {
         reason().is_some_and(|it| it.contains(complaint))
@@ -137,4 +137,21 @@ fn a_database_without_notes_of_its_locales_gets_them() {
     group.wait_online(&[3]);
     let report = group.admin(1).check().unwrap();
     assert!(report.passed(), "{report}");
+}
+
+#[test]
+fn no_role_stops_a_member_with_a_collation_of_another_version() {
+    let group = Group::start(1);
+    group.run("CREATE COLLATION old (provider = icu, locale = 'en', version = '1')");
+    group.run("CREATE DOMAIN surname AS text COLLATE old");
+    group.backdoor(1).run("CHECKPOINT");
+    group.kill_postgres(1);
+    // Only a start notes a locale that is in no key, and only one that has passed the check.
+    let notes = "SELECT count(*) FROM interlock.locales WHERE name ~ 'ICU'";
+    wait_until("it serves again", || {
+        let reason = group.status(1).reason.unwrap_or_default();
+        assert!(!reason.contains("another version"), "{reason}");
+        let session = Session::connect(&group.superuser_url(1));
+        session.and_then(|it| it.try_run(notes)).is_ok_and(|it| it == ["1"])
+    });
 }

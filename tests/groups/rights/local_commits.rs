@@ -50,9 +50,12 @@ fn inspect_changes_nothing_that_is_replicated() {
     let group = Group::start(1);
     group.run("CREATE TABLE booking (id serial); CREATE UNIQUE INDEX i ON booking (id)");
     let config = group.data_dir(1).with_file_name("interlock.toml");
-    for statement in
-        ["SELECT setval('public.booking_id_seq', 7)", "DROP INDEX CONCURRENTLY public.i"]
-    {
+    for statement in [
+        "SELECT setval('public.booking_id_seq', 7)",
+        "DROP INDEX CONCURRENTLY public.i",
+        "INSERT INTO public.booking VALUES (1)",
+        "DO 'BEGIN INSERT INTO public.booking VALUES (1); COMMIT; END'",
+    ] {
         let writable = "SET default_transaction_read_only = off";
         let config = config.to_str().unwrap();
         interlock(&["inspect", "--config", config, "--", "-X", "-c", writable, "-c", statement])

@@ -34,3 +34,19 @@ fn a_state_transfer_ends_when_its_recipient_is_removed() {
         .succeeds();
     wait_until("the donor has stopped", || group.status(donor).donating_to != Some(MemberId(3)));
 }
+
+#[test]
+fn catalogs_that_are_closed_to_a_role_keep_it_from_no_schema_change() {
+    let group = Group::start(3);
+    group.superuser(1).run("REVOKE SELECT ON pg_proc, pg_roles, pg_database FROM PUBLIC");
+    let session = group.session(1);
+    for statement in [
+        "CREATE TABLE booking (seat int PRIMARY KEY, passenger text)",
+        "ALTER TABLE booking ADD fare int DEFAULT 100000",
+        "CREATE ROLE clerk",
+        "ALTER ROLE clerk PASSWORD 'secret'",
+    ] {
+        session.run(statement);
+    }
+    session.fails("TABLE pg_proc", "42501");
+}

@@ -45,6 +45,22 @@ unsafe extern "C-unwind" {
     fn BackendIdGetProc(backend: c_int) -> *const pg_sys::PGPROC;
 }
 
+/// Sets the counter of OIDs, and returns what it was.
+///
+/// # Safety
+/// PostgreSQL runs in single-user mode.
+pub unsafe fn swap_next_oid(next: Oid) -> Oid {
+    // SAFETY: nobody else uses the counter. With none in reserve, the next one is logged.
+    unsafe {
+        #[cfg(any(feature = "pg15", feature = "pg16"))]
+        let counters = &mut *pg_sys::ShmemVariableCache;
+        #[cfg(not(any(feature = "pg15", feature = "pg16")))]
+        let counters = &mut *pg_sys::TransamVariables;
+        counters.oidCount = 0;
+        std::mem::replace(&mut counters.nextOid, next)
+    }
+}
+
 /// Has this process call `new` wherever it would call a built-in function through `fmgr`.
 ///
 /// # Safety

@@ -232,8 +232,18 @@ pub fn is_querying() -> bool {
     IS_QUERYING.get()
 }
 
-/// The first column of a query's rows, as text. `$1` is `oids`, as an `oid[]`.
+/// The first column of a query's rows, as text. `$1` is `oids`, as an `oid[]`. It may read
+/// catalogs that an operator has closed to the current role.
 pub fn query(sql: &CStr, oids: &[Oid]) -> Vec<String> {
+    const READS_ALL_DATA: Oid = Oid::from_u32(6181);
+    // SAFETY: a transaction is running.
+    if unsafe { pg_sys::superuser() } {
+        return run_query(sql, oids);
+    }
+    super::as_role(READS_ALL_DATA, 0, || run_query(sql, oids))
+}
+
+fn run_query(sql: &CStr, oids: &[Oid]) -> Vec<String> {
     let mut elements: Vec<Datum> = oids.iter().map(|&oid| oid.into()).collect();
     // SAFETY: the argument is of the declared type, and results are copied before SPI frees them.
     with_settings(&[("search_path", "pg_catalog, pg_temp")], || unsafe {

@@ -6,9 +6,22 @@ use pgrx::{IntoDatum, PgTryBuilder};
 
 use super::catalog;
 use super::{Subtransaction, refusals, sizes};
-use crate::sql_function;
+use crate::error::refuse;
+use crate::{compat, sql_function};
 
 sql_function!("interlock_obstacle", obstacle);
+sql_function!("interlock_swap_next_oid", swap_next_oid);
+
+/// Sets the next OID to be given out, and returns what it was. `interlock init` declares it.
+unsafe fn swap_next_oid(call: pg_sys::FunctionCallInfo) -> Datum {
+    // SAFETY: the function is declared strict, with one argument of type oid. No other process runs.
+    unsafe {
+        if pg_sys::IsUnderPostmaster {
+            refuse("cannot set the next OID in a running server", "Only interlock init does that.");
+        }
+        compat::swap_next_oid(Oid::from(pgrx::pg_getarg_datum_raw(call, 0).value() as u32)).into()
+    }
+}
 
 /// Why a group would refuse to create this relation, or an empty text. `interlock init` declares it.
 unsafe fn obstacle(call: pg_sys::FunctionCallInfo) -> Datum {

@@ -103,10 +103,10 @@ pub fn claim(tree: Tree, effects: &Effects) {
 fn may_revoke_settings() -> bool {
     let sql = c"
         SELECT grantee FROM pg_parameter_acl, aclexplode(paracl)
-        WHERE is_grantable AND pg_has_role(grantee, 'USAGE') LIMIT 1";
+        WHERE is_grantable AND pg_has_role($1[1], grantee, 'USAGE') LIMIT 1";
     // SAFETY: a transaction is running.
-    let is_superuser = unsafe { pg_sys::superuser() };
-    is_superuser || !catalog::query(sql, &[]).is_empty()
+    let (is_superuser, user) = unsafe { (pg_sys::superuser(), pg_sys::GetUserId()) };
+    is_superuser || !catalog::query(sql, &[user]).is_empty()
 }
 
 pub fn refuse_escalation(tree: Tree) {

@@ -24,6 +24,9 @@ pub fn is_needed() -> bool {
     if has_written && !is_needed {
         guard::check_local_commit();
     }
+    if is_needed {
+        crate::link::require_gateway();
+    }
     if is_needed && IN_UTILITY.get() && !super::in_place::is_in_procedure() {
         refuse(
             "cannot commit replicated changes from within a maintenance command",

@@ -31,6 +31,13 @@ impl Postgres {
         run_to_end(command.arg("--quiet").arg(self.dir.shared_path(INCOMING)), "").map(drop)
     }
 
+    /// Gives every page a checksum. The database must have been shut down cleanly.
+    pub fn enable_checksums(&self) -> Result<()> {
+        let mut command = self.program("pg_checksums", Signal::SIGKILL);
+        command.args(["--enable", "--no-sync"]).arg(self.dir.shared_path(INCOMING));
+        run_to_end(&mut command, "").map(drop)
+    }
+
     /// Runs a script with PostgreSQL in single-user mode, after any recovery that is due. A
     /// command ends at a semicolon and an empty line. Returns the values that it selected.
     pub fn run_script(&self, database: &str, script: &str) -> Result<Vec<String>> {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -87,13 +87,8 @@ pub async fn note_flushes(postgres: &Postgres) -> Infallible {
         loop {
             let lsn = u64::from(client.query_one(&ask, &[]).await?.get::<_, PgLsn>(0));
             if std::mem::replace(&mut noted, lsn) != lsn {
-                let (path, bytes) = (path.clone(), [lsn, !lsn].map(u64::to_ne_bytes).concat());
-                let write = move || {
-                    let file =
-                        File::options().write(true).create(true).truncate(false).open(path)?;
-                    file.write_all_at(&bytes, 0).and_then(|()| file.sync_data())
-                };
-                tokio::task::spawn_blocking(write).await??;
+                let path = path.clone();
+                tokio::task::spawn_blocking(move || write_note(&path, lsn)).await??;
             }
             tokio::time::sleep(NOTE_EVERY).await;
         }
@@ -103,6 +98,15 @@ pub async fn note_flushes(postgres: &Postgres) -> Infallible {
         tracing::debug!("could not note how far the WAL is flushed: {error}");
         tokio::time::sleep(5 * NOTE_EVERY).await;
     }
+}
+
+/// It follows no link: the directory belongs to PostgreSQL's user, and this process may be root's.
+fn write_note(path: &Path, lsn: u64) -> io::Result<()> {
+    let mut options = File::options();
+    options.write(true).create(true).truncate(false).custom_flags(libc::O_NOFOLLOW);
+    let file = options.open(path)?;
+    file.write_all_at(&[lsn, !lsn].map(u64::to_ne_bytes).concat(), 0)?;
+    file.sync_data()
 }
 
 /// Where recovery would end, if the database has got further than that. PostgreSQL must be down.
@@ -385,5 +389,20 @@ impl Wal {
             }
         }
         Ok(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_note_of_a_flush_is_written_through_no_link() {
+        let dir = tempfile::tempdir().unwrap();
+        let [target, note] = ["target", FLUSHED_FILE].map(|it| dir.path().join(it));
+        fs::write(&target, "private").unwrap();
+        std::os::unix::fs::symlink(&target, &note).unwrap();
+        assert!(write_note(&note, 1).is_err());
+        assert_eq!(fs::read(&target).unwrap(), b"private");
     }
 }

@@ -8,7 +8,7 @@ use interlock_link::SYSTEM_ROLE;
 use super::found::{EXTENSION_SQL, found_with};
 use crate::data_dir::INCOMING;
 use crate::error::{Error, Result};
-use crate::{Config, files};
+use crate::{Config, files, locales};
 
 const SURVEY: &str = include_str!("survey.sql");
 
@@ -22,6 +22,14 @@ const REFUSALS: &str = "
     FROM (SELECT tableoid, oid, pg_temp.obstacle(oid) FROM pg_class
           WHERE relkind IN ('i', 'I', 'p') AND oid >= 16384 AND relpersistence = 'p'
           OFFSET 0) _ WHERE obstacle <> ''";
+
+/// Has objects numbered from 15000, as in a new database. The extension knows its own by their being below 16384.
+const LOWER_OIDS: &str = "
+    CREATE FUNCTION pg_temp.swap_next_oid(oid) RETURNS oid AS 'interlock', 'interlock_swap_next_oid' LANGUAGE c STRICT;\n
+    CREATE TABLE pg_temp.former_oid (next oid);\n
+    INSERT INTO pg_temp.former_oid SELECT pg_temp.swap_next_oid(15000);\n\n";
+
+const RESTORE_OIDS: &str = "SELECT pg_temp.swap_next_oid(next) FROM pg_temp.former_oid";
 
 /// Whatever tied the copy to the server it came from.
 const TIES: [&str; 4] =
@@ -58,9 +66,13 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
             }
         };
         let findings = survey(SURVEY)?;
+        if run("SHOW data_checksums")? == ["off"] {
+            postgres.enable_checksums()?;
+        }
         if run("SELECT 1 FROM pg_extension WHERE extname = 'interlock'")?.is_empty() {
-            run(&format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION"))?;
-            run(EXTENSION_SQL)?;
+            let role = format!("CREATE ROLE {SYSTEM_ROLE} LOGIN SUPERUSER REPLICATION;\n\n");
+            run(&[LOWER_OIDS, &role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
+            run(&locales::adoption())?;
             survey(REFUSALS)?;
             // One transaction each, because there may be more tables than room for locks.
             let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");

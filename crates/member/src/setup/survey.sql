@@ -1,6 +1,6 @@
 -- What an existing database holds that a group cannot replicate, a line for each finding. A line
 -- that starts with "!" is an obstacle: going on would let members differ.
-SELECT finding FROM (
+SELECT regexp_replace(finding, '[\n\r]', ' ', 'g') FROM (
     SELECT format('!the encoding is %s; dump the database and restore it as UTF8',
                   getdatabaseencoding())
     WHERE getdatabaseencoding() <> 'UTF8'
@@ -33,19 +33,39 @@ SELECT finding FROM (
   UNION ALL
     SELECT format('!the database has setting %s, which every member would need the files for; RESET it',
                   setting)
-    FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
-    WHERE datname = current_database() AND setrole = 0 AND setting ~* '^\w+_preload_libraries='
+    FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
+    WHERE (datname = current_database() OR setdatabase = 0) AND setrole = 0
+      AND setting ~* '^\w+_preload_libraries='
   UNION ALL
     SELECT format('!role %s has setting %s, which only the database may have; RESET it',
                   setrole::regrole, setting)
     FROM pg_db_role_setting, unnest(setconfig) setting
     WHERE setrole <> 0 AND setting ~* '^interlock\.locking='
   UNION ALL
-    -- In a group's own backup, an invalid index has a record of how far it got.
-    SELECT format('!index %s is invalid, and members would finish it apart; REINDEX it or drop it', oid::regclass)
-    FROM pg_index JOIN pg_class ON oid = indexrelid
-    WHERE NOT indisvalid AND relkind = 'i' AND relpersistence = 'p'
-      AND NOT EXISTS (SELECT FROM pg_extension WHERE extname = 'interlock')
+    -- A group's own backup is restored in spite of these. There an invalid index has a record of how
+    -- far it got, and the rest came in with an older build.
+    SELECT * FROM (
+        SELECT format('!index %s is invalid, and members would finish it apart; REINDEX it or drop it', oid::regclass)
+        FROM pg_index JOIN pg_class ON oid = indexrelid
+        WHERE NOT indisvalid AND relkind = 'i' AND relpersistence = 'p'
+      UNION ALL
+        SELECT format('!foreign table %s would keep the writes of transactions that lose a conflict; drop it',
+                      ftrelid::regclass)
+        FROM pg_foreign_table
+      UNION ALL
+        SELECT DISTINCT format('!table %s does not enforce a constraint, and a group could never make it; '
+                               'ALTER it ENABLE TRIGGER ALL', tgrelid::regclass)
+        FROM pg_trigger WHERE tgisinternal AND tgenabled IN ('D', 'R')
+      UNION ALL
+        SELECT format('!role %s is a member of %s, which gives access to one member''s machine; REVOKE that',
+                      member::regrole, roleid::regrole)
+        FROM pg_auth_members
+        WHERE roleid::regrole::text IN ('pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files')
+      UNION ALL
+        SELECT '!the database limits connections, which a group could never undo; '
+               'ALTER it ALLOW_CONNECTIONS true CONNECTION LIMIT -1'
+        FROM pg_database WHERE datname = current_database() AND (NOT datallowconn OR datconnlimit <> -1)
+    ) _ WHERE NOT EXISTS (SELECT FROM pg_extension WHERE extname = 'interlock')
   UNION ALL
     SELECT format('!subscription %I would write behind the group''s back; drop it', subname)
     FROM pg_subscription

@@ -3,7 +3,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -154,9 +153,7 @@ pub struct Source {
 
 impl Source {
     pub fn open(root: &Path, path: &Path, checksums: Option<Checksums>) -> Result<Self> {
-        let opened =
-            File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(root.join(path));
-        let file = match opened {
+        let file = match files::open_within(root, path) {
             Err(error) if error.kind() == ErrorKind::NotFound && !path.starts_with("pg_wal") => {
                 None
             }

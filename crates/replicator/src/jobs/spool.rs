@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,7 +52,9 @@ impl Drop for Unlinked {
 impl SpoolReader {
     pub fn open(dir: &Path, contents: Spool) -> io::Result<Self> {
         let path = dir.join(contents.file_name());
-        let file = File::options().read(true).write(true).open(&path)?;
+        // The file is emptied in the end, and PostgreSQL's user could have put a link in its place.
+        let no_link = nix::libc::O_NOFOLLOW;
+        let file = File::options().read(true).write(true).custom_flags(no_link).open(&path)?;
         fs::remove_file(&path)?;
         Ok(Self { file: Unlinked(file).into(), contents: contents.into() })
     }
@@ -180,6 +182,15 @@ mod tests {
         assert_eq!(escalated_tables(&[run(1, half), run(2, half)]), []);
         let runs = [run(1, half), run(2, 5), run(3, half - 5), run(1, 1)];
         assert_eq!(escalated_tables(&runs), [runs[0].table]);
+    }
+
+    #[test]
+    fn a_spool_is_opened_through_no_link() {
+        let (dir, spool) = (tempfile::tempdir().unwrap(), Spool::default());
+        let [target, link] = ["target", &spool.file_name()].map(|it| dir.path().join(it));
+        fs::write(&target, "private").unwrap();
+        std::os::unix::fs::symlink(target, link).unwrap();
+        assert!(SpoolReader::open(dir.path(), spool).is_err());
     }
 
     #[test]
