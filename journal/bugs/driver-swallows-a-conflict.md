@@ -18,4 +18,7 @@ If the extension gives one of them to `SHOW` or to a query that names a catalog,
 They send the query by hand, since the driver cannot be stopped between its two. `a_preempted_transaction_fails_at_its_next_statement_for_good` asserted `25P02` after
 only a read had been told, which was this bug. It now first asserts `40001` for a write, and then the same `25P02`.
 
+Three psqlODBC clients that read a new table in each contended transaction got `25P02` in 2 of 29 losses before, and in none of 28 after. The run with 17 drivers found no wrong answer
+in any of its three modes. Its control on plain PostgreSQL lost one sale of Postgres.js 3.4.7, which confirms falsely if its connection dies between Execute and Sync.
+
 **Cost.** A program that goes on after such an error to a read gets it again, where PostgreSQL says `25P02`.

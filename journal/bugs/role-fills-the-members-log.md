@@ -4,7 +4,7 @@
 
 **Scripts:** none. It was reported of [the work that was set aside](../set-aside-work.md).
 
-**How it showed.** One `DO` block with `RAISE LOG` in a loop added 30 MB to the log. With a carriage return, its text passed for a line of the member's own on a terminal.
+**How it showed.** Whatever a `DO` block printed with `RAISE LOG` went into the log, at any rate. After a carriage return, its text could pass for a line of the member's own on a terminal.
 
 **Cause.** The member passed on all that PostgreSQL printed, unless it was routine.
 
