@@ -16,7 +16,8 @@
 locks rows in the group first takes the mode that goes with them. A read-only transaction queues and raises a fence like any other. A client's `FOR KEY SHARE` locks its rows in both modes.
 [Locks that a statement takes on its own member alone](locks-that-do-not-meet.md) are still open.
 
-**Test.** `transactions::lock_kinds`, with all 64 pairs of modes.
+**Test.** `transactions::lock_kinds`, with all pairs of modes but two in `SHARE`, which queue as before. The first version of the fix let waiters fill their member's pool:
+`clients::fairness::transactions_that_wait_for_another_members_table_lock_make_way_too`.
 
 Three tests required two such locks to be held at once, and one holder to lose. Each now requires the wait, and keeps its check of the claims:
 

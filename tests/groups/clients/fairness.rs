@@ -109,6 +109,27 @@ fn transactions_that_wait_for_a_table_make_way_for_others_and_then_succeed() {
 }
 
 #[test]
+fn transactions_that_wait_for_another_members_table_lock_make_way_too() {
+    let group = Group::start_with(2, &["clients.loops=1", "clients.backends_max=16"]);
+    group.run("CREATE TABLE booking (id serial PRIMARY KEY)");
+    group.run("CREATE TABLE fare (price int PRIMARY KEY); INSERT INTO fare VALUES (7)");
+    let (locker, seller) = (group.synchronized(2), group.synchronized(1));
+    let readers: Vec<_> = (0..60).map(|_| group.synchronized(1)).collect();
+    locker.run("BEGIN; LOCK TABLE fare");
+    let read = "SELECT price FROM fare FOR KEY SHARE";
+    let reads: Vec<_> = readers.iter().map(|it| it.send(read)).collect();
+    wait_until("all have met the lock", || {
+        let gateway = group.status(1).gateway;
+        gateway.retries >= 45 && gateway.pool.queued == 0
+    });
+    seller.run(SALE);
+    assert!(reads.iter().all(|read| !read.is_answered()));
+
+    locker.run("ROLLBACK");
+    reads.into_iter().for_each(|read| assert_eq!(read.wait().unwrap(), ["7"]));
+}
+
+#[test]
 fn a_role_at_its_connection_limit_does_not_cost_others_their_backends() {
     let group = group_with_partner(&[]);
     let seller = group.session(1);

@@ -124,5 +124,25 @@ fn share(tables: &[(Oid, u32)]) -> bool {
     let lock = |&(table, mode): &(Oid, u32)| {
         Some(Lock { key: LockKeys::of(table)?.writers, mode: LockMode::Table(table_mode(mode)) })
     };
-    held::acquire(&mut tables.iter().filter_map(lock).collect(), true) == Outcome::Granted
+    let may_wait = convoy::is_running();
+    let outcome = held::acquire(&mut tables.iter().filter_map(lock).collect(), may_wait);
+    if outcome == Outcome::Refused {
+        for used in tables {
+            lock(used).filter(|&it| !held::covers(it)).inspect(|&it| wait_in_line(it, *used));
+        }
+    }
+    outcome != Outcome::Unasked
+}
+
+/// One backend of a member waits in the group, and the others wait for it in PostgreSQL. There the
+/// gateway finds them, and takes their backends if they would fill its pool.
+fn wait_in_line(lock: Lock, (table, mode): (Oid, u32)) {
+    let (class, line, alone) =
+        (pg_sys::RelationRelationId, mode as u16, pg_sys::ExclusiveLock as _);
+    // SAFETY: any object may be locked. After an error, the abort releases it.
+    unsafe {
+        pg_sys::LockDatabaseObject(class, table, line, alone);
+        held::acquire(&mut vec![lock], true);
+        pg_sys::UnlockDatabaseObject(class, table, line, alone);
+    }
 }
