@@ -13,3 +13,5 @@
 **Test.** `rights::sessions::a_client_cannot_set_its_own_currval`.
 
 **Cost.** None.
+
+**Independent attack.** The script passes. By reading, neither `EXECUTE` of the gateway's statement nor a rider's deferred trigger passes for the gateway.

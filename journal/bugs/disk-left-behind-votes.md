@@ -16,3 +16,5 @@ hears of a higher generation of itself listens to nothing from that caller, mark
 **Cost.** The protocol between members is of version 8. A small file, `generations`, is flushed whenever a member has started as a suspect.
 
 **Limit.** It takes one member of the old disk's quorum that has been greeted since the move, by the moved member or by one that knew of it. [The rest is open](machine-goes-back-with-its-memory.md).
+
+**Independent attack.** By reading only: a missing file, a clock that is behind, and a caller that hears only its own connections. Nothing was found beyond the limit above.

@@ -14,3 +14,5 @@
 It now deletes their epitaphs, and asserts what it did.
 
 **Cost.** A new field in the log. Objects that an older build had dropped before its backup was restored have no epitaph, and still get the refusal.
+
+**Independent attack.** `data::values` passed across a real wraparound of OIDs. Rows that named tables which were dropped before an import got the refusal, and could be deleted together.

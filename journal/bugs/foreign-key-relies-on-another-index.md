@@ -13,3 +13,5 @@
 **Test.** `ddl::local_state::a_foreign_key_relies_on_the_same_index_…`, which plants the order that a wraparound leaves.
 
 **Cost.** A new field in the log.
+
+**Independent attack.** As for [its sibling](partition-attaches-another-index.md), with a real wraparound. Nothing was found.

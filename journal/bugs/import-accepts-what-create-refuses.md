@@ -17,3 +17,4 @@ event triggers that fire on replicas, reserved names of triggers, a `subtype_dif
 
 **Independent attack.** The scripts pass. It found [more that was accepted](imported-foreign-table-is-written-twice.md), and [guards that an import lacked](imported-database-is-less-guarded.md).
 A pending detach, a base backup with temporary objects, a `pg_wal` that is a link, a publication, large objects and a founder that is no superuser any more all held.
+So did a standby, its backup, a promoted one, ICU, and nearly all of contrib with PostGIS. [Large segments of WAL](import-fails-on-large-wal-segments.md) did not.

@@ -14,5 +14,6 @@
 
 **Cost.** None. A group that was founded before must create such views and rules again.
 
-**Independent attack.** The scripts pass. A user's function of a like name [failed the import](import-fails-on-a-namesake.md). A stored `regproc` *value* that named
+**Independent attack.** The scripts pass, and so do calls in a domain, a trigger's condition, a default of an argument, a procedure and a materialized view.
+A user's function of a like name [failed the import](import-fails-on-a-namesake.md). A stored `regproc` *value* that named
 one of the replaced functions prints as its old number, alike on every member; [differences.md](../../docs/differences.md) now says so.

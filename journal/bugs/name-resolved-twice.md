@@ -14,3 +14,5 @@ No statement can have a table emptied and reloaded unless it holds a lock on it 
 **Test.** The first two of `rights::names`.
 
 **Cost.** None.
+
+**Independent attack.** The scripts pass. `TRUNCATE`, `REFRESH`, `CREATE TABLE AS`, and the concurrent forms of drop and detach were read for a second look-up. None gains a right.

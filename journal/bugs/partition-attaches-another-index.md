@@ -13,3 +13,5 @@
 **Test.** `ddl::local_state::a_member_whose_oids_have_wrapped_around_attaches_…`, which plants the order that a wraparound leaves.
 
 **Cost.** A new field in the log.
+
+**Independent attack.** The tests of `ddl::local_state` passed on groups whose counter of OIDs began 16 short of a real wraparound, and two rounds of the fuzzer on groups that began 500 short.

@@ -16,3 +16,5 @@
 
 **A member that was away during the removal** cannot know of it, and nothing could tell it but the log. But it learns of the removal before it applies anything that was written later,
 and now drops the removed member's streams at that point, as it did its other connections. So it can give away only what that member had a right to.
+
+**Independent attack.** The script passes. By reading, every kind of visit goes through the same check.

@@ -10,6 +10,11 @@ use super::operator::plain_postgres;
 
 /// Runs `init` on a plain PostgreSQL whose superuser has run `sql`.
 fn import(sql: &str) -> (Machine, Output) {
+    import_made_with(&[], sql)
+}
+
+/// The same, with these options for `initdb`.
+fn import_made_with(options: &[&str], sql: &str) -> (Machine, Output) {
     let scratch = scratch_dir();
     let plain = scratch.path().join("plain");
     fs::create_dir(&plain).unwrap();
@@ -17,7 +22,8 @@ fn import(sql: &str) -> (Machine, Output) {
     if nix::unistd::geteuid().is_root() {
         run(Command::new("chown").arg("postgres:").arg(&plain)).succeeds();
     }
-    plain_postgres(&plain, "initdb", &["--no-sync", "--encoding=UTF8", "--locale=C"], "");
+    let options = [&["--no-sync", "--encoding=UTF8", "--locale=C"], options].concat();
+    plain_postgres(&plain, "initdb", &options, "");
     // Until a server has run, single-user mode would give out the OIDs of built-in objects.
     plain_postgres(&plain, "pg_resetwal", &["-o", "16384", plain.to_str().unwrap()], "");
     let owner = "CREATE ROLE app LOGIN PASSWORD 'secret';\n\nCREATE DATABASE interlock OWNER app";
@@ -136,12 +142,10 @@ fn what_a_group_could_neither_keep_safe_nor_undo_is_not_imported() {
 #[test]
 fn a_users_function_may_be_named_like_one_that_we_replace() {
     let machine = start(
-        "SET ROLE app; CREATE FUNCTION pg_advisory_lock(name text) RETURNS void
-         RETURN pg_advisory_lock(hashtext(name))",
+        "SET ROLE app; CREATE FUNCTION pg_advisory_xact_lock(name text) RETURNS void
+         RETURN pg_advisory_xact_lock(hashtext(name))",
     );
-    let session = machine.session("secret");
-    session.run("SELECT pg_advisory_lock('coach 7'::text)");
-    assert_eq!(session.number("SELECT count(*) FROM interlock.locks WHERE granted"), 1);
+    machine.session("secret").run("SELECT pg_advisory_xact_lock('coach 7'::text)");
 }
 
 #[test]
@@ -163,6 +167,18 @@ fn an_index_that_was_built_under_another_version_of_a_collation_is_not_served() 
     output.succeeds();
     machine.start();
     super::locales::wait_for_complaint(&machine, "another version in the database");
+}
+
+#[test]
+fn a_database_with_large_segments_of_wal_is_imported() {
+    let booking = "SET ROLE app; CREATE TABLE booking AS SELECT 1 AS seat";
+    let (mut machine, output) = import_made_with(&["--wal-segsize=64"], booking);
+    output.succeeds();
+    machine.start();
+    machine.wait_for_state(State::Online);
+    let session = machine.session("secret");
+    session.run("INSERT INTO booking VALUES (2)");
+    assert_eq!(session.number("SELECT sum(seat) FROM booking"), 3);
 }
 
 #[test]

@@ -141,17 +141,17 @@ fn a_database_without_notes_of_its_locales_gets_them() {
 
 #[test]
 fn no_role_stops_a_member_with_a_collation_of_another_version() {
-    let group = Group::start(1);
+    let group = Group::start(3);
     group.run("CREATE COLLATION old (provider = icu, locale = 'en', version = '1')");
     group.run("CREATE DOMAIN surname AS text COLLATE old");
-    group.backdoor(1).run("CHECKPOINT");
-    group.kill_postgres(1);
+    group.backdoor(3).run("CHECKPOINT");
+    group.kill_postgres(3);
     // Only a start notes a locale that is in no key, and only one that has passed the check.
     let notes = "SELECT count(*) FROM interlock.locales WHERE name ~ 'ICU'";
     wait_until("it serves again", || {
-        let reason = group.status(1).reason.unwrap_or_default();
+        let reason = group.status(3).reason.unwrap_or_default();
         assert!(!reason.contains("another version"), "{reason}");
-        let session = Session::connect(&group.superuser_url(1));
+        let session = Session::connect(&group.superuser_url(3));
         session.and_then(|it| it.try_run(notes)).is_ok_and(|it| it == ["1"])
     });
 }

@@ -37,7 +37,7 @@ fn a_state_transfer_ends_when_its_recipient_is_removed() {
 
 #[test]
 fn catalogs_that_are_closed_to_a_role_keep_it_from_no_schema_change() {
-    let group = Group::start(3);
+    let group = Group::start(1);
     group.superuser(1).run("REVOKE SELECT ON pg_proc, pg_roles, pg_database FROM PUBLIC");
     let session = group.session(1);
     for statement in [

@@ -38,13 +38,22 @@ impl Postgres {
         run_to_end(&mut command, "").map(drop)
     }
 
+    /// Starts the WAL anew, in segments of the usual size. The database must have been shut down cleanly.
+    pub fn reset_wal(&self) -> Result<()> {
+        let mut command = self.program("pg_resetwal", Signal::SIGKILL);
+        command.arg("--wal-segsize=16").arg(self.dir.shared_path(INCOMING));
+        run_to_end(&mut command, "").map(drop)
+    }
+
     /// Runs a script with PostgreSQL in single-user mode, after any recovery that is due. A
     /// command ends at a semicolon and an empty line. Returns the values that it selected.
     pub fn run_script(&self, database: &str, script: &str) -> Result<Vec<String>> {
         let mut command = self.server_program(&["--single", "-j"], INCOMING);
         // An existing database's owner may have set defaults, which must not steer a superuser.
         let own = ["search_path=pg_catalog,pg_temp", "default_transaction_read_only=off"];
-        for setting in ["exit_on_error=on", "fsync=off", "shared_buffers=64MB"].iter().chain(&own) {
+        // Its WAL may have segments of 1 GB, and PostgreSQL wants room for two.
+        let sizes = ["shared_buffers=64MB", "min_wal_size=2GB", "max_wal_size=2GB"];
+        for setting in ["exit_on_error=on", "fsync=off"].iter().chain(&own).chain(&sizes) {
             command.args(["-c", setting]);
         }
         let output = run_to_end(command.arg("--").arg(database), script)?;

@@ -66,6 +66,9 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
             }
         };
         let findings = survey(SURVEY)?;
+        if run("SHOW wal_segment_size")? != ["16MB"] {
+            postgres.reset_wal()?;
+        }
         if run("SHOW data_checksums")? == ["off"] {
             postgres.enable_checksums()?;
         }
