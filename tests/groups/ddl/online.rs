@@ -460,3 +460,28 @@ fn a_pending_detach_is_finalized_although_the_parent_has_gained_a_column() {
     }
     group.assert_identical();
 }
+
+#[test]
+fn a_reindex_of_many_tables_does_not_lose_to_another_members_writer() {
+    let group = with_slow_member(1);
+    let writer = group.synchronized(2);
+    writer.run("TRUNCATE ticket");
+    writer.run("CREATE INDEX ON ticket (stalls(id, seat))");
+    writer.run("INSERT INTO ticket VALUES (1, 1)");
+    writer.run("ALTER DATABASE interlock SET interlock.retries = 0");
+    writer.run("SET interlock.retries = 0");
+    let owner = group.synchronized(1);
+    let file = "SELECT pg_relation_filenode('ticket_pkey')";
+    let first = owner.value(file);
+
+    let (_builder, rebuilt) = stalled(&group, 1, "REINDEX SCHEMA public");
+    let _ = writer.try_run("INSERT INTO ticket VALUES (101, 101)");
+    open_gate(&group);
+    rebuilt.wait().unwrap();
+    let second = owner.value(file);
+    eventually(|| owner.try_run("REINDEX (VERBOSE) SCHEMA public"));
+    assert!(first != second && second != owner.value(file));
+    owner.fails("BEGIN; REINDEX SCHEMA public", "25001");
+    writer.run("INSERT INTO ticket VALUES (102, 102)");
+    group.assert_identical();
+}

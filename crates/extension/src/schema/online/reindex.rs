@@ -13,9 +13,10 @@ use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::schema::catalog::{self, Class, resolve};
 use crate::schema::targets::Targets;
-use crate::schema::tree::{Tree, c_text, each, option_is_on};
+use crate::schema::tree::{Tree, c_text, each, option_is_on, word};
 use crate::schema::{alter_table, fences, index, maintenance, table_locks};
 use crate::transaction;
+use crate::values::is_founding;
 
 /// PostgreSQL is running a `REINDEX`.
 static IS_RUNNING: Local<bool> = Local::new(false);
@@ -39,7 +40,10 @@ pub fn run(utility: &Utility) {
             never_concurrently(utility);
         }
         fences::ahead_of_lock(Targets::of(tree).families());
-        let run = || fences::across_commits(|| transaction::excused(|| utility.run()));
+        let run = || match tables_one_by_one(request) {
+            Some(tables) => transaction::excused(|| run_one_by_one(utility, tables)),
+            None => fences::across_commits(|| transaction::excused(|| utility.run())),
+        };
         IS_RUNNING.during(true, run);
         refuse_if_ahead_of_log();
         let locked = catalog::lockable(catalog::locked_against_writers());
@@ -48,6 +52,79 @@ pub fn run(utility: &Utility) {
     if !is_temporary {
         maintenance::advise(Schema::Reindexed);
     }
+}
+
+/// The tables of a `REINDEX SCHEMA` or `DATABASE`, but for the catalogs, if the user may run it.
+/// `None` leaves the statement to PostgreSQL.
+fn tables_one_by_one(request: &pg_sys::ReindexStmt) -> Option<Vec<Oid>> {
+    use pg_sys::ReindexObjectType::{REINDEX_OBJECT_DATABASE, REINDEX_OBJECT_SCHEMA};
+    let is_verbosity = |it: Tree| {
+        it.get::<pg_sys::DefElem>().is_some_and(|option| word(option.defname) == "verbose")
+    };
+    if !each(request.params).all(is_verbosity) {
+        return None;
+    }
+    // SAFETY: catalog look-ups. The name is the statement's own.
+    let schemas = unsafe {
+        let (user, database) = (pg_sys::GetUserId(), pg_sys::MyDatabaseId);
+        match request.kind {
+            REINDEX_OBJECT_SCHEMA => {
+                let schema = pg_sys::get_namespace_oid(request.name, true);
+                let is_ours =
+                    !is_founding(schema) || schema.to_u32() == pg_sys::PG_PUBLIC_NAMESPACE;
+                let is_ours = schema != Oid::INVALID && is_ours;
+                (is_ours && pg_sys::pg_namespace_ownercheck(schema, user)).then(|| vec![schema])?
+            }
+            REINDEX_OBJECT_DATABASE => {
+                let is_this = word(pg_sys::get_database_name(database)) == word(request.name);
+                (is_this && pg_sys::pg_database_ownercheck(database, user)).then(Vec::new)?
+            }
+            _ => return None,
+        }
+    };
+    let sql = c"
+        SELECT oid FROM pg_class
+        WHERE relkind IN ('r', 'm') AND (relhasindex OR reltoastrelid <> 0)
+          AND (cardinality($1) = 0 OR relnamespace = ANY ($1))
+          AND (relpersistence <> 't' OR relnamespace = pg_my_temp_schema()) ORDER BY 1";
+    let mut tables = catalog::query_oids(sql, &schemas);
+    // SAFETY: it only compares the number.
+    tables.retain(|&table| !unsafe { pg_sys::IsCatalogRelationOid(table) });
+    Some(tables)
+}
+
+/// Rebuilds each table's indexes in a transaction of its own, as PostgreSQL does, but behind a fence.
+/// Without one, any write through another member would take the table's lock away.
+fn run_one_by_one(utility: &Utility, tables: Vec<Oid>) {
+    use pg_sys::ReindexObjectType::{REINDEX_OBJECT_DATABASE, REINDEX_OBJECT_SYSTEM};
+    let tree = Tree(utility.node());
+    let request = tree.get::<pg_sys::ReindexStmt>().expect("chosen by its tag");
+    let is_verbose = option_is_on(request.params, "verbose");
+    let options = pg_sys::REINDEXOPT_REPORT_PROGRESS | pg_sys::REINDEXOPT_MISSING_OK;
+    let options = if is_verbose { options | pg_sys::REINDEXOPT_VERBOSE } else { options };
+    let mut params = pg_sys::ReindexParams { options, tablespaceOid: Oid::INVALID };
+    let flags = pg_sys::REINDEX_REL_PROCESS_TOAST | pg_sys::REINDEX_REL_CHECK_CONSTRAINTS;
+    let is_database = request.kind == REINDEX_OBJECT_DATABASE;
+    let command = if is_database { c"REINDEX DATABASE" } else { c"REINDEX SCHEMA" };
+    // SAFETY: it only raises an error or returns.
+    unsafe { pg_sys::PreventInTransactionBlock(utility.is_top_level(), command.as_ptr()) };
+    if is_database {
+        tree.edit(|request: &mut pg_sys::ReindexStmt| request.kind = REINDEX_OBJECT_SYSTEM);
+        utility.run();
+    }
+    for table in tables {
+        index::start_afresh();
+        // SAFETY: the next commit pops the snapshot. A table that is gone is passed over.
+        unsafe {
+            pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+            fences::ahead_of_lock([table]);
+            if pg_sys::reindex_relation(table, flags as _, &mut params) && is_verbose {
+                let name = Class::of(table).expect("it is locked").name();
+                pgrx::info!("table \"{name}\" was reindexed");
+            }
+        }
+    }
+    index::start_afresh();
 }
 
 /// PostgreSQL rebuilds a temporary index in place anyway. It looks the name up again, though, and
