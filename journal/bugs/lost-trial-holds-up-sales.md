@@ -9,7 +9,9 @@ The others went on. If a majority loses its trials at that moment, all sales wai
 
 **Cause.** A vote is not a promise: a trial is an open transaction, and commits are applied in order.
 
-**Why it is not mended.** No code was tried. Another round of votes would only move the moment. To close it, a trial must survive its backend and never give way to an applier, as a prepared transaction does.
+**Tried.** A member that restarts now [withdraws its vote](vote-outlives-its-trial.md), which had stood for as long as the job was open. What is left is the time until that is logged.
+Another round of votes would only move the moment. To close it, a trial must survive its backend and never give way to an applier, as a prepared transaction does. That was not built:
+a prepared transaction cannot store the position at which it will commit, so a snapshot or a crash could fall between the two.
 
 **Test.** `open::hangs::a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales`, which is expected to fail.
 

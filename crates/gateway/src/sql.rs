@@ -134,6 +134,13 @@ pub fn only_resets(text: &[u8]) -> bool {
     false
 }
 
+/// Whether any statement in a string may end a transaction block. It errs towards yes.
+pub fn may_end_block(text: &[u8]) -> bool {
+    let endings: [&[u8]; 5] = [b"abort", b"commit", b"end", b"prepare", b"rollback"];
+    let mut words = text.split(|byte| !byte.is_ascii_alphabetic());
+    words.any(|word| endings.iter().any(|it| word.eq_ignore_ascii_case(it)))
+}
+
 /// Whether parsing may turn a literal in `text` into the current time.
 pub fn may_read_the_clock(text: &[u8]) -> bool {
     text.split(|&byte| byte == b'\'').skip(1).any(|literal| {

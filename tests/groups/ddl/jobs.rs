@@ -3,7 +3,7 @@
 //! A reader keeps a job open for as long as a test likes, because the job waits for its lock.
 
 use interlock_replicator::{JobStatus, Vote};
-use interlock_tests::requests::query;
+use interlock_tests::requests::{pipeline, query};
 use interlock_tests::{
     Group, Load, MemberId, Pending, Raw, Session, block_on, eventually, interlock, wait_until,
 };
@@ -539,4 +539,68 @@ fn a_job_that_is_paused_all_the_time_still_ends_and_its_large_files_are_freed() 
     rewrite.wait().unwrap();
     watcher.run("CHECKPOINT");
     group.assert_identical();
+}
+
+#[test]
+fn a_lock_is_given_up_when_its_client_has_said_goodbye_in_an_open_block() {
+    let group = Group::start(1);
+    group.run(TIMETABLE);
+    let (reader, watcher) = (group.synchronized(1), group.operator(1));
+    reader.run("BEGIN; UPDATE timetable SET id = 2");
+    let waiting =
+        "SELECT FROM pg_stat_activity WHERE state = 'active' AND query ~ '^ *(BEGIN; )?LOCK'";
+    let abandon = |requests: &[Request]| {
+        let mut locker = Raw::connect(&group.url(1));
+        locker.send(requests);
+        wait_until("it waits", || !watcher.run(waiting).is_empty());
+        locker.send(&[Request::Terminate]);
+    };
+    abandon(&[query("BEGIN; LOCK timetable")]);
+    wait_until("it is canceled", || watcher.run(waiting).is_empty());
+    abandon(&pipeline(&["BEGIN", "LOCK timetable"]));
+    wait_until("it is canceled", || watcher.run(waiting).is_empty());
+}
+
+#[test]
+fn a_block_that_was_sent_whole_commits_although_its_client_has_said_goodbye() {
+    let group = Group::start(1);
+    group.run(TIMETABLE);
+    let slow = "INSERT INTO timetable SELECT FROM pg_sleep(3)";
+    let whole = format!("BEGIN; {slow};COMMIT");
+    let ways = [
+        vec![query(&whole)],
+        vec![query("BEGIN"), query(slow), query("END")],
+        pipeline(&["BEGIN", slow, "COMMIT"]),
+        vec![query(slow)],
+    ];
+    for requests in &ways {
+        Raw::connect(&group.url(1)).send(&[requests, &[Request::Terminate][..]].concat());
+    }
+    let count = || group.synchronized(1).number("SELECT count(*) FROM timetable");
+    wait_until("all commit", || count() == 1 + ways.len() as i64);
+}
+
+#[test]
+fn a_member_that_restarts_withdraws_its_vote() {
+    let group = Group::start(3);
+    group.superuser(1).run(
+        "CREATE FUNCTION started() RETURNS timestamptz IMMUTABLE LANGUAGE internal
+             AS 'pg_postmaster_start_time'",
+    );
+    let now = group.session(1).value("SELECT now()");
+    // The rewrite takes for ever after a restart, as a large one takes hours.
+    group.run(&format!(
+        "{TIMETABLE}; CREATE FUNCTION slow(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+         BEGIN WHILE public.started() > '{now}' LOOP END LOOP; RETURN id; END $$"
+    ));
+    let origin = group.leader();
+    let [held_up, restarted] = group.others(&[origin])[..] else { unreachable!() };
+    let (_reader, changer) = (reading(&group, held_up), group.synchronized(origin));
+    let _change = changer.send("ALTER TABLE timetable ALTER id TYPE bigint USING slow(id)");
+    wait_until_held_up_by(&group, held_up);
+    group.kill(restarted);
+    group.restart(restarted);
+    wait_until("no job counts on its trial", || {
+        jobs(&group, origin).iter().all(|job| job.votes[&MemberId(restarted)] != Vote::Ready)
+    });
 }

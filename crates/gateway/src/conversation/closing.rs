@@ -97,13 +97,16 @@ impl Conversation {
         }
     }
 
-    /// The client has gone. If it said goodbye first, what it sent before that
-    /// is still served.
+    /// The client has gone. If it said goodbye first, what it sent before that is still served,
+    /// unless that leaves a block open. It would only be rolled back, and keep its locks until then.
     pub fn hang_up(&mut self) {
+        let mut stays_open = matches!(&self.transaction, Transaction::Running(it) if (it.deferred || it.has_begun) && !it.may_end);
         let mut unread = self.input.from(self.cursor.at);
         while let Ok(Some((request, length))) = Request::first(unread, self.message_bytes_max) {
-            if request == Request::Terminate {
-                return;
+            match request {
+                Request::Terminate if stays_open => break,
+                Request::Terminate => return,
+                _ => stays_open = false,
             }
             unread = &unread[length..];
         }

@@ -193,6 +193,7 @@ impl Conversation {
         self.running().has_unnamed = false;
         self.running().query = Some(QueryProgress { start: self.cursor, completed: 0 });
         self.running().only_resets = sql::only_resets(text);
+        self.running().may_end |= sql::may_end_block(text);
         let blanks = vec![b' '; self.cursor.skip];
         let remark = self.remark_for(text);
         let parts = [&blanks, text, remark.as_bytes(), b"\0"];
@@ -224,6 +225,8 @@ impl Conversation {
         let alone = closing && !self.expected.iter().any(|it| matches!(it.reply, Reply::Execute));
         let running = self.running();
         running.executed = true;
+        running.has_begun |= kind.begins_block();
+        running.may_end |= closing;
         running.has_snapshot &= !running.closing;
         (running.closing, running.has_ended) = (closing, false);
         running.spared_until = if alone { now + CLOSING_GRACE } else { Duration::ZERO };

@@ -72,6 +72,10 @@ pub struct Running {
     pub closing: bool,
     /// That statement has completed, and no other has been sent since.
     pub has_ended: bool,
+    /// A BEGIN of the client's has been sent.
+    pub has_begun: bool,
+    /// Something has been sent, at any time, that may end the block.
+    pub may_end: bool,
     /// The portal to which a COMMIT or ROLLBACK was bound last. Other statements may run before it.
     pub ending_portal: Option<Box<[u8]>>,
     /// Of the Query that was sent last.

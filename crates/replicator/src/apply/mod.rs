@@ -305,6 +305,9 @@ impl Follower {
     /// crashed PostgreSQL.
     fn start_trials(&mut self) -> bool {
         let open = self.ledger.jobs.open();
+        if self.voids.has_read_start() {
+            self.workers.withdraw_old_votes(open);
+        }
         if open.is_empty() || !self.schedule.has_caught_up_with_postgres() {
             return false;
         }

@@ -47,13 +47,28 @@ pub struct Workshop {
 pub struct Workers {
     workshop: Arc<Workshop>,
     running: FxHashMap<JobId, Worker>,
+    has_withdrawn_old_votes: bool,
 }
 
 impl Workers {
     pub fn new(shared: Arc<Shared>, blockers: Arc<Blockers>) -> Self {
         let workshop = Arc::new(Workshop { shared, blockers, spares: Spares::default() });
         let _ = workshop.shared.early_workers.workshop.set(Arc::downgrade(&workshop));
-        Self { workshop, running: FxHashMap::default() }
+        Self { workshop, running: FxHashMap::default(), has_withdrawn_old_votes: false }
+    }
+
+    /// The trials of an earlier life went with its PostgreSQL. If their votes stood, a job could
+    /// commit that a majority has yet to do, while all writes wait. It acts once, before any trial.
+    pub fn withdraw_old_votes(&mut self, open: &[Job]) {
+        if std::mem::replace(&mut self.has_withdrawn_old_votes, true) {
+            return;
+        }
+        let shared = &self.workshop.shared;
+        for job in
+            open.iter().filter(|it| it.votes.get(&shared.config.member) == Some(&Vote::Ready))
+        {
+            shared.announce(Command::Job(job.id(), JobCommand::Vote(Vote::Working)));
+        }
     }
 
     /// Starts to try a job, unless that has been done. Everything before it must be applied.
