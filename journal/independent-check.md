@@ -490,3 +490,15 @@ No confirmed sale was missing, none that was denied was stored, none was stored 
 
 The record keeps only the error's text, and no logs, so it shows neither the statement nor the cause. Nothing in it points to a fault of the check, so it counts against D10. It was not run again.
 The same error was then provoked with the driver's trace on, which showed [its likely cause](bugs/driver-swallows-a-conflict.md). That bug has since been mended.
+
+### The audit with locking on, at `d255cd2`
+
+`tools/audit/run --locking` ran twice, with the debug build and its own limits, on four cores of a machine whose load was four to five times its cores. **Both runs failed.** Promises 1 to 8 held in both.
+
+| Check | At `d255cd2` | With [abandoned blocks canceled](bugs/abandoned-block-keeps-its-locks.md) |
+|---|---|---|
+| Nothing holds up a whole group | The registers took no write for 42 s, of which 21 without a fault | Held |
+| Orphaned jobs free their tables | 15 s, against 10. Another client's rewrite of that table committed after 7.4 s, so the rest was not the orphan's reservation | Held: 3 s at most, of 15 |
+| Schema is as new as rows | Broken once | Broken once. It is [open](bugs/function-older-than-its-rows.md) |
+
+A run does not fix the timing, so the test of that fix says more for it than the second run does.

@@ -8,7 +8,7 @@
 
 **Cause.** Only an error or a crash counted as a failure to apply.
 
-**Fix.** While commits or a job wait and nothing is applied, the member looks at the replicator's backends once a second (`member/src/postgres/hangs.rs`). One that is stopped, or asleep without a wait event, and
+**Fix.** While commits or a job wait and nothing is applied, the member looks at the replicator's backends, and at those in their way, once a second (`member/src/postgres/hangs.rs`). One that is stopped, or asleep without a wait event, and
 uses no processor time for 15 looks in a row, makes it restart PostgreSQL. A process that is starved, waits for the disk or waits for a lock never counts. The restart is not counted as a crash, so it never leads to a void,
 and a second one at the same commit takes twice as long, so a commit that only looks hung gets through in the end.
 

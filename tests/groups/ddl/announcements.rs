@@ -9,7 +9,7 @@ use interlock_tests::{Group, Session, run, scratch_dir, wait_until};
 use tempfile::TempDir;
 
 /// One member, whose PostgreSQL has loaded `announcements.c` from that directory.
-fn start() -> (Group, TempDir) {
+pub fn start() -> (Group, TempDir) {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/groups/ddl/announcements.c");
     let headers = run(Command::new("pg_config").arg("--includedir-server")).succeeds();
     let dir = scratch_dir();
@@ -21,14 +21,14 @@ fn start() -> (Group, TempDir) {
 }
 
 /// A session that gets the first error, where the gateway might have run its statement again.
-fn client(group: &Group) -> Session {
+pub fn client(group: &Group) -> Session {
     let session = group.local(1);
     session.run("SET interlock.retries = 0");
     session
 }
 
 /// Commits `changer`'s block as far as `moment`. It goes on when the file that is returned is removed.
-fn commit_until(group: &Group, changer: &Session, moment: &str) -> PathBuf {
+pub fn commit_until(group: &Group, changer: &Session, moment: &str) -> PathBuf {
     let dir = PathBuf::from(group.operator(1).value("SHOW data_directory"));
     fs::write(dir.join(moment), "").unwrap();
     drop(changer.send("COMMIT"));

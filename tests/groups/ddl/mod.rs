@@ -1,6 +1,6 @@
 //! Schema changes, roles and extensions: replicated correctly, or refused.
 
-mod announcements;
+pub mod announcements;
 mod extensions;
 mod fences;
 mod fuzzed;

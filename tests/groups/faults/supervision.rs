@@ -279,3 +279,20 @@ fn a_member_whose_appliers_all_hang_catches_up_by_itself() {
     group.wait_online(&[sick]);
     group.assert_identical();
 }
+
+#[test]
+fn a_member_gets_rid_of_a_backend_that_hangs_in_the_way_of_a_commit() {
+    let group = Group::start_with(3, &["replication.hang_max_ms=2000"]);
+    group.run("CREATE TABLE seat AS SELECT 0 buyer");
+    let sick = group.follower();
+    let holder = group.synchronized(sick);
+    let _hung =
+        Stopped::new(
+            [holder.number("BEGIN; UPDATE seat SET buyer = 1 RETURNING pg_backend_pid()")],
+        );
+    let other = group.others(&[sick])[0];
+    eventually(|| group.try_session(other)?.try_run("UPDATE seat SET buyer = 2"));
+    wait_until("it restarts", || group.log(sick).contains("hangs, and holds up the commits"));
+    group.wait_online(&[sick]);
+    group.assert_identical();
+}

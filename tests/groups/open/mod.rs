@@ -6,6 +6,7 @@ mod divergence;
 mod hangs;
 mod lock_holders;
 mod logins;
+mod plans;
 mod read_committed;
 mod recovery;
 

@@ -1,4 +1,4 @@
-//! Notices one of the replicator's backends that hangs, in a PostgreSQL that still answers.
+//! Notices an applier that hangs, or a backend in its way, in a PostgreSQL that still answers.
 //!
 //! Time alone cannot tell a hang from a long job, a slow disk or a busy machine. So a process counts
 //! as hung only while it uses no processor, wants none, waits for no disk, and has not told PostgreSQL
@@ -19,15 +19,17 @@ const QUERY_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Unless `replication.hang_max_ms` is set.
 const HANG_MAX_MS: u64 = 15_000;
 
-/// The processes that commits may depend on, and whether each may sleep. A lightweight lock does
-/// not show who holds it, so a wait for one makes it all of them.
+/// The processes that commits may depend on, and whether each may sleep. `$1` lists those that
+/// block an applier. A lightweight lock does not show who holds it, so a wait for one makes it all.
 const SUSPECTS: &str = "
     WITH everyone AS MATERIALIZED (
         SELECT pid, wait_event_type,
-               application_name = 'interlock replicator' AND usename = current_user AS is_ours
+               application_name = 'interlock replicator' AND usename = current_user
+                   OR pid = ANY ($1) AS is_needed
         FROM pg_stat_activity)
-    SELECT pid, wait_event_type IS NOT NULL OR is_ours IS NOT TRUE FROM everyone
-    WHERE is_ours OR EXISTS (SELECT FROM everyone WHERE is_ours AND wait_event_type = 'LWLock')";
+    SELECT pid, wait_event_type IS NOT NULL OR is_needed IS NOT TRUE FROM everyone
+    WHERE is_needed
+       OR EXISTS (SELECT FROM everyone WHERE is_needed AND wait_event_type = 'LWLock')";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Sample {
@@ -83,7 +85,10 @@ impl Hangs {
                 client = None;
                 continue;
             };
-            let asked = timeout(QUERY_WAIT_MAX, suspects(&member.postgres, &mut client)).await;
+            let blockers =
+                stats.slow_appliers.iter().flat_map(|it| it.blocked_by.clone()).collect();
+            let asked =
+                timeout(QUERY_WAIT_MAX, suspects(&member.postgres, &mut client, blockers)).await;
             let Ok(Some(suspects)) = asked else { continue };
             // A trial's function may take its time, since no commit waits for it.
             let is_trial = stats.tally.certified <= stats.applied;
@@ -113,12 +118,13 @@ impl Hangs {
 async fn suspects(
     postgres: &Postgres,
     kept: &mut Option<tokio_postgres::Client>,
+    blockers: Vec<i32>,
 ) -> Option<Vec<(i32, bool)>> {
     let client = match kept.take() {
         Some(client) => client,
         None => postgres.connect().await.ok()?,
     };
-    let rows = client.query(SUSPECTS, &[]).await.ok()?;
+    let rows = client.query(SUSPECTS, &[&blockers]).await.ok()?;
     *kept = Some(client);
     Some(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
 }

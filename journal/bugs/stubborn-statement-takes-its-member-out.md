@@ -1,0 +1,18 @@
+# A statement that ignores interrupts takes its member out of service
+
+**State:** open
+
+**Scripts:** none. It is what remains of [stubborn-backends-stop-all-sales](stubborn-backends-stop-all-sales.md).
+
+**How it showed.** A backend held a row, and did not look for interrupts, as in a long JSON parse or a PL/Python function that waits. A commit from another member needed that row. The member refused its clients until the statement ended. The others went on.
+
+**Cause.** Commits are applied in order. Only a backend itself can roll back, and killing it restarts all of PostgreSQL.
+
+**Tried.** A backend that *sleeps* in an applier's way is now treated as [a hang](hung-applier-is-never-ended.md), so its member is back after about 20 s
+(`faults::supervision::a_member_gets_rid_of_a_backend_that_hangs_in_the_way_of_a_commit`). One that computes is waited for, unless that holds up all members for 10 s. Either way the member is out meanwhile.
+
+**Test.** `open::hangs::a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row`, which is expected to fail.
+
+## What to avoid
+
+Do slow work in C or in an untrusted language before a transaction writes, or in a transaction of its own. Give clients the addresses of all members.
