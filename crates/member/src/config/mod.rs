@@ -168,10 +168,16 @@ pub struct Replication {
     pub staleness_max_ms: u64,
     /// How long a schema change may keep writers off its tables.
     pub fence_max_ms: u64,
-    /// How long an applier may hang before PostgreSQL is restarted. Unset, 15 s.
-    pub hang_max_ms: Option<u64>,
+    /// How long an applier may hang before PostgreSQL is restarted.
+    #[serde(skip_serializing_if = "is_usual_hang_max")]
+    pub hang_max_ms: u64,
     /// The operator promises that this member's disk is never replaced by an older copy of itself.
     pub disk_never_rolled_back: bool,
+}
+
+/// An older version can read a file that leaves it out.
+fn is_usual_hang_max(ms: &u64) -> bool {
+    *ms == Replication::default().hang_max_ms
 }
 
 impl Default for Replication {
@@ -183,7 +189,7 @@ impl Default for Replication {
             transfer_rate: Size::megabytes(200),
             staleness_max_ms: 1000,
             fence_max_ms: 0,
-            hang_max_ms: None,
+            hang_max_ms: 15_000,
             disk_never_rolled_back: false,
         }
     }

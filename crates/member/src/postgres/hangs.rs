@@ -16,9 +16,6 @@ use crate::member::Member;
 const LOOK: Duration = Duration::from_secs(1);
 const QUERY_WAIT_MAX: Duration = Duration::from_secs(5);
 
-/// Unless `replication.hang_max_ms` is set.
-const HANG_MAX_MS: u64 = 15_000;
-
 /// The processes that commits may depend on, and whether each may sleep. `$1` lists those that
 /// block an applier. A lightweight lock does not show who holds it, so a wait for one makes it all.
 const SUSPECTS: &str = "
@@ -66,8 +63,8 @@ pub struct Hangs {
 }
 
 impl Hangs {
-    pub fn new(hang_max_ms: Option<u64>) -> Self {
-        let looks_max = hang_max_ms.unwrap_or(HANG_MAX_MS).div_ceil(LOOK.as_millis() as u64);
+    pub fn new(hang_max_ms: u64) -> Self {
+        let looks_max = hang_max_ms.div_ceil(LOOK.as_millis() as u64);
         Self { looks_max: looks_max.max(1), still: BTreeMap::new(), last: None }
     }
 
@@ -142,7 +139,7 @@ mod tests {
 
     #[test]
     fn only_a_process_that_neither_works_nor_waits_for_anything_hangs() {
-        let after = |sample: fn(u64) -> Sample| looks(&mut Hangs::new(None), 1, sample);
+        let after = |sample: fn(u64) -> Sample| looks(&mut Hangs::new(15_000), 1, sample);
         assert_eq!(after(|_| ASLEEP), Some(15));
         assert_eq!(after(|_| Sample { state: 'T', may_sleep: true, ..ASLEEP }), Some(15));
 
@@ -154,7 +151,7 @@ mod tests {
 
     #[test]
     fn a_commit_that_seems_to_hang_again_gets_twice_as_long() {
-        let mut hangs = Hangs::new(None);
+        let mut hangs = Hangs::new(15_000);
         let after = [5, 5, 4, 5, 6].map(|at| looks(&mut hangs, at, |_| ASLEEP).unwrap());
         assert_eq!(after, [15, 30, 60, 120, 15]);
     }
