@@ -9,7 +9,7 @@
 **Fix.** After 5 s, if no voter is in touch with all, the two ends of a cut connect through a member that reaches both (`peer/src/net/relay.rs`, `flow/cuts.rs`). It passes on the bytes of an ordinary connection,
 so the log, proposals and locks need no change, and the ends check each other's identity and disk as before. The status goes on warning of the link.
 
-**Tests.** `faults::slow_members::all_members_serve_although_cuts_leave_none_in_touch_with_all`, and one in `flow/cuts.rs`.
+**Tests.** `faults::slow_members::all_members_serve_although_cuts_leave_none_in_touch_with_all`, one in `flow/cuts.rs`, and one over TLS among the tests of `peer`.
 
 **Cost.** Two new kinds of hello, which an older member turns away. A relay carries the others' traffic on its consensus thread. Going back to the direct link is like a broken connection, which can cost that member its locks.
 

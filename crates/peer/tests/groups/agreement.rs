@@ -102,3 +102,36 @@ async fn notes_and_streams_name_their_sender() {
     let (from, mut accepted) = soon("a stream", streams.recv()).await.unwrap();
     assert_eq!((from, accepted.read_u8().await.unwrap()), (MemberId(1), 42));
 }
+
+#[tokio::test]
+async fn a_relay_carries_notes_and_streams_over_tls_until_the_link_is_back() {
+    let mut group = Group::found(3);
+    group.authority = Some(Authority::new(group.id).unwrap());
+    let group = group.started(3).await;
+    let (mut notes, mut streams) = (group.peer(2).listen(5), group.peer(2).streams());
+    group.peer(1).block(&[MemberId(2)]);
+    group.peer(2).block(&[MemberId(1)]);
+    until("a note arrives", || {
+        group.peer(1).suggest_relay(MemberId(2), MemberId(3));
+        group.peer(1).tell(Some(MemberId(2)), 5, "psst".into());
+        notes.try_recv().ok() == Some((MemberId(1), "psst".into()))
+    })
+    .await;
+
+    let open = async {
+        loop {
+            match group.peer(1).open_stream(MemberId(2)).await {
+                Ok(opened) => return opened,
+                Err(_) => tokio::task::yield_now().await,
+            }
+        }
+    };
+    let mut opened = soon("a stream opens", open).await;
+    let (from, mut accepted) = soon("a stream", streams.recv()).await.unwrap();
+    accepted.write_u8(42).await.unwrap();
+    accepted.flush().await.unwrap();
+    assert_eq!((from, soon("a byte", opened.read_u8()).await.unwrap()), (MemberId(1), 42));
+
+    (1..=2).for_each(|id| group.peer(id).block(&[]));
+    until("the link is direct", || group.peer(1).relayed().is_empty()).await;
+}
