@@ -13,3 +13,5 @@
 **Test.** `rights::secrets::only_a_superuser_sees_the_keys_of_locks`.
 
 **Cost.** None.
+
+**Independent attack.** The scripts pass. Neither `interlock.list_locks()` nor `interlock.status()` showed another role's key.

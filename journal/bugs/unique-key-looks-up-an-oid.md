@@ -14,4 +14,7 @@
 
 **Cost.** That refusal.
 
-**What remains.** A function that is falsely declared `IMMUTABLE` can still read something else that differs between members, or hide an OID in a subquery's text.
+**What remains.** A function that is falsely declared `IMMUTABLE` can still read something else that differs between members, or turn a `reg*` value into a number in a query of a user's table.
+
+**Independent attack.** Of twelve bodies, six admitted a name through each member. Five hid the OID in a subquery, a `WITH`, a `UNION`, a `VALUES` or a whole row. The results of
+those now count too, even where the outer query drops them (`no_subquery_hides_an_oid_…`). The sixth is what remains, above.

@@ -336,6 +336,28 @@ fn a_unique_key_may_not_be_an_oid_that_a_function_looks_up() {
 }
 
 #[test]
+fn no_subquery_hides_an_oid_that_a_unique_key_looks_up() {
+    let group = Group::start(1);
+    let session = group.session(1);
+    session.run("CREATE TABLE t (name text)");
+    let look_up = "SELECT oid::int8 AS it FROM pg_class WHERE relname = $1";
+    for query in [
+        format!("SELECT it FROM ({look_up}) _"),
+        format!("WITH found AS ({look_up}) SELECT it FROM found"),
+        format!("{look_up} UNION SELECT 0 WHERE false"),
+        "SELECT it FROM pg_class, LATERAL (VALUES (oid::int8)) _ (it) WHERE relname = $1".into(),
+        "SELECT (to_jsonb(c) ->> 'oid')::int8 FROM pg_class c WHERE relname = $1".into(),
+    ] {
+        session.run(&format!(
+            "DROP FUNCTION IF EXISTS number CASCADE;
+             CREATE FUNCTION number(text) RETURNS int8 IMMUTABLE LANGUAGE sql AS $${query}$$;
+             CREATE UNIQUE INDEX ON t (number(name))"
+        ));
+        session.fails("INSERT INTO t VALUES ('t')", "0A000");
+    }
+}
+
+#[test]
 fn no_function_may_choose_a_partition_by_an_oid() {
     let group = Group::start(3);
     let all = sessions(&group);

@@ -142,8 +142,10 @@ fn a_database_without_notes_of_its_locales_gets_them() {
 #[test]
 fn no_role_stops_a_member_with_a_collation_of_another_version() {
     let group = Group::start(3);
-    group.run("CREATE COLLATION old (provider = icu, locale = 'en', version = '1')");
-    group.run("CREATE DOMAIN surname AS text COLLATE old");
+    group.session(3).run(
+        "CREATE COLLATION old (provider = icu, locale = 'en', version = '1');
+         CREATE DOMAIN surname AS text COLLATE old",
+    );
     group.backdoor(3).run("CHECKPOINT");
     group.kill_postgres(3);
     // Only a start notes a locale that is in no key, and only one that has passed the check.

@@ -163,16 +163,28 @@ unsafe extern "C-unwind" fn uses_catalog(node: *mut Node, context: *mut c_void) 
     }
 }
 
-/// Whether a result is, or is computed from, a column of type `oid`. Conditions do not count.
+/// Whether a result, or that of a subquery, is computed from a column of type `oid` or from a whole
+/// row. Conditions do not count.
 #[pg_guard]
 unsafe extern "C-unwind" fn returns_oid(node: *mut Node, context: *mut c_void) -> bool {
     // SAFETY: `node` is part of an analyzed query, and its tag says what it is.
     unsafe {
         match node.as_ref().map(|it| it.type_) {
             None => false,
-            Some(NodeTag::T_Var) => (*node.cast::<pg_sys::Var>()).vartype == pg_sys::OIDOID,
+            Some(NodeTag::T_Var) => {
+                let column = &*node.cast::<pg_sys::Var>();
+                column.vartype == pg_sys::OIDOID || column.varattno == 0
+            }
             Some(NodeTag::T_Query) => {
-                walk(returns_oid, (*node.cast::<pg_sys::Query>()).targetList.cast())
+                let query = &*node.cast::<pg_sys::Query>();
+                let parts = [query.targetList, query.cteList, query.rtable];
+                parts.into_iter().any(|it| walk(returns_oid, it.cast()))
+            }
+            Some(NodeTag::T_RangeTblEntry) => {
+                let entry = &*node.cast::<pg_sys::RangeTblEntry>();
+                let parts =
+                    [entry.subquery.cast(), entry.values_lists.cast(), entry.functions.cast()];
+                parts.into_iter().any(|it| walk(returns_oid, it))
             }
             Some(_) => pg_sys::expression_tree_walker(node, Some(returns_oid), context),
         }
