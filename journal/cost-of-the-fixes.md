@@ -25,7 +25,7 @@ Two small fixes came after `e733b43`, neither on a sale's path. An earlier compa
 - **A statement that locks many rows is far slower,** since it [locks each by itself](bugs/rows-fetched-ahead.md), with a round trip to the leader. With locking on that is every
   statement that writes many, except `COPY`. In both modes it is `SELECT ... FOR UPDATE`: one of 100,000 rows took 12 s on a busy machine. The test of a transaction that is
   older than the history takes over ten minutes for that reason, and sets the length of `make test`. The reproduction `schema-change-outlives-history.py` still ends rightly,
-  but took 465 s beside other work, and so overran the 400 s that its runner allows.
+  but took 465 s beside other work, and so overran the 400 s that its runner allows. [Plain scans like those two](bugs/scan-pays-a-round-trip-for-each-row.md) have since been mended.
 - With locking off, [each statement of a lock's holder](bugs/holder-is-not-told.md) takes a round trip to a majority. That was not measured.
 - A sole voter, and a member with `disk_never_rolled_back`, [flush twice](bugs/log-that-lost-its-end.md) for each commit. That was not measured.
 

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**What remains.** A grant does not say how strongly a row was held. So a statement that never waits gets the version of its snapshot, and one that has waited gets the newest even of a row that was only updated. That is [open](key-share-picks-another-version.md).
+**Since replaced.** That fix guessed how strongly a row had been held. Now [each update says so](key-share-picks-another-version.md).

@@ -15,8 +15,8 @@ A primary key that does not tell rows apart, which includes `jsonb` and `interva
 
 **Test.** `transactions::as_postgresql::rows_are_locked_one_by_one_although_the_comparison_of_their_key_is_unknown` and `a_waiter_for_a_row_without_a_primary_key_is_not_in_its_holders_way`.
 
-**Cost.** A claim or two more for such rows. Under an unknown comparison a new value still waits for those that have inserted or deleted rows of the table. Deleters now run side by side, so two that
-go on to insert [can deadlock](unique-values-wait-needlessly.md), where one used to wait from the start. A convoy that looks one up counts as reading its whole table. Claims have changed, so all members must be upgraded together.
+**Cost.** A claim or two more for such rows. Under an unknown comparison a new value still waits for those that have inserted rows of the table. Deleters now run side by side, so two that
+go on to insert could deadlock, [until that was mended](deferred-value-waits-too-soon.md). A convoy that looks one up counts as reading its whole table. Claims have changed, so all members must be upgraded together.
 
 **Independent attack.** The fix had made two writers deadlock that each update a row and then insert one. A kept value is now locked and claimed only at the commit. That is safe, since its claim is there for
 an insert to lose to. It costs a round trip there, with locking on. The test is `transactions::as_postgresql::writers_that_update_and_then_insert_under_an_unknown_comparison_do_not_deadlock`.

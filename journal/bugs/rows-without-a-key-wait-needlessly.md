@@ -4,22 +4,24 @@
 
 **Scripts:** the last two cases of `statements-wait-and-deadlock-where-postgres-would-not.py`
 
-**How it showed.** With locking on, an `UPDATE` waits for `FOR KEY SHARE`. And of two equal rows, the second cannot be locked while the first is, unless by `SKIP LOCKED`.
+**How it showed.** With locking on, an `UPDATE` and `FOR KEY SHARE` wait for each other. And of two equal rows, the second cannot be locked while the first is, unless by `SKIP LOCKED`.
 Such a wait can close a cycle, and then one transaction gets `40P01`. No data is lost.
-For the same reason `FOR KEY SHARE SKIP LOCKED` skips such a row while it is being updated, and `NOWAIT` fails. So it is for a row whose unique columns are null.
+So it is for a row whose unique columns are null.
 
 **Cause.** Such a row is known to other members only by its values. An update gives it another identity, and equal rows have none of their own.
 
-**Fix.** None.
+**Fix.** None for the waits. [The skipped row](key-share-skips-a-row-without-a-key.md) that went with them is mended.
 
 **Test.** `open::read_committed`.
 
 **Cost.** None.
 
-**Tried and failed,** on paper. If the update did not wait, a later `DELETE` of the new version would not find the lock, and would commit under its holder. If a locker
-took any equal row that is free, two who run `LIMIT 1 FOR UPDATE` would both go on, where PostgreSQL makes one wait. Numbering rows by their place takes a scan of
-the table for each lock, and places differ between members. The first two would turn a needless wait into a broken lock. The cure is a hidden key in every row.
+**Tried and failed.** Both of these were built and run. Together they make the script pass, since it rolls back before anything can go wrong, and both were taken out again.
+
+- **Every `FOR KEY SHARE` passes an update, whose commit waits instead.** That only moves the wait, and adds deadlocks. Ann held a row `FOR KEY SHARE`, Bob updated it, and Ann's own update then got `40P01`.
+  Today both commit. If the commit did not wait either, a `DELETE` of the new version would not find the lock. The lock manager would have to move holders from one key to another, and their members and claims with them.
+- **A row that is found by `ctid` is locked by its rank among its equals on the page.** That broke the lock. Bob held the second of two rows, Ann deleted the first, and Carl was given the one that was left while Bob had it. Both committed.
+
+The cure is a hidden key in every row.
 
 **What to avoid.** Give a primary key to every table whose rows you lock. To take one of several equal rows, use `SKIP LOCKED`.
-
-**Independent attack.** [Random schedules](../random-schedules.md) showed the skipped row, which is a wrong answer. No other fix was found.

@@ -23,7 +23,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         for row in read_and_check!(Row, rows.rows) {
             let values = match row {
                 Row::Insert(values) | Row::Update { changed: values, .. } | Row::Entry { values, .. } => Some(values),
-                Row::Delete { .. } => None,
+                Row::Delete { .. } | Row::Held => None,
             };
             for fields in values.into_iter().chain(row.identity()) {
                 read_and_check!(Field, fields).for_each(drop);

@@ -90,6 +90,11 @@ pub fn twin(set: Key, number: usize) -> Key {
     within(set, &(number as u64).to_le_bytes())
 }
 
+/// Locked by those who delete any of the unique values that have this key.
+pub fn removals(values: Key) -> Key {
+    within(values, b"removals")
+}
+
 /// What a foreign key depends on in a row: that it stays, with the same key. Other updates of
 /// the row leave this key alone, so they do not conflict with new children.
 pub fn reference(row: Key) -> Key {

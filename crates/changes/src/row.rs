@@ -45,13 +45,15 @@ pub enum Row<'a> {
         #[serde(serialize_with = "as_bytes")]
         values: &'a [u8],
     },
+    /// The next update had its row `FOR UPDATE`, so `FOR KEY SHARE` must not settle for the old version.
+    Held,
 }
 
 impl<'a> Row<'a> {
     /// The existing row that this one changes.
     pub fn identity(&self) -> Option<&'a [u8]> {
         match *self {
-            Self::Insert(_) | Self::Entry { .. } => None,
+            Self::Insert(_) | Self::Entry { .. } | Self::Held => None,
             Self::Update { identity, .. } | Self::Delete { identity, .. } => Some(identity),
         }
     }

@@ -395,7 +395,12 @@ unsafe extern "C-unwind" fn insert(
         {
             check = pg_sys::IndexUniqueCheck::UNIQUE_CHECK_NO;
         }
+        let is_put_off = crate::locks::values::has_put_off()
+            && guarded(|| {
+                crate::locks::values::before_check((table, index), (values, nulls), check)
+            });
         btree!(aminsert)(index, values, nulls, tid, table, check, seems_unchanged, info)
+            && !is_put_off
     }
 }
 

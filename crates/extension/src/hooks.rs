@@ -441,7 +441,10 @@ unsafe extern "C-unwind" fn executor_run(
         if (*query).already_executed && is_client() {
             passage::hook(|| locks::before_statement(false));
         }
-        let execute = move |query| running::around(query, || next(query, direction, count, once));
+        let is_exhaustive = count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
+        let execute = move |query| {
+            running::around(query, is_exhaustive, || next(query, direction, count, once))
+        };
         if rerun::before_run(query, direction, is_last) {
             passage::hook(|| rerun::run(query, execute));
         } else {
@@ -454,7 +457,7 @@ unsafe extern "C-unwind" fn executor_run(
 unsafe extern "C-unwind" fn executor_finish(query: *mut pg_sys::QueryDesc) {
     let next = PREVIOUS.get().executor_finish.unwrap_or(standard_ExecutorFinish);
     // SAFETY: this is the argument that the hook was called with, and this frame owns nothing.
-    running::around(query, || unsafe { next(query) });
+    running::around(query, false, || unsafe { next(query) });
 }
 
 #[pg_guard]

@@ -6,6 +6,7 @@
 pub mod heap;
 mod held;
 mod local;
+mod pages;
 pub mod pings;
 mod queues;
 pub mod recheck;
@@ -16,6 +17,7 @@ pub mod tables;
 mod twin_search;
 pub mod twins;
 mod upsert;
+pub mod values;
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::ops::RangeInclusive;
@@ -130,6 +132,11 @@ fn release_after(ask: u64) {
         state.first_requests.retain(|&(_, first)| first <= ask);
         state.release(LockScope::Transaction, ask + 1..=state.last_ask, false);
     });
+}
+
+/// Gives back, unused, what one request has got.
+fn release_request(number: u64) {
+    STATE.with(|state| state.release(LockScope::Transaction, number..=number, false));
 }
 
 /// Tells the gateway of a wait for a row, so that its writers can queue before their snapshots.
@@ -382,6 +389,7 @@ pub fn handed_off() {
 /// Releases the locks that were taken since this subtransaction began.
 pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     heap::forget_speculation();
+    pages::forget();
     held::roll_back_to(subtransaction);
     recheck::roll_back_to(subtransaction);
     running::roll_back_to(subtransaction);
@@ -404,6 +412,7 @@ pub fn end() {
     roll_back_to(0);
     rows::end();
     twins::end();
+    values::end();
     twin_search::end();
     rerun::end_transaction();
     STATE.with(|state| {

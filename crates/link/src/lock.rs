@@ -28,6 +28,11 @@ pub enum LockMode {
     WriteKey,
     /// On a unique value. It conflicts with those who write it or its row, and not with mere lockers.
     UniqueValue,
+    /// For an update of a row without a key, which gives it another identity. It is as strong as
+    /// [`Update`](Self::Update), but for the next mode.
+    Rename,
+    /// `FOR KEY SHARE` that cannot wait, of a row that is being renamed.
+    KeyShareAtOnce,
     /// Goes with a row's lock, on the key of its table.
     TableShared,
     /// Stands in for the locks of all of a table's rows, for a statement that changes very many.
@@ -98,7 +103,8 @@ impl LockMode {
     pub fn without_write(self) -> Self {
         match self {
             Self::WriteNoKey | Self::UniqueValue => Self::NoKeyUpdate,
-            Self::WriteKey => Self::Update,
+            Self::WriteKey | Self::Rename => Self::Update,
+            Self::KeyShareAtOnce => Self::KeyShare,
             mode => mode,
         }
     }
@@ -106,11 +112,11 @@ impl LockMode {
     /// What messages and the view `interlock.locks` call it.
     pub fn name(self) -> &'static str {
         match self {
-            Self::KeyShare => "FOR KEY SHARE",
+            Self::KeyShare | Self::KeyShareAtOnce => "FOR KEY SHARE",
             Self::Share => "FOR SHARE",
             Self::NoKeyUpdate => "FOR NO KEY UPDATE",
             Self::Update => "FOR UPDATE",
-            Self::WriteNoKey => "update",
+            Self::WriteNoKey | Self::Rename => "update",
             Self::WriteKey => "key update or delete",
             Self::UniqueValue => "unique value",
             Self::TableShared => "some rows",
@@ -150,6 +156,8 @@ pub enum WaitPolicy {
     /// Take the first that is free, once the locks of all commits up to `seen` have fallen. Whoever
     /// counts rows and holders must not find a row gone, and its holder still there.
     FirstFree { seen: Position },
+    /// Take none, unless all are free.
+    AllOrNone,
 }
 
 /// Asks for some locks, which are taken in order. An owner has one request open at a time.

@@ -196,7 +196,7 @@ impl Manager {
             }
             let is_due = |(_, request): &mut (_, LockRequest)| match request.policy {
                 WaitPolicy::FirstFree { seen } => seen <= self.certified,
-                WaitPolicy::Block | WaitPolicy::Skip { .. } => true,
+                WaitPolicy::Block | WaitPolicy::Skip { .. } | WaitPolicy::AllOrNone => true,
             };
             for (member, request) in self.deferred.extract_if(.., is_due) {
                 self.table.acquire(member, request);

@@ -18,6 +18,7 @@ pub enum Kind {
 pub fn kind(mode: LockMode) -> Kind {
     match mode {
         KeyShare | Share | NoKeyUpdate | Update | WriteNoKey | WriteKey | UniqueValue => Kind::Row,
+        Rename | KeyShareAtOnce => Kind::Row,
         TableShared | TableExclusive => Kind::Table,
         AdvisoryShared | AdvisoryExclusive => Kind::Advisory,
         Turn => Kind::Turn,
@@ -34,6 +35,9 @@ pub fn conflicts(one: LockMode, other: LockMode) -> bool {
     }
     if one == UniqueValue || other == UniqueValue {
         return [one, other].iter().all(|mode| matches!(mode, WriteNoKey | WriteKey | UniqueValue));
+    }
+    if (one.min(other), one.max(other)) == (Rename, KeyShareAtOnce) {
+        return false;
     }
     let (one, other) = (one.without_write(), other.without_write());
     match (one.min(other), one.max(other)) {

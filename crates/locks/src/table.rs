@@ -183,6 +183,10 @@ impl Table {
             WaitPolicy::Block => return self.advance(party, request, 0, false),
             WaitPolicy::Skip { granted_max } => granted_max,
             WaitPolicy::FirstFree { .. } => 1,
+            WaitPolicy::AllOrNone if request.locks.iter().all(|&it| self.admits(party, it)) => {
+                u32::MAX
+            }
+            WaitPolicy::AllOrNone => 0,
         };
         let mut granted = Vec::new();
         for (index, &lock) in (0..).zip(&request.locks) {

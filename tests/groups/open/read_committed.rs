@@ -2,8 +2,6 @@
 
 use interlock_tests::{Group, Session, expect_open};
 
-use crate::transactions::row_locks::blocked;
-
 const TOKENS: &str = "CREATE TABLE token (n int); INSERT INTO token VALUES (1), (1)";
 
 fn start(table: &str) -> (Group, Session, Session) {
@@ -37,14 +35,6 @@ fn equal_rows_that_are_told_apart_by_their_place_wait_for_each_other() {
 }
 
 #[test]
-fn key_share_skips_a_row_without_any_key_that_is_being_updated() {
-    let (_group, ann, bob) = start(TOKENS);
-    ann.run("BEGIN; UPDATE token SET n = 2");
-    let shows = bob.run("SELECT n FROM token FOR KEY SHARE SKIP LOCKED").is_empty();
-    expect_open("rows-without-a-key-wait-needlessly", shows);
-}
-
-#[test]
 fn a_value_of_a_deferred_constraint_is_waited_for_at_once() {
     let insert = "INSERT INTO seat VALUES (1)";
     let table = "CREATE TABLE seat (n int UNIQUE DEFERRABLE INITIALLY DEFERRED)";
@@ -52,34 +42,8 @@ fn a_value_of_a_deferred_constraint_is_waited_for_at_once() {
 }
 
 #[test]
-fn a_new_value_under_an_unknown_comparison_waits_for_any_delete() {
-    let table = "CREATE TABLE phrase (words tsvector PRIMARY KEY); INSERT INTO phrase VALUES ('a')";
-    let shows = waits(table, "DELETE FROM phrase", "INSERT INTO phrase VALUES ('b')");
+fn a_new_value_under_an_unknown_comparison_waits_for_any_other() {
+    let table = "CREATE TABLE phrase (words tsvector PRIMARY KEY)";
+    let shows = waits(table, "INSERT INTO phrase VALUES ('a')", "INSERT INTO phrase VALUES ('b')");
     expect_open("unique-values-wait-needlessly", shows);
-}
-
-const TRAINS: &str = "CREATE TABLE train (id int PRIMARY KEY, platform int);
-                      INSERT INTO train VALUES (1, 1), (2, 1)";
-
-/// PostgreSQL returns the second train as of Bob's snapshot, since Ann has only updated it.
-#[test]
-fn key_share_that_has_waited_for_one_row_rechecks_another() {
-    let (group, ann, bob) = start(TRAINS);
-    bob.run("SET interlock.retries = 0");
-    ann.run("BEGIN; SELECT FROM train WHERE id = 1 FOR UPDATE");
-    ann.run("UPDATE train SET platform = 2 WHERE id = 2");
-    let query = "SELECT id FROM train WHERE platform = 1 ORDER BY id FOR KEY SHARE";
-    let waiting = blocked(&group, &bob, query);
-    ann.run("COMMIT");
-    expect_open("key-share-picks-another-version", waiting.wait().unwrap() != ["1", "2"]);
-}
-
-/// PostgreSQL returns the new platform, since Ann had the row `FOR UPDATE`.
-#[test]
-fn key_share_that_has_not_waited_misses_what_a_holder_wrote() {
-    let (group, ann, bob) = start(TRAINS);
-    bob.run("BEGIN; DECLARE next CURSOR FOR SELECT platform FROM train WHERE id = 1 FOR KEY SHARE");
-    ann.run("BEGIN; SELECT FROM train FOR UPDATE; UPDATE train SET platform = 2; COMMIT");
-    group.synchronized(2).run("SELECT");
-    expect_open("key-share-picks-another-version", bob.run("FETCH next") != ["2"]);
 }

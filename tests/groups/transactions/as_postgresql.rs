@@ -183,16 +183,124 @@ fn a_duplicate_waits_for_the_writer_of_its_row_and_is_not_in_its_way() {
 
 #[test]
 fn key_share_that_has_waited_sees_what_the_holder_wrote() {
+    for locking in ["on", "off"] {
+        let (group, ann, bob) = start(
+            locking,
+            "CREATE TABLE train (id int PRIMARY KEY, platform int);
+         INSERT INTO train VALUES (1, 1), (2, 1), (3, 1)",
+        );
+        ann.run("BEGIN; SELECT FROM train FOR UPDATE; UPDATE train SET platform = id * 10");
+        let query = "SELECT platform FROM train WHERE platform < 30 ORDER BY id FOR KEY SHARE";
+        let waiting = blocked(&group, &bob, query);
+        ann.run("COMMIT");
+        assert_eq!(waiting.wait().unwrap(), ["10", "20"]);
+    }
+}
+
+#[test]
+fn a_deferred_value_is_waited_for_when_its_check_is_due() {
+    let (group, ann, far) = start(
+        "on",
+        "CREATE TABLE seat (n int UNIQUE DEFERRABLE INITIALLY DEFERRED, note text, id serial PRIMARY KEY)",
+    );
+    let near = group.synchronized(1);
+    near.run("SET interlock.retries = 0; SET lock_timeout = '60s'");
+    let insert = "BEGIN; INSERT INTO seat VALUES (1)";
+    for bob in [&far, &near] {
+        for (ending, error) in [("COMMIT", Some("23505")), ("ROLLBACK", None)] {
+            ann.run(insert);
+            bob.run(&format!("{insert}; UPDATE seat SET note = 'mine'"));
+            let commit = blocked(&group, bob, "COMMIT");
+            ann.run(ending);
+            assert_eq!(commit.wait().err().map(|it| it.code).as_deref(), error);
+            assert_eq!(ann.run("DELETE FROM seat RETURNING n"), ["1"]);
+        }
+
+        // He takes another seat in time.
+        ann.run(insert);
+        bob.run(&format!(
+            "{insert}; SELECT FROM seat FOR UPDATE; UPDATE seat SET n = 2; UPDATE seat SET n = 3"
+        ));
+        ann.run("COMMIT");
+        bob.run("COMMIT");
+        assert_eq!(ann.run("DELETE FROM seat RETURNING n").len(), 2);
+
+        // A check that is rolled back is due again, and no longer keeps the value.
+        ann.run(insert);
+        bob.run(insert);
+        ann.run("ROLLBACK");
+        bob.run("SAVEPOINT s; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s");
+        group.synchronized(3).run("INSERT INTO seat VALUES (1)");
+        bob.fails("COMMIT", "23505");
+        ann.run("DELETE FROM seat");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_new_value_under_an_unknown_comparison_waits_for_a_delete_only_if_it_is_taken() {
     let (group, ann, bob) = start(
         "on",
-        "CREATE TABLE train (id int PRIMARY KEY, platform int);
-         INSERT INTO train VALUES (1, 1), (2, 1), (3, 1)",
+        "CREATE TABLE phrase (words tsvector PRIMARY KEY); INSERT INTO phrase VALUES ('a'), ('b')",
     );
-    ann.run("BEGIN; SELECT FROM train FOR UPDATE; UPDATE train SET platform = id * 10");
-    let query = "SELECT platform FROM train WHERE platform < 30 ORDER BY id FOR KEY SHARE";
+    ann.run("BEGIN; DELETE FROM phrase WHERE words = 'a'");
+    bob.run("BEGIN; DELETE FROM phrase WHERE words = 'b'; INSERT INTO phrase VALUES ('c')");
+    let insert = blocked(&group, &ann, "INSERT INTO phrase VALUES ('d')");
+    bob.run("COMMIT");
+    insert.wait().unwrap();
+    let insert = blocked(&group, &bob, "INSERT INTO phrase VALUES ('a')");
+    ann.run("COMMIT");
+    insert.wait().unwrap();
+
+    ann.run("BEGIN; DELETE FROM phrase WHERE words = 'a'");
+    let insert = blocked(&group, &bob, "INSERT INTO phrase VALUES ('a')");
+    ann.run("INSERT INTO phrase VALUES ('a')");
+    ann.run("COMMIT");
+    assert_eq!(insert.wait().unwrap_err().code, "23505");
+    group.assert_identical();
+}
+
+const TRAINS: &str = "CREATE TABLE train (id int PRIMARY KEY, platform int);
+                      INSERT INTO train VALUES (1, 1), (2, 1)";
+
+#[test]
+fn key_share_that_has_waited_for_one_row_does_not_recheck_another() {
+    let (group, ann, bob) = start("on", TRAINS);
+    ann.run("BEGIN; SELECT FROM train WHERE id = 1 FOR UPDATE");
+    ann.run("UPDATE train SET platform = 2 WHERE id = 2");
+    let query = "SELECT id FROM train WHERE platform = 1 ORDER BY id FOR KEY SHARE";
     let waiting = blocked(&group, &bob, query);
     ann.run("COMMIT");
-    assert_eq!(waiting.wait().unwrap(), ["10", "20"]);
+    assert_eq!(waiting.wait().unwrap(), ["1", "2"]);
+}
+
+#[test]
+fn key_share_gets_the_new_version_only_if_its_writer_held_the_row_for_update() {
+    let (group, ann, bob) = start("on", TRAINS);
+    let (hold, update) =
+        ("SELECT FROM train FOR UPDATE", "UPDATE train SET platform = platform + 1");
+    let same = "UPDATE train SET platform = platform";
+    for (writes, expected) in [
+        (format!("{hold}; {update}"), "2"),
+        (update.to_owned(), "1"),
+        (format!("{update}; {hold}"), "1"),
+        (format!("{update}; {hold}; {update}"), "3"),
+        (format!("SAVEPOINT s; {hold}; ROLLBACK TO s; {update}"), "1"),
+        (format!("UPDATE train SET id = -id; UPDATE train SET id = -id; {update}"), "2"),
+        (format!("{update}; COMMIT; BEGIN; {hold}; {same}"), "2"),
+    ] {
+        bob.run("UPDATE train SET platform = 1");
+        bob.run(
+            "BEGIN; DECLARE next CURSOR FOR SELECT platform FROM train WHERE id = 1 FOR KEY SHARE",
+        );
+        ann.run("BEGIN");
+        writes.split("; ").for_each(|statement| drop(ann.run(statement)));
+        ann.run("COMMIT");
+        group.synchronized(2).run("SELECT");
+        assert_eq!(bob.run("FETCH next"), [expected], "{writes}");
+        bob.run("COMMIT");
+    }
+    group.assert_identical();
 }
 
 #[test]

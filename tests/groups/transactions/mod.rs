@@ -17,6 +17,7 @@ mod locking;
 mod moving_rows;
 mod outcomes;
 mod outside_effects;
+mod pages;
 mod procedures;
 mod reads;
 pub mod row_locks;

@@ -33,6 +33,71 @@ fn with_tickets<const N: usize>(members: [u64; N], story: impl Fn(&Group, [Sessi
     }
 }
 
+/// Runs `story` with locking on, for a table without a key and one whose key is null.
+fn with_tokens(story: impl Fn(&Group, &Session, &Session)) {
+    let group = Group::start(3);
+    group.superuser(1).run("ALTER DATABASE interlock SET interlock.locking = on");
+    for (code, bobs_member) in [("int", 2), ("int UNIQUE", 1)] {
+        group.run(&format!(
+            "DROP TABLE IF EXISTS token; CREATE TABLE token (n int, code {code});
+             INSERT INTO token VALUES (1), (1)"
+        ));
+        let [ann, bob] = [1, bobs_member].map(|id| group.synchronized(id));
+        [&ann, &bob].iter().for_each(|session| drop(session.run("SET interlock.retries = 0")));
+        story(&group, &ann, &bob);
+        group.assert_identical();
+    }
+}
+
+#[test]
+fn key_share_does_not_skip_a_row_that_is_only_being_updated() {
+    with_tokens(|group, ann, bob| {
+        for (n, policy) in [("1", "SKIP LOCKED"), ("2", "NOWAIT")] {
+            ann.run("BEGIN; UPDATE token SET n = n + 1");
+            assert_eq!(
+                bob.run(&format!("BEGIN; SELECT n FROM token FOR KEY SHARE {policy}")),
+                [n; 2]
+            );
+            // Nobody can delete the new versions under his lock.
+            let commit = blocked(group, ann, "COMMIT");
+            bob.run("COMMIT");
+            commit.wait().unwrap();
+        }
+    });
+}
+
+#[test]
+fn key_share_meets_whoever_removes_a_row_that_it_has_updated() {
+    with_tokens(|group, ann, bob| {
+        let query = "SELECT n FROM token FOR KEY SHARE SKIP LOCKED";
+        for removal in ["SELECT FROM token FOR UPDATE", "DELETE FROM token"] {
+            ann.run(&format!("BEGIN; UPDATE token SET n = 2; UPDATE token SET n = 3; {removal}"));
+            assert!(bob.run(query).is_empty(), "{removal}");
+            ann.run("ROLLBACK");
+        }
+        ann.run("BEGIN; UPDATE token SET n = 2");
+        assert_eq!(bob.run(&format!("BEGIN; {query}")), ["1"; 2]);
+        let delete = blocked(group, ann, "DELETE FROM token");
+        bob.run("COMMIT");
+        delete.wait().unwrap();
+        ann.run("COMMIT");
+    });
+}
+
+#[test]
+fn key_share_that_has_waited_for_an_update_holds_the_new_version_and_commits() {
+    with_tokens(|group, ann, bob| {
+        ann.run("BEGIN; UPDATE token SET n = 2");
+        bob.run("BEGIN");
+        let waiting = blocked(group, bob, "SELECT n FROM token FOR KEY SHARE");
+        ann.run("COMMIT");
+        assert_eq!(waiting.wait().unwrap(), ["1"; 2]);
+        let delete = blocked(group, ann, "DELETE FROM token");
+        bob.run("COMMIT");
+        delete.wait().unwrap();
+    });
+}
+
 #[test]
 fn as_many_buyers_get_a_ticket_as_there_are_tickets_and_all_commit() {
     with_tickets([1, 2, 2, 3, 1], |_, [buyers @ .., late]| {

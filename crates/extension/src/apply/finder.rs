@@ -154,24 +154,10 @@ impl Finder {
 
     /// Locks the row that was found last, unless a client has it.
     fn try_to_lock(&mut self) -> bool {
-        let (mut buffer, mut failure) = (0, pg_sys::TM_FailureData::default());
-        // SAFETY: the snapshot sees the row in the slot. The call pins its page, whatever it returns.
-        unsafe {
-            let mut row =
-                pg_sys::HeapTupleData { t_self: (*self.slot).tts_tid, ..Default::default() };
-            let result = pg_sys::heap_lock_tuple(
-                self.relation,
-                &mut row,
-                pg_sys::GetCurrentCommandId(true),
-                pg_sys::LockTupleMode::LockTupleNoKeyExclusive,
-                pg_sys::LockWaitPolicy::LockWaitSkip,
-                false,
-                &mut buffer,
-                &mut failure,
-            );
-            pg_sys::ReleaseBuffer(buffer);
-            result == pg_sys::TM_Result::TM_Ok
-        }
+        let mode = pg_sys::LockTupleMode::LockTupleNoKeyExclusive;
+        let wait = pg_sys::LockWaitPolicy::LockWaitSkip;
+        // SAFETY: the snapshot sees the row in the slot.
+        unsafe { lock_version(self.relation, (*self.slot).tts_tid, mode, wait) }
     }
 
     /// Asks for the page of the first row that the index has under this identity.
@@ -276,11 +262,41 @@ impl Finder {
     }
 }
 
+/// Locks a version in the heap alone, and returns whether it could.
+///
+/// # Safety
+/// `relation` is open, and a snapshot sees the version at `tid`.
+pub unsafe fn lock_version(
+    relation: Relation,
+    tid: pg_sys::ItemPointerData,
+    mode: pg_sys::LockTupleMode::Type,
+    wait: pg_sys::LockWaitPolicy::Type,
+) -> bool {
+    let row = &mut pg_sys::HeapTupleData { t_self: tid, ..Default::default() };
+    let (mut buffer, failure) = (0, &mut pg_sys::TM_FailureData::default());
+    // SAFETY: as the caller promises. The call pins the row's page, whatever it returns.
+    unsafe {
+        let command = pg_sys::GetCurrentCommandId(true);
+        let result = pg_sys::heap_lock_tuple(
+            relation,
+            row,
+            command,
+            mode,
+            wait,
+            false,
+            &mut buffer,
+            failure,
+        );
+        pg_sys::ReleaseBuffer(buffer);
+        result == pg_sys::TM_Result::TM_Ok
+    }
+}
+
 /// An equality condition, as yet without a value, for each key of an index.
 ///
 /// # Safety
 /// `index` is a B-tree with this many keys, and stays open while the conditions are used.
-unsafe fn scan_keys(index: Relation, keys: usize) -> Vec<ScanKeyData> {
+pub unsafe fn scan_keys(index: Relation, keys: usize) -> Vec<ScanKeyData> {
     // SAFETY: as the caller promises. An open index keeps its support functions.
     let key = |column: usize| unsafe {
         let sk_attno = column as i16 + 1;

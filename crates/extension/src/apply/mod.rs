@@ -13,6 +13,7 @@ mod voided;
 use std::collections::VecDeque;
 
 pub use blockers::{holders, open_relation};
+pub use finder::scan_keys;
 use interlock_changes::{Change, Row, Rows, stream};
 use interlock_link::{Attempt, Batch, Changes, Fragment};
 use interlock_writeset::codec;

@@ -10,7 +10,7 @@ use interlock_changes::{Row, Rows, stream};
 use pgrx::pg_sys::{self, Oid, Relation, Snapshot};
 
 use super::blockers::{open_relation, report_holders};
-use super::finder::Finder;
+use super::finder::{Finder, lock_version};
 use super::inserts::{InsertRun, insert_all};
 use super::patience;
 use super::prefetch::{self, Walk};
@@ -110,7 +110,7 @@ impl Target {
     ) {
         let rows = || stream::read::<Row>(rows).map(well_formed);
         let mut found_ahead = None;
-        let mut entries = Vec::new();
+        let (mut entries, mut was_held) = (Vec::new(), false);
         let mut run = InsertRun::default();
         for row in rows() {
             if let Row::Insert(values) = row
@@ -126,6 +126,10 @@ impl Target {
             self.write_run(&mut run, memory);
             if let Row::Entry { index, values } = row {
                 entries.push((index, values));
+                continue;
+            }
+            if row == Row::Held {
+                was_held = true;
                 continue;
             }
             let entries = std::mem::take(&mut entries);
@@ -154,9 +158,25 @@ impl Target {
                     table.schema, table.name
                 ))
             };
+            if std::mem::take(&mut was_held) {
+                memory.run(|| self.hold_for_update(place));
+            }
             memory.run(|| self.write(Some(place), row, &entries));
         }
         self.write_run(&mut run, memory);
+    }
+
+    /// Locks a row as its writer had, which the update that follows leaves on the old version.
+    fn hold_for_update(&mut self, place: Place) {
+        // SAFETY: the snapshot sees the version at `place`.
+        unsafe {
+            let version = Version::pin(self.relation, place);
+            report_holders(&version, &self.table.name, true);
+            version.release();
+            let mode = pg_sys::LockTupleMode::LockTupleExclusive;
+            // If the row has changed, the update fails.
+            lock_version(self.relation, tid_of(place), mode, pg_sys::LockWaitPolicy::LockWaitBlock);
+        }
     }
 
     /// Writes the rows of a run, if it has any, and empties it.

@@ -13,7 +13,7 @@ use interlock_writeset::{Claim, Key};
 use pgrx::pg_sys::LockTupleMode;
 
 use crate::isolation;
-use crate::locks::twins;
+use crate::locks::{twins, values};
 use crate::table::{OpenIndexes, Table, Tuple};
 use crate::values::Purpose;
 
@@ -72,13 +72,15 @@ impl Claimant<'_> {
     }
 
     /// Claims the values that a version brought into the table, although the transaction has since
-    /// replaced or deleted it. Its statement was told that they were free.
+    /// replaced or deleted it. Its statement was told that they were free, unless that check was put off.
     pub fn superseded(&mut self, version: &Tuple, changed: Option<&[usize]>) {
+        let before = self.claims.len();
         for (at, index) in self.table.indexes.iter().enumerate() {
             if changed.is_none_or(|changed| index.reads_any(changed)) {
                 self.new_value(at, version);
             }
         }
+        self.claims.extract_if(before.., |it| values::was_put_off(it.key())).for_each(drop);
     }
 
     /// Claims what a version brings into one index.
@@ -103,7 +105,9 @@ impl Claimant<'_> {
         if strength > Strength::KeyShare {
             self.claims.push(claim(key));
         }
-        if matches!(strength, Strength::KeyShare | Strength::Update) {
+        if strength == Strength::Update && is_numbered && self.is_at_cut && twins::is_renamed(key) {
+            twins::defer_reference(Claim::exclusive(reference(key)));
+        } else if matches!(strength, Strength::KeyShare | Strength::Update) {
             self.claims.push(claim(reference(key)));
         }
         if self.is_at_cut {

@@ -18,7 +18,7 @@ use pgrx::pg_sys::{
 use super::rerun::{self, Missed};
 use super::rows::{self, Attempt, Intent, Operation, Outcome};
 use super::twin_search::TwinSearch;
-use super::{Unused, held, local, recheck, tables, upsert};
+use super::{Unused, held, local, pages, recheck, tables, upsert};
 use crate::backend::{Local, text};
 use crate::error::fail;
 use crate::keys::Strength;
@@ -301,14 +301,7 @@ unsafe extern "C-unwind" fn tuple_lock(
             let wait =
                 if blocks && attempt.outcome != Outcome::Unasked { LockWaitSkip } else { wait };
             let result = match guarded(|| catch_up(relation, row, operation)) {
-                Row::AsSeen => match guarded(|| replacement(relation, row, strength, flags)) {
-                    None => lock(row, wait, flags),
-                    Some(newest) => {
-                        let result = lock(newest, wait, flags);
-                        (*failure).traversed = true;
-                        result
-                    }
-                },
+                Row::AsSeen => lock(row, wait, flags),
                 Row::Newest => match lock(row, wait, flags | FIND_LAST_VERSION) {
                     TM_Result::TM_Deleted => {
                         guarded(|| attempt.end(TM_Result::TM_Deleted));
@@ -327,6 +320,10 @@ unsafe extern "C-unwind" fn tuple_lock(
             }
             guarded(|| local::wait_for_holders(relation, row, strength));
         };
+        let lock_at_once = || lock(first, LockWaitSkip, flags & !FIND_LAST_VERSION);
+        if blocks && is_selected && lock_in_batch(relation, first, strength, lock_at_once) {
+            return TM_Result::TM_Ok;
+        }
         let among_twins = (wait == LockWaitSkip).then(|| {
             // A twin that has been handed off is counted by its number already.
             lock_twin(relation, first, strength, flags, |row, has_met_twins| {
@@ -347,6 +344,37 @@ unsafe extern "C-unwind" fn tuple_lock(
             (*failure).traversed = true;
         }
         result
+    }
+}
+
+/// Calls `lock`, which must not wait, if the row's lock comes with those of its neighbors. Returns
+/// false if the row is still to be locked like any other.
+///
+/// # Safety
+/// As for [`pages::begin`], and the caller owns nothing.
+unsafe fn lock_in_batch(
+    relation: Relation,
+    tid: ItemPointerData,
+    strength: Strength,
+    lock: impl FnOnce() -> TM_Result::Type,
+) -> bool {
+    let operation = Operation::Lock(tid, Intent::Hold, strength, LockWaitPolicy::LockWaitBlock);
+    // SAFETY: as the caller promises.
+    unsafe {
+        if !guarded(|| pages::begin(relation, tid, strength)) {
+            return false;
+        }
+        let is_free =
+            isolation::is_locking() || guarded(|| local::wait_for_verdict(relation, tid, false));
+        let is_locked = is_free && {
+            let attempt = guarded(|| rows::begin_granted(relation, operation));
+            let is_as_seen = matches!(guarded(|| catch_up(relation, tid, operation)), Row::AsSeen);
+            let result = if is_as_seen { lock() } else { TM_Result::TM_WouldBlock };
+            guarded(|| attempt.end(result));
+            result == TM_Result::TM_Ok
+        };
+        guarded(|| pages::end(is_locked));
+        is_locked
     }
 }
 
@@ -396,22 +424,6 @@ unsafe fn lock_twin(
 
 const FIND_LAST_VERSION: u8 = pg_sys::TUPLE_LOCK_FLAG_FIND_LAST_VERSION as u8;
 
-/// The version that `FOR KEY SHARE` locks in place of the one at `tid`, if it has waited for `FOR UPDATE`.
-/// An applier's update does not show that lock, so the heap would be content with the old version.
-///
-/// # Safety
-/// `relation` is open, and the snapshot sees the version at `tid`.
-unsafe fn replacement(
-    relation: Relation,
-    tid: ItemPointerData,
-    strength: Strength,
-    flags: u8,
-) -> Option<ItemPointerData> {
-    let follows = strength == Strength::KeyShare && flags & FIND_LAST_VERSION != 0;
-    // SAFETY: as the caller promises.
-    (follows && held::has_awaited_key()).then(|| unsafe { rows::successor(relation, tid) })?
-}
-
 /// Which version of a row is to be locked.
 enum Row {
     AsSeen,
@@ -432,8 +444,12 @@ unsafe fn catch_up(relation: Relation, tid: ItemPointerData, operation: Operatio
         }
         return Row::AsSeen;
     }
+    let has_changed = match operation.may_lock_old_version() {
+        true => rows::is_outdated_for_key_share,
+        false => rows::is_outdated,
+    };
     // SAFETY: as the caller promises.
-    if !operation.may_lock_old_version() && unsafe { rows::is_outdated(relation, tid) } {
+    if unsafe { has_changed(relation, tid) } {
         let skips = matches!(operation, Operation::Lock(.., LockWaitPolicy::LockWaitSkip));
         if skips && rerun::is_snapshot_fresh() {
             return Row::Changed;

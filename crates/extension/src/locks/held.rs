@@ -26,9 +26,6 @@ static CHECKED: Local<usize> = Local::new(0);
 /// The latest of the transaction's grants' [`Grant::released`].
 static LAST_RELEASE: Local<Position> = Local::new(Position(0));
 
-/// The start of the client's statement that last had to wait for `FOR KEY SHARE`.
-static KEY_AWAITED_IN: Local<pg_sys::TimestampTz> = Local::new(0);
-
 /// A moment in the transaction, to which its locks can be released.
 #[derive(Clone, Copy)]
 pub struct Mark {
@@ -58,12 +55,6 @@ pub fn last_conflict() -> Position {
 /// A position that covers what earlier holders of its locks did through other connections.
 pub fn last_release() -> Position {
     LAST_RELEASE.get()
-}
-
-/// Whether the client's statement has had to wait for `FOR KEY SHARE`.
-pub fn has_awaited_key() -> bool {
-    // SAFETY: it only reads a global.
-    KEY_AWAITED_IN.get() == unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
 }
 
 /// Raises `40001` if the snapshot misses what the last holder of a row did through other
@@ -100,9 +91,11 @@ fn truncate(count: usize) {
 pub fn covers(lock: Lock) -> bool {
     use LockMode::*;
     let strong_enough: &[_] = match lock.mode {
-        KeyShare => &[WriteNoKey, WriteKey, Update, NoKeyUpdate, Share, KeyShare],
-        Share => &[WriteNoKey, WriteKey, Update, NoKeyUpdate, Share],
-        NoKeyUpdate => &[WriteNoKey, WriteKey, Update, NoKeyUpdate],
+        KeyShare => {
+            &[WriteNoKey, WriteKey, Update, NoKeyUpdate, Share, KeyShare, Rename, KeyShareAtOnce]
+        }
+        Share => &[WriteNoKey, WriteKey, Update, NoKeyUpdate, Share, Rename],
+        NoKeyUpdate => &[WriteNoKey, WriteKey, Update, NoKeyUpdate, Rename],
         Update => &[WriteKey, Update],
         WriteNoKey => &[WriteNoKey, WriteKey],
         UniqueValue => &[WriteNoKey, WriteKey, UniqueValue],
@@ -140,14 +133,35 @@ pub fn acquire_first_free(locks: &[Lock]) -> Option<Option<usize>> {
     Some(grant.granted.first().map(|&at| at as usize))
 }
 
+/// Locks that were granted together, and are the last that the transaction has got.
+pub struct Batch {
+    locks: Vec<Lock>,
+    held_before: usize,
+    request: u64,
+}
+
+impl Batch {
+    /// Takes all of `locks` or none, without waiting. The transaction has none of them yet.
+    pub fn acquire(locks: Vec<Lock>) -> Option<Self> {
+        let held_before = count();
+        let grant = super::acquire(&locks, WaitPolicy::AllOrNone).ok()?;
+        add(&locks, &grant);
+        (!grant.granted.is_empty()).then(|| Self { locks, held_before, request: super::last_ask() })
+    }
+
+    /// Gives back all but the first. Locks end by their request, so those are asked for again.
+    pub fn keep_first(self, count: usize) {
+        if count == 0 || super::acquire(&self.locks[..count], WaitPolicy::Block).is_ok() {
+            truncate(self.held_before + count);
+            super::release_request(self.request);
+        }
+    }
+}
+
 /// Notes what a request for `locks` has got.
 pub fn add(locks: &[Lock], grant: &Grant) {
     // SAFETY: a transaction is running.
     let subtransaction = unsafe { pg_sys::GetCurrentSubTransactionId() };
-    if grant.has_waited && locks.iter().any(|it| it.mode == LockMode::KeyShare) {
-        // SAFETY: it only reads a global.
-        KEY_AWAITED_IN.set(unsafe { pg_sys::GetCurrentStatementStartTimestamp() });
-    }
     LAST_CONFLICT.with(|last| *last = grant.last_conflict.max(*last));
     LAST_RELEASE.with(|last| *last = grant.released.max(*last));
     HELD.with(|held| {

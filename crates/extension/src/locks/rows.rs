@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use indexmap::IndexSet;
+use interlock_changes::keys;
 use interlock_link::{Lock, LockMode};
 use interlock_writeset::{Claim, Key, Position};
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
@@ -12,6 +13,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
+use super::{twins, values};
 use crate::backend::{Local, Scratch};
 use crate::keys::{Claimant, Precision, Strength};
 use crate::sequences::memory::is_current_value;
@@ -31,6 +33,9 @@ const ESCALATION_PATIENCE: Duration = Duration::from_secs(1);
 /// first few in each table.
 const LOCKS_MAX: usize = 32 << 10;
 const FIRST_ROWS: usize = 64;
+
+/// A statement locks so many rows of a table one by one, before it looks for a [batch](super::pages).
+const SINGLE_ROWS: usize = 16;
 
 /// What is about to be done in the heap.
 #[derive(Clone, Copy)]
@@ -73,6 +78,14 @@ pub struct Attempt {
 
 type Values = IndexSet<Lock, FxBuildHasher>;
 
+/// The locks on new values that are not simply waited for.
+#[derive(Default)]
+struct Rivals {
+    deferrable: Values,
+    /// Those that many values share, if a row has this very one and may be about to go.
+    taken: Values,
+}
+
 /// What one operation needs. The buffers are kept for the next.
 #[derive(Default)]
 struct Needs {
@@ -89,9 +102,14 @@ struct Needs {
     local_lock: Option<Strength>,
     /// The transaction had the row locked before, perhaps less strongly.
     was_held: bool,
+    /// A lock that is waited for even by `SKIP LOCKED`, since only a commit holds it against us.
+    gate: Option<Lock>,
+    /// The key of the row without one of its own that is being updated, and where its new version goes.
+    renamed: Option<(Key, *mut TupleTableSlot)>,
     claims: Vec<Claim>,
     /// In the order of the indexes, in which PostgreSQL would wait for them.
     values: Values,
+    rivals: Rivals,
     old: Tuple,
     new: Tuple,
     changed: Vec<usize>,
@@ -115,10 +133,51 @@ static USAGE: Local<FxHashMap<Key, Usage>> = Local::new(FxHashMap::with_hasher(F
 /// `relation` is an open, replicated table, and `operation` is on its rows.
 pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
     // SAFETY: as the caller promises.
+    unsafe { begin_if(relation, operation, |table| wants_locks(table, operation)) }
+}
+
+/// Like [`begin`], for a row whose lock has come in a batch.
+///
+/// # Safety
+/// As for [`begin`].
+pub unsafe fn begin_granted(relation: Relation, operation: Operation) -> Attempt {
+    let count = |table: &Table| {
+        with_usage(table, |usage| usage.rows += 1);
+        false
+    };
+    // SAFETY: as the caller promises.
+    unsafe { begin_if(relation, operation, count) }
+}
+
+/// How many more rows the statement would lock so strongly by one lock each, and by no other.
+pub fn room_for_batch(table: &Table, strength: Strength) -> usize {
+    let rows = with_usage(table, |usage| usage.rows);
+    if rows < SINGLE_ROWS || strength == Strength::KeyShare || table.row_index().is_none() {
+        return 0;
+    }
+    let room = LOCKS_MAX.saturating_sub(held::count());
+    let has = |mode| held::covers(Lock { key: table.key, mode });
+    match isolation::is_locking() {
+        false => room,
+        true if !has(LockMode::TableShared) || has(LockMode::TableExclusive) => 0,
+        true => room.min(BULK_ROWS_MIN.saturating_sub(rows)),
+    }
+}
+
+/// # Safety
+/// As for [`begin`].
+unsafe fn begin_if(
+    relation: Relation,
+    operation: Operation,
+    wants_locks: impl FnOnce(&Table) -> bool,
+) -> Attempt {
+    // SAFETY: as the caller promises.
     let table = unsafe { Table::of(relation) };
     let mut needs = NEEDS.with(Option::take).unwrap_or_default();
     needs.claims.clear();
-    let (is_wanted, mark) = (wants_locks(&table, operation), held::mark());
+    needs.renamed = None;
+    needs.rivals.deferrable.clear();
+    let (is_wanted, mark) = (wants_locks(&table), held::mark());
     let mut attempt =
         Attempt { outcome: Outcome::Unasked, mark, since: Position(0), is_recent: false };
     // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
@@ -134,6 +193,13 @@ pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
         // SAFETY: as the caller promises.
         attempt.outcome = unsafe { needs.meet(relation, &table, operation, is_wanted) };
     }
+    if is_wanted
+        && !needs.rivals.deferrable.is_empty()
+        && values::acquire_or_put_off(needs.rivals.deferrable.drain(..)) != Outcome::Unasked
+    {
+        attempt.outcome = Outcome::Granted;
+    }
+    needs.claims.retain(|claim| !values::is_put_off(claim.key()));
     if attempt.outcome == Outcome::Granted && !needs.was_held {
         let rows = if let Operation::Insert(slots) = operation { slots.len() } else { 1 };
         with_usage(&table, |usage| usage.rows += rows);
@@ -167,7 +233,11 @@ impl Attempt {
     pub fn end(self, result: TM_Result::Type) {
         match result {
             TM_Result::TM_Ok => NEEDS.with(|needs| {
-                if let Some(Needs { table: Some(table), claims, .. }) = needs.as_deref() {
+                if let Some(Needs { table: Some(table), claims, renamed, .. }) = needs.as_deref() {
+                    if let Some((origin, slot)) = *renamed {
+                        // SAFETY: the update has just put the new version's place into its slot.
+                        twins::note_origin(table, place_of(unsafe { (*slot).tts_tid }), origin);
+                    }
                     if self.is_recent {
                         read_committed::claim_recent(table, self.since, claims);
                     } else {
@@ -259,8 +329,34 @@ fn lock_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut V
     locks.extend(values.map(|lock| if is_exact { as_unique(lock) } else { lock }));
 }
 
+/// Likewise for a value that an operation brings in.
+///
+/// # Safety
+/// `relation` is open, and `version` is a row for it.
+unsafe fn lock_new_value(
+    relation: Relation,
+    claimant: &mut Claimant,
+    at: usize,
+    version: &Tuple,
+    (locks, rivals): (&mut Values, &mut Rivals),
+) {
+    let (table, index) = (claimant.table, &claimant.table.indexes[at]);
+    if values::is_deferrable(table, at) {
+        return lock_value(claimant, at, version, &mut rivals.deferrable);
+    }
+    lock_value(claimant, at, version, locks);
+    if index.is_unique
+        && !index.has_exact_keys()
+        && let Some(entry) = claimant.indexes.entry(table, at, version)
+        // SAFETY: as the caller promises, and only a B-tree can be unique.
+        && unsafe { values::exists(relation, claimant.indexes.open(table, at).0, &entry) }
+    {
+        lock_value(claimant, at, version, &mut rivals.taken);
+    }
+}
+
 /// Likewise for a value that is being deleted. If other values of a unique index may have its
-/// key, it is enough to keep new ones out.
+/// key, it is enough to keep out those who have found their value taken.
 fn lock_old_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut Values) {
     let index = &claimant.table.indexes[at];
     if !index.is_unique || index.has_exact_keys() {
@@ -268,7 +364,7 @@ fn lock_old_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &m
     }
     let mut exclusive = Values::default();
     lock_value(claimant, at, version, &mut exclusive);
-    locks.extend(exclusive.iter().map(|&it| Lock { mode: LockMode::Share, ..it }));
+    locks.extend(exclusive.into_iter().map(values::removal));
 }
 
 impl Needs {
@@ -295,13 +391,19 @@ impl Needs {
             if !is_wanted {
                 return outcome;
             }
-            let shared = self.table_lock(table).filter(|_| self.row_lock.is_some());
+            self.rivals.taken.drain(..).for_each(values::await_removals);
+            let shared = self.table_lock(table).or(self.gate).filter(|_| self.row_lock.is_some());
             if !self.is_twin && self.row_lock.is_some_and(|lock| !held::covers(lock)) {
                 held::release_since(mark);
             }
             if outcome == Outcome::Unasked {
                 let weakest = |lock| Lock { mode: LockMode::KeyShare, ..lock };
                 self.was_held = self.row_lock.map(weakest).is_some_and(held::covers);
+            }
+            if let Some(row) = self.row_lock.filter(|_| self.gate.is_some())
+                && held::acquire(&mut vec![row], false) == Outcome::Refused
+            {
+                held::acquire(&mut vec![Lock { mode: LockMode::KeyShareAtOnce, ..row }], false);
             }
             // The table comes last, so that whoever waits for a row is not in the way of an escalation.
             self.locks.extend(shared);
@@ -364,6 +466,9 @@ impl Needs {
         self.locks.clear();
         self.claims.clear();
         self.values.clear();
+        self.rivals.deferrable.clear();
+        self.rivals.taken.clear();
+        (self.gate, self.renamed) = (None, None);
         (self.row_lock, self.strength, self.is_twin, self.is_own) = (None, None, false, false);
         let memory = Scratch::new();
         // SAFETY: as the caller promises. The slots hold rows of this table.
@@ -384,13 +489,15 @@ impl Needs {
             });
         }
         memory.free();
-        self.locks.extend(self.row_lock.iter().chain(&self.values));
+        // It can give up a value of its own without ever having had its lock.
+        let is_needed = |lock: &&Lock| !(self.is_own && values::is_put_off(lock.key));
+        self.locks.extend(self.row_lock.iter().chain(self.values.iter().filter(is_needed)));
     }
 
     /// # Safety
     /// `relation` is open, and `self.new` is a row for it.
     unsafe fn for_insert(&mut self, relation: Relation, table: &Table, indexes: &mut OpenIndexes) {
-        let Self { claims, values, new, scratch, .. } = self;
+        let Self { claims, values, rivals, new, scratch, .. } = self;
         let precision = Precision::ByOverlap;
         let mut claimant =
             Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
@@ -406,7 +513,8 @@ impl Needs {
         };
         for (at, index) in table.indexes.iter().enumerate() {
             if !(index.is_unique && index.key_columns().any(is_drawn)) {
-                lock_value(&mut claimant, at, new, values);
+                // SAFETY: as the caller promises.
+                unsafe { lock_new_value(relation, &mut claimant, at, new, (values, rivals)) };
             }
         }
     }
@@ -421,7 +529,7 @@ impl Needs {
         operation: Operation,
         newest: ItemPointerData,
     ) {
-        let Self { claims, values, old, new, changed, scratch, .. } = self;
+        let Self { claims, values, rivals, old, new, changed, scratch, .. } = self;
         let precision = Precision::ByOverlap;
         // The heap will report a version that is not the newest, and PostgreSQL will then start over.
         let is_current = operation.row().map(place_of) == Some(place_of(newest));
@@ -467,7 +575,10 @@ impl Needs {
                     // The keys of an exclusion constraint may also be those of rows that do not clash.
                     if !index.is_unique || index.reads_any(changed) {
                         lock_value(&mut claimant, at, old, values);
-                        lock_value(&mut claimant, at, new, values);
+                        // SAFETY: as the caller promises.
+                        unsafe {
+                            lock_new_value(relation, &mut claimant, at, new, (values, rivals))
+                        };
                     } else if index.has_exact_keys()
                         && index.is_immediate
                         && table.row_index() != Some(at)
@@ -483,7 +594,44 @@ impl Needs {
             }
             _ => {}
         }
+        let keeps_key = matches!(operation, Operation::Update(..))
+            && !table.referable.iter().any(|it| changed.contains(it));
         version.release();
+        if self.is_twin && isolation::is_locking() {
+            self.for_twin(table, operation, newest, row.is_numbered && keeps_key);
+        }
+    }
+
+    /// An update gives a row without a key another identity, which no lock `FOR KEY SHARE` would follow.
+    /// One that cannot wait gets the row all the same, and the update's commit waits for it instead.
+    fn for_twin(
+        &mut self,
+        table: &Table,
+        operation: Operation,
+        newest: ItemPointerData,
+        keeps_key: bool,
+    ) {
+        let origin = twins::origin(table, place_of(newest)).filter(|_| self.is_own);
+        let Some(key) = self.row_lock.map(|it| it.key).or(origin) else { return };
+        let reference = keys::reference(key);
+        let is_kept_out = held::covers(Lock { key, mode: LockMode::Update });
+        match operation {
+            Operation::Update(_, slot)
+                if keeps_key && !is_kept_out && twins::has_room_for_origin() =>
+            {
+                self.claims.retain(|claim| claim.key() != reference);
+                self.row_lock = self.row_lock.map(|it| Lock { mode: LockMode::Rename, ..it });
+                self.renamed = Some((key, slot));
+            }
+            Operation::Lock(tid, Intent::Hold, Strength::KeyShare, _) if !self.is_own => {
+                self.gate = (!operation.may_wait()).then(|| lock_for(&Claim::shared(reference)));
+                twins::note_stand_in(table, place_of(tid), place_of(newest));
+            }
+            _ if self.strength == Some(Strength::Update) => {
+                self.row_lock = Some(Lock { key, mode: LockMode::Update });
+            }
+            _ => {}
+        }
     }
 }
 
@@ -499,18 +647,21 @@ pub unsafe fn is_outdated(relation: Relation, tid: ItemPointerData) -> bool {
     is_outdated
 }
 
-/// The version that another transaction has committed last in place of the one at `tid`, if any.
+/// Like [`is_outdated`], but only if it or a later version went under `FOR UPDATE`.
 ///
 /// # Safety
 /// As for [`is_outdated`].
-pub unsafe fn successor(relation: Relation, tid: ItemPointerData) -> Option<ItemPointerData> {
-    // SAFETY: as the caller promises, and that snapshot keeps newer versions.
-    unsafe {
-        let newest = newest_version(relation, tid);
-        let version = Version::pin(relation, place_of(newest));
-        let is_own = version.is_own();
+pub unsafe fn is_outdated_for_key_share(relation: Relation, tid: ItemPointerData) -> bool {
+    let mut place = place_of(tid);
+    loop {
+        // SAFETY: as the caller promises, and that snapshot keeps newer versions.
+        let version = unsafe { Version::pin(relation, place) };
+        let replacement = version.is_outdated().then(|| version.replacement());
         version.release();
-        (place_of(newest) != place_of(tid) && !is_own).then_some(newest)
+        match replacement {
+            Some((false, next)) if next != place => place = next,
+            _ => return replacement.is_some(),
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! `SKIP LOCKED` among the equal rows of a table that has no key. `README.md` has the argument.
 
 use interlock_changes::keys;
-use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock};
+use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock, LockMode};
 use interlock_writeset::Key;
 use pgrx::PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
 use pgrx::pg_sys::{ItemPointerData, QueryDesc, Relation};
@@ -11,6 +11,7 @@ use super::rows::{is_outdated, mode_of};
 use super::{held, local, rerun, running, twins};
 use crate::backend::Local;
 use crate::error::fail;
+use crate::isolation;
 use crate::keys::Strength;
 use crate::table::{Table, Tuple, Version, place_of};
 
@@ -81,10 +82,16 @@ impl TwinSearch {
             }
             skipped.insert((query, set), rows);
         });
-        let lock = |&number: &usize| Lock { key: keys::twin(set, number), mode: mode_of(strength) };
-        let locks: Vec<_> = numbers.iter().map(lock).collect();
+        let first_free = |mode| {
+            let lock = |&number: &usize| Lock { key: keys::twin(set, number), mode };
+            let locks: Vec<_> = numbers.iter().map(lock).collect();
+            if locks.is_empty() { Some(None) } else { held::acquire_first_free(&locks) }
+        };
         // If the lock table is full, it goes on without a lock.
-        let free = if locks.is_empty() { None } else { held::acquire_first_free(&locks)? };
+        let mut free = first_free(mode_of(strength))?;
+        if free.is_none() && strength == Strength::KeyShare && isolation::is_locking() {
+            free = first_free(LockMode::KeyShareAtOnce)?;
+        }
         let number = free.map(|at| numbers[at]);
         Some(Self { query, set, end, number, mark, has_met_twins })
     }

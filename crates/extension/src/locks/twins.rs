@@ -7,7 +7,7 @@ use indexmap::IndexMap;
 use interlock_changes::net::Place;
 use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock};
 use interlock_writeset::{Claim, Key, consolidate};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::held::{self, lock_for};
 use crate::backend::Local;
@@ -29,6 +29,14 @@ struct Twins {
     /// No rollback drops them, since an index's function may catch an error in the middle of a cut.
     deferred: Vec<Claim>,
     by_table: Vec<(Rc<Table>, Vec<Claim>)>,
+    /// The locks by which that cut waits for `FOR KEY SHARE`, before it locks any set.
+    gates: Vec<Lock>,
+    /// By table and place, the key under which each version of the transaction's own was first locked.
+    origins: FxHashMap<(Key, Place), Key>,
+    /// Those keys. `FOR KEY SHARE` may have passed their updates.
+    renamed: FxHashSet<Key>,
+    /// By table and place, the newer version that was locked in the group for one that `FOR KEY SHARE` returned.
+    stand_ins: FxHashMap<(Key, Place), Place>,
 }
 
 static TWINS: Local<Option<Twins>> = Local::new(None);
@@ -97,6 +105,46 @@ pub fn defer(claim: Claim) {
     with(|it| it.deferred.push(claim));
 }
 
+/// Like [`defer`], for a claim on what `FOR KEY SHARE` holds.
+pub fn defer_reference(claim: Claim) {
+    with(|it| it.gates.push(lock_for(&claim)));
+    defer(claim);
+}
+
+/// Whether the origin of one more version can be remembered.
+pub fn has_room_for_origin() -> bool {
+    with(|it| it.origins.len() < NUMBERED_MAX)
+}
+
+/// An update of the row that is locked as `origin` has put its new version at `place`.
+pub fn note_origin(table: &Table, place: Place, origin: Key) {
+    with(|it| (it.origins.insert((table.key, place), origin), it.renamed.insert(origin)));
+}
+
+/// Whether that has been noted of the row that is locked as `key`.
+pub fn is_renamed(key: Key) -> bool {
+    with(|it| it.renamed.contains(&key))
+}
+
+/// What others know the row by, of which the transaction has written the version at `place`.
+pub fn origin(table: &Table, place: Place) -> Option<Key> {
+    TWINS.with(|twins| twins.as_ref()?.origins.get(&(table.key, place)).copied())
+}
+
+/// The version at `place` is about to be locked `FOR KEY SHARE` under the key of that at `newest`.
+pub fn note_stand_in(table: &Table, place: Place, newest: Place) {
+    with(|it| {
+        if newest != place && it.stand_ins.len() < NUMBERED_MAX {
+            it.stand_ins.insert((table.key, place), newest);
+        }
+    });
+}
+
+/// The version whose claims stand for a lock `FOR KEY SHARE` on that at `place`.
+pub fn stand_in(table: &Table, place: Place) -> Place {
+    TWINS.with(|it| it.as_ref()?.stand_ins.get(&(table.key, place)).copied()).unwrap_or(place)
+}
+
 /// Assigns to this table the claims that have been put off since the last call.
 pub fn end_table(table: &Rc<Table>) {
     TWINS.with(|twins| {
@@ -112,14 +160,18 @@ pub fn end_table(table: &Rc<Table>) {
 pub fn claim_sets() {
     let deferred = TWINS.with(|twins| twins.as_mut().map(|it| std::mem::take(&mut it.by_table)));
     let Some(deferred) = deferred.filter(|it| !it.is_empty()) else { return };
-    let mut locks: Vec<Lock> = deferred.iter().flat_map(|it| &it.1).map(lock_for).collect();
+    let mut locks = with(|it| std::mem::take(&mut it.gates));
+    let gates: FxHashSet<_> = locks.iter().copied().collect();
+    let sets = deferred.iter().flat_map(|it| &it.1).map(lock_for);
+    let mut sets: Vec<_> = sets.filter(|it| !gates.contains(it)).collect();
     if (isolation::is_locking() || with(|it| it.has_searched))
-        && locks.len() <= LOCKS_PER_REQUEST_MAX
+        && sets.len() <= LOCKS_PER_REQUEST_MAX
     {
-        locks.sort_unstable_by_key(|lock| lock.key);
-        // A convoy cannot wait, and leaves it to the claims.
-        held::acquire(&mut locks, !convoy::is_following());
+        sets.sort_unstable_by_key(|lock| lock.key);
+        locks.append(&mut sets);
     }
+    // A convoy cannot wait, and leaves it to the claims.
+    held::acquire(&mut locks, !convoy::is_following());
     for (table, claims) in deferred {
         transaction::add_claims_from(Some(position::visible()), &table, &claims);
     }

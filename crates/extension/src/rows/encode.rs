@@ -11,7 +11,7 @@ use crate::backend::Scratch;
 use crate::error::{fail, refuse};
 use crate::keys::{Claimant, Precision, Strength};
 use crate::locks::twins;
-use crate::table::{Coverage, Index, OpenIndexes, PartitionKeys, Table, Tuple, Version};
+use crate::table::{Coverage, Index, OpenIndexes, PartitionKeys, Table, Tuple, Version, place_of};
 use crate::values::Purpose;
 use crate::{isolation, position, transaction};
 
@@ -143,6 +143,8 @@ impl Encoder {
             };
             for &(first, count, strength) in &*locks {
                 for place in (0..count).map(|distance| first.plus(distance)) {
+                    let is_weak = strength == Strength::KeyShare;
+                    let place = if is_weak { twins::stand_in(table, place) } else { place };
                     let version = Version::read(relation, place, &mut rows.old);
                     memory.run(|| claimant.lock(&rows.old, place, strength));
                     version.release();
@@ -183,8 +185,9 @@ impl Encoder {
                         rows.delete(table, old.has_moved(relation));
                         claimant.delete(&rows.old, place);
                     }
-                    (Some((_, place)), Some(_)) => {
-                        rows.update(table, claimant.indexes);
+                    (Some((old, place)), Some(new)) => {
+                        let was_held = old.was_held_for_update(relation, place_of(new.tid));
+                        rows.update(table, claimant.indexes, was_held);
                         let changed = std::mem::take(&mut rows.changed);
                         rows.check_size(relation, table, |column| changed.contains(&column));
                         rows.changed = changed;
@@ -244,18 +247,23 @@ impl RowWriter {
     }
 
     fn insert(&mut self, table: &Table, indexes: &mut OpenIndexes) {
-        self.changed.clear();
-        self.entries(table, indexes);
+        let is_update = false;
+        self.entries(table, indexes, is_update);
         self.fields.clear();
         table.write(&self.new, self.new.filled(), Purpose::Store, &mut self.fields);
         stream::write(&Row::Insert(&self.fields), &mut self.stream);
     }
 
-    /// An update that changed nothing still claims its row, but is not sent.
-    fn update(&mut self, table: &Table, indexes: &mut OpenIndexes) {
+    /// An update that changed nothing still claims its row, but is not sent, unless it is to
+    /// move `FOR KEY SHARE` on to the newest version.
+    fn update(&mut self, table: &Table, indexes: &mut OpenIndexes, was_held: bool) {
         table.compare(&self.old, &self.new, &mut self.changed);
-        if !self.changed.is_empty() {
-            self.entries(table, indexes);
+        if !self.changed.is_empty() || was_held && isolation::is_locking() {
+            let is_update = true;
+            self.entries(table, indexes, is_update);
+            if was_held {
+                stream::write(&Row::Held, &mut self.stream);
+            }
             self.identify(table);
             self.fields.clear();
             table.write(&self.new, self.changed.iter().copied(), Purpose::Store, &mut self.fields);
@@ -270,8 +278,7 @@ impl RowWriter {
     }
 
     /// Makes sure that an applier can index the new version, even if that was not needed here.
-    fn entries(&mut self, table: &Table, indexes: &mut OpenIndexes) {
-        let is_update = !self.changed.is_empty();
+    fn entries(&mut self, table: &Table, indexes: &mut OpenIndexes, is_update: bool) {
         for (at, index) in table.indexes.iter().enumerate() {
             if index.coverage == Coverage::Broken {
                 let name = indexes.name(table, at);

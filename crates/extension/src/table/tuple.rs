@@ -189,6 +189,36 @@ impl Version {
         true
     }
 
+    /// Whether its row was held `FOR UPDATE` during any of the updates that led to the version at `last`.
+    ///
+    /// # Safety
+    /// It is of `relation`, and the running transaction has made those updates.
+    pub unsafe fn was_held_for_update(&self, relation: Relation, last: Place) -> bool {
+        // SAFETY: nobody else prunes the versions that we have replaced, or changes their successors.
+        unsafe {
+            let (mut is_held, mut next) = self.replacement();
+            while !is_held && next != last {
+                let version = Self::pin(relation, next);
+                (is_held, next) = version.replacement();
+                assert!(next != place_of(version.tid), "the updates of a row end before {last:?}");
+                version.release();
+            }
+            is_held
+        }
+    }
+
+    /// Whether it was replaced under `FOR UPDATE`, and by which version.
+    pub fn replacement(&self) -> (bool, Place) {
+        // SAFETY: the page is pinned, and the two fields are read together under its lock.
+        let (mask, next) = unsafe {
+            pg_sys::LockBuffer(self.buffer, pg_sys::BUFFER_LOCK_SHARE as _);
+            let read = (u32::from((*self.header).t_infomask2), (*self.header).t_ctid);
+            pg_sys::LockBuffer(self.buffer, pg_sys::BUFFER_LOCK_UNLOCK as _);
+            read
+        };
+        (mask & pg_sys::HEAP_KEYS_UPDATED != 0, place_of(next))
+    }
+
     /// Whoever last wrote or locked this version and may still be running, with the flags that
     /// say how.
     pub fn last_holder(&self) -> Option<(pg_sys::TransactionId, u32)> {

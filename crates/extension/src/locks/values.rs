@@ -1,0 +1,132 @@
+//! Waits for a unique value only where PostgreSQL's own check would.
+//!
+//! A deferrable value that another has locked is written without its lock. As after any sight of a rival,
+//! PostgreSQL checks it again when the constraint is due, and only then is it waited for and claimed.
+
+use interlock_changes::keys;
+use interlock_link::{Lock, LockMode};
+use interlock_writeset::{Claim, Key};
+use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, Relation};
+use rustc_hash::{FxBuildHasher, FxHashSet};
+
+use super::held::{self, Outcome};
+use crate::backend::Local;
+use crate::position;
+use crate::table::{Entry, Table};
+use crate::transaction::read_committed;
+
+/// Past so many values that are put off, further ones are waited for at once.
+const PUT_OFF_MAX: usize = 8 << 10;
+
+/// A rollback to a savepoint leaves them, since it can make a check due again.
+static PUT_OFF: Local<FxHashSet<Key>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
+
+fn lock_on(key: Key) -> Lock {
+    Lock { key, mode: LockMode::UniqueValue }
+}
+
+/// Whether a new value of this index may be put off. Not if rows are locked and claimed by it,
+/// as they are by a primary key or, without one, by all their unique columns.
+pub fn is_deferrable(table: &Table, at: usize) -> bool {
+    let index = &table.indexes[at];
+    !index.is_immediate && index.has_exact_keys() && table.row_index().is_some_and(|it| it != at)
+}
+
+/// Takes those of `locks` that are free, and puts the others off.
+pub fn acquire_or_put_off(locks: impl Iterator<Item = Lock>) -> Outcome {
+    let mut locks: Vec<_> = locks.collect();
+    let must_wait = PUT_OFF.with(|keys| keys.len() >= PUT_OFF_MAX);
+    let outcome = held::acquire(&mut locks, must_wait);
+    if outcome == Outcome::Refused {
+        let missing = locks.into_iter().filter(|&lock| !held::covers(lock));
+        PUT_OFF.with(|keys| keys.extend(missing.map(|lock| lock.key)));
+    }
+    outcome
+}
+
+/// Whether the transaction has written this value, and has yet to wait for it.
+pub fn is_put_off(key: Key) -> bool {
+    was_put_off(key) && !held::covers(lock_on(key))
+}
+
+/// Whether it has ever had to. Such a value is claimed by its check, and not by the write.
+pub fn was_put_off(key: Key) -> bool {
+    PUT_OFF.with(|keys| !keys.is_empty() && keys.contains(&key))
+}
+
+/// Whether [`before_check`] has anything to do.
+pub fn has_put_off() -> bool {
+    PUT_OFF.with(|keys| !keys.is_empty())
+}
+
+/// A B-tree is about to check an entry. Returns whether that must be done again later.
+///
+/// # Safety
+/// These are arguments of `aminsert`.
+pub unsafe fn before_check(
+    (relation, index): (Relation, Relation),
+    (values, nulls): (*const Datum, *const bool),
+    check: IndexUniqueCheck::Type,
+) -> bool {
+    // SAFETY: both relations are open, and there is a value for each of the index's columns.
+    let (table, key) = unsafe {
+        if (*(*index).rd_index).indimmediate || !crate::rows::is_replicated(relation) {
+            return false;
+        }
+        let (table, mut entry) = (Table::of(relation), Entry::NULLS);
+        for at in 0..(*(*index).rd_index).indnkeyatts as usize {
+            (entry.datums[at], entry.nulls[at]) = (*values.add(at), *nulls.add(at));
+        }
+        let known = table.indexes.iter().find(|it| it.oid == (*index).rd_id && it.has_exact_keys());
+        let key = known.and_then(|it| it.constraint.as_ref()?.key(&entry, &mut Vec::new()));
+        (table, key)
+    };
+    let Some(key) = key.filter(|&key| was_put_off(key)) else { return false };
+    if check == IndexUniqueCheck::UNIQUE_CHECK_EXISTING {
+        held::acquire(&mut vec![lock_on(key)], true);
+        read_committed::claim(&table, position::visible(), &[Claim::exclusive(key)]);
+    }
+    check == IndexUniqueCheck::UNIQUE_CHECK_PARTIAL && is_put_off(key)
+}
+
+/// What a delete shares in place of the lock on a value that cannot be told from others.
+pub fn removal(value: Lock) -> Lock {
+    Lock { key: keys::removals(value.key), mode: LockMode::Share }
+}
+
+/// Waits for the deletes among the values that share this lock.
+pub fn await_removals(value: Lock) {
+    let mark = held::mark();
+    held::acquire(&mut vec![Lock { mode: LockMode::NoKeyUpdate, ..removal(value) }], true);
+    held::release_since(mark);
+}
+
+/// Whether a committed row, or one of the transaction's own, has this entry.
+///
+/// # Safety
+/// `index` is an open B-tree of `relation`, and `entry` is one for it.
+pub unsafe fn exists(relation: Relation, index: Relation, entry: &Entry) -> bool {
+    // SAFETY: as the caller promises, and the scan is begun with as many keys as it gets.
+    unsafe {
+        let mut keys = crate::apply::scan_keys(index, (*(*index).rd_index).indnkeyatts as usize);
+        for (at, key) in keys.iter_mut().enumerate() {
+            let null = pg_sys::SK_ISNULL | pg_sys::SK_SEARCHNULL;
+            (key.sk_argument, key.sk_flags) =
+                (entry.datums[at], if entry.nulls[at] { null as _ } else { 0 });
+        }
+        let (newest, count) = (&raw mut pg_sys::SnapshotSelfData, keys.len() as _);
+        let slot = pg_sys::table_slot_create(relation, std::ptr::null_mut());
+        let scan = pg_sys::index_beginscan(relation, index, newest, count, 0);
+        pg_sys::index_rescan(scan, keys.as_mut_ptr(), count, std::ptr::null_mut(), 0);
+        let exists =
+            pg_sys::index_getnext_slot(scan, pg_sys::ScanDirection::ForwardScanDirection, slot);
+        pg_sys::index_endscan(scan);
+        pg_sys::ExecDropSingleTupleTableSlot(slot);
+        exists
+    }
+}
+
+/// Forgets a transaction that has ended.
+pub fn end() {
+    PUT_OFF.set(FxHashSet::default());
+}
