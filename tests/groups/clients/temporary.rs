@@ -175,7 +175,8 @@ fn a_temporary_object_never_outlives_what_it_depends_on() {
     let group = Group::start(3);
     group.wait_until_acquainted();
     group.run(SCHEMA);
-    let (ann, root) = (group.synchronized(1), group.superuser(1));
+    // The watcher must not wait for the appliers that are stopped.
+    let (ann, root) = (group.synchronized(1), group.operator(1));
     ann.fails("CREATE TYPE class AS ENUM (); CREATE TEMP TABLE t (c class)", "0A000");
 
     let waiting = "SELECT pid FROM pg_stat_activity

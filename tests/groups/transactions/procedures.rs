@@ -100,7 +100,7 @@ fn procedures_commit_as_on_postgresql() {
 fn a_procedure_is_run_again_only_if_it_has_committed_nothing() {
     let group = Group::start(3);
     group.run(SCHEMA);
-    let (ann, bob, observer) = (group.synchronized(1), group.synchronized(2), group.superuser(1));
+    let (ann, bob, observer) = (group.synchronized(1), group.synchronized(2), group.operator(1));
     let sale = "UPDATE seat SET sales = sales + 1 WHERE id = 2";
     // It loses at the verdict, as its member has not applied the other sale.
     let lose = |first: &str, last: &str| {
@@ -141,7 +141,7 @@ fn a_procedure_can_be_stopped_while_it_waits_for_a_verdict() {
     let group = Group::start(3);
     group.wait_until_acquainted();
     group.run(SCHEMA);
-    let (mut ann, observer) = (Raw::connect(&group.url(1)), group.superuser(1));
+    let (mut ann, observer) = (Raw::connect(&group.url(1)), group.operator(1));
     let query = |sql: &'static str| [Request::Query { text: sql.as_bytes() }];
 
     // A job is called off, whoever cancels. A reader holds it up.
