@@ -87,6 +87,8 @@ fn is_postgresqls_own(message: &str, statement: &Statement) -> bool {
     is(&["Unexpected end of string", "Syntax error near", "failed to add item to index page in"])
         || is(&["cannot start a subtransaction when there are unprocessed inval messages"])
         || is(&["cannot alter constraint"]) && statement.sql.contains("ALTER CONSTRAINT")
+        // A foreign key is made anew for a column's new type, and another of its columns is an enum.
+        || is(&["could not find cast from"]) && statement.sql.contains(" TYPE ")
         // Two statements change one row of a catalog.
         || is(&["tuple concurrently", "could not find tuple for"]) && statement.purpose != Purpose::Rows
         // Another session has just dropped the object.
@@ -135,6 +137,8 @@ mod tests {
             ("ALTER", "40001", "could not serialize access due to concurrent update", false),
             ("ALTER", "XX000", "tuple concurrently updated", false),
             ("UPDATE", "XX000", "tuple concurrently updated", true),
+            ("ALTER TABLE t ALTER id TYPE d", "XX000", "could not find cast from 1 to 2", false),
+            ("INSERT", "XX000", "could not find cast from 1 to 2", true),
             ("INSERT", "XX000", "cache lookup failed for function 20000", false),
             ("INSERT", "XX000", "cache lookup failed for function 1574", true),
             ("ALTER", "40001", "cache lookup failed for function 1574", true),
