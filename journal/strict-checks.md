@@ -58,3 +58,13 @@ Four later changes were read by someone who did not write them.
 
 `d6d06d6` asks which earlier commit explains each refusal. Both of its tests fail with the checker as it was before. By reading, it cannot make a run unsteady: whatever causes a refusal has committed,
 and so began, before the refused transaction ended, on the one clock that all clients share. And each action that can cause one under `schema.sql` is counted as an obstacle.
+
+## Changes for steadiness
+
+| Check | Change | Why it is as strict |
+|---|---|---|
+| [Three watchers of a member whose appliers are stopped](bugs/watcher-waits-for-stopped-appliers.md) | They ask for `local` reads. | They read only that member's own activity, locks and files. No assertion changed. |
+| [The fuzzer's internal errors](bugs/fuzzer-blames-us-for-a-missing-cast.md) | One more is excused, in a change of type. | Plain PostgreSQL raises it. |
+| `a_wiped_member_takes_the_database_from_a_follower` | The donor's own log says who led when it gave. | It asked who leads afterwards, which a later hand-over would change. A leader that gives still fails it. |
+| `Stopped::appliers` | It stops each in its sleep, and passes over one that has exited. | One that was stopped at work could keep a lightweight lock. No failure was traced to this. |
+| The limit of twelve tests with members at once | It now counts a `Machine`, and the groups that `verify`, `fuzz`, `dev up` and scripts start. | Those ran on top of the twelve. No test's own limits or workload changed. |

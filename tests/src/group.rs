@@ -1,15 +1,14 @@
 //! A small group that belongs to one test. Members are named by plain numbers, from 1.
 
-use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::thread;
 
 use interlock_dev::{DevGroup, MemberId, Plan, Rig};
 use interlock_member::{State, Status, admin};
 use interlock_replicator::Standing;
-use parking_lot::{Condvar, Mutex};
 use tempfile::TempDir;
 
+use crate::turn::Turn;
 use crate::{PATIENCE, Session, SqlError, eventually, executable, scratch_dir, wait_until};
 
 /// Enough of each member's log to see what led to a failure.
@@ -354,42 +353,4 @@ fn with_consistency(url: &str, consistency: &str) -> String {
 
 fn member_ids(numbers: &[u64]) -> Vec<MemberId> {
     numbers.iter().copied().map(MemberId).collect()
-}
-
-/// However many cores there are, the members of all groups flush to one disk.
-const TESTS_AT_ONCE_MAX: usize = 12;
-
-/// The right to run groups.
-struct Turn {
-    is_first_of_its_test: bool,
-}
-
-static TESTS_RUNNING: Mutex<usize> = Mutex::new(0);
-static TEST_ENDED: Condvar = Condvar::new();
-
-thread_local! {
-    /// A test's second group must not wait, or tests could all be waiting for each other.
-    static HAS_TURN: Cell<bool> = const { Cell::new(false) };
-}
-
-impl Turn {
-    fn wait() -> Self {
-        let is_first_of_its_test = !HAS_TURN.replace(true);
-        if is_first_of_its_test {
-            let mut running = TESTS_RUNNING.lock();
-            TEST_ENDED.wait_while(&mut running, |running| *running >= TESTS_AT_ONCE_MAX);
-            *running += 1;
-        }
-        Self { is_first_of_its_test }
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        if self.is_first_of_its_test {
-            HAS_TURN.set(false);
-            *TESTS_RUNNING.lock() -= 1;
-            TEST_ENDED.notify_one();
-        }
-    }
 }

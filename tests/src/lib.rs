@@ -30,6 +30,7 @@ mod programs;
 mod raw;
 mod session;
 mod stopped;
+mod turn;
 
 use std::fmt::Debug;
 use std::sync::LazyLock;
@@ -49,6 +50,7 @@ pub use raw::{Raw, requests};
 pub use session::{Pending, Session, SqlError};
 pub use stopped::Stopped;
 use tokio::runtime::Runtime;
+pub use turn::Turn;
 
 /// How long anything may take before it counts as hung. It says nothing about speed: it must hold
 /// on two busy cores.

@@ -1,5 +1,7 @@
 //! Holds backends still, to force an order of events.
 
+use std::fs;
+
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -20,8 +22,30 @@ impl Stopped {
         let sql =
             "SELECT pid FROM pg_stat_activity WHERE application_name = 'interlock replicator'";
         let pids: Vec<_> = members.iter().flat_map(|&id| group.operator(id).run(sql)).collect();
-        Self::new(pids.iter().map(|pid| pid.parse().expect("a process id")))
+        let pids = pids.iter().map(|pid| Pid::from_raw(pid.parse().expect("a process id")));
+        Self(pids.filter(|&pid| stop_in_its_sleep(pid)).collect())
     }
+}
+
+/// A backend that is stopped at work may hold a lightweight lock, and so stop all of PostgreSQL.
+/// Returns false if it has exited, as one does that was opened for a single statement.
+fn stop_in_its_sleep(pid: Pid) -> bool {
+    let read = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).ok();
+    let state = || read("stat")?.rsplit_once(") ")?.1.chars().next().filter(|&it| it != 'Z');
+    wait_until("an applier is stopped in its sleep", || {
+        let call = read("syscall");
+        if state() != Some('S') {
+            return matches!(state(), None | Some('T'));
+        }
+        let _ = kill(pid, Signal::SIGSTOP);
+        wait_until("it has stopped", || matches!(state(), None | Some('T')));
+        let has_slept_on = read("syscall") == call;
+        if !has_slept_on {
+            let _ = kill(pid, Signal::SIGCONT);
+        }
+        has_slept_on
+    });
+    state().is_some()
 }
 
 impl Group {

@@ -28,6 +28,14 @@ fn was_transferred(group: &Group, id: u64) -> bool {
     group.log(id).contains("received")
 }
 
+/// By its own log, since the lead may have moved afterwards.
+fn led_when_it_gave(group: &Group, donor: u64) -> bool {
+    let log = group.log(donor);
+    let (before, _) = log.rsplit_once("sending the database to member").expect("it gave nothing");
+    let (up_to_leader, _) = before.rsplit_once(" leads in term").expect("it knew of no leader");
+    up_to_leader.ends_with(&format!("member {donor}"))
+}
+
 fn a_wiped_member_takes_the_database_from_a_follower(die: Death) {
     let group = Group::start(3);
     group.run("CREATE TABLE ticket (id serial PRIMARY KEY)");
@@ -42,8 +50,9 @@ fn a_wiped_member_takes_the_database_from_a_follower(die: Death) {
     load.wait_for_commits_on(&[wiped], 20);
     // The donor's sequences came along, and must not repeat what it draws next.
     group.members().into_iter().for_each(|id| drop(sell(id)));
-    let donor = group.others(&[wiped, group.leader()])[0];
-    assert!(group.log(wiped).contains(&format!("from member {donor} in")));
+    let has_given = |id: &u64| group.log(wiped).contains(&format!("from member {id} in"));
+    let donor = group.others(&[wiped]).into_iter().find(has_given).expect("nobody gave");
+    assert!(!led_when_it_gave(&group, donor), "{}", group.log(donor));
 
     // It counts again: the group needs it once another is gone.
     wait_until("it votes", || !group.status(wiped).suspect);
