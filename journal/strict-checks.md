@@ -68,3 +68,8 @@ and so began, before the refused transaction ended, on the one clock that all cl
 | `a_wiped_member_takes_the_database_from_a_follower` | The donor's own log says who led when it gave. | It asked who leads afterwards, which a later hand-over would change. A leader that gives still fails it. |
 | `Stopped::appliers` | It stops each in its sleep, and passes over one that has exited. | One that was stopped at work could keep a lightweight lock. No failure was traced to this. |
 | The limit of twelve tests with members at once | It now counts a `Machine`, and the groups that `verify`, `fuzz`, `dev up` and scripts start. | Those ran on top of the twelve. No test's own limits or workload changed. |
+
+## A cancel that had to come in time
+
+`a_batch_that_is_cancelled_halfway_is_applied_again_and_once` caught a busy loop by polling, and passed only if its cancel came in the trial's first 100 ms.
+That was [a bug](bugs/cancel-of-a-trial-depends-on-its-moment.md). The trial now waits at a gate, and is canceled after that time. The assertions are the same.

@@ -88,6 +88,10 @@ impl SqlError {
         self.code == "53200" && self.routine.contains("Lock")
     }
 
+    pub fn is_canceled(&self) -> bool {
+        self.code == "57014"
+    }
+
     pub fn is_timeout(&self) -> bool {
         self.code == "55P03"
     }

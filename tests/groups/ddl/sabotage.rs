@@ -248,18 +248,34 @@ fn an_old_writer_cannot_make_an_index_build_stop_its_member() {
 fn a_batch_that_is_cancelled_halfway_is_applied_again_and_once() {
     let group = Group::start(3);
     let (all, client) = (witnesses(&group), group.session(1));
+    // The sandbox takes a superuser's functions at their word.
+    group.superuser(1).run(
+        "CREATE FUNCTION read_file(text, int8, int8, bool) RETURNS text
+             LANGUAGE internal IMMUTABLE STRICT AS 'pg_read_file_v2';
+         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
+    );
+    // The arguments must vary, or the planner would make each call only once.
     client.run(
         "CREATE TABLE t (n int);
-         CREATE FUNCTION slow(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
-             AS 'BEGIN FOR i IN 1..30000000 LOOP END LOOP; RETURN n; END'",
+         CREATE FUNCTION slow(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             WHILE public.read_file('gate', 0, n, true) IS NOT NULL
+             LOOP PERFORM public.nap(0.01 * n); END LOOP;
+             RETURN n;
+         END $$",
     );
     all[1].run("SELECT FROM t");
+    let gate = group.data_dir(2).join("pg/gate");
+    std::fs::write(&gate, "").unwrap();
     let operator = group.superuser(2);
     operator.run("SET interlock.consistency = local");
     let migration = client.send("INSERT INTO t VALUES (1); CREATE INDEX ON t (slow(n))");
-    // The row is written by the time the index is being built.
-    let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_progress_create_index";
+    // The row is written by the time the index is being built. Only a brief trial would be
+    // repeated whatever its error.
+    let cancel = "SELECT pg_cancel_backend(pid)
+                  FROM pg_stat_progress_create_index JOIN pg_stat_activity USING (pid)
+                  WHERE now() - xact_start > '0.2 s'";
     wait_until("the applier is cancelled", || operator.run(cancel) == ["t"]);
+    std::fs::remove_file(gate).unwrap();
     migration.wait().expect("the migration commits");
     group.wait_online(&[1, 2, 3]);
     assert_eq!(eventually(|| all[1].try_run("SELECT count(*) FROM t")), ["1"]);

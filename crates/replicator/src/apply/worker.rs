@@ -183,6 +183,10 @@ impl Run {
                 Err(Interruption::GaveWay) if trial < TRIALS_MAX => None,
                 // If PostgreSQL is down, this member is about to leave service, and so has no vote.
                 Err(Interruption::NoBackend(_)) if trial < CONNECTS_MAX => None,
+                // A signal to one backend says nothing about the job, whenever it comes.
+                Err(Interruption::Error(error)) if trial < TRIALS_MAX && error.is_canceled() => {
+                    None
+                }
                 // An index build, for one, may meet a row that was deleted only a moment ago.
                 Err(Interruption::Error(error))
                     if trial < TRIALS_MAX && is_brief && !error.is_timeout() =>
