@@ -28,7 +28,9 @@ Three tests required two such locks to be held at once, and one holder to lose. 
 `a_function_that_finds_a_row_free_sees_what_its_last_holder_did` needs a lock that brings no commit with it, and now uses one on a catalog.
 
 **Cost.** One more round trip to the lock manager for a transaction's first `SELECT ... FOR` of a table, and with locking on for its first write. So with locking on, an insert whose only key comes from a sequence
-now needs one too. `LOCK TABLE` takes two or three more, and its release a read index. It waits for other members' holders, and later ones queue behind it, as on PostgreSQL.
+now needs one too. With locking on, the sale went from 816 a second to 726, in one short run each on four busy cores. Plain writes with locking off pay nothing. `LOCK TABLE` takes two or three more, and its release a read index. It waits for other members' holders, and later ones queue behind it, as on PostgreSQL.
 In a read-only transaction it needs a majority. The protocol between members has a new version.
 
 **Tried and failed.** To have a weak lock's grant wait for the last commit that claims its table. A writer then also waited for unrelated schema changes. Every release of a strong lock is dated instead.
+To take a statement's tables in the order of their keys, and a view's only afterwards. Clients that mixed locks on three members then got `40P01` where PostgreSQL has no deadlock.
+They are now taken in PostgreSQL's order: `a_table_lock_holds_no_partition_while_it_waits_for_their_parent`. The same clients then sold 1,367 numbers through second connections, none twice and with no deadlock.

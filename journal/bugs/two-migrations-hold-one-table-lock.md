@@ -13,3 +13,6 @@
 **Test.** `a_table_lock_that_lets_writers_pass_protects_what_is_written_through_another_connection`, in `transactions/lock_holders.rs`.
 
 **Cost.** A round trip to the lock manager. A schema change of that table now waits for a holder on another member, as it does on PostgreSQL.
+
+**Independent attack.** By reading, the lock queued with nobody in a `READ ONLY` transaction. That is [mended](table-lock-and-row-lock-are-held-at-once.md). Afterwards six clients on three members took it beside
+`SHARE ROW EXCLUSIVE` and `EXCLUSIVE`, read-only and not, within savepoints, after earlier reads, and with locking off and on. They sold through second connections, and no number twice.

@@ -99,9 +99,18 @@ impl Entry {
         mode: LockMode,
         place: usize,
     ) -> impl Iterator<Item = Party> {
-        let passes = kind(mode) == Kind::Row || self.is_held_by(party);
+        let passes =
+            kind(mode) == Kind::Row || self.is_held_by(party) || self.is_awaited(party, mode);
         let ahead = self.queue.iter().take(if passes { 0 } else { place });
         ahead.filter(move |&&it| is_in_the_way(it, (party, mode))).map(|it| it.0)
+    }
+
+    /// Whether a holder on its own member may be waiting there for the table that `party` has already.
+    fn is_awaited(&self, party: Party, mode: LockMode) -> bool {
+        let approaches =
+            |held| matches!(held, LockMode::TableElsewhere(_)) && conflicts(held, mode);
+        matches!(mode, LockMode::Table(_))
+            && self.holders_in(approaches).any(|it| it.member == party.member)
     }
 
     /// Where a new waiter joins the queue. Those of one member take their turns in a run, which

@@ -148,6 +148,24 @@ fn a_holder_of_rows_passes_whoever_waits_for_its_table() {
     assert_eq!(bob.value("SELECT n FROM series"), "7");
 }
 
+#[test]
+fn a_table_lock_holds_no_partition_while_it_waits_for_their_parent() {
+    let (group, [ann, bob]) = start("off");
+    group.run("CREATE TABLE day (d int PRIMARY KEY) PARTITION BY LIST (d)");
+    let partition = |d| format!("CREATE TABLE day_{d} PARTITION OF day FOR VALUES IN ({d});");
+    group.run(&(1..=12).map(partition).collect::<String>());
+    group.run("INSERT INTO day SELECT generate_series(1, 12); CREATE VIEW week AS TABLE day");
+    for target in ["day", "week"] {
+        ann.run("BEGIN; SELECT FROM ONLY day FOR UPDATE");
+        let waiting = blocked(&group, &bob, &format!("BEGIN; LOCK {target} IN EXCLUSIVE MODE"));
+        ann.run(
+            "DELETE FROM day WHERE d IN (SELECT min(d) FROM (TABLE day FOR UPDATE) it); COMMIT",
+        );
+        waiting.wait().unwrap();
+        bob.run("ROLLBACK");
+    }
+}
+
 /// On PostgreSQL, Ann would not get the seat, and Bob would.
 #[test]
 fn a_transaction_does_not_skip_a_row_that_it_refers_to() {

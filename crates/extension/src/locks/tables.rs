@@ -45,10 +45,13 @@ pub fn confirm(tables: &[Class], mode: u32, may_wait: bool) {
     snapshots::require(held::last_release());
 }
 
-/// All members take them in one order.
+/// PostgreSQL's modes are taken in its order, and so deadlock only where they would there. Every schema
+/// change takes `StrongTable` in the order of the keys.
 fn locks_on(tables: &[Class], mode: LockMode) -> Vec<Lock> {
     let mut locks: Vec<_> = tables.iter().map(|it| Lock { key: it.name().key(), mode }).collect();
-    locks.sort_unstable_by_key(|lock| lock.key);
+    if mode == LockMode::StrongTable {
+        locks.sort_unstable_by_key(|lock| lock.key);
+    }
     locks
 }
 
@@ -124,9 +127,11 @@ fn share(tables: &[(Oid, u32)]) -> bool {
     let lock = |&(table, mode): &(Oid, u32)| {
         Some(Lock { key: LockKeys::of(table)?.writers, mode: LockMode::Table(table_mode(mode)) })
     };
-    let may_wait = convoy::is_running();
+    let (mark, may_wait) = (held::mark(), convoy::is_running());
     let outcome = held::acquire(&mut tables.iter().filter_map(lock).collect(), may_wait);
     if outcome == Outcome::Refused {
+        // It must not hold a partition while it waits for the parent.
+        held::release_since(mark);
         for used in tables {
             lock(used).filter(|&it| !held::covers(it)).inspect(|&it| wait_in_line(it, *used));
         }

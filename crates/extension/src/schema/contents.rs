@@ -76,13 +76,9 @@ fn is_dump(mode: u32) -> bool {
     mode == pg_sys::AccessShareLock && is_read_only && isolation::asked_for_repeatable_read()
 }
 
-/// The tables that a `LOCK TABLE` has just locked. If it names a view, all that are held in its mode.
+/// The tables that a `LOCK TABLE` has just locked.
 fn locked_by(tree: Tree, mode: u32) -> Vec<Class> {
-    let mut tables = Targets::of(tree).locked_targets(tree);
-    if tables.iter().any(|&it| Class::of(it).is_some_and(|it| it.is(pg_sys::RELKIND_VIEW))) {
-        tables = catalog::locked_at_least(mode);
-    }
-    let mut tables = catalog::lockable(tables);
+    let mut tables = catalog::lockable(Targets::of(tree).locked_targets(tree));
     tables.retain(|it| catalog::holds_lock(it.0.oid, mode) && !it.is(pg_sys::RELKIND_SEQUENCE));
     tables
 }

@@ -115,7 +115,7 @@ pub fn queue_without_fence(targets: &[Oid], mode: u32, may_wait: bool) {
         pg_sys::RowExclusiveLock => LOCK_RIGHTS | pg_sys::ACL_INSERT,
         _ => LOCK_RIGHTS,
     };
-    let tables = lockable(targets.iter().copied(), rights);
+    let tables = in_order_of(targets, lockable(targets.iter().copied(), rights));
     if mode < pg_sys::ShareUpdateExclusiveLock {
         return locks::tables::approach(&tables, mode, may_wait);
     }
@@ -125,6 +125,13 @@ pub fn queue_without_fence(targets: &[Oid], mode: u32, may_wait: bool) {
         let claim = |table: &Class| Claim::exclusive(keys::maintenance(table.name().key()));
         transaction::check_before_use(tables.iter().map(claim));
     }
+}
+
+fn in_order_of(targets: &[Oid], mut tables: Vec<Class>) -> Vec<Class> {
+    let places: FxHashMap<Oid, usize> =
+        targets.iter().enumerate().rev().map(|(at, &it)| (it, at)).collect();
+    tables.sort_by_key(|table| places.get(&table.0.oid).copied());
+    tables
 }
 
 /// Puts keys behind the fence, each with the table that it stands for.
@@ -256,6 +263,7 @@ pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
         expected.iter().filter(|it| it.is_named).for_each(|it| await_holders(it.table, it.mode));
     }
     if let Some(lock) = lock {
+        let tables = in_order_of(&targets.locked_targets(tree), tables.clone());
         locks::tables::approach_strongly(&tables, lock.mode as u32, may_wait);
     }
     let has_waited = raise(&tables, may_wait);

@@ -200,7 +200,7 @@ impl Targets {
         (mode >= pg_sys::ShareLock).then_some(mode)
     }
 
-    /// The target tables, with their descendants if the statement recurses to those.
+    /// The target tables, with their descendants if the statement recurses to those. Parents and views come first.
     pub fn locked_targets(&self, tree: Tree) -> Vec<Oid> {
         use NodeTag::*;
         let stays_at = |table: Oid| match tree.tag() {
@@ -216,7 +216,11 @@ impl Targets {
             named_relations(tree).into_iter().filter(is_only).filter_map(resolve).collect();
         let tables = self.relations.iter().map(|&it| catalog::table_of(it));
         let reached = |it| if only.contains(&it) || stays_at(it) { vec![it] } else { family(it) };
-        tables.flat_map(reached).collect()
+        let mut tables: Vec<Oid> = tables.flat_map(reached).collect();
+        if tree.tag() == T_LockStmt {
+            tables.extend(behind_views(&tables).into_iter().flat_map(family));
+        }
+        tables
     }
 
     /// The tables at either end of the foreign keys that a command of `ALTER TABLE` drops or rebuilds.
@@ -360,4 +364,21 @@ pub fn row_type_is_used(relations: &[Oid]) -> bool {
         WHERE t.oid = ANY ($1) AND deptype = 'n'
           AND classid IN ('pg_class'::regclass, 'pg_type'::regclass)";
     !catalog::query(sql, &types).is_empty()
+}
+
+/// The tables and views that any views among these name, at any depth.
+fn behind_views(relations: &[Oid]) -> Vec<Oid> {
+    if !relations.iter().any(|&it| Class::of(it).is_some_and(|it| it.is(pg_sys::RELKIND_VIEW))) {
+        return Vec::new();
+    }
+    let sql = c"
+        WITH RECURSIVE reached (relation) AS (
+            SELECT unnest($1) UNION
+            SELECT used.oid FROM reached, pg_class named, pg_rewrite, pg_depend, pg_class used
+             WHERE named.oid = relation AND named.relkind = 'v' AND ev_class = relation AND ev_type = '1'
+               AND classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid
+               AND refclassid = 'pg_class'::regclass AND used.oid = refobjid
+               AND used.relkind IN ('r', 'p', 'v'))
+        SELECT relation FROM reached WHERE relation <> ALL ($1)";
+    catalog::query_oids(sql, relations)
 }
