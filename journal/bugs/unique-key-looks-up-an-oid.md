@@ -18,3 +18,6 @@
 
 **Independent attack.** Of twelve bodies, six admitted a name through each member. Five hid the OID in a subquery, a `WITH`, a `UNION`, a `VALUES` or a whole row. The results of
 those now count too, even where the outer query drops them (`no_subquery_hides_an_oid_…`). The sixth is what remains, above.
+
+**A bug that this caused.** Looking into subqueries at first took `EXISTS (SELECT FROM pg_locks ...)` for a result, since that view has columns of type `oid`. Such an index could then not be built.
+`a_concurrent_index_whose_rows_cannot_be_sent_says_what_is_left` showed it. `EXISTS` now counts as a condition.

@@ -164,7 +164,7 @@ unsafe extern "C-unwind" fn uses_catalog(node: *mut Node, context: *mut c_void) 
 }
 
 /// Whether a result, or that of a subquery, is computed from a column of type `oid` or from a whole
-/// row. Conditions do not count.
+/// row. Conditions do not count, and `EXISTS` is one.
 #[pg_guard]
 unsafe extern "C-unwind" fn returns_oid(node: *mut Node, context: *mut c_void) -> bool {
     // SAFETY: `node` is part of an analyzed query, and its tag says what it is.
@@ -174,6 +174,12 @@ unsafe extern "C-unwind" fn returns_oid(node: *mut Node, context: *mut c_void) -
             Some(NodeTag::T_Var) => {
                 let column = &*node.cast::<pg_sys::Var>();
                 column.vartype == pg_sys::OIDOID || column.varattno == 0
+            }
+            Some(NodeTag::T_SubLink)
+                if (*node.cast::<pg_sys::SubLink>()).subLinkType
+                    == pg_sys::SubLinkType::EXISTS_SUBLINK =>
+            {
+                false
             }
             Some(NodeTag::T_Query) => {
                 let query = &*node.cast::<pg_sys::Query>();
