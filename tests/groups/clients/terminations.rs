@@ -62,6 +62,17 @@ fn the_usual_sweep_after_a_lockout_ends_sessions_on_every_member() {
 }
 
 #[test]
+fn a_login_on_a_member_that_is_behind_is_not_ended_by_an_earlier_termination() {
+    let group = Group::start_with(3, &["replication.staleness_max_ms=600000"]);
+    let admin = group.superuser(1);
+    admin.run("CREATE ROLE ann LOGIN PASSWORD 'one'");
+    group.slow(2, 10);
+    (0..10).for_each(|_| drop(admin.run("NOTIFY backlog")));
+    admin.run("SELECT interlock.terminate_sessions('ann')");
+    assert_eq!(ann(&group, 2, "one").query("SELECT 1 AS n"), "T:n, D:1, C:SELECT 1, Z:I");
+}
+
+#[test]
 fn a_new_password_alone_ends_nothing_and_only_those_with_the_right_end_sessions() {
     let (group, admin) = start(1);
     let (mut first, mut second) = (ann(&group, 1, "one"), ann(&group, 1, "one"));

@@ -30,7 +30,7 @@ use super::balance::Placement;
 use super::census::RolePlace;
 use super::event_loop::{EventLoop, Seat};
 use super::lease::PoolRole;
-use super::roles::Role;
+use super::roles::{Account, Role};
 use super::{Attachment, Counted, Shared, now};
 use crate::conversation::Drain;
 use crate::errors;
@@ -176,16 +176,13 @@ async fn admit<'a>(
     let placement = Placement::new(shared, startup);
     pass_door(&seat.home, &user).await?;
 
-    let terminations = attachment.terminations.count();
-    let current = attachment.roles.look_up(&user);
-    let current = match may_be_local {
-        true => tokio::time::timeout(LOCAL_LOGIN_PATIENCE, current).await.ok(),
-        false => Some(current.await),
-    };
-    let account = match current {
-        Some(account) => account,
-        None => attachment.roles.look_up_stale(&user).await,
-    };
+    let mut terminations = attachment.terminations.count();
+    let mut account = look_up(&attachment, &user, may_be_local).await;
+    // What this member caught up on meanwhile may date from before the login, and must not end it.
+    if attachment.terminations.count() != terminations {
+        terminations = attachment.terminations.count();
+        account = look_up(&attachment, &user, may_be_local).await;
+    }
     let account = account.ok_or_else(|| not_now("starting up"))?;
     let role = authenticate(stream, channel, &user, &account, out).await?;
     check_rights(shared, &user, &database, role)?;
@@ -220,6 +217,18 @@ async fn admit<'a>(
         opened.parameters.set(b"default_transaction_read_only", b"on");
     }
     Ok((attachment, role, opened, placement, (place, role_place), doubt))
+}
+
+async fn look_up(attachment: &Attachment, user: &str, may_be_local: bool) -> Option<Arc<Account>> {
+    let current = attachment.roles.look_up(user);
+    let current = match may_be_local {
+        true => tokio::time::timeout(LOCAL_LOGIN_PATIENCE, current).await.ok(),
+        false => Some(current.await),
+    };
+    match current {
+        Some(account) => account,
+        None => attachment.roles.look_up_stale(user).await,
+    }
 }
 
 async fn pass_door(home: &EventLoop, user: &str) -> Result<(), Failure> {
