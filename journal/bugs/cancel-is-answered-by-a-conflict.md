@@ -9,3 +9,5 @@
 **Test.** `a_cancel_is_not_answered_with_an_invitation_to_retry`.
 
 **Cost.** None.
+
+**Independent attack.** Contended writes in five forms were canceled at random moments. `57014` came with a stored write only for a `DO` block that had already committed, as it may on PostgreSQL.

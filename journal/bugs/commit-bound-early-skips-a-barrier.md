@@ -12,3 +12,6 @@ behind the later Execute seemed to have a snapshot already, and passed no barrie
 **Test.** `what_follows_a_commit_that_was_bound_early_passes_a_barrier`.
 
 **Cost.** None.
+
+**Independent attack.** On a member that applied slowly, an early `ROLLBACK`, `AND CHAIN` and odd spellings passed. With two endings bound to two portals, a read behind the first was stale.
+Such a transaction now passes a barrier before each statement: `what_follows_the_first_of_two_bound_endings_passes_a_barrier`.

@@ -14,3 +14,5 @@ and an open cursor had an older.
 **Test.** `transactions::as_postgresql::a_version_that_an_old_cursor_has_locked_is_kept_until_the_commit`.
 
 **Cost.** None.
+
+**Independent attack.** Two cursors, savepoints, `FOR SHARE`, `WHERE CURRENT OF` and a fetch in PL/pgSQL, each with updates from the same member and from another and a vacuum: all committed.

@@ -14,3 +14,5 @@ such a report for a procedure's committed `SET`, and runs a loser again with the
 guards the rerun, and passed before too.
 
 **Cost.** A new field in the report of a session, which is never stored.
+
+**Independent attack.** Random sessions of simple and pipelined statements, several hundred with locking off and on, were compared reply by reply with plain PostgreSQL, while another client set the same names. They had rollbacks, savepoints, procedures, `RESET` and `DISCARD`. No setting differed.

@@ -15,3 +15,6 @@ plain PostgreSQL does not serve the waiters for a changing row in order. Timed, 
 **Test.** Those two.
 
 **Cost.** None.
+
+**Independent attack.** The change was read by someone who did not write it. The old test did have the race. The new one has the same workloads, damages and assertions, and a damage that touched no row would fail it.
+The lost payment is now the first that exists, and still must count as exactly one violation.

@@ -22,3 +22,8 @@ Three psqlODBC clients that read a new table in each contended transaction got `
 in any of its three modes. Its control on plain PostgreSQL lost one sale of Postgres.js 3.4.7, which confirms falsely if its connection dies between Execute and Sync.
 
 **Cost.** A program that goes on after such an error to a read gets it again, where PostgreSQL says `25P02`.
+
+**Independent attack.** 1,500 blocks lost their row at a random moment, amid reads, writes, housekeeping and nine ways of committing. In none did the answer to the `COMMIT` differ from what was stored, or `25P02` come first.
+Of 17 messages sent after a block's locks had gone, `select current_schema()`, which psqlODBC also sends by itself, still left the `COMMIT` its tag `ROLLBACK`. It now counts as a driver's query, and the second test has that case.
+A `SHOW` by the extended protocol, or a query of `information_schema`, fails there like any statement of the program's: we know of no driver that ignores those errors.
+The changed test keeps all its assertions and has one more. Its old order did assert the bug.

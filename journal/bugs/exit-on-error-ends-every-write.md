@@ -11,3 +11,6 @@
 **Test.** `a_session_that_exits_on_errors_can_write`.
 
 **Cost.** None.
+
+**Independent attack.** In random sessions that were compared with plain PostgreSQL, an error that the gateway had found ended the session as `34000`, about a portal of ours. It now has its own code:
+`a_session_that_exits_on_errors_is_told_the_error_that_the_gateway_found`.

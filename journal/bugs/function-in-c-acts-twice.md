@@ -14,3 +14,6 @@ One that is declared `STABLE` has promised not to act, and PostgreSQL too calls 
 **Test.** `transactions/outside_effects.rs`. The `DO` block was checked once in the same way, before and after, since the suite does not install PL/Python.
 
 **Cost.** A statement that calls a volatile function of a library that is not on the list, or has a `DO` block in another language than PL/pgSQL, gets `40001` where it was retried, and rides in no convoy.
+
+**Independent attack.** The volatile functions in C of 31 installed extensions were listed. Beside `adminpack`, those that now lose the retry are in `postgres_fdw`, `file_fdw`, `pg_surgery`, `pg_walinspect`, `old_snapshot`,
+PL/Python's handlers and `xslt_process`. None of a data type, an index or PostGIS is among them.

@@ -15,3 +15,5 @@ ping that fails does on PostgreSQL: a driver may ignore a mere error there, and 
 **Test.** `a_holder_that_sends_no_statement_learns_that_its_lock_is_gone` and `a_ping_does_not_succeed_in_a_holder_that_was_rolled_back_to_make_way`, in `transactions/lock_holders.rs`.
 
 **Cost.** A round trip to a majority for each such message of a lock's holder. A new report on the link, `Locked`.
+
+**Independent attack.** Of 17 messages after a partition, every statement failed but housekeeping and the first Execute of a portal that was bound while the lock stood. Nothing committed.

@@ -14,3 +14,5 @@ locking on, the level to reset to is READ COMMITTED, so the usual reset changes 
 **Test.** `a_reset_does_not_change_the_level_of_a_running_transaction`, in `transactions/snapshots.rs`.
 
 **Cost.** PostgreSQL 15 lets a REPEATABLE READ transaction reset its level midway, and we do not. Later versions refuse it too.
+
+**Independent attack.** Nine other ways were tried within a savepoint at both levels, such as `RESET ALL`, a function's `SET` clause, a caught reset, `pg_settings` and a changed default. None changed the level.

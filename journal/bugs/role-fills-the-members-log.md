@@ -14,3 +14,6 @@ Control characters become spaces, so each line of a client's text starts with `P
 **Tests.** `clients::limits::a_role_can_neither_fill_the_members_log_nor_forge_a_line_of_it`, and `lines_are_passed_on_again_after_a_flood`.
 
 **Cost.** `log_min_duration_statement` and the errors of other sessions share that allowance. `INTERLOCK_LOG=debug` shows all.
+
+**Independent attack.** By reading only. The member takes a crash's cause before the allowance is asked, and no test or tool looks for a line that is passed on, so a flood changes no decision.
+It can hide another client's error from the operator, as the cost says. So it can an applier's, by a function that prints when it is replayed.

@@ -16,3 +16,8 @@ and the client's task keeps the timer. In the backend the setting has a variable
 **Cost.** A round trip to the other members for each login of a role that has a limit, and half a second if one of them has just stopped answering. The members have one more kind of note, and a session's report one more field.
 
 **By design.** The clients of a member that is out of service or does not answer do not count, so that they can fail over. A role can so exceed its limit until they leave. PostgreSQL's limit is approximate too.
+
+**Independent attack.** Storms of up to 30 logins for six places admitted exactly six. A client that hopped between members was never refused, and all six failed over from a member that was frozen, killed or stopped.
+The idle timer was compared with PostgreSQL's under `LISTEN`, locks, held cursors, pipelines and defaults of the role and the database. Two differences are mended, with `a_block_that_no_backend_has_is_ended_by_its_idle_timeout`:
+the timer ran after a Close or a Parse whose Sync was still to come, and `idle_in_transaction_session_timeout` never ended a block that had no backend, so its session kept its advisory locks. The session's report has one more field for that.
+Both earlier tests fail without their fix. The changed test relied on the timeout being ignored. Its other steps are as they were, and it still has a neighbour work after each of five such sessions.

@@ -10,3 +10,7 @@
   Test: `a_client_that_closes_its_half_of_the_connection_is_still_answered`.
 
 **Cost.** The work of a client that has gone is stopped a round trip and some 20 ms later, and may commit meanwhile, as it would on PostgreSQL.
+
+**Independent attack.** In random sessions that were compared with plain PostgreSQL, a pipeline could bind, describe and run a statement behind its `DEALLOCATE` or a `DISCARD ALL`. Such a message now waits for their replies:
+`a_pipeline_cannot_run_a_statement_that_it_has_deallocated`. An Execute of an unnamed portal that was never bound fails with another code after `BEGIN`, which docs/differences.md now says.
+An Execute without a Bind in a failed block also crashed plain PostgreSQL 15.20, and a member's in the same way. The member restarted it and served again.

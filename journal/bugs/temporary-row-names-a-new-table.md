@@ -16,3 +16,7 @@ That covers `oid` and the `reg*` types, also within arrays and composites. Progr
 **Cost.** PostgreSQL commits such a transaction. One that creates permanent objects reads once more those of its temporary tables that have such a column.
 
 **Not done.** Rewriting the rows and their index entries, which could happen only after the verdict, where no user's function may run. An OID that is cast to a number or kept by a client cannot be followed at all.
+
+**Independent attack.** Twenty migrations were compared with plain PostgreSQL. The fix refused a temporary row that named a function, a view's rule or a trigger which the transaction had only replaced, and so kept its OID.
+It also missed an `aclitem` of a new role. Both are mended, with `a_temporary_row_may_name_what_its_transaction_has_only_replaced` and `a_temporary_row_cannot_keep_a_privilege_of_a_role_of_the_same_transaction`.
+A held cursor's OID still goes stale, as documented.

@@ -235,6 +235,10 @@ pub fn idle_for_too_long() -> Diagnostic {
     Diagnostic::new("57P05", "terminating connection due to idle-session timeout")
 }
 
+pub fn idle_in_block_for_too_long() -> Diagnostic {
+    Diagnostic::new("25P03", "terminating connection due to idle-in-transaction timeout")
+}
+
 pub fn backend_lost() -> Diagnostic {
     Diagnostic::new("08006", "terminating connection because contact with its backend was lost")
 }

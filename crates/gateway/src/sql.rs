@@ -158,8 +158,8 @@ pub fn may_hold_several(text: &[u8]) -> bool {
     !Words(text).is_last()
 }
 
-/// Whether a string starts with `SHOW`, or with a query that names a catalog. Housekeeping may come
-/// before either.
+/// Whether a string starts with `SHOW`, or with a query that names a catalog or asks for the
+/// current schema. Housekeeping may come before either.
 pub fn is_inquiry(mut text: &[u8]) -> bool {
     while let Some((_, Some(rest_at))) = Housekeeping::first(text) {
         text = &text[rest_at..];
@@ -170,9 +170,16 @@ pub fn is_inquiry(mut text: &[u8]) -> bool {
     };
     let mut words = text.split_inclusive(|it| !it.is_ascii_alphanumeric() && !b"_.".contains(it));
     match Head::of(text).kind {
-        Kind::Select => words.any(is_catalog),
+        Kind::Select => words.any(is_catalog) || Words(text).take("select current_schema"),
         _ => Words(text.trim_ascii_start()).take("show"),
     }
+}
+
+/// Whether a statement is a `DEALLOCATE` or a `DISCARD ALL`.
+pub fn deallocates(text: &[u8]) -> bool {
+    let mut words = Words(text);
+    words.skip_empty_statements();
+    words.take("deallocate") || words.take("discard all")
 }
 
 pub fn asks_if_read_only(text: &[u8]) -> bool {

@@ -162,6 +162,8 @@ pub struct Session {
     pub retries: u32,
     /// `idle_session_timeout`, or zero.
     pub idle_timeout_ms: u32,
+    /// `idle_in_transaction_session_timeout`, or zero.
+    pub idle_in_block_timeout_ms: u32,
     /// The backend holds something that cannot move, such as a temporary table.
     pub pinned: bool,
 }

@@ -212,6 +212,24 @@ fn a_name_is_deallocated_only_once_in_a_function_a_string_or_a_pipeline() {
 }
 
 #[test]
+fn a_pipeline_cannot_run_a_statement_that_it_has_deallocated() {
+    let group = one_loop("CREATE TABLE payment (pence int)");
+    let mut client = Raw::connect(&group.url(1));
+    for (sql, tag) in [("DEALLOCATE a", "DEALLOCATE"), ("DISCARD ALL", "DISCARD ALL")] {
+        for again in [&[bind("a"), EXECUTE, Sync][..], &[describe("a"), Sync]] {
+            client.exchange(&[parse("a", "INSERT INTO payment VALUES (5)"), Sync]);
+            let replies = client.exchange(&[&pipeline(&[sql])[..], again].concat());
+            assert_eq!(replies, format!("1, 2, C:{tag}, E:26000, Z:I"));
+        }
+    }
+
+    // Other statements stay.
+    client.exchange(&[parse("a", "SELECT"), parse("b", "DELETE FROM payment"), Sync]);
+    let requests = [pipeline(&["DEALLOCATE a"]), vec![bind("b"), EXECUTE, Sync]].concat();
+    assert_eq!(client.exchange(&requests), "1, 2, C:DEALLOCATE, 2, C:DELETE 0, Z:I");
+}
+
+#[test]
 fn a_procedure_that_waits_for_the_group_between_its_transactions_can_be_canceled() {
     let group = Group::start_with(3, &["replication.staleness_max_ms=600000"]);
     group.run(

@@ -1,6 +1,8 @@
 //! Limits on sessions, which no pooled backend can enforce.
 
+use interlock_tests::requests::{Request, query};
 use interlock_tests::{Group, Raw, Session, eventually, wait_until};
+use interlock_wire::frontend::Target;
 
 #[test]
 fn a_connection_limit_counts_the_clients_of_all_members_that_serve() {
@@ -48,6 +50,26 @@ fn a_session_that_is_idle_for_its_timeout_is_ended() {
     let mut ann = Raw::try_connect(&group.url(1), &[("idle_session_timeout", "1")]).unwrap();
     assert_eq!(ann.reply(), "E:57P05");
     assert_eq!(bob.value("SHOW idle_session_timeout"), "1d");
+}
+
+#[test]
+fn a_block_that_no_backend_has_is_ended_by_its_idle_timeout() {
+    let group = Group::start(1);
+    let mut ann = Raw::connect(&group.url(1));
+    ann.query("SELECT pg_advisory_lock(1); SET idle_in_transaction_session_timeout = 1");
+    assert_eq!(ann.query("SELECT 1"), "T:?column?, D:1, C:SELECT 1, Z:I");
+    assert_eq!(ann.query("BEGIN"), "C:BEGIN, Z:T");
+    assert_eq!(ann.reply(), "E:25P03");
+    eventually(|| group.session(1).try_run("SELECT pg_advisory_xact_lock(1)"));
+
+    // A session is not idle before its Sync.
+    let mut bob = Raw::connect(&group.url(1));
+    let close = Request::Close(Target::Statement(b"a"));
+    bob.send(&[query("SET idle_session_timeout = 1"), close, Request::Flush]);
+    assert_eq!(bob.replies_through("3"), "C:SET, Z:I, 3");
+    group.run("SELECT pg_sleep(0.1)");
+    assert_eq!(bob.exchange(&[Request::Sync]), "Z:I");
+    assert_eq!(bob.reply(), "E:57P05");
 }
 
 #[test]

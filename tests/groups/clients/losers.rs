@@ -118,20 +118,26 @@ fn a_program_hears_of_a_conflict_that_its_drivers_own_query_has_met() {
 fn a_commit_fails_after_a_drivers_own_query_has_found_its_locks_gone() {
     let group = box_office();
     let (cut_off, observer) = (group.follower(), group.session(group.leader()));
-    let ann = group.session(cut_off);
-    eventually(|| {
-        ann.run("ROLLBACK");
-        ann.try_run("BEGIN; SELECT pg_advisory_xact_lock(1); INSERT INTO booking VALUES (1)")
-    });
+    let holders = [DRIVERS_QUERY, "select current_schema()"].map(|it| (group.session(cut_off), it));
+    for (ann, _) in &holders {
+        eventually(|| {
+            ann.run("ROLLBACK");
+            ann.try_run(
+                "BEGIN; SELECT pg_advisory_xact_lock_shared(1); INSERT INTO booking VALUES (1)",
+            )
+        });
+    }
     group.partition(&[cut_off]);
     eventually(|| observer.try_run("SELECT pg_advisory_xact_lock(1)"));
     group.heal();
     eventually(|| group.try_session(cut_off)?.try_run("SELECT pg_advisory_xact_lock(2)"));
 
-    let told = ann.try_run(DRIVERS_QUERY).unwrap_err().code;
-    assert!(["40001", "25006", "57P03"].contains(&&*told), "{told}");
-    ann.fails("INSERT INTO booking VALUES (2)", &told);
-    ann.fails("COMMIT", &told);
+    for (ann, query) in holders {
+        let told = ann.try_run(query).unwrap_err().code;
+        assert!(["40001", "25006", "57P03"].contains(&&*told), "{told}");
+        ann.fails("INSERT INTO booking VALUES (2)", &told);
+        ann.fails("COMMIT", &told);
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::net::Shutdown;
 
-use interlock_tests::requests::{Request, query};
+use interlock_tests::requests::{Request, parse, query};
 use interlock_tests::{Group, Raw};
 
 #[test]
@@ -52,6 +52,15 @@ fn a_session_that_exits_on_errors_can_write() {
     session.run("BEGIN; INSERT INTO payment VALUES ('b'); COMMIT; SELECT 1");
     assert_eq!(session.number("SELECT count(*) FROM payment"), 2);
     assert!(session.try_run("SELECT 1 / 0").is_err() && session.try_run("SELECT 1").is_err());
+}
+
+#[test]
+fn a_session_that_exits_on_errors_is_told_the_error_that_the_gateway_found() {
+    let group = Group::start(1);
+    let mut client = Raw::connect(&group.url(1));
+    client.query("SET exit_on_error = on");
+    client.send(&[parse("a", "SELECT"), parse("a", "SELECT"), Request::Sync]);
+    assert_eq!(client.replies_through("E"), "1, E:42P05");
 }
 
 #[test]

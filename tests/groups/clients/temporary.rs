@@ -259,3 +259,29 @@ fn a_temporary_row_cannot_keep_the_oid_of_a_permanent_object_of_the_same_transac
     ann.run("INSERT INTO note VALUES ('fare')");
     assert_eq!(ann.run("SELECT what::text FROM note ORDER BY 1"), ["draft", "fare", "train"]);
 }
+
+#[test]
+fn a_temporary_row_may_name_what_its_transaction_has_only_replaced() {
+    let group = Group::start(1);
+    let ann = group.session(1);
+    let define = "CREATE OR REPLACE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END';
+        CREATE OR REPLACE VIEW fares AS TABLE fare;
+        CREATE OR REPLACE TRIGGER t BEFORE INSERT ON fare EXECUTE FUNCTION f()";
+    let oids = "SELECT 'f'::regproc::oid UNION SELECT oid FROM pg_trigger WHERE tgname = 't'
+        UNION SELECT oid FROM pg_rewrite WHERE ev_class = 'fares'::regclass ORDER BY 1";
+    ann.run("CREATE TABLE fare ()");
+    ann.run(&format!("BEGIN; {define}; {define}; CREATE TEMP TABLE note AS {oids}"));
+    ann.fails("COMMIT", "0A000");
+
+    ann.run(define);
+    ann.run(&format!("BEGIN; {define}; CREATE TEMP TABLE note AS {oids}; COMMIT"));
+    assert_eq!(ann.run("TABLE note ORDER BY 1"), ann.run(oids));
+}
+
+#[test]
+fn a_temporary_row_cannot_keep_a_privilege_of_a_role_of_the_same_transaction() {
+    let group = Group::start(1);
+    let ann = group.superuser(1);
+    ann.run("BEGIN; CREATE ROLE clerk; CREATE TEMP TABLE note AS SELECT '{=r/clerk}'::aclitem[]");
+    ann.fails("COMMIT", "0A000");
+}

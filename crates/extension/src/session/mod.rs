@@ -422,6 +422,7 @@ fn describe(settings: Settings, sequences: Memory) -> Session {
         locking: crate::isolation::is_locking(),
         retries: consistency::retries_of(&settings),
         idle_timeout_ms: timeout::idle_ms_of(&settings),
+        idle_in_block_timeout_ms: timeout::idle_in_block_ms_of(&settings),
         pinned: pins::any(),
         settings_bytes,
         values_bytes: settings_bytes - codec::encode(&settings.placeholders).len(),

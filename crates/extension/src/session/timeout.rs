@@ -40,7 +40,15 @@ pub fn leave_idle_sessions_to_gateway() {
 }
 
 pub fn idle_ms_of(settings: &Settings) -> u32 {
-    settings.get(IDLE_TIMEOUT).to_string_lossy().parse().expect("PostgreSQL checked the range")
+    ms_of(settings, IDLE_TIMEOUT)
+}
+
+pub fn idle_in_block_ms_of(settings: &Settings) -> u32 {
+    ms_of(settings, c"idle_in_transaction_session_timeout")
+}
+
+fn ms_of(settings: &Settings, name: &CStr) -> u32 {
+    settings.get(name).to_string_lossy().parse().expect("PostgreSQL checked the range")
 }
 
 /// The gateway holds this backend from now on.

@@ -58,16 +58,32 @@ impl Conversation {
             && self.committed_at.is_none_or(|at| conditions.now >= at + RESET_PATIENCE)
     }
 
-    /// The session's `idle_session_timeout`, if it has one and is idle now. With it comes how far the
-    /// client has got, which tells one idle spell from the next.
+    /// How long the session may stay idle, if it is so now and no backend keeps that time. With it comes
+    /// how far the client has got, which tells one idle spell from the next.
     pub fn idle_timeout(&self) -> Option<(u64, Duration)> {
-        let is_due = self.session.idle_timeout_ms > 0
+        let limit_ms = match self.transaction {
+            Transaction::None if self.is_between_transactions() => self.session.idle_timeout_ms,
+            Transaction::Deferred
+            | Transaction::Doomed { in_block: true, .. }
+            | Transaction::Failed(_) => self.session.idle_in_block_timeout_ms,
+            _ => 0,
+        };
+        let is_due = limit_ms > 0
             && self.need == Need::Nothing
             && matches!(self.phase, Phase::Serving)
-            && self.is_between_transactions()
+            && self.is_ready
             && self.output.bytes.is_empty()
             && !self.quantum.is_exhausted();
-        is_due.then(|| (self.cursor.at, Duration::from_millis(self.session.idle_timeout_ms.into())))
+        is_due.then(|| (self.cursor.at, Duration::from_millis(limit_ms.into())))
+    }
+
+    /// Ends a session whose [`Self::idle_timeout`] has run out.
+    pub fn close_for_idleness(&mut self) {
+        let error = match self.transaction {
+            Transaction::None => errors::idle_for_too_long(),
+            _ => errors::idle_in_block_for_too_long(),
+        };
+        self.close(Some(&error));
     }
 
     /// The client will send no more. It may still be listening, so what it has sent is served.

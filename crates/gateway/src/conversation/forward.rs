@@ -45,6 +45,13 @@ impl Conversation {
             {
                 return self.stall();
             }
+            Request::Bind { statement: [_, ..], .. }
+            | Request::Describe(Target::Statement([_, ..]))
+                if std::mem::take(&mut self.running().may_deallocate)
+                    && !self.expected.is_empty() =>
+            {
+                return self.stall();
+            }
             Request::Parse { name, text, types } => self.parse_named(name, text, types, now),
             // PostgreSQL describes these even in a failed block, or once their table is gone, when
             // they could not be prepared again. An empty statement gets the same description.
@@ -207,12 +214,13 @@ impl Conversation {
             let running = self.running();
             running.ending_portal.take_if(|it| **it == *portal);
             if message.head.kind.ends_block() {
-                running.ending_portal = Some(portal.into());
+                running.has_other_ending |= running.ending_portal.replace(portal.into()).is_some();
             }
             running.is_write_bound = matches!(message.head.kind, Kind::Modify | Kind::Copy);
             self.running().copy_bound |= message.head.kind == Kind::Copy;
-            let housekeeping =
-                self.statements.get(statement).filter(|it| it.housekeeping.is_some()).cloned();
+            let statement = self.statements.get(statement).cloned();
+            self.running().may_deallocate |= statement.as_ref().is_some_and(|it| it.deallocates);
+            let housekeeping = statement.filter(|it| it.housekeeping.is_some());
             let reply = Reply::Bind { ending: message.head.kind.ending(), housekeeping };
             self.send(Request::Bind { portal, statement: name, values }, reply);
         } else {

@@ -153,6 +153,8 @@ pub struct Conversation {
     has_locked: bool,
     /// The block has failed, but no write has been told why, so its program may not know yet.
     is_error_due: bool,
+    /// No message has been looked at since the last ReadyForQuery.
+    is_ready: bool,
     closures: Closures,
     unit: Option<Unit>,
     /// Since the last ReadyForQuery, a transaction has committed or may have.
@@ -231,6 +233,7 @@ impl Conversation {
             has_savepoint: false,
             has_locked: false,
             is_error_due: false,
+            is_ready: true,
             closures: Closures::default(),
             unit: None,
             may_have_committed: false,
@@ -452,7 +455,7 @@ impl Conversation {
     fn ready(&mut self) {
         self.output.release();
         self.follows_commit = std::mem::take(&mut self.may_have_committed);
-        self.is_canceled = false;
+        (self.is_canceled, self.is_ready) = (false, true);
         if self.parameters != self.parameters_told {
             self.parameters.put_news(&self.parameters_told, &mut self.output.bytes);
             self.parameters_told = self.parameters.clone();

@@ -441,7 +441,12 @@ impl Conversation {
         {
             // What was sent after a failed adoption runs as someone else. None of it is shown,
             // and no hand-off of it is submitted.
-            return self.terminate(&Diagnostic::decode(frame.body()));
+            let error = match front.map(|it| &it.reply) {
+                // `exit_on_error` has made the stand-in fatal.
+                Some(Reply::Refusal(error)) if field(b'C') == Some(b"34000") => *error.clone(),
+                _ => Diagnostic::decode(frame.body()),
+            };
+            return self.terminate(&error);
         }
         let Some(&Expected { at, ref reply }) = front else { return self.on_flush_error(frame) };
         let (was_begin, was_parse) =

@@ -119,6 +119,7 @@ impl Conversation {
         if !self.quantum.pay(message.at, self.cost_of(message)) {
             return Step::Wait(Need::Nothing);
         }
+        self.is_ready = false;
         if !message.is_sync() {
             self.output.release();
         }
@@ -319,8 +320,8 @@ impl Conversation {
             || matches!(message.request, Execute { .. }) && !is_write_bound
             || matches!(message.request, Describe(Target::Portal(_)))
             || kind.ends_block();
-        let has_one =
-            matches!(&self.transaction, Transaction::Running(it) if it.has_snapshot && !it.closing);
+        let has_one = matches!(&self.transaction, Transaction::Running(it)
+            if it.has_snapshot && !it.closing && !it.has_other_ending);
         let consistency = match &self.transaction {
             Transaction::Running(it) if it.is_synchronized => Some(Consistency::Synchronized),
             _ => self.session.consistency,

@@ -35,6 +35,8 @@ pub struct Statement {
     pub declared: Box<[u8]>,
     pub kind: Kind,
     pub housekeeping: Option<Housekeeping>,
+    /// Whether running it may remove prepared statements.
+    pub deallocates: bool,
     /// Set for a named statement once PostgreSQL has described it.
     pub form: OnceCell<Form>,
     /// The parameter types of the unnamed statement, once it is known to return no rows.
@@ -70,6 +72,7 @@ impl Statement {
             declared: declared.into(),
             kind,
             housekeeping: Housekeeping::alone(text).filter(|_| declared == NO_TYPES),
+            deallocates: sql::deallocates(text),
             form: OnceCell::new(),
             rowless_types: OnceCell::new(),
             reading: OnceCell::new(),

@@ -43,6 +43,7 @@ impl Script {
             locking: false,
             retries: 1,
             idle_timeout_ms: 0,
+            idle_in_block_timeout_ms: 0,
             pinned: false,
         });
         let mut backend = Box::new(Backend::new());
@@ -594,6 +595,22 @@ fn what_follows_a_commit_that_was_bound_early_passes_a_barrier() {
     it.pass_barrier();
     it.backend_gets();
     it.backend_says("1 t n 2 CUPDATE ZT");
+    let commit = Request::Execute { portal: b"c", rows_max: 0 };
+    it.client_sends(&[&[commit], &STATEMENT[..], &[Request::Sync]].concat());
+    assert_eq!(it.backend_gets(), "E H");
+    assert_eq!(it.backend_says("CCOMMIT"), Need::Barrier);
+}
+
+#[test]
+fn what_follows_the_first_of_two_bound_endings_passes_a_barrier() {
+    let mut it = Script::new(Some(Consistency::Synchronized));
+    let bind = |portal| Request::Bind { portal, statement: b"", values: NO_VALUES };
+    let endings = [extended("COMMIT")[0], bind(b"c"), bind(b"d")];
+    it.query("BEGIN");
+    it.client_sends(&[&STATEMENT[..], &endings, &[Request::Sync]].concat());
+    it.pass_barrier();
+    it.backend_gets();
+    it.backend_says("2 CBEGIN 1 t n 2 CUPDATE 1 t n 2 2 ZT");
     let commit = Request::Execute { portal: b"c", rows_max: 0 };
     it.client_sends(&[&[commit], &STATEMENT[..], &[Request::Sync]].concat());
     assert_eq!(it.backend_gets(), "E H");

@@ -78,6 +78,8 @@ pub struct Running {
     pub may_end: bool,
     /// The portal to which a COMMIT or ROLLBACK was bound last. Other statements may run before it.
     pub ending_portal: Option<Box<[u8]>>,
+    /// Another portal may hold one too, so any Execute may end the transaction.
+    pub has_other_ending: bool,
     /// Of the Query that was sent last.
     pub query: Option<QueryProgress>,
     /// That Query only resets the session, and may have passed no barrier.
@@ -90,6 +92,8 @@ pub struct Running {
     pub is_write_bound: bool,
     /// A COPY has been bound, so an Execute may turn out to read from the client.
     pub copy_bound: bool,
+    /// A `DEALLOCATE` or a `DISCARD` has been bound, and may be unanswered.
+    pub may_deallocate: bool,
     /// The backend is reading COPY data.
     pub copying: bool,
     /// Settings have changed, and the session has not been reported since. The number stands for

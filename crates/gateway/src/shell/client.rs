@@ -484,7 +484,7 @@ impl<'a> Client<'a> {
         let timer = self.idle_timer.get_or_insert_with(|| (spell, Box::pin(sleep(limit))));
         let has_expired = timer.1.as_mut().poll(cx).is_ready();
         if has_expired {
-            self.conversation.close(Some(&errors::idle_for_too_long()));
+            self.conversation.close_for_idleness();
         }
         has_expired
     }

@@ -16,12 +16,26 @@ use crate::schema::catalog::{self, Class, null};
 use crate::table::Tuple;
 use crate::values::Type;
 
+const PG_REWRITE: Oid = Oid::from_u32(2618);
+
 /// The objects that the running transaction has created, by OID. Some may be gone again.
 static CREATED: Local<BTreeMap<u32, Object>> = Local::new(BTreeMap::new());
 
 pub fn note_created(catalog: Oid, id: Oid) {
     let object = Object { catalog: catalog.to_u32(), id: id.to_u32() };
-    CREATED.with(|created| created.insert(object.id, object));
+    if !is_replaced(object) {
+        CREATED.with(|created| created.insert(object.id, object));
+    }
+}
+
+/// `CREATE OR REPLACE` reports an object that keeps its OID as created. Its new row is not yet visible.
+fn is_replaced(object: Object) -> bool {
+    match object.catalog.into() {
+        pg_sys::ProcedureRelationId | PG_REWRITE => object.row().is_some(),
+        // That of a table's first trigger is.
+        pg_sys::TriggerRelationId => object.row().is_some_and(|row| !row.is_new),
+        _ => false,
+    }
 }
 
 pub fn forget() {
@@ -80,7 +94,9 @@ fn holds(table: Oid, is_wanted: &dyn Fn(u32) -> bool) -> bool {
 }
 
 fn may_hold_oids(of_type: &Type) -> bool {
-    of_type.is_oid() || of_type.part_types().iter().any(|it| may_hold_oids(it))
+    of_type.is_oid()
+        || of_type.base == pg_sys::ACLITEMOID
+        || of_type.part_types().iter().any(|it| may_hold_oids(it))
 }
 
 /// # Safety
@@ -92,6 +108,11 @@ unsafe fn names(of_type: &Type, value: Option<Datum>, is_wanted: &dyn Fn(u32) ->
         Some(container) => unsafe {
             container.split(value).1.iter().any(|it| names(&it.of_type, it.value, is_wanted))
         },
+        None if of_type.base == pg_sys::ACLITEMOID => {
+            // SAFETY: as the caller promises.
+            let item = unsafe { value.cast_mut_ptr::<pg_sys::AclItem>().read_unaligned() };
+            is_wanted(item.ai_grantee.to_u32()) || is_wanted(item.ai_grantor.to_u32())
+        }
         None => of_type.is_oid() && is_wanted(value.value() as u32),
     }
 }

@@ -103,6 +103,7 @@ impl Client {
             locking: false,
             retries: random.random_range(0..3),
             idle_timeout_ms: 0,
+            idle_in_block_timeout_ms: 0,
             pinned: random.random_ratio(1, 8),
         };
         let (name, parameters) = (format!("client{number}"), Parameters::default());
