@@ -14,3 +14,5 @@ same message, unless a volatile function in C was called meanwhile.
 **Test.** `what_a_failing_statement_did_through_dblink_is_seen_by_the_next_holder`, in `transactions/lock_holders.rs`.
 
 **Cost.** Waiters for a failing statement's earlier locks get `40001` if their snapshots cannot move, as they did when those were taken by an earlier message.
+
+**Independent attack.** The sale went through a `DO` block, a single statement, a pipeline, a savepoint, a session's lock, and an error of another kind, caught and not. The next holder got `40001` each time, and no number was sold twice.

@@ -14,3 +14,5 @@ No `57P03` follows an `AuthenticationOk`. A role's `CONNECTION LIMIT` is still `
 **Test.** In `clients::balance`: `an_overloaded_member_leaves_logins_to_the_others` and `a_full_member_leaves_logins_to_the_others`.
 
 **Cost.** The code of those refusals has changed. `logins_redirected_total` now counts them.
+
+**Independent attack.** With all hosts in the URL, logins filled every place on all three members before one was refused, also with `target_session_attrs=read-write` and with `local` reads.
