@@ -607,10 +607,11 @@ fn what_follows_the_first_of_two_bound_endings_passes_a_barrier() {
     let bind = |portal| Request::Bind { portal, statement: b"", values: NO_VALUES };
     let endings = [extended("COMMIT")[0], bind(b"c"), bind(b"d")];
     it.query("BEGIN");
-    it.client_sends(&[&STATEMENT[..], &endings, &[Request::Sync]].concat());
+    it.client_sends(&[&endings[..], &STATEMENT, &[Request::Sync]].concat());
+    it.backend_says("2 CBEGIN 1 t n 2 2");
     it.pass_barrier();
     it.backend_gets();
-    it.backend_says("2 CBEGIN 1 t n 2 CUPDATE 1 t n 2 2 ZT");
+    it.backend_says("1 t n 2 CUPDATE ZT");
     let commit = Request::Execute { portal: b"c", rows_max: 0 };
     it.client_sends(&[&[commit], &STATEMENT[..], &[Request::Sync]].concat());
     assert_eq!(it.backend_gets(), "E H");
