@@ -499,6 +499,6 @@ The same error was then provoked with the driver's trace on, which showed [its l
 |---|---|---|
 | Nothing holds up a whole group | The registers took no write for 42 s, of which 21 without a fault | Held |
 | Orphaned jobs free their tables | 15 s, against 10. Another client's rewrite of that table committed after 7.4 s, so the rest was not the orphan's reservation | Held: 3 s at most, of 15 |
-| Schema is as new as rows | Broken once | Broken once. It is [open](bugs/function-older-than-its-rows.md) |
+| Schema is as new as rows | Broken once | Broken once. It has since been [mended](bugs/function-older-than-its-rows.md) |
 
 A run does not fix the timing, so the test of that fix says more for it than the second run does.

@@ -1,18 +1,21 @@
-# A statement can run an old function on the rows that came with its replacement
+# A statement ran an old function on the rows that came with its replacement
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. `tools/audit/run --locking` showed it once in each of two runs, on a machine with four or five runnable processes for each core.
 
 **How it showed.** One transaction replaced a SQL function and changed a row. The first statement of another, at `REPEATABLE READ`, returned the new row and the old function's result.
 
-**Cause.** A commit is visible a moment before other backends' plans hear of it, and an applier can lose its core in that moment. By its source, PostgreSQL has the same gap.
+**Cause.** There were three gaps. A commit is visible a moment before other backends' plans hear of it. A plan is checked before its snapshot is taken, or moved. And a backend that has its tables' locks
+already does not look for news of the catalog at all. Plain PostgreSQL 15 returns `1|2` too, when a transaction at `READ COMMITTED` runs a prepared statement again. But a snapshot here is to be a prefix of the log.
 
-**Why it is not mended.** No code was tried. No hook comes between the snapshot of a `Bind` and the check of its plan. Failing afterwards each statement whose plan has just been invalidated
-would give readers `40001` for schema changes that do not concern them.
+**Fix.** `schema/fresh_plans.rs`. Appliers record where a function last changed. A statement whose snapshot sees a change that its backend may not have heard of waits until that is announced, and hears it.
+If the news concerns a function of the plan, the client's statement is parsed and planned again before its executor starts.
 
-**Test.** `open::plans::a_statement_runs_no_function_that_is_older_than_its_rows`, which is expected to fail.
+**Tests.** In `ddl/announcements.rs`: `a_statement_runs_no_function_that_is_older_than_its_rows`, which was expected to fail and now lets the commit go on once the reader waits for it,
+`a_plan_that_was_checked_before_its_snapshot_is_made_again` and `a_write_that_is_bound_early_runs_no_function_that_is_older_than_its_rows`.
 
-## What to avoid
+**Cost.** Two reads of shared memory for each statement. After a change to any function, writes and queries that call a user's function wait for the rest of that commit. A statement that is planned again
+gets `40001` if its columns or its rules have changed, or if it has a backslash and its backend has ever run with `standard_conforming_strings` off.
 
-If a function and a table's rows must change together, have the migration `LOCK` that table first.
+**As in PostgreSQL.** A statement that is already running keeps the body that it has built in, also for a row that it has waited for. So does a query within a function, if the change commits while that function runs.

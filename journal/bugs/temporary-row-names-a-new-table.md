@@ -19,4 +19,4 @@ That covers `oid` and the `reg*` types, also within arrays and composites. Progr
 
 **Independent attack.** Twenty migrations were compared with plain PostgreSQL. The fix refused a temporary row that named a function, a view's rule or a trigger which the transaction had only replaced, and so kept its OID.
 It also missed an `aclitem` of a new role. Both are mended, with `a_temporary_row_may_name_what_its_transaction_has_only_replaced` and `a_temporary_row_cannot_keep_a_privilege_of_a_role_of_the_same_transaction`.
-A held cursor's OID still goes stale, as documented.
+An OID in a held cursor or in a plain number still goes stale. [differences.md](../../docs/differences.md) has always said that OIDs differ between a transaction and what it committed.

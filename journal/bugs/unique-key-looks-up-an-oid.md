@@ -14,10 +14,11 @@
 
 **Cost.** That refusal.
 
-**What remains.** A function that is falsely declared `IMMUTABLE` can still read something else that differs between members, or turn a `reg*` value into a number in a query of a user's table.
+**What remains.** A function that is falsely declared `IMMUTABLE` can still read something else that differs between members, or branch on an OID in a query's condition. That is a documented difference.
 
 **Independent attack.** Of twelve bodies, six admitted a name through each member. Five hid the OID in a subquery, a `WITH`, a `UNION`, a `VALUES` or a whole row. The results of
-those now count too, even where the outer query drops them (`no_subquery_hides_an_oid_…`). The sixth is what remains, above.
+those now count too, even where the outer query drops them (`no_subquery_hides_an_oid_…`). The sixth turned a `regclass` into a number in a query of a user's table.
+The results of every query that uses a table are now examined like an expression, and a system column counts too (`no_query_of_a_users_table_hides_…`).
 
 **A bug that this caused.** Looking into subqueries at first took `EXISTS (SELECT FROM pg_locks ...)` for a result, since that view has columns of type `oid`. Such an index could then not be built.
 `a_concurrent_index_whose_rows_cannot_be_sent_says_what_is_left` showed it. `EXISTS` now counts as a condition.

@@ -117,6 +117,7 @@ pub fn install() {
         pg_sys::RegisterSubXactCallback(Some(subtransaction_event), std::ptr::null_mut());
     }
     schema::renames::watch();
+    schema::fresh_plans::watch();
 }
 
 #[pg_guard]
@@ -361,6 +362,7 @@ unsafe extern "C-unwind" fn analyzed(
             pg_guard_ffi_boundary(|| next(state, query, jumble));
         }
         session::after_analysis((*state).p_sourcetext);
+        schema::fresh_plans::after_analysis();
         transaction::statement::before_rules((*state).p_sourcetext, (*query).commandType);
     }
 }
@@ -398,6 +400,9 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             transaction::read_committed::before_statement();
             schema::widened::before_plan(&*(*query).plannedstmt);
             rerun::before_start(query);
+            if is_client() {
+                schema::fresh_plans::before_start(&mut *query);
+            }
             let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
             if keeps_executors() {
                 passage::call(|| executors::start(&mut *query, flags, |query| build(query, flags)));

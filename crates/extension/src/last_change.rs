@@ -20,6 +20,7 @@ const SLOTS: usize = 1 << 16;
 #[repr(C)]
 struct Shared {
     schema: AtomicU64,
+    functions: AtomicU64,
     /// Every statement reads these, so they share no cache line with what every batch writes.
     definitions: [AtomicU64; SLOTS],
     meanings: [AtomicU64; SLOTS],
@@ -83,6 +84,15 @@ pub fn of_lock(relation: Oid) -> Position {
 /// The last schema change of any kind.
 pub fn of_schema() -> Position {
     Position(shared().schema.load(SeqCst))
+}
+
+/// The last schema change that created, altered or dropped a function.
+pub fn of_functions() -> Position {
+    Position(shared().functions.load(SeqCst))
+}
+
+pub fn record_function_change(position: Position) {
+    shared().functions.store(position.0, SeqCst);
 }
 
 /// Notes that this applier's transaction has set a sequence. A lease does not count.

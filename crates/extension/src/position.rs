@@ -219,10 +219,19 @@ unsafe fn read_row(table: Relation, snapshot: Snapshot) -> (Position, Place) {
 
 /// Sleeps until `position` is visible, serving interrupts.
 pub fn wait_for(position: Position) {
-    if visible() < position {
+    wait_until(|| visible() >= position);
+}
+
+/// Sleeps until other backends' caches have been told of every schema change up to `position`.
+pub fn wait_until_announced(position: Position) {
+    wait_until(|| announced() >= position);
+}
+
+fn wait_until(is_reached: impl Fn() -> bool) {
+    if !is_reached() {
         // SAFETY: the variable was initialized with the shared memory, and an abort leaves it.
         unsafe {
-            while visible() < position {
+            while !is_reached() {
                 pg_sys::ConditionVariableSleep(shared().moved.get(), pg_sys::PG_WAIT_EXTENSION);
             }
             pg_sys::ConditionVariableCancelSleep();
@@ -280,6 +289,8 @@ pub fn before_locks_released() {
     if IS_ANNOUNCING.with(std::mem::take) {
         shared().announced.store(u64::MAX, SeqCst);
         HAS_ANNOUNCED.set(true);
+        // SAFETY: the variable was initialized with the shared memory.
+        unsafe { pg_sys::ConditionVariableBroadcast(shared().moved.get()) };
     }
 }
 

@@ -1,6 +1,6 @@
 //! ErrorResponse, written and read.
 
-use crate::{Fields, backend, put_message};
+use crate::{Fields, Frame, backend, put_message};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Severity {
@@ -86,4 +86,17 @@ pub fn diagnostic_field(body: &[u8], code: u8) -> Option<&[u8]> {
             return Some(value);
         }
     }
+}
+
+/// Copies an ErrorResponse or NoticeResponse, with its position in the query that many characters earlier.
+pub fn put_moved_back(out: &mut Vec<u8>, frame: Frame, characters: usize) {
+    let (mut fields, mut body) = (Fields(frame.body()), Vec::new());
+    while let (Ok(code @ 1..), Ok(value)) = (fields.byte(), fields.string()) {
+        let position = str::from_utf8(value).ok().and_then(|it| it.parse::<usize>().ok());
+        let moved = position.filter(|_| code == b'P').map(|it| it.saturating_sub(characters));
+        body.push(code);
+        body.extend(moved.map_or(value.to_vec(), |it| it.to_string().into_bytes()));
+        body.push(0);
+    }
+    put_message(out, frame.tag(), &[&body, b"\0"]);
 }

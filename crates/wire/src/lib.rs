@@ -12,5 +12,5 @@ pub mod frontend;
 pub mod scram;
 pub mod startup;
 
-pub use diagnostic::{Diagnostic, Severity, diagnostic_field};
+pub use diagnostic::{Diagnostic, Severity, diagnostic_field, put_moved_back};
 pub use frame::{Fields, Frame, HEADER_BYTES, Violation, put_message};

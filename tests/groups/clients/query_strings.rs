@@ -80,3 +80,17 @@ fn a_client_that_closes_its_half_of_the_connection_is_still_answered() {
     );
     assert_eq!(keeper.run("TABLE payment"), ["a"]);
 }
+
+#[test]
+fn the_position_of_an_error_after_a_commit_counts_the_characters_that_were_sent() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE payment (note text)");
+    let pay = "BEGIN; INSERT INTO payment VALUES ('Zürich – 東京'); COMMIT; ";
+    for done in [pay.to_owned(), pay.repeat(3), format!("BEGIN /* é */; {pay}")] {
+        let mut client = Raw::connect(&group.url(1));
+        client.send(&[query(&format!("{done}SELECT 'é', nothing"))]);
+        let (_, error) = std::iter::from_fn(|| client.message()).find(|it| it.0 == b'E').unwrap();
+        let expected = format!("{done}SELECT 'é', n").chars().count().to_string();
+        assert_eq!(interlock_wire::diagnostic_field(&error, b'P'), Some(expected.as_bytes()));
+    }
+}

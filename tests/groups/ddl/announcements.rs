@@ -5,7 +5,8 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use interlock_tests::{Group, Session, run, scratch_dir, wait_until};
+use interlock_tests::requests::{EXECUTE, Flush, Sync, bind, parse};
+use interlock_tests::{Group, Raw, Session, block_on, run, scratch_dir, wait_until};
 use tempfile::TempDir;
 
 /// One member, whose PostgreSQL has loaded `announcements.c` from that directory.
@@ -86,4 +87,94 @@ fn a_writer_that_gets_a_lock_the_moment_that_a_change_releases_it_commits() {
     wait_until("the writer has handed off", || observer.run(holds).is_empty());
     fs::remove_file(held).unwrap();
     writing.wait().unwrap();
+}
+
+const TARIFF: &str = "CREATE TABLE tariff (id int PRIMARY KEY, version int);
+    INSERT INTO tariff VALUES (1, 1); CREATE TABLE quote (edition int, version int);
+    CREATE FUNCTION edition() RETURNS int STABLE RETURN 1";
+
+fn raise_to(edition: u32) -> String {
+    format!(
+        "CREATE OR REPLACE FUNCTION edition() RETURNS int STABLE RETURN {edition};
+         UPDATE tariff SET version = {edition}"
+    )
+}
+
+#[test]
+fn a_statement_runs_no_function_that_is_older_than_its_rows() {
+    let (group, _library) = start();
+    group.run(TARIFF);
+    group.run(
+        "CREATE FUNCTION nested() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN edition(); END'",
+    );
+    let (changer, observer) = (client(&group), group.operator(1));
+    let mut edition = 1;
+    for locking in ["off", "on"] {
+        group.run(&format!("ALTER DATABASE interlock SET interlock.locking = {locking}"));
+        let reader = client(&group);
+        reader.run("PREPARE look AS SELECT edition(), version FROM tariff");
+        let pid = reader.number("SELECT pg_backend_pid()");
+        let waits =
+            format!("SELECT FROM pg_stat_get_activity({pid}) WHERE wait_event = 'Extension'");
+        for read in [
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; EXECUTE look; COMMIT",
+            "SELECT edition(), version FROM tariff",
+            "BEGIN; SELECT WHERE false; SELECT nested(), version FROM tariff; COMMIT",
+            "BEGIN; DECLARE c CURSOR FOR SELECT edition(), version FROM tariff; FETCH c; COMMIT",
+        ] {
+            assert_eq!(reader.value(read), format!("{edition}|{edition}"));
+            edition += 1;
+            changer.run(&format!("BEGIN; {}", raise_to(edition)));
+            let held = commit_until(&group, &changer, "hold-before-invalidations");
+            let reading = reader.send(read);
+            wait_until("it reads", || reading.is_answered() || !observer.run(&waits).is_empty());
+            fs::remove_file(held).unwrap();
+            assert_eq!(reading.wait().unwrap(), [format!("{edition}|{edition}")], "{read}");
+            changer.run("SELECT");
+        }
+    }
+}
+
+/// A backend does not look for news of the catalog when it has its tables' locks already.
+#[test]
+fn a_plan_that_was_checked_before_its_snapshot_is_made_again() {
+    let group = Group::start(1);
+    group.run(TARIFF);
+    group.run("ALTER DATABASE interlock SET interlock.locking = on");
+    group.run("CREATE RULE tell AS ON INSERT TO quote DO ALSO NOTIFY quoted");
+    let (changer, reader) = (group.session(1), group.session(1));
+    let mut edition = 1;
+    for sql in [
+        "SELECT edition(), version FROM tariff WHERE id = $1 AND 'a' ~ '\\w'",
+        "INSERT INTO quote SELECT edition(), version FROM tariff WHERE id = $1 RETURNING *",
+    ] {
+        let statement = block_on(reader.client().prepare(sql)).unwrap();
+        let look = || {
+            let row = block_on(reader.client().query_one(&statement, &[&1i32])).unwrap();
+            [0, 1].map(|column| row.get::<_, i32>(column) as u32)
+        };
+        reader.run("BEGIN");
+        // The plan is generic from the sixth run on.
+        for _ in 0..8 {
+            assert_eq!(look(), [edition; 2], "{sql}");
+            edition += 1;
+            changer.run(&raise_to(edition));
+        }
+        reader.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_write_that_is_bound_early_runs_no_function_that_is_older_than_its_rows() {
+    let group = Group::start(1);
+    group.run(TARIFF);
+    let mut raw = Raw::connect(&group.url(1));
+    let quote = "INSERT INTO quote SELECT edition(), version FROM tariff RETURNING *";
+    raw.send(&[parse("", quote), bind(""), Flush]);
+    assert_eq!(raw.replies_through("2"), "1, 2");
+    group.run(
+        "DROP FUNCTION edition; CREATE FUNCTION edition() RETURNS int STABLE RETURN 2;
+               UPDATE tariff SET version = 2",
+    );
+    assert_eq!(raw.exchange(&[EXECUTE, Sync]), "D:2|2, C:INSERT 0 1, Z:I");
 }

@@ -358,6 +358,38 @@ fn no_subquery_hides_an_oid_that_a_unique_key_looks_up() {
 }
 
 #[test]
+fn no_query_of_a_users_table_hides_an_oid_that_becomes_a_unique_key() {
+    let group = Group::start(1);
+    let session = group.session(1);
+    session.run(
+        "CREATE TABLE t (name text); CREATE TABLE alias (name text, what regclass, plain oid);
+         INSERT INTO alias VALUES ('t', 't', 7)",
+    );
+    for (query, is_refused) in [
+        ("SELECT what::int8 FROM alias WHERE name = $1", true),
+        ("SELECT $1::regclass::oid::int8 FROM alias", true),
+        ("SELECT $1::regclass::int8 + (SELECT count(*) FROM alias)", true),
+        ("WITH found AS (SELECT what::int8 FROM alias) TABLE found", true),
+        ("SELECT tableoid::int8 FROM alias", true),
+        ("SELECT plain::int8 FROM alias WHERE what = $1::regclass", false),
+        ("SELECT length(what::text)::int8 FROM alias", false),
+    ] {
+        for body in
+            [format!("sql AS '{query}'"), format!("plpgsql AS 'BEGIN RETURN ({query}); END'")]
+        {
+            session.run(&format!(
+                "DELETE FROM t; DROP FUNCTION IF EXISTS number CASCADE;
+                 CREATE FUNCTION number(text) RETURNS int8 IMMUTABLE LANGUAGE {body};
+                 CREATE UNIQUE INDEX ON t (number(name))"
+            ));
+            let answer = session.try_run("SELECT number('t'); INSERT INTO t VALUES ('t')");
+            let code = answer.err().map(|it| it.code);
+            assert_eq!(code.as_deref(), is_refused.then_some("0A000"), "{body}");
+        }
+    }
+}
+
+#[test]
 fn no_function_may_choose_a_partition_by_an_oid() {
     let group = Group::start(3);
     let all = sessions(&group);

@@ -6,9 +6,9 @@ mod divergence;
 mod hangs;
 mod lock_holders;
 mod logins;
-mod plans;
 mod read_committed;
 mod recovery;
+mod texts;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -36,7 +36,7 @@ fn import_made_with(options: &[&str], sql: &str) -> (Machine, Output) {
     (machine, output)
 }
 
-fn start(sql: &str) -> Machine {
+pub fn start(sql: &str) -> Machine {
     let (mut machine, output) = import(sql);
     output.succeeds();
     machine.start();

@@ -3,7 +3,7 @@
 mod alerts;
 mod certificates;
 mod haproxy;
-mod import;
+pub mod import;
 mod locales;
 mod operator;
 mod stalls;

@@ -414,6 +414,18 @@ fn nextval_waits_for_an_open_change_of_its_sequence() {
 }
 
 #[test]
+fn setval_waits_for_an_open_change_of_its_sequence() {
+    let (group, ann, bob) = start("on", "CREATE SEQUENCE number");
+    for (end, next) in [("ROLLBACK", 51), ("COMMIT", 60)] {
+        ann.run("BEGIN; ALTER SEQUENCE number RESTART 100 INCREMENT 10");
+        let waiting = blocked(&group, &bob, "SELECT setval('number', 50)");
+        ann.run(end);
+        assert_eq!(waiting.wait().unwrap(), ["50"]);
+        assert_eq!(bob.number("SELECT nextval('number')"), next);
+    }
+}
+
+#[test]
 fn a_writer_with_leased_values_waits_for_an_open_change_of_its_sequence() {
     let (group, ann, bob) = start("on", "CREATE TABLE ticket (number serial)");
     let sell = "INSERT INTO ticket DEFAULT VALUES";

@@ -40,6 +40,9 @@ pub fn note_changed_function() {
 pub fn before_commit(position: Position) {
     if CHANGED.get() >= Changed::Schema {
         last_change::record_schema_change(position, &redefined::all());
+        if redefined::has_changed_function() {
+            last_change::record_function_change(position);
+        }
         claims::lock_replay(pg_sys::ExclusiveLock);
         position::expect_schema_change();
         // The worker waits for that lock. It also finds any index that is left to finish.

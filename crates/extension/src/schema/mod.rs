@@ -11,6 +11,7 @@ pub mod event_triggers;
 mod extensions;
 pub mod fences;
 mod footprint;
+pub mod fresh_plans;
 mod imported;
 mod in_flight;
 mod index;
@@ -145,6 +146,7 @@ pub fn on_transaction_end() {
     claims::on_transaction_end();
     fences::on_transaction_end();
     footprint::on_transaction_end();
+    fresh_plans::on_transaction_end();
     redefined::on_transaction_end();
     renames::on_transaction_end();
     contents::on_transaction_end();

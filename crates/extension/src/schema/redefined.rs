@@ -17,6 +17,13 @@ use crate::{compat, last_change};
 /// use it. [`Position::FUTURE`] stands for this commit's. `None` if nothing is redefined.
 static OBJECTS: Local<Option<Vec<(Oid, Position)>>> = Local::new(None);
 
+static HAS_CHANGED_FUNCTION: Local<bool> = Local::new(false);
+
+/// Whether a function has been created, altered or dropped.
+pub fn has_changed_function() -> bool {
+    HAS_CHANGED_FUNCTION.get()
+}
+
 fn note(objects: impl IntoIterator<Item = Oid>, at: Position) {
     let objects: Vec<_> = objects.into_iter().map(|object| (object, at)).collect();
     OBJECTS.with(|all| all.get_or_insert_default().extend(objects));
@@ -67,6 +74,9 @@ pub fn before_replay(tree: Tree) {
 /// Notes new and changed functions, changed schemas, and the parents of a table that is dropped.
 pub fn on_object_access(access: ObjectAccessType::Type, catalog: Oid, object: Oid) {
     let is_table = || Class::of(object).is_some_and(|it| it.is(pg_sys::RELKIND_RELATION));
+    if catalog == pg_sys::ProcedureRelationId && access != ObjectAccessType::OAT_FUNCTION_EXECUTE {
+        HAS_CHANGED_FUNCTION.set(true);
+    }
     match (access, catalog) {
         (ObjectAccessType::OAT_POST_CREATE, pg_sys::ProcedureRelationId)
         | (ObjectAccessType::OAT_POST_ALTER, pg_sys::ProcedureRelationId)
@@ -95,4 +105,5 @@ pub fn all() -> Vec<(Oid, Position)> {
 
 pub fn on_transaction_end() {
     OBJECTS.set(None);
+    HAS_CHANGED_FUNCTION.set(false);
 }

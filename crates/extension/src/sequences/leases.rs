@@ -155,7 +155,7 @@ fn lease_more(sequence: &PgRelation) -> Result<i64, Reserved> {
 
 /// `setval` for the whole group. As on one server, a rollback does not undo it. False if the
 /// sequence had to be made private to this transaction instead.
-pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> bool {
+pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> Result<bool, Reserved> {
     // `setval(nextval + n)` reserves a range, which other members may have used. Leasing afresh for
     // every draw would cost each sale a commit, so only the retry does.
     let builds_on_draw = draws::last(sequence).is_some_and(|drawn| drawn.value != last_value);
@@ -168,12 +168,12 @@ pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> bool {
     check();
     draws::set_last(sequence, None);
     if private::take_if_out_of_reach(sequence) {
-        return false;
+        return Ok(false);
     }
     // The value may rest on what was read under a table lock. Only the verdict shows that the lock held.
     if table_locks::holds_any() {
         private::take(sequence);
-        return false;
+        return Ok(false);
     }
     persevere(sequence, |seen| {
         // This member may only now have learned of a later lease.
@@ -181,7 +181,6 @@ pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> bool {
         super::ranges::check(sequence, last_value);
         Ok(publish(sequence, seen, (last_value, is_called), true)?.then_some(true))
     })
-    .unwrap_or_else(|Reserved| give_up(sequence))
 }
 
 /// Repeats `attempt` until it wins. It gets a position that the page is at least as new as.

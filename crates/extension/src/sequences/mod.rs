@@ -102,11 +102,23 @@ fn is_shared(sequence: &PgRelation, function: &std::ffi::CStr) -> bool {
 }
 
 fn nextval(call: FunctionCallInfo) -> Datum {
+    when_free(call, try_nextval)
+}
+
+fn setval(call: FunctionCallInfo) -> Datum {
+    when_free(call, try_setval)
+}
+
+/// Repeats `attempt` on the call's sequence while a schema change is in its way.
+fn when_free(
+    call: FunctionCallInfo,
+    attempt: fn(FunctionCallInfo, &PgRelation) -> Result<i64, Reserved>,
+) -> Datum {
     await_known_change(oid_argument(call));
     let mut polled = Duration::ZERO;
     loop {
         let sequence = sequence_argument(call);
-        match try_nextval(call, &sequence) {
+        match attempt(call, &sequence) {
             Ok(value) => return value.into(),
             Err(Reserved) if polled > leases::PATIENCE => leases::give_up(&sequence),
             Err(Reserved) => await_change(&sequence),
@@ -167,13 +179,12 @@ fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Res
     Ok(value)
 }
 
-fn setval(call: FunctionCallInfo) -> Datum {
-    let sequence = sequence_argument(call);
+fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Reserved> {
     let value = arguments(call)[1].value.value() as i64;
     let is_called = arguments(call).get(2).is_none_or(|flag| flag.value.value() != 0);
-    require(&sequence, pg_sys::ACL_UPDATE);
-    let is_shared = is_shared(&sequence, c"setval()");
-    let Limits { min, max, .. } = limits(&sequence);
+    require(sequence, pg_sys::ACL_UPDATE);
+    let is_shared = is_shared(sequence, c"setval()");
+    let Limits { min, max, .. } = limits(sequence);
     if !(min..=max).contains(&value) {
         let name = sequence.name();
         fail(
@@ -184,17 +195,17 @@ fn setval(call: FunctionCallInfo) -> Datum {
         );
     }
     if is_shared {
-        ranges::check(&sequence, value);
+        ranges::check(sequence, value);
         crate::transaction::before_immediate_effect();
     }
-    if !(is_shared && leases::set(&sequence, value, is_called)) {
+    if !(is_shared && leases::set(sequence, value, is_called)?) {
         private::note_changed(&[sequence.oid()]);
-        store(&sequence, value, is_called);
+        store(sequence, value, is_called);
     }
     if is_called {
         memory::remember(sequence.oid(), value, false);
     }
-    value.into()
+    Ok(value)
 }
 
 fn currval(call: FunctionCallInfo) -> Datum {

@@ -166,7 +166,10 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
         T_VariableSetStmt | T_VariableShowStmt | T_PrepareStmt | T_ListenStmt => {
             locks::before_statement(false);
         }
-        _ => consistency::before_statement(),
+        _ => {
+            consistency::before_statement();
+            crate::schema::fresh_plans::before_utility();
+        }
     }
     // SAFETY: the tag says which statement the node is.
     unsafe {

@@ -14,6 +14,7 @@ use std::ffi::{c_char, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Node, NodeTag, Oid, PLpgSQL_plugin, SysCacheIdentifier};
 
+use super::oids::node_exposes_oids;
 use super::{Type, Variance, exposes_oids, is_founding};
 use crate::backend::{Local, walk};
 use crate::schema::catalog;
@@ -26,6 +27,9 @@ static IS_WATCHING: Local<bool> = Local::new(false);
 
 /// Whether the key that is being computed may depend on an OID.
 static IS_EXPOSED: Local<bool> = Local::new(false);
+
+/// Whether the query that is being examined uses a catalog. Elsewhere an `oid` is just a number.
+static IS_OF_CATALOG: Local<bool> = Local::new(false);
 
 // SAFETY: it holds only optional function pointers.
 static mut PLUGIN: PLpgSQL_plugin = unsafe { std::mem::zeroed() };
@@ -119,8 +123,12 @@ pub unsafe fn examine(query: *mut pg_sys::Query, source: *const c_char) -> bool 
         if source == pg_sys::debug_query_string || !is_client() {
             return false;
         }
-        let looks_up = walk(uses_catalog, query.cast()) && walk(returns_oid, query.cast());
-        if !looks_up && walk(uses_table, query.cast()) {
+        let (is_of_catalog, has_table) =
+            (walk(uses_catalog, query.cast()), walk(uses_table, query.cast()));
+        let looks_up = has_table
+            && (is_of_catalog || (*query).commandType == pg_sys::CmdType::CMD_SELECT)
+            && IS_OF_CATALOG.during(is_of_catalog, || walk(returns_oid, query.cast()));
+        if !looks_up && has_table {
             return false;
         }
         let exposes = looks_up || exposes_oids(query.cast());
@@ -163,8 +171,8 @@ unsafe extern "C-unwind" fn uses_catalog(node: *mut Node, context: *mut c_void) 
     }
 }
 
-/// Whether a result, or that of a subquery, is computed from a column of type `oid` or from a whole
-/// row. Conditions do not count, and `EXISTS` is one.
+/// Whether a result, or that of a subquery, exposes an OID, or is computed from a system column,
+/// or from a catalog's `oid` column or whole row. Conditions do not count, and `EXISTS` is one.
 #[pg_guard]
 unsafe extern "C-unwind" fn returns_oid(node: *mut Node, context: *mut c_void) -> bool {
     // SAFETY: `node` is part of an analyzed query, and its tag says what it is.
@@ -173,7 +181,8 @@ unsafe extern "C-unwind" fn returns_oid(node: *mut Node, context: *mut c_void) -
             None => false,
             Some(NodeTag::T_Var) => {
                 let column = &*node.cast::<pg_sys::Var>();
-                column.vartype == pg_sys::OIDOID || column.varattno == 0
+                let may_be_oid = column.vartype == pg_sys::OIDOID || column.varattno == 0;
+                column.varattno < 0 || may_be_oid && IS_OF_CATALOG.get()
             }
             Some(NodeTag::T_SubLink)
                 if (*node.cast::<pg_sys::SubLink>()).subLinkType
@@ -192,7 +201,10 @@ unsafe extern "C-unwind" fn returns_oid(node: *mut Node, context: *mut c_void) -
                     [entry.subquery.cast(), entry.values_lists.cast(), entry.functions.cast()];
                 parts.into_iter().any(|it| walk(returns_oid, it))
             }
-            Some(_) => pg_sys::expression_tree_walker(node, Some(returns_oid), context),
+            Some(_) => {
+                node_exposes_oids(node)
+                    || pg_sys::expression_tree_walker(node, Some(returns_oid), context)
+            }
         }
     }
 }

@@ -41,16 +41,32 @@ pub unsafe fn exposes_oids(expression: *mut Node) -> bool {
 unsafe extern "C-unwind" fn visit(node: *mut Node, context: *mut c_void) -> bool {
     // SAFETY: `node` is part of an expression, and its tag says what it is.
     unsafe {
-        let exposes = match node.as_ref().map(|it| it.type_) {
+        match node.as_ref().map(|it| it.type_) {
             None => return false,
             Some(NodeTag::T_Query) => {
                 return pg_sys::query_tree_walker(node.cast(), Some(visit), context, 0);
             }
             Some(NodeTag::T_OpExpr) => {
-                let operation = &*node.cast::<pg_sys::OpExpr>();
-                if let Some(objects) = compared_objects(operation) {
+                if let Some(objects) = compared_objects(&*node.cast()) {
                     return objects.into_iter().any(|it| walk(visit, it));
                 }
+            }
+            Some(_) => {}
+        }
+        node_exposes_oids(node) || pg_sys::expression_tree_walker(node, Some(visit), context)
+    }
+}
+
+/// Like [`exposes_oids`], for what one node does with its operands.
+///
+/// # Safety
+/// `node` is null, or part of an analyzed expression.
+pub unsafe fn node_exposes_oids(node: *mut Node) -> bool {
+    // SAFETY: as the caller promises, and its tag says what it is.
+    unsafe {
+        match node.as_ref().map(|it| it.type_) {
+            Some(NodeTag::T_OpExpr) => {
+                let operation = &*node.cast::<pg_sys::OpExpr>();
                 call_exposes(pg_sys::get_opcode(operation.opno), operation.args)
             }
             Some(NodeTag::T_ScalarArrayOpExpr) => {
@@ -71,9 +87,8 @@ unsafe extern "C-unwind" fn visit(node: *mut Node, context: *mut c_void) -> bool
             Some(NodeTag::T_TargetEntry) => {
                 names_objects((*node.cast::<pg_sys::TargetEntry>()).expr.cast())
             }
-            Some(_) => false,
-        };
-        exposes || pg_sys::expression_tree_walker(node, Some(visit), context)
+            _ => false,
+        }
     }
 }
 

@@ -217,7 +217,8 @@ impl Conversation {
                 (abort.in_block, abort.rolling_back) = (true, true);
             }
             self.interrupt = false;
-            self.send(Request::Query { text: b"ROLLBACK" }, Reply::Query { empty: false });
+            let reply = Reply::Query { empty: false, extra_blanks: 0 };
+            self.send(Request::Query { text: b"ROLLBACK" }, reply);
         } else {
             self.conclude();
             return None;

@@ -205,7 +205,9 @@ impl Conversation {
         let remark = self.remark_for(text);
         let parts = [&blanks, text, remark.as_bytes(), b"\0"];
         put_message(&mut self.backend().outgoing.bytes, b'Q', &parts);
-        self.expect(Reply::Query { empty: message.head.kind == Kind::Empty });
+        let done = str::from_utf8(message.done).unwrap_or_default();
+        let extra_blanks = done.len() - done.chars().count();
+        self.expect(Reply::Query { empty: message.head.kind == Kind::Empty, extra_blanks });
     }
 
     fn use_statement(&mut self, name: &[u8], message: Message, now: Duration) {

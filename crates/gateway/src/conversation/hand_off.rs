@@ -62,8 +62,8 @@ impl Conversation {
     pub(super) fn on_hand_off(&mut self, body: &[u8], hand_off: &HandOff) -> Result<(), Violation> {
         let expected = self.expected.front().ok_or(Violation::Format)?;
         let (at, cut_short) = match expected.reply {
-            Reply::Query { empty: false } => (expected.at, CutShort::Query),
-            Reply::Query { empty: true } => (expected.at, CutShort::EmptyQuery),
+            Reply::Query { empty: false, .. } => (expected.at, CutShort::Query),
+            Reply::Query { empty: true, .. } => (expected.at, CutShort::EmptyQuery),
             Reply::Execute => (expected.at, CutShort::Execute),
             Reply::Sync | Reply::Call => (expected.at, CutShort::Nothing),
             _ => return Err(Violation::Format),

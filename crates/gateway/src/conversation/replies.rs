@@ -6,7 +6,9 @@ use std::time::Duration;
 use interlock_link::{REPORT_MESSAGE_TYPE, Report};
 use interlock_wire::backend::*;
 use interlock_wire::frontend::{Request, Target};
-use interlock_wire::{Diagnostic, Frame, Severity, Violation, diagnostic_field, put_message};
+use interlock_wire::{
+    Diagnostic, Frame, Severity, Violation, diagnostic_field, put_message, put_moved_back,
+};
 use interlock_writeset::codec;
 
 use super::backend::{SLOT_PREFIX, Slot};
@@ -44,6 +46,8 @@ pub enum Reply {
     Sync,
     Query {
         empty: bool,
+        /// How many more blanks it begins with than the client sent characters in their place.
+        extra_blanks: usize,
     },
     Call,
     // To the gateway's. The client sees only their errors.
@@ -218,13 +222,28 @@ impl Conversation {
         Ok(())
     }
 
+    fn extra_blanks(&self) -> usize {
+        match self.expected.front().map(|expected| &expected.reply) {
+            Some(&Reply::Query { extra_blanks, .. }) => extra_blanks,
+            _ => 0,
+        }
+    }
+
+    /// Passes on an error or a notice, whose position must count the characters that the client sent.
+    fn pass_on_diagnostic(&mut self, frame: Frame, extra_blanks: usize) {
+        match extra_blanks {
+            0 => self.output.bytes.extend_from_slice(frame.bytes()),
+            _ => put_moved_back(&mut self.output.bytes, frame, extra_blanks),
+        }
+    }
+
     fn on_notice(&mut self, frame: Frame) {
         let wanted = match self.expected.front().map(|expected| &expected.reply) {
             Some(Reply::Prepare(preparation)) => preparation.statement.form.get().is_none(),
             reply => reply.is_none_or(Reply::is_for_client),
         };
         if wanted && self.is_serving() {
-            self.output.bytes.extend_from_slice(frame.bytes());
+            self.pass_on_diagnostic(frame, self.extra_blanks());
             self.unit.take_if(|unit| {
                 unit.has_notice = true;
                 unit.is_long
@@ -466,6 +485,7 @@ impl Conversation {
             _ => self.postponed.as_deref().cloned(),
         };
         let begins = self.expected.iter().any(|it| matches!(it.reply, Reply::Begin { .. }));
+        let extra_blanks = self.extra_blanks();
         let skipped = self.skip_to_sync();
         if field(b'R') == Some(errors::REVALIDATING_ROUTINE.as_bytes()) {
             self.backend().discard_slots();
@@ -503,7 +523,7 @@ impl Conversation {
         }
         match refusal {
             Some(error) => error.put(&mut self.output.bytes, Severity::Error),
-            None => self.output.bytes.extend_from_slice(frame.bytes()),
+            None => self.pass_on_diagnostic(frame, extra_blanks),
         }
         self.show();
         (self.running().errored, self.running().executed) = (true, true);

@@ -22,6 +22,8 @@ const KEPT_BYTES_MAX: u64 = 256 << 10;
 pub struct Message<'a> {
     /// A Query's text is only what is still to run.
     pub request: Request<'a>,
+    /// The text before that.
+    pub done: &'a [u8],
     pub at: u64,
     pub length: usize,
     /// What has arrived after it.
@@ -189,10 +191,10 @@ impl Conversation {
             return Ok(None);
         };
         let mut head = Head { kind: Kind::Other, rest_at: None };
-        let mut statement_bytes = 0;
+        let (mut statement_bytes, mut done) = (0, &[][..]);
         match &mut request {
             Request::Query { text } => {
-                *text = text.get(self.cursor.skip..).unwrap_or_default();
+                (done, *text) = text.split_at_checked(self.cursor.skip).unwrap_or_default();
                 head = Head::of(text);
             }
             // With that text a client could set its `currval` to anything.
@@ -211,6 +213,7 @@ impl Conversation {
         }
         Ok(Some(Message {
             request,
+            done,
             at,
             length,
             following: &unread[length..],

@@ -1,0 +1,15 @@
+# An error pointed at the wrong place in a query string
+
+**State:** mended
+
+**Scripts:** none
+
+**How it showed.** After a `COMMIT` in the string, its position was too far right if the part before held characters that are not ASCII.
+
+**Cause.** The gateway sends the rest again behind one blank for each byte that is done, and a position counts characters.
+
+**Fix.** It takes the difference off the position of each error and notice of that message.
+
+**Test.** `clients::query_strings::the_position_of_an_error_after_a_commit_counts_the_characters_that_were_sent`.
+
+**Cost.** None.

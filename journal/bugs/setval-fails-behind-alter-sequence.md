@@ -1,0 +1,15 @@
+# With locking on, `setval` failed behind an open `ALTER SEQUENCE`
+
+**State:** mended
+
+**Scripts:** none. It was a known defect.
+
+**How it showed.** It got `40001` where PostgreSQL waits, if the change was open on another member.
+
+**Cause.** Only `nextval` [had learned to wait](alter-sequence-fails-its-own-members-writers.md).
+
+**Fix.** Both go through the same loop. As for `nextval`, a transaction that has used the sequence before still gets `40001`.
+
+**Test.** `transactions::as_postgresql::setval_waits_for_an_open_change_of_its_sequence`.
+
+**Cost.** With locking on, a transaction's first `setval` of a sequence asks its member whether that is being altered.
