@@ -13,3 +13,7 @@
 **Tests.** `a_lock_is_given_up_when_its_client_has_said_goodbye_in_an_open_block`, and `a_block_that_was_sent_whole_commits_although_its_client_has_said_goodbye`, in `ddl::jobs`.
 
 **Cost.** Such a statement may not get as far as an effect that outlives a rollback, as that of `setval`.
+
+**Independent attack.** 23 pipelines and query strings were each sent by a client that stayed and by one that left: comments, named statements and portals, chains, savepoints, a failed `BEGIN`, pinned sessions.
+A `CALL` with a `BEGIN` sent behind it was canceled, though it would have committed. That is mended, and is a case of the second test. A statement is still canceled if a `BEGIN` was bound before it and never executed,
+which no driver that we know does. Its client has had no acknowledgement.

@@ -19,3 +19,7 @@ an invalid index for the sign of a late call. A trial sets an index aside too, s
 **What remains.** As with any job, a member that missed the trial does the work in its turn, and lags meanwhile.
 
 **Rejected.** Never calling the function would make an honest index invalid with every insert. Refusing such indexes would stop tables that have one from taking rows.
+
+**Independent attack.** 21 clients on three members updated hot rows and inserted under such indexes, with locking off and on. All sums and index scans were right. It found two outages, both mended:
+[a trial held up leases](trial-keeps-leases-waiting.md), and [the jobs starved a schema change](overlapping-jobs-starve-a-schema-change.md).
+The old test could not tell a trial from an applier, so it had to go. The new one forces its order, and fails on the build before the fix.

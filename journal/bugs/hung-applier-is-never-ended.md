@@ -19,3 +19,6 @@ Other tests stop appliers to order events, so the harness gives their groups an 
 
 **What remains.** An applier that *computes* without end cannot be told from a long commit, and a restart would not cure a hung disk. Such a member steps aside, and the status names the process.
 A member that is `stuck` does not try its commit again until it is restarted, as its report promises.
+
+**Independent attack.** With the limit at one second, no member restarted while one replayed sleeping functions, half a million rows and an index behind a queue of sales. Nor did one for clients that stood in an applier's way
+under the replicator's application name, caught their cancels, or left their results unread. With their own setting taken out, the three tests fail on the build before the fix, and pass with the default of 15 s.

@@ -14,3 +14,5 @@ change could commit a job that a majority had yet to do, with all writes waiting
 **Test.** `ddl::jobs::a_member_that_restarts_withdraws_its_vote`.
 
 **Cost.** The job waits for that member's second trial, or leaves it behind as any straggler.
+
+**Independent attack.** By reading only: proposals keep their order, so the withdrawal cannot overtake the next vote. The test could begin its job before the origin knew all members to be online, and now waits for that.

@@ -567,11 +567,13 @@ fn a_block_that_was_sent_whole_commits_although_its_client_has_said_goodbye() {
     group.run(TIMETABLE);
     let slow = "INSERT INTO timetable SELECT FROM pg_sleep(3)";
     let whole = format!("BEGIN; {slow};COMMIT");
+    group.run(&format!("CREATE PROCEDURE add() LANGUAGE plpgsql AS 'BEGIN {slow}; COMMIT; END'"));
     let ways = [
         vec![query(&whole)],
         vec![query("BEGIN"), query(slow), query("END")],
         pipeline(&["BEGIN", slow, "COMMIT"]),
         vec![query(slow)],
+        pipeline(&["CALL add()", "BEGIN"]),
     ];
     for requests in &ways {
         Raw::connect(&group.url(1)).send(&[requests, &[Request::Terminate][..]].concat());
@@ -583,6 +585,7 @@ fn a_block_that_was_sent_whole_commits_although_its_client_has_said_goodbye() {
 #[test]
 fn a_member_that_restarts_withdraws_its_vote() {
     let group = Group::start(3);
+    group.wait_until_acquainted();
     group.superuser(1).run(
         "CREATE FUNCTION started() RETURNS timestamptz IMMUTABLE LANGUAGE internal
              AS 'pg_postmaster_start_time'",

@@ -280,3 +280,23 @@ fn a_member_that_was_away_keeps_its_database_when_an_index_that_it_set_aside_is_
     assert_eq!(ask(2, indexes), ["picky|t|t|f", "plain|f|f|t"]);
     assert_eq!(ask(2, "SELECT n FROM whole"), ["2"]);
 }
+
+#[test]
+fn an_index_that_one_member_has_set_aside_does_not_keep_a_grandparent_invalid_there() {
+    let group = group_with_an_index_set_aside();
+    let changes = format!(
+        "CREATE TABLE whole (n int, other int) PARTITION BY LIST (n);
+         ALTER TABLE whole ATTACH PARTITION part FOR VALUES IN (2);
+         CREATE TABLE half PARTITION OF whole FOR VALUES IN (7) PARTITION BY LIST (n);
+         CREATE TABLE leaf PARTITION OF half FOR VALUES IN (7);
+         CREATE INDEX of_whole ON ONLY whole {PICKY_KEY};
+         CREATE INDEX of_half ON ONLY half {PICKY_KEY};
+         CREATE INDEX of_leaf ON leaf {PICKY_KEY};
+         ALTER INDEX of_whole ATTACH PARTITION picky;
+         ALTER INDEX of_whole ATTACH PARTITION of_half;
+         ALTER INDEX of_half ATTACH PARTITION of_leaf"
+    );
+    assert!(!makes_member_2_fetch(&group, &[&changes]));
+    let invalid = "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid";
+    assert_eq!(eventually(|| group.try_session(2)?.try_run(invalid)), ["picky"]);
+}

@@ -1,6 +1,6 @@
 //! Users' functions that a member calls again.
 
-use interlock_tests::{Group, wait_until};
+use interlock_tests::{Group, Pending, wait_until};
 
 use super::{PARTNER, on_all, partner};
 
@@ -163,6 +163,63 @@ fn no_applier_calls_a_users_function_after_the_verdict() {
     assert!(!note.is_answered(), "the sale waited for the function");
     reader.run("COMMIT");
     note.wait().unwrap();
+}
+
+#[test]
+fn a_trial_that_waits_to_set_an_index_aside_holds_up_no_sale() {
+    let group = Group::start(1);
+    group.run(
+        "CREATE FUNCTION key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN ASSERT session_user <> 'interlock_system'; RETURN n; END $$;
+         CREATE TABLE note (about regclass); CREATE INDEX i ON note (key(about::int));
+         CREATE TABLE booking (id serial)",
+    );
+    let [author, reader, seller] = [1; 3].map(|id| group.synchronized(id));
+    reader.run("BEGIN; TABLE note");
+    let note = author.send("INSERT INTO note VALUES ('note')");
+    let waits = "SELECT FROM pg_locks WHERE relation = 'note'::regclass AND NOT granted";
+    wait_until("the trial waits for the reader", || !seller.run(waits).is_empty());
+    let sale = seller.send("INSERT INTO booking DEFAULT VALUES");
+    wait_until("the sale is answered", || sale.is_answered());
+    sale.wait().unwrap();
+    reader.run("COMMIT");
+    note.wait().unwrap();
+    assert_eq!(
+        seller.value("SELECT indisvalid FROM pg_index WHERE indexrelid = 'i'::regclass"),
+        "f"
+    );
+}
+
+#[test]
+fn a_schema_change_gets_past_jobs_that_always_overlap() {
+    let group = Group::start(1);
+    group.run(
+        "CREATE FUNCTION key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             IF session_user = 'interlock_system' THEN PERFORM pg_sleep(0.9); END IF;
+             RETURN n;
+         END $$;
+         CREATE TABLE note (about regclass); CREATE INDEX ON note (key(about::int));
+         CREATE TABLE booking (id int)",
+    );
+    let changer = group.synchronized(1);
+    let authors = [1; 6].map(|id| group.synchronized(id));
+    let mut notes: Vec<Option<Pending>> = authors.iter().map(|_| None).collect();
+    let mut change = None;
+    // One at a time, so that they do not end together.
+    wait_until("the change is answered", || {
+        let jobs = group.status(1).replication.map(|it| it.jobs).unwrap_or_default();
+        let is_idle = |note: &Option<Pending>| note.as_ref().is_none_or(Pending::is_answered);
+        let is_due = jobs.iter().all(|it| it.age.as_millis() > 200)
+            && notes.iter().filter(|it| !is_idle(it)).count() <= jobs.len();
+        if let Some(at) = notes.iter().position(is_idle).filter(|_| is_due) {
+            notes[at] = Some(authors[at].send("INSERT INTO note VALUES ('note')"));
+        }
+        if change.is_none() && !jobs.is_empty() {
+            change = Some(changer.send("ALTER TABLE booking ADD seat int"));
+        }
+        change.as_ref().is_some_and(Pending::is_answered)
+    });
+    change.unwrap().wait().unwrap();
 }
 
 #[test]

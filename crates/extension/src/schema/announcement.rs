@@ -13,6 +13,8 @@ use crate::{last_change, position};
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Changed {
     Nothing,
+    /// Only on this member.
+    IndexValidity,
     Schema,
     ImmutableFunction,
 }
@@ -25,8 +27,14 @@ pub fn note_chore(chore: Chore) {
     CHORES.with(|chores| chores.push(chore));
 }
 
-pub fn note_change() {
+pub fn note_index_set_aside() {
     if CHANGED.get() == Changed::Nothing {
+        CHANGED.set(Changed::IndexValidity);
+    }
+}
+
+pub fn note_change() {
+    if CHANGED.get() < Changed::Schema {
         CHANGED.set(Changed::Schema);
     }
 }
@@ -38,6 +46,10 @@ pub fn note_changed_function() {
 /// Keeps other backends from trusting their catalog caches until this transaction is wholly over.
 /// It must be this transaction's turn to commit, at `position`.
 pub fn before_commit(position: Position) {
+    if CHANGED.get() == Changed::IndexValidity {
+        claims::lock_replay(pg_sys::ExclusiveLock);
+        worker::wake();
+    }
     if CHANGED.get() >= Changed::Schema {
         last_change::record_schema_change(position, &redefined::all());
         if redefined::has_changed_function() {

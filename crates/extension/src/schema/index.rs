@@ -22,7 +22,10 @@ use super::targets::Targets;
 use super::text::{describe, parse_again, source_text};
 use super::tree::{Tree, each};
 use super::watch::watch;
-use super::{alter_table, claims, contents, fences, refusals, sizes, statement, temporary, worker};
+use super::{
+    alter_table, announcement, claims, contents, fences, refusals, sizes, statement, temporary,
+    worker,
+};
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
 use crate::table::{self, Table};
@@ -293,7 +296,7 @@ pub fn set_aside(index: Oid, why: &str) {
     // snapshot would not have the row.
     unsafe { pg_sys::LockRelationOid(table, pg_sys::ShareUpdateExclusiveLock as _) };
     if flags(index).is_some_and(|it| it.indisvalid) {
-        claims::lock_replay(pg_sys::ExclusiveLock);
+        announcement::note_index_set_aside();
         // SAFETY: as above. No plan that uses the index may meet a snapshot that has the row.
         unsafe { pg_sys::LockRelationOid(table, pg_sys::AccessExclusiveLock as _) };
         set_valid(index, false);
@@ -302,9 +305,8 @@ pub fn set_aside(index: Oid, why: &str) {
             Stage::Settled.set(index);
         }
         report_invalid(index, why);
-        worker::wake();
     } else if Stage::of(index) == Stage::Filled {
-        claims::lock_replay(pg_sys::ExclusiveLock);
+        announcement::note_index_set_aside();
         // SAFETY: as above. No check of uniqueness may go on that would miss the row.
         unsafe { pg_sys::LockRelationOid(table, pg_sys::AccessExclusiveLock as _) };
         Stage::Flawed.set(index);
@@ -402,9 +404,19 @@ fn relied_on(tree: Tree) -> Vec<Oid> {
     let partitions =
         attached.into_iter().filter_map(|it| Tree(it.def).get::<pg_sys::PartitionCmd>());
     let partitions = partitions.filter_map(|it| resolve(Tree::of(it.name))).map(catalog::table_of);
-    let mut tables = Targets::of(tree).families();
+    let targets = Targets::of(tree);
+    let mut tables = targets.families();
     tables.extend(partitions.flat_map(catalog::family));
+    tables.extend(targets.relations.into_iter().flat_map(with_invalid_kin));
     tables
+}
+
+/// The tables with an invalid part of the partitioned index that this one is a part of. Completing
+/// `index` makes those above it valid too, unless there is such a part.
+fn with_invalid_kin(index: Oid) -> Vec<Oid> {
+    let top = flags(index).and_then(|_| compat::ancestors_of(index).last());
+    let parts = top.into_iter().flat_map(catalog::family).filter_map(flags);
+    parts.filter(|it| !it.indisvalid).map(|it| it.indrelid).collect()
 }
 
 pub fn refuse_if_unfinished(tables: &[Oid]) {

@@ -236,7 +236,9 @@ impl Conversation {
         let running = self.running();
         running.executed = true;
         running.has_begun |= kind.begins_block();
-        running.may_end |= closing;
+        // Outside a block, a procedure commits as it goes, whatever is sent behind it.
+        let may_commit = kind == Kind::Other && !running.deferred && !running.has_begun;
+        running.may_end |= closing || may_commit;
         running.has_snapshot &= !running.closing;
         (running.closing, running.has_ended) = (closing, false);
         running.spared_until = if alone { now + CLOSING_GRACE } else { Duration::ZERO };

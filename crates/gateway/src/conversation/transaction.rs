@@ -74,7 +74,7 @@ pub struct Running {
     pub has_ended: bool,
     /// A BEGIN of the client's has been sent.
     pub has_begun: bool,
-    /// Something has been sent, at any time, that may end the block.
+    /// Something has been sent, at any time, that may end the block or commit ahead of it.
     pub may_end: bool,
     /// The portal to which a COMMIT or ROLLBACK was bound last. Other statements may run before it.
     pub ending_portal: Option<Box<[u8]>>,

@@ -1,20 +1,21 @@
 //! A job as its origin sees it: from the client's write set to the end of the vote.
 
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::time::Duration;
 
-use interlock_writeset::{JobId, Position, Verdict, WriteSet, codec};
+use interlock_writeset::{Claim, FenceId, JobId, Position, Verdict, WriteSet, codec};
 use tokio::sync::oneshot;
 
 use super::reclaim::reclaim;
 use super::spool::SpoolReader;
 use super::upload::Upload;
 use super::{Job, JobCommand, JobError, Prepare, Vote};
-use crate::CommitError;
 use crate::command::{Command, Reply};
 use crate::history::{self, Listings};
 use crate::locks::WorkerEdge;
 use crate::shared::{Shared, next_ticket};
+use crate::{CommitError, Fence};
 
 /// How often in a row a job may be told that its snapshot is too old, and be checked here instead.
 const REVALIDATIONS_MAX: u32 = 3;
@@ -24,6 +25,11 @@ const VOTERS_POLL: Duration = Duration::from_millis(50);
 /// How long a job that keeps others off some rows waits for enough members to vote on it.
 const VOTERS_WAIT_MAX: Duration = Duration::from_secs(4);
 
+/// How long a job keeps new rivals away while the open ones end: this much more at each further try,
+/// for so many tries.
+const DRAIN_STEP: Duration = Duration::from_secs(1);
+const DRAIN_STEPS_MAX: u32 = 8;
+
 /// Added to a trial's timeout, for starting the workers and logging their votes.
 const TRIAL_OVERHEAD: Duration = Duration::from_secs(5);
 
@@ -31,7 +37,7 @@ const TRIAL_OVERHEAD: Duration = Duration::from_secs(5);
 /// job is in its way, it waits and tries again. `cancel` asks for an abort, which may come too late.
 /// So does `trial_timeout`, if it passes while no majority is ready and none waits for a reader.
 pub async fn run(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     mut set: WriteSet<'_>,
     trial_timeout: Option<Duration>,
     cancel: impl Future<Output = ()>,
@@ -49,6 +55,7 @@ pub async fn run(
         }
     };
     let (mut cancel, mut revalidations) = (pin!(cancel), 0);
+    let (mut fence, mut times_turned_away) = (None, 0);
     // A fence keeps writers waiting until the verdict, and they must not wait for a vacuum too.
     if let Some(spool) = spool.as_ref().filter(|_| set.fence.is_none()) {
         let reclaimed = async {
@@ -74,15 +81,48 @@ pub async fn run(
         };
         match job.end(trial_timeout, cancel.as_mut()).await? {
             Verdict::SnapshotTooOld if revalidations < REVALIDATIONS_MAX => revalidations += 1,
-            Verdict::Reserved { job: other, .. } => {
+            Verdict::Reserved { job: other, claim } => {
                 revalidations = 0;
                 let _edge = edge_to(shared, &set, other);
                 unless_canceled(cancel.as_mut(), await_end_of(shared, other, lock_timeout_ms))
                     .await?;
+                // Nothing has fenced such a claim, so rivals that overlap would never leave a gap.
+                let claim = set.all_claims().nth(claim as usize);
+                if let Some((Position::FUTURE, claim)) = claim.filter(|_| times_turned_away > 0) {
+                    let id = *set.fence.get_or_insert_with(|| FenceId(rand::random()));
+                    let fence = fence.get_or_insert_with(|| Fence::new(shared, id));
+                    let patience = DRAIN_STEP * DRAIN_STEPS_MAX.min(times_turned_away);
+                    unless_canceled(cancel.as_mut(), drain(shared, fence, claim, patience)).await?;
+                }
+                times_turned_away += 1;
             }
             verdict => return Ok(verdict),
         }
     }
+}
+
+/// Turns away new rivals of `claim` until the next verdict, and waits a while for the open ones.
+async fn drain(
+    shared: &Shared,
+    fence: &Fence,
+    claim: Claim,
+    patience: Duration,
+) -> Result<(), CommitError> {
+    fence.enclose(vec![claim.key()]).await?;
+    let is_rival = |job: &&Job| {
+        let set = codec::decode::<WriteSet>(&job.source.write_set);
+        let is_held = |(since, it)| since != Position::FUTURE && claim.conflicts_with(it);
+        set.is_ok_and(|set| set.all_claims().any(is_held))
+    };
+    let open = shared.jobs.borrow().clone();
+    let rivals: Vec<_> = open.iter().filter(is_rival).map(Job::id).collect();
+    let ended = async {
+        for rival in rivals {
+            shared.job_ended(rival).await;
+        }
+    };
+    let _ = tokio::time::timeout(patience, ended).await;
+    Ok(())
 }
 
 async fn unless_canceled<T>(
