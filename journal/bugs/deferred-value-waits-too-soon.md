@@ -15,3 +15,7 @@ claimed just before that. Deletes under an unknown comparison share a lock of th
 **Test.** `transactions::as_postgresql::a_deferred_value_is_waited_for_when_its_check_is_due` and `a_new_value_under_an_unknown_comparison_waits_for_a_delete_only_if_it_is_taken`.
 
 **Cost.** One more round trip for a row with a new deferrable value, and one more search of the index under an unknown comparison. [Other needless waits](unique-values-wait-needlessly.md) remain.
+
+**Independent attack.** Savepoints, `SET CONSTRAINTS`, procedures, a schema change in between, and [random schedules](../random-schedules.md) let no duplicate in. But a transaction got a needless `40001` if it deleted its
+rival's row and then updated its own: the new version was not checked again, so nothing claimed the value from after the rival's commit. Every version with a value that was put off is now checked again. The test is
+`a_deferred_value_commits_after_its_rival_is_deleted_and_its_row_updated`. The open test for `tsvector` was rightly changed to the case that remains, and its old case is in an ordinary test.

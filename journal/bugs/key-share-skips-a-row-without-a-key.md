@@ -15,4 +15,7 @@ If the updater goes on to delete the row or to lock it `FOR UPDATE`, it does so 
 **Test.** The three tests of `transactions::twins` that begin with `key_share`.
 
 **Cost.** That commit [waits where PostgreSQL's does not](rows-without-a-key-wait-needlessly.md), and gets or gives `40P01` if the holder waits for it in turn. `SKIP LOCKED` and `NOWAIT` wait for an update that is
-already committing. Such a `FOR KEY SHARE` takes one or two more round trips. Past 8,192 updates of such rows in a transaction, further rows are skipped as before. The lock protocol has two more modes.
+already committing. Such a `FOR KEY SHARE` takes one or two more round trips. The lock protocol has two more modes.
+
+**Independent attack.** Very large updates, old snapshots and rewrites showed [four faults, one of which let two conflicting transactions commit](key-share-misses-a-bulk-delete.md).
+The open test that became an ordinary one asks more than it did.

@@ -238,6 +238,21 @@ fn a_deferred_value_is_waited_for_when_its_check_is_due() {
 }
 
 #[test]
+fn a_deferred_value_commits_after_its_rival_is_deleted_and_its_row_updated() {
+    let (group, ann, bob) = start(
+        "on",
+        "CREATE TABLE seat (id int PRIMARY KEY, n int UNIQUE DEFERRABLE INITIALLY DEFERRED)",
+    );
+    ann.run("BEGIN; INSERT INTO seat VALUES (1, 1)");
+    bob.run("BEGIN; INSERT INTO seat VALUES (2, 1)");
+    ann.run("COMMIT");
+    bob.run("DELETE FROM seat WHERE id = 1; UPDATE seat SET id = 3");
+    bob.run("COMMIT");
+    assert_eq!(ann.run("TABLE seat"), ["3|1"]);
+    group.assert_identical();
+}
+
+#[test]
 fn a_new_value_under_an_unknown_comparison_waits_for_a_delete_only_if_it_is_taken() {
     let (group, ann, bob) = start(
         "on",

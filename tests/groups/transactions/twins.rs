@@ -99,6 +99,62 @@ fn key_share_that_has_waited_for_an_update_holds_the_new_version_and_commits() {
 }
 
 #[test]
+fn key_share_that_skips_gets_the_values_of_its_snapshot() {
+    with_tokens(|group, ann, bob| {
+        group.run("CREATE TABLE IF NOT EXISTS gate AS SELECT 1 AS n");
+        ann.run("BEGIN; SELECT FROM gate FOR UPDATE; UPDATE token SET n = 2");
+        bob.run("BEGIN");
+        let query =
+            "SELECT n FROM token WHERE n = (TABLE gate FOR SHARE) FOR KEY SHARE SKIP LOCKED";
+        let waiting = blocked(group, bob, query);
+        ann.run("COMMIT");
+        assert_eq!(waiting.wait().unwrap(), ["1"; 2]);
+        assert!(ann.run("SELECT n FROM token FOR UPDATE SKIP LOCKED").is_empty());
+        bob.run("COMMIT");
+    });
+}
+
+#[test]
+fn key_share_that_has_waited_commits_after_its_table_is_filled_anew() {
+    with_tokens(|group, ann, bob| {
+        ann.run("BEGIN; UPDATE token SET n = 2");
+        bob.run("BEGIN");
+        let waiting = blocked(group, bob, "SELECT FROM token FOR KEY SHARE");
+        ann.run("COMMIT");
+        waiting.wait().unwrap();
+        bob.run("TRUNCATE token; INSERT INTO token VALUES (3); SELECT FROM token FOR KEY SHARE");
+        bob.run("COMMIT");
+    });
+}
+
+/// The clients keep a reference themselves, so it is only the row's lock that keeps them apart.
+#[test]
+fn key_share_neither_skips_nor_outlasts_a_row_of_a_very_large_update() {
+    let group = Group::start(3);
+    group.superuser(1).run("ALTER DATABASE interlock SET interlock.locking = on");
+    group.run("CREATE TABLE token AS SELECT generate_series(1, 8300) AS n, 0 AS uses");
+    group.run("CREATE TABLE booking (token int)");
+    let [ann, bob] = [group.leader(), group.follower()].map(|id| group.synchronized(id));
+    let update = "UPDATE token SET uses = uses + 1";
+    for (updates, n) in [
+        (update.to_owned(), 1),
+        (format!("{update} WHERE n <= 8000; {update} WHERE n > 8000"), 8300),
+    ] {
+        let query = format!("SELECT n FROM token WHERE n = {n} FOR KEY SHARE SKIP LOCKED");
+        ann.run("BEGIN");
+        updates.split("; ").for_each(|it| drop(ann.run(it)));
+        assert_eq!(bob.run(&format!("BEGIN; {query}")).len(), 1, "{updates}");
+        bob.run("ROLLBACK");
+
+        ann.run(&format!("DELETE FROM token WHERE n = {n}; DELETE FROM booking WHERE token = {n}"));
+        bob.run(&format!("INSERT INTO booking {query}"));
+        let error = ann.try_run("COMMIT").err().map(|it| it.code);
+        let is_booked = !bob.run(&format!("SELECT FROM booking WHERE token = {n}")).is_empty();
+        assert_eq!(error.as_deref(), is_booked.then_some("40001"), "{updates}");
+    }
+}
+
+#[test]
 fn as_many_buyers_get_a_ticket_as_there_are_tickets_and_all_commit() {
     with_tickets([1, 2, 2, 3, 1], |_, [buyers @ .., late]| {
         for (owner, buyer) in buyers.iter().enumerate() {

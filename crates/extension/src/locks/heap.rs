@@ -330,7 +330,7 @@ unsafe extern "C-unwind" fn tuple_lock(
                 lock_in_group(row, flags & !FIND_LAST_VERSION, meets_writers && !has_met_twins)
             })
         });
-        let Some(result) = among_twins.flatten() else {
+        let Some((result, is_newer)) = among_twins.flatten() else {
             has_changed.set(false);
             let result = lock_in_group(first, flags, meets_writers);
             if has_changed.get() && guarded(|| recheck::offer_newest(relation, first, slot)) {
@@ -339,8 +339,12 @@ unsafe extern "C-unwind" fn tuple_lock(
             }
             return result;
         };
-        // PostgreSQL then computes its result anew, from the row that we have locked.
-        if result == TM_Result::TM_Ok && place_of(*tid) != place_of(first) {
+        let keeps_old_values = is_newer
+            && is_key_share
+            && is_locking
+            && !guarded(|| rows::is_outdated_for_key_share(relation, first));
+        // Otherwise PostgreSQL computes its result anew, from the row that we have locked.
+        if result == TM_Result::TM_Ok && place_of(*tid) != place_of(first) && !keeps_old_values {
             (*failure).traversed = true;
         }
         result
@@ -379,7 +383,7 @@ unsafe fn lock_in_batch(
 }
 
 /// For `SKIP LOCKED`, calls `lock` for the row at `first` or for equal ones, until it has one. Returns
-/// `None` if that row is to be locked like any other.
+/// `None` if that row is to be locked like any other, and else also whether it went on to a newer version.
 ///
 /// # Safety
 /// As for [`TwinSearch::begin`], and the caller owns nothing.
@@ -389,7 +393,7 @@ unsafe fn lock_twin(
     strength: Strength,
     flags: u8,
     lock: impl Fn(ItemPointerData, bool) -> TM_Result::Type,
-) -> Option<TM_Result::Type> {
+) -> Option<(TM_Result::Type, bool)> {
     // SAFETY: as the caller promises, and the statement's snapshot keeps newer versions.
     unsafe {
         if guarded(|| Table::of(relation).row_index().is_some()) {
@@ -405,12 +409,12 @@ unsafe fn lock_twin(
                     TM_Result::TM_Updated | TM_Result::TM_Deleted => {}
                     result => {
                         search.end();
-                        return Some(result);
+                        return Some((result, place_of(row) != place_of(first)));
                     }
                 }
             }
             if !guarded(|| rows::is_outdated(relation, row)) {
-                return Some(TM_Result::TM_WouldBlock);
+                return Some((TM_Result::TM_WouldBlock, false));
             }
             // The row has left its set, and may be wanted in another.
             let newest = guarded(|| rows::newest_version(relation, row));

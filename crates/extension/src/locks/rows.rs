@@ -193,6 +193,15 @@ unsafe fn begin_if(
         // SAFETY: as the caller promises.
         attempt.outcome = unsafe { needs.meet(relation, &table, operation, is_wanted) };
     }
+    let is_locked = is_wanted && needs.row_lock.is_none_or(held::covers);
+    if !is_locked
+        && attempt.outcome != Outcome::Refused
+        && operation.row().is_some()
+        && table.row_index().is_none()
+        && !read_committed::takes_claims(&table)
+    {
+        twins::lose_track();
+    }
     if is_wanted
         && !needs.rivals.deferrable.is_empty()
         && values::acquire_or_put_off(needs.rivals.deferrable.drain(..)) != Outcome::Unasked
@@ -598,7 +607,7 @@ impl Needs {
             && !table.referable.iter().any(|it| changed.contains(it));
         version.release();
         if self.is_twin && isolation::is_locking() {
-            self.for_twin(table, operation, newest, row.is_numbered && keeps_key);
+            self.for_twin(table, operation, newest, (keeps_key, row.is_numbered));
         }
     }
 
@@ -609,19 +618,22 @@ impl Needs {
         table: &Table,
         operation: Operation,
         newest: ItemPointerData,
-        keeps_key: bool,
+        (keeps_key, is_numbered): (bool, bool),
     ) {
         let origin = twins::origin(table, place_of(newest)).filter(|_| self.is_own);
         let Some(key) = self.row_lock.map(|it| it.key).or(origin) else { return };
         let reference = keys::reference(key);
         let is_kept_out = held::covers(Lock { key, mode: LockMode::Update });
         match operation {
-            Operation::Update(_, slot)
-                if keeps_key && !is_kept_out && twins::has_room_for_origin() =>
-            {
-                self.claims.retain(|claim| claim.key() != reference);
+            Operation::Update(_, slot) if keeps_key && !is_kept_out => {
                 self.row_lock = self.row_lock.map(|it| Lock { mode: LockMode::Rename, ..it });
-                self.renamed = Some((key, slot));
+                if is_numbered && twins::has_room_for_origin() {
+                    self.claims.retain(|claim| claim.key() != reference);
+                    self.renamed = Some((key, slot));
+                } else {
+                    twins::lose_track();
+                    self.claims.push(Claim::exclusive(reference));
+                }
             }
             Operation::Lock(tid, Intent::Hold, Strength::KeyShare, _) if !self.is_own => {
                 self.gate = (!operation.may_wait()).then(|| lock_for(&Claim::shared(reference)));
@@ -629,6 +641,7 @@ impl Needs {
             }
             _ if self.strength == Some(Strength::Update) => {
                 self.row_lock = Some(Lock { key, mode: LockMode::Update });
+                self.claims.push(Claim::exclusive(reference));
             }
             _ => {}
         }

@@ -35,6 +35,8 @@ struct Twins {
     origins: FxHashMap<(Key, Place), Key>,
     /// Those keys. `FOR KEY SHARE` may have passed their updates.
     renamed: FxHashSet<Key>,
+    /// It may have removed one of those rows without locking it.
+    has_lost_track: bool,
     /// By table and place, the newer version that was locked in the group for one that `FOR KEY SHARE` returned.
     stand_ins: FxHashMap<(Key, Place), Place>,
 }
@@ -113,7 +115,13 @@ pub fn defer_reference(claim: Claim) {
 
 /// Whether the origin of one more version can be remembered.
 pub fn has_room_for_origin() -> bool {
-    with(|it| it.origins.len() < NUMBERED_MAX)
+    with(|it| it.origins.len() < NUMBERED_MAX && !it.has_lost_track)
+}
+
+/// No lock may tell `FOR KEY SHARE` that a renamed row has gone. So the commit must lose to
+/// whoever has passed an update, where it would have waited for them.
+pub fn lose_track() {
+    with(|it| it.has_lost_track = true);
 }
 
 /// An update of the row that is locked as `origin` has put its new version at `place`.
@@ -123,7 +131,7 @@ pub fn note_origin(table: &Table, place: Place, origin: Key) {
 
 /// Whether that has been noted of the row that is locked as `key`.
 pub fn is_renamed(key: Key) -> bool {
-    with(|it| it.renamed.contains(&key))
+    with(|it| it.renamed.contains(&key) && !it.has_lost_track)
 }
 
 /// What others know the row by, of which the transaction has written the version at `place`.
@@ -158,6 +166,8 @@ pub fn end_table(table: &Rc<Table>) {
 /// Makes the claims that a cut has put off, from the position that is visible now. With locking
 /// on, or after a `SKIP LOCKED`, it first waits for those that are committing other rows of those sets.
 pub fn claim_sets() {
+    // A schema change may follow, and give those places to other rows.
+    TWINS.with(|twins| twins.iter_mut().for_each(|it| it.stand_ins.clear()));
     let deferred = TWINS.with(|twins| twins.as_mut().map(|it| std::mem::take(&mut it.by_table)));
     let Some(deferred) = deferred.filter(|it| !it.is_empty()) else { return };
     let mut locks = with(|it| std::mem::take(&mut it.gates));

@@ -86,7 +86,8 @@ pub unsafe fn before_check(
         held::acquire(&mut vec![lock_on(key)], true);
         read_committed::claim(&table, position::visible(), &[Claim::exclusive(key)]);
     }
-    check == IndexUniqueCheck::UNIQUE_CHECK_PARTIAL && is_put_off(key)
+    // Even if it has the lock by now: this version may replace the one whose check was to claim it.
+    check == IndexUniqueCheck::UNIQUE_CHECK_PARTIAL
 }
 
 /// What a delete shares in place of the lock on a value that cannot be told from others.
