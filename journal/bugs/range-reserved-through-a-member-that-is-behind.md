@@ -20,3 +20,6 @@ A value counts as known to the client once any query has returned rows of a tabl
 session runs `DISCARD SEQUENCES`: after an insert and a query, and if its member passed no barrier and made no commit between an unsynchronized draw and the last lease.
 
 **Rejected.** A barrier before each draw that a client may see would add a round trip to each sale.
+
+**Independent attack.** A range was still built on an overtaken value that was read back by `RETURNING`, by `COPY ... TO`, or inside `DO`. These now count as telling it, and so does a `CALL`.
+So a `setval` to a higher constant can get `40001` after those too. The test is `a_range_is_not_built_on_an_overtaken_value_however_that_is_read_back`.

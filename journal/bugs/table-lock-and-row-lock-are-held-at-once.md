@@ -34,3 +34,8 @@ In a read-only transaction it needs a majority. The protocol between members has
 **Tried and failed.** To have a weak lock's grant wait for the last commit that claims its table. A writer then also waited for unrelated schema changes. Every release of a strong lock is dated instead.
 To take a statement's tables in the order of their keys, and a view's only afterwards. Clients that mixed locks on three members then got `40P01` where PostgreSQL has no deadlock.
 They are now taken in PostgreSQL's order: `a_table_lock_holds_no_partition_while_it_waits_for_their_parent`. The same clients then sold 1,367 numbers through second connections, none twice and with no deadlock.
+
+**Independent attack.** [Random schedules](../random-schedules.md) never had two conflicting locks held at once, but for those that are [still open](locks-that-do-not-meet.md). They showed needless deadlocks
+on partitioned tables, which PostgreSQL's order of locking has since cured. With locking on, a `LOCK TABLE` in a weak mode was claimed from its transaction's first statement, and so lost to a holder that had
+committed before the lock was taken. It is now claimed from its grant: `a_weak_table_lock_does_not_lose_to_a_holder_that_came_before_it`.
+The four changed tests had relied on two locks being held at once, which PostgreSQL forbids. Their replacements are as strict.

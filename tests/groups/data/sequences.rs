@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
 
-use futures_util::SinkExt;
+use futures_util::{SinkExt, StreamExt};
 use interlock_tests::{Group, block_on, eventually, wait_until};
 
 /// No unique index, so that a repeat would be stored and found.
@@ -306,6 +306,33 @@ fn a_range_is_not_built_on_an_overtaken_value_that_was_read_back() {
     });
     loader
         .fails(&format!("SELECT setval('number', {} + 9)", loader.number("TABLE ticket")), "40001");
+}
+
+#[test]
+fn a_range_is_not_built_on_an_overtaken_value_however_that_is_read_back() {
+    let group = Group::start(3);
+    group.run("CREATE SEQUENCE number; CREATE TABLE ticket (n int DEFAULT nextval('number'))");
+    let (loader, seller) = (group.synchronized(1), group.synchronized(2));
+    let reads: [&dyn Fn(); 3] = [
+        &|| drop(loader.run("DELETE FROM ticket RETURNING n")),
+        &|| {
+            let rows = block_on(loader.client().copy_out("COPY ticket TO STDOUT")).unwrap();
+            assert_eq!(block_on(rows.count()), 1);
+        },
+        &|| drop(loader.run("DO 'BEGIN PERFORM n FROM ticket; END'")),
+    ];
+    for read in reads {
+        let mut first = 0;
+        wait_until("the loader's value is overtaken", || {
+            loader.run(&format!("DELETE FROM ticket; {DRAW_MANY}"));
+            let sold = seller.number(DRAW_MANY);
+            loader.run("INSERT INTO ticket DEFAULT VALUES");
+            first = seller.number("TABLE ticket");
+            first < sold
+        });
+        read();
+        loader.fails(&format!("SELECT setval('number', {first} + 9)"), "40001");
+    }
 }
 
 /// Her commit shows her member that the other lease came after her draw.

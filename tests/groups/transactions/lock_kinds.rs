@@ -188,3 +188,14 @@ fn a_transaction_does_not_skip_a_row_that_it_refers_to() {
     ann.run("BEGIN; TABLE series FOR NO KEY UPDATE");
     assert!(bob.run(&format!("{ROW} SKIP LOCKED")).is_empty());
 }
+
+#[test]
+fn a_weak_table_lock_does_not_lose_to_a_holder_that_came_before_it() {
+    let (_group, [ann, bob]) = start("on");
+    for mode in &MODES[..4] {
+        bob.run(&format!("BEGIN; {NEXT}"));
+        ann.run("BEGIN; LOCK series; UPDATE series SET n = n + 1; COMMIT");
+        bob.run(&format!("{}; TABLE series", lock(mode)));
+        bob.run("COMMIT");
+    }
+}

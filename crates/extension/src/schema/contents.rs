@@ -46,7 +46,9 @@ pub fn lock(utility: &Utility) {
         }
         fences::queue_without_fence(&Targets::of(tree).locked_targets(tree), mode, may_wait);
         utility.run();
-        return locks::tables::confirm(&locked_by(tree, mode), mode, may_wait);
+        let tables = locked_by(tree, mode);
+        locks::tables::confirm(&tables, mode, may_wait);
+        return table_locks::note_weakly_locked(&tables, mode);
     }
     let foothold = fences::clear_the_way(tree, &Targets::of(tree));
     utility.run();
@@ -101,15 +103,16 @@ pub fn on_transaction_end() {
 }
 
 /// Claims every relation that is locked in a weak `mode`, whether or not it holds rows. The claims are
-/// checked from the snapshot, since that is what the holder goes on to read.
+/// checked from the snapshot with which the holder goes on to read.
 fn claim_locks(mode: u32) {
     let locked = catalog::locked_at_least(mode).into_iter();
     for class in catalog::lockable(locked.filter(|&it| catalog::holds_lock(it, mode))) {
         let name = class.name();
-        transaction::claim(Claim::shared(LockKeys::named(&name).shared_by(mode)), &name.relation);
+        let claim = |it| table_locks::claim_weak(class.0.oid, mode, it, &name.relation);
+        claim(Claim::shared(LockKeys::named(&name).shared_by(mode)));
         // The only weak mode that conflicts with itself.
         if mode == pg_sys::ShareUpdateExclusiveLock {
-            transaction::claim(Claim::exclusive(keys::maintenance(name.key())), &name.relation);
+            claim(Claim::exclusive(keys::maintenance(name.key())));
         }
     }
 }

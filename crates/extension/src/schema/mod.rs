@@ -116,7 +116,10 @@ fn run_as(kind: Kind, utility: &Utility) {
         Kind::Local => utility.run(),
         Kind::Copy => {
             snapshots::check_copy(Tree(utility.node()));
-            let copy = Tree(utility.node()).get();
+            let copy = Tree(utility.node()).get::<pg_sys::CopyStmt>();
+            if copy.is_some_and(|it| !it.is_from) {
+                sequences::before_rows_are_told();
+            }
             crate::rows::routing::around_copy(copy, || sequences::identity::copy(utility));
         }
         Kind::Lock => contents::lock(utility),

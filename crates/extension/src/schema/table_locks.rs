@@ -230,6 +230,24 @@ pub fn note_first_use(relation: Oid) {
     }
 }
 
+/// `LOCK TABLE` has these in a weak mode. Under READ COMMITTED later statements see all that came before.
+pub fn note_weakly_locked(tables: &[Class], mode: u32) {
+    if isolation::is_read_committed() {
+        let now = crate::position::announced();
+        FIRST_USES.with(|all| {
+            tables.iter().for_each(|it| _ = all.entry((it.0.oid, mode)).or_insert(now))
+        });
+    }
+}
+
+/// Makes a claim that stands for a weak lock on this relation.
+pub fn claim_weak(relation: Oid, mode: u32, claim: Claim, name: &str) {
+    match FIRST_USES.with(|all| all.get(&(relation, mode)).copied()) {
+        Some(position) => transaction::claim_from(position, claim, name),
+        None => transaction::claim(claim, name),
+    }
+}
+
 /// Claims the locks that a writer's statements took on the relations that they used.
 pub fn claim_used() {
     for relation in snapshot::used() {

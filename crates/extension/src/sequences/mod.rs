@@ -20,7 +20,7 @@ use pgrx::{PgRelation, PgSqlErrorCode};
 pub use self::draws::{claim as claim_draws, on_transaction_end};
 use self::leases::Reserved;
 pub use self::leases::{attach_memory, request_memory};
-pub use self::ranges::before_query;
+pub use self::ranges::{before_query, before_rows_are_told};
 use crate::error::fail;
 use crate::schema::catalog::{self, Class};
 use crate::schema::snapshots;

@@ -46,11 +46,20 @@ impl Moment {
     }
 }
 
-/// Whether the client's statement can tell it a value. A plain `INSERT` or `COPY` cannot.
+/// Whether the client's statement can tell it a value, or its own code. A plain `INSERT` or `COPY` cannot.
 pub fn is_telling() -> bool {
     // SAFETY: a plain global, and an active portal is valid.
     let portal = unsafe { pg_sys::ActivePortal.as_ref() };
-    portal.is_some_and(|it| it.strategy != pg_sys::PortalStrategy::PORTAL_MULTI_QUERY)
+    portal.is_some_and(|it| {
+        it.strategy != pg_sys::PortalStrategy::PORTAL_MULTI_QUERY
+            || [pg_sys::CommandTag::CMDTAG_DO, pg_sys::CommandTag::CMDTAG_CALL]
+                .contains(&it.commandTag)
+    })
+}
+
+/// Rows go to the client, which may find among them any value that the session has inserted.
+pub fn before_rows_are_told() {
+    memory::note_told(|_| true);
 }
 
 /// A query that returns rows of a table may read back any value that the session has inserted.
@@ -62,8 +71,9 @@ pub unsafe fn before_query(planned: &pg_sys::PlannedStmt) {
     let reads_table = || unsafe {
         pointers::<pg_sys::RangeTblEntry>(planned.rtable).any(|it| (*it).relid != Oid::INVALID)
     };
-    if planned.commandType == pg_sys::CmdType::CMD_SELECT && is_telling() && reads_table() {
-        memory::note_told(|_| true);
+    let returns_rows = planned.commandType == pg_sys::CmdType::CMD_SELECT || planned.hasReturning;
+    if returns_rows && is_telling() && reads_table() {
+        before_rows_are_told();
     }
 }
 
