@@ -13,7 +13,7 @@ already does not look for news of the catalog at all. Plain PostgreSQL 15 return
 If the news concerns a function of the plan, the client's statement is parsed and planned again before its executor starts.
 
 **Tests.** In `ddl/announcements.rs`: `a_statement_runs_no_function_that_is_older_than_its_rows`, which was expected to fail and now lets the commit go on once the reader waits for it,
-`a_plan_that_was_checked_before_its_snapshot_is_made_again` and `a_write_that_is_bound_early_runs_no_function_that_is_older_than_its_rows`.
+`a_plan_that_was_checked_before_its_snapshot_is_made_again` and `a_write_that_is_bound_early_runs_no_function_that_is_older_than_its_rows`. One run of the audit with locking on, on four cores, then passed.
 
 **Cost.** Two reads of shared memory for each statement. After a change to any function, writes and queries that call a user's function wait for the rest of that commit. A statement that is planned again
 gets `40001` if its columns or its rules have changed, or if it has a backslash and its backend has ever run with `standard_conforming_strings` off.
