@@ -17,3 +17,5 @@ a hash index's new buckets past its buffers, without flushing their WAL first.
 **Cost.** WAL that a disk loses after the last note goes unnoticed if only such an index was written from it, with its first page.
 
 **Sibling.** [`CLUSTER` and `VACUUM FULL`](crash-during-a-rewrite-discards-the-database.md) write tables in the same way.
+
+**Independent attack.** It held under [kills and power cuts](crash-during-a-rewrite-discards-the-database.md) during builds of B-tree, hash, GiST, SP-GiST, GIN and BRIN indexes, and `REINDEX CONCURRENTLY`.

@@ -11,3 +11,5 @@
 **Test.** `faults::restarts::a_member_whose_log_volume_is_emptied_while_it_runs_comes_back_by_itself`.
 
 **Cost.** None.
+
+**Independent attack.** Read only, and its test run again. A log that lies elsewhere is still never left behind, and a `log_dir` that is missing is not made.

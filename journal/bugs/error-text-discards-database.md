@@ -13,3 +13,6 @@
 **Test.** `what_a_client_sent_is_never_the_cause`, in `member/src/postgres/output.rs`.
 
 **Cost.** Real damage to the control file costs one more start.
+
+**Independent attack.** Messages that forged PostgreSQL's own after a line feed, a carriage return or 8 kB of filler, followed by a kill, left the database in use.
+But [a function could forge an SQLSTATE](function-pretends-a-full-disk.md).

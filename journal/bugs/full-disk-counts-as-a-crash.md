@@ -13,3 +13,6 @@
 **Test.** `faults::recovery::a_commit_that_keeps_meeting_a_full_disk_is_not_taken_for_one_that_crashes_postgres`.
 
 **Cost.** None.
+
+**Independent attack.** By reading, a full disk counts neither as a crash nor against the database, also if the rollback has made room again.
+[A function could pretend one](function-pretends-a-full-disk.md), and so keep a member down.

@@ -14,3 +14,5 @@ come on a quiet group, or on a full disk.
 **Cost.** On a small volume, members that were away need a state transfer sooner than the setting says.
 
 **Limit.** The volume's size counts, not what else is on it. A disk that others fill is [a full disk](full-disk-counts-as-a-crash.md).
+
+**Independent attack.** Read only, and its tests run again. The stored checkpoint is written after PostgreSQL's flush, and that of a copy is not released to, so nothing is trimmed that recovery needs.

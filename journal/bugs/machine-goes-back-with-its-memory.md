@@ -26,6 +26,9 @@ member is already running again, and we have no such machine to test on.
 
 **Test.** `open::disks::a_machine_that_goes_back_with_its_memory_loses_a_sale`. It moves the member by copying, and so carries the last generation that C can know back with the disk.
 
+**Independent attack.** The argument holds. Distrusting every member that was paused would stop sales in the first run, and a resumed machine's clock need not show a pause.
+No member heard falsely of its own future under [kills and power cuts](crash-during-a-rewrite-discards-the-database.md). By reading, no commit waits for the new flushes.
+
 ## What to avoid
 
 Never resume a saved machine with its memory; boot it. When a member moves, empty its old data directory, or reboot the old machine.

@@ -20,6 +20,8 @@ and leave in doubt every client whose commit was cut off by the outage that call
 
 **Test.** `open::disks::a_commit_that_a_wrong_vouch_lost_is_called_aborted`.
 
+**Independent attack.** The argument holds, as a conflict between D17 and D18: the members cannot tell the two runs apart, so any cure gives up one of the two.
+
 ## What to avoid
 
 Do not vouch for a disk that may have been restored. After a `void`, look in `interlock.voided` for what was rolled back.

@@ -13,3 +13,5 @@
 **Test.** `faults::forks::two_copies_from_when_the_group_had_two_members_…`. The order of the greetings is not forced: without the fix it failed in two runs of twelve. In `peer`, `an_old_list_of_members_…` forces it.
 
 **Cost.** None.
+
+**Independent attack.** Its test was run again, several at once. By reading, a caller's address is kept only once the caller is accepted, and only while it is connected. Nothing was found.

@@ -86,8 +86,9 @@ impl Landmarks {
                 None => {
                     // A dropped relation's files are emptied without any record of a truncation. That
                     // is done at once, or bit by bit under a mark which stays until they are empty.
-                    let is_dropped = wal::is_marked(database, path) || file.metadata()?.len() == 0;
-                    shortened.extend((!is_dropped).then(|| path.clone()));
+                    let is_excused =
+                        wal::is_marked(database, path) || was_emptied(&file, landmark)?;
+                    shortened.extend((!is_excused).then(|| path.clone()));
                     watched.landmark = None;
                 }
             }
@@ -124,6 +125,12 @@ impl Landmarks {
         }
         Ok(())
     }
+}
+
+/// Whether a file that has lost its landmark holds nothing from before it. Early releases of PostgreSQL 15
+/// may empty a file, and fill it again, before the record of that is flushed.
+fn was_emptied(file: &File, landmark: Landmark) -> io::Result<bool> {
+    Ok(lsn_at(file, 0)?.is_none_or(|lsn| lsn <= UNLOGGED_LSN_MAX || lsn > landmark.lsn))
 }
 
 fn is_among(path: &Path, numbers: &BTreeSet<u32>) -> bool {

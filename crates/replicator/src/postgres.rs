@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use fallible_iterator::FallibleIterator;
-use interlock_link::{MISSING_FILE_SQLSTATE, REPORT_MESSAGE_TYPE, SYSTEM_ROLE};
+use interlock_link::{MISSING_FILE_SQLSTATE, RAISE_ROUTINE, REPORT_MESSAGE_TYPE, SYSTEM_ROLE};
 use interlock_writeset::Position;
 use postgres_protocol::IsNull;
 use postgres_protocol::message::backend::{ErrorResponseBody, Header, Message};
@@ -90,6 +90,18 @@ impl SqlError {
 
     pub fn is_canceled(&self) -> bool {
         self.code == "57014"
+    }
+
+    /// The failure, if this error of an applier is the machine's. A user's function may only pretend so.
+    pub fn blame_machine(&self, what: &str) -> Option<Failure> {
+        match what.to_owned() {
+            _ if self.routine == RAISE_ROUTINE => None,
+            what if self.is_corruption() => Some(Failure::Damaged(what)),
+            what if self.is_disk_full() => {
+                Some(Failure::Disk(format!("could not apply a commit: {what}")))
+            }
+            what => self.is_missing_file().then_some(Failure::Missing(what)),
+        }
     }
 
     pub fn is_timeout(&self) -> bool {
@@ -296,5 +308,16 @@ mod tests {
             server.write_all(&row).await.unwrap();
         }
         assert_eq!(connection.column::<i32>("SELECT 2").await.unwrap(), [2]);
+    }
+
+    #[test]
+    fn an_error_that_a_function_raises_is_never_the_machines() {
+        for code in ["XX001", "53100", MISSING_FILE_SQLSTATE] {
+            let from = |routine: &str| {
+                let (code, routine) = (code.into(), routine.into());
+                SqlError { code, routine, ..SqlError::default() }.blame_machine("")
+            };
+            assert!(from("mdread").is_some() && from(RAISE_ROUTINE).is_none(), "{code}");
+        }
     }
 }

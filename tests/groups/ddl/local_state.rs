@@ -300,3 +300,18 @@ fn an_index_that_one_member_has_set_aside_does_not_keep_a_grandparent_invalid_th
     let invalid = "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid";
     assert_eq!(eventually(|| group.try_session(2)?.try_run(invalid)), ["picky"]);
 }
+
+#[test]
+fn a_function_that_pretends_trouble_with_the_machine_only_has_its_index_set_aside() {
+    let group = group_with_an_index_set_aside();
+    group.run(
+        "CREATE TABLE own AS SELECT 1 n, 0 other;
+         CREATE FUNCTION pretend(n int, code text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             IF public.setting('interlock.member_id') = '2' THEN RAISE USING ERRCODE = code; END IF;
+             RETURN n;
+         END $$",
+    );
+    let codes = ["data_corrupted", "disk_full", "config_file_error", "query_canceled"];
+    let indexes = codes.map(|code| format!("CREATE INDEX ON own (pretend(n, '{code}'))"));
+    assert!(!makes_member_2_fetch(&group, &indexes.each_ref().map(String::as_str)));
+}

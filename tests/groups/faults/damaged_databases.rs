@@ -150,6 +150,47 @@ fn files_that_postgres_shortens_or_empties_are_not_taken_for_old_copies() {
     assert!(!group.log(3).contains("was put back"));
 }
 
+/// Gives member 3 a table's file that it has seen, and that PostgreSQL will not touch again.
+fn settled_file(group: &Group) -> (fs::File, u64) {
+    sell(group, 1, 2000);
+    group.backdoor(3).run("VACUUM (FREEZE) booking");
+    group.superuser(3).run("CHECKPOINT");
+    await_looks(group);
+    let path = group.table_file(3, "booking");
+    let number = path.file_name().unwrap().to_str().unwrap().parse().unwrap();
+    (fs::File::options().write(true).open(path).unwrap(), number)
+}
+
+/// The test empties the file as early releases of PostgreSQL 15 do: before the WAL says so.
+#[test]
+fn a_file_that_is_emptied_and_filled_again_is_not_taken_for_an_old_copy() {
+    let group = railway(&[]);
+    let (table, _) = settled_file(&group);
+    table.write_all_at(&[0; 8192], 0).and_then(|()| table.set_len(8192)).unwrap();
+    await_looks(&group);
+    assert!(!group.log(3).contains("was put back"));
+}
+
+/// A drop is too brief for the member to be sure to look. So the test shrinks a file as a drop does.
+#[test]
+fn a_file_that_is_dropped_bit_by_bit_is_not_taken_for_an_old_copy() {
+    let group = railway(&[]);
+    let mark = |number| group.data_dir(3).join(format!("pg/pgsql_tmp_interlock_rewrite_{number}"));
+    group.run(
+        "CREATE TABLE doomed WITH (fillfactor = 10) AS
+             SELECT repeat('x', 500) filler FROM generate_series(1, 2200)",
+    );
+    let doomed = group.synchronized(3).number("SELECT pg_relation_filenode('doomed')::int8");
+    group.run("DROP TABLE doomed");
+    wait_until("the drop has marked its file", || mark(doomed as u64).exists());
+
+    let (table, number) = settled_file(&group);
+    fs::write(mark(number), "").unwrap();
+    table.set_len(8192).unwrap();
+    await_looks(&group);
+    assert!(!group.log(3).contains("was put back"));
+}
+
 #[test]
 fn a_change_of_mode_after_a_power_cut_makes_no_copy() {
     let group = railway(&[]);
@@ -338,6 +379,23 @@ fn a_wal_that_has_lost_a_commit_which_only_pg_xact_knows_is_noticed() {
     session.run("BEGIN; SET LOCAL synchronous_commit = on");
     let xid = session.number("INSERT INTO booking VALUES (2001) RETURNING xmin");
     session.run(&format!("{WAL_LANDMARK}; COMMIT"));
+    group.lose_the_wal_from_the_landmark(1);
+    group.write_commit_status(1, xid);
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, TORN));
+    assert!(group.log(1).contains("WAL cannot be read past"));
+}
+
+#[test]
+fn a_wal_that_has_lost_the_commit_of_a_transaction_from_before_the_checkpoint_is_noticed() {
+    let group = lone_railway();
+    // So that it all lies in one segment.
+    group.backdoor(1).run("SELECT pg_switch_wal()");
+    let session = group.backdoor(1);
+    session.run("BEGIN; SET LOCAL synchronous_commit = on");
+    let xid = session.number("INSERT INTO booking VALUES (2001) RETURNING xmin");
+    group.superuser(1).run("CHECKPOINT");
+    session.run(&format!("{WAL_LANDMARK}; INSERT INTO booking VALUES (2002); COMMIT"));
     group.lose_the_wal_from_the_landmark(1);
     group.write_commit_status(1, xid);
     group.restart(1);

@@ -147,11 +147,11 @@ fn two_snapshots_from_when_the_group_had_two_members_serve_together() {
 fn a_lost_commit_of_a_transaction_from_before_the_checkpoint_goes_unnoticed() {
     let group = Group::start_with(1, &["postgres.settings.wal_compression=off"]);
     group.run("CREATE TABLE booking (seat int)");
-    // So that all that is lost lies in one segment.
-    group.backdoor(1).run("SELECT pg_switch_wal()");
     let session = group.backdoor(1);
     session.run("BEGIN; SET LOCAL synchronous_commit = on");
     let xid = session.number("INSERT INTO booking VALUES (1) RETURNING xmin");
+    // So that this row is in an earlier segment than the checkpoint, and all that is lost lies in one.
+    group.backdoor(1).run("SELECT pg_switch_wal()");
     group.superuser(1).run("CHECKPOINT");
     session.run(&format!("{WAL_LANDMARK}; INSERT INTO booking VALUES (2); COMMIT"));
     group.lose_the_wal_from_the_landmark(1);

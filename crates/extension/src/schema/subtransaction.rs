@@ -3,8 +3,17 @@
 
 use std::panic::AssertUnwindSafe;
 
-use pgrx::pg_sys::panic::CaughtError;
+use interlock_link::RAISE_ROUTINE;
+use pgrx::pg_sys::panic::{CaughtError, ErrorReportWithLevel};
 use pgrx::{PgSqlErrorCode, PgTryBuilder, pg_sys};
+
+/// The error's code, unless a user's function has chosen that.
+pub fn true_code(error: &ErrorReportWithLevel) -> PgSqlErrorCode {
+    match error.function_name() {
+        Some(RAISE_ROUTINE) => PgSqlErrorCode::ERRCODE_RAISE_EXCEPTION,
+        _ => error.sql_error_code(),
+    }
+}
 
 /// Rolls back when it is dropped.
 pub struct Subtransaction {
@@ -46,7 +55,7 @@ impl Subtransaction {
             Ok(())
         }))
         .catch_others(|error| match &error {
-            CaughtError::PostgresError(report) if !blameless.contains(&report.sql_error_code()) => {
+            CaughtError::PostgresError(report) if !blameless.contains(&true_code(report)) => {
                 Err(report.message().to_owned())
             }
             _ => error.rethrow(),

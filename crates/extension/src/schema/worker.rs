@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::catalog::{self, Class, null};
 use super::online::reindex;
+use super::subtransaction::true_code;
 use super::tree::{self, Tree, c_text};
 use super::{attempts, claims, index, temporary};
 use crate::session::compiled;
@@ -267,7 +268,7 @@ fn persist(mut work: impl FnMut()) -> bool {
             Ok(())
         })
         .catch_others(|error| match &error {
-            CaughtError::PostgresError(it) => Err((it.sql_error_code(), it.message().to_owned())),
+            CaughtError::PostgresError(it) => Err((true_code(it), it.message().to_owned())),
             _ => error.rethrow(),
         })
         .execute();

@@ -12,6 +12,7 @@ pub const HEADER_BYTES: usize = 24;
 
 // Resource managers, and kinds of their records.
 const XLOG: u8 = 0;
+const XLOG_CHECKPOINT_SHUTDOWN: u8 = 0x00;
 const XLOG_SWITCH: u8 = 0x40;
 const XACT: u8 = 1;
 const XACT_COMMIT: u8 = 0x00;
@@ -72,6 +73,8 @@ impl Record {
                     None => unfinished.clear(),
                 }
             }
+            // Recovery ends with one too. What came before it has been judged, or accepted by an operator.
+            (XLOG, _) if self.header[16] & 0xf0 == XLOG_CHECKPOINT_SHUTDOWN => unfinished.clear(),
             _ => {}
         }
     }

@@ -117,7 +117,7 @@ pub fn early_end(database: &Path) -> Result<Option<PgLsn>> {
     let Some(control) = control else { return Ok(None) };
     let judge = || {
         let Some(mut wal) = Wal::open(database, &control)? else { return Ok(None) };
-        let mut unfinished = BTreeSet::new();
+        let mut unfinished = unfinished_at_redo(database, &control)?;
         let end = wal.read_to_end(|record| record.follow_transactions(&mut unfinished))?;
         let noted = noted_flush(database);
         let flushed = noted.unwrap_or(0);
@@ -136,6 +136,22 @@ pub fn early_end(database: &Path) -> Result<Option<PgLsn>> {
         Ok(is_early.then_some(end.into()))
     };
     judge().on("read the WAL of", database)
+}
+
+/// The transactions that were open when the last checkpoint began, as far as its segment shows them.
+fn unfinished_at_redo(database: &Path, control: &Control) -> io::Result<BTreeSet<u32>> {
+    let mut unfinished = BTreeSet::new();
+    let Some(mut wal) = Wal::open(database, control)? else { return Ok(unfinished) };
+    wal.rewind_in_segment()?;
+    while wal.at < control.redo {
+        match wal.read_record()? {
+            Reading::Whole => wal.record.follow_transactions(&mut unfinished),
+            Reading::Overwritten => {}
+            // Recovery does not need this part, and their ends may lie in it.
+            Reading::Unreadable => return Ok(BTreeSet::new()),
+        }
+    }
+    Ok(unfinished)
 }
 
 /// The numbers of the files that a running PostgreSQL has truncated since `redo`. `None` if that is
@@ -328,6 +344,22 @@ impl Wal {
         let is_first = self.at.is_multiple_of(self.segment_bytes);
         self.at += if is_first { LONG_PAGE_HEADER_BYTES } else { PAGE_HEADER_BYTES };
         Ok(Some(u16::from_ne_bytes([self.page[2], self.page[3]])))
+    }
+
+    /// Goes back to the first record that begins in this segment, or stays if it finds none.
+    fn rewind_in_segment(&mut self) -> io::Result<()> {
+        let from = self.at;
+        for page in (from - from % self.segment_bytes..from).step_by(PAGE_BYTES as usize) {
+            self.at = page;
+            let Some(flags) = self.enter_page()? else { break };
+            let rest = if flags & PAGE_CONTINUES_RECORD == 0 { 0 } else { u32_at(&self.page, 16) };
+            self.at = (self.at + u64::from(rest)).next_multiple_of(8);
+            if self.at < page + PAGE_BYTES {
+                return Ok(());
+            }
+        }
+        self.at = from;
+        Ok(())
     }
 
     /// Returns where the last whole record ends.

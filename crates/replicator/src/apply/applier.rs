@@ -47,14 +47,8 @@ impl Retries {
             self.0 += 1;
         }
         let what = format!("after position {}: {error}", batch.after);
-        if error.is_corruption() {
-            return Err(Failure::Damaged(what));
-        }
-        if error.is_disk_full() {
-            return Err(Failure::Disk(format!("could not apply a commit: {what}")));
-        }
-        if error.is_missing_file() {
-            return Err(Failure::Missing(what));
+        if let Some(failure) = error.blame_machine(&what) {
+            return Err(failure);
         }
         if self.0 >= if error.is_transient() { TRIES_MAX } else { LASTING_TRIES_MAX } {
             return Err(Failure::Apply(what));
