@@ -17,5 +17,5 @@ passes over marked files. So it excuses no file that recovery would use, and WAL
 
 **Rejected.** Excusing every file whose transaction has no commit in the WAL. That commit may be the very thing that was lost, and it has emptied the old file.
 
-**Independent attack.** Groups of three sold seats beside rewrites, truncations, drops and builds of every kind of index, while PostgreSQL, one member or all were killed, and while their ext4 was
-shut down without a flush. No member distrusted its database or its log, and no sale was lost. `SET TABLESPACE` writes past the buffers too, but a group has no second tablespace.
+**Independent attack.** Groups of three sold seats beside rewrites, truncations, drops and builds of every kind of index, while PostgreSQL, one member or all were killed, paused or wiped (48 times), and while their ext4 was
+shut down without a flush (36 times). No member distrusted its database or its log, and no sale was lost. `SET TABLESPACE` writes past the buffers too, but a group has no second tablespace.

@@ -24,7 +24,7 @@ alarms `files_that_postgres_shortens_or_empties_…`. What stays is in `open::di
 own process still while the page is written and replaced, since it would otherwise see it now and then. Its assertion is the same.
 
 **Independent attack.** No false alarm came under [schema changes, vacuums, kills and power cuts](crash-during-a-rewrite-discards-the-database.md). [One was possible](emptied-file-passes-for-an-old-copy.md) on early releases
-of PostgreSQL 15. The mark of a slow drop now has a test, `a_file_that_is_dropped_bit_by_bit_…`. The change to the open test is sound: it forces the case that stays, and asserts the same.
+of PostgreSQL 15. The mark of a slow drop now has a test, `a_file_that_is_dropped_bit_by_bit_…`, which fails if the mark is not heeded. The change to the open test is sound: it forces the case that stays, and asserts the same.
 By reading, a file is also missed if the member stops before its next inventory, or if the file is shorter and a checkpoint ends between two inventories.
 
 No cure can be whole without a hook where PostgreSQL reads a page, but this is no proof that nothing more can be done. Landmarks could be taken from the WAL, which names every page that a

@@ -20,6 +20,9 @@ Copies of three or four first members, in a group that has since grown to seven 
 
 **Test.** `open::disks::two_snapshots_from_when_the_group_had_two_members_serve_together`.
 
+**Independent attack.** For snapshots the argument holds. For copies of three or four members it is a choice, since those know that they are copies, and could wait as two do.
+That was tried, and undone: a group of three whose disks were all moved then no longer resumes on `interlock accept-copy`, which two tests and the manual promise.
+
 ## What to avoid
 
 Once a group has grown, delete the copies and snapshots of its members from before. Never restore several members at once: empty their directories instead.

@@ -17,6 +17,7 @@ the founder cannot call members whose addresses it has never known. A wait for t
 It would take a record outside the machine, which a group of one does not have.
 
 **Independent attack.** The argument holds: that cure would break the promise that a group resumes once all its members are back. It extends to [the first few members](first-members-go-back-together.md).
+A second reading agrees. Generations that rise cannot help, since only those who joined know the higher ones.
 
 **Test.** `open::disks::a_founder_that_goes_back_with_its_settings_serves_alone`.
 

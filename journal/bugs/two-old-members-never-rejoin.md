@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Independent attack.** Its test was run again, several at once. By reading, a caller's address is kept only once the caller is accepted, and only while it is connected. Nothing was found.
+**Independent attack.** Its test was run again. By reading, a caller's address is kept only once the caller is accepted, and only while it is connected. Nothing was found.
