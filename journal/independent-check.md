@@ -502,3 +502,15 @@ The same error was then provoked with the driver's trace on, which showed [its l
 | Schema is as new as rows | Broken once | Broken once. It has since been [mended](bugs/function-older-than-its-rows.md) |
 
 A run does not fix the timing, so the test of that fix says more for it than the second run does.
+
+### Interleavings and the scripts for locks, at `894af16`
+
+Run once, by someone who wrote none of the fixes. The outside checker of pairs of programs took its default sample: 227 pairs in 7,535 interleavings, in each mode.
+
+| Locking | Wrong, hung, other errors or unrepeated | Both committed | At `ed69019` |
+|---|--:|--:|--:|
+| Off | 0 | 4,898 | 4,878 |
+| On | 0 | 6,171 | 5,937 |
+
+Of the 21 scripts for READ COMMITTED and for holders of locks, 20 pass. `statements-wait-and-deadlock-where-postgres-would-not.py` shows its [open bug](bugs/rows-without-a-key-wait-needlessly.md).
+[Random schedules](random-schedules.md) were compared as well.

@@ -17,3 +17,6 @@ the same record as PostgreSQL's would, and decides by it. The guess from whether
 
 **Cost.** For each such update, a byte in the write set and a lock record in each member's WAL. Under one snapshot, a foreign key's check of such a row gets its `40001` at once,
 as in PostgreSQL, and not at the commit. Older logs are read as before, but an older member cannot read the mark, so all members must be upgraded together.
+
+**Independent attack.** Random schedules with cursors found no wrong version in a table with a key. Without one, [`SKIP LOCKED` returned the newest](key-share-misses-a-bulk-delete.md).
+The two open tests ask the same as ordinary ones, and `key_share_that_has_waited_sees_what_the_holder_wrote` only gained a mode.

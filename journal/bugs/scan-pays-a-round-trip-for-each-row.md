@@ -18,3 +18,6 @@ and 0.3 ms through another, on a busy machine.
 
 **What remains.** Every other statement still pays for each row: writes, scans of an index, sorts, joins, limits, cursors, and conditions with parameters or with operators that might fail.
 There the order of locking is promised, or an error or an early end would show what was locked too soon.
+
+**Independent attack.** No query was found that can tell. Tried in both modes: `CREATE TABLE AS`, a rollback to a savepoint, a caught `lock_timeout`, upgrades from `FOR SHARE`, keys that change during the wait,
+and 496 random schedules. Six clients on three members then ran about 1,500 such scans beside lockers of single rows. No row had two holders, no holder saw an old value, no sale was lost, and no lock was left.

@@ -17,3 +17,5 @@ and the answer is `40001`. Only one of the two could have committed anyway. If s
 **Cost.** A round trip for each such row.
 
 **Rejected.** Doing without the refused lock would tell two clients that they hold one row, though neither has written it.
+
+**Independent attack.** The fix was read, and random schedules with foreign keys ran with locking off. Nothing was found.

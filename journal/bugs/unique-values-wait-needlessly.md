@@ -24,3 +24,6 @@ A delete that took no lock would give `23505` to a check that should have waited
 Two uncommitted values of an unknown comparison lie on different members, where nothing can compare them. Nothing was built for exclusion constraints, or for the order of the indexes.
 
 **What to avoid.** Retry after `40P01`. Defer a constraint only if you need to, and choose keys of common types.
+
+**Independent attack.** Two more cases came from random schedules, and are open. Under an unknown comparison, the commit of any update waits for those who have written a new value, and can get `40P01` there.
+And a transaction that wrote a duplicate of a deferrable value and took it back gets `40001`, if another has updated that value's row meanwhile.
