@@ -382,7 +382,7 @@ after their clients had given up, with 8,200 locks held, until they were removed
 
 **Our own mistakes.** The first run failed two new checks, which were wrong, and were replaced. A digest of the new table sorted by a column that is not unique; the rows
 were equal, and are now compared one by one. And it forbade *reads* while the third member had a log and no database. For 2.3 s those succeeded, and were current, as
-is allowed. `--shortage` forbids every write in that time, and none committed in that record.
+is allowed. `--shortage` forbids every write in that time, and none committed in that record. A second reader [has judged both](strict-checks.md#those-changes-judged-by-another).
 
 ### The runs
 

@@ -69,6 +69,21 @@ and so began, before the refused transaction ended, on the one clock that all cl
 | `Stopped::appliers` | It stops each in its sleep, and passes over one that has exited. | One that was stopped at work could keep a lightweight lock. No failure was traced to this. |
 | The limit of twelve tests with members at once | It now counts a `Machine`, and the groups that `verify`, `fuzz`, `dev up` and scripts start. | Those ran on top of the twelve. No test's own limits or workload changed. |
 
+### Those changes, judged by another
+
+By reading, by someone who wrote none of them.
+
+| Change | Was the old one wrong? | Verdict |
+|---|---|---|
+| The three watchers | Yes: a synchronized read must wait for stopped appliers | As strict. What they read is local, and the clients under test are unchanged. |
+| The fuzzer's missing cast | Yes: PostgreSQL raises it | Accepted, and **slightly wider than its cause**: any statement with ` TYPE ` in it is excused, with or without a foreign key. The test can still fail on a defect of PostgreSQL's that nobody has listed. |
+| The donor's own log | Yes: the lead may move after the transfer | As strict. A donor that is elected between being chosen and giving would still fail it. |
+| `Stopped::appliers` | It could stop one that held a lightweight lock | As strict, and it cannot hang: each wait is bounded, and fails only for an applier that does not sleep for 120 s. One that sleeps *on* a lightweight lock can still be stopped, as before. The member's own watch for hangs is set to an hour in tests, so it ends none of these. |
+| The limit of twelve | It did not count all groups | It changes only when a test starts. A test waits before it runs members, and its later groups do not wait. The turn belongs to a thread, so a test must start no group in a second one; we found none that does. |
+| `6bd7d63`, `EXISTS` in a key's function | No: the system was wrong, and was mended | No test changed. `EXISTS` returns nothing of its select list, and conditions never counted. |
+| The audit's digest of `entry` | Yes: it sorted by `id`, which is half of the key | As strict. Every row is compared, in the key's order. Unlike the digests it would miss an added column, but nothing alters that table. |
+| The audit's `--shortage` | Yes: no promise forbids a current read then | As strict as the promise. It covers the writes of registers, bookings and entries, and reads are still judged by the checks of snapshots. |
+
 ## A cancel that had to come in time
 
 `a_batch_that_is_cancelled_halfway_is_applied_again_and_once` caught a busy loop by polling, and passed only if its cancel came in the trial's first 100 ms.

@@ -13,3 +13,5 @@
 **Test.** `faults::recovery::can_stop_does_not_count_on_a_member_that_is_fetching_the_database`.
 
 **Cost.** A rolling restart also waits for a member that is `recovering` or `lagging`.
+
+**Independent attack.** It refused while another member was frozen, cut off or killed, both at once and 3 s later, and while one had a frozen postmaster. It agreed when all were well.

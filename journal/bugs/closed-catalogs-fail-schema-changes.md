@@ -13,3 +13,6 @@
 **Test.** `rights::secrets::catalogs_that_are_closed_to_a_role_keep_it_from_no_schema_change`.
 
 **Cost.** None.
+
+**Independent attack.** A role without rights tried to have its code run as `pg_read_all_data`: by operators and functions ahead of `pg_catalog`, temporary views named like eleven catalogs, and a domain's check, under a dozen kinds
+of schema change. It also caught timeouts of 1 to 39 ms in `CREATE TABLE`. Its code only ever ran as itself. By reading, the queries have a fixed path and no text from a client.

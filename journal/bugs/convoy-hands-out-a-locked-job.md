@@ -13,3 +13,6 @@
 **Test.** `a_rider_skips_a_row_that_is_locked_on_any_member`, in `transactions/hot_rows.rs`.
 
 **Cost.** A round trip to the lock manager for each further row that a convoy selects `FOR UPDATE` or `FOR SHARE`.
+
+**Independent attack.** The script with `FOR NO KEY UPDATE`, and with the lock in a subquery of an `UPDATE` that follows the hot write: over 2,000 jobs were taken in convoys, and never the locked one.
+A queue on `pg_try_advisory_xact_lock` was right too, and rode in no convoy.

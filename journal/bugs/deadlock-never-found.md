@@ -13,3 +13,6 @@
 **Test.** `transactions::crowds::a_deadlock_is_found_behind_a_crowd`, and `a_deadlock_is_found_by_a_report_that_comes_after_the_next_probe` in the lock manager.
 
 **Cost.** None.
+
+**Independent attack.** A ring through three members and three kinds of lock (advisory, row and table), with a dozen other clients after the same locks, first from exclusive and then from shared holders.
+Each time one of the ring got `40P01`, and everybody else finished. No larger crowd or slow member was tried.

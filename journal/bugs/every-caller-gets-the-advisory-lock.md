@@ -15,3 +15,6 @@ on or submits a write set, or else closes the session in its place.
 **Test.** `a_session_that_cannot_keep_its_backend_is_not_told_that_it_has_a_lock_or_listens`, in `clients/pools.rs`.
 
 **Cost.** A new report on the link, `Pinning`. `53300` can now come within a transaction, which has then not committed.
+
+**Independent attack.** With no backend left to keep: the extended protocol, a shared lock, a procedure that locks, writes and commits, `DO` blocks (one whose lock outlives a caught error, and one
+with `LISTEN`), a held cursor, `FETCH`, and 3 MB of rows. Each session was closed before its statement had succeeded, and the procedure committed nothing.

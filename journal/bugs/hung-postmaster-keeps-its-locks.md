@@ -12,3 +12,5 @@ the postmaster is next probed and found silent. It does so only if a majority is
 **Test.** `a_member_whose_postmaster_hangs_loses_its_locks_without_a_restart`.
 
 **Cost.** Such a member's holders lose their locks, even if they could have finished without the postmaster.
+
+**Independent attack.** With the *leader's* postmaster frozen, another member got a session's advisory lock and a row lock after 8.4 s. The old holder's next write failed with `25006`.

@@ -13,3 +13,6 @@
 **Test.** `rights::sessions::nobody_can_lock_everybody_out`.
 
 **Cost.** None.
+
+**Independent attack.** The setting in capitals, `FROM CURRENT` and in a `DO` block was refused, and so were the database's limit, name and `ALLOW_CONNECTIONS`. Timeouts of 1 ms, `role`, `session_authorization`,
+`exit_on_error` and read-only transactions for all roles were each undone from a new session. A member restarted and applied under most of them, and with an expired `interlock_system` that had a limit of 0.

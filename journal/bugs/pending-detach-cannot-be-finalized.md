@@ -14,3 +14,6 @@ to one of the partition, which does not get those that are added while it is pen
 **Test.** `ddl::online::a_pending_detach_is_finalized_although_the_parent_has_gained_a_column`.
 
 **Cost.** None.
+
+**Independent attack.** Ranges with an expression, lists with a null and hashes, after the parent had gained, lost, replaced or retyped a column: all were finalized, and the ranges and lists kept their bound.
+[Renaming a key's column](pending-detach-and-a-renamed-column.md) still made `FINALIZE` fail, and is mended.

@@ -19,3 +19,6 @@ What was left has [its own entry](range-reserved-through-a-member-that-is-behind
 until anybody leases again or the session runs `DISCARD SEQUENCES`. `setval(max(...))` is let through.
 
 **Rejected.** A lease for each value that a client is told: every `INSERT ... RETURNING id` would cost two commits, for which all members would compete.
+
+**Independent attack.** An overtaken value that came by `CALL`, a held cursor or a writing `WITH` got `40001`, and so did `setval` with `false` and in a `DO` block.
+One that came by `COPY ... TO` did not, which is [mended](range-reserved-from-a-copied-value.md). Nor did one in a `DO` block's notice, but such a block now counts as telling. `RESTART WITH` is [still let through](range-reserved-by-a-maximum.md).

@@ -16,3 +16,6 @@ that reads `interlock.applied`, and the lock on that table outlived its owner. I
 **Test.** `transactions::as_postgresql::the_rollback_of_a_long_failed_transaction_leaves_nothing_to_the_next`.
 
 **Cost.** None.
+
+**Independent attack.** With locking on, eight failed transactions sat out 4,200 commits. They were ended by `COMMIT`, `AND CHAIN`, `ROLLBACK TO`, `PREPARE TRANSACTION` and in query strings,
+with and without a savepoint. Each session then went on, and no member failed.

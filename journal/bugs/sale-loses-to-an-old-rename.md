@@ -13,3 +13,5 @@
 **Test.** `a_sale_does_not_lose_to_a_swap_of_schemas_that_came_before_it`, in `transactions/snapshots.rs`.
 
 **Cost.** None. Such a first writer still loses if the renamed schema itself is granted on meanwhile, or the caches are reset.
+
+**Independent attack.** After a swap that its backend had slept through, a sale committed into the right table beside the creation, rename and drop of another schema. Beside a second swap it got `40001`, and left no row.

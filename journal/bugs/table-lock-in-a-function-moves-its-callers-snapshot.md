@@ -14,3 +14,6 @@ caller.
 **Test.** `a_table_lock_in_a_function_leaves_its_callers_snapshot_alone`, in `transactions/snapshots.rs`.
 
 **Cost.** None.
+
+**Independent attack.** A function waited halfway through a scan while another member changed a later row, and then ran `LOCK`, `FOR UPDATE`, a `LOCK` that it rolled back, or `TRUNCATE`.
+Its callers were a query, a cursor and a writing `WITH`. None saw the change. `TRUNCATE` under the `WITH` was refused.

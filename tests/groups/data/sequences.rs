@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
 
 use futures_util::{SinkExt, StreamExt};
-use interlock_tests::{Group, block_on, eventually, wait_until};
+use interlock_tests::requests::query;
+use interlock_tests::{Group, Raw, block_on, eventually, wait_until};
 
 /// No unique index, so that a repeat would be stored and found.
 const TICKETS: &str =
@@ -333,6 +334,26 @@ fn a_range_is_not_built_on_an_overtaken_value_however_that_is_read_back() {
         read();
         loader.fails(&format!("SELECT setval('number', {first} + 9)"), "40001");
     }
+}
+
+#[test]
+fn a_range_is_not_built_on_an_overtaken_value_that_was_copied_out() {
+    let group = Group::start(3);
+    group.run("CREATE SEQUENCE number");
+    let (mut loader, seller) = (Raw::connect(&group.url(1)), group.synchronized(2));
+    loader.query("SET interlock.consistency = synchronized");
+    let mut first = 0;
+    wait_until("the loader's value is overtaken", || {
+        loader.query(DRAW_MANY);
+        let sold = seller.number(DRAW_MANY);
+        loader.send(&[query("COPY (SELECT nextval('number')) TO STDOUT")]);
+        let (_, row) = std::iter::from_fn(|| loader.message()).find(|it| it.0 == b'd').unwrap();
+        loader.replies_through("Z");
+        first = String::from_utf8(row).unwrap().trim().parse().unwrap();
+        first < sold
+    });
+    let replies = loader.query(&format!("SELECT setval('number', {first} + 1000)"));
+    assert!(replies.contains("E:40001"), "{replies}");
 }
 
 /// Her commit shows her member that the other lease came after her draw.

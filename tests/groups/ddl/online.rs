@@ -451,7 +451,13 @@ fn a_pending_detach_is_finalized_although_the_parent_has_gained_a_column() {
     reader.run("ROLLBACK");
 
     group.run("ALTER TABLE sale ADD channel text");
+    // The partition would keep the old names, which its bound is matched by.
+    for column in ["line", "day"] {
+        changer.fails(&format!("ALTER TABLE sale RENAME {column} TO other"), "0A000");
+    }
+    group.run("ALTER TABLE sale RENAME channel TO outlet");
     group.run("ALTER TABLE north DETACH PARTITION monday FINALIZE");
+    group.run("ALTER TABLE sale RENAME day TO other");
     group.run("INSERT INTO monday (line, day) VALUES (1, 2)");
     for outside in ["(2, 2)", "(1, 1)"] {
         group

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{class_of, leases, limits, memory, stored};
 use crate::backend::{now, pointers, text};
 use crate::error::raise;
+use crate::schema::tree::Tree;
 use crate::{link, position, session};
 
 /// When a value was drawn.
@@ -46,7 +47,7 @@ impl Moment {
     }
 }
 
-/// Whether the client's statement can tell it a value, or its own code. A plain `INSERT` or `COPY` cannot.
+/// Whether the client's statement can tell it a value, or its own code. A plain `INSERT` or `COPY FROM` cannot.
 pub fn is_telling() -> bool {
     // SAFETY: a plain global, and an active portal is valid.
     let portal = unsafe { pg_sys::ActivePortal.as_ref() };
@@ -54,7 +55,18 @@ pub fn is_telling() -> bool {
         it.strategy != pg_sys::PortalStrategy::PORTAL_MULTI_QUERY
             || [pg_sys::CommandTag::CMDTAG_DO, pg_sys::CommandTag::CMDTAG_CALL]
                 .contains(&it.commandTag)
+            || copies_out(it)
     })
+}
+
+fn copies_out(portal: &pg_sys::PortalData) -> bool {
+    if portal.commandTag != pg_sys::CommandTag::CMDTAG_COPY {
+        return false;
+    }
+    // SAFETY: the list is of planned statements, which outlast a `COPY`, since that cannot commit.
+    let mut statements = unsafe { pointers::<pg_sys::PlannedStmt>(portal.stmts).map(|it| &*it) };
+    statements
+        .any(|it| Tree(it.utilityStmt).get::<pg_sys::CopyStmt>().is_some_and(|it| !it.is_from))
 }
 
 /// Rows go to the client, which may find among them any value that the session has inserted.

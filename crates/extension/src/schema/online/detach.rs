@@ -9,7 +9,7 @@ use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, AlterTableType, Oid};
 
 use super::steps;
-use crate::error::fail;
+use crate::error::{fail, refuse};
 use crate::hooks::Utility;
 use crate::schema::catalog::{self, Class, resolve};
 use crate::schema::tree::{self, Tree, c_text, word};
@@ -126,6 +126,27 @@ fn mark(tree: Tree, parent: Oid) {
 
 fn not_now(message: String) -> ! {
     fail(PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+}
+
+/// A partition that is being detached does not follow its parent's renames, and its bound is matched
+/// to its columns by name when it is finalized.
+pub fn refuse_rename_above(tree: Tree) {
+    let rename = tree.get::<pg_sys::RenameStmt>();
+    let Some(rename) = rename.filter(|it| it.renameType == pg_sys::ObjectType::OBJECT_COLUMN)
+    else {
+        return;
+    };
+    let table = resolve(Tree::of(rename.relation)).and_then(Class::of);
+    let Some(table) = table.filter(|it| it.is(pg_sys::RELKIND_PARTITIONED_TABLE)) else { return };
+    let sql = c"
+        SELECT attname FROM pg_inherits JOIN pg_attribute ON attrelid = inhrelid
+        WHERE inhdetachpending AND $1[1] IN (SELECT relid FROM pg_partition_ancestors(inhparent))";
+    if catalog::query(sql, &[table.0.oid]).iter().any(|it| it == word(rename.subname)) {
+        refuse(
+            "cannot rename a column of a table with a partition whose detach is pending",
+            "Run ALTER TABLE ... DETACH PARTITION ... FINALIZE first.",
+        );
+    }
 }
 
 /// Raises PostgreSQL's errors for a default partition, and for rows that others refer to.
