@@ -13,3 +13,5 @@
 **Test.** The same one, which now holds the trial at a gate and cancels it only after 200 ms. Without the fix it fails every time.
 
 **Cost.** One `pg_cancel_backend` on a worker no longer ends a job, and its work is done again. `interlock.cancel_job` and the client's own cancel do.
+
+**Independent attack.** By reading only. A function that raises `57014` itself gets four trials and no more, and a trial whose turn has come does not start again as a trial.

@@ -13,3 +13,5 @@
 **Test.** `clients::terminations::a_login_on_a_member_that_is_behind_is_not_ended_by_an_earlier_termination`.
 
 **Cost.** A second look-up for a login that meets a termination.
+
+**Independent attack.** By reading only. A look-up never joins a batch whose barrier has begun, so the second sees every lock-out that its count includes. A termination that comes during the second still ends the login, which is the safe side.

@@ -21,3 +21,5 @@ and the client's task keeps the timer. In the backend the setting has a variable
 The idle timer was compared with PostgreSQL's under `LISTEN`, locks, held cursors, pipelines and defaults of the role and the database. Two differences are mended, with `a_block_that_no_backend_has_is_ended_by_its_idle_timeout`:
 the timer ran after a Close or a Parse whose Sync was still to come, and `idle_in_transaction_session_timeout` never ended a block that had no backend, so its session kept its advisory locks. The session's report has one more field for that.
 Both earlier tests fail without their fix. The changed test relied on the timeout being ignored. Its other steps are as they were, and it still has a neighbour work after each of five such sessions.
+
+A second reader noted, without trying it, that the gateway times a block that it has rolled back anew, and by the session's setting and not a `SET LOCAL`. That block is lost in any case.

@@ -12,5 +12,7 @@
 **Cost.** The work of a client that has gone is stopped a round trip and some 20 ms later, and may commit meanwhile, as it would on PostgreSQL.
 
 **Independent attack.** In random sessions that were compared with plain PostgreSQL, a pipeline could bind, describe and run a statement behind its `DEALLOCATE` or a `DISCARD ALL`. Such a message now waits for their replies:
-`a_pipeline_cannot_run_a_statement_that_it_has_deallocated`. An Execute of an unnamed portal that was never bound fails with another code after `BEGIN`, which docs/differences.md now says.
-An Execute without a Bind in a failed block also crashed plain PostgreSQL 15.20, and a member's in the same way. The member restarted it and served again.
+`a_pipeline_cannot_run_a_statement_that_it_has_deallocated`. An Execute of an unnamed portal that was never bound [failed with another code](begin-leaves-a-portal.md) after `BEGIN`.
+An Execute without a Bind in a failed block also [crashed plain PostgreSQL 15.20](stray-execute-crashes-postgres.md), and a member's in the same way.
+
+A second attack found that only the first Bind behind that of the `DEALLOCATE` waited, even if it came before the Execute. Now each waits for any Execute before it, for the rest of that transaction. The same test has that case.

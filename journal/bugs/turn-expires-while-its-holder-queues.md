@@ -18,3 +18,6 @@ waiting for, and expires in its place. So a frozen member still keeps nobody wai
 the train lost 1 or 2 for each 60 sales once the rows were hot, where it had lost 32 to 119.
 
 **Cost.** A frozen member holds a queue up for 100 ms for each turn in such a chain, and not just once.
+
+**Independent attack.** By reading only. Every chain ends at a turn that is waited for, so that turn is looked at, and a turn's owner never waits for another kind of lock.
+No turn in a circle would expire, so the fix does rely on the gateway asking in the order of keys, as it does.

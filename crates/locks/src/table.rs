@@ -269,7 +269,7 @@ impl Table {
             let waiting = self.waiting.get(&holder(turn)?)?;
             Some(resource(waiting.request.locks[waiting.next]))
         };
-        // Turns are taken in order, but nothing here relies on that.
+        // Turns are taken in order, so the chain ends. The bound is for a member that breaks that rule.
         std::iter::successors(Some(turn), next).take(1 + self.waiting.len()).last()
     }
 

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use interlock_tests::requests::*;
 use interlock_tests::{Group, Raw, Stopped, wait_until};
-use interlock_wire::frontend::Target;
+use interlock_wire::frontend::{NO_VALUES, Target};
 
 fn one_loop(schema: &str) -> Group {
     let group = Group::start_with(1, &["clients.loops=1"]);
@@ -223,10 +223,55 @@ fn a_pipeline_cannot_run_a_statement_that_it_has_deallocated() {
         }
     }
 
+    // Nor if something else is bound before the DEALLOCATE runs.
+    client.exchange(&[parse("a", "INSERT INTO payment VALUES (5)"), Sync]);
+    let other = Request::Bind { portal: b"other", statement: b"a", values: NO_VALUES };
+    let early = [parse("", "DEALLOCATE a"), bind(""), other, EXECUTE, bind("a"), EXECUTE, Sync];
+    assert_eq!(client.exchange(&early), "1, 2, 2, C:DEALLOCATE, E:26000, Z:I");
+
     // Other statements stay.
     client.exchange(&[parse("a", "SELECT"), parse("b", "DELETE FROM payment"), Sync]);
     let requests = [pipeline(&["DEALLOCATE a"]), vec![bind("b"), EXECUTE, Sync]].concat();
     assert_eq!(client.exchange(&requests), "1, 2, C:DEALLOCATE, 2, C:DELETE 0, Z:I");
+}
+
+#[test]
+fn an_execute_behind_a_query_that_has_failed_does_not_crash_the_member() {
+    let group = one_loop("CREATE TABLE payment (pence int CHECK (pence > 0))");
+    let mut client = Raw::connect(&group.url(1));
+    // The next message takes the memory that the failed query's plan was in.
+    let litter = format!("SELECT {}", "1, ".repeat(1000));
+    for begin in ["BEGIN", "BEGIN; SAVEPOINT s"] {
+        for length in (10..litter.len()).step_by(97) {
+            client.query(begin);
+            assert_eq!(client.query("INSERT INTO payment VALUES (0)"), "E:23514, Z:E");
+            assert_eq!(client.exchange(&[EXECUTE, Sync]), "E:25P02, Z:E");
+            client.exchange(&[parse("", &litter[..length]), Sync]);
+            assert_eq!(client.exchange(&[EXECUTE, Sync]), "E:25P02, Z:E");
+            assert_eq!(client.query("ROLLBACK"), "C:ROLLBACK, Z:I");
+        }
+    }
+}
+
+#[test]
+fn a_begin_leaves_a_portal_only_if_its_client_bound_one() {
+    let group = one_loop("SELECT");
+    let mut client = Raw::connect(&group.url(1));
+    let bound = [pipeline(&["BEGIN"]), vec![Sync]].concat();
+    let closed = [pipeline(&["BEGIN"]), vec![Request::Close(Target::Portal(b"")), Sync]].concat();
+    for (begin, code) in [
+        (&[query("BEGIN")][..], "34000"),
+        (&[query("BEGIN READ ONLY")], "34000"),
+        (&closed, "34000"),
+        (&bound, "55000"),
+    ] {
+        client.exchange(begin);
+        assert_eq!(client.exchange(&[EXECUTE, Sync]), format!("E:{code}, Z:E"));
+        client.query("ROLLBACK");
+    }
+    client.query("BEGIN");
+    assert_eq!(client.query("SELECT FROM nothing"), "E:42P01, Z:E");
+    assert_eq!(client.exchange(&[EXECUTE, Sync]), "E:34000, Z:E");
 }
 
 #[test]

@@ -295,7 +295,8 @@ fn row_locks() {
     let update = "UPDATE seat SET buyer = 'ann' WHERE id = 1";
     track.race(
         "CREATE TABLE seat (id int PRIMARY KEY, buyer text); CREATE TABLE twin (v int);
-         CREATE TABLE ticket (seat int REFERENCES seat ON DELETE CASCADE);
+         CREATE TABLE coach (id int PRIMARY KEY); INSERT INTO coach VALUES (1);
+         CREATE TABLE ticket (coach int REFERENCES coach);
          CREATE VIEW held AS SELECT * FROM seat FOR UPDATE;
          CREATE FUNCTION hold(int) RETURNS void LANGUAGE plpgsql
          AS 'BEGIN PERFORM FROM seat WHERE id = $1 FOR UPDATE; END'",
@@ -304,7 +305,7 @@ fn row_locks() {
             clash("SELECT FROM seat WHERE id = 1 FOR UPDATE", update),
             clash("SELECT FROM seat WHERE id = 1 FOR SHARE", update),
             clash("SELECT FROM seat FOR NO KEY UPDATE", update),
-            clash("SELECT FROM seat FOR UPDATE", "INSERT INTO ticket VALUES (1)"),
+            clash("SELECT FROM coach FOR UPDATE", "INSERT INTO ticket VALUES (1)"),
             clash("SELECT FROM seat FOR KEY SHARE", "DELETE FROM seat WHERE id = 1"),
             clash("SELECT hold(1)", update),
             clash("SELECT FROM held WHERE id = 1", update),

@@ -47,8 +47,8 @@ impl Conversation {
             }
             Request::Bind { statement: [_, ..], .. }
             | Request::Describe(Target::Statement([_, ..]))
-                if std::mem::take(&mut self.running().may_deallocate)
-                    && !self.expected.is_empty() =>
+                if self.running().may_deallocate
+                    && self.expected.iter().any(|it| matches!(it.reply, Reply::Execute)) =>
             {
                 return self.stall();
             }
@@ -127,6 +127,9 @@ impl Conversation {
                 }
                 self.begin = Some(begin);
             }
+        }
+        if deferred && !self.has_begin_portal {
+            self.send(Request::Close(Target::Portal(b"")), Reply::BeginClosed);
         }
     }
 

@@ -33,6 +33,7 @@ impl Conversation {
                 match target {
                     Target::Statement(name) => self.statements.set(message.at, name, None),
                     Target::Portal(name) => {
+                        self.has_begin_portal &= !name.is_empty();
                         self.bound_ending.take_if(|it| *it.portal == *name);
                         self.bound_housekeeping.take_if(|it| *it.portal == *name);
                     }
@@ -199,6 +200,8 @@ impl Conversation {
             begin.chained = !matches!(control, Control::Begin { .. });
         }
         self.forget_block();
+        self.has_begin_portal =
+            matches!((control, message.request), (Control::Begin { .. }, Request::Bind { .. }));
         self.transaction = if in_block { Transaction::Deferred } else { Transaction::None };
         put_command_complete(&mut self.output.bytes, tag);
         true

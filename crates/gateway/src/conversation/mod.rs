@@ -145,6 +145,8 @@ pub struct Conversation {
     transaction: Transaction,
     /// The BEGIN to send for a deferred transaction, unless it is a plain one.
     begin: Option<Begin>,
+    /// The client ran that BEGIN in the unnamed portal, and has not closed it.
+    has_begin_portal: bool,
     bound_ending: Option<BoundEnding>,
     bound_housekeeping: Option<BoundHousekeeping>,
     /// Whether the transaction block may have a savepoint to go back to.
@@ -228,6 +230,7 @@ impl Conversation {
             phase: Phase::Serving,
             transaction: Transaction::None,
             begin: None,
+            has_begin_portal: false,
             bound_ending: None,
             bound_housekeeping: None,
             has_savepoint: false,
@@ -477,7 +480,7 @@ impl Conversation {
     /// The transaction has ended, and its portals and savepoints with it.
     fn forget_block(&mut self) {
         (self.bound_ending, self.bound_housekeeping, self.has_savepoint) = (None, None, false);
-        (self.has_locked, self.is_error_due) = (false, false);
+        (self.has_locked, self.is_error_due, self.has_begin_portal) = (false, false, false);
     }
 
     /// Lets the client see what has been held back, which ends the unit.

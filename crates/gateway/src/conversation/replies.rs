@@ -62,6 +62,8 @@ pub enum Reply {
     Begin {
         plain: bool,
     },
+    /// The Close of that BEGIN's portal, which its client never had.
+    BeginClosed,
     Adopt,
     /// An error, to be replaced with this one.
     Refusal(Box<Diagnostic>),
@@ -93,7 +95,7 @@ impl Reply {
             Self::Execute | Self::Begin { .. } => {
                 matches!(tag, COMMAND_COMPLETE | EMPTY_QUERY_RESPONSE | PORTAL_SUSPENDED)
             }
-            Self::Close | Self::Evict(_) => tag == CLOSE_COMPLETE,
+            Self::Close | Self::Evict(_) | Self::BeginClosed => tag == CLOSE_COMPLETE,
             Self::Sync | Self::Query { .. } | Self::Call | Self::Adopt | Self::Refusal(_) => false,
         }
     }

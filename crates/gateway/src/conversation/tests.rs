@@ -146,8 +146,8 @@ fn begin_costs_no_backend_and_the_verdict_is_awaited_without_one() {
     it.query("BEGIN");
     assert_eq!((it.client_gets().as_str(), it.idle.is_some()), ("C ZT", true));
     it.query("UPDATE");
-    assert_eq!(it.backend_gets(), "B E Q");
-    it.backend_says("2 CBEGIN CUPDATE ZT");
+    assert_eq!(it.backend_gets(), "B E C Q");
+    it.backend_says("2 CBEGIN 3 CUPDATE ZT");
     it.query("COMMIT");
     assert_eq!((it.client_gets(), it.backend_gets()), ("C ZT".into(), "Q".into()));
     assert_eq!((it.backend_says("i ZI"), it.idle.is_some()), (Need::Verdict, true));
@@ -331,7 +331,7 @@ impl Script {
         it.query("BEGIN");
         it.query("UPDATE");
         it.backend_gets();
-        it.backend_says("2 CBEGIN CUPDATE ZT");
+        it.backend_says("2 CBEGIN 3 CUPDATE ZT");
         it.client_gets();
         it
     }
@@ -591,7 +591,7 @@ fn what_follows_a_commit_that_was_bound_early_passes_a_barrier() {
     let bind = Request::Bind { portal: b"c", statement: b"", values: NO_VALUES };
     it.query("BEGIN");
     it.client_sends(&[&[extended("COMMIT")[0], bind], &STATEMENT[..], &[Request::Sync]].concat());
-    it.backend_says("2 CBEGIN 1 t n 2");
+    it.backend_says("2 CBEGIN 3 1 t n 2");
     it.pass_barrier();
     it.backend_gets();
     it.backend_says("1 t n 2 CUPDATE ZT");
@@ -608,7 +608,7 @@ fn what_follows_the_first_of_two_bound_endings_passes_a_barrier() {
     let endings = [extended("COMMIT")[0], bind(b"c"), bind(b"d")];
     it.query("BEGIN");
     it.client_sends(&[&endings[..], &STATEMENT, &[Request::Sync]].concat());
-    it.backend_says("2 CBEGIN 1 t n 2 2");
+    it.backend_says("2 CBEGIN 3 1 t n 2 2");
     it.pass_barrier();
     it.backend_gets();
     it.backend_says("1 t n 2 CUPDATE ZT");

@@ -92,7 +92,7 @@ pub struct Running {
     pub is_write_bound: bool,
     /// A COPY has been bound, so an Execute may turn out to read from the client.
     pub copy_bound: bool,
-    /// A `DEALLOCATE` or a `DISCARD` has been bound, and may be unanswered.
+    /// A `DEALLOCATE` or a `DISCARD` has been bound, so any Execute may remove statements.
     pub may_deallocate: bool,
     /// The backend is reading COPY data.
     pub copying: bool,
