@@ -361,6 +361,7 @@ unsafe extern "C-unwind" fn analyzed(
         if let Some(next) = PREVIOUS.get().analyzed {
             pg_guard_ffi_boundary(|| next(state, query, jumble));
         }
+        session::portals::watch_message();
         session::after_analysis((*state).p_sourcetext);
         schema::fresh_plans::after_analysis();
         transaction::statement::before_rules((*state).p_sourcetext, (*query).commandType);

@@ -241,10 +241,16 @@ fn an_execute_behind_a_query_that_has_failed_does_not_crash_the_member() {
     let mut client = Raw::connect(&group.url(1));
     // The next message takes the memory that the failed query's plan was in.
     let litter = format!("SELECT {}", "1, ".repeat(1000));
-    for begin in ["BEGIN", "BEGIN; SAVEPOINT s"] {
+    let insert = ("INSERT INTO payment VALUES (0)", "E:23514, Z:E");
+    for (begin, (failing, error)) in [
+        ("BEGIN", insert),
+        ("BEGIN; SAVEPOINT s", insert),
+        // No rollback follows this error.
+        ("BEGIN; SELECT 1 / 0", ("ROLLBACK TO nothing", "E:3B001, Z:E")),
+    ] {
         for length in (10..litter.len()).step_by(97) {
             client.query(begin);
-            assert_eq!(client.query("INSERT INTO payment VALUES (0)"), "E:23514, Z:E");
+            assert_eq!(client.query(failing), error);
             assert_eq!(client.exchange(&[EXECUTE, Sync]), "E:25P02, Z:E");
             client.exchange(&[parse("", &litter[..length]), Sync]);
             assert_eq!(client.exchange(&[EXECUTE, Sync]), "E:25P02, Z:E");

@@ -17,7 +17,7 @@ pub mod notify;
 mod pins;
 mod placeholders;
 mod plans;
-mod portals;
+pub mod portals;
 pub mod search_path;
 mod settings;
 mod startup;
@@ -361,9 +361,6 @@ pub fn before_hand_off() -> Option<Session> {
 
 /// The transaction has committed here, or has been rolled back.
 pub fn after_transaction(committed: bool) {
-    if !committed {
-        portals::after_rollback(None);
-    }
     SETTINGS_TOUCHED.set(false);
     notify::clear();
     advisory::after_transaction();
@@ -386,7 +383,6 @@ pub fn after_transaction(committed: bool) {
 }
 
 pub fn after_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
-    portals::after_rollback(Some(savepoint));
     notify::roll_back_to(savepoint);
     pins::roll_back_to(savepoint);
     advisory::forget_since(savepoint);

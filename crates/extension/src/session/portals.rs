@@ -4,16 +4,38 @@
 //! memory. After an error in a block the portal outlives both, and PostgreSQL looks into them before
 //! it refuses to execute it. That can crash the backend, and with it the whole server.
 
+use std::ffi::c_void;
+
 use pgrx::pg_sys;
 
-/// Call after a rollback, with its savepoint unless it was that of the whole transaction.
-pub fn after_rollback(savepoint: Option<pg_sys::SubTransactionId>) {
-    // SAFETY: the look-up cannot fail, and nothing else runs while the portal is borrowed.
-    let Some(portal) = (unsafe { pg_sys::GetPortalByName(c"".as_ptr()).as_mut() }) else { return };
-    // Only a Query hides its portal. A procedure, or a handler of errors, rolls back and goes on in it.
-    let is_over = portal.status != pg_sys::PortalStatus::PORTAL_ACTIVE
-        && savepoint.is_none_or(|it| it == portal.createSubid);
-    if !portal.visible && is_over {
+use crate::backend::Local;
+
+/// Whether the memory of the current message has the callback.
+static IS_WATCHED: Local<bool> = Local::new(false);
+
+/// Call for every statement that is analyzed, which is before it gets a portal.
+pub fn watch_message() {
+    // SAFETY: the callback lives in the memory that it belongs to, which calls it before it is freed.
+    unsafe {
+        let memory = pg_sys::MessageContext;
+        if memory.is_null() || IS_WATCHED.get() {
+            return;
+        }
+        let size = size_of::<pg_sys::MemoryContextCallback>();
+        let callback: *mut pg_sys::MemoryContextCallback =
+            pg_sys::MemoryContextAllocZero(memory, size).cast();
+        (*callback).func = Some(after_message);
+        pg_sys::MemoryContextRegisterResetCallback(memory, callback);
+    }
+    IS_WATCHED.set(true);
+}
+
+unsafe extern "C-unwind" fn after_message(_: *mut c_void) {
+    IS_WATCHED.set(false);
+    // SAFETY: the look-up cannot fail, and no portal runs between two messages.
+    let portal = unsafe { pg_sys::GetPortalByName(c"".as_ptr()).as_mut() };
+    // Only a Query hides its portal.
+    if let Some(portal) = portal.filter(|it| !it.visible) {
         portal.stmts = std::ptr::null_mut();
         portal.sourceText = c"".as_ptr();
     }
