@@ -96,6 +96,6 @@ That was [a bug](bugs/cancel-of-a-trial-depends-on-its-moment.md). The trial now
 | `holders_of_conflicting_table_locks_never_both_commit` | The old one needed two conflicting locks to be held at once, which was the bug. The new one is stricter: the same pairs must wait and still lose, in both orders and at both levels. |
 | `a_writer_loses_to_the_locks_that_would_have_waited_for_it` | The old case was wrong in the same way. The new one demands the wait and the sale. The claim that it tested is still tested by `a_check_of_a_foreign_key_loses_only_to_locks_that_would_stop_it`. |
 | `constraints::row_locks` | The old pair now waits, which `lock_kinds` demands. But its replacement put a foreign key on the table of all the other pairs, so none ran on a table that nothing refers to. That pair now has a table of its own. |
-| `a_function_that_finds_a_row_free_sees_what_its_last_holder_did` | Only its gate differs, and had to: the old gate's grant now brings the very commit that the test must withhold. |
+| `a_function_that_finds_a_row_free_sees_what_its_last_holder_did` | Only its gate differs, and had to: the old gate's grant now brings the very commit that the test must withhold. It still fails if a row's grant names no position to wait for. |
 | `a_batch_that_is_cancelled_halfway_is_applied_again_and_once` | Stricter. It has the same assertions, and its cancel comes at the moment that used to fail. |
 | `a_commit_fails_after_a_drivers_own_query_has_found_its_locks_gone` | It has the old assertions, for two queries. Its lock is now shared, so that two can hold it. Another member must still get that lock exclusively before either query is sent. |
