@@ -513,4 +513,4 @@ Run once, by someone who wrote none of the fixes. The outside checker of pairs o
 | On | 0 | 6,171 | 5,937 |
 
 Of the 21 scripts for READ COMMITTED and for holders of locks, 20 pass. `statements-wait-and-deadlock-where-postgres-would-not.py` shows its [open bug](bugs/rows-without-a-key-wait-needlessly.md).
-[Random schedules](random-schedules.md) were compared as well.
+[Random schedules](random-schedules.md) were compared as well. After the fixes that came of that, 1,609 interleavings with locking on found nothing either.
