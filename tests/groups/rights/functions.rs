@@ -209,12 +209,14 @@ fn a_schema_change_gets_past_jobs_that_always_overlap() {
     wait_until("the change is answered", || {
         let jobs = group.status(1).replication.map(|it| it.jobs).unwrap_or_default();
         let is_idle = |note: &Option<Pending>| note.as_ref().is_none_or(Pending::is_answered);
+        // On a busy machine a whole job may pass between two looks, and be the last.
+        let has_begun = !jobs.is_empty() || notes.iter().flatten().any(Pending::is_answered);
         let is_due = jobs.iter().all(|it| it.age.as_millis() > 200)
             && notes.iter().filter(|it| !is_idle(it)).count() <= jobs.len();
         if let Some(at) = notes.iter().position(is_idle).filter(|_| is_due) {
             notes[at] = Some(authors[at].send("INSERT INTO note VALUES ('note')"));
         }
-        if change.is_none() && !jobs.is_empty() {
+        if change.is_none() && has_begun {
             change = Some(changer.send("ALTER TABLE booking ADD seat int"));
         }
         change.as_ref().is_some_and(Pending::is_answered)
