@@ -135,8 +135,11 @@ def reindex_never_loses(record):
 def errors_have_a_cause(record):
     """D10"""
     causes = {"claim": "23505", "share_key": "55P03"}
+    kills = record.having("was_rewriting")
     for event in record.having("answer"):
         is_expected = event["answer"] in EXPECTED or event["answer"] == causes.get(event["kind"])
+        if event["answer"] == "08006":  # Its backend was killed, and its member not yet.
+            is_expected = any(event["began"] < it["ended"] and it["began"] < event["ended"] for it in kills)
         yield not is_expected and (event["id"], event["kind"], event["answer"], event.get("errors"))
 
 

@@ -220,11 +220,15 @@ class Client:
         first.run("ROLLBACK")
 
     def abandon(self, event):
-        """A client leaves while its LOCK waits. Writers must not go on queuing behind it."""
-        first, leaver, second = self.connect(), self.connect("leaver"), self.connect("second")
+        """A client leaves while its LOCK waits. It holds others up only while it waits for one who came after it."""
+        first, second = self.connect(), self.connect("second")
+        leaver, late = self.connect("leaver", first.member), self.connect("late", first.member)
         first.run(f"BEGIN; INSERT INTO doorway VALUES (-{event['id']})")
-        with contextlib.suppress(Failed):
-            leaver.run("BEGIN; LOCK doorway", 0.3)
+        for connection, sql in (leaver, "LOCK doorway"), (late, "SELECT FROM doorway"):
+            with contextlib.suppress(Failed):
+                connection.run(f"BEGIN; {sql}", 0.3)
+        first.run("ROLLBACK")
+        time.sleep(0.3)
         self.leave("leaver", event)
         # A writer may lose to the lock until the member has noticed.
         deadline = now() + PATIENCE_SECONDS
@@ -234,7 +238,7 @@ class Client:
             except Failed as failure:
                 if str(failure) != "40001" or now() > deadline:
                     raise
-        first.run("ROLLBACK")
+        self.connections.pop("late").libpq.finish()
 
     def vanish(self, event):
         own, gate = self.connect(), random.randrange(GATES)

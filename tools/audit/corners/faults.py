@@ -16,6 +16,7 @@ from connection import Connection, Failed, now
 # Well past the 5 s after which members relay, and the 15 s after which an applier counts as hung.
 CUT_SECONDS, HANG_SECONDS_MAX = 25, 60
 RECOVERY_SECONDS_MAX = 120
+REWRITERS = "SELECT pid FROM pg_stat_progress_cluster WHERE phase ~ 'heap' AND heap_tuples_written > 5000"
 
 
 def wait_until(condition, seconds, pause=0.2):
@@ -97,10 +98,20 @@ def frozen_appliers(group, shared):
     }
 
 
+def kill_the_rewriter(group, shared):
+    """Kills a backend that is writing its table's new file, and returns its member. `dev kill` would come too late."""
+    if member := shared.rewriter:
+        with contextlib.suppress(Failed, ProcessLookupError):
+            connection = Connection(group.urls[member], "local")
+            while shared.rewriter == member:
+                for [pid] in connection.numbers(REWRITERS):
+                    os.kill(pid, signal.SIGKILL)
+                    return member
+
+
 def kill_in_a_rewrite(group, shared, everybody=False):
-    member = wait_until(lambda: shared.rewriter, 30, 0.005) or 1
-    time.sleep(random.uniform(0.02, 0.3))
-    was_rewriting = shared.rewriter == member
+    rewriter = wait_until(lambda: kill_the_rewriter(group, shared), 30, 0.002)
+    member, was_rewriting = rewriter or 1, bool(rewriter)
     victims = [member, *(id for id in group.members if everybody and id != member)]
     reboot = random.choice([[], ["--reboot"]])
     for victim in victims:
