@@ -514,3 +514,54 @@ Run once, by someone who wrote none of the fixes. The outside checker of pairs o
 
 Of the 21 scripts for READ COMMITTED and for holders of locks, 20 pass. `statements-wait-and-deadlock-where-postgres-would-not.py` shows its [open bug](bugs/rows-without-a-key-wait-needlessly.md).
 [Random schedules](random-schedules.md) were compared as well. After the fixes that came of that, 1,609 interleavings with locking on found nothing either.
+
+## At `687624a`, with rare requests and faults
+
+By someone who wrote none of the code. The debug build ran on eight cores, mostly four groups at once, on a machine whose load was two to five times its cores. Later commits were not checked.
+
+### The standard runs
+
+Each of the 17 ran once, with its seed and options unchanged: 390 faults, 586,974 transactions, 291,416 acknowledged commits and **one violation**. 64 of the recorder's 66 promises held, and all 137 doctored histories were caught.
+No commit was lost, and no seat was sold twice. What [was said above](#at-945cb8a-on-a-very-busy-machine) of seeds 10 and 17 still holds.
+
+**Seed 3 failed, and breaks B17 and D52.** Nothing committed for 20.3 s, against a limit of 15. All five members had crashed, every disk had been replaced by a copy, and the operator had accepted one.
+
+| From that order | By the members' logs |
+|---|---|
+| 0 to 11 s | That member's PostgreSQL started. The logs do not say why it took so long. |
+| 11 to 19 s | Two others fetched the database from it. The first commit followed the second transfer. |
+
+The recorder is right: the pause was real. Its second part is [an open bug](bugs/majority-waits-for-a-transfer.md), without which it would have been within the limit. Nothing was mended, and the run was not repeated.
+The next longest pause of all commits was 6.8 s, after the same fault. The longest of one kind of work was 12.2 s, for large updates.
+
+### The new histories
+
+[`tools/audit/corners`](../tools/audit/corners/README.md) sends the requests and faults behind bugs that the recorder never met, and has 15 checks. It ran seven times: 70 faults, 206,383 pieces of work,
+99,037 commits that were judged, and **no violation by the system**. The tool changed between the runs, and only the last two used all of it as it is now.
+
+| Seed | Members | Locking | Work | Result | What was changed after it |
+|--:|--:|---|--:|---|---|
+| 1 | 4 | On | 26,803 | Passed | |
+| 2 | 4 | Off | 27,693 | Passed | The kills had missed the writing of a table's new file. They now wait for it. |
+| 3 | 5 | On | 24,124 | **Failed**: three `08006` | The check was wrong, see below. |
+| 4 | 5 | Off | 30,847 | Passed | A needless wait was longer than any calm, so none could be judged. There are now 30 s before the first fault. |
+| 5 | 4 | On | 31,781 | Passed | The `LOCK` of the client who leaves held nobody up, even before its fix. It now waits for a later reader. |
+| 6 | 4 | On | 31,252 | Passed | |
+| 7 | 4 | Off | 33,883 | Passed | |
+
+**Our own mistake.** Seed 3's three clients were told that contact with their backend was lost, each just after the run had killed a backend of their member. That is true, and the recorder allows it anywhere.
+The check now allows it during such a kill alone, and demands that nothing committed. The same record then passed. Nobody else has judged that change. [The table of errors](../docs/applications.md#what-each-error-means) does not list `08006`.
+
+**It can fail.** Every run shows each check a doctored record. And older builds fail in real runs:
+
+| Build | What the record showed |
+|---|---|
+| `d255cd2`, locking on | 243 grants of a lock beside a holder that conflicts, and 36 numbers sold twice. With locking off, a shorter run had 87 and 6. |
+| `d255cd2` | With every member short of a link, one sold nothing. Frozen appliers were still there after 60 s. `REINDEX SCHEMA` got `40001`. After four kills in a rewrite, a sound WAL was taken for damaged four times. |
+| `d255cd2`, locking on | `FOR KEY SHARE NOWAIT` failed beside an update, a deferred value was waited for at once, and writers waited behind a `LOCK` whose client had said goodbye. |
+| `ed69019`, locking off | 20 ranges held numbers that were another's. `d255cd2` showed none, so these runs are no evidence for [the later fix](bugs/range-reserved-through-a-member-that-is-behind.md). |
+
+Only doctored records have failed the checks of scans, increments, unique values, true duplicates, answers to commits and identical members.
+
+**Not checked:** what the open bugs' tests send; which version of a row `FOR KEY SHARE` returns; cuts in one direction, and a relay that dies; two of the new faults at once; a power cut that loses the page cache during a rewrite;
+and the fixes of imports, logins, session limits, temporary objects and machines that go back. Real drivers and the reproduction scripts were not run.
