@@ -19,3 +19,9 @@ If the news concerns a function of the plan, the client's statement is parsed an
 gets `40001` if its columns or its rules have changed, or if it has a backslash and its backend has ever run with `standard_conforming_strings` off.
 
 **As in PostgreSQL.** A statement that is already running keeps the body that it has built in, also for a row that it has waited for. So does a query within a function, if the change commits while that function runs.
+
+**Independent attack.** Twelve clients on three members ran 16 kinds of statement against two loops of `CREATE OR REPLACE FUNCTION`, with locking off and on: prepared and plain, strings, cursors, `EXECUTE`, rules, `MERGE`, triggers,
+policies, `SECURITY DEFINER`, a hot row and parallel queries. Nothing crashed or hung, but that and reading found [six faults](statement-is-planned-again-wrongly.md).
+With locking on, a trigger may still run a function that is newer than its statement's rows, as in PostgreSQL.
+
+The test that moved here is stricter than the open one. That accepted any error, and would now wait for a commit that it holds up itself.

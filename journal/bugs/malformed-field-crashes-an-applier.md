@@ -20,3 +20,4 @@ And ICU's sort keys agreed with its comparison for 283,299 more equal pairs unde
 
 **Independent attack.** The first test only inserts, into a table without indexes. So 90,000 random sequences of inserts, updates, deletes and index entries were replayed, with repeated columns, into tables with and without a
 primary key, and with B-tree, hash, GiST, SP-GiST, GIN, BRIN and expression indexes. A fifth were accepted, and none crashed. 3,000 of them stay as `no_sequence_of_rows_crashes_an_applier`.
+The first test now shares a helper with it. A review found the same seed, inputs and assertions.

@@ -13,3 +13,5 @@
 **Test.** `transactions::as_postgresql::setval_waits_for_an_open_change_of_its_sequence`.
 
 **Cost.** With locking on, a transaction's first `setval` of a sequence asks its member whether that is being altered.
+
+**Independent attack.** From another member, `setval` waited for a change that committed or rolled back, obeyed a new `MAXVALUE`, and served `statement_timeout`. Against an open `DROP SEQUENCE` it did not wait, and the drop got `40001`.

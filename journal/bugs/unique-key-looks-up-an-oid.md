@@ -22,3 +22,6 @@ The results of every query that uses a table are now examined like an expression
 
 **A bug that this caused.** Looking into subqueries at first took `EXISTS (SELECT FROM pg_locks ...)` for a result, since that view has columns of type `oid`. Such an index could then not be built.
 `a_concurrent_index_whose_rows_cannot_be_sent_says_what_is_left` showed it. `EXISTS` now counts as a condition.
+
+**A second attack** looked for needless refusals, with 21 bodies in SQL and in PL/pgSQL. Enums, composites, arrays, whole rows and text search were accepted. `ORDER BY ctid` was refused, rightly.
+So was, needlessly, a function that reads a table through a view or a `SELECT *` that has a `regconfig` column, although it drops that column. Reading the table directly is accepted.

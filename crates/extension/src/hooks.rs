@@ -394,6 +394,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
     // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
     unsafe {
         passage::hook(|| {
+            let mut outset = schema::fresh_plans::outset(&*query);
             sandbox::before_plan(&*(*query).plannedstmt);
             session::before_settings_are_used();
             session::before_query();
@@ -402,7 +403,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             schema::widened::before_plan(&*(*query).plannedstmt);
             rerun::before_start(query);
             if is_client() {
-                schema::fresh_plans::before_start(&mut *query);
+                outset = schema::fresh_plans::before_start(&mut *query, outset);
             }
             let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
             if keeps_executors() {
@@ -418,6 +419,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             }
             if is_client() {
                 schema::snapshots::check_query(&*query);
+                schema::fresh_plans::check_since(&*query, outset);
                 sequences::before_query(&*(*query).plannedstmt);
                 crate::rows::routing::omit_detaching(&*query);
             }

@@ -5,8 +5,9 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use interlock_tests::requests::{EXECUTE, Flush, Sync, bind, parse};
+use interlock_tests::requests::{EXECUTE, Flush, Request, Sync, bind, parse, query};
 use interlock_tests::{Group, Raw, Session, block_on, run, scratch_dir, wait_until};
+use interlock_wire::frontend::NO_VALUES;
 use tempfile::TempDir;
 
 /// One member, whose PostgreSQL has loaded `announcements.c` from that directory.
@@ -177,4 +178,100 @@ fn a_write_that_is_bound_early_runs_no_function_that_is_older_than_its_rows() {
                UPDATE tariff SET version = 2",
     );
     assert_eq!(raw.exchange(&[EXECUTE, Sync]), "D:2|2, C:INSERT 0 1, Z:I");
+}
+
+/// One member with locking on, where a block that has its tables' locks hears no news by itself.
+fn start_locking() -> (Group, Raw) {
+    let group = Group::start(1);
+    group.run(TARIFF);
+    group.run("ALTER DATABASE interlock SET interlock.locking = on");
+    let reader = Raw::connect(&group.url(1));
+    (group, reader)
+}
+
+#[test]
+fn a_cursor_is_not_planned_again_from_the_first_statement_of_its_string() {
+    let (group, mut reader) = start_locking();
+    reader.query("BEGIN; SELECT edition(), version FROM tariff");
+    group.run(&raise_to(2));
+    let replies = reader.query(
+        "SELECT 0 AS edition, 0 AS version;
+         DECLARE c CURSOR FOR SELECT edition(), version FROM tariff; FETCH c",
+    );
+    assert!(replies.ends_with("D:2|2, C:FETCH 1, Z:T"), "{replies}");
+}
+
+#[test]
+fn a_write_keeps_its_count_of_rows_when_its_rule_is_planned_again() {
+    let (group, _library) = start();
+    group.run(TARIFF);
+    group.run(
+        "CREATE TABLE sale (n int); CREATE RULE tell AS ON INSERT TO sale
+         DO ALSO INSERT INTO quote SELECT edition(), version FROM tariff",
+    );
+    let (changer, observer) = (client(&group), group.operator(1));
+    let mut seller = Raw::connect(&group.url(1));
+    seller.query("SET interlock.consistency = local; PREPARE keep AS SELECT");
+    assert_eq!(seller.query("INSERT INTO sale VALUES (1)"), "C:INSERT 0 1, Z:I");
+    changer.run(&format!("BEGIN; {}", raise_to(2)));
+    let held = commit_until(&group, &changer, "hold-before-invalidations");
+    seller.send(&[query("INSERT INTO sale VALUES (2)")]);
+    let waits = "SELECT FROM pg_stat_activity
+        WHERE wait_event = 'Extension' AND query = 'INSERT INTO sale VALUES (2)'";
+    wait_until("it waits for the news", || !observer.run(waits).is_empty());
+    fs::remove_file(held).unwrap();
+    assert_eq!(seller.replies_through("Z"), "C:INSERT 0 1, Z:I");
+    assert_eq!(observer.run("TABLE quote ORDER BY 1"), ["1|1", "2|2"]);
+}
+
+#[test]
+fn a_statement_that_is_planned_again_may_change_a_columns_modifier() {
+    let (group, mut reader) = start_locking();
+    let look =
+        "SELECT CASE WHEN edition() = 1 THEN version::varchar(3) ELSE version::varchar(9) END
+        AS label FROM tariff";
+    reader.query("BEGIN");
+    reader.exchange(&[parse("look", look), bind("look"), EXECUTE, Sync]);
+    group.run(&raise_to(2));
+    assert_eq!(reader.exchange(&[bind("look"), EXECUTE, Sync]), "2, D:2, C:SELECT 1, Z:T");
+}
+
+#[test]
+fn a_write_that_is_bound_early_is_not_planned_again_for_another_table() {
+    let (group, mut writer) = start_locking();
+    group.run("CREATE SCHEMA other; CREATE TABLE other.quote (LIKE quote)");
+    writer.query("BEGIN");
+    let early = Request::Bind { portal: b"early", statement: b"", values: NO_VALUES };
+    writer.exchange(&[parse("", "INSERT INTO quote VALUES (edition())"), early, Sync]);
+    writer.query("SET search_path = other, public");
+    group.run(&raise_to(2));
+    let execute = Request::Execute { portal: b"early", rows_max: 0 };
+    assert_eq!(writer.exchange(&[execute, Sync]), "E:40001, Z:E");
+}
+
+#[test]
+fn a_snapshot_does_not_move_past_a_function_that_its_plan_has_built_in() {
+    let group = Group::start(1);
+    group.run(TARIFF);
+    let reader = client(&group);
+    reader.run("PREPARE look AS SELECT edition(), version FROM tariff");
+    reader.run("BEGIN; SELECT");
+    // A call of so new a function makes the snapshot move once a table is read.
+    group.run("CREATE FUNCTION newer() RETURNS int STABLE RETURN 0");
+    reader.run("SELECT newer(); EXPLAIN EXECUTE look");
+    group.run(&raise_to(2));
+    let read = reader.try_run("EXECUTE look").map_err(|it| it.code);
+    assert!(read == Ok(vec!["2|2".to_owned()]) || read == Err("40001".to_owned()), "{read:?}");
+}
+
+/// Each reading of the string gives a notice for its long name.
+#[test]
+fn a_string_is_not_parsed_again_for_each_of_its_statements() {
+    let (group, mut reader) = start_locking();
+    reader.query("BEGIN; SELECT edition(), version FROM tariff");
+    group.run(&raise_to(2));
+    let looks = "SELECT edition(), version FROM tariff;".repeat(10);
+    let replies = reader.query(&format!("{looks} SELECT 0 AS {}", "n".repeat(70)));
+    assert_eq!(replies.matches("D:2|2").count(), 10, "{replies}");
+    assert!(replies.matches("N:42622").count() <= 2, "{replies}");
 }

@@ -4,6 +4,7 @@
 //! the tables are locked already. Besides, a commit is visible a moment before that news is sent.
 //! So once a statement has its snapshot, its backend hears of every change to a function which that
 //! sees. If the plan may have an older body built in, the client's statement is planned again.
+//! If the snapshot moves past such a change when it is too late for that, the statement gets `40001`.
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_int};
@@ -15,14 +16,46 @@ use pgrx::pg_sys::{self, Datum, NodeTag, PlannedStmt, PortalData, QueryDesc, Tim
 
 use super::{catalog, claims};
 use crate::backend::{Local, pointers};
+use crate::transaction::statement;
 use crate::{last_change, position};
 
 /// The caches have heard of every change to a function up to here.
 static KNOWN: Local<Position> = Local::new(Position(0));
 
-/// The functions of which the transaction has heard beyond that, by the hashes of their OIDs, each
-/// with the start of the message in which it last did.
-static HEARD: Local<BTreeMap<u32, TimestampTz>> = Local::new(BTreeMap::new());
+/// The last news of each function that the transaction has heard beyond that, by the hash of its OID.
+static HEARD: Local<BTreeMap<u32, News>> = Local::new(BTreeMap::new());
+static NEWS_COUNT: Local<u64> = Local::new(0);
+
+#[derive(Clone, Copy)]
+struct News {
+    /// A portal that was created up to this time may have a plan from before.
+    concerns: TimestampTz,
+    number: u64,
+}
+
+/// The starts of the last two messages in which a statement began, the earlier one first.
+static BEGUN_IN: Local<[TimestampTz; 2]> = Local::new([0; 2]);
+
+/// The count of news when a `DECLARE` or an `EXECUTE` began, until it starts its query.
+static PLANNING_SINCE: Local<Option<u64>> = Local::new(None);
+
+/// How things stood when a query began to start.
+#[derive(Clone, Copy)]
+pub struct Outset {
+    /// Its plan may predate any later news.
+    news_count: u64,
+    snapshot: Option<Bounds>,
+}
+
+/// These change whenever a snapshot moves past a commit.
+type Bounds = (pg_sys::TransactionId, u32);
+
+fn bounds(snapshot: &pg_sys::SnapshotData) -> Bounds {
+    (snapshot.xmax, snapshot.xcnt)
+}
+
+/// The snapshot that the transaction last caught up with. An old one's position is slow to find.
+static CAUGHT_UP: Local<Option<Bounds>> = Local::new(None);
 
 /// PostgreSQL's hash for all entries of a cache. It also stands for those past [`HEARD_MAX`].
 const ALL: u32 = 0;
@@ -43,35 +76,106 @@ unsafe extern "C-unwind" fn on_invalidation(_argument: Datum, _cache: c_int, has
     // SAFETY: these only read globals. A transaction that is still starting has checked no plan.
     unsafe {
         if pg_sys::IsTransactionState() && last_change::of_functions() > KNOWN.get() {
-            let now = pg_sys::GetCurrentStatementStartTimestamp();
-            HEARD.with(|heard| heard.insert(if heard.len() < HEARD_MAX { hash } else { ALL }, now));
+            NEWS_COUNT.with(|count| *count += 1);
+            let news = News { concerns: message_start(), number: NEWS_COUNT.get() };
+            HEARD.with(|all| all.insert(if all.len() < HEARD_MAX { hash } else { ALL }, news));
         }
     }
 }
 
+fn message_start() -> TimestampTz {
+    // SAFETY: it only reads a global.
+    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
+}
+
 pub fn after_analysis() {
+    // The client's next portal is planned after this, and all of a query string's have one time.
+    // SAFETY: a plain global.
+    if unsafe { pg_sys::ActivePortal.is_null() } && !crate::session::IS_PLANNING.get() {
+        let earlier = message_start() - 1;
+        HEARD.with(|all| all.values_mut().for_each(|it| it.concerns = it.concerns.min(earlier)));
+    }
     // SAFETY: a plain global.
     HAS_READ_ESCAPES.with(|it| *it |= unsafe { !pg_sys::standard_conforming_strings });
 }
 
 pub fn on_transaction_end() {
     HEARD.with(BTreeMap::clear);
+    CAUGHT_UP.set(None);
+}
+
+/// A statement of any kind begins.
+pub fn note_statement() {
+    let now = message_start();
+    BEGUN_IN.with(|it| *it = if it[1] == now { *it } else { [it[1], now] });
 }
 
 /// A utility statement makes or checks its plans after this, and runs them with its own snapshot.
-pub fn before_utility() {
+pub fn before_utility(tag: NodeTag) {
     // SAFETY: they only look at the transaction's state and at the stack of snapshots.
     unsafe {
         if is_behind() && pg_sys::IsTransactionState() && pg_sys::ActiveSnapshotSet() {
             catch_up(pg_sys::GetActiveSnapshot());
         }
     }
+    let has_query = matches!(tag, NodeTag::T_DeclareCursorStmt | NodeTag::T_ExecuteStmt);
+    PLANNING_SINCE.set(has_query.then(|| NEWS_COUNT.get()));
 }
 
 /// # Safety
-/// `query` is about to be started, and has the snapshot with which it will run.
-pub unsafe fn before_start(query: &mut QueryDesc) {
-    // SAFETY: as the caller promises. A portal's list holds its plans.
+/// `query` is about to be started.
+pub unsafe fn outset(query: &QueryDesc) -> Outset {
+    // SAFETY: its snapshot is null or live.
+    let snapshot = unsafe { query.snapshot.as_ref() }.map(bounds);
+    let since = PLANNING_SINCE.with(Option::take).filter(|_| statement::is_in_utility());
+    Outset { news_count: since.unwrap_or(NEWS_COUNT.get()), snapshot }
+}
+
+/// Returns the point from which the plan has still to be checked.
+///
+/// # Safety
+/// `query` is about to be started.
+pub unsafe fn before_start(query: &mut QueryDesc, began: Outset) -> Outset {
+    note_statement();
+    // SAFETY: as the caller promises. An active portal is running.
+    unsafe {
+        catch_up_for(query);
+        // The portal of a `DECLARE` has the client's text, but not its statement's place in that.
+        if let Some(portal) = pg_sys::ActivePortal.as_ref().filter(|_| !statement::is_in_utility())
+            && has_news(&*query.plannedstmt, |news| news.concerns >= portal.creation_time)
+            && let Some(nth) = place_in(portal, query.plannedstmt)
+            && let Some(statement) = clients_statement(portal)
+        {
+            let anew = outset(query);
+            query.plannedstmt =
+                statement::keeping_last(|| plan_again(query, portal, statement, nth));
+            return anew;
+        }
+        check_since(query, began);
+        Outset { news_count: began.news_count, ..outset(query) }
+    }
+}
+
+/// Raises `40001` if the query's snapshot has moved, perhaps past a change that its plan lacks.
+///
+/// # Safety
+/// `query` is being started.
+pub unsafe fn check_since(query: &QueryDesc, began: Outset) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        if outset(query).snapshot != began.snapshot {
+            catch_up_for(query);
+            if has_news(&*query.plannedstmt, |news| news.number > began.news_count) {
+                claims::lose_to_schema_change();
+            }
+        }
+    }
+}
+
+/// # Safety
+/// `query` has a plan, and its snapshot is null or live.
+unsafe fn catch_up_for(query: &QueryDesc) {
+    // SAFETY: as the caller promises.
     unsafe {
         let plan = &*query.plannedstmt;
         // A write may call functions that its plan does not list, as a trigger.
@@ -80,13 +184,6 @@ pub unsafe fn before_start(query: &mut QueryDesc) {
             || plan.hasModifyingCTE;
         if is_behind() && may_call && !query.snapshot.is_null() && !catalog::is_querying() {
             catch_up(query.snapshot);
-        }
-        if let Some(portal) = pg_sys::ActivePortal.as_ref()
-            && may_be_stale(plan, portal.creation_time)
-            && let Some(nth) = pointers(portal.stmts).position(|it| it == query.plannedstmt)
-            && let Some(statement) = clients_statement(portal)
-        {
-            query.plannedstmt = plan_again(query, portal, statement, nth);
         }
     }
 }
@@ -105,6 +202,11 @@ fn is_behind() -> bool {
 /// `snapshot` is a live MVCC snapshot.
 unsafe fn catch_up(snapshot: pg_sys::Snapshot) {
     // SAFETY: as the caller promises.
+    let target = Some(bounds(unsafe { &*snapshot }));
+    if CAUGHT_UP.get() == target {
+        return;
+    }
+    // SAFETY: as the caller promises.
     let seen = unsafe { position::of_snapshot(snapshot) };
     if seen > KNOWN.get() {
         position::wait_until_announced(seen.min(last_change::of_functions()));
@@ -113,20 +215,33 @@ unsafe fn catch_up(snapshot: pg_sys::Snapshot) {
         unsafe { pg_sys::AcceptInvalidationMessages() };
         KNOWN.set(announced);
     }
+    CAUGHT_UP.set(target);
 }
 
-/// Whether news of one of its functions has come in the message that `bound` the plan, or later.
+/// Whether there is news of one of the plan's functions that `is_late` for it.
 ///
 /// # Safety
 /// `plan` is the planner's.
-unsafe fn may_be_stale(plan: &PlannedStmt, bound: TimestampTz) -> bool {
+unsafe fn has_news(plan: &PlannedStmt, is_late: impl Fn(&News) -> bool) -> bool {
     HEARD.with(|heard| {
-        let has_heard = |hash| heard.get(&hash).is_some_and(|&at| at >= bound);
+        let has_heard = |hash| heard.get(&hash).is_some_and(&is_late);
         // SAFETY: that is what the list holds.
         let mut used = unsafe { pointers::<pg_sys::PlanInvalItem>(plan.invalItems).map(|it| *it) };
         !heard.is_empty()
             && used.any(|it| it.cacheId == CACHE && (has_heard(it.hashValue) || has_heard(ALL)))
     })
+}
+
+/// Which of the portal's plans this is. A query that is run again may have a replacement already.
+///
+/// # Safety
+/// The portal is running.
+unsafe fn place_in(portal: &PortalData, plan: *mut PlannedStmt) -> Option<usize> {
+    // SAFETY: its list holds plans, and it has a query only if that is its one statement.
+    unsafe {
+        let is_its_query = portal.queryDesc.as_ref().is_some_and(|it| it.plannedstmt == plan);
+        pointers(portal.stmts).position(|it| it == plan).or(is_its_query.then_some(0))
+    }
 }
 
 /// Parses the portal's statement again, unless a function or a utility statement has opened it.
@@ -142,8 +257,10 @@ unsafe fn clients_statement(portal: &PortalData) -> Option<*mut pg_sys::RawStmt>
         if sent != Some(source) {
             return None;
         }
-        if HAS_READ_ESCAPES.get() && source.to_bytes().contains(&b'\\') {
-            // Its literals might now be read otherwise.
+        // Its literals might now be read otherwise. So might its names, after another statement.
+        if HAS_READ_ESCAPES.get() && source.to_bytes().contains(&b'\\')
+            || BEGUN_IN.get()[0] > portal.creation_time
+        {
             claims::lose_to_schema_change();
         }
         let all: Vec<*mut pg_sys::RawStmt> =
@@ -187,11 +304,21 @@ unsafe fn plan_again(
         }
         let options = pg_sys::CURSOR_OPT_PARALLEL_OK as _;
         let plan = pg_sys::pg_plan_query(parts[nth], source, options, query.params);
-        let columns =
-            |it: *mut PlannedStmt| pg_sys::ExecCleanTypeFromTL((*(*it).planTree).targetlist);
-        if !pg_sys::equalTupleDescs(columns(plan), columns(query.plannedstmt)) {
+        if columns(plan) != columns(query.plannedstmt) {
             claims::lose_to_schema_change();
         }
         plan
+    }
+}
+
+/// The types of a plan's result. Their modifiers depend on what the planner could simplify.
+///
+/// # Safety
+/// `plan` is the planner's.
+unsafe fn columns(plan: *mut PlannedStmt) -> Vec<pg_sys::Oid> {
+    // SAFETY: that is what the list holds, and each entry has an expression.
+    unsafe {
+        let entries = pointers::<pg_sys::TargetEntry>((*(*plan).planTree).targetlist);
+        entries.filter(|&it| !(*it).resjunk).map(|it| pg_sys::exprType((*it).expr.cast())).collect()
     }
 }

@@ -159,6 +159,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
         return run();
     }
     placeholders::before_use();
+    crate::schema::fresh_plans::note_statement();
     let node = utility.node();
     match utility.tag() {
         // Drivers send some of these by themselves, and ignore their errors.
@@ -169,7 +170,7 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
         }
         _ => {
             consistency::before_statement();
-            crate::schema::fresh_plans::before_utility();
+            crate::schema::fresh_plans::before_utility(utility.tag());
         }
     }
     // SAFETY: the tag says which statement the node is.

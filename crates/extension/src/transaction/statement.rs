@@ -75,6 +75,15 @@ pub fn is_procedure_running() -> bool {
     IN_UTILITY.get() && super::in_place::is_in_procedure()
 }
 
+pub fn is_in_utility() -> bool {
+    IN_UTILITY.get()
+}
+
+/// Analyzes the running statement again, a part of which may have counted its rows already.
+pub fn keeping_last<R>(analyze: impl FnOnce() -> R) -> R {
+    LAST.during(LAST.get(), analyze)
+}
+
 /// The next commit may come with no statement of its own, and must not repeat this one's chain.
 pub(super) fn forget() {
     LAST.set(NONE);
