@@ -22,6 +22,7 @@ gets `40001` if its columns or its rules have changed, or if it has a backslash 
 
 **Independent attack.** Twelve clients on three members ran 16 kinds of statement against two loops of `CREATE OR REPLACE FUNCTION`, with locking off and on: prepared and plain, strings, cursors, `EXECUTE`, rules, `MERGE`, triggers,
 policies, `SECURITY DEFINER`, a hot row and parallel queries. Nothing crashed or hung, but that and reading found [six faults](statement-is-planned-again-wrongly.md).
+A reader that waited for a held commit served `statement_timeout`, got the new answer after that applier was sent `SIGTERM`, and lost its connection after `SIGKILL`.
 With locking on, a trigger may still run a function that is newer than its statement's rows, as in PostgreSQL.
 
 The test that moved here is stricter than the open one. That accepted any error, and would now wait for a commit that it holds up itself.
