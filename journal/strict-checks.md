@@ -99,3 +99,14 @@ That was [a bug](bugs/cancel-of-a-trial-depends-on-its-moment.md). The trial now
 | `a_function_that_finds_a_row_free_sees_what_its_last_holder_did` | Only its gate differs, and had to: the old gate's grant now brings the very commit that the test must withhold. It still fails if a row's grant names no position to wait for. |
 | `a_batch_that_is_cancelled_halfway_is_applied_again_and_once` | Stricter. It has the same assertions, and its cancel comes at the moment that used to fail. |
 | `a_commit_fails_after_a_drivers_own_query_has_found_its_locks_gone` | It has the old assertions, for two queries. Its lock is now shared, so that two can hold it. Another member must still get that lock exclusively before either query is sent. |
+
+## The last changes, judged by a second reader
+
+| Check | Verdict |
+|---|---|
+| Four tests of the conversation that script a deferred `BEGIN` | As strict. They scripted the backend without the Close, whose absence was the bug. One now demands it, and what the client gets is unchanged. |
+| `constraints::row_locks` | As strict. The pair with a foreign key has the same statements on its own table, and the other pairs again run on a table that nothing refers to. |
+| `a_pipeline_cannot_run_a_statement_that_it_has_deallocated` | Stricter: one more case, and the old ones are untouched. |
+| `a_member_that_restarts_withdraws_its_vote` | As strict. A job that began before its origin knew all members would leave one out, which is not the case under test. The wait comes before the job, and the fault and the condition are the same. |
+| `a_block_that_was_sent_whole_commits_although_its_client_has_said_goodbye` | Stricter: a fifth way, whose row must be there too. |
+| `a_lost_commit_of_a_transaction_from_before_the_checkpoint_goes_unnoticed` | Rightly changed. Its old case is mended, and an ordinary test demands that. It asserts the same of the case that remains, a first row in an earlier segment. |

@@ -11,3 +11,6 @@
 **Test.** `clients::leftovers::a_begin_leaves_a_portal_only_if_its_client_bound_one`. Four unit tests of the conversation script a backend's side of that `BEGIN`. They now have the Close and its reply, and nothing else in them changed.
 
 **Cost.** One more small message, and no more round trips, for a `BEGIN` that came as a Query.
+
+**Independent attack.** 1,160 random sessions of 20 pipelines each, with chains, savepoints, errors and `COPY`, got plain PostgreSQL's replies, but for [one SQLSTATE](stray-execute-crashes-postgres.md).
+18 clients on three members made 7,845 sales of two hot rows with such a `BEGIN`, and each was counted once.

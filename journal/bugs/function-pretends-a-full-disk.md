@@ -16,3 +16,5 @@
 **Cost.** None.
 
 **Limit.** Other languages that can choose an SQLSTATE, such as PL/Python, are still believed.
+
+**Independent attack.** By reading only. In a trial a raised SQLSTATE still counts, but a raised cancel is repeated only a few times, and a raised full disk only turns the job's error into `40001`.

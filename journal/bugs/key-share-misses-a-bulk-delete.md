@@ -21,3 +21,6 @@ The search keeps the old values unless the writer held the row `FOR UPDATE`. The
 `key_share_that_has_waited_commits_after_its_table_is_filled_anew`.
 
 **Cost.** Past 8,192 such rows, the updater and whoever has passed it do not wait for each other, and the second to commit gets `40001`.
+
+**Independent attack.** Over 200 random pairs of an updater that then deletes and a buyer with `FOR KEY SHARE`, under locking: 3 to 8,300 rows, equal rows, the limit spent on another table or in a
+savepoint, `MERGE`, `TRUNCATE`, a schema change in between, and both orders of commit. No booking outlived its row. In about 50 of them one side got `40001`, and in four `40P01`. Partitions were not tried.

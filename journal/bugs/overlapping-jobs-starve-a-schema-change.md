@@ -14,3 +14,6 @@ The oldest job in its way is waited for without a fence, as before, so a long lo
 **Test.** `rights::functions::a_schema_change_gets_past_jobs_that_always_overlap`.
 
 **Cost.** Meanwhile the writers of tables with `reg*` values or an index on a user's function are held at their commit. Those in flight at the change's commit lose to it anyway.
+
+**Independent attack.** Six clients ran jobs of 3 s and two changed the schema, on three members. Nothing failed. A plain sale took 0.1 s at most, and one under an index on a user's function 2.2 s.
+With jobs of 5 s and the leader frozen, they took 0.5 s and 5.1 s. By reading, the fence falls with each verdict, with a cancel and with its member.

@@ -23,3 +23,5 @@ session runs `DISCARD SEQUENCES`: after an insert and a query, and if its member
 
 **Independent attack.** A range was still built on an overtaken value that was read back by `RETURNING`, by `COPY ... TO`, or inside `DO`. These now count as telling it, and so does a `CALL`.
 So a `setval` to a higher constant can get `40001` after those too. The test is `a_range_is_not_built_on_an_overtaken_value_however_that_is_read_back`.
+
+**A second attack.** A range that was reserved within one statement lay above another member's draws: by a function in a query, in a plain `INSERT` and in `DO`, and by `setval` of `nextval`.

@@ -18,3 +18,6 @@ The gateway could not do it as surely, since a Bind that fails may or may not ha
 **Cost.** A look-up of that portal after each message that analyzes a statement.
 
 **Tried and failed.** To clear them at the rollback. A `ROLLBACK TO` that fails in a block that has failed already leaves such a portal, and no rollback follows.
+
+**Independent attack.** [Random sessions](begin-leaves-a-portal.md) with stray Executes, Describes and Closes crashed nothing. After a failed `ROLLBACK TO` we give `25P02`, where PostgreSQL read the freed plan and gave `55000`.
+By reading, the callback touches only a portal that a failed Query has left, and dropping that uses neither pointer.

@@ -13,3 +13,5 @@
 **Test.** `rights::functions::a_trial_that_waits_to_set_an_index_aside_holds_up_no_sale`.
 
 **Cost.** None. The insert still waits for the reader, as a schema change would, and so does a schema change that its reservation turns away.
+
+**Independent attack.** By reading, the lock is still taken before every commit that sets an index aside. Several such trials at once held up no plain sale, but they [deadlock with each other](trials-deadlock-over-an-index.md).

@@ -10,6 +10,7 @@ mod preparing;
 mod read_committed;
 mod recovery;
 mod texts;
+mod trials;
 
 use std::collections::BTreeSet;
 use std::fs;
