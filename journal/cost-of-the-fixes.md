@@ -23,9 +23,9 @@ Two small fixes came after `e733b43`, neither on a sale's path. An earlier compa
 
 - The plain sale's ranges overlap, so these runs show no cost. The contended workload's median fell by 4% and by 8%, and its worst run by 38%.
 - **A statement that locks many rows is far slower,** since it [locks each by itself](bugs/rows-fetched-ahead.md), with a round trip to the leader. With locking on that is every
-  statement that writes many, except `COPY`. In both modes it is `SELECT ... FOR UPDATE`: one of 100,000 rows took 12 s on a busy machine. The test of a transaction that is
-  older than the history takes over ten minutes for that reason, and sets the length of `make test`. The reproduction `schema-change-outlives-history.py` still ends rightly,
-  but took 465 s beside other work, and so overran the 400 s that its runner allows. [Plain scans like those two](bugs/scan-pays-a-round-trip-for-each-row.md) have since been mended.
+  statement that writes many, except `COPY`. In both modes it is `SELECT ... FOR UPDATE`, unless that is [a plain scan](bugs/scan-pays-a-round-trip-for-each-row.md).
+- A transaction's first lock on a table's rows, and with locking on its first write, takes [one more round trip](bugs/table-lock-and-row-lock-are-held-at-once.md). So does [a deferrable unique value](bugs/deferred-value-waits-too-soon.md), and [the login of a role with a limit](bugs/session-limits-do-not-hold.md).
+- Each write under [an index on a function of an OID](bugs/applier-calls-a-users-function.md) takes a round of votes.
 - With locking off, [each statement of a lock's holder](bugs/holder-is-not-told.md) takes a round trip to a majority. That was not measured.
 - A sole voter, and a member with `disk_never_rolled_back`, [flush twice](bugs/log-that-lost-its-end.md) for each commit. That was not measured.
 
@@ -40,7 +40,9 @@ Two small fixes came after `e733b43`, neither on a sale's path. An earlier compa
 - A member stays stopped [if its locales or time zones have changed](bugs/members-with-other-locales.md), and does not start [with too little memory](bugs/member-starts-with-too-little-memory.md).
 - There is more `40001`: for whoever [reads a busy table before locking](bugs/next-holder-misses-the-last.md), for [writers beside `ALTER SEQUENCE`](bugs/renumbering-repeats-a-number.md), and for
   [a job without voters](bugs/job-keeps-its-tables-without-voters.md).
-- Newly refused: [C libraries that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
+- A member [restarts its PostgreSQL](bugs/hung-applier-is-never-ended.md) if an applier hangs for 15 s. A read-only `LOCK TABLE` needs a majority.
+- A statement that calls [a volatile function of an unknown library](bugs/function-in-c-acts-twice.md) is no longer retried.
+- Newly refused: [a temporary row that names a new object](bugs/temporary-row-names-a-new-table.md), [an import with foreign tables](bugs/imported-foreign-table-is-written-twice.md), [C libraries that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
 
 ## Formats and protocols
 
@@ -49,6 +51,6 @@ Two small fixes came after `e733b43`, neither on a sale's path. An earlier compa
 | Data directory | 5 | Refused, and left untouched. `interlock init --from` takes its backup. |
 | Log | 2, with a salt in each segment, new commands and new fields | Refused |
 | Checkpoint | 3 | Refused |
-| Protocol between members | 8 | Turned away, so there is no rolling upgrade |
+| Protocol between members | 9 | Turned away, so there is no rolling upgrade |
 
 The database has two more tables, `interlock.locales` and `interlock.dropped`, and `interlock.applied` has a digest. Builds from between `ed69019` and this one are not told apart, and must not be mixed.
