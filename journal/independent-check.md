@@ -550,7 +550,7 @@ The next longest pause of all commits was 6.8 s, after the same fault. The longe
 | 7 | 4 | Off | 33,883 | Passed | |
 
 **Our own mistake.** Seed 3's three clients were told that contact with their backend was lost, each just after the run had killed a backend of their member. That is true, and the recorder allows it anywhere.
-The check now allows it during such a kill alone, and demands that nothing committed. The same record then passed. Nobody else has judged that change. [The table of errors](../docs/applications.md#what-each-error-means) does not list `08006`.
+The check now allows it during such a kill alone, and demands that nothing committed. The same record then passed. A second reader found the change sound: a killed backend is a true cause, and the excuse ends with the kill. [The table of errors](../docs/applications.md#what-each-error-means) lacked `08006`, and now has it.
 
 **It can fail.** Every run shows each check a doctored record. And older builds fail in real runs:
 
