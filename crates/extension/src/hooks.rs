@@ -281,6 +281,7 @@ unsafe extern "C-unwind" fn object_access(
         convoy::before_function(object);
         executors::before_function(object);
         rerun::before_function(object);
+        schema::fresh_plans::before_function(object);
     }
     if access == pg_sys::ObjectAccessType::OAT_NAMESPACE_SEARCH {
         // SAFETY: that is the argument for this kind of access.
@@ -446,6 +447,7 @@ unsafe extern "C-unwind" fn executor_run(
     // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
     unsafe {
         // A portal that is taken up again passes no other hook.
+        schema::fresh_plans::note_statement();
         if (*query).already_executed && is_client() {
             passage::hook(|| locks::before_statement(false));
         }

@@ -275,3 +275,106 @@ fn a_string_is_not_parsed_again_for_each_of_its_statements() {
     assert_eq!(replies.matches("D:2|2").count(), 10, "{replies}");
     assert!(replies.matches("N:42622").count() <= 2, "{replies}");
 }
+
+#[test]
+fn a_literal_is_not_read_again_under_a_setting_that_has_just_changed() {
+    let (group, mut reader) = start_locking();
+    let look = [parse("look", r"SELECT edition(), length('\n') FROM tariff"), bind("look")];
+    reader.query("BEGIN");
+    reader.exchange(&[&look[..], &[EXECUTE, Sync]].concat());
+    reader.query("SET standard_conforming_strings = off");
+    group.run(&raise_to(2));
+    let replies = reader.exchange(&[bind("look"), EXECUTE, Sync]);
+    assert!(replies.contains("D:2|2") || replies.contains("E:40001"), "{replies}");
+}
+
+#[test]
+fn a_write_is_not_planned_again_under_a_path_that_an_older_portal_has_set() {
+    let (group, mut writer) = start_locking();
+    group.run("CREATE SCHEMA other; CREATE TABLE other.tariff (LIKE tariff)");
+    writer.query("BEGIN");
+    for (portal, sql) in [
+        (b"a", "SELECT set_config('search_path', 'other, public', true)"),
+        (b"b", "INSERT INTO quote VALUES (edition(), (SELECT version FROM tariff))"),
+    ] {
+        let early = Request::Bind { portal, statement: b"", values: NO_VALUES };
+        writer.exchange(&[parse("", sql), early, Sync]);
+    }
+    writer.exchange(&[Request::Execute { portal: b"a", rows_max: 0 }, Sync]);
+    group.run(&raise_to(2));
+    let execute = Request::Execute { portal: b"b", rows_max: 0 };
+    assert_eq!(writer.exchange(&[execute, Sync]), "E:40001, Z:E");
+}
+
+#[test]
+fn a_write_is_not_planned_again_under_a_path_that_a_function_call_has_set() {
+    let (group, mut writer) = start_locking();
+    group.run("CREATE SCHEMA other; CREATE TABLE other.tariff (LIKE tariff)");
+    writer.query("BEGIN");
+    let quote = "INSERT INTO quote VALUES (edition(), (SELECT version FROM tariff))";
+    writer.exchange(&[parse("", quote), bind(""), Sync]);
+    // It is `set_config`, with three arguments in text.
+    let arguments = b"\0\0\0\x03\0\0\0\x0bsearch_path\0\0\0\x0cother,public\0\0\0\x01t\0\0";
+    let replies = writer.exchange(&[Request::FunctionCall { function: 2078, arguments }]);
+    assert!(replies.ends_with("Z:T"), "{replies}");
+    group.run(&raise_to(2));
+    assert_eq!(writer.exchange(&[EXECUTE, Sync]), "E:40001, Z:E");
+}
+
+#[test]
+fn a_rule_is_not_planned_again_under_a_path_that_its_statement_has_set() {
+    let (group, mut writer) = start_locking();
+    group.run("CREATE SCHEMA other; CREATE TABLE other.quote (LIKE quote)");
+    for schema in ["public", "other"] {
+        group.run(&format!(
+            "CREATE TABLE {schema}.sale (path text); CREATE RULE tell AS ON INSERT TO {schema}.sale
+             DO ALSO INSERT INTO {schema}.quote VALUES (edition())"
+        ));
+    }
+    writer.query("BEGIN");
+    let sale = "INSERT INTO sale VALUES (set_config('search_path', 'other, public', true))";
+    writer.exchange(&[parse("", sale), bind(""), Sync]);
+    group.run(&raise_to(2));
+    assert_eq!(writer.exchange(&[EXECUTE, Sync]), "E:40001, Z:E");
+}
+
+#[test]
+fn a_cursor_that_is_run_again_is_not_taken_for_the_first_statement_of_its_string() {
+    let group = Group::start(1);
+    group.run(TARIFF);
+    let mut reader = Raw::connect(&group.url(1));
+    reader.query("SET interlock.retries = 0");
+    reader.query("BEGIN");
+    reader.query(
+        "SELECT 0, 0; DECLARE c CURSOR FOR SELECT edition(), version FROM tariff FOR UPDATE",
+    );
+    group.run(&raise_to(2));
+    let replies = reader.exchange(&[Request::Execute { portal: b"c", rows_max: 0 }, Sync]);
+    assert!(replies.contains("D:2|2") || replies.contains("E:40001"), "{replies}");
+}
+
+/// A rule's plan does not say where in the string its statement is.
+#[test]
+fn a_rule_within_a_string_runs_no_function_that_is_older_than_its_rows() {
+    let (group, _library) = start();
+    group.run(TARIFF);
+    group.run(
+        "CREATE TABLE sale (n int); CREATE RULE tell AS ON INSERT TO sale
+         DO INSTEAD INSERT INTO quote SELECT edition(), version FROM tariff",
+    );
+    let (changer, seller, observer) = (client(&group), client(&group), group.operator(1));
+    let sale = "INSERT INTO sale VALUES (1); SELECT";
+    seller.run("SET interlock.consistency = local; PREPARE keep AS SELECT");
+    seller.run(sale);
+    let pid = seller.number("SELECT pg_backend_pid()");
+    changer.run(&format!("BEGIN; {}", raise_to(2)));
+    let held = commit_until(&group, &changer, "hold-before-invalidations");
+    let selling = seller.send(sale);
+    let waits = format!("SELECT FROM pg_stat_get_activity({pid}) WHERE wait_event = 'Extension'");
+    wait_until("it waits for the news", || !observer.run(&waits).is_empty());
+    fs::remove_file(held).unwrap();
+    if let Err(error) = selling.wait() {
+        assert_eq!(error.code, "40001");
+    }
+    assert_eq!(group.run("SELECT * FROM quote WHERE edition <> version"), [""; 0]);
+}

@@ -15,7 +15,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, NodeTag, PlannedStmt, PortalData, QueryDesc, TimestampTz};
 
 use super::{catalog, claims};
-use crate::backend::{Local, pointers};
+use crate::backend::{Local, cells, pointers};
 use crate::transaction::statement;
 use crate::{last_change, position};
 
@@ -104,10 +104,17 @@ pub fn on_transaction_end() {
     CAUGHT_UP.set(None);
 }
 
-/// A statement of any kind begins.
+/// A statement of any kind begins, or is taken up again.
 pub fn note_statement() {
     let now = message_start();
     BEGUN_IN.with(|it| *it = if it[1] == now { *it } else { [it[1], now] });
+}
+
+/// A FunctionCall message passes no other hook.
+pub fn before_function(function: pg_sys::Oid) {
+    if function.to_u32() == pg_sys::F_SET_CONFIG {
+        note_statement();
+    }
 }
 
 /// A utility statement makes or checks its plans after this, and runs them with its own snapshot.
@@ -245,6 +252,7 @@ unsafe fn place_in(portal: &PortalData, plan: *mut PlannedStmt) -> Option<usize>
 }
 
 /// Parses the portal's statement again, unless a function or a utility statement has opened it.
+/// Raises `40001` if it cannot be found, or might now mean something else.
 ///
 /// # Safety
 /// The portal is running.
@@ -258,7 +266,8 @@ unsafe fn clients_statement(portal: &PortalData) -> Option<*mut pg_sys::RawStmt>
             return None;
         }
         // Its literals might now be read otherwise. So might its names, after another statement.
-        if HAS_READ_ESCAPES.get() && source.to_bytes().contains(&b'\\')
+        let has_escapes = HAS_READ_ESCAPES.get() || !pg_sys::standard_conforming_strings;
+        if has_escapes && source.to_bytes().contains(&b'\\')
             || BEGUN_IN.get()[0] > portal.creation_time
         {
             claims::lose_to_schema_change();
@@ -266,9 +275,11 @@ unsafe fn clients_statement(portal: &PortalData) -> Option<*mut pg_sys::RawStmt>
         let all: Vec<*mut pg_sys::RawStmt> =
             pointers(pg_sys::pg_parse_query(portal.sourceText)).collect();
         let primary = pointers::<PlannedStmt>(portal.stmts).find(|&it| (*it).canSetTag);
-        let at = primary.map(|it| (*it).stmt_location);
-        let own =
-            all.iter().copied().find(|&it| all.len() == 1 || Some((*it).stmt_location) == at)?;
+        // The plan of a cursor or of a rule has no place in the text.
+        let place = primary.map(|it| ((*it).stmt_location, (*it).stmt_len));
+        let own = (all.iter().copied())
+            .find(|&it| all.len() == 1 || Some(((*it).stmt_location, (*it).stmt_len)) == place)
+            .unwrap_or_else(|| claims::lose_to_schema_change());
         let kinds = [T_SelectStmt, T_InsertStmt, T_UpdateStmt, T_DeleteStmt, T_MergeStmt];
         kinds.contains(&(*(*own).stmt).type_).then_some(own)
     }
@@ -299,7 +310,10 @@ unsafe fn plan_again(
         );
         let parts: Vec<*mut pg_sys::Query> = pointers(parts).collect();
         let has_same_parts = parts.len() == pointers::<PlannedStmt>(portal.stmts).count();
-        if !has_same_parts || (*parts[nth]).commandType != query.operation {
+        if !has_same_parts
+            || (*parts[nth]).commandType != query.operation
+            || names_other_table(&*parts[nth], &*query.plannedstmt)
+        {
             claims::lose_to_schema_change();
         }
         let options = pg_sys::CURSOR_OPT_PARALLEL_OK as _;
@@ -308,6 +322,19 @@ unsafe fn plan_again(
             claims::lose_to_schema_change();
         }
         plan
+    }
+}
+
+/// An earlier part of the statement may have changed `search_path`.
+///
+/// # Safety
+/// `part` is the rewriter's, and `plan` the planner's.
+unsafe fn names_other_table(part: &pg_sys::Query, plan: &PlannedStmt) -> bool {
+    // SAFETY: that is what the lists hold.
+    unsafe {
+        let is_known = |table| cells(plan.relationOids).iter().any(|it| it.oid_value == table);
+        pointers::<pg_sys::RangeTblEntry>(part.rtable)
+            .any(|it| (*it).rtekind == pg_sys::RTEKind::RTE_RELATION && !is_known((*it).relid))
     }
 }
 
