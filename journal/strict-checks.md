@@ -110,3 +110,16 @@ That was [a bug](bugs/cancel-of-a-trial-depends-on-its-moment.md). The trial now
 | `a_member_that_restarts_withdraws_its_vote` | As strict. A job that began before its origin knew all members would leave one out, which is not the case under test. The wait comes before the job, and the fault and the condition are the same. |
 | `a_block_that_was_sent_whole_commits_although_its_client_has_said_goodbye` | Stricter: a fifth way, whose row must be there too. |
 | `a_lost_commit_of_a_transaction_from_before_the_checkpoint_goes_unnoticed` | Rightly changed. Its old case is mended, and an ordinary test demands that. It asserts the same of the case that remains, a first row in an earlier segment. |
+
+## The change that is sent among overlapping jobs, judged by another
+
+`93048d0` lets `a_schema_change_gets_past_jobs_that_always_overlap` send its change once an insert is answered, even if no job was seen.
+
+- **The old one was wrong.** It had to catch a job by polling. A function that takes five seconds has its index set aside, and that ends the jobs, so the change might never be sent.
+  That is from reading: on a quiet group three inserts in turn each took the job's 0.9 s, and we did not reproduce the failure.
+- **Accepted.** The workload, the assertion and the patience are the same, and so is every run that sees the first job. It is **weaker in one side effect**: it would no longer notice if such inserts
+  stopped being jobs. `no_applier_calls_a_users_function_after_the_verdict` demands that. A run whose jobs end early proves nothing, as before.
+
+The tests of `09c94f6` and `83af7b0` were read for timing and chance, and none needed a change. Those of `ddl::announcements` hold a commit or wait for each reply, and a wait that ends early only misses the race.
+The two of sequences draw until a value is overtaken, and no lease is taken in the background that could come between that and their last statement.
+A round succeeds only if leases have grown and one lasts until the next draw, which takes some speed, but rounds are repeated for all of the harness's patience.
