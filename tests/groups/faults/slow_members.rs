@@ -143,6 +143,22 @@ fn a_slow_leader_does_not_keep_the_lock_of_a_sale_that_has_committed() {
     group.assert_identical();
 }
 
+/// Its lock is why nothing commits, so the leader must measure its distance without commits.
+#[test]
+fn a_far_follower_that_holds_a_wanted_row_steps_aside_although_nothing_commits() {
+    let (group, far) = start(&[Rig::Links]);
+    let (ann, bob) = (group.session(far), group.session(group.others(&[far])[0]));
+    ann.run(LOCK);
+    group.dev().set_link(MemberId(far), Link { delay_ms: 60, ..Link::default() }).unwrap();
+    let sale = bob.send(&format!("{LOCK}; ROLLBACK"));
+    wait_until("it has stepped aside", || group.status(far).state == State::Lagging);
+    drop(ann);
+    let _ = sale.wait();
+    sell_locked_row(&group, group.others(&[far])[0]);
+    group.dev().set_link(MemberId(far), Link::default()).unwrap();
+    group.assert_identical();
+}
+
 #[test]
 fn a_job_outlasts_a_cut_between_two_followers() {
     let (group, origin) = start(&[]);

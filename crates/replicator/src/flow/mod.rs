@@ -115,14 +115,22 @@ pub async fn watch_reach(shared: Arc<Shared>) -> Result<(), Failure> {
     let status = shared.peer.status();
     let mut reach = Reach::default();
     let send = |to, probe: Probe| shared.peer.tell(to, PROBE_CHANNEL, codec::encode(&probe).into());
-    // An idle leader is not woken, and neither is a follower.
+    // An idle leader whose followers are near is not woken, and neither is a follower.
+    let late_answer = tokio::sync::Notify::new();
     let next_ping = || async {
         let _ = shared.peer.status().wait_for(|it| it.leader == Some(shared.config.member)).await;
-        let _ = shared.applied.subscribe().changed().await;
+        let mut applied = shared.applied.subscribe();
+        tokio::select! {
+            _ = applied.changed() => {}
+            () = late_answer.notified() => {}
+        }
         tokio::time::sleep(PING_PERIOD).await;
     };
     let mut ping_is_due = pin!(next_ping());
     loop {
+        if reach.has_late_answer(shared.now(), &status.borrow().voters) {
+            late_answer.notify_one();
+        }
         tokio::select! {
             Some((from, bytes)) = probes.recv() => {
                 let Ok(probe) = codec::decode(&bytes) else { continue };

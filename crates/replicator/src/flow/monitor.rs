@@ -68,7 +68,7 @@ const STRAINED_LAG: Duration = Duration::from_millis(50);
 const STRAINED_TICK: Duration = Duration::from_millis(15);
 
 /// So does the time after the leader has said that this member is far, which it repeats while
-/// there are commits.
+/// that lasts.
 const STRAINED_WHEN_FAR: Duration = Duration::from_millis(500);
 
 /// A far member that holds others up makes those rare.

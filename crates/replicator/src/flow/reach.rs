@@ -13,7 +13,7 @@ use std::time::Duration;
 use interlock_writeset::MemberId;
 use serde::{Deserialize, Serialize};
 
-/// How often a leader pings, while there are commits.
+/// How often a leader pings, while there are commits or late answers.
 pub const PING_PERIOD: Duration = Duration::from_millis(200);
 
 /// A shorter reach is not worth a change of leader.
@@ -103,6 +103,12 @@ impl Reach {
             .collect();
         let lasting = self.far_strikes.iter().filter(|(_, strikes)| **strikes >= STRIKES_MAX);
         lasting.map(|(&member, _)| member).collect()
+    }
+
+    /// Whether to ping although nothing commits. A far follower that holds locks makes commits too
+    /// rare for its strikes to add up.
+    pub fn has_late_answer(&self, now: Duration, voters: &[MemberId]) -> bool {
+        self.recent(now, voters).any(|(_, answer)| answer.round_trip > FAR_ROUND_TRIP)
     }
 
     fn own(&self, now: Duration, voters: &[MemberId]) -> Option<Duration> {
