@@ -3,7 +3,7 @@
 //! Each fault here lasts until the test has seen that, so none of them asserts a speed.
 
 use interlock_dev::{Disk, Link, Rig};
-use interlock_tests::{Group, MemberId, Session, State, Stopped, eventually, wait_until};
+use interlock_tests::{Group, MemberId, Session, SqlError, State, Stopped, eventually, wait_until};
 
 const TABLES: &str = "
     CREATE TABLE train (id int PRIMARY KEY, sold int); INSERT INTO train VALUES (1, 0), (2, 0), (3, 0);
@@ -147,14 +147,24 @@ fn a_slow_leader_does_not_keep_the_lock_of_a_sale_that_has_committed() {
 #[test]
 fn a_far_follower_that_holds_a_wanted_row_steps_aside_although_nothing_commits() {
     let (group, far) = start(&[Rig::Links]);
-    let (ann, bob) = (group.session(far), group.session(group.others(&[far])[0]));
-    ann.run(LOCK);
+    let near = group.others(&[far])[0];
+    let queue_up = || -> Result<_, SqlError> {
+        let (ann, bob) = (group.try_session(far)?, group.try_session(near)?);
+        ann.try_run(LOCK)?;
+        Ok((bob.send(&format!("{LOCK}; ROLLBACK")), ann, bob))
+    };
+    let mut queue = Some(eventually(queue_up));
     group.dev().set_link(MemberId(far), Link { delay_ms: 60, ..Link::default() }).unwrap();
-    let sale = bob.send(&format!("{LOCK}; ROLLBACK"));
-    wait_until("it has stepped aside", || group.status(far).state == State::Lagging);
-    drop(ann);
-    let _ = sale.wait();
-    sell_locked_row(&group, group.others(&[far])[0]);
+    wait_until("it has stepped aside", || {
+        // A member that falls silent for a moment loses its locks, and is then in nobody's way.
+        queue.take_if(|(sale, ..)| sale.is_answered());
+        if queue.is_none() {
+            queue = queue_up().ok();
+        }
+        group.status(far).state == State::Lagging
+    });
+    drop(queue);
+    sell_locked_row(&group, near);
     group.dev().set_link(MemberId(far), Link::default()).unwrap();
     group.assert_identical();
 }
