@@ -565,3 +565,31 @@ Only doctored records have failed the checks of scans, increments, unique values
 
 **Not checked:** what the open bugs' tests send; which version of a row `FOR KEY SHARE` returns; cuts in one direction, and a relay that dies; two of the new faults at once; a power cut that loses the page cache during a rewrite;
 and the fixes of imports, logins, session limits, temporary objects and machines that go back. Real drivers and the reproduction scripts were not run.
+
+## At `56e0287`, the final server code
+
+At `dc6efa5`, runs by those who wrote the code had passed the check of real drivers, and 221 of the 225 reproduction scripts. Three showed the open bugs below.
+The fourth was `one-slow-link-stops-sales-of-a-locked-row.py`, which led to [a fix](bugs/far-member-is-noticed-late.md).
+
+`56e0287` was then checked by someone who wrote none of it. Each of these ran once, with its seeds and limits unchanged, on the debug build. The machine's load was up to four times its 32 cores.
+
+| Run | Counts | Outcome |
+|---|---|---|
+| The 17 standard runs | 376 faults, 574,769 transactions, 304,644 acknowledged commits | No violation. All 66 promises held, and all 137 doctored histories were caught. |
+| 17 real drivers and pools, in four settings | 151,941 confirmed sales on Interlock | No wrong answer, and no client hung. |
+| `tools/audit/corners`, seed 1, 4 members, locking on | 10 faults, 41,317 pieces of work, 19,295 commits that were judged | All 15 checks held. |
+| The reproduction scripts, six at once | 225 | **220 passed, and five failed.** The script of the slow link passed. |
+
+| Failed | What it showed |
+|---|---|
+| `asyncpg-never-gets-past-a-member-that-is-cut-off.py` | [Open](bugs/old-drivers-stop-at-a-refusal.md) |
+| `statements-wait-and-deadlock-where-postgres-would-not.py` | [Open](bugs/rows-without-a-key-wait-needlessly.md) |
+| `majority-waits-for-a-whole-transfer.py` | [Open](bugs/majority-waits-for-a-transfer.md) |
+| `moving-hot-row-collapses.sh` | 60 clients committed 42 a second, and two committed 85. It demands half, and got 49%. |
+| `load-starves-the-log.py` | Beside a `COPY`, the worst second's p99 was 5,374 ms, against a limit of 500. The slowest second had 746 sales of 2,000, and the longest pause was 145 ms. |
+
+The last two measure speed, had passed at `dc6efa5`, and ran while the machine was busiest. To look for a regression, each was then run on this build and, at the same moment, on the build from before its last two fixes,
+at about half that load. In three pairs the hot row kept 72, 85 and 67% of its rate, against 72, 87 and 69% before. In one pair the worst p99 beside the `COPY` was 175 ms, against 127.
+So the likely cause is a want of processors, and not those fixes. That is not proved, and **both still count as failures**.
+
+What [was said above](#at-945cb8a-on-a-very-busy-machine) of seeds 10 and 17 still holds. **Not run:** `tools/audit/run`, `tools/audit/corners` with locking off, the interleavings, and anything on separate machines.
