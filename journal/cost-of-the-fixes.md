@@ -11,17 +11,25 @@ Five members and the driver on one machine of 32 cores that ran nothing else, wi
 
 | | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms | Inserting 100,000 seats with locking, s |
 |---|--:|--:|--:|--:|--:|
+| `ed69019` | 14,918 / 17,270 / 18,861 | 24 / 20 / 19 | 677 / 726 / 829 | 905 / 897 / 618 | 1.0 / 0.8 / 0.7 |
+| `56e0287`, the present server | 12,365 / 11,229 / 15,969 | 30 / 32 / 23 | 665 / 656 / 707 | 692 / 864 / 897 | 12.5 / 3.7 / 3.3 |
+
+**The plain sale's median fell by 28%, and the contended one's by 8%.** The machine's host was busy, and more so in the later build's runs: its processors waited 47, 62 and 18 s for the host,
+against 29, 6 and 1 s. The rates follow those waits, so these runs cannot say how much of the fall is ours. Two earlier comparisons had fewer of the fixes:
+
+| | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms | Inserting 100,000 seats with locking, s |
+|---|--:|--:|--:|--:|--:|
 | `ed69019` | 18,062 / 18,361 / 16,200 | 20 / 19 / 34 | 779 / 771 / 775 | 750 / 786 / 709 | 0.8 / 0.9 / 0.8 |
 | `e733b43` | 17,577 / 17,108 / 19,506 | 19 / 20 / 18 | 744 / 722 / 782 | 860 / 717 / 811 | 3.5 / 3.3 / 9.6 |
 
-Two small fixes came after `e733b43`, neither on a sale's path. An earlier comparison had the default of two million seats for both workloads:
+The first had the default of two million seats for both workloads:
 
 | | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms | Both with their loads, s |
 |---|--:|--:|--:|--:|--:|
 | `ed69019` | 17,841 / 15,140 / 17,767 | 20 / 24 / 19 | 803 / 825 / 813 | 635 / 758 / 676 | 64 / 64 / 64 |
 | `945cb8a` | 18,842 / 19,252 / 15,839 | 18 / 18 / 22 | 502 / 770 / 748 | 1,012 / 582 / 860 | 248 / 225 / 247 |
 
-- The plain sale's ranges overlap, so these runs show no cost. The contended workload's median fell by 4% and by 8%, and its worst run by 38%.
+- In those two the plain sale's ranges overlap, so they show no cost. The contended workload's median fell by 4% and by 8%, and its worst run by 38%.
 - **A statement that locks many rows is far slower,** since it [locks each by itself](bugs/rows-fetched-ahead.md), with a round trip to the leader. With locking on that is every
   statement that writes many, except `COPY`. In both modes it is `SELECT ... FOR UPDATE`, unless that is [a plain scan](bugs/scan-pays-a-round-trip-for-each-row.md).
 - A transaction's first lock on a table's rows, and with locking on its first write, takes [one more round trip](bugs/table-lock-and-row-lock-are-held-at-once.md). So does [a deferrable unique value](bugs/deferred-value-waits-too-soon.md), and [the login of a role with a limit](bugs/session-limits-do-not-hold.md).
@@ -42,6 +50,7 @@ Two small fixes came after `e733b43`, neither on a sale's path. An earlier compa
   [a job without voters](bugs/job-keeps-its-tables-without-voters.md).
 - A member [restarts its PostgreSQL](bugs/hung-applier-is-never-ended.md) if an applier hangs for 15 s. A read-only `LOCK TABLE` needs a majority.
 - A statement that calls [a volatile function of an unknown library](bugs/function-in-c-acts-twice.md) is no longer retried.
+- A follower that is over 50 ms away [steps aside in a quiet group too](bugs/far-member-is-noticed-late.md), if another member wants its locks.
 - Newly refused: [a temporary row that names a new object](bugs/temporary-row-names-a-new-table.md), [an import with foreign tables](bugs/imported-foreign-table-is-written-twice.md), [C libraries that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
 
 ## Formats and protocols

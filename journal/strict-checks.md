@@ -123,3 +123,8 @@ That was [a bug](bugs/cancel-of-a-trial-depends-on-its-moment.md). The trial now
 The tests of `09c94f6` and `83af7b0` were read for timing and chance, and none needed a change. Those of `ddl::announcements` hold a commit or wait for each reply, and a wait that ends early only misses the race.
 The two of sequences draw until a value is overtaken, and no lease is taken in the background that could come between that and their last statement.
 A round succeeds only if leases have grown and one lasts until the next draw, which takes some speed, but rounds are repeated for all of the harness's patience.
+
+## The test of a far follower
+
+`a_far_follower_that_holds_a_wanted_row_…` now forms its queue again if the holder has lost its lock to a silence. The author of the fix, who did not write that change, read it: the condition that it
+waits for is the same, and nothing commits meanwhile, so it is as strict.
