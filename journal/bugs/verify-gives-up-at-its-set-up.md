@@ -15,3 +15,7 @@ By reading, it does so if the lock manager has not heard from it for 0.7 s, or h
 **Test.** None forces this.
 
 **Cost.** A `40001` in the set-up no longer fails a run. The checker has always allowed one in the workload.
+
+**A second reader** found the tool wrong, the retry correct and the checks as strict, but warns that it may hide a bug of the system. **Only the tool is mended.** The loss of locks is neither reproduced nor
+mended, and counts against D27 and D34 if it had no fault. A member's first gossip as online can come late, or be overwritten by older news at second hand, and `Manager::tick` then evicts it at once.
+The fix to try is to ignore `Health::Down` for the first 0.7 s of a new registration.
