@@ -61,6 +61,7 @@ pub extern "C-unwind" fn _PG_init() {
     locks::heap::install();
     locks::pings::install();
     values::dropped::install();
+    transaction::bitmap_scans::install();
     busy_rows::install();
     table::watch_catalog();
     schema::worker::register();

@@ -292,3 +292,52 @@ fn a_reset_does_not_change_the_level_of_a_running_transaction() {
         ann.run("ROLLBACK");
     }
 }
+
+/// The kinds of scan, each with the settings that force it and a condition that it can serve.
+const SCANS: [(&str, &str, &str); 5] = [
+    ("Bitmap Heap", "bitmapscan", "id = 1"),
+    ("Bitmap Heap", "bitmapscan", "code = 1"),
+    ("Index", "indexscan", "id = 1"),
+    ("Seq", "seqscan", "id = 1"),
+    ("Tid Range", "tidscan", "ctid > '(0,0)' AND id + 0 = 1"),
+];
+
+/// Bob's statement is built, and then waits for Ann, who moves his row to a page that was not there.
+fn assert_finds_a_row_on_a_new_page(locking: &str, statements: &[&str]) {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE seat (id int PRIMARY KEY, code int, n int DEFAULT 0, pad char(1500) DEFAULT '');
+         ALTER TABLE seat ALTER pad SET STORAGE PLAIN; CREATE INDEX ON seat USING brin (code)",
+    );
+    set_locking(&group, locking);
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    bob.run("SET interlock.retries = 0");
+    for ((scan, setting, condition), statement) in
+        SCANS.iter().flat_map(|scan| statements.iter().map(move |it| (scan, it)))
+    {
+        ann.run("TRUNCATE seat; INSERT INTO seat VALUES (1, 1)");
+        for kind in ["bitmapscan", "indexscan", "seqscan", "tidscan"] {
+            bob.run(&format!("SET enable_{kind} = {}", kind == *setting));
+        }
+        let statement = statement.replace('?', condition);
+        let plan = bob.run(&format!("EXPLAIN {statement}")).concat();
+        assert!(plan.contains(&format!("{scan} Scan")), "{plan}");
+
+        ann.run("BEGIN; LOCK seat IN EXCLUSIVE MODE");
+        let waiting = blocked(&group, &bob, &statement);
+        ann.run("INSERT INTO seat SELECT generate_series(2, 20), 2");
+        ann.run("UPDATE seat SET n = 7 WHERE id = 1; COMMIT");
+        assert_eq!(waiting.wait().unwrap(), ["7"], "{plan}");
+    }
+}
+
+#[test]
+fn a_query_that_has_waited_for_a_table_finds_a_row_on_a_new_page() {
+    assert_finds_a_row_on_a_new_page("off", &["SELECT n FROM seat WHERE ? FOR UPDATE"]);
+}
+
+#[test]
+fn with_locking_on_a_write_that_has_waited_for_a_table_finds_a_row_on_a_new_page() {
+    let update = "UPDATE seat SET pad = 'sold' WHERE ? RETURNING n";
+    assert_finds_a_row_on_a_new_page("on", &[update, "DELETE FROM seat WHERE ? RETURNING n"]);
+}

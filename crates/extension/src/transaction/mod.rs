@@ -2,6 +2,7 @@
 //! locks follows savepoints.
 
 pub mod abandoned;
+pub mod bitmap_scans;
 pub mod bloat;
 pub mod doom;
 pub mod guard;
