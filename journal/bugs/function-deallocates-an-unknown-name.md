@@ -14,4 +14,4 @@ goes unasked, if the gateway has marked no doubt. PDO, DBD::Pg and psqlODBC send
 **Cost.** A round trip within the member for every other `DEALLOCATE` of one name, and a new report from the extension.
 
 **Independent attack.** Random sessions were compared with plain PostgreSQL, with functions that deallocate and that catch the error. `DEALLOCATE` itself never differed.
-A pipeline [can still use](pipeline-outruns-a-deallocation.md) a statement that a function earlier in it has deallocated. To prevent that, every Bind would have to wait for the statement before it.
+A pipeline [could still use](pipeline-outruns-a-deallocation.md) a statement that a function earlier in it had deallocated. That has been mended since.

@@ -1,6 +1,6 @@
 # With the pool full of waiters, a `Parse` without a Sync stalls, and a waiter gets `40001`
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. It is what remains of [`waiters-stall-a-prepare`](waiters-stall-a-prepare.md).
 
@@ -9,8 +9,11 @@ On PostgreSQL each has a backend of its own.
 
 **Cause.** Such a Parse starts a transaction, and keeps its backend for whatever follows.
 
-**Test.** `open::preparing::a_parse_without_a_sync_evicts_no_waiter_for_a_row`.
+**Fix.** It gets a spare backend, like a Parse with a Sync, but executes nothing there. Once the Parse is answered, the gateway rolls back unseen and gives the backend up (`conversation/spare.rs`).
+The transaction begins again with its first statement, which queues like any other. So waiters cannot fill the spare backends.
 
-**Considered, and not tried.** To let it have a spare backend, like a Parse with a Sync. Its client could then wait for the row there, so the same crowd would fill the spare backends too.
+**Test.** `transactions::crowds::a_parse_without_a_sync_evicts_no_waiter_for_a_row`. The fuzzer of conversations lends spare backends too.
 
-**What to avoid.** Set `clients.backends_max` above the number of clients that may wait at once, and retry after `40001`.
+**Cost.** While its role is short of backends, the table locks of such a Parse end with it. If a schema change comes before the Bind, the statement fares as one that was prepared before the transaction.
+
+**What remains.** A statement that runs still needs a backend, as it needs a connection in PostgreSQL.

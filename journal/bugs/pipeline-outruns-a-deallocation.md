@@ -1,6 +1,6 @@
 # A pipeline ran a statement that a function earlier in it had deallocated
 
-**State:** open
+**State:** mended
 
 **Scripts:** none.
 
@@ -8,9 +8,9 @@
 
 **Cause.** The backend has the statement under a name of the gateway's. The gateway has passed the Bind on by the time it hears of the `DEALLOCATE`.
 
-**Test.** `open::preparing::a_pipeline_cannot_run_a_statement_that_a_function_in_it_has_deallocated`.
+**Fix.** The backend already asks its gateway whether the statement exists. If a Bind of it is on its way, the answer is now the backend's own name for it, and the backend drops that,
+so the Bind fails where PostgreSQL's would. Equal statements share that name, so Binds of two of them are never on their way together. A Describe of a named statement waits for the Execute before it.
 
-**Considered, and not tried.** Any statement may call such a function, so every Bind would have to wait for the Execute before it, which ends pipelining. The backend cannot drop its own statement either, since
-equal statements share it. A `DEALLOCATE` that is a statement of its own [is waited for](small-differences-of-protocol.md).
+**Test.** `clients::leftovers::a_pipeline_cannot_run_a_statement_that_a_function_in_it_has_deallocated`.
 
-**What to avoid.** Send a Sync after a function that deallocates.
+**Cost.** A round trip within the member for such a Describe, and where one pipeline binds two statements with equal texts. The answer to the backend can be longer.

@@ -17,4 +17,4 @@
 **What remains.** A pool of eight backends or fewer for each loop has nothing to spare. And a statement that runs still needs a backend, as it needs a connection in PostgreSQL.
 
 **Independent attack.** Named and unnamed statements, with a Describe and a Sync, were prepared at once. A Parse that ends in Flush, as asyncpg's does, or that follows a `BEGIN`, still queued: after five seconds a waiter was evicted for it with `40001`.
-That [is open](parse-without-a-sync-queues.md). Either keeps its backend for statements that follow, so serving it first would let waiters take the spare backends too.
+That [has been mended since](parse-without-a-sync-queues.md).

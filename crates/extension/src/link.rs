@@ -213,7 +213,7 @@ impl VerdictSocket {
     /// Sends what is queued, and waits for the verdict's SQLSTATE. A commit must hold cancels off.
     /// The gateway is told of one, and calls the commit off if it still can.
     pub fn wait(self) -> String {
-        let (mut sqlstate, mut is_canceled) = ([0; 5], false);
+        let (mut answer, mut is_canceled) = ([0; pg_sys::NAMEDATALEN as usize], false);
         loop {
             // SAFETY: a plain global.
             if !is_canceled && unsafe { pg_sys::QueryCancelPending } != 0 {
@@ -221,8 +221,8 @@ impl VerdictSocket {
                 report(&Report::Canceled);
             }
             flush();
-            match self.socket.recv(&mut sqlstate) {
-                Ok(_) => return String::from_utf8_lossy(&sqlstate).into_owned(),
+            match self.socket.recv(&mut answer) {
+                Ok(length) => return String::from_utf8_lossy(&answer[..length]).into_owned(),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     wait_for_socket(self.socket.as_raw_fd(), pg_sys::WL_SOCKET_READABLE);
                 }

@@ -47,7 +47,8 @@ pub enum Report<'a> {
     /// The statement that is being parsed, and those after it, are read like this.
     Reading(Reading),
     /// Asks whether the client has prepared a statement of this name through the protocol. The answer
-    /// goes to a socket like a [`Waiter`]'s, and is [`UNKNOWN_STATEMENT_SQLSTATE`] if it has not.
+    /// goes to a socket like a [`Waiter`]'s, and is [`UNKNOWN_STATEMENT_SQLSTATE`] if it has not. If a Bind of
+    /// it is on its way, the answer is the backend's name for it, which must go with the client's.
     IsPrepared { name: &'a str, socket: &'a str },
     /// The running transaction may act outside the database, which no rollback takes back.
     Unrepeatable,

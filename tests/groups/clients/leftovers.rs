@@ -236,6 +236,36 @@ fn a_pipeline_cannot_run_a_statement_that_it_has_deallocated() {
 }
 
 #[test]
+fn a_pipeline_cannot_run_a_statement_that_a_function_in_it_has_deallocated() {
+    let group = one_loop(
+        "CREATE FUNCTION forget() RETURNS void LANGUAGE plpgsql
+         AS $$ BEGIN EXECUTE 'DEALLOCATE a'; END $$",
+    );
+    let mut client = Raw::connect(&group.url(1));
+    // A barrier would make the last Bind wait for the replies before it.
+    client.query("SET interlock.consistency = local");
+    let (run, run_equal) = ([bind("a"), EXECUTE], [bind("b"), EXECUTE]);
+    let close = Request::Close(Target::Statement(b"a"));
+    let sql = "SELECT WHERE false";
+    client.exchange(&[parse("b", sql), Sync]);
+    let cases = [
+        (run.to_vec(), "E:26000, Z:E"),
+        (vec![describe("a")], "E:26000, Z:E"),
+        ([run_equal, run].concat(), "2, C:SELECT 0, E:26000, Z:E"),
+        ([&run[..], &[close]].concat(), "E:26000, Z:E"),
+        ([&[close, parse("a", sql)], &run[..]].concat(), "3, 1, 2, C:SELECT 0, Z:T"),
+    ];
+    // The gateway passes the whole pipeline on before it reads a reply, unless it has to yield.
+    for (rest, expected) in cases.iter().cycle().take(10 * cases.len()) {
+        client.query("ROLLBACK; BEGIN");
+        assert_eq!(client.exchange(&[close, parse("a", sql), Sync]), "3, 1, Z:T");
+        let requests = [&run[..], &pipeline(&["SELECT forget()"]), rest, &[Sync]].concat();
+        let replies = client.exchange(&requests);
+        assert_eq!(replies, format!("2, C:SELECT 0, 1, 2, D:, C:SELECT 1, {expected}"));
+    }
+}
+
+#[test]
 fn an_execute_behind_a_query_that_has_failed_does_not_crash_the_member() {
     let group = one_loop("CREATE TABLE payment (pence int CHECK (pence > 0))");
     let mut client = Raw::connect(&group.url(1));

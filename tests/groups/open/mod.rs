@@ -6,7 +6,6 @@ mod divergence;
 mod hangs;
 mod lock_holders;
 mod logins;
-mod preparing;
 mod read_committed;
 mod recovery;
 mod texts;

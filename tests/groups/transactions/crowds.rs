@@ -71,3 +71,40 @@ fn a_statement_is_prepared_although_waiters_for_a_row_have_filled_the_pool() {
     holder.run("COMMIT");
     sales.into_iter().for_each(|sale| drop(sale.wait().unwrap()));
 }
+
+#[test]
+fn a_parse_without_a_sync_evicts_no_waiter_for_a_row() {
+    use requests::{EXECUTE, Flush, Sync, bind, parse};
+    let group = Group::start_with(2, &["clients.backends_max=18", "clients.loops=1"]);
+    group.superuser(1).run("ALTER DATABASE interlock SET interlock.locking = on");
+    group.run(SEAT);
+    let (holder, observer) = (group.session(2), group.superuser(2));
+    // There are more of them than spare backends.
+    let [mut outside, mut inside] = [(); 2].map(|()| [(); 3].map(|()| Raw::connect(&group.url(1))));
+    let buyers: Vec<_> = (0..16).map(|_| group.session(1)).collect();
+    holder.run("BEGIN; UPDATE seat SET n = n + 1");
+    let mut sales = Vec::new();
+    for buyer in &buyers {
+        buyer.run("SET interlock.retries = 0");
+        buyer.run("BEGIN; SELECT FROM seat");
+        sales.push(buyer.send("UPDATE seat SET n = n + 1; COMMIT"));
+        await_waiters(&observer, sales.len());
+    }
+    for preparer in &mut outside {
+        preparer.send(&[parse("look", "SELECT n FROM seat"), Flush]);
+        assert_eq!(preparer.reply(), "1");
+    }
+    for preparer in &mut inside {
+        preparer.query("BEGIN READ ONLY");
+        assert_eq!(preparer.exchange(&[parse("", "SHOW transaction_read_only"), Sync]), "1, Z:T");
+    }
+    holder.run("COMMIT");
+    sales.into_iter().for_each(|sale| drop(sale.wait().unwrap()));
+
+    for preparer in &mut outside {
+        assert_eq!(preparer.exchange(&[bind("look"), EXECUTE, Sync]), "2, D:17, C:SELECT 1, Z:I");
+    }
+    for preparer in &mut inside {
+        assert_eq!(preparer.exchange(&[bind(""), EXECUTE, Sync]), "2, D:on, C:SHOW, Z:T");
+    }
+}

@@ -1,9 +1,9 @@
 //! `DEALLOCATE`. Statements that the client prepared through the protocol have other names on this
 //! backend, or are not on it at all. Only the gateway can forget those, or say that it has none.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, CString};
 
-use interlock_link::{DOUBTFUL_NAME_REMARK, Report, UNKNOWN_STATEMENT_SQLSTATE};
+use interlock_link::{DOUBTFUL_NAME_REMARK, Report, UNKNOWN_STATEMENT_SQLSTATE, Waiter};
 use pgrx::{PgSqlErrorCode, pg_sys};
 
 use super::{is_pooled, pins, tell_gateway};
@@ -23,9 +23,8 @@ pub fn around(utility: &Utility, name: Option<&CStr>, run: impl FnOnce()) {
         Some(name) if pins::is_prepared(name) || !is_pooled() => run(),
         Some(name) => {
             let name = name.to_string_lossy();
-            if !(is_first && is_vouched_for(utility) || gateway_has(&name)) {
-                let message = format!("prepared statement \"{name}\" does not exist");
-                fail(PgSqlErrorCode::ERRCODE_INVALID_SQL_STATEMENT_NAME, message);
+            if !(is_first && is_vouched_for(utility)) {
+                ask_gateway(&name);
             }
             tell_gateway(&Report::Deallocate(Some(&name)));
         }
@@ -47,8 +46,20 @@ fn is_vouched_for(utility: &Utility) -> bool {
     }
 }
 
-fn gateway_has(name: &str) -> bool {
+/// Fails unless the client has this statement. A Bind that is on its way must then not find it.
+fn ask_gateway(name: &str) {
     let socket = VerdictSocket::bind_for_question();
     link::report(&Report::IsPrepared { name, socket: socket.path() });
-    socket.wait() != UNKNOWN_STATEMENT_SQLSTATE
+    match socket.wait().as_str() {
+        Waiter::COMMITTED => {}
+        UNKNOWN_STATEMENT_SQLSTATE => {
+            let message = format!("prepared statement \"{name}\" does not exist");
+            fail(PgSqlErrorCode::ERRCODE_INVALID_SQL_STATEMENT_NAME, message);
+        }
+        slot => {
+            let slot = CString::new(slot).expect("a slot's name has no NUL");
+            // SAFETY: it is what DEALLOCATE calls, and a missing name is no error.
+            unsafe { pg_sys::DropPreparedStatement(slot.as_ptr(), false) };
+        }
+    }
 }

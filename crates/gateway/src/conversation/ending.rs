@@ -31,6 +31,8 @@ const NOTICE_AFTER: Duration = Duration::from_secs(1);
 pub enum Ending {
     Submit(HandedOff),
     Abort(Abort),
+    /// The transaction has only prepared statements, and goes on without a backend.
+    Defer,
     Close,
 }
 
@@ -235,7 +237,7 @@ impl Conversation {
             // 40001 would say that nothing happened, and invite a second index.
             abort.error = errors::index_left_building();
         }
-        let query = self.running().query;
+        let (query, deferred) = (self.running().query, self.running().deferred);
         let parameters = self.backend().parameters.clone();
         (self.transaction, self.interrupt) = (Transaction::None, false);
         match *ending {
@@ -247,6 +249,8 @@ impl Conversation {
                 self.parameters = parameters;
                 self.conclude_abort(abort, query);
             }
+            Ending::Defer if deferred => self.transaction = Transaction::Deferred,
+            Ending::Defer => {}
             Ending::Close => self.phase = Phase::Closed,
         }
     }

@@ -8,7 +8,7 @@ use interlock_wire::{Diagnostic, put_message};
 
 use super::backend::{ADOPT_OID, OPEN_SESSION_OID, Slot};
 use super::preparing::Resolved;
-use super::replies::{Expected, Reply};
+use super::replies::{Expected, Reply, Source};
 use super::requests::{Message, Step};
 use super::transaction::QueryProgress;
 use super::{Conversation, Need, Running, Transaction};
@@ -46,10 +46,11 @@ impl Conversation {
                 return self.stall();
             }
             Request::Bind { statement: [_, ..], .. }
-            | Request::Describe(Target::Statement([_, ..]))
-                if self.running().may_deallocate
-                    && self.expected.iter().any(|it| matches!(it.reply, Reply::Execute)) =>
+                if self.running().may_deallocate && self.is_executing() =>
             {
+                return self.stall();
+            }
+            Request::Describe(Target::Statement([_, ..])) if self.is_executing() => {
                 return self.stall();
             }
             Request::Parse { name, text, types } => self.parse_named(name, text, types, now),
@@ -66,8 +67,11 @@ impl Conversation {
             }
             Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name)) => {
                 match self.resolve(name) {
-                    Resolved::Slot(slot) => self.use_statement(slot.name(), message, now),
-                    Resolved::Same => self.use_statement(name, message, now),
+                    Resolved::Slot(slot) if self.is_bound_for_another(slot, name) => {
+                        return self.stall();
+                    }
+                    Resolved::Slot(slot) => self.use_statement(name, Some(slot), message, now),
+                    Resolved::Same => self.use_statement(name, None, message, now),
                     Resolved::Refused(error) => self.send_refusal(error),
                     Resolved::Later => return self.stall(),
                 }
@@ -213,7 +217,8 @@ impl Conversation {
         self.expect(Reply::Query { empty: message.head.kind == Kind::Empty, extra_blanks });
     }
 
-    fn use_statement(&mut self, name: &[u8], message: Message, now: Duration) {
+    fn use_statement(&mut self, name: &[u8], slot: Option<Slot>, message: Message, now: Duration) {
+        let name = slot.as_ref().map_or(name, Slot::name);
         if let Request::Bind { portal, statement, values } = message.request {
             self.note_statement(message.head.kind, now);
             let running = self.running();
@@ -225,8 +230,9 @@ impl Conversation {
             self.running().copy_bound |= message.head.kind == Kind::Copy;
             let statement = self.statements.get(statement).cloned();
             self.running().may_deallocate |= statement.as_ref().is_some_and(|it| it.deallocates);
-            let housekeeping = statement.filter(|it| it.housekeeping.is_some());
-            let reply = Reply::Bind { ending: message.head.kind.ending(), housekeeping };
+            let housekeeping = statement.clone().filter(|it| it.housekeeping.is_some());
+            let source = statement.zip(slot).map(|(statement, slot)| Source { statement, slot });
+            let reply = Reply::Bind { ending: message.head.kind.ending(), housekeeping, source };
             self.send(Request::Bind { portal, statement: name, values }, reply);
         } else {
             self.send(Request::Describe(Target::Statement(name)), Reply::Describe);
@@ -235,7 +241,7 @@ impl Conversation {
 
     fn note_statement(&mut self, kind: Kind, now: Duration) {
         let closing = kind.ends_block();
-        let alone = closing && !self.expected.iter().any(|it| matches!(it.reply, Reply::Execute));
+        let alone = closing && !self.is_executing();
         let running = self.running();
         running.executed = true;
         running.has_begun |= kind.begins_block();

@@ -2,7 +2,7 @@
 //!
 //! - `requests` walks the client's messages, and decides when each may go ahead.
 //! - `local` answers those that need no backend. `forward` sends the others to one, and `preparing`
-//!   gives that backend the statements they name.
+//!   gives that backend the statements they name. `spare` is for a backend that may only prepare.
 //! - `replies` matches what the backend says with what was sent.
 //! - `hand_off` takes a commit to its verdict. `in_place` is for a backend that waits for it.
 //! - `ending` rolls a transaction back under its client, and runs a unit again. `postponing` and
@@ -27,6 +27,7 @@ mod preview;
 mod quantum;
 mod replies;
 mod requests;
+mod spare;
 mod statements;
 mod step_limit;
 #[cfg(test)]
@@ -189,6 +190,8 @@ pub struct Conversation {
     backend: Option<Box<Backend>>,
     /// The backend has come for the message at the cursor, and is not to be released unused.
     just_leased: bool,
+    /// The backend was lent only to prepare statements.
+    is_on_spare: bool,
     /// The replies that the backend owes, in order.
     expected: VecDeque<Expected>,
     interrupt: bool,
@@ -255,6 +258,7 @@ impl Conversation {
             barrier_waived_at: None,
             backend: None,
             just_leased: false,
+            is_on_spare: false,
             expected: VecDeque::new(),
             interrupt: false,
             is_dismissed: false,
@@ -348,7 +352,7 @@ impl Conversation {
 
     pub fn lease(&mut self, backend: Box<Backend>) {
         assert!(self.backend.replace(backend).is_none(), "a client has one backend at a time");
-        self.just_leased = true;
+        (self.just_leased, self.is_on_spare) = (true, false);
     }
 
     /// Gives up the backend. It is returned only if it can serve another client, and must be closed

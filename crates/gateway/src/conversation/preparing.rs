@@ -111,17 +111,58 @@ impl Conversation {
 
     /// What must follow a query string, so that the backend asks before it lets a DEALLOCATE succeed.
     pub(super) fn remark_for(&self, text: &[u8]) -> &'static str {
-        let may_have_gone = || self.expected.iter().any(|it| matches!(it.reply, Reply::Execute));
-        let is_doubtful = |name: Vec<u8>| self.statements.get(&name).is_none() || may_have_gone();
+        let is_doubtful =
+            |name: Vec<u8>| self.statements.get(&name).is_none() || self.is_executing();
         if sql::deallocated_names(text).any(is_doubtful) { DOUBTFUL_NAME_REMARK } else { "" }
     }
 
-    /// Tells the backend whether the client has this statement, as of the message at `at`.
+    /// Tells the backend whether the client has this statement, as of the message at `at`. If a Bind of
+    /// it is on its way, the answer is the slot that the backend must drop. No other is sent meanwhile.
     pub(super) fn answer_if_prepared(&mut self, at: u64, name: &str, socket: &str) {
-        let exists = self.statements.exists_at(at, name.as_bytes());
-        let sqlstate = if exists { Waiter::COMMITTED } else { UNKNOWN_STATEMENT_SQLSTATE };
-        self.wakeup =
-            Some(Wakeup { socket: socket.into(), sqlstate: sqlstate.into(), is_verdict: false });
+        let answer = match self.bind_on_its_way(at, name.as_bytes()) {
+            Some((_, slot)) => String::from_utf8_lossy(slot.name()).into(),
+            None if self.statements.get_at(at, name.as_bytes()).is_some() => {
+                Waiter::COMMITTED.into()
+            }
+            None => UNKNOWN_STATEMENT_SQLSTATE.into(),
+        };
+        self.wakeup = Some(Wakeup { socket: socket.into(), sqlstate: answer, is_verdict: false });
+        self.stall();
+    }
+
+    /// The message at `at` has deallocated this statement, and dropped any slot that it was told to.
+    pub(super) fn expect_bind_to_fail(&mut self, at: u64, name: &[u8]) {
+        if let Some((index, _)) = self.bind_on_its_way(at, name) {
+            self.expected[index].reply = Reply::Refusal(Box::new(errors::unknown_statement(name)));
+            self.backend().discard_slots();
+        }
+    }
+
+    /// The first unanswered Bind of what the message at `at` knows by this name, and its slot.
+    fn bind_on_its_way(&self, at: u64, name: &[u8]) -> Option<(usize, Slot)> {
+        let statement = self.statements.get_at(at, name)?;
+        self.expected.iter().enumerate().find_map(|(index, expected)| match &expected.reply {
+            Reply::Bind { source: Some(it), .. }
+                if expected.at > at && Rc::ptr_eq(&it.statement, statement) =>
+            {
+                Some((index, it.slot))
+            }
+            _ => None,
+        })
+    }
+
+    /// Whether an equal statement is on its way to this slot. It would fail too if the slot were dropped.
+    pub(super) fn is_bound_for_another(&self, slot: Slot, name: &[u8]) -> bool {
+        let is_own = |it| self.statements.get(name).is_some_and(|own| Rc::ptr_eq(own, it));
+        self.expected.iter().any(|expected| {
+            matches!(&expected.reply, Reply::Bind { source: Some(it), .. }
+                if it.slot == slot && !is_own(&it.statement))
+        })
+    }
+
+    /// Whether a statement has yet to end, which may deallocate others.
+    pub(super) fn is_executing(&self) -> bool {
+        self.expected.iter().any(|it| matches!(it.reply, Reply::Execute))
     }
 
     /// Where a statement belongs if it is parsed now.

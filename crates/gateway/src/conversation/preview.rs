@@ -54,15 +54,6 @@ impl Conversation {
         cues
     }
 
-    /// Whether the client only prepares statements up to its next Sync, outside any transaction block.
-    pub fn prepares_outside_block(&self) -> bool {
-        let prepares = |(request, _): &(Request, _)| {
-            matches!(request, Request::Parse { .. } | Request::Describe(_) | Request::Close(_))
-        };
-        matches!(self.transaction, Transaction::None)
-            && matches!(self.ahead().find(|it| !prepares(it)), Some((Request::Sync, _)))
-    }
-
     pub fn has_handed_off(&self) -> bool {
         matches!(self.phase, Phase::Certifying(_))
     }

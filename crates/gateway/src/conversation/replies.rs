@@ -39,6 +39,7 @@ pub enum Reply {
     Bind {
         ending: Option<Control>,
         housekeeping: Option<Rc<Statement>>,
+        source: Option<Source>,
     },
     Describe,
     Execute,
@@ -67,6 +68,12 @@ pub enum Reply {
     Adopt,
     /// An error, to be replaced with this one.
     Refusal(Box<Diagnostic>),
+}
+
+/// The client's statement that a Bind names, and where the backend has it.
+pub struct Source {
+    pub statement: Rc<Statement>,
+    pub slot: Slot,
 }
 
 pub struct Preparation {
@@ -195,6 +202,9 @@ impl Conversation {
                     self.backend().discard_slots();
                 }
                 let at = self.expected.front().ok_or(Violation::Format)?.at;
+                if let Some(name) = name {
+                    self.expect_bind_to_fail(at, name);
+                }
                 self.statements.deallocate(at, name);
                 self.show();
             }
@@ -286,7 +296,7 @@ impl Conversation {
         if ended {
             let at = self.expected[0].at;
             match self.pop_expected() {
-                Reply::Bind { ending, housekeeping } if serving => {
+                Reply::Bind { ending, housekeeping, .. } if serving => {
                     self.on_bound(at, ending, housekeeping);
                 }
                 Reply::Prepare(preparation) => self.on_prepared(*preparation, frame.body()),

@@ -110,7 +110,11 @@ impl Conversation {
         if self.quantum.is_exhausted() || self.is_output_full() || self.is_held_up() {
             return Step::Wait(Need::Nothing);
         }
-        let mut message = match self.message(input) {
+        let message = self.message(input);
+        if let Some(step) = self.leave_spare(message.ok().flatten().map(|it| it.request)) {
+            return step;
+        }
+        let mut message = match message {
             Ok(Some(message)) => message,
             Ok(None) if self.is_due_to_be_drained(conditions) => {
                 return self.close_in_turn(Some(errors::shutting_down()));

@@ -151,10 +151,10 @@ impl Statements {
         self.by_name.get(name)
     }
 
-    /// Whether the message at `at` finds this statement, whatever later ones have done to it.
-    pub fn exists_at(&self, at: u64, name: &[u8]) -> bool {
+    /// What the message at `at` finds under this name, whatever later ones have done to it.
+    pub fn get_at(&self, at: u64, name: &[u8]) -> Option<&Rc<Statement>> {
         let next = self.changes.iter().find(|it| it.at > at && *it.name == *name);
-        next.map_or(self.by_name.contains_key(name), |it| it.before.is_some())
+        next.map_or(self.by_name.get(name), |it| it.before.as_ref())
     }
 
     /// The parameter types of a statement that is known to return no rows, which is all that there

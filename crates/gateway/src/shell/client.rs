@@ -202,7 +202,12 @@ impl<'a> Client<'a> {
                     }
                     let purpose = self.purpose();
                     match self.during(Need::Backend, pin!(Lease::take(seat, role, purpose))).await {
-                        Some(Ok(leased)) => self.lease(leased),
+                        Some(Ok(leased)) => {
+                            self.lease(leased);
+                            if purpose == Purpose::Prepare {
+                                self.conversation.mark_as_spare();
+                            }
+                        }
                         Some(Err(Refusal::Shed)) => {
                             self.note_shed(now());
                             self.conversation.shed();
@@ -393,7 +398,7 @@ impl<'a> Client<'a> {
         if self.contender.keeps_others_waiting() {
             Purpose::Turn
         } else if self.seat.home.pool.borrow().is_short(self.role)
-            && self.conversation.prepares_outside_block()
+            && self.conversation.can_use_spare()
         {
             Purpose::Prepare
         } else if self.seat.home.pool.borrow_mut().is_regular(self.role, since, now()) {

@@ -146,6 +146,9 @@ impl Client {
         let (model, backend) = world.take_backend();
         self.backend = Some(model);
         self.conversation.lease(backend);
+        if self.name.ends_with('0') && self.conversation.can_use_spare() {
+            self.conversation.mark_as_spare();
+        }
     }
 
     fn release(&mut self, world: &mut World) {
