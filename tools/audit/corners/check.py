@@ -78,6 +78,12 @@ def scans_return_each_row_once(record):
         yield [row for row, _ in event["read"]] != event["rows"] and event["id"]
 
 
+def waiters_find_their_row(record):
+    """B8, D22. The row had committed before the statement was sent, and nobody deletes it for good."""
+    for event in record.having("found"):
+        yield event["found"] != [event["sought"]] and (event["id"], event["scan"], event["statement"])
+
+
 def no_increment_is_lost(record):
     """D22, D30"""
     return repeats([it for it in record.having("raised") if "committed" in it], lambda it: (it["gate"], *it["raised"]))
@@ -190,6 +196,7 @@ LIES = {
     holders_never_overlap: lambda it: twin(it, "number", "held"),
     no_number_is_sold_twice: lambda it: twin(it, "number", "held"),
     scans_return_each_row_once: lambda it: spoil(it.having("read"), read=[]),
+    waiters_find_their_row: lambda it: spoil(it.having("found"), found=[]),
     no_increment_is_lost: lambda it: twin(it, "raised", "committed"),
     ranges_never_overlap: lambda it: twin(it, "range"),
     deferred_values_are_unique: lambda it: twin(it, "place", "committed"),

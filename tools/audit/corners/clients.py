@@ -15,6 +15,9 @@ TABLE_MODES = [
     "SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE",
 ]
 ROW_MODES = ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"]
+SCANS = ["bitmapscan", "indexscan", "seqscan"]
+# More than a page holds.
+SHELF_ROWS = 7
 # Longer than a loaded machine explains. What PostgreSQL answers at once is given this long.
 PATIENCE_SECONDS = 8
 
@@ -33,13 +36,15 @@ SCHEMA = [
     CREATE TABLE keyless (id int, n int); INSERT INTO keyless VALUES (1, 0);
     CREATE TABLE doorway (id int PRIMARY KEY);
     CREATE TABLE sale (id int PRIMARY KEY)""",
+    """CREATE TABLE shelf (id int PRIMARY KEY, n int DEFAULT 0, pad char(1500) DEFAULT '');
+    ALTER TABLE shelf ALTER pad SET STORAGE PLAIN; INSERT INTO shelf VALUES (0)""",
     """CREATE SCHEMA books; CREATE TABLE books.ledger (id int PRIMARY KEY, pad text);
     CREATE INDEX ON books.ledger (pad)""",
     f"INSERT INTO books.ledger SELECT -i, repeat(md5(i::text), 4) FROM generate_series(1, {LEDGER_ROWS}) i",
 ]
 # An event's `row` names one of these, into which it inserts its id.
 RECEIPTS = ["sale", "books.ledger", "claim", "doorway"]
-TABLES = [*RECEIPTS, "numbered", "bunk", "wish", "keyless", *(f"gate{gate}" for gate in range(GATES))]
+TABLES = [*RECEIPTS, "numbered", "bunk", "wish", "keyless", "shelf", *(f"gate{gate}" for gate in range(GATES))]
 MAINTENANCE = ["VACUUM FULL books.ledger", "CLUSTER books.ledger USING ledger_pkey", "REINDEX SCHEMA books"]
 
 
@@ -55,6 +60,8 @@ class Shared:
         self.sequence = 0
         # The member that is rewriting a table, if any.
         self.rewriter = None
+        # The newest row of `shelf` that is known to have committed. None is ever deleted.
+        self.shelved = 0
 
 
 class Client:
@@ -240,6 +247,32 @@ class Client:
                     raise
         self.connections.pop("late").libpq.finish()
 
+    def grow(self, event):
+        """Keeps others waiting for the table, fills its last page, and so moves the row that they seek to a new one."""
+        own, last = self.connect(consistency="synchronized"), event["id"] * SHELF_ROWS
+        own.run(f"BEGIN; LOCK shelf IN {random.choice(['EXCLUSIVE', 'EXCLUSIVE', 'SHARE ROW EXCLUSIVE', 'ACCESS EXCLUSIVE'])} MODE")
+        time.sleep(random.uniform(0.05, 0.2))
+        own.run(f"INSERT INTO shelf SELECT generate_series({last - SHELF_ROWS + 1}, {last})")
+        own.run(f"UPDATE shelf SET n = n + 1 WHERE id = {self.shared.shelved}")
+        own.run("COMMIT")
+        self.shared.shelved = last
+
+    def seek(self, event):
+        own = self.connect(consistency="synchronized")
+        event["scan"] = scan = random.choice([*SCANS, "bitmapscan", "bitmapscan"])
+        own.run(";".join(f"SET enable_{it} = {it == scan}" for it in SCANS))
+        event["sought"] = row = self.shared.shelved
+        event["statement"] = sql = random.choice([
+            f"SELECT id FROM shelf WHERE id = {row}", f"SELECT id FROM shelf WHERE id = {row} FOR {random.choice(ROW_MODES)}",
+            f"UPDATE shelf SET n = n + 1 WHERE id = {row} RETURNING id", f"DELETE FROM shelf WHERE id = {row} RETURNING id",
+        ])
+        event["in_block"] = "DELETE" in sql or random.random() < 0.5
+        if event["in_block"]:
+            own.run("BEGIN")
+        event["found"] = [id for [id] in own.numbers(sql)]
+        if event["in_block"]:
+            own.run("ROLLBACK")
+
     def vanish(self, event):
         own, gate = self.connect(), random.randrange(GATES)
         event["row"] = "sale"
@@ -278,4 +311,5 @@ ROAMING = [
     (Client.hold, 8, 0.08), (Client.reserve, 4, 0.08), (Client.claim, 4, 0.1), (Client.swap, 2, 0.1),
     (Client.wish_twice, 1, 0.5), (Client.share_key, 1, 0.5), (Client.abandon, 1, 1),
     (Client.vanish, 1, 0.7), (Client.maintain, 1, 1.5), (Client.book, 3, 0.05),
+    (Client.grow, 1, 0.3), (Client.seek, 3, 0.1),
 ]
