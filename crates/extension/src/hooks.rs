@@ -309,6 +309,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     // Inlining passes no other hook, and reads the body by the session's settings and clock.
     executors::before_function(function);
     schema::note_call(function);
+    session::before_inlining(function);
     session::libraries::before_look_up(function);
     session::effects::before_call(function);
     sequences::bypass::check(function);
@@ -380,6 +381,7 @@ unsafe extern "C-unwind" fn planner(
     unsafe {
         let query = pg_sys::panic::pgrx_extern_c_guard(|| sequences::identity::redirect(query));
         let is_marked = pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::examine(query, source));
+        pg_sys::panic::pgrx_extern_c_guard(session::before_planning);
         let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
         let plan =
             PREVIOUS.get().planner.unwrap_or(standard_planner)(query, source, options, params);

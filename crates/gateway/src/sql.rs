@@ -141,14 +141,6 @@ pub fn may_end_block(text: &[u8]) -> bool {
     words.any(|word| endings.iter().any(|it| word.eq_ignore_ascii_case(it)))
 }
 
-/// Whether parsing may turn a literal in `text` into the current time.
-pub fn may_read_the_clock(text: &[u8]) -> bool {
-    text.split(|&byte| byte == b'\'').skip(1).any(|literal| {
-        let mut words = Words(literal);
-        ["now", "today", "tomorrow", "yesterday"].iter().any(|word| words.take(word))
-    })
-}
-
 pub fn is_one_statement(text: &[u8]) -> bool {
     Words(text).is_last()
 }
@@ -483,11 +475,5 @@ mod tests {
         ];
         resets.iter().for_each(|it| assert!(only_resets(it.as_bytes()), "{it}"));
         others.iter().for_each(|it| assert!(!only_resets(it.as_bytes()), "{it}"));
-    }
-
-    #[test]
-    fn only_a_literal_reads_the_clock_while_parsing() {
-        assert!(may_read_the_clock(b"SELECT ' Now'::timestamp"));
-        assert!(!may_read_the_clock(b"SELECT now(), 'nowhere'"));
     }
 }

@@ -17,6 +17,7 @@
 
 mod ask;
 mod batch;
+mod clock;
 mod locales;
 mod lock;
 mod report;
@@ -26,6 +27,7 @@ pub use ask::{
     SessionAsk,
 };
 pub use batch::{Attempt, Batch, Changes, Fragment};
+pub use clock::{may_have_literal, may_read_the_clock};
 pub use locales::LOCALES_IN_USE_SQL;
 pub use lock::{
     Grant, LOCK_SOCKET_NAME, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockListing,

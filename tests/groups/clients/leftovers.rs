@@ -66,6 +66,76 @@ fn now_does_not_date_from_another_client() {
     }
 }
 
+/// What a client gets from a statement that another has prepared after it, and has run behind `first`.
+fn after_another(group: &Group, first: &str, sql: &str) -> String {
+    let [mut client, mut other] = [(); 2].map(|()| Raw::connect(&group.url(1)));
+    client.exchange(&[parse("it", sql), Sync]);
+    // Like JDBC, it has prepared its COMMIT too.
+    other.exchange(&[parse("it", sql), parse("end", "COMMIT"), Sync]);
+    other.query(first);
+    let replies = other.exchange(&[bind("it"), EXECUTE, bind("end"), EXECUTE, Sync]);
+    assert!(!replies.contains("E:"), "{sql}: {replies}");
+    row(&client.exchange(&[bind("it"), EXECUTE, Sync]))
+}
+
+#[test]
+fn a_constant_is_not_computed_by_another_clients_settings() {
+    let group = one_loop(
+        r"CREATE FUNCTION departure() RETURNS date STABLE LANGUAGE sql
+              AS $$ SELECT date '01/02/2000' $$;
+          CREATE FUNCTION folder() RETURNS text STABLE LANGUAGE sql AS $$ SELECT 'a\\b' $$;
+          CREATE FUNCTION arrival() RETURNS date LANGUAGE plpgsql
+              AS $$ BEGIN RETURN date '01/02/2000'; END $$;
+          CREATE FUNCTION european() RETURNS date SET DateStyle = DMY LANGUAGE plpgsql
+              AS 'BEGIN RETURN arrival(); END'",
+    );
+    let cases = [
+        ("extra_float_digits = -3", "(0.1::float8 + 0.2)::text", "0.30000000000000004"),
+        ("bytea_output = escape", "'a'::bytea::text", r"\x61"),
+        ("quote_all_identifiers = on", "quote_ident('a')", "a"),
+        ("DateStyle = DMY", "departure()", "2000-01-02"),
+        ("standard_conforming_strings = off", "folder()", r"a\\b"),
+        ("standard_conforming_strings = off", r"'a\\b'", r"a\\b"),
+    ];
+    for (setting, value, expected) in cases {
+        for set in ["SET", "BEGIN; SET LOCAL"] {
+            group.run(&format!(
+                "CREATE OR REPLACE FUNCTION wrapped() RETURNS text LANGUAGE plpgsql
+                 AS $$ BEGIN RETURN {value}; END $$"
+            ));
+            // A statement with a backslash is refused under that setting.
+            for value in ["wrapped()", value].into_iter().filter(|it| !it.contains('\\')) {
+                let (first, sql) = (format!("{set} {setting}"), format!("SELECT {value}"));
+                assert_eq!(after_another(&group, &first, &sql), expected, "{first}; {sql}");
+            }
+        }
+    }
+    assert_eq!(after_another(&group, "SELECT european()", "SELECT arrival()"), "2000-01-02");
+}
+
+#[test]
+fn now_is_not_when_another_client_prepared_or_ran_the_same_statement() {
+    let group = one_loop(
+        "CREATE FUNCTION stamp() RETURNS timestamptz STABLE LANGUAGE sql
+             AS $$ SELECT 'now'::timestamptz $$;
+         CREATE DOMAIN past AS timestamptz CHECK (VALUE <= stamp())",
+    );
+    let clock = || group.session(1).number("SELECT (extract(epoch FROM now()) * 1e6)::bigint");
+    for time in ["lower('[now,)'::tstzrange)", "$$now$$::timestamptz", "stamp()"] {
+        let query = format!("SELECT (extract(epoch FROM {time}) * 1e6)::bigint");
+        let [mut client, mut other] = [(); 2].map(|()| Raw::connect(&group.url(1)));
+        client.exchange(&[parse("it", &query), Sync]);
+        let start = clock();
+        other.exchange(&[parse("it", &query), bind("it"), EXECUTE, Sync]);
+        let others = start..clock();
+        let own: i64 = row(&client.exchange(&[bind("it"), EXECUTE, Sync])).parse().unwrap();
+        assert!(!others.contains(&own), "{time}: {own} is in {others:?}");
+    }
+    for _ in 0..2 {
+        group.session(1).run("SELECT now()::past");
+    }
+}
+
 #[test]
 fn a_tenant_does_not_get_a_plan_with_another_tenant_folded_in() {
     let group = one_loop(

@@ -11,6 +11,7 @@ use crate::backend::Local;
 use crate::error::fail;
 
 pub const C_LANGUAGE: Oid = Oid::from_u32(13);
+pub const SQL_LANGUAGE: Oid = Oid::from_u32(14);
 
 /// A relation's row in `pg_class`.
 #[derive(Clone, Copy)]

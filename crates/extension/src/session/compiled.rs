@@ -24,6 +24,7 @@ struct Context {
     session: u64,
     search_path: u64,
     role: u64,
+    has_standard_strings: bool,
     /// For whom the member itself is running functions. Zero in a client's own statements.
     scope: u64,
 }
@@ -45,7 +46,7 @@ struct State {
 
 static STATE: Local<State> = Local::new(State {
     functions: FxHashMap::with_hasher(FxBuildHasher),
-    context: Context { session: 0, search_path: 0, role: 0, scope: 0 },
+    context: Context { session: 0, search_path: 0, role: 0, has_standard_strings: true, scope: 0 },
     transaction: 0,
     has_context_changed: false,
 });
@@ -62,6 +63,15 @@ pub fn watch_settings() {
     let [path, role] = [c"search_path", c"role"]
         .map(|name| unsafe { &mut *builtin(name).cast::<pg_sys::config_string>() });
     ASSIGN.set([path.assign_hook.replace(assign::<0>), role.assign_hook.replace(assign::<1>)]);
+    // SAFETY: it is a boolean, which PostgreSQL has no hook for.
+    let strings =
+        unsafe { &mut *builtin(c"standard_conforming_strings").cast::<pg_sys::config_bool>() };
+    strings.assign_hook = Some(assign_strings);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn assign_strings(value: bool, _extra: *mut c_void) {
+    change(|it| it.has_standard_strings = value);
 }
 
 #[pg_guard]

@@ -39,7 +39,9 @@ pub use self::consistency::{before_next_transaction, before_query, has_message_p
 pub use self::kept::Kept;
 pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;
-pub use self::plans::{IS_PLANNING, after_analysis};
+pub use self::plans::{
+    IS_PLANNING, after_analysis, before_inlining, note_settings as before_planning,
+};
 use self::settings::Settings;
 pub use self::temporary::note_created;
 pub use self::temporary::touch as after_temporary_definition;

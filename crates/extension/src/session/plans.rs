@@ -10,13 +10,12 @@
 
 use std::ffi::{CStr, c_char, c_int};
 
-use interlock_link::{Reading, Report};
-use pgrx::pg_guard;
-use pgrx::pg_sys::{self, GucStackState};
+use interlock_link::{Reading, Report, may_have_literal, may_read_the_clock};
+use pgrx::{pg_guard, pg_sys};
 
 use super::settings::{OF_ANALYSIS, Settings};
 use crate::backend::Local;
-use crate::schema::catalog::{self, C_LANGUAGE};
+use crate::schema::catalog::{self, C_LANGUAGE, SQL_LANGUAGE};
 use crate::settings::builtin;
 
 /// A hash of the settings under which the cached statements were analyzed.
@@ -64,6 +63,28 @@ pub fn before_function(function: pg_sys::Oid) {
     }
 }
 
+/// The planner may put this function's body in place of its call. It then reads the body's literals.
+pub fn before_inlining(function: pg_sys::Oid) {
+    let is_for_domain = is_planning_domain();
+    if !IS_PLANNING.get() && !is_for_domain
+        || catalog::function(function).is_none_or(|it| it.prolang != SQL_LANGUAGE)
+    {
+        return;
+    }
+    let cache = pg_sys::SysCacheIdentifier::PROCOID;
+    // SAFETY: the row is pinned, and every function has a source, which is copied.
+    let read = |row| unsafe {
+        let column = pg_sys::Anum_pg_proc_prosrc as _;
+        let value = pg_sys::SysCacheGetAttr(cache as _, row, column, &mut false);
+        CStr::from_ptr(pg_sys::text_to_cstring(value.cast_mut_ptr())).to_bytes()
+    };
+    let body = catalog::with_row(cache, function, read).unwrap_or_default();
+    // A domain's constraints are not invalidated when another client's settings are installed.
+    let mixes_domain = is_for_domain && may_have_literal(body);
+    HAS_MIXED_DOMAIN.with(|it| *it |= mixes_domain);
+    IS_MIXED.with(|it| *it |= mixes_domain || may_read_the_clock(body));
+}
+
 /// That passes no hook, and shows only in the memory that is in use.
 fn is_planning_domain() -> bool {
     // SAFETY: the current context and its ancestors are alive, and each has a name.
@@ -92,17 +113,17 @@ pub unsafe fn after_analysis(source: *const c_char) {
     if of_function.is_some_and(|it| may_read_the_clock(it.to_bytes())) {
         IS_MIXED.set(true);
     }
+    note_settings();
+}
+
+/// Notes whether what is being analyzed or planned meets other settings than the session's. A function's
+/// `SET` clause counts too: it holds for those that it calls, which other clients call without it.
+pub fn note_settings() {
     static RECORDS: Local<Option<[*mut pg_sys::config_generic; OF_ANALYSIS.len()]>> =
         Local::new(None);
     let records = RECORDS.with(|it| *it.get_or_insert_with(|| OF_ANALYSIS.map(builtin)));
-    let is_set = |record: *mut pg_sys::config_generic| {
-        // SAFETY: records live as long as the process, and their stacks until the transaction ends.
-        let mut saved =
-            unsafe { std::iter::successors((*record).stack.as_ref(), |saved| saved.prev.as_ref()) };
-        // A function's `SET` clause is the same for every client.
-        saved.any(|saved| saved.state != GucStackState::GUC_SAVE)
-    };
-    if records.into_iter().any(is_set) {
+    // SAFETY: records live as long as the process.
+    if records.into_iter().any(|record| unsafe { !(*record).stack.is_null() }) {
         IS_MIXED.set(true);
     }
 }
@@ -118,18 +139,6 @@ fn report_reading() {
     if super::is_pooled() && READING.with(|told| told.replace(reading)) != Some(reading) {
         super::tell_gateway(&Report::Reading(reading));
     }
-}
-
-/// Whether a literal in `source` may stand for the time at which it is analyzed.
-fn may_read_the_clock(source: &[u8]) -> bool {
-    let is_clock = |word: &[u8]| {
-        ["now", "today", "tomorrow", "yesterday"]
-            .iter()
-            .any(|it| word.eq_ignore_ascii_case(it.as_bytes()))
-    };
-    let mut words = source.split_inclusive(|byte| !byte.is_ascii_alphabetic());
-    source.iter().any(|byte| b"'$".contains(byte))
-        && words.any(|it| it.split_last().is_some_and(|(&end, word)| end != b'(' && is_clock(word)))
 }
 
 pub fn after_transaction() {

@@ -21,20 +21,24 @@ use crate::compat;
 const NOT_OF_THE_SESSION: [&CStr; 4] =
     [c"seed", c"transaction_deferrable", c"transaction_isolation", c"transaction_read_only"];
 
-/// PostgreSQL reads a statement's literals by these, each time it analyzes the statement. It does
-/// not analyze a cached one again when they change.
-pub const OF_ANALYSIS: [&CStr; 8] = [
+/// PostgreSQL reads a statement's literals by these, each time it analyzes the statement, or computes
+/// its constants by them when it plans. It does neither again for a cached one when they change.
+pub const OF_ANALYSIS: [&CStr; 12] = [
     c"DateStyle",
     c"IntervalStyle",
     c"TimeZone",
     c"array_nulls",
+    c"bytea_output",
+    c"extra_float_digits",
     c"lc_monetary",
+    c"quote_all_identifiers",
+    c"standard_conforming_strings",
     c"timezone_abbreviations",
     c"transform_null_equals",
     c"xmloption",
 ];
 
-/// The others that change what a statement's text means.
+/// Those that change what a statement's text means.
 pub const OF_PARSING: [&CStr; 6] = [
     c"backslash_quote",
     c"client_encoding",

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use interlock_link::Reading;
+use interlock_link::{Reading, may_have_literal, may_read_the_clock};
 use interlock_wire::frontend::NO_TYPES;
 use interlock_wire::{Fields, Violation};
 use interlock_writeset::codec;
@@ -89,7 +89,7 @@ impl Statement {
         reading: Option<Reading>,
     ) -> Form {
         let shape = shape_of(columns).unwrap_or_else(|_| digest_of(&[]));
-        let salt = if sql::may_read_the_clock(&self.text) { unique } else { 0 };
+        let salt = if may_read_the_clock(&self.text) { unique } else { 0 };
         let reading = reading.and_then(|it| self.what_matters_of(it));
         let read = codec::encode(&reading);
         let digest = digest_of(&[&salt.to_le_bytes(), &shape, &read, &self.text, b"\0", types]);
@@ -99,7 +99,7 @@ impl Statement {
             reading,
             prepared_at: Duration::ZERO,
             digest,
-            has_literal: self.text.iter().any(|&byte| byte == b'\'' || !byte.is_ascii()),
+            has_literal: may_have_literal(&self.text) || !self.text.is_ascii(),
             returns_rows: !columns.is_empty(),
         }
     }
