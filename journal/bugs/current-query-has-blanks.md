@@ -1,18 +1,16 @@
-# `current_query()` has blanks for the transactions of a string that are done
+# `current_query()` had blanks for the transactions of a string that were done
 
-**State:** open
+**State:** mended
 
 **Scripts:** none
 
-**How it showed.** In `BEGIN; INSERT ...; COMMIT; SELECT current_query()`, the last statement sees blanks in place of the first three. So would a trigger that records the text.
+**How it showed.** In `BEGIN; INSERT ...; COMMIT; SELECT current_query()`, the last statement saw blanks in place of the first three. So did a default that records the text, and `pg_stat_activity`.
 
-**Cause.** A commit rolls the backend back, and the gateway sends the rest of the string again, behind blanks.
+**Cause.** A commit rolls the backend back, and the gateway sent the rest of the string again, behind blanks.
 
-**Why it is not mended.** No code was tried. The backend could commit every such string in place, as it [does for some](query-string-resumes-at-the-wrong-place.md). Then no later transaction of any
-string could be run again, and each conflict would reach the client as `40001`. Nor can the gateway tell which strings need that, since a function may make the call.
+**Fix.** What is done goes ahead as a comment (`link/src/resumed.rs`), from which `current_query()` and `pg_stat_activity` get the client's string back (`session/query_text.rs`).
+The gateway takes the added length off each position and offset. A client's own comment of that form is wrapped in an empty one.
 
-**Test.** `open::texts::current_query_returns_the_whole_string_after_a_commit`, which is expected to fail.
+**Test.** `clients::query_strings::the_current_query_is_the_whole_string_whatever_has_been_run_of_it`.
 
-## What to avoid
-
-If you record `current_query()`, send each transaction in a string of its own.
+**Cost.** None to speak of. The server's log shows the comment, and so does `pg_stat_activity` until the first statement of the rest has been analyzed.

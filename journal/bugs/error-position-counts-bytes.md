@@ -6,9 +6,9 @@
 
 **How it showed.** After a `COMMIT` in the string, its position was too far right if the part before held characters that are not ASCII.
 
-**Cause.** The gateway sends the rest again behind one blank for each byte that is done, and a position counts characters.
+**Cause.** The gateway sent the rest again behind one blank for each byte that was done, and a position counts characters.
 
-**Fix.** It takes the difference off the position of each error and notice of that message.
+**Fix.** It takes the difference off the position of each error and notice of that message. The blanks have since [become a comment](current-query-has-blanks.md).
 
 **Test.** `clients::query_strings::the_position_of_an_error_after_a_commit_counts_the_characters_that_were_sent`.
 

@@ -16,4 +16,4 @@
 
 **Independent attack.** The scripts pass, and so do calls in a domain, a trigger's condition, a default of an argument, a procedure and a materialized view.
 A user's function of a like name [failed the import](import-fails-on-a-namesake.md). A stored `regproc` *value* that named
-one of the replaced functions [prints as its old number](imported-regproc-prints-a-number.md).
+one of the replaced functions [printed as its old number](imported-regproc-prints-a-number.md).

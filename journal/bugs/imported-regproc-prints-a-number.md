@@ -1,18 +1,19 @@
-# An imported `regproc` value prints as a number if it names a function that we replace
+# An imported `regproc` value printed as a number if it named a function that we replace
 
-**State:** open
+**State:** mended
 
 **Scripts:** none
 
-**How it showed.** A column held `'nextval'::regproc` before `init --from`. Afterwards it reads `1574`, alike on every member, and no longer equals that function.
+**How it showed.** A column held `'nextval'::regproc` before `init --from`. Afterwards it read `1574`, alike on every member, and no longer equaled that function.
 
 **Cause.** The functions for sequences, advisory locks, `pg_notify` and `pg_terminate_backend` get new OIDs, because PostgreSQL calls a built-in OID without looking at the catalog.
-The import [rewrites the catalogs](import-loses-functions.md), but not users' rows.
+The import [rewrites the calls in the catalogs](import-loses-functions.md), but not values.
 
-**Why it is not mended.** No code was tried. An `UPDATE` during the import would run the tables' checks and index functions in a superuser's session, which would give their owners that role's rights.
+**Fix.** A refusal, since hardly any database stores the name of one of these functions so. `init` names each column of a table or materialized view, and each stored expression, that holds such a
+`regproc` or `regprocedure`, however deep in arrays, domains, composites and ranges (`setup/replaced.sql`). It reads the rows without the planner, so no user's code runs. The source is unchanged.
 
-**Test.** `open::texts::an_imported_value_names_a_function_that_we_replace`, which is expected to fail.
+**Test.** In `operations::import`: `a_value_that_names_a_function_that_we_replace_is_not_imported` and `a_value_that_names_another_function_is_imported`.
 
-## What to avoid
+**Cost.** Such a column must be made `text` for the import. `init` reads a table once more for each column that could hold one. A group that was founded before keeps its numbers.
 
-Change such a column to `text` before the import, and back afterwards.
+**Rejected.** Rewriting the values: a new OID sorts elsewhere, so rows could end up in the wrong partition or break a check, and a range could be reversed.

@@ -15,5 +15,5 @@ neither `client_encoding` nor `standard_conforming_strings` has changed, the res
 **Cost.** Such a string keeps its backend during the verdict, and its later transactions get `40001` instead of being run again.
 
 **Independent attack.** 26 strings were compared with plain PostgreSQL, with locking on and off: chains, several commits, comments, changes of encoding and of escapes before and
-between commits, and utilities that follow one. Tags, errors and rows agreed. The part which is done is blanked, and that showed in
+between commits, and utilities that follow one. Tags, errors and rows agreed. The part which is done was blanked, and that showed in
 [`current_query()`](current-query-has-blanks.md), and in [an error's position](error-position-counts-bytes.md).

@@ -1,21 +1,21 @@
-# A range that is reserved by a statement with `max(` in it can hold numbers that were drawn
+# A range that was reserved by a statement with `max(` in it, or by `RESTART WITH`, held numbers that had been drawn
 
-**State:** open
+**State:** mended
 
-**Scripts:** none; what is left of [this](range-reserved-through-a-member-that-is-behind.md)
+**Scripts:** none; what was left of [this](range-reserved-through-a-member-that-is-behind.md)
 
-**How it shows.** A client draws a value that another member's lease has overtaken, and holds no lock of its own. In a later transaction it reserves a range by a statement like
-`SELECT setval('s', currval('s') + max(size)) FROM batch`. The range holds numbers that the other member gave out. By reading, so it does if it learns its value through another connection alone.
-It also does if it reserves by `ALTER SEQUENCE ... RESTART WITH`.
+**How it showed.** A client drew a value that another member's lease had overtaken, and held no lock of its own. In a later transaction it reserved a range by a statement like
+`SELECT setval('s', currval('s') + max(size)) FROM batch`, or by `RESTART WITH`. The range held numbers that the other member had given out.
+And a `setval` to that very value, as a range of one or as the table's `max(id)`, set the sequence back below those numbers, so that `nextval` gave them out again.
 
-**Cause.** `setval(max(id))` repairs a sequence, rests on no draw, and must not fail. Only its text tells it from a reservation.
+**Cause.** `setval(max(id))` repairs a sequence and must not fail, and any text with `max(` passed for that. `RESTART` was not checked, nor was a value that did not exceed the session's.
 
-**Tried.** The check that mended the rest finds this range too, and is skipped on purpose. Without the exception, every such repair by a session with an overtaken value would fail until somebody leases again.
-We found no sharper rule: `max(id)` is also how a client reads back its own value.
-No fix was tried for `RESTART WITH`, which is mostly meant as a reset.
+**Fix.** The text no longer counts. The planner's hook marks a repair: the value is the `max` of a column that this sequence fills, or one more (`sequences/repairs.rs`).
+If the session's value is overtaken, a repair does not set the sequence back below the other leases. Every other `setval`, and every `RESTART` of a sequence or an identity column,
+gets `40001` if the sequence would go on from the overtaken value or from beyond it. The first value of a lease cannot be overtaken, so a reset to the start passes.
+A range that is reserved [through two connections](range-reserved-through-two-connections.md) is still unsafe.
 
-**Test.** In `open::divergence`: `a_range_is_reserved_by_a_statement_that_finds_a_maximum` and `a_range_is_reserved_by_restarting_its_sequence`.
+**Test.** In `data::sequences`: `a_range_is_not_built_on_an_overtaken_value_by_a_maximum_or_a_restart` and `a_sequence_is_not_set_back_below_values_that_overtook_the_sessions_own`.
 
-## What to avoid
-
-Call `nextval` and `setval` in one transaction. Or draw the numbers with `SELECT nextval(...) FROM generate_series(...)`, which never repeats one.
+**Cost.** Only for a session whose last value is overtaken, and until anybody leases again or it runs `DISCARD SEQUENCES`. Its repair leaves a gap. A `RESTART WITH` a higher value gets `40001`,
+and so does a repair that goes through a variable, or by a column that neither owns the sequence nor has it as its default.

@@ -12,7 +12,7 @@ reading back a row that it had inserted.
 
 **Fix.** It is judged at the `setval`. The session remembers when it drew. The member remembers which position each of its barriers and commits has shown to cover all before it
 (`replicator/src/soundings.rs`). Unless the member's own lease is the newest, `setval` asks the group whether the sequence has moved after the position that covers the draw. If not, it gets `40001`.
-A value counts as known to the client once any query has returned rows of a table. [A `setval` with `max(`](range-reserved-by-a-maximum.md) is still let through.
+A value counts as known to the client once any query has returned rows of a table. [A `setval` with `max(`](range-reserved-by-a-maximum.md) was still let through.
 
 **Test.** In `data::sequences`: `a_range_is_not_reserved_through_a_member_that_was_behind` and `a_range_is_not_built_on_an_overtaken_value_that_was_read_back`.
 

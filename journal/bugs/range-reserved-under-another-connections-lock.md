@@ -16,9 +16,9 @@ What was left has [its own entry](range-reserved-through-a-member-that-is-behind
 **Test.** `data::sequences::a_range_that_is_reserved_under_a_lock_that_no_member_sees_…`. Without the fix it repeated 552 numbers.
 
 **Cost.** A draw in a statement that returns rows reads the sequence's page. A `setval` to a higher constant cannot be told from a reservation. After such a draw it too gets `40001`,
-until anybody leases again or the session runs `DISCARD SEQUENCES`. `setval(max(...))` is let through.
+until anybody leases again or the session runs `DISCARD SEQUENCES`. `setval(max(id))` is let through.
 
 **Rejected.** A lease for each value that a client is told: every `INSERT ... RETURNING id` would cost two commits, for which all members would compete.
 
 **Independent attack.** An overtaken value that came by `CALL`, a held cursor or a writing `WITH` got `40001`, and so did `setval` with `false` and in a `DO` block.
-One that came by `COPY ... TO` did not, which is [mended](range-reserved-from-a-copied-value.md). Nor did one in a `DO` block's notice, but such a block now counts as telling. `RESTART WITH` is [still let through](range-reserved-by-a-maximum.md).
+One that came by `COPY ... TO` did not, which is [mended](range-reserved-from-a-copied-value.md). Nor did one in a `DO` block's notice, but such a block now counts as telling. `RESTART WITH` was [let through too](range-reserved-by-a-maximum.md).

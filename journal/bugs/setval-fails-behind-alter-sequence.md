@@ -15,3 +15,5 @@
 **Cost.** With locking on, a transaction's first `setval` of a sequence asks its member whether that is being altered.
 
 **Independent attack.** From another member, `setval` waited for a change that committed or rolled back, obeyed a new `MAXVALUE`, and served `statement_timeout`. Against an open `DROP SEQUENCE` it did not wait, and the drop got `40001`.
+That is mended too: a sequence was fenced after the statement, when a dropped one has no name, so its owner's `DROP SEQUENCE` now locks and fences it first.
+The test is `setval_and_nextval_wait_for_an_open_drop_of_their_sequence`.

@@ -364,6 +364,7 @@ unsafe extern "C-unwind" fn analyzed(
             pg_guard_ffi_boundary(|| next(state, query, jumble));
         }
         session::portals::watch_message();
+        session::query_text::after_analysis((*state).p_sourcetext);
         session::after_analysis((*state).p_sourcetext);
         schema::fresh_plans::after_analysis();
         transaction::statement::before_rules((*state).p_sourcetext, (*query).commandType);
@@ -379,7 +380,10 @@ unsafe extern "C-unwind" fn planner(
     // SAFETY: these are the arguments that the hook was called with. This frame owns nothing, so
     // an error in the planner may jump over it.
     unsafe {
-        let query = pg_sys::panic::pgrx_extern_c_guard(|| sequences::identity::redirect(query));
+        let query = pg_sys::panic::pgrx_extern_c_guard(|| {
+            sequences::repairs::mark(&*query);
+            sequences::identity::redirect(query)
+        });
         let is_marked = pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::examine(query, source));
         pg_sys::panic::pgrx_extern_c_guard(session::before_planning);
         let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));

@@ -62,6 +62,7 @@ pub extern "C-unwind" fn _PG_init() {
     locks::pings::install();
     values::dropped::install();
     transaction::bitmap_scans::install();
+    session::query_text::install();
     busy_rows::install();
     table::watch_catalog();
     schema::worker::register();

@@ -21,6 +21,7 @@ mod clock;
 mod locales;
 mod lock;
 mod report;
+pub mod resumed;
 
 pub use ask::{
     ASK_SOCKET_NAME, Answer, Ask, Canceler, HeldTables, OFFERED_EXTENSIONS_SQL, RoleEvent,

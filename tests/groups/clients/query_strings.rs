@@ -94,3 +94,21 @@ fn the_position_of_an_error_after_a_commit_counts_the_characters_that_were_sent(
         assert_eq!(interlock_wire::diagnostic_field(&error, b'P'), Some(expected.as_bytes()));
     }
 }
+
+#[test]
+fn the_current_query_is_the_whole_string_whatever_has_been_run_of_it() {
+    let group = Group::start(1);
+    group.run("CREATE TABLE payment (note text, query text DEFAULT current_query())");
+    let session = group.session(1);
+    let pay = "BEGIN; -- é\r\nINSERT INTO payment VALUES ('東京\n;DROP TABLE payment');\nCOMMIT; ";
+    let activity = "SELECT query FROM pg_stat_activity WHERE pid = pg_backend_pid()";
+    for done in [pay, &pay.repeat(3), "-- interlock has run: nothing\n;"] {
+        for last in ["SELECT current_query()", activity] {
+            let sql = format!("{done}{last}");
+            assert_eq!(session.value(&sql), sql);
+        }
+    }
+    let sql = format!("TRUNCATE payment; {pay}CREATE TABLE fare (); {pay}{pay}");
+    session.run(&sql);
+    assert_eq!(session.run("SELECT query FROM payment"), [&*sql; 3]);
+}

@@ -223,3 +223,43 @@ fn a_backup_from_an_older_build_gets_the_objects_that_it_lacks() {
     machine.wait_for_state(State::Online);
     assert_eq!(machine.session("secret").run(objects), all);
 }
+
+#[test]
+fn a_value_that_names_a_function_that_we_replace_is_not_imported() {
+    let (_machine, output) = import(
+        "CREATE DOMAIN call AS regprocedure; CREATE TYPE step AS (n int, calls call[]);
+         CREATE TABLE handler AS SELECT 'nextval'::regproc AS plain, 'now'::regproc AS harmless,
+             ARRAY[(1, '{now(),NULL,pg_advisory_lock(int8)}')::step] AS nested;
+         ALTER TABLE handler ADD added regproc DEFAULT 'pg_notify';
+         CREATE MATERIALIZED VIEW kept AS SELECT plain FROM handler;
+         CREATE VIEW drawing AS SELECT FROM handler WHERE plain = ANY ('{lastval}'::regproc[])",
+    );
+    for place in [
+        "column plain of table public.handler",
+        "column nested of table public.handler",
+        "column added of table public.handler",
+        "default value for column added of table public.handler",
+        "column plain of materialized view public.kept",
+        "view public.drawing",
+    ] {
+        assert!(
+            output.stderr.contains(&format!("{place} names a function")),
+            "{place}: {output:?}"
+        );
+    }
+    assert!(!output.stderr.contains("harmless"), "{output:?}");
+    output.fails_with("cannot found a group");
+}
+
+#[test]
+fn a_value_that_names_another_function_is_imported() {
+    let machine = start(
+        "SET ROLE app; CREATE FUNCTION fare() RETURNS int RETURN 1574;
+         CREATE TYPE step AS (n oid, what regproc);
+         CREATE TABLE handler (step step DEFAULT '(1574,now)', what regproc[] DEFAULT '{fare,0}');
+         INSERT INTO handler VALUES (DEFAULT, DEFAULT), ('(1574,nextval)', NULL), (NULL, NULL);
+         DELETE FROM handler WHERE (step).what = 'nextval'::regproc",
+    );
+    let handlers = "TABLE handler ORDER BY 1 LIMIT 1";
+    assert_eq!(machine.session("secret").value(handlers), "(1574,now)|{fare,-}");
+}

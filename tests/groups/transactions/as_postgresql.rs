@@ -441,6 +441,21 @@ fn setval_waits_for_an_open_change_of_its_sequence() {
 }
 
 #[test]
+fn setval_and_nextval_wait_for_an_open_drop_of_their_sequence() {
+    let (group, ann, bob) = start("on", "CREATE SEQUENCE number");
+    for (call, value) in [("setval('number', 50)", "50"), ("nextval('number')", "51")] {
+        ann.run("BEGIN; DROP SEQUENCE number");
+        let waiting = blocked(&group, &bob, &format!("SELECT {call}"));
+        ann.run("ROLLBACK");
+        assert_eq!(waiting.wait().unwrap(), [value]);
+    }
+    ann.run("BEGIN; DROP SEQUENCE number");
+    let waiting = blocked(&group, &bob, "SELECT setval('number', 70)");
+    ann.run("COMMIT");
+    assert_eq!(waiting.wait().unwrap_err().code, "42P01");
+}
+
+#[test]
 fn a_writer_with_leased_values_waits_for_an_open_change_of_its_sequence() {
     let (group, ann, bob) = start("on", "CREATE TABLE ticket (number serial)");
     let sell = "INSERT INTO ticket DEFAULT VALUES";

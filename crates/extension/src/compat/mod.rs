@@ -69,26 +69,36 @@ pub unsafe fn replace_builtin(
     function: u32,
     new: unsafe extern "C-unwind" fn(pg_sys::FunctionCallInfo) -> pg_sys::Datum,
 ) -> std::io::Result<()> {
-    /// `FmgrBuiltin`, of `utils/fmgrtab.h`.
-    #[repr(C)]
-    struct Builtin {
-        oid: u32,
-        arguments: i16,
-        is_strict: bool,
-        returns_set: bool,
-        name: *const std::ffi::c_char,
-        address: pg_sys::PGFunction,
-    }
+    let entry = builtin(function).ok_or(std::io::ErrorKind::NotFound)?;
+    // SAFETY: as the caller promises, and PostgreSQL has one thread.
+    unsafe { crate::constant::replace(&raw const (*entry).address, Some(new)).map(drop) }
+}
+
+/// Whether PostgreSQL was built with a function of this OID, whatever `pg_proc` says.
+pub fn is_builtin(function: Oid) -> bool {
+    builtin(function.to_u32()).is_some()
+}
+
+/// `FmgrBuiltin`, of `utils/fmgrtab.h`.
+#[repr(C)]
+struct Builtin {
+    oid: u32,
+    arguments: i16,
+    is_strict: bool,
+    returns_set: bool,
+    name: *const std::ffi::c_char,
+    address: pg_sys::PGFunction,
+}
+
+fn builtin(function: u32) -> Option<*const Builtin> {
     unsafe extern "C" {
         static fmgr_builtins: Builtin;
         static fmgr_nbuiltins: c_int;
     }
-    // SAFETY: the table has that many entries, and PostgreSQL has one thread.
+    // SAFETY: the table has that many entries.
     unsafe {
         let mut entries = (0..fmgr_nbuiltins as usize).map(|at| (&raw const fmgr_builtins).add(at));
-        let entry =
-            entries.find(|&it| (*it).oid == function).ok_or(std::io::ErrorKind::NotFound)?;
-        crate::constant::replace(&raw const (*entry).address, Some(new)).map(drop)
+        entries.find(|&it| (*it).oid == function)
     }
 }
 

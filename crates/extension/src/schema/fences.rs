@@ -249,6 +249,7 @@ impl Foothold {
 /// Prepares for the locks that a statement will probably take: waits for those who hold them on
 /// this member, and then fences the tables.
 pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
+    fence_sequences_to_drop(tree, targets);
     let mut expected = targets.expected_locks(tree);
     let lock = tree.get::<pg_sys::LockStmt>();
     if expected.is_empty() || is_read_only() && lock.is_none() {
@@ -271,6 +272,25 @@ pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
     let _ = transaction::snapshot::advance();
     let locks = if may_wait && expected.len() > 1 { lock_at_once(&expected) } else { None };
     Foothold { has_waited, ..locks.unwrap_or_default() }
+}
+
+/// A sequence is fenced only once it is locked, and one that has been dropped has no name to fence.
+fn fence_sequences_to_drop(tree: Tree, targets: &Targets) {
+    let kind = tree.get::<pg_sys::DropStmt>().map(|it| it.removeType);
+    if kind != Some(pg_sys::ObjectType::OBJECT_SEQUENCE) || is_read_only() {
+        return;
+    }
+    // SAFETY: a transaction is running, and any OID may be locked.
+    let lock_if_own = |it: &Class| unsafe {
+        let is_own = it.is(pg_sys::RELKIND_SEQUENCE)
+            && pg_sys::has_privs_of_role(pg_sys::GetUserId(), it.0.relowner);
+        if is_own {
+            pg_sys::LockRelationOid(it.0.oid, pg_sys::AccessExclusiveLock as _);
+        }
+        is_own
+    };
+    let sequences = catalog::lockable(targets.relations.iter().copied());
+    behind_lock(sequences.into_iter().filter(lock_if_own).map(|it| it.0.oid));
 }
 
 /// Others lock a table only if it has some part that they name, or lock only its index.

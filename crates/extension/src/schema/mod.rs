@@ -131,7 +131,10 @@ fn run_as(kind: Kind, utility: &Utility) {
         Kind::ConcurrentIndex => index::create_concurrently(utility),
         Kind::ConcurrentDrop => online::drop_index(utility),
         Kind::ConcurrentDetach => online::detach::run(utility),
-        Kind::Definition => races::as_conflicts(|| statement::define(utility)),
+        Kind::Definition => {
+            sequences::check_restarts(Tree(utility.node()));
+            races::as_conflicts(|| statement::define(utility))
+        }
     }
 }
 

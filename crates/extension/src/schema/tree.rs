@@ -26,6 +26,7 @@ macro_rules! tagged {
 tagged! {
     A_Const T_A_Const
     AccessPriv T_AccessPriv
+    Aggref T_Aggref
     AlterDatabaseSetStmt T_AlterDatabaseSetStmt
     AlterDomainStmt T_AlterDomainStmt
     AlterEnumStmt T_AlterEnumStmt
@@ -41,9 +42,11 @@ tagged! {
     AlterTableCmd T_AlterTableCmd
     AlterTableStmt T_AlterTableStmt
     ClusterStmt T_ClusterStmt
+    CoalesceExpr T_CoalesceExpr
     ColumnDef T_ColumnDef
     ColumnRef T_ColumnRef
     CommentStmt T_CommentStmt
+    Const T_Const
     Constraint T_Constraint
     CopyStmt T_CopyStmt
     CreateExtensionStmt T_CreateExtensionStmt
@@ -64,23 +67,30 @@ tagged! {
     GrantStmt T_GrantStmt
     IndexStmt T_IndexStmt
     LockStmt T_LockStmt
+    MinMaxExpr T_MinMaxExpr
     NextValueExpr T_NextValueExpr
+    OpExpr T_OpExpr
     PartitionCmd T_PartitionCmd
     PlannedStmt T_PlannedStmt
     Query T_Query
+    RangeTblEntry T_RangeTblEntry
     RangeVar T_RangeVar
     RawStmt T_RawStmt
     ReassignOwnedStmt T_ReassignOwnedStmt
     RefreshMatViewStmt T_RefreshMatViewStmt
     ReindexStmt T_ReindexStmt
+    RelabelType T_RelabelType
     RenameStmt T_RenameStmt
     RoleSpec T_RoleSpec
     RuleStmt T_RuleStmt
     String T_String
+    SubLink T_SubLink
     TableLikeClause T_TableLikeClause
+    TargetEntry T_TargetEntry
     TruncateStmt T_TruncateStmt TypeName T_TypeName
     VacuumRelation T_VacuumRelation
     VacuumStmt T_VacuumStmt
+    Var T_Var
     VariableSetStmt T_VariableSetStmt
 }
 

@@ -11,7 +11,7 @@ use pgrx::pg_sys::{self, Oid};
 use pgrx::{PGRXSharedMemory, PgLwLock, PgRelation, PgSharedMemoryInitialization, PgSqlErrorCode};
 
 use super::draws::{self, Draw};
-use super::{class_of, limits, private, stored};
+use super::{class_of, limits, private, ranges, stored};
 use crate::backend::{now, random};
 use crate::error::fail;
 use crate::schema::{claims, table_locks};
@@ -75,8 +75,15 @@ impl Leases {
 /// A schema change is in the way of a lease.
 pub struct Reserved;
 
+#[derive(Clone, Copy)]
+pub struct Leased {
+    pub value: i64,
+    /// The lease was taken for this draw, so the value lies beyond all that anybody had drawn.
+    pub is_first: bool,
+}
+
 /// The next value; none if the sequence had to be made private to this transaction instead.
-pub fn draw(sequence: &PgRelation) -> Result<Option<i64>, Reserved> {
+pub fn draw(sequence: &PgRelation) -> Result<Option<Leased>, Reserved> {
     // Whoever has locked the other users out expects a value past all that they drew.
     // Under a session's lock, `setval` may build on it in a later transaction, too late for a retry.
     let is_under_lock = table_locks::holds_any() || session::has_advisory_locks();
@@ -84,9 +91,8 @@ pub fn draw(sequence: &PgRelation) -> Result<Option<i64>, Reserved> {
     if is_under_lock && is_first() && !has_newest_lease(sequence) {
         void(sequence.oid());
     }
-    let value = draw_or_lease(sequence)?;
-    value.inspect(|&value| draws::note(sequence, Draw { value, is_under_lock }));
-    Ok(value)
+    let leased = draw_or_lease(sequence)?;
+    Ok(leased.inspect(|it| draws::note(sequence, Draw { value: it.value, is_under_lock })))
 }
 
 /// Whether no other member has leased values beyond this one's.
@@ -95,9 +101,10 @@ pub fn has_newest_lease(sequence: &PgRelation) -> bool {
     LEASES.exclusive().lease(sequence).is_some_and(|it| mark == (it.last(), true))
 }
 
-fn draw_or_lease(sequence: &PgRelation) -> Result<Option<i64>, Reserved> {
+fn draw_or_lease(sequence: &PgRelation) -> Result<Option<Leased>, Reserved> {
+    let later = |value| Leased { value, is_first: false };
     if let Some(value) = draw_leased(sequence) {
-        return Ok(Some(value));
+        return Ok(Some(later(value)));
     }
     if private::take_if_out_of_reach(sequence) {
         return Ok(None);
@@ -107,7 +114,10 @@ fn draw_or_lease(sequence: &PgRelation) -> Result<Option<i64>, Reserved> {
     // SAFETY: the sequence is open. After an error, the abort releases the lock.
     unsafe {
         pg_sys::LockDatabaseObject(pg_sys::RelationRelationId, sequence.oid(), 0, mode);
-        let value = draw_leased(sequence).map_or_else(|| lease_more(sequence), Ok);
+        let value = match draw_leased(sequence) {
+            Some(value) => Ok(later(value)),
+            None => lease_more(sequence).map(|value| Leased { value, is_first: true }),
+        };
         pg_sys::UnlockDatabaseObject(pg_sys::RelationRelationId, sequence.oid(), 0, mode);
         value.map(Some)
     }
@@ -155,10 +165,10 @@ fn lease_more(sequence: &PgRelation) -> Result<i64, Reserved> {
 
 /// `setval` for the whole group. As on one server, a rollback does not undo it. False if the
 /// sequence had to be made private to this transaction instead.
-pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> Result<bool, Reserved> {
+pub fn set(sequence: &PgRelation, state: (i64, bool), is_repair: bool) -> Result<bool, Reserved> {
     // `setval(nextval + n)` reserves a range, which other members may have used. Leasing afresh for
     // every draw would cost each sale a commit, so only the retry does.
-    let builds_on_draw = draws::last(sequence).is_some_and(|drawn| drawn.value != last_value);
+    let builds_on_draw = draws::last(sequence).is_some_and(|it| !is_repair || it.value != state.0);
     let check = || {
         if builds_on_draw && !has_newest_lease(sequence) {
             void(sequence.oid());
@@ -178,8 +188,14 @@ pub fn set(sequence: &PgRelation, last_value: i64, is_called: bool) -> Result<bo
     persevere(sequence, |seen| {
         // This member may only now have learned of a later lease.
         check();
-        super::ranges::check(sequence, last_value);
-        Ok(publish(sequence, seen, (last_value, is_called), true)?.then_some(true))
+        let state = match is_repair {
+            true => ranges::repaired(sequence, state),
+            false => {
+                ranges::check(sequence, state);
+                state
+            }
+        };
+        Ok(publish(sequence, seen, state, true)?.then_some(true))
     })
 }
 

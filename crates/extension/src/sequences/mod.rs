@@ -8,6 +8,7 @@ mod leases;
 pub mod memory;
 pub mod private;
 mod ranges;
+pub mod repairs;
 
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use pgrx::{PgRelation, PgSqlErrorCode};
 pub use self::draws::{claim as claim_draws, on_transaction_end};
 use self::leases::Reserved;
 pub use self::leases::{attach_memory, request_memory};
-pub use self::ranges::{before_query, before_rows_are_told};
+pub use self::ranges::{before_query, before_rows_are_told, check_restarts};
 use crate::error::fail;
 use crate::schema::catalog::{self, Class};
 use crate::schema::snapshots;
@@ -168,12 +169,12 @@ fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Res
         leases::draw(sequence)
     });
     let leased = leased.transpose()?.flatten();
-    let value = leased.unwrap_or_else(|| {
+    let value = leased.map(|it| it.value).unwrap_or_else(|| {
         private::note_changed(&[sequence.oid()]);
         crate::compat::next_value(sequence.oid())
     });
     memory::remember(sequence.oid(), value, true);
-    if leased.is_some() {
+    if leased.is_some_and(|it| !it.is_first) {
         memory::note_leased(sequence.oid(), ranges::Moment::now(), ranges::is_telling());
     }
     Ok(value)
@@ -194,11 +195,14 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
             ),
         );
     }
+    let is_repair = repairs::is_repair(call, sequence.oid());
     if is_shared {
-        ranges::check(sequence, value);
+        if !is_repair {
+            ranges::check(sequence, (value, is_called));
+        }
         crate::transaction::before_immediate_effect();
     }
-    if !(is_shared && leases::set(sequence, value, is_called)?) {
+    if !(is_shared && leases::set(sequence, (value, is_called), is_repair)?) {
         private::note_changed(&[sequence.oid()]);
         store(sequence, value, is_called);
     }
@@ -234,21 +238,25 @@ fn lastval(_: FunctionCallInfo) -> Datum {
     value.into()
 }
 
+/// `FormData_pg_sequence`, which pgrx does not bind.
+#[repr(C)]
+struct Definition {
+    relation: Oid,
+    kind: Oid,
+    start: i64,
+    increment: i64,
+    max: i64,
+    min: i64,
+    cache: i64,
+    cycle: bool,
+}
+
+fn definition(sequence: &PgRelation) -> Definition {
+    catalog::row(SysCacheIdentifier::SEQRELID, sequence.oid()).expect("the sequence is open")
+}
+
 fn limits(sequence: &PgRelation) -> Limits {
-    /// `FormData_pg_sequence`, which pgrx does not bind.
-    #[repr(C)]
-    struct Definition {
-        relation: Oid,
-        kind: Oid,
-        start: i64,
-        increment: i64,
-        max: i64,
-        min: i64,
-        cache: i64,
-        cycle: bool,
-    }
-    let Definition { increment, max, min, cycle, .. } =
-        catalog::row(SysCacheIdentifier::SEQRELID, sequence.oid()).expect("the sequence is open");
+    let Definition { increment, max, min, cycle, .. } = definition(sequence);
     Limits { increment, min, max, cycle }
 }
 

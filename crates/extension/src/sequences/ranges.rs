@@ -12,10 +12,11 @@ use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{PgRelation, PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
 
-use super::{class_of, leases, limits, memory, stored};
-use crate::backend::{now, pointers, text};
+use super::{class_of, definition, leases, limits, memory, private, stored};
+use crate::backend::{now, pointers};
 use crate::error::raise;
-use crate::schema::tree::Tree;
+use crate::schema::catalog;
+use crate::schema::tree::{Tree, all, word};
 use crate::{link, position, session};
 
 /// When a value was drawn.
@@ -89,18 +90,74 @@ pub unsafe fn before_query(planned: &pg_sys::PlannedStmt) {
     }
 }
 
-/// Fails a `setval` that goes on from an overtaken value, and does so until the session draws again,
-/// since the statement may be sent again with the same number. If anybody has leased in between,
-/// clients were not taking turns, and one server would not have kept the range free either. A
-/// lease that this member learned of late counts as earlier than the draw, unless it is known not to be.
-pub fn check(sequence: &PgRelation, last_value: i64) {
-    let Some(first) = memory::current(sequence.oid()) else { return };
-    let goes_on = last_value.cmp(&first) == limits(sequence).increment.cmp(&0);
-    let Some(drawn) = memory::told_draw(sequence.oid()).filter(|_| goes_on) else { return };
-    let is_last = stored(sequence) == (first, true) || leases::has_newest_lease(sequence);
-    if is_last || finds_maximum() || has_moved_after(sequence, drawn.position()) {
+/// The session's value, if it is overtaken and the sequence would go on from it or from beyond it.
+/// If anybody has leased since, clients were not taking turns, and one server would not have kept a
+/// range free either. A lease that this member learned of late counts as earlier than the draw, unless
+/// it is known not to be.
+fn overtaken_value(sequence: &PgRelation, state: (i64, bool)) -> Option<i64> {
+    let (first, drawn) = (memory::current(sequence.oid())?, memory::told_draw(sequence.oid())?);
+    let is_last = || stored(sequence) == (first, true) || leases::has_newest_lease(sequence);
+    let goes_on = progress(sequence, state) >= progress(sequence, (first, false));
+    (goes_on && !is_last() && !has_moved_after(sequence, drawn.position())).then_some(first)
+}
+
+/// The value that follows `last_value` and `is_called`, negated if the sequence descends.
+fn progress(sequence: &PgRelation, (last_value, is_called): (i64, bool)) -> i128 {
+    let step = i128::from(limits(sequence).increment);
+    (i128::from(last_value) + if is_called { step } else { 0 }) * step.signum()
+}
+
+/// What a repair sets. On one server the session's value would have been past all that others drew
+/// and have yet to commit, so the sequence is not set back below those.
+pub fn repaired(sequence: &PgRelation, state: (i64, bool)) -> (i64, bool) {
+    let mark = stored(sequence);
+    let goes_back = progress(sequence, state) < progress(sequence, mark);
+    if goes_back && overtaken_value(sequence, state).is_some() { mark } else { state }
+}
+
+/// Does [`check`] for each `RESTART` in a schema change, before that has raised a fence.
+pub fn check_restarts(statement: Tree) {
+    if let Some(alter) = statement.get::<pg_sys::AlterSeqStmt>() {
+        catalog::resolve(Tree::of(alter.sequence)).inspect(|&it| check_restart(it, alter.options));
+    } else if let Some(alter) = statement.get::<pg_sys::AlterTableStmt>() {
+        let commands = all::<pg_sys::AlterTableCmd>(alter.cmds);
+        for command in commands.filter(|it| it.subtype == pg_sys::AlterTableType::AT_SetIdentity) {
+            let Some(table) = catalog::resolve(Tree::of(alter.relation)) else { return };
+            // SAFETY: catalog look-ups, of which the second finds nothing for a missing column.
+            let sequence = unsafe {
+                let column = pg_sys::get_attnum(table, command.name);
+                (column > 0).then(|| pg_sys::getIdentitySequence(table, column, true))
+            };
+            sequence.inspect(|&it| check_restart(it, command.def.cast()));
+        }
+    }
+}
+
+fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
+    let option = |name| all::<pg_sys::DefElem>(options).find(|it| word(it.defname) == name);
+    let Some(restart) = option("restart").filter(|_| memory::told_draw(sequence).is_some()) else {
+        return;
+    };
+    // SAFETY: the session has drawn from it, and the statement is about to lock it more strongly.
+    let sequence = unsafe { pg_sys::try_relation_open(sequence, pg_sys::AccessShareLock as _) };
+    if sequence.is_null() {
         return;
     }
+    // SAFETY: it has just been opened. An option that is no number raises the statement's own error.
+    let (sequence, value) = unsafe {
+        let given = Some(restart).filter(|it| !it.arg.is_null()).or_else(|| option("start"));
+        let value = given.map(|it| pg_sys::defGetInt64(std::ptr::from_ref(it).cast_mut()));
+        (PgRelation::from_pg_owned(sequence), value)
+    };
+    if sequence.is_sequence() && !private::is_private(&sequence) {
+        check(&sequence, (value.unwrap_or_else(|| definition(&sequence).start), false));
+    }
+}
+
+/// Fails a change to `state` that goes on from an overtaken value, and does so until the session
+/// draws again, since the statement may be sent again with the same number.
+pub fn check(sequence: &PgRelation, state: (i64, bool)) {
+    let Some(first) = overtaken_value(sequence, state) else { return };
     leases::void(sequence.oid());
     let message = format!("could not reserve values of sequence \"{}\"", sequence.name());
     let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
@@ -118,11 +175,4 @@ fn has_moved_after(sequence: &PgRelation, snapshot: Position) -> bool {
     let answer = link::ask(&Ask::Commit(&codec::encode(&set)));
     // A draw from before all that the group remembers is not the start of a range.
     matches!(answer, Answer::Verdict(Verdict::Conflict { .. } | Verdict::SnapshotTooOld))
-}
-
-/// Whether this is the usual `setval(max(id))`, which rests on a table and not on the last draw.
-fn finds_maximum() -> bool {
-    // SAFETY: a plain global, and an active portal has its text.
-    let sql = unsafe { pg_sys::ActivePortal.as_ref().map(|it| text(it.sourceText)) };
-    sql.is_some_and(|it| it.to_ascii_lowercase().contains("max("))
 }

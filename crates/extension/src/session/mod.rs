@@ -18,6 +18,7 @@ mod pins;
 mod placeholders;
 mod plans;
 pub mod portals;
+pub mod query_text;
 pub mod search_path;
 mod settings;
 mod startup;

@@ -32,6 +32,7 @@ pub fn watch_message() {
 
 unsafe extern "C-unwind" fn after_message(_: *mut c_void) {
     IS_WATCHED.set(false);
+    super::query_text::after_message();
     // SAFETY: the look-up cannot fail, and no portal runs between two messages.
     let portal = unsafe { pg_sys::GetPortalByName(c"".as_ptr()).as_mut() };
     // Only a Query hides its portal.

@@ -219,7 +219,7 @@ impl Conversation {
                 (abort.in_block, abort.rolling_back) = (true, true);
             }
             self.interrupt = false;
-            let reply = Reply::Query { empty: false, extra_blanks: 0 };
+            let reply = Reply::Query { empty: false, shift: 0 };
             self.send(Request::Query { text: b"ROLLBACK" }, reply);
         } else {
             self.conclude();

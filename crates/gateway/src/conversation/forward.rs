@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use interlock_link::resumed;
 use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target, put_function_call};
 use interlock_wire::{Diagnostic, put_message};
 
@@ -200,7 +201,7 @@ impl Conversation {
         self.send(POISON, Reply::Refusal(Box::new(error)));
     }
 
-    /// What is done with is blanked instead of cut, so that offsets still mean the same.
+    /// What is done with goes ahead as a comment, for `current_query()` to show.
     fn query(&mut self, text: &[u8], message: Message, now: Duration) {
         self.note_statement(message.head.alone(), now);
         self.statements.set(message.at, b"", None);
@@ -208,13 +209,12 @@ impl Conversation {
         self.running().query = Some(QueryProgress { start: self.cursor, completed: 0 });
         self.running().only_resets = sql::only_resets(text);
         self.running().may_end |= sql::may_end_block(text);
-        let blanks = vec![b' '; self.cursor.skip];
+        let preamble = resumed::preamble(message.done, text);
         let remark = self.remark_for(text);
-        let parts = [&blanks, text, remark.as_bytes(), b"\0"];
+        let parts = [&preamble, text, remark.as_bytes(), b"\0"];
         put_message(&mut self.backend().outgoing.bytes, b'Q', &parts);
-        let done = str::from_utf8(message.done).unwrap_or_default();
-        let extra_blanks = done.len() - done.chars().count();
-        self.expect(Reply::Query { empty: message.head.kind == Kind::Empty, extra_blanks });
+        let shift = preamble.len() - message.done.len();
+        self.expect(Reply::Query { empty: message.head.kind == Kind::Empty, shift });
     }
 
     fn use_statement(&mut self, name: &[u8], slot: Option<Slot>, message: Message, now: Duration) {

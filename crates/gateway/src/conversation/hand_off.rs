@@ -26,6 +26,8 @@ pub struct HandedOff {
     /// The message during which the transaction reached its commit.
     at: u64,
     cut_short: CutShort,
+    /// By how much the backend's offsets into that message exceed the client's.
+    shift: usize,
     /// If it commits, the session will need this very backend.
     pub pins: bool,
     /// The session's reported settings after the rollback.
@@ -68,6 +70,7 @@ impl Conversation {
             Reply::Sync | Reply::Call => (expected.at, CutShort::Nothing),
             _ => return Err(Violation::Format),
         };
+        let shift = self.shift();
         (self.fence, self.locks, self.xid) = (hand_off.fence, hand_off.locks, hand_off.xid);
         if hand_off.waiter.is_none() {
             self.skip_to_sync();
@@ -90,6 +93,7 @@ impl Conversation {
                 write_set,
                 at,
                 cut_short,
+                shift,
                 pins,
                 parameters,
                 index_logged,
@@ -228,9 +232,10 @@ impl Conversation {
         // A Query has dropped the unnamed statement; that stays, and only later messages are undone.
         self.statements.undo_from(handed_off.at + 1);
         (self.cursor, self.skip) = match resume.rest_at {
-            Some(rest_at) if handed_off.cut_short == CutShort::Query => {
-                (Place { at: handed_off.at, skip: rest_at as usize }, Skip::Nothing)
-            }
+            Some(rest_at) if handed_off.cut_short == CutShort::Query => (
+                Place { at: handed_off.at, skip: rest_at as usize - handed_off.shift },
+                Skip::Nothing,
+            ),
             _ => (Place::start_of(handed_off.at), Skip::Answered),
         };
         match session {

@@ -47,8 +47,8 @@ pub enum Reply {
     Sync,
     Query {
         empty: bool,
-        /// How many more blanks it begins with than the client sent characters in their place.
-        extra_blanks: usize,
+        /// How much further on its statements are than where the client put them, in bytes and in characters.
+        shift: usize,
     },
     Call,
     // To the gateway's. The client sees only their errors.
@@ -234,18 +234,18 @@ impl Conversation {
         Ok(())
     }
 
-    fn extra_blanks(&self) -> usize {
+    pub(super) fn shift(&self) -> usize {
         match self.expected.front().map(|expected| &expected.reply) {
-            Some(&Reply::Query { extra_blanks, .. }) => extra_blanks,
+            Some(&Reply::Query { shift, .. }) => shift,
             _ => 0,
         }
     }
 
     /// Passes on an error or a notice, whose position must count the characters that the client sent.
-    fn pass_on_diagnostic(&mut self, frame: Frame, extra_blanks: usize) {
-        match extra_blanks {
+    fn pass_on_diagnostic(&mut self, frame: Frame, shift: usize) {
+        match shift {
             0 => self.output.bytes.extend_from_slice(frame.bytes()),
-            _ => put_moved_back(&mut self.output.bytes, frame, extra_blanks),
+            _ => put_moved_back(&mut self.output.bytes, frame, shift),
         }
     }
 
@@ -255,7 +255,7 @@ impl Conversation {
             reply => reply.is_none_or(Reply::is_for_client),
         };
         if wanted && self.is_serving() {
-            self.pass_on_diagnostic(frame, self.extra_blanks());
+            self.pass_on_diagnostic(frame, self.shift());
             self.unit.take_if(|unit| {
                 unit.has_notice = true;
                 unit.is_long
@@ -497,7 +497,7 @@ impl Conversation {
             _ => self.postponed.as_deref().cloned(),
         };
         let begins = self.expected.iter().any(|it| matches!(it.reply, Reply::Begin { .. }));
-        let extra_blanks = self.extra_blanks();
+        let shift = self.shift();
         let skipped = self.skip_to_sync();
         if field(b'R') == Some(errors::REVALIDATING_ROUTINE.as_bytes()) {
             self.backend().discard_slots();
@@ -535,7 +535,7 @@ impl Conversation {
         }
         match refusal {
             Some(error) => error.put(&mut self.output.bytes, Severity::Error),
-            None => self.pass_on_diagnostic(frame, extra_blanks),
+            None => self.pass_on_diagnostic(frame, shift),
         }
         self.show();
         (self.running().errored, self.running().executed) = (true, true);

@@ -11,6 +11,7 @@ use crate::error::{Error, Result};
 use crate::{Config, files, locales};
 
 const SURVEY: &str = include_str!("survey.sql");
+const REPLACED: &str = include_str!("replaced.sql");
 
 const TABLES: &str = "SELECT oid FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p'
     AND relnamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema', 'interlock')";
@@ -77,6 +78,7 @@ pub fn found_on(config: &Config, source: &Path) -> Result<Vec<Finding>> {
             run(&[LOWER_OIDS, &role, EXTENSION_SQL, RESTORE_OIDS].concat())?;
             run(&locales::adoption())?;
             survey(REFUSALS)?;
+            survey(REPLACED)?;
             // One transaction each, because there may be more tables than room for locks.
             let enlist = |table| format!("SELECT interlock.enlist({table});\n\n");
             run(&run(TABLES)?.iter().map(enlist).collect::<String>())?;
