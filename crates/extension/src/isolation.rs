@@ -36,8 +36,21 @@ static DEFAULT: Local<*const pg_sys::config_enum> = Local::new(std::ptr::null())
 
 static CURRENT: Local<*mut pg_sys::config_enum> = Local::new(std::ptr::null_mut());
 
-/// The level that the running transaction has named, if it has.
+/// The level that the running transaction has named, or that it had when the default changed.
 static ASKED: Local<Option<c_int>> = Local::new(None);
+
+/// What `AND CHAIN` passes on. PostgreSQL passes on only the level that was granted.
+#[derive(Clone, Copy)]
+struct Chain {
+    /// The level with which the running transaction began.
+    running: Option<c_int>,
+    /// Likewise for the last one, whose block may have failed and still be open.
+    last: Option<c_int>,
+    /// The level of the next, and whether that begins only after a commit.
+    next: Option<(c_int, bool)>,
+}
+
+static CHAIN: Local<Chain> = Local::new(Chain { running: None, last: None, next: None });
 
 pub fn enforce() {
     GucRegistry::define_bool_guc(
@@ -94,8 +107,12 @@ fn granted(asked: c_int, is_locking: bool) -> c_int {
 
 /// Whether the transaction, its session, its role or the database has asked for REPEATABLE READ.
 pub fn asked_for_repeatable_read() -> bool {
+    asked() == SNAPSHOT_ISOLATION
+}
+
+fn asked() -> c_int {
     // SAFETY: a plain global.
-    ASKED.get().unwrap_or(unsafe { ASKED_BY_DEFAULT }) == SNAPSHOT_ISOLATION
+    ASKED.get().or(CHAIN.get().running).unwrap_or(unsafe { ASKED_BY_DEFAULT })
 }
 
 /// Whether the transaction has one snapshot, though it expects READ COMMITTED.
@@ -105,6 +122,28 @@ pub fn stands_in_for_read_committed() -> bool {
 
 pub fn after_transaction() {
     ASKED.set(None);
+}
+
+/// Runs a COMMIT or a ROLLBACK with `AND CHAIN`. The transaction itself ends only afterwards.
+pub fn around_chain(is_commit: bool, run: impl FnOnce()) {
+    // SAFETY: these only read the transaction's state.
+    let (has_failed, is_nested) =
+        unsafe { (pg_sys::IsAbortedTransactionBlockState(), pg_sys::IsSubTransaction()) };
+    let level = asked();
+    run();
+    CHAIN.with(|chain| match has_failed && !is_nested {
+        // It has ended already, and has forgotten the level that it named.
+        true => chain.running = chain.last,
+        false => chain.next = Some((level, is_commit && !has_failed)),
+    });
+}
+
+/// A client's transaction has ended. One that is rolled back to commit in place has not.
+pub fn follow_chain(has_committed: bool) {
+    CHAIN.with(|chain| {
+        let next = chain.next.take().filter(|&(_, needs_commit)| has_committed || !needs_commit);
+        chain.last = std::mem::replace(&mut chain.running, next.map(|it| it.0));
+    });
 }
 
 /// Autovacuum and the member itself choose their level, but nobody does for a client.
@@ -183,6 +222,11 @@ unsafe extern "C-unwind" fn assign_current(level: c_int, _extra: *mut c_void) {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn assign_default(level: c_int, _extra: *mut c_void) {
+    // It is for later transactions. The variable still has the old value.
+    // SAFETY: it only reads the transaction's state.
+    if is_client() && unsafe { pg_sys::IsTransactionState() } {
+        ASKED.set(Some(asked()));
+    }
     let level = if HAS_OWN_DEFAULT.get() { level } else { granted(level, is_locking()) };
     // SAFETY: a plain global.
     unsafe { pg_sys::DefaultXactIsoLevel = level };
@@ -195,11 +239,7 @@ unsafe extern "C-unwind" fn show_current() -> *const c_char {
     // SAFETY: plain globals. The record lives as long as the process, and the level is one of its values.
     unsafe {
         let is_replaced = is_client() && !is_locking();
-        let level = if is_replaced {
-            ASKED.get().unwrap_or(ASKED_BY_DEFAULT)
-        } else {
-            pg_sys::XactIsoLevel
-        };
+        let level = if is_replaced { asked() } else { pg_sys::XactIsoLevel };
         pg_sys::config_enum_lookup_by_value(DEFAULT.get().cast_mut(), level)
     }
 }
@@ -223,9 +263,15 @@ unsafe extern "C-unwind" fn check_current(
         if source == GucSource::PGC_S_TEST {
             return true;
         }
-        if source == GucSource::PGC_S_SESSION {
+        // It may be too late to ask for another level, although the same would be granted.
+        let is_named = source == GucSource::PGC_S_SESSION;
+        let is_other = is_named && is_client() && !is_locking() && asked != self::asked();
+        let mut checked = if is_other { READ_COMMITTED } else { *level };
+        let is_in_time = (CHECK_TIMING.get())
+            .is_none_or(|check| pg_guard_ffi_boundary(|| check(&raw mut checked, extra, source)));
+        if is_named && is_in_time {
             ASKED.set(Some(asked));
         }
-        CHECK_TIMING.get().is_none_or(|check| pg_guard_ffi_boundary(|| check(level, extra, source)))
+        is_in_time
     }
 }

@@ -1,7 +1,7 @@
 //! A snapshot is never older than its barrier or its locks, and never moves under what has used it.
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Raw, Session, wait_until};
+use interlock_tests::{Group, Plain, Raw, Session, wait_until};
 use interlock_wire::frontend::NO_VALUES;
 
 use super::row_locks::blocked;
@@ -290,6 +290,50 @@ fn a_reset_does_not_change_the_level_of_a_running_transaction() {
         ann.run("ROLLBACK TO s");
         assert_eq!(level(&ann), "repeatable read");
         ann.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_transaction_keeps_the_level_that_it_began_with_or_was_chained_at() {
+    const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+    const DEFAULT: &str = "SET default_transaction_isolation = 'repeatable read'";
+    const WRITE: &str = "INSERT INTO sale VALUES (NULL)";
+    const CHAIN: &str = "COMMIT AND CHAIN";
+    const LATE: &str = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ";
+    let (repeatable, committed) = ("repeatable read", "read committed");
+    let cases: [(&[&str], _); 13] = [
+        (&["BEGIN", "SELECT", DEFAULT], committed),
+        (&[DEFAULT, "BEGIN", "SELECT", "RESET ALL"], repeatable),
+        (&["BEGIN", DEFAULT, CHAIN], committed),
+        (&["BEGIN", "SELECT", "SAVEPOINT s", LATE, "ROLLBACK TO s"], committed),
+        (&[BEGIN, CHAIN], repeatable),
+        (&[BEGIN, "SELECT", CHAIN, "SELECT", "ROLLBACK AND CHAIN"], repeatable),
+        (&[BEGIN, WRITE, CHAIN], repeatable),
+        (&[BEGIN, WRITE, CHAIN, "SELECT 1 / 0", "ROLLBACK AND CHAIN"], repeatable),
+        (&[BEGIN, "SAVEPOINT s", "SELECT 1 / 0", CHAIN], repeatable),
+        (&[BEGIN, "SELECT 1 / 0", CHAIN], committed),
+        (&[BEGIN, WRITE, "CREATE TEMP TABLE basket ()", CHAIN], repeatable),
+        (&[BEGIN, WRITE, CHAIN, "COMMIT"], committed),
+        (&[BEGIN, "INSERT INTO sale VALUES (2), (2)", CHAIN], committed),
+    ];
+    let group = Group::start_with(1, &["clients.loops=1"]);
+    let plain = Plain::start();
+    let schema = "CREATE TABLE sale (seat int UNIQUE INITIALLY DEFERRED)";
+    group.run(schema);
+    Raw::connect(&plain.url).query(schema);
+    let play = |url: &str, statements: &[&str]| {
+        let default = [("default_transaction_isolation", committed)];
+        let mut client = Raw::try_connect(url, &default).unwrap();
+        let all = statements.iter().chain(&["SHOW transaction_isolation", "ROLLBACK"]);
+        all.map(|sql| client.query(sql)).collect::<Vec<_>>().join("; ")
+    };
+    for locking in ["off", "on"] {
+        set_locking(&group, locking);
+        for (statements, level) in cases {
+            let expected = play(&plain.url, statements);
+            assert!(expected.contains(level), "{statements:?}: {expected}");
+            assert_eq!(play(&group.url(1), statements), expected, "{locking}: {statements:?}");
+        }
     }
 }
 

@@ -53,7 +53,7 @@ use crate::schema::catalog::{self, C_LANGUAGE};
 use crate::sequences::memory::{self, Memory};
 use crate::settings::is_client;
 use crate::transaction::{self, statement};
-use crate::{link, locks};
+use crate::{isolation, link, locks};
 
 /// What travels.
 #[derive(Serialize, Deserialize)]
@@ -195,9 +195,12 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 consistency::after_set();
             }
             T_TransactionStmt => {
-                run();
                 use pg_sys::TransactionStmtKind::{TRANS_STMT_COMMIT, TRANS_STMT_ROLLBACK};
-                let kind = (*node.cast::<pg_sys::TransactionStmt>()).kind;
+                let pg_sys::TransactionStmt { kind, chain, .. } = *node.cast();
+                match chain {
+                    true => isolation::around_chain(kind == TRANS_STMT_COMMIT, run),
+                    false => run(),
+                }
                 if matches!(kind, TRANS_STMT_COMMIT | TRANS_STMT_ROLLBACK) && utility.is_top_level()
                 {
                     consistency::expect_another(statement::rest_at(utility).is_some());
@@ -366,6 +369,9 @@ pub fn before_hand_off() -> Option<Session> {
 /// The transaction has committed here, or has been rolled back.
 pub fn after_transaction(committed: bool) {
     SETTINGS_TOUCHED.set(false);
+    if !transaction::in_place::is_under_way() {
+        isolation::follow_chain(committed);
+    }
     notify::clear();
     advisory::after_transaction();
     identity::after_transaction();
@@ -427,7 +433,7 @@ fn describe(settings: Settings, sequences: Memory) -> Session {
     Session {
         parsing: settings.parsing(),
         consistency: consistency::of(&settings),
-        locking: crate::isolation::is_locking(),
+        locking: isolation::is_locking(),
         retries: consistency::retries_of(&settings),
         idle_timeout_ms: timeout::idle_ms_of(&settings),
         idle_in_block_timeout_ms: timeout::idle_in_block_ms_of(&settings),

@@ -45,6 +45,8 @@ pub struct Abort {
     in_block: bool,
     /// The client has already had an error for this transaction.
     told: bool,
+    /// Its block had failed before the message at `at`.
+    had_failed: bool,
     /// It had run its COMMIT or ROLLBACK, and at most ReadyForQuery was owed.
     has_ended: bool,
     /// The backend is down to the gateway's own ROLLBACK, which must not be interrupted.
@@ -194,10 +196,12 @@ impl Conversation {
         error: Diagnostic,
         in_block: bool,
     ) {
-        let told = self.running().errored || at.is_none() && self.running().is_in_failed_block;
+        let had_failed = self.running().is_in_failed_block;
+        let told = self.running().errored || at.is_none() && had_failed;
         let error = self.committed().qualify(error);
         let has_ended = self.running().has_ended && at.is_none_or(|at| at < self.cursor.at);
-        let abort = Abort { at, cause, error, in_block, told, has_ended, rolling_back: false };
+        let abort =
+            Abort { at, cause, error, in_block, told, had_failed, has_ended, rolling_back: false };
         self.phase = Phase::Unwinding(Box::new(Ending::Abort(abort)));
     }
 
@@ -256,7 +260,7 @@ impl Conversation {
     }
 
     fn conclude_abort(&mut self, abort: Abort, query: Option<QueryProgress>) {
-        let Abort { at, cause, error, in_block, told, has_ended, .. } = abort;
+        let Abort { at, cause, error, in_block, told, had_failed, has_ended, .. } = abort;
         if self.retry(cause, &error) {
             return;
         }
@@ -267,6 +271,14 @@ impl Conversation {
         match at {
             // Only ReadyForQuery was still owed.
             Some(at) if told => (self.cursor, self.skip) = (Place::start_of(at), Skip::Answered),
+            // Housekeeping must not succeed now, nor a Sync say that the block is sound.
+            Some(at) if had_failed && in_block => match self.place_to_go_on(at, query, in_block) {
+                Some(place) => {
+                    self.rewind(place);
+                    self.show();
+                }
+                None => return self.fail(at, error, in_block),
+            },
             // After a batch that only prepares, the error is still to come.
             Some(at) if can_wait && self.only_prepares(self.input.from(at)) => {
                 self.rewind(Place::start_of(at));

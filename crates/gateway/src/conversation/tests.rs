@@ -701,3 +701,19 @@ fn an_eviction_between_a_commit_in_the_backend_and_its_sync_denies_nothing() {
         assert_eq!(it.client_gets(), "1 2 n C ZI");
     }
 }
+
+#[test]
+fn a_block_that_has_failed_stays_so_when_it_is_rolled_back_under_a_savepoint_command() {
+    let mut it = Script::local();
+    it.query("BEGIN");
+    it.query("UPDATE");
+    it.backend_says("2 CBEGIN 3 E22012 ZE");
+    assert_eq!(it.client_gets(), "C ZT E22012 ZE");
+    it.query("SAVEPOINT s");
+    it.conversation.evict();
+    it.backend_says("E25P02 ZE");
+    it.backend_says("CROLLBACK ZI");
+    assert_eq!(it.client_gets(), "E25P02 ZE");
+    it.query("ROLLBACK");
+    assert_eq!(it.client_gets(), "C ZI");
+}
