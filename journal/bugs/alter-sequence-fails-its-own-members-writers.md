@@ -14,3 +14,5 @@ That is carried over from [the work that was set aside](../set-aside-work.md).
 **Test.** `transactions::as_postgresql::a_writer_that_has_waited_for_a_change_of_its_sequence_commits` and `nextval_waits_for_an_open_change_of_its_sequence`.
 
 **Cost.** None.
+
+**Independent attack.** With locking on, six writers on three members made 2,137 sales beside 12 changes of their sequence. Nobody got an error, and no number repeated.

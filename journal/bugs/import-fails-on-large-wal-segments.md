@@ -13,3 +13,5 @@
 **Test.** `operations::import::a_database_with_large_segments_of_wal_is_imported`.
 
 **Cost.** None.
+
+**Independent attack.** Databases with segments of 1 MB and of 256 MB were imported. A second member joined each, and took a write.

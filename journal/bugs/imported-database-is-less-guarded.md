@@ -14,3 +14,5 @@ A superuser's `TRUNCATE interlock.applied` was logged, and had to be voided.
 **Test.** `operations::import::an_imported_database_is_guarded_like_a_new_one`.
 
 **Cost.** `init` writes a database without checksums once more. A group that was founded before gets them when a backup of it is restored, and keeps its OIDs.
+
+**Independent attack.** A member that joined had checksums too. A superuser could neither update nor drop Interlock's tables, but could [truncate them](truncation-of-our-table-stops-a-member.md).

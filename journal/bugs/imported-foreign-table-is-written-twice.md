@@ -16,3 +16,5 @@ A foreign key whose triggers were disabled at the import stayed so after `ENABLE
 
 **Cost.** Such a database must be changed before it is imported; a group creates no foreign table either. A backup of a group that already has one is still restored,
 with a note. Do not write to it there.
+
+**Independent attack.** A foreign partition was refused. With an imported server, so were `CREATE FOREIGN TABLE` and `IMPORT FOREIGN SCHEMA`. Under an imported `session_replication_role = replica`, of a role or of the database, rows still reached a second member.

@@ -16,4 +16,4 @@ The import [rewrites the calls in the catalogs](import-loses-functions.md), but 
 
 **Cost.** Such a column must be made `text` for the import. `init` reads a table once more for each column that could hold one. A group that was founded before keeps its numbers.
 
-**Rejected.** Rewriting the values: a new OID sorts elsewhere, so rows could end up in the wrong partition or break a check, and a range could be reversed.
+**Rejected.** Rewriting the values: a new OID sorts elsewhere, so a row could break a check, and a range could be reversed. No code was tried for that.

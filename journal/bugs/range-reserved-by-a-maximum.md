@@ -12,10 +12,10 @@ And a `setval` to that very value, as a range of one or as the table's `max(id)`
 
 **Fix.** The text no longer counts. The planner's hook marks a repair: the value is the `max` of a column that this sequence fills, or one more (`sequences/repairs.rs`).
 If the session's value is overtaken, a repair does not set the sequence back below the other leases. Every other `setval`, and every `RESTART` of a sequence or an identity column,
-gets `40001` if the sequence would go on from the overtaken value or from beyond it. The first value of a lease cannot be overtaken, so a reset to the start passes.
+gets `40001` if the sequence would go on from the overtaken value or from beyond it, also behind an `ALTER SEQUENCE` in the same transaction. The first value of a lease cannot be overtaken, so a reset to the start passes.
 A range that is reserved [through two connections](range-reserved-through-two-connections.md) is still unsafe.
 
 **Test.** In `data::sequences`: `a_range_is_not_built_on_an_overtaken_value_by_a_maximum_or_a_restart` and `a_sequence_is_not_set_back_below_values_that_overtook_the_sessions_own`.
 
 **Cost.** Only for a session whose last value is overtaken, and until anybody leases again or it runs `DISCARD SEQUENCES`. Its repair leaves a gap. A `RESTART WITH` a higher value gets `40001`,
-and so does a repair that goes through a variable, or by a column that neither owns the sequence nor has it as its default.
+and so does a repair that goes through a variable, that stands in `FROM`, or by a column that neither owns the sequence nor has it as its default.

@@ -13,3 +13,5 @@
 **Test.** `data::sequences::a_range_is_not_built_on_an_overtaken_value_that_was_copied_out`.
 
 **Cost.** A `setval` to a higher constant can get `40001` after it, as after a query.
+
+**Independent attack.** An overtaken value that came by a binary `COPY`, by `COPY (INSERT ... RETURNING)` or from a writing `WITH` got `40001` at a `setval` with a bound parameter.

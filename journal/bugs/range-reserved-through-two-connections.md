@@ -6,7 +6,7 @@
 
 **How it shows.** Clients take turns by a lock that the drawing session does not hold. One calls `nextval`, within a second of draws through another member, and sends its `setval`
 through another connection, as a pool may. The range holds numbers that the other member gave out. By reading, so it does if a plain `INSERT` drew the value and only another
-connection read it back, or if the sequence was altered between the two calls.
+connection read it back, or if a change of the sequence committed between the two calls.
 
 **Cause.** The check needs the session that was told the value. Any other sends a `setval` to a constant, just as an operator or `pg_restore` does, and theirs must succeed.
 So only the draw could prevent it, by never coming from an overtaken lease.

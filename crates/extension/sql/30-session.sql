@@ -23,6 +23,7 @@ BEGIN
             prorettype::regtype AS result, obj_description(oid, 'pg_proc') AS comment
         FROM pg_proc
         WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^pg_(notify$|(try_)?advisory_)'
+          AND oid < 16384
     LOOP
         DELETE FROM pg_description WHERE classoid = 'pg_proc'::regclass AND objoid = old.oid;
         DELETE FROM pg_proc WHERE oid = old.oid;

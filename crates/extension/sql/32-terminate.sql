@@ -9,14 +9,14 @@ CREATE FUNCTION interlock.altered_roles() RETURNS oid[]
 AS 'interlock', 'interlock_altered_roles' LANGUAGE c STABLE PARALLEL RESTRICTED;
 
 DELETE FROM pg_description
-WHERE classoid = 'pg_proc'::regclass AND objoid = 'pg_terminate_backend'::regproc;
+WHERE classoid = 'pg_proc'::regclass AND objoid = 'pg_terminate_backend(int, int8)'::regprocedure;
 
-DELETE FROM pg_proc WHERE oid = 'pg_terminate_backend'::regproc;
+DELETE FROM pg_proc WHERE oid = 'pg_terminate_backend(int, int8)'::regprocedure;
 
 CREATE FUNCTION pg_catalog.pg_terminate_backend(pid integer, timeout int8 DEFAULT 0) RETURNS boolean
 AS 'interlock', 'interlock_terminate_backend' LANGUAGE c STRICT;
 
-COMMENT ON FUNCTION pg_catalog.pg_terminate_backend IS 'terminate a server process';
+COMMENT ON FUNCTION pg_catalog.pg_terminate_backend(int, int8) IS 'terminate a server process';
 
 -- The view's columns differ between versions, so those that are not named here are filled with null.
 DO $$

@@ -399,6 +399,8 @@ fn a_range_is_not_built_on_an_overtaken_value_by_a_maximum_or_a_restart() {
         format!("ALTER SEQUENCE number RESTART WITH {next}"),
         format!("ALTER SEQUENCE number START {next} RESTART"),
         format!("ALTER TABLE ticket ALTER n RESTART WITH {next}"),
+        format!("ALTER SEQUENCE number INCREMENT 1; SELECT setval('number', {next})"),
+        format!("ALTER SEQUENCE number INCREMENT 1; ALTER SEQUENCE number RESTART {next}"),
         // These would have the sequence give out the seller's numbers again.
         format!("SELECT setval('number', {first})"),
         format!("SELECT setval('number', {first}, false)"),

@@ -257,9 +257,22 @@ fn a_value_that_names_another_function_is_imported() {
         "SET ROLE app; CREATE FUNCTION fare() RETURNS int RETURN 1574;
          CREATE TYPE step AS (n oid, what regproc);
          CREATE TABLE handler (step step DEFAULT '(1574,now)', what regproc[] DEFAULT '{fare,0}');
+         CREATE INDEX ON handler (what);
+         CREATE TABLE former AS SELECT 'nextval'::regproc AS what; ALTER TABLE former DROP what;
          INSERT INTO handler VALUES (DEFAULT, DEFAULT), ('(1574,nextval)', NULL), (NULL, NULL);
          DELETE FROM handler WHERE (step).what = 'nextval'::regproc",
     );
     let handlers = "TABLE handler ORDER BY 1 LIMIT 1";
     assert_eq!(machine.session("secret").value(handlers), "(1574,now)|{fare,-}");
+}
+
+#[test]
+fn a_superusers_overload_of_a_function_that_we_replace_is_kept() {
+    let machine = start(
+        "CREATE FUNCTION pg_catalog.pg_advisory_lock(name text) RETURNS int RETURN 7;
+         CREATE FUNCTION pg_catalog.pg_notify(seat int) RETURNS int RETURN 8;
+         CREATE FUNCTION pg_catalog.pg_terminate_backend(name text) RETURNS int RETURN 9",
+    );
+    let calls = "SELECT pg_advisory_lock('a'::text), pg_notify(1), pg_terminate_backend('a'::text)";
+    assert_eq!(machine.session("secret").value(calls), "7|8|9");
 }

@@ -63,3 +63,15 @@ fn inspect_changes_nothing_that_is_replicated() {
     }
     assert_eq!(on_all(&group, "SELECT last_value, to_regclass('i') FROM booking_id_seq"), ["1|i"]);
 }
+
+#[test]
+fn not_even_a_superuser_truncates_a_system_table_on_one_member() {
+    let group = Group::start(1);
+    let superuser = group.superuser(1);
+    superuser.run("CREATE TABLE booking AS SELECT 1 AS seat");
+    for table in ["interlock.applied", "interlock.dropped", "information_schema.sql_parts"] {
+        superuser.fails(&format!("TRUNCATE {table}"), "0A000");
+        superuser.fails(&format!("TRUNCATE booking, {table}"), "0A000");
+    }
+    assert_eq!(superuser.run("INSERT INTO booking VALUES (2); TABLE booking"), ["1", "2"]);
+}

@@ -19,6 +19,7 @@ use crate::backend::Local;
 use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::table::LockKeys;
+use crate::values::is_founding;
 use crate::{compat, isolation, locks, rows, sequences, transaction};
 
 /// A statement is filling a relation, and will be logged only when it has.
@@ -144,7 +145,15 @@ fn run_watched(utility: &Utility) -> Effects {
 pub fn truncate(utility: &Utility) {
     let tree = Tree(utility.node());
     let foothold = fences::clear_the_way(tree, &Targets::of(tree));
-    let tables = catalog::replicated(run_watched(utility).truncated);
+    let truncated = run_watched(utility).truncated;
+    if let Some(own) = truncated.iter().filter(|&&it| is_founding(it)).find_map(|&it| Class::of(it))
+    {
+        refuse(
+            format!("cannot truncate system table \"{}\"", own.name().relation),
+            "It would be emptied on this member only.",
+        );
+    }
+    let tables = catalog::replicated(truncated);
     foothold.release();
     // A partitioned table has its sequences even while it has no partition.
     let locked = catalog::locked_against_writers();

@@ -18,7 +18,7 @@ use interlock_link::{Answer, Ask, Lock, LockMode};
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid, SysCacheIdentifier};
 use pgrx::{PgRelation, PgSqlErrorCode};
 
-pub use self::draws::{claim as claim_draws, on_transaction_end};
+pub use self::draws::claim as claim_draws;
 use self::leases::Reserved;
 pub use self::leases::{attach_memory, request_memory};
 pub use self::ranges::{before_query, before_rows_are_told, check_restarts};
@@ -37,6 +37,11 @@ sql_function!("interlock_lastval", lastval);
 
 /// How often a draw asks again while a job has reserved its sequence.
 const RESERVATION_POLL: Duration = Duration::from_millis(10);
+
+pub fn on_transaction_end() {
+    draws::on_transaction_end();
+    ranges::on_transaction_end();
+}
 
 fn arguments<'a>(call: FunctionCallInfo) -> &'a [pg_sys::NullableDatum] {
     // SAFETY: PostgreSQL made the call record. The functions are strict.
@@ -196,10 +201,10 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
         );
     }
     let is_repair = repairs::is_repair(call, sequence.oid());
+    if !is_repair {
+        ranges::check(sequence, (value, is_called));
+    }
     if is_shared {
-        if !is_repair {
-            ranges::check(sequence, (value, is_called));
-        }
         crate::transaction::before_immediate_effect();
     }
     if !(is_shared && leases::set(sequence, (value, is_called), is_repair)?) {

@@ -13,11 +13,14 @@ use pgrx::{PgRelation, PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
 
 use super::{class_of, definition, leases, limits, memory, private, stored};
-use crate::backend::{now, pointers};
+use crate::backend::{Local, now, pointers};
 use crate::error::raise;
 use crate::schema::catalog;
 use crate::schema::tree::{Tree, all, word};
 use crate::{link, position, session};
+
+/// The sequences whose value was overtaken when this transaction altered them, which ended their leases.
+static OVERTAKEN_AND_ALTERED: Local<Vec<Oid>> = Local::new(Vec::new());
 
 /// When a value was drawn.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -91,14 +94,29 @@ pub unsafe fn before_query(planned: &pg_sys::PlannedStmt) {
 }
 
 /// The session's value, if it is overtaken and the sequence would go on from it or from beyond it.
-/// If anybody has leased since, clients were not taking turns, and one server would not have kept a
-/// range free either. A lease that this member learned of late counts as earlier than the draw, unless
-/// it is known not to be.
 fn overtaken_value(sequence: &PgRelation, state: (i64, bool)) -> Option<i64> {
-    let (first, drawn) = (memory::current(sequence.oid())?, memory::told_draw(sequence.oid())?);
-    let is_last = || stored(sequence) == (first, true) || leases::has_newest_lease(sequence);
+    let first = memory::current(sequence.oid())?;
     let goes_on = progress(sequence, state) >= progress(sequence, (first, false));
-    (goes_on && !is_last() && !has_moved_after(sequence, drawn.position())).then_some(first)
+    (goes_on && is_overtaken(sequence)).then_some(first)
+}
+
+/// If anybody has leased since the draw, clients were not taking turns, and one server would not have
+/// kept a range free either. A lease that this member learned of late counts as earlier than the draw,
+/// unless it is known not to be.
+fn is_overtaken(sequence: &PgRelation) -> bool {
+    let oid = sequence.oid();
+    let Some((first, drawn)) = memory::current(oid).zip(memory::told_draw(oid)) else {
+        return false;
+    };
+    if private::is_private(sequence) {
+        return OVERTAKEN_AND_ALTERED.with(|it| it.contains(&oid));
+    }
+    let is_last = stored(sequence) == (first, true) || leases::has_newest_lease(sequence);
+    !is_last && !has_moved_after(sequence, drawn.position())
+}
+
+pub fn on_transaction_end() {
+    OVERTAKEN_AND_ALTERED.with(Vec::clear);
 }
 
 /// The value that follows `last_value` and `is_called`, negated if the sequence descends.
@@ -115,7 +133,7 @@ pub fn repaired(sequence: &PgRelation, state: (i64, bool)) -> (i64, bool) {
     if goes_back && overtaken_value(sequence, state).is_some() { mark } else { state }
 }
 
-/// Does [`check`] for each `RESTART` in a schema change, before that has raised a fence.
+/// Does [`check`] for each `RESTART` in a schema change. Call before that has raised a fence.
 pub fn check_restarts(statement: Tree) {
     if let Some(alter) = statement.get::<pg_sys::AlterSeqStmt>() {
         catalog::resolve(Tree::of(alter.sequence)).inspect(|&it| check_restart(it, alter.options));
@@ -134,24 +152,24 @@ pub fn check_restarts(statement: Tree) {
 }
 
 fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
+    if memory::told_draw(sequence).is_none() {
+        return;
+    }
+    // SAFETY: any OID may be tried. The statement is about to lock it more strongly.
+    let sequence = unsafe {
+        let relation = pg_sys::try_relation_open(sequence, pg_sys::AccessShareLock as _);
+        (!relation.is_null()).then(|| PgRelation::from_pg_owned(relation))
+    };
+    let Some(sequence) = sequence.filter(|it| it.is_sequence() && is_overtaken(it)) else { return };
+    if !private::is_private(&sequence) {
+        OVERTAKEN_AND_ALTERED.with(|it| it.push(sequence.oid()));
+    }
     let option = |name| all::<pg_sys::DefElem>(options).find(|it| word(it.defname) == name);
-    let Some(restart) = option("restart").filter(|_| memory::told_draw(sequence).is_some()) else {
-        return;
-    };
-    // SAFETY: the session has drawn from it, and the statement is about to lock it more strongly.
-    let sequence = unsafe { pg_sys::try_relation_open(sequence, pg_sys::AccessShareLock as _) };
-    if sequence.is_null() {
-        return;
-    }
-    // SAFETY: it has just been opened. An option that is no number raises the statement's own error.
-    let (sequence, value) = unsafe {
-        let given = Some(restart).filter(|it| !it.arg.is_null()).or_else(|| option("start"));
-        let value = given.map(|it| pg_sys::defGetInt64(std::ptr::from_ref(it).cast_mut()));
-        (PgRelation::from_pg_owned(sequence), value)
-    };
-    if sequence.is_sequence() && !private::is_private(&sequence) {
-        check(&sequence, (value.unwrap_or_else(|| definition(&sequence).start), false));
-    }
+    let Some(restart) = option("restart") else { return };
+    let given = Some(restart).filter(|it| !it.arg.is_null()).or_else(|| option("start"));
+    // SAFETY: it only reads the option. One that is no number raises the statement's own error.
+    let value = given.map(|it| unsafe { pg_sys::defGetInt64(std::ptr::from_ref(it).cast_mut()) });
+    check(&sequence, (value.unwrap_or_else(|| definition(&sequence).start), false));
 }
 
 /// Fails a change to `state` that goes on from an overtaken value, and does so until the session

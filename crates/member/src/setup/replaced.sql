@@ -9,14 +9,16 @@ AS 'interlock', 'interlock_constant_names_replaced' LANGUAGE c STRICT;
 WITH RECURSIVE part (whole, part) AS (
     SELECT oid, typelem FROM pg_type WHERE typelem <> 0
     UNION ALL SELECT oid, typbasetype FROM pg_type WHERE typbasetype <> 0
-    UNION ALL SELECT reltype, atttypid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE attnum > 0
+    UNION ALL SELECT reltype, atttypid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+              WHERE attnum > 0 AND reltype <> 0
     UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
 ), holder (type) AS (
     VALUES ('regproc'::regtype::oid), ('regprocedure'::regtype)
     UNION SELECT whole FROM holder JOIN part ON part = type
 ), candidate AS MATERIALIZED (
     SELECT attrelid, attnum FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-    WHERE atttypid IN (TABLE holder) AND attrelid >= 16384 AND relkind IN ('r', 'm') AND relpersistence = 'p'
+    WHERE atttypid IN (TABLE holder) AND attnum > 0 AND NOT attisdropped
+      AND attrelid >= 16384 AND relkind IN ('r', 'm') AND relpersistence = 'p'
 ), tree (catalog, object, tree) AS (
     SELECT tableoid, oid, adbin::text FROM pg_attrdef
     UNION ALL SELECT tableoid, oid, conbin::text FROM pg_constraint
