@@ -395,6 +395,7 @@ unsafe extern "C-unwind" fn insert(
         {
             check = pg_sys::IndexUniqueCheck::UNIQUE_CHECK_NO;
         }
+        crate::rows::kept_values::note_entry(table, index, tid);
         let is_put_off = crate::locks::values::has_put_off()
             && guarded(|| {
                 crate::locks::values::before_check((table, index), (values, nulls), check)

@@ -72,6 +72,47 @@ fn a_constraint_that_disagrees_with_the_snapshot_is_a_conflict() {
 }
 
 #[test]
+fn a_value_that_an_own_row_keeps_is_never_a_duplicate() {
+    let stage = Stage::new();
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    // With this, every change of `sold` has all the constraints checked again.
+    ann.run("CREATE INDEX ON train (sold)");
+    let overtake = |begin, rival: &str| {
+        stage.overtake(begin, "SELECT");
+        bob.run("INSERT INTO train VALUES (2, 0, 2, '[2,3)')");
+        ann.run(&format!("INSERT INTO train VALUES ({rival})"));
+        stage.beside_bob.run("SELECT");
+    };
+    let updates = [
+        "UPDATE train SET sold = 1 WHERE id = 2",
+        "UPDATE train SET id = 2, sold = 1, code = 2, legs = '[2,3)' WHERE id = 2",
+        "INSERT INTO train VALUES (2) ON CONFLICT (id) DO UPDATE SET sold = 1",
+    ];
+    for rival in ["2, 0, 3, '[3,4)'", "3, 0, 2, '[3,4)'", "3, 0, 3, '[2,4)'"] {
+        for (begin, update) in updates.iter().flat_map(|it| [(ASKING, it), ("BEGIN", it)]) {
+            overtake(begin, rival);
+            bob.fails(update, "40001");
+        }
+    }
+    // One value is kept and has a rival, and the other is new.
+    overtake(ASKING, "3, 0, 2, '[3,4)'");
+    bob.fails("UPDATE train SET id = 4 WHERE id = 2", "40001");
+    // A new value is a duplicate like any other, whatever else is kept.
+    for (change, violation) in
+        [("id = 3", "23505"), ("code = 3", "23505"), ("legs = '[3,4)'", "23P01")]
+    {
+        overtake(ASKING, "3, 0, 3, '[3,4)'");
+        bob.run(updates[0]);
+        bob.fails(&format!("UPDATE train SET {change} WHERE id = 2"), violation);
+    }
+    overtake(ASKING, "3, 0, 3, '[3,4)'");
+    bob.run(updates[0]);
+    bob.fails("INSERT INTO train VALUES (3)", "23505");
+    overtake(ASKING, "3, 0, 3, '[30,40)'");
+    bob.run(&format!("{}; COMMIT", updates[2]));
+}
+
+#[test]
 fn a_caught_conflict_fails_the_commit_unless_repeatable_read_was_asked_for() {
     let stage = Stage::new();
     let bob = &stage.bob;

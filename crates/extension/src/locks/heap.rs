@@ -22,7 +22,7 @@ use super::{Unused, held, local, pages, recheck, tables, upsert};
 use crate::backend::{Local, text};
 use crate::error::fail;
 use crate::keys::Strength;
-use crate::rows::is_replicated;
+use crate::rows::{is_replicated, kept_values};
 use crate::table::{Table, place_of};
 use crate::transaction::snapshot;
 use crate::{constant, isolation, table, transaction};
@@ -225,10 +225,20 @@ unsafe extern "C-unwind" fn tuple_update(
 ) -> TM_Result::Type {
     // SAFETY: these are the caller's arguments.
     unsafe {
-        locked(relation, Operation::Update(*tid, slot), || {
+        let old = *tid;
+        let result = locked(relation, Operation::Update(old, slot), || {
             let update = heap!(tuple_update);
             update(relation, tid, slot, command, snapshot, crosscheck, wait, failure, mode, reindex)
-        })
+        });
+        let gets_entries = result == TM_Result::TM_Ok && *reindex;
+        if gets_entries
+            && is_captured(relation)
+            && isolation::holds()
+            && isolation::asked_for_repeatable_read()
+        {
+            guarded(|| kept_values::note_update(relation, old, (*slot).tts_tid));
+        }
+        result
     }
 }
 

@@ -6,12 +6,13 @@
 //!
 //! At other levels the check can miss both versions of a row that an applier is replacing. The insert's
 //! claim makes up for that, but a rollback takes the claim back and leaves the answer. So there such a
-//! check starts again.
+//! check starts again. Only that of a [value which the row has kept](kept_values) must agree with the snapshot.
 
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::panic::{ErrorReport, pgrx_extern_c_guard};
 use pgrx::pg_sys::{self, IndexFetchTableData, ItemPointer, Relation, Snapshot, TupleTableSlot};
 
+use super::kept_values;
 use crate::backend::{Local, text};
 use crate::error::raise;
 use crate::{constant, isolation, transaction};
@@ -62,7 +63,9 @@ unsafe extern "C-unwind" fn fetch(
         if !is_check || *is_continued || !pgrx_extern_c_guard(|| is_watched((*scan).rel)) {
             return original(scan, tid, snapshot, slot, is_continued, is_dead);
         }
-        if !isolation::stands_in_for_read_committed() {
+        if !isolation::stands_in_for_read_committed()
+            && !pgrx_extern_c_guard(kept_values::is_being_checked)
+        {
             let mut entry = *tid;
             if original(scan, tid, snapshot, slot, is_continued, is_dead) {
                 return true;
@@ -94,9 +97,17 @@ unsafe extern "C-unwind" fn fetch(
     }
 }
 
+pub(super) type Command = (pg_sys::LocalTransactionId, pg_sys::CommandId);
+
+/// The command that is running.
+pub(super) fn command() -> Command {
+    // SAFETY: a transaction is running.
+    unsafe { ((*pg_sys::MyProc).lxid, pg_sys::GetCurrentCommandId(false)) }
+}
+
 /// The moment at which a command last made a check start again.
 struct Restart {
-    command: (pg_sys::LocalTransactionId, pg_sys::CommandId),
+    command: Command,
     snapshot: pg_sys::SnapshotData,
     /// The arrays that `snapshot` points to.
     _running: [Vec<pg_sys::TransactionId>; 2],
@@ -105,11 +116,6 @@ struct Restart {
 static RESTART: Local<Option<Restart>> = Local::new(None);
 
 impl Restart {
-    fn command() -> (pg_sys::LocalTransactionId, pg_sys::CommandId) {
-        // SAFETY: a transaction is running.
-        unsafe { ((*pg_sys::MyProc).lxid, pg_sys::GetCurrentCommandId(false)) }
-    }
-
     fn note() {
         // SAFETY: a snapshot's arrays are as long as it says.
         let (mut snapshot, mut running) = unsafe {
@@ -120,14 +126,14 @@ impl Restart {
             (now, [copy(now.xip, now.xcnt as usize), copy(now.subxip, now.subxcnt as usize)])
         };
         (snapshot.xip, snapshot.subxip) = (running[0].as_mut_ptr(), running[1].as_mut_ptr());
-        let restart = Self { command: Self::command(), snapshot, _running: running };
+        let restart = Self { command: command(), snapshot, _running: running };
         RESTART.with(|it| *it = Some(restart));
     }
 
     /// A snapshot from before the running check began, to be used before the next [`Self::note`]. If
     /// the check finds no version dead that this one sees, the value was free at that moment.
     fn snapshot() -> pg_sys::SnapshotData {
-        let command = Self::command();
+        let command = command();
         let noted =
             RESTART.with(|it| it.as_ref().filter(|it| it.command == command).map(|it| it.snapshot));
         // SAFETY: a statement that checks a constraint has a snapshot.

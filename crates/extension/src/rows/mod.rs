@@ -7,6 +7,7 @@
 pub mod duplicates;
 mod encode;
 pub mod foreign_keys;
+pub mod kept_values;
 pub mod locks;
 mod lookalikes;
 pub mod routing;

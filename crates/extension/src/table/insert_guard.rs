@@ -129,6 +129,7 @@ unsafe extern "C-unwind" fn insert<const METHOD: usize>(
         if (*(*table).rd_rel).relpersistence as u8 == pg_sys::RELPERSISTENCE_TEMP {
             return insert();
         }
+        crate::rows::kept_values::note_entry(table, index, place);
         if is_client()
             && let Some(known) = Table::of(table).indexes.iter().find(|it| it.oid == (*index).rd_id)
         {
