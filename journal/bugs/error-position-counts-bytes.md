@@ -13,3 +13,6 @@
 **Test.** `clients::query_strings::the_position_of_an_error_after_a_commit_counts_the_characters_that_were_sent`.
 
 **Cost.** None.
+
+**Independent attack.** Some 5,000 random sessions were compared with plain PostgreSQL, the positions of errors and notices included. Their strings had several commits, characters that are not ASCII in literals and
+comments, and four encodings. No position differed. Encodings other than UTF-8 with several bytes for a character were not tried.

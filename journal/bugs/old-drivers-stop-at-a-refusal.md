@@ -1,10 +1,10 @@
-# asyncpg 0.27 and Postgres.js 3.4.7 cannot connect while their first host is out of service
+# A login of asyncpg 0.27 or Postgres.js 3.4.7 fails if their first host is out of service
 
 **State:** open
 
 **Scripts:** `asyncpg-never-gets-past-a-member-that-is-cut-off.py`
 
-**How it showed.** With all three members listed and the first cut off, every login got `57P03`. libpq moved on.
+**How it showed.** With all three members listed and the first cut off, every login of asyncpg got `57P03`, and now the first does. So does the first of each connection of Postgres.js, whose next goes to the next host. libpq moves on.
 
 **Cause.** These versions try their next host only after an error of the socket.
 
@@ -24,10 +24,18 @@ Two further answers were built into the gateway, and tried on a member that was 
   But that is before it says what it wants, so it could no longer log in for local reads, and Postgres.js with `ssl: 'prefer'` lost the second byte and hung. It is no help with `ssl=False`, nor where the member offers TLS.
 - **A reset in place of `57P03`,** for a client whose `application_name` is `postgres.js`. If all of its hosts refused, it reconnected for ever, and its query got no error. A program that names itself was not helped.
 
-After its startup packet asyncpg 0.27 moves on for no answer, and before that packet a member cannot tell a seller from a local reader.
+**Mended in part.** A member that is out of service, and has turned asyncpg away, now stops listening until it is back in service, for ten seconds at most. The kernel then refuses
+connections, after which every driver moves on. With the first host cut off for 35 s, 629 of 633 logins of asyncpg got in, where none did, and all 2,138 of libpq. The script passes. A member that is `stuck` keeps listening.
 
-**Test.** `open::logins::old_asyncpg_gets_past_a_member_that_is_cut_off`, which is expected to fail.
+**Cost.** While it stays away, that member takes no new login for local reads and no cancel, and says no reason. Beside asyncpg logging in 18 times a second, 4 of 1,324 such logins got in. Sessions that it has go on, and so does `interlock inspect`.
+Later versions of asyncpg cause that too, since their startup packet is the same. A login that is midway through TCP's handshake at that moment is reset. We take it that sales come before stale reads.
+
+**Why the first login cannot be saved.** `_connect` in asyncpg 0.27 moves on after an `OSError`, or after a timeout that leaves no time for the next host. Once it has sent its startup packet, a lost connection becomes
+`ConnectionDoesNotExistError`, and an error becomes a `PostgresError`. Neither is an `OSError`. So a member must decide before that packet, when it cannot tell a seller from a local reader, and would have to stay away
+whenever it is out of service. Nor can it pass the connection on to a healthy member, since it is cut off from those.
+
+**Tests.** `clients::balance::old_asyncpg_gets_past_a_member_that_is_cut_off_when_it_tries_again`. `open::logins::old_asyncpg_gets_past_a_member_that_is_cut_off` is for the first login, and is expected to fail.
 
 ## What to avoid
 
-Do not rely on a list of hosts with these versions. asyncpg 0.32 and Postgres.js 4.4 move on. Otherwise put a load balancer on `/ready` in front, or have the program try each host itself.
+With these versions, try a login again at once after `57P03`, or put a load balancer on `/ready` in front. asyncpg 0.32 and Postgres.js 4.4 move on by themselves.

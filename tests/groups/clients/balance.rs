@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 use interlock_tests::requests::query;
-use interlock_tests::{Group, Raw, Session, eventually, wait_until};
+use interlock_tests::{Group, Raw, Session, State, eventually, wait_until};
 use interlock_wire::startup::Startup;
 
 use super::pools::has_answer;
@@ -137,4 +137,31 @@ fn clients_that_crowded_onto_a_survivor_move_on_and_lose_no_transaction() {
     assert!(errors.contains("57P01"), "{errors:?}");
     assert!([1, 3].iter().all(|&id| group.status(id).gateway.logins_redirected == 0));
     assert_eq!(group.synchronized(1).number("SELECT count(*) FROM sale"), sold.load(Relaxed));
+}
+
+#[test]
+fn old_asyncpg_gets_past_a_member_that_is_cut_off_when_it_tries_again() {
+    const PROGRAM: &str = "
+import asyncio, asyncpg, sys, time
+for _ in range(600):
+    try:
+        asyncio.run(asyncpg.connect(sys.argv[1], timeout=120))
+        break
+    except (asyncpg.CannotConnectNowError, OSError):
+        time.sleep(0.1)
+else:
+    sys.exit('it was always turned away')";
+    let group = Group::start(3);
+    let local = [("interlock.consistency", "local")];
+    let mut reader = Raw::try_connect(&group.url(1), &local).unwrap();
+    group.partition(&[1]);
+    group.wait_for_state(1, State::Minority);
+    let url = url_of_all(&group, "sslmode=prefer");
+    let mut python = std::process::Command::new("/usr/bin/python3");
+    interlock_tests::run(python.args(["-c", PROGRAM, &url])).succeeds();
+
+    // Local readers stay, and new ones get in again although the member is still cut off.
+    assert_eq!(reader.query("SELECT"), "T:, D:, C:SELECT 1, Z:I");
+    let url = url_of(&group, &[1], "options=-c%20interlock.consistency%3Dlocal");
+    assert_eq!(member_given(&url), "1");
 }

@@ -717,3 +717,15 @@ fn a_block_that_has_failed_stays_so_when_it_is_rolled_back_under_a_savepoint_com
     it.query("ROLLBACK");
     assert_eq!(it.client_gets(), "C ZI");
 }
+
+#[test]
+fn an_unnamed_statement_whose_reading_matters_does_not_ride() {
+    for (text, rides) in [("UPDATE 'Zurich'", true), ("UPDATE 'Zürich'", false)] {
+        let (mut it, mut bytes) = (Script::local(), Vec::new());
+        Request::Parse { name: b"", text: text.as_bytes(), types: NO_TYPES }.put(&mut bytes);
+        STATEMENT[1..].iter().chain(&[Request::Sync]).for_each(|request| request.put(&mut bytes));
+        it.conversation.receive_from_client(&bytes);
+        assert_eq!(it.conversation.advance(&it.conditions), Need::Backend);
+        assert_eq!(it.conversation.board().is_some(), rides, "{text}");
+    }
+}

@@ -3,7 +3,7 @@
 
 use std::rc::Rc;
 
-use interlock_link::Session;
+use interlock_link::{Reading, Session};
 use interlock_replicator::CommitError;
 use interlock_wire::backend::{
     BIND_COMPLETE, NO_DATA, PARAMETER_DESCRIPTION, PARSE_COMPLETE, put_command_complete,
@@ -145,7 +145,10 @@ impl Conversation {
                 _ => return None,
             }
         }
-        (!in_block && trip.executes > 0).then_some((trip, ride))
+        // Its client may bind it again under other settings, and a convoy does not say how it was read.
+        let kept = ride.unnamed.as_ref().and_then(Option::as_ref);
+        let needs_reading = kept.is_some_and(|it| it.what_matters_of(Reading::default()).is_some());
+        (!in_block && !needs_reading && trip.executes > 0).then_some((trip, ride))
     }
 
     /// Only this order of messages is sure to use no statement or portal of another rider.

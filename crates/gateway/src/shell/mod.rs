@@ -32,7 +32,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use interlock_replicator::Replicator;
+use interlock_replicator::{Replicator, Standing};
 use nix::time::ClockId;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -90,6 +90,8 @@ struct Shared {
     attachments: AtomicU64,
     drain: AtomicU8,
     stop_listening: Notify,
+    /// Tells the listener to refuse all connections for a while.
+    stay_away: Notify,
     /// Which loop has the backend with each process id.
     backends: Mutex<FxHashMap<i32, usize>>,
     /// The pids of the backends that serve a login which is in doubt.
@@ -146,6 +148,7 @@ impl Gateway {
             attachments: AtomicU64::new(0),
             drain: AtomicU8::new(Drain::No as u8),
             stop_listening: Notify::new(),
+            stay_away: Notify::new(),
             backends: Mutex::default(),
             doubted: Mutex::default(),
             clients: AtomicUsize::new(0),
@@ -269,6 +272,13 @@ impl Gateway {
 impl Shared {
     fn drain(&self) -> Drain {
         [Drain::No, Drain::Refusing, Drain::Closing][usize::from(self.drain.load(SeqCst))]
+    }
+
+    /// Whether this member is out of service. One that is stuck does not count: no other is of more
+    /// use, and its operator must be able to log in.
+    fn may_stay_away(&self) -> bool {
+        let standing = self.attachment.read().as_ref().map(|it| it.replicator.standing());
+        self.drain() != Drain::No || !matches!(standing, Some(Standing::Online | Standing::Stuck))
     }
 
     /// How many connections each loop may have that are not logged in yet.

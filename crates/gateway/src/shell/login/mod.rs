@@ -97,6 +97,17 @@ fn pass_on(home: &EventLoop, error: Diagnostic) -> Failure {
     Failure::Refused(errors::redirected(&error))
 }
 
+/// Old versions of asyncpg try their next host only if they cannot connect. So a member that has turned
+/// asyncpg away stops listening for a while, and the program's next login gets past it.
+fn make_way(shared: &Shared, startup: &Startup, failure: &Failure) {
+    // No other driver puts quotes round it.
+    let is_asyncpg = startup.pairs().next() == Some((b"client_encoding", b"'utf-8'"));
+    let is_for_now = matches!(failure, Failure::Refused(error) if &*error.sqlstate == "57P03");
+    if is_asyncpg && is_for_now && shared.may_stay_away() {
+        shared.stay_away.notify_waiters();
+    }
+}
+
 pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
     let (mut stream, end_point, opening) = negotiate(&seat.home.shared, socket).await.ok()?;
     let channel = Channel { end_point: end_point.as_ref().map(Digest::as_ref) };
@@ -107,7 +118,8 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
             return None;
         }
         Ok(Opening::Startup(startup)) => {
-            admit(seat, &mut stream, channel, &startup, &mut greeting).await
+            let outcome = admit(seat, &mut stream, channel, &startup, &mut greeting).await;
+            outcome.inspect_err(|it| make_way(&seat.home.shared, &startup, it))
         }
         Ok(Opening::Unsupported { major, minor }) => Err(refuse(
             "0A000",
