@@ -8,6 +8,7 @@
 
 mod channel;
 mod deadlock;
+mod lookout;
 mod manager;
 mod modes;
 mod protocol;
@@ -18,6 +19,7 @@ mod table;
 
 use std::time::Duration;
 
+pub use lookout::Lookout;
 pub use manager::{Health, Manager};
 pub use modes::conflicts;
 pub use protocol::{LocalWait, Note};

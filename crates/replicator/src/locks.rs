@@ -1,7 +1,6 @@
 //! Connects the lock manager's cores to the log, the other members and this member's callers.
 //! See `crates/locks/README.md`.
 
-use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -9,12 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_certifier::Roster;
+use interlock_certifier::{Roster, RosterCommand};
 use interlock_link::{
     Lock, LockAnswer, LockAsk, LockMode, LockRefusal, LockRelease, LockRequest, LockScope,
     WaitPolicy,
 };
-use interlock_locks::{Health, LocalWait, Manager, Note, Proxy, Surroundings};
+use interlock_locks::{Health, LocalWait, Lookout, Manager, Note, Proxy, Surroundings};
 use interlock_peer::{Index, Peer, Vigil};
 use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration, codec};
 use parking_lot::Mutex;
@@ -32,10 +31,6 @@ const LOCK_CHANNEL: u8 = 3;
 
 /// Notes to this member's own manager that may wait for it. Further ones are sent again later.
 const OWN_NOTES_MAX: usize = 1024;
-
-/// A member whose connections have been closed for this many ticks has probably exited. It need
-/// not be waited for as long as one that is silent.
-const DISCONNECTED_TICKS_MAX: u32 = 5;
 
 /// How long a commit's answer waits for the manager to confirm that its locks are free.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
@@ -392,8 +387,7 @@ pub struct LockService {
     /// The read index that the manager has asked for, while it is on its way and once it is known.
     reading: Option<Pin<Box<dyn Future<Output = Index> + Send + Sync>>>,
     read_index: Option<Index>,
-    /// For how many ticks each member has had no connection to this one.
-    disconnected_ticks: BTreeMap<MemberId, u32>,
+    lookout: Lookout,
 }
 
 impl LockService {
@@ -404,7 +398,7 @@ impl LockService {
             manager: None,
             reading: None,
             read_index: None,
-            disconnected_ticks: BTreeMap::new(),
+            lookout: Lookout::default(),
         };
         service.follow(roster);
         service
@@ -412,6 +406,7 @@ impl LockService {
 
     /// Takes in a change of the roster.
     pub fn follow(&mut self, roster: &Roster) {
+        self.lookout.follow(roster);
         let managed = self.shared.locks.with(|proxy| {
             proxy.follow(roster);
             proxy.managed_epoch()
@@ -469,13 +464,10 @@ impl LockService {
         let (shared, me) = (&*self.shared, self.shared.config.member);
         shared.hear_gossip();
         let members: Vec<_> = shared.peer.status().borrow().addresses.keys().copied().collect();
-        let ticks = |member| self.disconnected_ticks.get(&member).map_or(1, |ticks| ticks + 1);
-        let disconnected = members.into_iter().filter(|&it| !shared.peer.is_connected(it));
-        self.disconnected_ticks = disconnected.map(|member| (member, ticks(member))).collect();
-        let health = |member| match self.disconnected_ticks.get(&member) {
-            _ if member == me => Health::Up,
-            Some(DISCONNECTED_TICKS_MAX..) => Health::Down,
-            _ => health_by_gossip(shared, member),
+        self.lookout.tick(members.into_iter().filter(|&it| !shared.peer.is_connected(it)));
+        let health = |member| match member == me {
+            true => Health::Up,
+            false => self.lookout.health(member, health_by_gossip(shared, member)),
         };
         let manager = shared.locks.proxy.lock().manager();
         let seen = Surroundings {
@@ -492,6 +484,11 @@ impl LockService {
         let manager = self.manager.as_mut().filter(|_| is_in_touch);
         let evictions = manager.map(|it| it.tick(health, hears_majority(shared)));
         for command in own.into_iter().chain(evictions.into_iter().flatten()) {
+            if let RosterCommand::Evict { registration, .. } = command
+                && let Some(member) = self.lookout.member_with(registration)
+            {
+                log_eviction(shared, member);
+            }
             shared.announce(Command::Roster(command));
         }
     }
@@ -515,6 +512,17 @@ impl LockService {
         locks.with(|proxy| proxy.set_applied(applied));
         locks.followed.send_if_modified(|it| std::mem::replace(it, ledger.index) != ledger.index);
     }
+}
+
+fn log_eviction(shared: &Shared, member: MemberId) {
+    let standing = shared.monitor.lock().standing_of(shared.now(), member);
+    let reason = match standing {
+        _ if !shared.peer.is_connected(member) => "is not connected".into(),
+        None => "is silent".into(),
+        Some(Standing::Online) => "does not answer the lock manager".into(),
+        Some(standing) => format!("is {standing}"),
+    };
+    tracing::info!("evicting member {member} from the lock table: it {reason}");
 }
 
 fn health_by_gossip(shared: &Shared, member: MemberId) -> Health {

@@ -3,14 +3,12 @@
 use anyhow::Context;
 
 use crate::connection::{Completed, Connection};
-use crate::history::{Receipt, Serial, ServerError, Statement, Step, Tables, Version};
+use crate::history::{Receipt, Serial, Statement, Step, Tables, Version};
 use crate::plan::{CELLS, TRAINS};
 use crate::workloads::bookings::{self, Alias, Booking, Extra, Refund};
 use crate::workloads::locks::GATES;
 use crate::workloads::mutexes::Entry;
 use crate::workloads::schema::OBJECTS;
-
-const SET_UP_TRIES_MAX: u32 = 5;
 
 const READ: &str = "SELECT cell, number, writer FROM verify.cells WHERE cell BETWEEN $1 AND $2";
 
@@ -112,28 +110,14 @@ pub fn outcome(connection: &mut Connection, name: &str) -> anyhow::Result<String
 }
 
 pub fn create_tables(connection: &mut Connection) -> anyhow::Result<()> {
-    commit(connection, include_str!("schema.sql"))?;
-    let rows = format!(
+    connection.query(include_str!("schema.sql"))?;
+    connection.query(&format!(
         "INSERT INTO verify.cells SELECT generate_series(0, {CELLS} - 1);
          INSERT INTO verify.trains SELECT generate_series(0, {TRAINS} - 1);
          INSERT INTO verify.gates SELECT generate_series({}, {} - 1)",
         GATES.start, GATES.end
-    );
-    commit(connection, &rows)
-}
-
-/// Runs one transaction of the set-up, and again after `40001`, as any client must.
-pub fn commit(connection: &mut Connection, sql: &str) -> anyhow::Result<()> {
-    let has_lost = |error: &anyhow::Error| {
-        error.downcast_ref::<ServerError>().is_some_and(|it| it.code == "40001")
-    };
-    for _ in 1..SET_UP_TRIES_MAX {
-        match connection.query(sql) {
-            Err(error) if has_lost(&error) => eprintln!("The set-up is tried again: {error}"),
-            outcome => return outcome.map(drop),
-        }
-    }
-    connection.query(sql).map(drop)
+    ))?;
+    Ok(())
 }
 
 fn versions(result: &Completed) -> anyhow::Result<Vec<Version>> {

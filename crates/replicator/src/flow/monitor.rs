@@ -244,14 +244,17 @@ impl Monitor {
     }
 
     pub fn hear(&mut self, now: Duration, member: MemberId, gossip: Gossip) {
-        let own = (member, Duration::ZERO, gossip.condition());
-        for &(member, age, condition) in gossip.heard.iter().chain([&own]) {
-            let said = (now.saturating_sub(age), condition);
-            let known = self.conditions.entry(member).or_insert(said);
+        for &(subject, age, condition) in &gossip.heard {
+            let said_at = now.saturating_sub(age);
+            // Its age leaves out the time in transit, so it may be older than what came directly.
+            let direct = self.others.get(&subject).filter(|it| said_at < it.0 + SILENCE / 2);
+            let said = (said_at, direct.map_or(condition, |(_, it)| it.condition()));
+            let known = self.conditions.entry(subject).or_insert(said);
             if said.0 >= known.0 {
                 *known = said;
             }
         }
+        self.conditions.insert(member, (now, gossip.condition()));
         self.others.insert(member, (now, gossip));
     }
 

@@ -274,6 +274,20 @@ fn gossip_that_another_thread_took_in_a_moment_later_is_simply_recent() {
     assert!(!monitor.is_gone(now, MemberId(2)));
 }
 
+#[test]
+fn news_at_second_hand_counts_only_of_a_member_that_is_not_heard_directly() {
+    let [mut monitor, mut relay] = [(); 2].map(|()| Monitor::new(STALENESS_MAX));
+    let (subject, at) = (MemberId(2), Duration::from_millis);
+    let (recovering, online) = (monitor.gossip(), Group::warm().members[1].monitor.gossip());
+    monitor.hear(at(0), subject, online);
+    relay.hear(at(0), subject, recovering);
+    monitor.hear(at(1), MemberId(3), relay.gossip());
+    assert_eq!(monitor.standing_of(at(1), subject), Some(Standing::Online));
+
+    monitor.hear(at(400), MemberId(3), relay.gossip());
+    assert_eq!(monitor.standing_of(at(400), subject), Some(Standing::Recovering));
+}
+
 /// Each disk in turn stalls for a second and a half, as equally overloaded disks do.
 #[test]
 fn members_that_are_equally_busy_do_not_take_turns_at_lagging() {
