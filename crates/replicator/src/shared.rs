@@ -117,7 +117,7 @@ impl Shared {
         ledgers: mpsc::Sender<oneshot::Sender<Ledger>>,
     ) -> Self {
         Self {
-            monitor: Mutex::new(Monitor::new(config.staleness_max)),
+            monitor: Mutex::new(Monitor::new(config.member, config.staleness_max)),
             cuts: Mutex::new(Cuts::new(config.member)),
             gossip: Mutex::new(peer.listen(GOSSIP_CHANNEL)),
             config,

@@ -74,6 +74,10 @@ const STRAINED_WHEN_FAR: Duration = Duration::from_millis(500);
 /// A far member that holds others up makes those rare.
 const FAR_MEMORY: Duration = Duration::from_secs(2);
 
+/// A member is remote while its round trip to most others is over this, and over twice the
+/// staleness bound. All that it hears is then too old to serve.
+const REMOTE_ROUND_TRIP: Duration = Duration::from_secs(2);
+
 /// The strained share of about this long decides: over the upper mark a member lags, if a
 /// majority is under the lower.
 const STRAIN_MEMORY: Duration = Duration::from_secs(3);
@@ -139,9 +143,20 @@ pub struct Gossip {
     is_held_up: bool,
     pub for_jobs: Feedback,
     pub log_bytes: u64,
-    /// What its sender has lately heard from each other member, and how long ago. So one bad link
-    /// makes nobody look absent.
-    heard: Vec<(MemberId, Duration, Condition)>,
+    /// On its sender's clock.
+    sent_at: Duration,
+    /// What its sender has lately heard from each other member. So one bad link makes nobody look absent.
+    heard: Vec<Heard>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Heard {
+    member: MemberId,
+    /// On that member's clock.
+    sent_at: Duration,
+    /// Since it arrived.
+    age: Duration,
+    condition: Condition,
 }
 
 /// What a member said of itself.
@@ -183,6 +198,7 @@ pub struct Observation {
 
 #[derive(Debug)]
 pub struct Monitor {
+    me: MemberId,
     staleness_max: Duration,
     standing: Standing,
     standing_since: Duration,
@@ -191,6 +207,9 @@ pub struct Monitor {
     others: BTreeMap<MemberId, (Duration, Gossip)>,
     /// The latest that is known of each member, at first or at second hand, and when it was said.
     conditions: BTreeMap<MemberId, (Duration, Condition)>,
+    /// For each other member, a time on this one's clock after which its last gossip was sent.
+    sent_after: BTreeMap<MemberId, Duration>,
+    remote_since: Option<Duration>,
     /// Behind the most advanced member, which is what a reader can notice.
     behind_front: Trail,
     behind_majority: Trail,
@@ -215,8 +234,9 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(staleness_max: Duration) -> Self {
+    pub fn new(me: MemberId, staleness_max: Duration) -> Self {
         Self {
+            me,
             staleness_max,
             standing: Standing::Recovering,
             standing_since: Duration::ZERO,
@@ -224,6 +244,8 @@ impl Monitor {
             seen: Observation::default(),
             others: BTreeMap::new(),
             conditions: BTreeMap::new(),
+            sent_after: BTreeMap::new(),
+            remote_since: None,
             behind_front: Trail::default(),
             behind_majority: Trail::default(),
             rate_sample: (Position::default(), Duration::ZERO),
@@ -244,7 +266,7 @@ impl Monitor {
     }
 
     pub fn hear(&mut self, now: Duration, member: MemberId, gossip: Gossip) {
-        for &(subject, age, condition) in &gossip.heard {
+        for &Heard { member: subject, age, condition, .. } in &gossip.heard {
             let said_at = now.saturating_sub(age);
             // Its age leaves out the time in transit, so it may be older than what came directly.
             let direct = self.others.get(&subject).filter(|it| said_at < it.0 + SILENCE / 2);
@@ -255,7 +277,17 @@ impl Monitor {
             }
         }
         self.conditions.insert(member, (now, gossip.condition()));
+        // An echo from the future is one of an earlier life's gossip.
+        if let Some(sent_after) = self.echo_in(&gossip).filter(|&it| it <= now + SILENCE) {
+            self.sent_after.insert(member, sent_after.min(now));
+        }
         self.others.insert(member, (now, gossip));
+    }
+
+    /// The earliest time at which another member can have sent this, if it had heard this one.
+    fn echo_in(&self, gossip: &Gossip) -> Option<Duration> {
+        let echo = gossip.heard.iter().find(|it| it.member == self.me)?;
+        Some(echo.sent_at.saturating_add(echo.age))
     }
 
     pub fn hear_far(&mut self, now: Duration) {
@@ -278,6 +310,8 @@ impl Monitor {
         }
         self.others.retain(|_, (heard_at, _)| now.saturating_sub(*heard_at) < FORGIVENESS);
         self.conditions.retain(|_, (said_at, _)| now.saturating_sub(*said_at) < FORGIVENESS);
+        self.sent_after.retain(|member, _| self.others.contains_key(member));
+        self.judge_distance();
         if seen.is_wanted {
             self.wanted_until = now + WANTED_MEMORY;
         }
@@ -319,6 +353,24 @@ impl Monitor {
         }
         (self.standing, self.standing_since, self.keeping_up_since) = (standing, now, None);
         Some(reason)
+    }
+
+    fn judge_distance(&mut self) {
+        let limit = REMOTE_ROUND_TRIP.max(self.staleness_max * 2);
+        let is_slow = |(heard_at, gossip): &&(Duration, Gossip)| {
+            self.now.saturating_sub(*heard_at) < SILENCE
+                && self.echo_in(gossip).is_some_and(|it| heard_at.saturating_sub(it) > limit)
+        };
+        let is_remote = 2 * self.others.values().filter(is_slow).count() > self.others.len();
+        self.remote_since = is_remote.then(|| self.remote_since.unwrap_or(self.now));
+    }
+
+    /// Whether most members are at ease, by what they said when they could have been remote too.
+    fn is_remote_alone(&self) -> bool {
+        let Some(since) = self.remote_since else { return false };
+        let is_recent = |id| self.sent_after.get(&id).is_some_and(|&at| at > since + SILENCE);
+        let at_ease = self.present().filter(|&(id, it)| it.at_ease && is_recent(id)).count();
+        2 * at_ease > self.present().count() + 1
     }
 
     fn was_far_within(&self, time: Duration) -> bool {
@@ -371,6 +423,9 @@ impl Monitor {
             _ if !self.seen.has_quorum => {
                 Some((Standing::Minority, "no leader with a majority is in reach"))
             }
+            _ if self.is_remote_alone() => {
+                Some((Standing::Lagging, "its link is slower than the staleness bound allows"))
+            }
             Standing::Minority if caught_up => Some((Standing::Online, "the majority is in reach")),
             _ if self.seen.is_obstructed => {
                 Some((Standing::Lagging, "commits do not pass between it and the leader"))
@@ -395,6 +450,7 @@ impl Monitor {
                 let is_shunned = self.now < self.shunned_until && self.was_far_within(FAR_MEMORY);
                 let keeps_up = caught_up
                     && !is_shunned
+                    && (self.remote_since.is_none() || !self.majority_is_at_ease())
                     && !self.seen.is_unresponsive
                     && (self.strain < STRAIN_LOW || !self.majority_is_at_ease());
                 let since = self.keeping_up_since.unwrap_or(self.now);
@@ -475,7 +531,7 @@ impl Monitor {
     /// The members that this one hears, and whom each of them does.
     pub fn hearing(&self) -> Hearing {
         let heard = self.others.iter().filter(|(_, it)| self.now.saturating_sub(it.0) < SILENCE);
-        heard.map(|(&id, (_, it))| (id, it.heard.iter().map(|heard| heard.0).collect())).collect()
+        heard.map(|(&id, (_, it))| (id, it.heard.iter().map(|it| it.member).collect())).collect()
     }
 
     pub fn is_at_ease(&self, member: MemberId) -> bool {
@@ -513,14 +569,17 @@ impl Monitor {
         if !self.confirmed {
             return Duration::ZERO;
         }
+        let applied_at = self.now - self.staleness(self.now);
         // Whatever was committed since a majority last spoke may be unknown here.
-        let mut heard: Vec<_> = self.others.values().map(|&(heard_at, _)| heard_at).collect();
-        heard.push(self.now);
-        heard.sort_unstable();
-        let Some(&majority_heard_at) = heard.iter().nth_back(self.seen.voters / 2) else {
-            return Duration::ZERO;
+        let known = |(member, &sent_after): (&MemberId, &Duration)| {
+            let heard_at = self.others[member].0;
+            // What this member has yet to apply is older than it looks, by its time in transit.
+            sent_after.saturating_sub(heard_at.saturating_sub(applied_at))
         };
-        (self.now - self.staleness(self.now)).min(majority_heard_at) + self.staleness_max
+        let mut times: Vec<_> = self.sent_after.iter().map(known).chain([applied_at]).collect();
+        times.sort_unstable();
+        let on_majority = times.iter().nth_back(self.seen.voters / 2);
+        on_majority.map_or(Duration::ZERO, |&at| at + self.staleness_max)
     }
 
     pub fn staleness(&self, now: Duration) -> Duration {
@@ -538,10 +597,15 @@ impl Monitor {
     pub fn gossip(&self) -> Gossip {
         let at_ease = self.standing == Standing::Online
             && self.strain < STRAIN_LOW
-            && !self.seen.is_unresponsive;
+            && !self.seen.is_unresponsive
+            && self.remote_since.is_none();
         let troubled = self.now < self.troubled_until;
-        let heard = (self.others.iter())
-            .map(|(&member, (at, it))| (member, self.now.saturating_sub(*at), it.condition()));
+        let heard = self.others.iter().map(|(&member, (at, it))| Heard {
+            member,
+            sent_at: it.sent_at,
+            age: self.now.saturating_sub(*at),
+            condition: it.condition(),
+        });
         Gossip {
             standing: self.standing,
             applied: self.seen.applied,
@@ -552,7 +616,8 @@ impl Monitor {
             is_held_up: self.seen.is_held_up,
             for_jobs: Feedback::None,
             log_bytes: 0,
-            heard: heard.filter(|&(_, age, _)| age < SILENCE).collect(),
+            sent_at: self.now,
+            heard: heard.filter(|it| it.age < SILENCE).collect(),
         }
     }
 

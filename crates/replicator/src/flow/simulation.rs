@@ -1,7 +1,7 @@
 //! Runs the real monitor and pace of five members against a model of the rest, a millisecond at a
 //! time. Writers are a closed loop behind a fixed offered rate, and move off a member that refuses.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -14,6 +14,9 @@ const OFFERED_PER_MS: u64 = 10;
 const WRITERS_PER_MEMBER: usize = 100;
 const STALENESS_MAX: Duration = Duration::from_secs(1);
 
+/// A member that is played the same gossip again and again, which must not echo its own.
+const OUTSIDER: MemberId = MemberId(9);
+
 struct Member {
     monitor: Monitor,
     pace: Pace,
@@ -25,6 +28,8 @@ struct Member {
     /// Whether it is running in a given millisecond.
     runs: fn(u64) -> bool,
     reachable: bool,
+    /// Added each way to its gossip.
+    delay_ms: u64,
     changes: Vec<Standing>,
 }
 
@@ -32,12 +37,14 @@ struct Group {
     members: Vec<Member>,
     ms: u64,
     log: u64,
+    /// Gossip by the millisecond of its arrival, with its sender and its receiver.
+    in_transit: BTreeMap<u64, Vec<(usize, usize, Gossip)>>,
 }
 
 impl Group {
     fn warm() -> Self {
-        let member = |_| Member {
-            monitor: Monitor::new(STALENESS_MAX),
+        let member = |id| Member {
+            monitor: Monitor::new(MemberId(id), STALENESS_MAX),
             pace: Pace::default(),
             applied: 0,
             limit: 0,
@@ -46,9 +53,15 @@ impl Group {
             applies_per_ms: 40,
             runs: |_| true,
             reachable: true,
+            delay_ms: 0,
             changes: Vec::new(),
         };
-        let mut group = Self { members: (0..5).map(member).collect(), ms: 0, log: 0 };
+        let mut group = Self {
+            members: (1..=5).map(member).collect(),
+            ms: 0,
+            log: 0,
+            in_transit: BTreeMap::new(),
+        };
         group.run(2_000);
         assert_eq!(group.changes(), vec![vec![Standing::Online]; 5]);
         group
@@ -75,6 +88,7 @@ impl Group {
 
     fn step(&mut self) {
         self.ms += 1;
+        self.deliver();
         for turn in 0..OFFERED_PER_MS {
             let takes = |&at: &usize| {
                 let member = &self.members[at];
@@ -121,11 +135,20 @@ impl Group {
         }
         member.limit = member.pace.limit(now, member.monitor.majority()).0;
         member.next_tick = now + member.monitor.tick_period();
-        let (gossip, reachable) = (member.monitor.gossip(), member.reachable);
-        for (to, other) in self.members.iter_mut().enumerate() {
-            if to != at && reachable && other.reachable {
-                other.monitor.hear(now, MemberId(at as u64 + 1), gossip.clone());
+        let member = &self.members[at];
+        for (to, other) in self.members.iter().enumerate() {
+            if to != at && member.reachable && other.reachable {
+                let arrival = self.ms + member.delay_ms + other.delay_ms;
+                self.in_transit.entry(arrival).or_default().push((at, to, member.monitor.gossip()));
             }
+        }
+        self.deliver();
+    }
+
+    fn deliver(&mut self) {
+        let now = Duration::from_millis(self.ms);
+        for (from, to, gossip) in self.in_transit.remove(&self.ms).unwrap_or_default() {
+            self.members[to].monitor.hear(now, MemberId(from as u64 + 1), gossip);
         }
     }
 }
@@ -165,7 +188,7 @@ fn a_member_that_has_worked_off_its_outage_stays_online() {
     group.members[0].runs = |_| false;
     group.run(20_000);
     let member = &mut group.members[0];
-    (member.monitor, member.runs) = (Monitor::new(STALENESS_MAX), |_| true);
+    (member.monitor, member.runs) = (Monitor::new(MemberId(1), STALENESS_MAX), |_| true);
     group.run(20_000);
     assert_eq!(group.changes(), only_first(&[Standing::Online]));
 }
@@ -239,11 +262,47 @@ fn a_member_that_is_told_it_is_far_steps_aside_once_and_comes_back() {
     assert_eq!(group.changes(), only_first(&[Standing::Online]));
 }
 
+/// It hears of the others' progress as late as of the commits, so it never seems to be behind.
+#[test]
+fn a_member_whose_news_is_older_than_the_staleness_bound_is_never_fresh() {
+    for (delay_ms, is_fresh) in [(300, true), (1_100, false), (2_500, false)] {
+        let mut group = Group::warm();
+        group.members[0].delay_ms = delay_ms;
+        group.run(2_000);
+        for _ in 0..100 {
+            group.run(100);
+            let is_fresh_now = |it: &Member| it.monitor.fresh_until().as_millis() > group.ms.into();
+            assert_eq!(is_fresh_now(&group.members[0]), is_fresh, "{delay_ms}");
+            assert!(group.members[1..].iter().all(is_fresh_now));
+        }
+    }
+}
+
+#[test]
+fn a_remote_member_stays_aside_until_its_link_is_mended() {
+    let mut group = Group::warm();
+    group.members[0].delay_ms = 2_500;
+    group.run(120_000);
+    assert_eq!(group.changes(), only_first(&[Standing::Lagging]));
+    group.members[0].delay_ms = 0;
+    group.run(10_000);
+    assert_eq!(group.changes(), only_first(&[Standing::Online]));
+}
+
+#[test]
+fn nobody_steps_aside_if_all_are_remote() {
+    let mut group = Group::warm();
+    group.members.iter_mut().for_each(|member| member.delay_ms = 1_250);
+    group.run(60_000);
+    assert!(group.changes().iter().all(Vec::is_empty));
+}
+
 /// It holds the group to a few commits a second, so the rate alone would never show it.
 #[test]
 fn a_far_member_whose_clients_queue_for_locks_steps_aside_at_any_rate() {
     for (has_waited_for_lock, expected) in [(false, Standing::Online), (true, Standing::Lagging)] {
-        let (mut monitor, other) = (Monitor::new(STALENESS_MAX), Group::warm().members.remove(1));
+        let (mut monitor, other) =
+            (Monitor::new(OUTSIDER, STALENESS_MAX), Group::warm().members.remove(1));
         let applied = Position(other.applied);
         let seen = Observation {
             applied,
@@ -268,7 +327,7 @@ fn a_far_member_whose_clients_queue_for_locks_steps_aside_at_any_rate() {
 
 #[test]
 fn gossip_that_another_thread_took_in_a_moment_later_is_simply_recent() {
-    let (mut monitor, now) = (Monitor::new(STALENESS_MAX), Duration::from_secs(1));
+    let (mut monitor, now) = (Monitor::new(OUTSIDER, STALENESS_MAX), Duration::from_secs(1));
     monitor.hear(now + Duration::from_micros(1), MemberId(2), monitor.gossip());
     monitor.tick(now, Observation::default());
     assert!(!monitor.is_gone(now, MemberId(2)));
@@ -276,7 +335,7 @@ fn gossip_that_another_thread_took_in_a_moment_later_is_simply_recent() {
 
 #[test]
 fn news_at_second_hand_counts_only_of_a_member_that_is_not_heard_directly() {
-    let [mut monitor, mut relay] = [(); 2].map(|()| Monitor::new(STALENESS_MAX));
+    let [mut monitor, mut relay] = [(); 2].map(|()| Monitor::new(OUTSIDER, STALENESS_MAX));
     let (subject, at) = (MemberId(2), Duration::from_millis);
     let (recovering, online) = (monitor.gossip(), Group::warm().members[1].monitor.gossip());
     monitor.hear(at(0), subject, online);
@@ -328,7 +387,7 @@ fn members_that_are_late_in_turn_do_not_take_turns_at_lagging() {
 
 /// Ticks a member of three, whose others keep saying `heard`. Returns when it steps aside.
 fn lags_after(heard: &Gossip, seen: Observation, far_every: Option<u32>) -> Option<Duration> {
-    let (mut monitor, mut now) = (Monitor::new(STALENESS_MAX), Duration::ZERO);
+    let (mut monitor, mut now) = (Monitor::new(OUTSIDER, STALENESS_MAX), Duration::ZERO);
     let caught_up = Observation { applied: Position(u64::MAX), ..seen };
     (0..100).find_map(|tick| {
         now += monitor.tick_period();
