@@ -18,7 +18,7 @@ between commits, and each pause began the count anew.
 **Independent attack.** Variants of the script, one run each unless said, found no regression. In each run with sales, all members ended with as many sales as were acknowledged.
 
 - A follower 250 ms away with advisory locks, and two of five 250 ms away: they stepped aside, and sales were back within 4 s. With 1 s added, sales went on and it stepped aside. With locking off it stayed online, and sales went on.
-- With 2.5 s added, sales went on, but the follower called itself online again after 15 s while the delay lasted. It does so without the fix too.
+- With 2.5 s added, sales went on, but the follower called itself online again after 15 s while the delay lasted. It did so without the fix too, and [that is mended](far-member-serves-stale-reads.md).
 - A leader 250 ms away, four runs: sales were back after 5 to 6 s. In one, the lead moved twice before it settled. Without the fix they were back after 2 s, after 10 s, and twice not within the 12 s watched.
 - All links 100 ms slower for 30 s: nobody stepped aside, and the lead stayed.
 - Once the link was mended, those that had stepped aside were online within 4 s (10 s after the delay of 2.5 s).

@@ -8,9 +8,14 @@
 
 **Cause.** Promise 1 says that a commit is on a majority, *each with a database to apply it to*. Here only one running member has one.
 
-**Why it is not mended.** No code was tried, because counting the recipient's log breaks that promise as it is worded. It is also unsafe as logs are trimmed today. Say A gives to C, and B is dead.
-A and C commit entry x. C is cut off, and A trims its log past x, or C's next attempt restarts its log at a later checkpoint. Now only A's disk holds x, and the loss of one disk loses it.
-A cure must pin the logs of both at the last entry that a majority with databases holds, for as long as the transfer lasts, with no bound on their size, and needs a new model and a new promise.
+**No fix keeps promise 1.** Say A gives to C, and B is dead. A commit now is flushed beside one database, where the promise asks for two. That is not only a matter of words. A cannot tell whether B's disk still exists,
+so whatever it does, it also does when that disk is gone. The loss of A's disk, a minority, then loses the commit, since C's log leads on from a database that nobody has. Raft has the same rule: a follower
+acknowledges nothing until its snapshot is whole.
+
+**Tried.** In the simulation, the recipient's acknowledgements were counted, and no log was trimmed or restarted past the commit. Sales went on during the transfer, and with all 20 seeds one further lost disk left no database that held them:
+`transfers::a_commit_that_counted_the_log_of_a_recipient_would_be_lost_with_one_disk`. Pinning the logs helps only if B comes back with its disk, and that is a weaker promise.
+
+The audit's run with seed 3 met this wait after every disk had been replaced by a copy that may be torn. The operator accepts one, and the others must fetch it, so those transfers were no bug.
 
 **Test.** `open::recovery::a_majority_sells_while_one_of_it_fetches_the_database`, which is expected to fail.
 

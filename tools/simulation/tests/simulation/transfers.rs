@@ -1,7 +1,7 @@
 //! Who takes a database from whom, and when a member makes do with its own.
 
 use interlock_consensus::Waiting;
-use interlock_simulation::Backup;
+use interlock_simulation::{Backup, Bug, Weather, World};
 
 use crate::{SECOND, TELLINGS, commit, group, settle};
 
@@ -16,6 +16,42 @@ fn a_torn_copy_is_neither_used_nor_counted_however_long_the_others_are_silent() 
         world.run_for(50 * SECOND);
         assert!(world.status(all[2]).suspect && !world.has_database(all[2]));
         commit(&mut world, &all);
+    }
+}
+
+/// The donor cannot tell a member that is dead from one whose disk is gone. No log is trimmed past
+/// the commit, so pinning the logs would not help.
+#[test]
+fn a_commit_that_counted_the_log_of_a_recipient_would_be_lost_with_one_disk() {
+    for (seed, bug) in (0..TELLINGS).flat_map(|it| [(it, None), (it, Some(Bug::LogAloneCounts))]) {
+        let mut weather = Weather::calm();
+        weather.limits.retention_bytes = 4096;
+        let (mut world, mut all) = (World::new(seed, 3, weather, bug), [1, 2, 3]);
+        settle(&mut world, &all);
+        all.swap(0, world.leader().unwrap() as usize - 1);
+        let [donor, dead, recipient] = all;
+        let left_at = world.node(recipient).last_index();
+        world.kill(recipient);
+        while world.node(donor).base() <= left_at + 10 {
+            world.write(donor, 4096);
+            commit(&mut world, &[donor, dead]);
+        }
+        world.start(recipient);
+        assert!(world.run_until(20 * SECOND, |it| it.node(recipient).base() > left_at));
+        world.delay_answers(recipient, 60 * SECOND);
+        world.run_for(SECOND);
+        world.restore(dead, &Backup::default());
+
+        let before = world.acknowledged();
+        world.write(donor, 0);
+        world.run_for(10 * SECOND);
+        assert_eq!(world.acknowledged() > before, bug.is_some());
+        assert!(world.node(recipient).base() <= before);
+
+        world.restore(donor, &Backup::default());
+        [donor, dead].into_iter().for_each(|member| world.start(member));
+        world.run_for(120 * SECOND);
+        assert!(all.iter().all(|&member| !world.has_database(member)));
     }
 }
 
