@@ -1,17 +1,21 @@
-# A commit that crashes PostgreSQL on a majority stops sales until an operator voids it
+# A commit that crashed PostgreSQL on every member stopped sales until an operator voided it
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. The one real crash that we found is mended, so it shows only with `interlock.rehearse_crash_on`.
 
-**How it showed.** Each member crashes at the commit three times, and is then `stuck`.
+**How it showed.** Each member crashed at the commit three times, and was then `stuck`.
 
-**Cause.** A member that has restarted cannot know whether its earlier life applied the commit and told a client of it. So the group does not void it by itself.
+**Cause.** A restarted PostgreSQL cannot know whether its earlier life applied the commit and told a client of it. So after any restart the group voided no earlier commit by itself.
 
-**Why it is not mended.** The model in `voiding/model.rs` finds a lost commit as soon as the rule ignores restarts. To know more, a member would have to flush a record before each answer.
+**Fix.** The member's process outlives its PostgreSQL. Before each commit an applier notes the position in that process's memory (`voiding/lives.rs`). After a crash the member logs `Resume` with the highest such position, in place of `Start`,
+and any later commit can still be voided on the word of all members. [The argument](../../crates/replicator/src/voiding/README.md#the-rule).
 
-**Test.** `open::hangs::sales_go_on_without_an_operator_after_a_commit_that_crashes_postgres`, which is expected to fail.
+**Tests.** `faults::voiding::sales_go_on_without_an_operator_after_a_commit_that_crashes_postgres`, and `a_commit_that_crashes_postgres_only_after_it_was_acknowledged_waits_for_an_order` for the other side.
+The model finds no lost commit with two faults, nor in one run with three (24 million states), and finds one without any of the three conditions for resuming.
+`a_commit_that_crashes_postgres_is_found_and_can_be_voided_by_order` asserted the bug. It now has one member stopped during the commit, and asserts the same.
 
-## What to avoid
+**Cost.** One write to memory, by a system call, for each batch. The log has a new command, which an older build cannot read. A commit that nobody has seen is now voided without an operator also if it only happened
+to be alone under way in three crashes on every member, as when it runs them all out of memory.
 
-Try a new extension's index types on your real data in a test group first. Have somebody on call who knows `interlock void`.
+**What remains.** As for any commit that cannot be applied, it takes an operator if a member is missing or its process has restarted. So it does if the crash comes in the commit itself, after all rows are written.

@@ -6,11 +6,12 @@
 //! which of those it sees.
 
 use std::ptr::null_mut;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use interlock_changes::net::Place;
-use interlock_link::Report;
+use interlock_link::{COMMITTING_VARIABLE, Report};
 use interlock_writeset::Position;
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::{self, Datum, Relation, Snapshot, TransactionId};
@@ -239,8 +240,20 @@ fn wait_until(is_reached: impl Fn() -> bool) {
     }
 }
 
+/// Tells the member, in a way that outlasts a crash, that this position may become visible.
+fn note_for_member(position: Position) {
+    static DESCRIPTOR: LazyLock<Option<i32>> =
+        LazyLock::new(|| std::env::var(COMMITTING_VARIABLE).ok()?.parse().ok());
+    let (Some(descriptor), bytes) = (*DESCRIPTOR, position.0.to_le_bytes()) else { return };
+    // SAFETY: it only reads these eight bytes.
+    if unsafe { libc::pwrite(descriptor, bytes.as_ptr().cast(), bytes.len(), 0) } != 8 {
+        link::fail_to_reach_member(std::io::Error::last_os_error());
+    }
+}
+
 /// Writes the position that this applier's transaction brings. It must be its turn.
 pub fn store(position: Position, digest: u64) {
+    note_for_member(position);
     let shared = shared();
     // SAFETY: the table is open. The remembered version is the live one, unless VACUUM FULL has
     // moved the row to another file.

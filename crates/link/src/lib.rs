@@ -42,6 +42,10 @@ pub use report::{
 /// The superuser that the member itself connects as. No client may log in as it.
 pub const SYSTEM_ROLE: &str = "interlock_system";
 
+/// In PostgreSQL's environment: the descriptor of a file that outlives it. Before each commit, an
+/// applier writes its position at the start of that file, as eight bytes with the lowest first.
+pub const COMMITTING_VARIABLE: &str = "INTERLOCK_COMMITTING";
+
 /// In a backend's startup packet: the OID, as an `i32`, of the role that its user name must mean.
 pub const LOGIN_ROLE_SETTING: &str = "interlock.login_role";
 

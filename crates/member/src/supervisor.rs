@@ -221,6 +221,7 @@ impl Supervisor {
     }
 
     async fn close_log(&mut self) {
+        self.member.postgres.lives.forget();
         self.errands.shutdown().await;
         if let Some(peer) = self.member.replace_peer(None) {
             let _ = tokio::task::spawn_blocking(move || peer.shutdown()).await;

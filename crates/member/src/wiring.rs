@@ -96,6 +96,7 @@ pub fn hooks(member: &Arc<Member>) -> Hooks {
         status: Box::new(move || asked.status_json()),
         mark: Box::new(move |token, position| Box::pin(marked.marks.reached(token, position))),
         crashes: member.crashes.clone(),
+        lives: member.postgres.lives.clone(),
         extensions: Box::new(move || {
             let member = asker.clone();
             Box::pin(async move { extensions::ask_others(&member).await })

@@ -9,7 +9,7 @@ use interlock_link::{Answer, SessionAsk};
 use interlock_writeset::{MemberId, Position};
 use parking_lot::Mutex;
 
-use crate::Crashes;
+use crate::{Crashes, Lives};
 
 #[derive(Clone, Debug)]
 pub struct ReplicatorConfig {
@@ -67,4 +67,6 @@ pub struct Hooks {
     pub sessions: Box<dyn Fn(SessionAsk) -> Answer + Send + Sync>,
     /// The same for each replicator of a member.
     pub crashes: Arc<Mutex<Crashes>>,
+    /// Likewise.
+    pub lives: Arc<Lives>,
 }

@@ -53,7 +53,7 @@ pub use jobs::{JobError, JobStatus, Vote};
 pub use locks::{KeptLocks, Turn};
 pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
-pub use voiding::{Crashes, StuckCommit, VoidError, tell_absence};
+pub use voiding::{Crashes, Lives, StuckCommit, VoidError, tell_absence};
 
 use crate::command::{Command, Reply};
 use crate::history::Listings;

@@ -6,6 +6,7 @@ use interlock_tests::{
 };
 
 pub const FAILS: &str = "postgres.settings.interlock.rehearse_error_on=poison";
+const CRASHES: &str = "postgres.settings.interlock.rehearse_crash_on=poison";
 const IS_CURED: &str = "postgres.settings.interlock.rehearse_error_on=nothing";
 const TABLES: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
                       CREATE TABLE poison (n int); INSERT INTO seat VALUES (1, 'ann')";
@@ -279,9 +280,42 @@ fn a_void_is_honored_after_a_power_cut_even_if_the_commit_would_now_succeed() {
 }
 
 #[test]
-fn a_commit_that_crashes_postgres_is_found_and_can_be_voided_by_order() {
-    let group = start(3, &["postgres.settings.interlock.rehearse_crash_on=poison"]);
+fn sales_go_on_without_an_operator_after_a_commit_that_crashes_postgres() {
+    let group = start(3, &[CRASHES]);
     assert!(group.session(1).try_run(POISONED).is_err());
+    wait_until("all have given it up", || {
+        (1..=3).all(|id| group.log(id).contains("voiding the commit"))
+    });
+    assert_voided(&group, &[&format!("{SUMMARY}|f")]);
+    eventually(|| group.try_session(2)?.try_run("UPDATE seat SET buyer = 'bob'"));
+    group.assert_identical();
+}
+
+/// The commit is acknowledged, lost from the database in a crash, and then crashes every try.
+#[test]
+fn a_commit_that_crashes_postgres_only_after_it_was_acknowledged_waits_for_an_order() {
+    let group = start(1, &["postgres.settings.wal_writer_delay=10s"]);
+    let settings = group.data_dir(1).join("etc/postgresql.conf");
+    let text = std::fs::read_to_string(&settings).unwrap();
+    std::fs::write(settings, text + "\ninterlock.rehearse_crash_on = poison\n").unwrap();
+    group.session(1).run(POISONED);
+    group.kill_postgres(1);
+    wait_until("it has restarted", || group.status(1).failures >= 1);
+    // Its WAL may have been written after all.
+    let has_it = || group.try_session(1)?.try_run("SELECT n FROM poison");
+    wait_until("it is stuck, or has it", || {
+        assert!(!group.log(1).contains("voiding the commit"));
+        group.state(1) == Some(State::Stuck) || has_it().is_ok_and(|rows| rows == ["1"])
+    });
+}
+
+#[test]
+fn a_commit_that_crashes_postgres_is_found_and_can_be_voided_by_order() {
+    let group = start(3, &[CRASHES]);
+    group.stop(3);
+    assert!(group.session(1).try_run(POISONED).is_err());
+    wait_stuck(&group, &[1, 2]);
+    group.restart(3);
     let position = wait_stuck(&group, &[1, 2, 3]);
     assert_eq!(group.local(2).value("SELECT buyer FROM seat"), "ann");
     let said = command(&group, 1, &["void", &position, "--accept-loss"]).succeeds();

@@ -1,22 +1,9 @@
 //! Open bugs: hangs.
 
 use interlock_replicator::Vote;
-use interlock_tests::{Group, State, Stopped, eventually, expect_open, wait_until};
+use interlock_tests::{Group, Stopped, eventually, expect_open, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-
-#[test]
-fn sales_go_on_without_an_operator_after_a_commit_that_crashes_postgres() {
-    let group = Group::start_with(1, &["postgres.settings.interlock.rehearse_crash_on=poison"]);
-    group.run("CREATE TABLE booking (id int); CREATE TABLE poison (n int)");
-    assert!(group.session(1).try_run("INSERT INTO poison VALUES (1)").is_err());
-    let has_sold = || group.try_session(1)?.try_run("INSERT INTO booking VALUES (1)");
-    let is_stuck = || group.state(1) == Some(State::Stuck);
-    wait_until("it is stuck, or sells", || {
-        is_stuck() || group.status(1).failures >= 3 && has_sold().is_ok()
-    });
-    expect_open("crashing-commit-needs-an-operator", is_stuck());
-}
 
 /// The rewrite takes for ever after a restart, as a large one takes hours.
 #[test]

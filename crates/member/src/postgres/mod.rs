@@ -22,6 +22,7 @@ pub use account::Account;
 pub use checkpoints::space_checkpoints;
 pub use hangs::Hangs;
 use interlock_link::SYSTEM_ROLE;
+use interlock_replicator::Lives;
 use nix::sys::signal::Signal;
 pub use offline::{quote_literal, quote_name, run_named};
 pub use output::Cause;
@@ -42,13 +43,15 @@ pub struct Postgres {
     bin_dir: PathBuf,
     database: String,
     dir: Arc<DataDir>,
+    pub lives: Arc<Lives>,
 }
 
 impl Postgres {
     pub fn find(config: &Config, dir: Arc<DataDir>) -> Result<Self> {
         let bin_dir = config.postgres.bin_dir.clone().or_else(default_bin_dir);
+        let lives = Arc::new(Lives::new().doing("create a file in memory")?);
         match bin_dir.filter(|dir| dir.join("postgres").is_file()) {
-            Some(bin_dir) => Ok(Self { bin_dir, database: config.database.clone(), dir }),
+            Some(bin_dir) => Ok(Self { bin_dir, database: config.database.clone(), dir, lives }),
             None => Err(Error::Refused(
                 "cannot find PostgreSQL: install its server package, or name the directory that \
                  holds \"postgres\" in postgres.bin_dir"

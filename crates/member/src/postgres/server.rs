@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
+use interlock_link::COMMITTING_VARIABLE;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::Child;
@@ -54,6 +55,8 @@ impl Server {
         let keeper = Keeper::start(&dir.path(""))?;
         let mut command = postgres.server_program(&[], PG);
         bequeath(&mut command, presence.as_raw_fd());
+        bequeath(&mut command, postgres.lives.descriptor());
+        command.env(COMMITTING_VARIABLE, postgres.lives.descriptor().to_string());
         command.stdout(Stdio::null()).stderr(Stdio::piped());
         let mut child = tokio::process::Command::from(command).spawn().doing("start PostgreSQL")?;
         let output = Arc::new(Output::default());

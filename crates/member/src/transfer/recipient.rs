@@ -107,6 +107,7 @@ async fn search(member: &Member, peer: &Peer, failure: &str) -> Result<Step> {
             (step, recipient.need(view.needs_state))
         };
         let Some(need) = need.filter(|_| step != Step::Use) else { return Ok(step) };
+        member.postgres.lives.forget();
         tell_absence(peer, &view);
         let mut reason = describe(need, failure).to_owned();
         if !matches!(step, Step::Fetch { .. }) && started.elapsed() >= EXPLAIN_AFTER {

@@ -17,10 +17,11 @@ use super::{Ended, Follower};
 use crate::command::{Command, Reply};
 use crate::jobs::{Pieces, Source};
 use crate::shared::Shared;
-use crate::voiding::{Event, Void, VoidCommand};
+use crate::voiding::{Event, Lives, Void};
 use crate::{Failure, JobError};
 
 pub struct Voids {
+    lives: Arc<Lives>,
     /// Names this replicator's `Start`.
     life: u64,
     started_at: Option<Position>,
@@ -31,9 +32,9 @@ pub struct Voids {
 impl Voids {
     /// Logs this replicator's start.
     pub fn start(shared: &Shared) -> Self {
-        let life = rand::random();
-        shared.announce(Command::Void(VoidCommand::Start(life)));
-        Self { life, started_at: None, known: VecDeque::new() }
+        let (lives, life) = (shared.hooks.lives.clone(), rand::random());
+        shared.announce(Command::Void(lives.start(life)));
+        Self { lives, life, started_at: None, known: VecDeque::new() }
     }
 
     /// Whether the log has been read up to this replicator's start. If so, all voids are known that
@@ -53,7 +54,10 @@ impl Voids {
     /// Takes in an event at `position`. Reading ahead may have brought it once already.
     pub fn learn(&mut self, position: Position, event: Event, schedule: &mut Schedule) {
         match event {
-            Event::Started(life) if life == self.life => self.started_at = Some(position),
+            Event::Started(life) if life == self.life => {
+                self.started_at = Some(position);
+                self.lives.start_is_logged(life);
+            }
             Event::Voided(void) if self.known.back().is_none_or(|last| last.at < void.at) => {
                 let last = void.victims.last().expect("a void has a victim").position;
                 schedule.isolate(void.first()..=last);

@@ -4,6 +4,7 @@
 
 mod absence;
 mod crashes;
+mod lives;
 #[cfg(test)]
 mod model;
 mod rule;
@@ -12,6 +13,7 @@ mod state;
 pub use absence::{log_absences, tell_absence};
 pub use crashes::Crashes;
 use interlock_writeset::{MemberId, Position, TransactionId};
+pub use lives::Lives;
 pub use rule::Reports;
 use serde::{Deserialize, Serialize};
 pub use state::{Impasse, StuckCommit, VoidError, Voiding, force, log_departures};
@@ -29,6 +31,8 @@ pub enum VoidCommand {
     Force(Force),
     /// The life of this member that last started, at `changed_at` or before, is over.
     Absent { member: MemberId, changed_at: Position },
+    /// As `Start`, but no life of the proposer since its last `Start` has committed past this position.
+    Resume { life: u64, committed_through: Position },
 }
 
 /// A commit that is voided, or would be.

@@ -28,6 +28,11 @@ enum Weakness {
     SkipsConfirmation,
     /// An absence counts although the member has started again since.
     HeedsLateAbsences,
+    /// A life resumes as if those before it had committed nothing.
+    ForgetsWhatWasCommitted,
+    ResumesAfterReporting,
+    /// The earlier life's `Start` need not be in the log yet.
+    ResumesBeforeAStartIsLogged,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -46,11 +51,15 @@ struct Member {
     start: Option<Position>,
     data: Data,
     is_removed: bool,
+    /// As in `lives.rs`: whether its next life may resume, and whether its process has seen the commit applied.
+    is_unbroken: bool,
+    has_committed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 enum Proposal {
     Start { member: usize, life: u64 },
+    Resume { member: usize, life: u64, committed_through: Position },
     Report(usize),
     Leave(usize),
     Absent { member: usize, changed_at: Position },
@@ -93,16 +102,24 @@ enum Action {
         member: usize,
         keeps_commit: bool,
     },
+    /// Only its PostgreSQL restarts.
+    Crash {
+        member: usize,
+        keeps_commit: bool,
+    },
     /// The member comes back with another's database, which lacks the commit.
     Refill(usize),
     Remove(usize),
     Order,
 }
 
+#[derive(Default)]
 struct Group {
     weakness: Option<Weakness>,
     /// A member may be refilled, in place of removals and orders. All at once are too many states.
     has_refills: bool,
+    /// Likewise, member 0 alone has faults, and its PostgreSQL may crash.
+    has_crashes: bool,
 }
 
 impl Group {
@@ -137,7 +154,13 @@ impl Group {
                 actions.push(Action::Answer { member, past_void: true });
             }
         }
-        if state.faults < Self::FAULTS_MAX && !is_removed {
+        if self.has_crashes {
+            let crash = |keeps_commit| Action::Crash { member, keeps_commit };
+            let restart = Action::Restart { member, keeps_commit: false };
+            let faults = [crash(true), crash(false), restart, Action::Refill(member)];
+            let may_fail = member == 0 && state.faults < Self::FAULTS_MAX;
+            actions.extend(faults.into_iter().filter(|_| may_fail));
+        } else if state.faults < Self::FAULTS_MAX && !is_removed {
             actions
                 .extend([true, false].map(|keeps_commit| Action::Restart { member, keeps_commit }));
             match self.has_refills {
@@ -160,6 +183,9 @@ impl Group {
         let (at, from, command) = match proposal {
             Proposal::Start { member, life } => {
                 (unless(Weakness::IgnoresRestarts), member, VoidCommand::Start(life))
+            }
+            Proposal::Resume { member, life, committed_through } => {
+                (state.last, member, VoidCommand::Resume { life, committed_through })
             }
             Proposal::Leave(member) => {
                 (unless(Weakness::IgnoresDepartures), 0, VoidCommand::Leave(id(member)))
@@ -185,6 +211,7 @@ impl Group {
         match event {
             Some(Event::Started(life)) if state.members[from].life == life => {
                 state.members[from].start = Some(state.last);
+                state.members[from].is_unbroken = self.has_crashes;
             }
             Some(Event::Voided(void)) => {
                 assert_eq!(state.void, None, "a commit was voided twice");
@@ -210,7 +237,8 @@ impl Model for Group {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend(state.commit.is_none().then_some(Action::Commit));
-        let may_order = state.commit.is_some() && !state.has_ordered && !self.has_refills;
+        let may_order =
+            state.commit.is_some() && !state.has_ordered && !self.has_refills && !self.has_crashes;
         actions.extend(may_order.then_some(Action::Order));
         actions.extend(state.in_flight.iter().copied().map(Action::Log));
         (0..MEMBERS).for_each(|member| self.actions_of(state, member, actions));
@@ -231,7 +259,10 @@ impl Model for Group {
                 self.log(&mut state, proposal);
             }
             Action::Reach(member, data) => {
-                state.members[member].data = data;
+                let it = &mut state.members[member];
+                it.data = data;
+                it.has_committed |= data == Data::Applied && self.has_crashes;
+                it.is_unbroken &= data != Data::Failed || self.has(Weakness::ResumesAfterReporting);
                 state.in_flight.extend((data == Data::Failed).then_some(Proposal::Report(member)));
             }
             Action::Answer { past_void, .. } => {
@@ -244,6 +275,19 @@ impl Model for Group {
                 state.members[member] = Member { life: life + 1, data, ..Member::default() };
                 state.in_flight.insert(Proposal::Start { member, life: life + 1 });
                 state.faults += 1;
+            }
+            Action::Crash { member, keeps_commit } => {
+                let Member { life, is_unbroken, has_committed, .. } = state.members[member];
+                state = self.next_state(&state, Action::Restart { member, keeps_commit })?;
+                let it = &mut state.members[member];
+                (it.is_unbroken, it.has_committed) = (is_unbroken, has_committed);
+                if is_unbroken || self.has(Weakness::ResumesBeforeAStartIsLogged) {
+                    let is_noted = has_committed && !self.has(Weakness::ForgetsWhatWasCommitted);
+                    let committed_through = state.commit.filter(|_| is_noted).unwrap_or_default();
+                    let life = life + 1;
+                    state.in_flight.remove(&Proposal::Start { member, life });
+                    state.in_flight.insert(Proposal::Resume { member, life, committed_through });
+                }
             }
             Action::Refill(member) => {
                 let changed_at = state.reports.changed_at();
@@ -283,16 +327,33 @@ const SAFE: &str = "no client sees a voided commit, unless an operator has accep
 
 #[test]
 fn only_an_operator_can_void_a_commit_that_a_client_has_seen() {
-    let checked = Group { weakness: None, has_refills: false }.checker().spawn_dfs().join();
+    let checked = Group::default().checker().spawn_dfs().join();
     println!("{} states", checked.unique_state_count());
     checked.assert_properties();
 }
 
 #[test]
 fn no_absence_lets_the_group_void_a_commit_that_a_client_has_seen() {
-    let checked = Group { weakness: None, has_refills: true }.checker().spawn_dfs().join();
+    let checked = Group { has_refills: true, ..Group::default() }.checker().spawn_dfs().join();
     println!("{} states", checked.unique_state_count());
     checked.assert_no_discovery(SAFE);
+}
+
+#[test]
+fn no_crash_lets_the_group_void_a_commit_that_a_client_has_seen() {
+    let checked = Group { has_crashes: true, ..Group::default() }.checker().spawn_dfs().join();
+    println!("{} states", checked.unique_state_count());
+    checked.assert_no_discovery(SAFE);
+}
+
+#[test]
+fn each_condition_for_resuming_is_needed() {
+    use Weakness::*;
+    for weakness in [ForgetsWhatWasCommitted, ResumesAfterReporting, ResumesBeforeAStartIsLogged] {
+        let group = Group { weakness: Some(weakness), has_crashes: true, ..Group::default() };
+        let checked = group.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        assert!(checked.discovery(SAFE).is_some(), "{weakness:?} did no harm");
+    }
 }
 
 #[test]
@@ -308,12 +369,15 @@ fn each_part_of_the_rule_is_needed() {
         SkipsConfirmation,
         HeedsLateAbsences,
     ] {
-        let checked =
-            Group { weakness: Some(weakness), has_refills: weakness == HeedsLateAbsences }
-                .checker()
-                .finish_when(HasDiscoveries::AnyFailures)
-                .spawn_bfs()
-                .join();
+        let checked = Group {
+            weakness: Some(weakness),
+            has_refills: weakness == HeedsLateAbsences,
+            has_crashes: false,
+        }
+        .checker()
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_bfs()
+        .join();
         let story = checked.discovery(SAFE).unwrap_or_else(|| panic!("{weakness:?} did no harm"));
         println!("{weakness:?}: {:?}", story.into_actions());
     }

@@ -12,7 +12,7 @@ use super::{Event, Force, Report, Void, VoidCommand};
 pub struct Reports {
     /// Every member that has logged a start, and has not left since. No other serves clients.
     members: BTreeSet<MemberId>,
-    /// The last start or departure. A commit before it may have been applied and acknowledged by
+    /// The last `Start` or departure, or what a `Resume` named. A commit up to here may have been applied and acknowledged by
     /// a PostgreSQL that is gone, and that therefore cannot say so.
     changed_at: Position,
     /// The last commit that was voided for failing. Reports up to here come too late.
@@ -62,11 +62,9 @@ impl Reports {
     /// Consumes the command that member `from` has logged at position `at`.
     pub fn decide(&mut self, at: Position, from: MemberId, command: VoidCommand) -> Option<Event> {
         match command {
-            VoidCommand::Start(life) => {
-                self.members.insert(from);
-                self.reports.remove(&from);
-                self.changed_at = at;
-                Some(Event::Started(life))
+            VoidCommand::Start(life) => Some(self.start(from, life, at)),
+            VoidCommand::Resume { life, committed_through } => {
+                Some(self.start(from, life, committed_through.min(at)))
             }
             // It may have started again since.
             VoidCommand::Absent { changed_at, .. } if changed_at != self.changed_at => None,
@@ -80,6 +78,14 @@ impl Reports {
             VoidCommand::Report(report) => self.file(at, from, report).map(Event::Voided),
             VoidCommand::Force(force) => self.force(at, force).map(Event::Voided),
         }
+    }
+
+    /// Earlier lives of `member` may have shown their clients any commit up to `shown_through`.
+    fn start(&mut self, member: MemberId, life: u64, shown_through: Position) -> Event {
+        self.members.insert(member);
+        self.reports.remove(&member);
+        self.changed_at = self.changed_at.max(shown_through);
+        Event::Started(life)
     }
 
     fn file(&mut self, at: Position, from: MemberId, report: Report) -> Option<Void> {
@@ -177,6 +183,16 @@ mod tests {
             log.append(3, change);
             assert_eq!([1, 2, 3].map(|member| log.report(member)), [None, None, None]);
             assert!(log.force(log.1).is_some_and(|void| void.is_forced));
+        }
+    }
+
+    #[test]
+    fn a_resumption_takes_an_operator_only_if_an_earlier_life_may_have_committed_it() {
+        for (through, is_voided) in [(3, true), (4, false)] {
+            let mut log = Log::new();
+            log.append(3, VoidCommand::Resume { life: 0, committed_through: Position(through) });
+            log.append(2, VoidCommand::Resume { life: 0, committed_through: Position(0) });
+            assert_eq!([1, 2, 3].map(|member| log.report(member).is_some())[2], is_voided);
         }
     }
 
