@@ -1,4 +1,4 @@
-# A lock that a statement takes on its own member alone does not wait for those of other members
+# The lock of a plain write or query does not wait for those of other members
 
 **State:** open
 
@@ -7,25 +7,36 @@
 **How it shows.** Clients on two members hold these at once, where PostgreSQL makes the second wait:
 
 - with locking off, what a plain write or a foreign key's check locks, and any lock that conflicts with it;
-- what a plain query or a dump locks, and `ACCESS EXCLUSIVE`;
-- what a schema change or `TRUNCATE` locks without `LOCK TABLE`, and a row lock or a table lock below `SHARE UPDATE EXCLUSIVE`.
+- what a plain query or a dump locks, and `ACCESS EXCLUSIVE`. A schema change waits for such a reader only at its commit.
 
 At most one of two such holders commits a write of its own. But what one does through a second connection is not protected. With locking off we sold a
 number twice under a row's lock and a plain `UPDATE`.
 
 **Cause.** These meet only as claims, which a holder that rolls back never makes.
 
-**Tried.** All locks that a client asks for by name [now meet](table-lock-and-row-lock-are-held-at-once.md), and with locking on so do those of writers. Two more steps were built as prototypes.
-Neither was shown to be impossible. Each changes what every application sees, and was not finished:
+**Mended.** [Locks that a client asks for by name](table-lock-and-row-lock-are-held-at-once.md) meet, and so do [those of schema changes and `TRUNCATE`](schema-change-passes-a-row-lock.md), and with locking on those of writers.
 
-- *A plain `UPDATE` or `DELETE` takes a row lock that conflicts with `FOR SHARE` and stronger, but not with other plain writes.* That is a new mode, asked for in `locks/heap.rs`. The default sale fell from 1,251 a second to 982,
-  in one short run each on four busy cores. Of 78 tests of transactions and locks, 4 failed: two need a write to pass another member's lock, one needs its locker to wait in PostgreSQL, and one pings a
-  plain writer, which had become a holder that can lose its locks. The tests of faults were not run. It still lacks a check of the writer's snapshot against the last release, and an escalation for bulk statements.
-  Two plain writers would still not meet: for that there is `interlock.locking`.
-- *A schema change waits like `LOCK TABLE`, for the tables that it names.* That is one more call in `clear_the_way`. The 85 tests of locks, fences and races that were run passed. It lacks the last step, which dates
-  its release. And other members' sales would queue behind a change that is still waiting, where now such a change stops nobody.
+**Why the rest cannot all meet.**
 
-Nothing was built for plain queries. Each would need a round trip to the lock manager, and no member could answer one by itself.
+1. *Two plain writers.* With locking off, writers on two members never wait for each other: either may commit first, and the other gets `40001`. So both statements succeed, and both clients hold the row.
+   To make one wait is `interlock.locking`. A foreign key's check and the removal of its parent are two such writers.
+2. *A `local` read.* A member that is cut off answers it, while the majority goes on granting `LOCK TABLE`. No message passes between the two, so neither can know of the other. One of them would have to be refused.
+3. *The locker cannot pay alone.* Two holders exclude each other only if some member hears of both. If a plain statement tells only its own member, every `SELECT ... FOR` must hear from all members, and one slow
+   member holds up all those sales. So the plain statement must ask the lock manager, which is what we tried.
+
+**Tried and failed.** A plain `UPDATE` or `DELETE` took `ROW EXCLUSIVE` in the group, and a row lock of a new mode that conflicts with `SELECT ... FOR` but not with other plain writes. It checked its snapshot against the
+last release, and stopped locking past 8,192 rows. A foreign key's check took `FOR KEY SHARE`, and a query `ACCESS SHARE`.
+
+| Who took the lock | What broke |
+|---|---|
+| Every plain write | `implicit-row-locks.py` never ended. It requires an `UPDATE` to commit while another member holds the row `FOR UPDATE`, and that holder to lose. To fail the `UPDATE` would break it too. |
+| Writes and foreign keys' checks, only within a transaction block | That script passed, but 5 of 54 tests of transactions failed. In `constraints::foreign_keys` and its sibling, two plain writers waited for each other, against point 1. `constraints::row_locks` requires a write to pass `FOR UPDATE`. A writer that had lost was disconnected by a ping, as a holder is. A plain sale stood for 0.6 s behind a frozen member's lock, where it takes 0.01 s. |
+| Queries | A `local` read on a member that was cut off got `25006`, as point 2 says. |
+| Queries, only within a transaction block | The same for such a block. And `deadlock-of-jobs-outlasts-its-clients.py` could not run, since it requires a schema change to pass a reader on another member until its commit. |
+
+Two narrower forms are not shown to be impossible: that writes in a block meet only locks that are asked for by name, and that queries in a block, other than `local` ones, meet only `LOCK TABLE`. We kept neither. Each
+makes every ordinary transaction a holder, which pays the lock manager a round trip for each table or row, a majority one for each later statement, and fails when its member is evicted. The first would still let
+a lone `UPDATE` pass a lock's holder, and two clients that lock by `UPDATE` pass each other.
 
 **Test.** `a_lock_that_a_statement_takes_on_its_own_member_alone_is_held_beside_anothers`, in `open/lock_holders.rs`.
 

@@ -14,7 +14,7 @@
 
 **Fix.** The group's lock table has PostgreSQL's eight modes for a table ([`locks/tables.rs`](../../crates/extension/src/locks/README.md#table-locks)). `LOCK TABLE` takes its own, and a statement that
 locks rows in the group first takes the mode that goes with them. A read-only transaction queues and raises a fence like any other. A client's `FOR KEY SHARE` locks its rows in both modes.
-[Locks that a statement takes on its own member alone](locks-that-do-not-meet.md) are still open.
+[Schema changes](schema-change-passes-a-row-lock.md) followed later. [The locks of plain writes and queries](locks-that-do-not-meet.md) are still open.
 
 **Test.** `transactions::lock_kinds`, with all pairs of modes but two in `SHARE`, which queue as before. The first version of the fix let waiters fill their member's pool:
 `clients::fairness::transactions_that_wait_for_another_members_table_lock_make_way_too`.

@@ -198,6 +198,12 @@ impl Utility {
         self.context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL
     }
 
+    /// Whether its transaction ends with it.
+    pub fn is_alone(&self) -> bool {
+        // SAFETY: it only reads the transaction's state.
+        self.is_top_level() && unsafe { !pg_sys::IsTransactionBlock() }
+    }
+
     /// The same statement, with a parse tree that may be changed.
     pub fn with_own_tree(&self) -> Self {
         // SAFETY: PostgreSQL always passes a planned statement.

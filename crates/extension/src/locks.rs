@@ -3,6 +3,7 @@
 //! Callers only [`acquire`]. A transaction's locks end by themselves: with the savepoint or the
 //! transaction that took them or, after a hand-off, with the verdict on its write set.
 
+pub mod changes;
 pub mod heap;
 mod held;
 mod local;

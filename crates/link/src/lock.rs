@@ -53,6 +53,8 @@ pub enum LockMode {
     /// The same, for one who has yet to get it there. It is in the way only of other members' owners,
     /// since those of its own may have their locks there already.
     TableElsewhere(TableMode),
+    /// Waits for those who are in the way of that mode now. It is never held, and nobody queues behind it.
+    TableHolders(TableMode),
 }
 
 /// PostgreSQL's modes for a table, weakest first.
@@ -109,6 +111,14 @@ impl LockMode {
         }
     }
 
+    /// PostgreSQL's mode, if this is one of its locks on a table.
+    pub fn on_table(self) -> Option<TableMode> {
+        match self {
+            Self::Table(mode) | Self::TableElsewhere(mode) | Self::TableHolders(mode) => Some(mode),
+            _ => None,
+        }
+    }
+
     /// What messages and the view `interlock.locks` call it.
     pub fn name(self) -> &'static str {
         match self {
@@ -127,7 +137,9 @@ impl LockMode {
             Self::Running => "running",
             Self::Completion => "completion",
             Self::StrongTable => "table lock",
-            Self::Table(mode) | Self::TableElsewhere(mode) => mode.name(),
+            Self::Table(mode) | Self::TableElsewhere(mode) | Self::TableHolders(mode) => {
+                mode.name()
+            }
         }
     }
 }
@@ -158,6 +170,8 @@ pub enum WaitPolicy {
     FirstFree { seen: Position },
     /// Take none, unless all are free.
     AllOrNone,
+    /// The same, for a write set that takes its locks again. The log has released them by `seen`.
+    Again { seen: Position },
 }
 
 /// Asks for some locks, which are taken in order. An owner has one request open at a time.

@@ -24,13 +24,13 @@ pub fn kind(mode: LockMode) -> Kind {
         Turn => Kind::Turn,
         Running | Completion => Kind::Completion,
         StrongTable => Kind::StrongTable,
-        Table(_) | TableElsewhere(_) => Kind::Relation,
+        Table(_) | TableElsewhere(_) | TableHolders(_) => Kind::Relation,
     }
 }
 
 /// Whether two owners cannot hold these modes on one key. The row modes follow PostgreSQL's table.
 pub fn conflicts(one: LockMode, other: LockMode) -> bool {
-    if let (Table(one) | TableElsewhere(one), Table(other) | TableElsewhere(other)) = (one, other) {
+    if let (Some(one), Some(other)) = (one.on_table(), other.on_table()) {
         return table_modes_conflict(one, other);
     }
     if one == UniqueValue || other == UniqueValue {
@@ -61,7 +61,7 @@ fn table_modes_conflict(one: TableMode, other: TableMode) -> bool {
 
 /// Whether two owners on one member leave it to their PostgreSQL to keep these modes apart.
 pub fn meet_locally(one: LockMode, other: LockMode) -> bool {
-    [one, other].iter().any(|mode| matches!(mode, TableElsewhere(_)))
+    [one, other].iter().any(|mode| matches!(mode, TableElsewhere(_) | TableHolders(_)))
 }
 
 /// Whether it conflicts with itself.

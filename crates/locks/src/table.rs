@@ -7,7 +7,7 @@ use interlock_link::{
     Lock, LockListing, LockMode, LockRelease, LockRequest, LockScope, TableMode, WaitPolicy,
 };
 use interlock_writeset::{Key, LockOwner, MemberId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::modes::{Kind, conflicts, kind, meet_locally};
 use crate::protocol::Holding;
@@ -46,7 +46,13 @@ fn resource(lock: Lock) -> Resource {
 }
 
 fn is_in_the_way((one, its): (Party, LockMode), (other, mode): (Party, LockMode)) -> bool {
-    one != other && conflicts(its, mode) && !(one.member == other.member && meet_locally(its, mode))
+    let is_left_to_member = one.member == other.member && meet_locally(its, mode);
+    one != other && conflicts(its, mode) && !is_left_to_member && !stands_aside(its)
+}
+
+/// Whether it only waits for a lock's present holders.
+fn stands_aside(mode: LockMode) -> bool {
+    matches!(mode, LockMode::TableHolders(_))
 }
 
 /// Exists while anybody holds or wants its resource.
@@ -56,6 +62,8 @@ struct Entry {
     /// of a table may share one lock, so nothing here looks at all holders of a harmless mode.
     holders: Vec<(LockMode, FxHashMap<Party, u32>)>,
     queue: VecDeque<(Party, LockMode)>,
+    /// For each waiter that stands aside, those of the holders that it found who are still there.
+    found: FxHashMap<Party, FxHashSet<Party>>,
     /// The holder of a turn at the last look, if it had all its turns by then.
     seen: Option<Party>,
 }
@@ -68,7 +76,9 @@ impl Entry {
     fn conflicting_holders(&self, party: Party, mode: LockMode) -> impl Iterator<Item = Party> {
         let rivals = self.holders.iter().filter(move |it| conflicts(mode, it.0));
         let holders = rivals.flat_map(|(held, by)| by.keys().map(|&holder| (holder, *held)));
-        holders.filter(move |&it| is_in_the_way(it, (party, mode))).map(|it| it.0)
+        let holders = holders.filter(move |&it| is_in_the_way(it, (party, mode))).map(|it| it.0);
+        let found = self.found.get(&party);
+        holders.filter(move |it| found.is_none_or(|found| found.contains(it)))
     }
 
     fn add_holder(&mut self, party: Party, mode: LockMode) {
@@ -89,6 +99,9 @@ impl Entry {
             }
             !parties.is_empty()
         });
+        if !self.found.is_empty() && !self.is_held_by(party) {
+            self.found.values_mut().for_each(|found| _ = found.remove(&party));
+        }
     }
 
     /// The waiters among the first `place` that a request must let go first. As in PostgreSQL, a
@@ -99,8 +112,10 @@ impl Entry {
         mode: LockMode,
         place: usize,
     ) -> impl Iterator<Item = Party> {
-        let passes =
-            kind(mode) == Kind::Row || self.is_held_by(party) || self.is_awaited(party, mode);
+        let passes = kind(mode) == Kind::Row
+            || stands_aside(mode)
+            || self.is_held_by(party)
+            || self.is_awaited(party, mode);
         let ahead = self.queue.iter().take(if passes { 0 } else { place });
         ahead.filter(move |&&it| is_in_the_way(it, (party, mode))).map(|it| it.0)
     }
@@ -127,6 +142,13 @@ impl Entry {
                 && self.queue.iter().take(last).all(|it| is_colleague(it.0))
         };
         run.flatten().filter(|last| !has_begun(last)).map_or(self.queue.len(), |last| last + 1)
+    }
+
+    fn enqueue(&mut self, party: Party, mode: LockMode) {
+        if stands_aside(mode) {
+            self.found.insert(party, self.conflicting_holders(party, mode).collect());
+        }
+        self.queue.insert(self.place_for(party, mode), (party, mode));
     }
 
     fn is_held_by(&self, party: Party) -> bool {
@@ -192,10 +214,9 @@ impl Table {
             WaitPolicy::Block => return self.advance(party, request, 0, false),
             WaitPolicy::Skip { granted_max } => granted_max,
             WaitPolicy::FirstFree { .. } => 1,
-            WaitPolicy::AllOrNone if request.locks.iter().all(|&it| self.admits(party, it)) => {
-                u32::MAX
+            WaitPolicy::AllOrNone | WaitPolicy::Again { .. } => {
+                if request.locks.iter().all(|&it| self.admits(party, it)) { u32::MAX } else { 0 }
             }
-            WaitPolicy::AllOrNone => 0,
         };
         let mut granted = Vec::new();
         for (index, &lock) in (0..).zip(&request.locks) {
@@ -241,8 +262,8 @@ impl Table {
     /// for it is kept waiting by the holder of that turn.
     pub fn expire_turns(&mut self) {
         let wanted = self.waiting.values().map(|it| resource(it.request.locks[it.next]));
-        let wanted: rustc_hash::FxHashSet<_> = wanted.filter(|it| it.0 == Kind::Turn).collect();
-        let in_the_way: rustc_hash::FxHashSet<_> =
+        let wanted: FxHashSet<_> = wanted.filter(|it| it.0 == Kind::Turn).collect();
+        let in_the_way: FxHashSet<_> =
             wanted.iter().filter_map(|&turn| self.turn_in_the_way(turn)).collect();
         for turn in wanted {
             let Some(entry) = self.entries.get_mut(&turn) else { continue };
@@ -306,7 +327,7 @@ impl Table {
     /// The members whose locks another member waits for, or has skipped since the last call.
     pub fn take_members_in_the_way(&mut self) -> BTreeSet<MemberId> {
         let mut members = std::mem::take(&mut self.skipped_for);
-        let mut seen = rustc_hash::FxHashSet::default();
+        let mut seen = FxHashSet::default();
         for &party in self.waiting.keys() {
             if let Some(lock) = self.wanted(party, u64::MAX)
                 && seen.insert((party.member, lock.key, lock.mode))
@@ -372,6 +393,9 @@ impl Table {
     }
 
     fn hold(&mut self, party: Party, held: Held) {
+        if stands_aside(held.lock.mode) {
+            return;
+        }
         self.entries.entry(resource(held.lock)).or_default().add_holder(party, held.lock.mode);
         self.held.entry(party).or_default().push(held);
     }
@@ -383,9 +407,7 @@ impl Table {
                 self.hold(party, Held { number: request.number, scope: request.scope, lock });
                 continue;
             }
-            let entry = self.entries.entry(resource(lock)).or_default();
-            let place = entry.place_for(party, lock.mode);
-            entry.queue.insert(place, (party, lock.mode));
+            self.entries.entry(resource(lock)).or_default().enqueue(party, lock.mode);
             self.waiting.insert(party, Waiting { request, next, since: self.waits });
             self.waits += 1;
             return self.unchecked.extend(self.held.contains_key(&party).then_some(party));
@@ -404,7 +426,9 @@ impl Table {
     fn withdraw(&mut self, party: Party) -> Option<Waiting> {
         let waiting = self.waiting.remove(&party)?;
         let wanted = resource(waiting.request.locks[waiting.next]);
-        self.entries.entry(wanted).or_default().queue.retain(|it| it.0 != party);
+        let entry = self.entries.entry(wanted).or_default();
+        entry.queue.retain(|it| it.0 != party);
+        entry.found.remove(&party);
         self.changed.push(wanted);
         Some(waiting)
     }
@@ -422,7 +446,9 @@ impl Table {
         for Held { lock, .. } in held.extract_if(.., |held| goes(held)) {
             self.entries.entry(resource(lock)).or_default().remove_holder(party, lock.mode);
             // Those who only use a table would otherwise have to look for its lockers' claims.
-            if is_barrier || matches!(lock.mode, LockMode::Table(it) if it >= TableMode::Share) {
+            if is_barrier
+                || matches!(lock.mode, LockMode::Table(it) if it > TableMode::RowExclusive)
+            {
                 self.releases.record(party, lock);
             }
             self.changed.push(resource(lock));
@@ -446,6 +472,7 @@ impl Table {
                     break;
                 };
                 entry.queue.remove(at);
+                entry.found.remove(&party);
                 let waiting = self.waiting.remove(&party).expect("a party in a queue waits");
                 self.grant(party, waiting);
                 place = at;
@@ -479,6 +506,27 @@ mod tests {
 
     fn answered(table: &mut Table) -> Vec<u64> {
         table.decisions.drain(..).map(|it| it.party.owner.serial).collect()
+    }
+
+    #[test]
+    fn a_wait_for_the_present_holders_stops_nobody_and_is_not_starved() {
+        let mut table = Table::default();
+        let ask = |table: &mut Table, serial, mode| {
+            let locks = vec![Lock { key: Key::from_hash(2), mode }];
+            let (owner, scope) = (LockOwner { pid: 0, serial }, LockScope::Transaction);
+            let request = LockRequest { owner, number: 0, scope, policy: WaitPolicy::Block, locks };
+            table.acquire(MemberId(serial / 10), request);
+        };
+        let rows = LockMode::Table(TableMode::RowShare);
+        [11, 21, 22].into_iter().for_each(|serial| ask(&mut table, serial, rows));
+        ask(&mut table, 12, LockMode::TableHolders(TableMode::Exclusive));
+        end(&mut table, 21);
+        [21, 31].into_iter().for_each(|serial| ask(&mut table, serial, rows));
+        assert_eq!(answered(&mut table), [11, 21, 22, 21, 31]);
+        end(&mut table, 22);
+        assert_eq!(answered(&mut table), [12]);
+        [11, 21, 31].into_iter().for_each(|serial| end(&mut table, serial));
+        assert!(table.entries.is_empty() && table.held.is_empty());
     }
 
     #[test]

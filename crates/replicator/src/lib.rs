@@ -50,7 +50,7 @@ use interlock_writeset::{
     FenceId, HeldLocks, Key, MemberId, Outcome, Position, TransactionId, Verdict, WriteSet, codec,
 };
 pub use jobs::{JobError, JobStatus, Vote};
-pub use locks::{KeptLocks, Turn};
+pub use locks::{KeptLocks, Tenure, Turn};
 pub use stats::{MemberProgress, SlowApplier, Stats, Tally};
 use tokio::sync::{mpsc, oneshot};
 pub use voiding::{Crashes, Lives, StuckCommit, VoidError, tell_absence};
@@ -253,6 +253,11 @@ impl Replicator {
     /// its write set is submitted, they are kept until the verdict at least.
     pub fn keep_locks(&self, held: HeldLocks) -> Option<KeptLocks> {
         self.shared.locks.keep(held).ok()
+    }
+
+    /// Like [`keep_locks`](Self::keep_locks), for a write set that may have to be submitted again.
+    pub fn tenure(&self, held: HeldLocks) -> Option<Tenure> {
+        Tenure::begin(&self.shared, held)
     }
 
     /// Has other writers of a transaction's rows on this member wait until the result is dropped.

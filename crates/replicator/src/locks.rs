@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use interlock_certifier::{Roster, RosterCommand};
 use interlock_link::{
-    Lock, LockAnswer, LockAsk, LockMode, LockRefusal, LockRelease, LockRequest, LockScope,
-    WaitPolicy,
+    LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockMode, LockRefusal, LockRelease,
+    LockRequest, LockScope, WaitPolicy,
 };
 use interlock_locks::{Health, LocalWait, Lookout, Manager, Note, Proxy, Surroundings};
 use interlock_peer::{Index, Peer, Vigil};
@@ -34,6 +34,9 @@ const OWN_NOTES_MAX: usize = 1024;
 
 /// How long a commit's answer waits for the manager to confirm that its locks are free.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How often a write set that was turned away looks whether its locks are free again.
+const RETAKE_PERIOD: Duration = Duration::from_millis(20);
 
 /// Three numbers for each wait in PostgreSQL's lock manager. See `extension/src/locks/queues.rs`.
 /// Reading them holds that up, so it is done only if somebody waits there.
@@ -212,6 +215,44 @@ pub struct KeptLocks {
 impl Drop for KeptLocks {
     fn drop(&mut self) {
         self.locks.with(|proxy| proxy.let_go(&self.held));
+    }
+}
+
+/// The locks of a write set that may be submitted more than once. Each verdict releases them.
+pub struct Tenure {
+    shared: Arc<Shared>,
+    kept: KeptLocks,
+    locks: Vec<Lock>,
+    /// It had them all when this position was visible.
+    held_at: Position,
+}
+
+impl Tenure {
+    pub(crate) fn begin(shared: &Arc<Shared>, held: HeldLocks) -> Option<Self> {
+        let kept = shared.locks.keep(held).ok()?;
+        let held_at = shared.applied.borrow().position;
+        let locks = shared.locks.proxy.lock().locks_of(&held);
+        Some(Self { shared: shared.clone(), kept, locks, held_at })
+    }
+
+    /// Takes the locks again once they are all free. Returns false if another has held one meanwhile,
+    /// and may have committed something through a second connection. No claim would tell.
+    pub async fn resume(&self) -> bool {
+        if self.locks.is_empty() || self.locks.len() > LOCKS_PER_REQUEST_MAX {
+            return self.locks.is_empty();
+        }
+        loop {
+            let (held, seen) = (&self.kept.held, self.shared.applied.borrow().position);
+            let again = |proxy: &mut Proxy<_>, waiter| {
+                proxy.acquire_again(held, self.locks.clone(), seen, waiter);
+            };
+            match self.shared.locks.ask(again).await {
+                LockAnswer::Granted(grant) if grant.granted.is_empty() => {}
+                LockAnswer::Granted(grant) => return grant.released <= self.held_at,
+                _ => return false,
+            }
+            tokio::time::sleep(RETAKE_PERIOD).await;
+        }
     }
 }
 
@@ -563,13 +604,54 @@ pub async fn report_waits(shared: Arc<Shared>) -> Result<(), Failure> {
         };
         let pids =
             asked.await.inspect_err(|error| tracing::debug!("could not list waits: {error}"));
-        let wait = |&[waiter, blocker, is_queued]: &[i32; 3]| match is_queued {
-            0 => LocalWait::Backend { waiter, blocker },
-            _ => LocalWait::Queued { waiter, blocker },
-        };
-        let mut waits: Vec<_> = pids.unwrap_or_default().as_chunks().0.iter().map(wait).collect();
-        waits.extend(shared.locks.worker_waits());
+        let waits =
+            lasting_waits(pids.unwrap_or_default().as_chunks().0, shared.locks.worker_waits());
         shared.locks.with(|proxy| proxy.report_waits(probe, &waits));
     }
     Ok(())
+}
+
+/// Adds PostgreSQL's edges to those of the jobs. A job's worker rolls back the writers in its way, so
+/// a cycle through one of those is no deadlock.
+fn lasting_waits(edges: &[[i32; 3]], mut waits: Vec<LocalWait<i32>>) -> Vec<LocalWait<i32>> {
+    const QUEUED: i32 = 1;
+    const BY_WRITER: i32 = 2;
+    let worker = |wait: &_| match *wait {
+        LocalWait::Worker { worker, .. } => Some(worker),
+        _ => None,
+    };
+    let workers: Vec<i32> = waits.iter().filter_map(worker).collect();
+    for edge @ &[waiter, blocker, kind] in edges {
+        if kind == QUEUED {
+            waits.push(LocalWait::Queued { waiter, blocker });
+        } else if !workers.contains(&waiter) {
+            waits.push(LocalWait::Backend { waiter, blocker });
+        } else {
+            // A negative number stands for all who are in a crowd's way.
+            let ends =
+                edges.iter().filter(|it| if blocker < 0 { it[0] == blocker } else { *it == edge });
+            let lasting = ends.filter(|it| it[2] != BY_WRITER || workers.contains(&it[1]));
+            waits.extend(lasting.map(|it| LocalWait::Backend { waiter, blocker: it[1] }));
+        }
+    }
+    waits
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Worker 1 and client 3 wait for reader 4, writer 5 and worker 2.
+    #[test]
+    fn a_worker_does_not_wait_for_a_writer_that_it_rolls_back() {
+        let workers = [1, 2].map(|worker| LocalWait::Worker { key: Key::from_hash(2), worker });
+        let edges = [[-1, 4, 0], [-1, 5, 2], [-1, 2, 2], [1, -1, 0], [3, -1, 0], [2, 5, 2]];
+        let pair = |wait| match wait {
+            LocalWait::Backend { waiter, blocker } => Some((waiter, blocker)),
+            _ => None,
+        };
+        let waits: Vec<_> =
+            lasting_waits(&edges, workers.into()).into_iter().filter_map(pair).collect();
+        assert_eq!(waits, [(-1, 4), (-1, 5), (-1, 2), (1, 4), (1, 2), (3, -1)]);
+    }
 }

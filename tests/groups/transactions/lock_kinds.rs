@@ -1,6 +1,6 @@
 //! Locks of different kinds wait for each other across members, and so guard work on a second connection.
 
-use interlock_tests::{Group, Session};
+use interlock_tests::{Group, Session, eventually, wait_until};
 
 use super::row_locks::blocked;
 use super::snapshots::set_locking;
@@ -198,4 +198,111 @@ fn a_weak_table_lock_does_not_lose_to_a_holder_that_came_before_it() {
         bob.run(&format!("{}; TABLE series", lock(mode)));
         bob.run("COMMIT");
     }
+}
+
+#[test]
+fn schema_changes_take_turns_with_row_locks_and_weak_table_locks() {
+    let (group, sessions) = start("off");
+    group.run("CREATE TYPE mood AS ENUM (); CREATE TABLE felt (id int, mood mood)");
+    let (reads, writes) = (lock("ACCESS SHARE"), lock("ROW EXCLUSIVE"));
+    for (change, other) in [
+        ("TRUNCATE series CASCADE", ROW),
+        ("TRUNCATE series CASCADE", "TABLE booking FOR KEY SHARE"),
+        ("ALTER TABLE series ADD m int", "TABLE part FOR SHARE"),
+        ("ALTER TABLE series RENAME TO retired", ROW),
+        ("DROP TABLE part CASCADE", "LOCK part IN ACCESS SHARE MODE"),
+        ("DROP VIEW shown", "LOCK shown IN ROW SHARE MODE"),
+        ("DROP TYPE mood CASCADE", "TABLE felt FOR UPDATE"),
+        ("ALTER TABLE series ALTER n SET DEFAULT 1", &reads),
+        ("CREATE INDEX ON series (n)", &writes),
+        ("CREATE TABLE refund (series int REFERENCES series)", &writes),
+        ("REINDEX TABLE part", &writes),
+        ("ALTER TABLE part SET (fillfactor = 50)", &lock("SHARE UPDATE EXCLUSIVE")),
+        ("ANALYZE part", &lock("SHARE")),
+    ] {
+        assert_in_turn(&group, &sessions, change, other);
+        assert_in_turn(&group, &sessions, other, change);
+    }
+    let [ann, bob] = &sessions;
+    // These do not conflict on PostgreSQL.
+    ann.run(&format!("BEGIN; {ROW}"));
+    bob.run("CREATE INDEX ON series (n); CREATE TABLE refund (series int REFERENCES series)");
+}
+
+#[test]
+fn with_locking_on_writers_and_schema_changes_take_turns() {
+    let (group, sessions) = start("on");
+    for (change, write) in [
+        ("TRUNCATE series CASCADE", "UPDATE series SET n = n"),
+        ("CREATE INDEX ON part (n)", "INSERT INTO series (n) VALUES (1)"),
+        ("ALTER TABLE series ADD m int", "INSERT INTO booking VALUES (1)"),
+    ] {
+        assert_in_turn(&group, &sessions, change, write);
+        assert_in_turn(&group, &sessions, write, change);
+    }
+}
+
+#[test]
+fn a_snapshot_that_misses_what_was_done_under_a_schema_changes_lock_is_not_used() {
+    let (group, [ann, bob]) = start("off");
+    let (clerk, change) = (group.synchronized(3), "ALTER TABLE series ADD m int");
+    for keeper in [&ann, &group.synchronized(2)] {
+        for (hers, his) in [(change, ROW), (ROW, change), ("TRUNCATE series CASCADE", change)] {
+            bob.run("BEGIN; TABLE ticket");
+            keeper.run(&format!("BEGIN; {hers}"));
+            clerk.run(NEXT);
+            keeper.run("ROLLBACK");
+            bob.fails(&format!("{his}; TABLE ticket"), "40001");
+            bob.run("ROLLBACK");
+        }
+    }
+}
+
+#[test]
+fn a_schema_change_that_waits_for_another_members_row_lock_stops_nobody() {
+    let (group, [ann, bob]) = start("off");
+    group.run("INSERT INTO series (n) VALUES (0)");
+    ann.run("BEGIN; SELECT FROM series WHERE id = 1 FOR UPDATE");
+    let change = blocked(&group, &bob, "ALTER TABLE series ADD m int");
+    let sale =
+        "SELECT FROM series WHERE id = 2 FOR UPDATE; UPDATE series SET n = n + 1 WHERE id = 2";
+    group.members().into_iter().for_each(|id| drop(group.synchronized(id).run(sale)));
+    ann.run("UPDATE series SET n = 7 WHERE id = 1; COMMIT");
+    change.wait().unwrap();
+    assert_eq!(bob.run("SELECT n FROM series ORDER BY id"), ["7", "3"]);
+}
+
+/// Ann's commit waits at a fence without her locks, while Bob holds them and sells the same number.
+#[test]
+fn a_commit_that_waits_out_a_fence_does_not_overlook_the_next_holder_of_its_locks() {
+    let (group, [ann, bob]) = start("off");
+    group.run("CREATE TABLE note (n int)");
+    let (clerk, fencer) = (group.synchronized(3), group.synchronized(3));
+    for hers in [ROW, &lock("SHARE UPDATE EXCLUSIVE")] {
+        fencer.run("BEGIN; LOCK note");
+        ann.run(&format!("BEGIN; {hers}; {NEXT}; INSERT INTO note VALUES (1)"));
+        let commit = ann.send("COMMIT");
+        bob.run(&format!("BEGIN; {hers}"));
+        clerk.run(NEXT);
+        [&bob, &fencer].iter().for_each(|it| drop(it.run("ROLLBACK")));
+        assert_eq!(commit.wait().map_err(|it| it.code), Err("40001".into()), "{hers}");
+    }
+}
+
+#[test]
+fn a_holder_whose_locks_nobody_has_used_waits_out_a_fence() {
+    let (group, [ann, _]) = start("off");
+    group.run("CREATE TABLE note (n int)");
+    let (clerk, fencer) = (group.synchronized(3), group.synchronized(3));
+    // A commit waits for three seconds only, which a busy machine may take.
+    eventually(|| {
+        fencer.run("BEGIN; LOCK note");
+        ann.run(&format!("BEGIN; {ROW}; INSERT INTO note VALUES (1)"));
+        let commit = ann.send("COMMIT");
+        let rows = "SELECT count(*) FROM interlock.locks WHERE member_id = 1";
+        wait_until("she has let go", || commit.is_answered() || clerk.number(rows) == 0);
+        clerk.run(NEXT);
+        fencer.run("ROLLBACK");
+        commit.wait()
+    });
 }

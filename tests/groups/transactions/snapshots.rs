@@ -255,15 +255,21 @@ fn a_lock_that_leaves_no_change_behind_is_claimed_all_the_same() {
          INSERT INTO line VALUES (1, 'north', true)",
     );
     let clerk = group.synchronized(2);
-    for (hers, his) in [
-        ("", "UPDATE line SET code = 'spare'; UPDATE line SET code = 'north'"),
-        ("", "REINDEX TABLE booking"),
-        ("", "REINDEX INDEX booking_pkey"),
-        ("LOCK booking IN SHARE UPDATE EXCLUSIVE MODE", "ANALYZE booking"),
+    for his in [
+        "UPDATE line SET code = 'spare'; UPDATE line SET code = 'north'",
+        "REINDEX TABLE booking",
+        "REINDEX INDEX booking_pkey",
     ] {
-        clerk.run(&format!("BEGIN; {hers}; INSERT INTO booking VALUES (1, 'north')"));
+        clerk.run("BEGIN; INSERT INTO booking VALUES (1, 'north')");
         commit(&group, &format!("BEGIN; {his}; UPDATE line SET is_open = false; COMMIT"));
         assert_eq!(clerk.try_run("COMMIT").map_err(|it| it.code), Err("40001".into()), "{his}");
+    }
+    // `ANALYZE` waits for this lock, so its claim shows only in one that comes after it.
+    for (his, code) in [("ANALYZE booking", Some("40001")), ("", None)] {
+        clerk.run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO booking VALUES (1, 'north')");
+        commit(&group, &format!("BEGIN; {his}; UPDATE line SET is_open = false; COMMIT"));
+        clerk.run("LOCK booking IN SHARE UPDATE EXCLUSIVE MODE");
+        assert_eq!(clerk.try_run("COMMIT").err().map(|it| it.code).as_deref(), code, "{his}");
     }
     // One that changes nothing else is not handed off, which would undo it.
     let file = || clerk.value("SELECT pg_relation_filenode('booking_pkey')");

@@ -1,6 +1,6 @@
 //! Shows PostgreSQL's own lock queues to the group's search for deadlocks, and reorders them for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pgrx::pg_sys::{self, Datum, LOCKMODE, LockInstanceData};
 use pgrx::{FromDatum, IntoDatum};
@@ -13,7 +13,7 @@ sql_function!("interlock_waits", waits);
 sql_function!("interlock_let_pass", let_pass);
 
 /// `interlock.waits()` gives three numbers for each edge of the graph of waits: a waiter, one that it
-/// waits for, and 1 if only the order of a queue makes it wait.
+/// waits for, and 1 if only the order of a queue makes it wait, or 2 if that one holds a table for more than reading.
 ///
 /// A crowd may wait for a crowd. So those who want one lock in one mode point to a negative number,
 /// and that to all who are in their way.
@@ -54,16 +54,23 @@ fn add_edges(queue: &[&LockInstanceData], mode: LOCKMODE, edges: &mut Vec<[i32; 
     let is_queued = holders.is_empty();
     let blockers = if is_queued { leaders(&|it| awaits_against(it, mode)) } else { holders };
     let crowd = -1 - edges.len() as i32;
-    edges.extend(blockers.iter().map(|&blocker| [crowd, blocker, 0]));
+    let writers: BTreeSet<_> = leaders(&is_writer).into_iter().collect();
+    let kind = |blocker, other| if !is_queued && writers.contains(&blocker) { 2 } else { other };
+    edges.extend(blockers.iter().map(|&blocker| [crowd, blocker, kind(blocker, 0)]));
     for waiter in waiters {
         if blockers.contains(&waiter) {
             // It does not wait for itself.
             let others = blockers.iter().filter(|&&it| it != waiter);
-            edges.extend(others.map(|&blocker| [waiter, blocker, is_queued.into()]));
+            edges.extend(others.map(|&blocker| [waiter, blocker, kind(blocker, is_queued.into())]));
         } else {
             edges.push([waiter, crowd, is_queued.into()]);
         }
     }
+}
+
+fn is_writer(lock: &LockInstanceData) -> bool {
+    lock.locktag.locktag_type == pg_sys::LockTagType::LOCKTAG_RELATION as u8
+        && lock.holdMask >> pg_sys::RowShareLock != 0
 }
 
 /// `interlock.let_pass(pid)` grants a backend the lock that it waits for, if no holder is in its way.

@@ -16,7 +16,7 @@ use crate::transaction::snapshot;
 use crate::{convoy, isolation};
 
 /// `mode` is one of PostgreSQL's, which count from 1.
-fn table_mode(mode: u32) -> TableMode {
+pub(super) fn table_mode(mode: u32) -> TableMode {
     TableMode::ALL[mode as usize - 1]
 }
 
@@ -47,7 +47,7 @@ pub fn confirm(tables: &[Class], mode: u32, may_wait: bool) {
 
 /// PostgreSQL's modes are taken in its order, and so deadlock only where they would there. Every schema
 /// change takes `StrongTable` in the order of the keys.
-fn locks_on(tables: &[Class], mode: LockMode) -> Vec<Lock> {
+pub(super) fn locks_on(tables: &[Class], mode: LockMode) -> Vec<Lock> {
     let mut locks: Vec<_> = tables.iter().map(|it| Lock { key: it.name().key(), mode }).collect();
     if mode == LockMode::StrongTable {
         locks.sort_unstable_by_key(|lock| lock.key);
@@ -55,7 +55,7 @@ fn locks_on(tables: &[Class], mode: LockMode) -> Vec<Lock> {
     locks
 }
 
-fn take(tables: &[Class], mode: LockMode, may_wait: bool) {
+pub(super) fn take(tables: &[Class], mode: LockMode, may_wait: bool) {
     let mut locks = locks_on(tables, mode);
     locks.retain(|&lock| !held::covers(lock));
     let skip = WaitPolicy::Skip { granted_max: u32::MAX };

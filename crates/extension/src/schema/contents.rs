@@ -154,12 +154,12 @@ pub fn truncate(utility: &Utility) {
         );
     }
     let tables = catalog::replicated(truncated);
-    foothold.release();
+    let _approach = foothold.release();
     // A partitioned table has its sequences even while it has no partition.
     let locked = catalog::locked_against_writers();
     let is_sequence = |it: &Class| it.is(pg_sys::RELKIND_SEQUENCE);
     if tables.is_empty() && !catalog::replicated(locked.clone()).iter().any(is_sequence) {
-        return;
+        return fences::confirm_locks(&[]);
     }
     if tables.iter().any(|table| transaction::has_uncut_rows(table.0.oid)) {
         refuse(
@@ -172,6 +172,7 @@ pub fn truncate(utility: &Utility) {
     tables.iter().for_each(|table| rows::capture_all(table.0.oid));
     sequences::private::note_changed(&locked);
     claims::claim_locked(&[]);
+    fences::confirm_locks(&[]);
 }
 
 /// Appliers check no rights. So these must be tables that PostgreSQL has let the user lock, and not

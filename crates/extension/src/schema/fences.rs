@@ -7,6 +7,7 @@
 use std::time::{Duration, Instant};
 
 use interlock_changes::keys;
+use interlock_changes::schema::Name;
 use interlock_link::{Ask, LOCKS_PER_REQUEST_MAX, Lock, LockMode, WaitPolicy};
 use interlock_writeset::{Claim, FenceId, Key};
 use pgrx::PgSqlErrorCode;
@@ -18,6 +19,7 @@ use super::targets::{ExpectedLock, Targets};
 use super::tree::Tree;
 use crate::backend::{Local, random};
 use crate::error::fail;
+use crate::locks::changes::{self, Approach};
 use crate::{compat, isolation, link, locks, transaction};
 
 /// How long a schema change waits for local writers to drain before it queues behind them.
@@ -130,7 +132,7 @@ pub fn queue_without_fence(targets: &[Oid], mode: u32, may_wait: bool) {
 fn in_order_of(targets: &[Oid], mut tables: Vec<Class>) -> Vec<Class> {
     let places: FxHashMap<Oid, usize> =
         targets.iter().enumerate().rev().map(|(at, &it)| (it, at)).collect();
-    tables.sort_by_key(|table| places.get(&table.0.oid).copied());
+    tables.sort_by_key(|table| places.get(&table.0.oid).copied().unwrap_or(usize::MAX));
     tables
 }
 
@@ -225,25 +227,66 @@ fn rights_for(tree: Tree, targets: &Targets) -> AclMode {
 #[derive(Default)]
 pub struct Foothold {
     locks: Vec<ExpectedLock>,
+    approach: Approach,
     /// It has queued behind another transaction's change to those tables.
     pub has_waited: bool,
 }
 
 impl Foothold {
     /// Lets go once the statement has run, and lowers the fence where it has locked nothing.
-    pub fn release(self) {
+    /// A schema change keeps the result until it has [confirmed](confirm_locks) its locks.
+    pub fn release(self) -> Approach {
         self.unlock();
         if fenced(|fenced| !fenced.is_empty()) {
             lower_unless_locked(&catalog::locked_against_writers());
         }
+        self.approach
     }
 
-    fn unlock(self) {
+    fn unlock(&self) {
         // SAFETY: we hold these locks.
         self.locks
             .iter()
             .for_each(|it| unsafe { pg_sys::UnlockRelationOid(it.table, it.mode as _) });
     }
+}
+
+/// Takes in the group those of the transaction's locks that are stronger than a writer's, under the
+/// names that their tables have, and those in `former`.
+pub fn confirm_locks(former: &[(Oid, Name)]) {
+    let modes = pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock;
+    let locked = catalog::lockable(catalog::locked_at_least(*modes.start())).into_iter();
+    let present = locked.filter(|it| !it.is(pg_sys::RELKIND_SEQUENCE));
+    let present = present.map(|it| (it.0.oid, it.name().key()));
+    let tables = present.chain(former.iter().map(|(table, name)| (*table, name.key())));
+    let tables = tables.filter(|&(table, _)| !super::table_locks::has_created(table));
+    let held = |(table, key)| {
+        let modes = modes.clone().rev().filter(move |&mode| catalog::holds_lock(table, mode));
+        modes.map(move |mode| (key, mode))
+    };
+    let mut locks: Vec<_> = tables.flat_map(held).collect();
+    locks.sort_unstable();
+    locks.dedup();
+    changes::confirm(&locks);
+}
+
+/// Waits for the holders of these locks on other members, in the order in which PostgreSQL would.
+fn approach(first: &[Oid], expected: &[ExpectedLock], tables: &[Class]) -> Approach {
+    let modes: FxHashMap<Oid, u32> = expected.iter().map(|it| (it.table, it.mode)).collect();
+    let mut tables = in_order_of(first, tables.to_vec());
+    tables.retain(|it| !super::table_locks::has_created(it.0.oid));
+    let lock = |it: &Class| Some((it.name().key(), *modes.get(&it.0.oid)?));
+    Approach::begin(&tables.iter().filter_map(lock).collect::<Vec<_>>(), &tables)
+}
+
+/// The same for `REINDEX` within a transaction, which keeps its locks.
+pub fn approach_for_reindex(targets: &[Oid]) -> Approach {
+    if is_read_only() {
+        return Approach::default();
+    }
+    let tables = lockable(targets.iter().copied(), LOCK_RIGHTS);
+    let lock = |&table| ExpectedLock { table, mode: pg_sys::ShareLock, is_named: true };
+    approach(targets, &targets.iter().map(lock).collect::<Vec<_>>(), &tables)
 }
 
 /// Prepares for the locks that a statement will probably take: waits for those who hold them on
@@ -263,15 +306,18 @@ pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
     if may_wait && surely_locks_its_tables(tree) {
         expected.iter().filter(|it| it.is_named).for_each(|it| await_holders(it.table, it.mode));
     }
+    let mut approach = Approach::default();
     if let Some(lock) = lock {
         let tables = in_order_of(&targets.locked_targets(tree), tables.clone());
         locks::tables::approach_strongly(&tables, lock.mode as u32, may_wait);
+    } else if surely_locks_its_tables(tree) {
+        approach = self::approach(&targets.locked_targets(tree), &expected, &tables);
     }
-    let has_waited = raise(&tables, may_wait);
+    let has_waited = raise(&tables, may_wait) || approach.has_waited;
     // The statement's own functions and triggers may read rows once it has its locks.
     let _ = transaction::snapshot::advance();
     let locks = if may_wait && expected.len() > 1 { lock_at_once(&expected) } else { None };
-    Foothold { has_waited, ..locks.unwrap_or_default() }
+    Foothold { has_waited, approach, ..locks.unwrap_or_default() }
 }
 
 /// A sequence is fenced only once it is locked, and one that has been dropped has no name to fence.
@@ -334,7 +380,7 @@ fn lock_at_once(locks: &[ExpectedLock]) -> Option<Foothold> {
             pg_sys::ConditionalLockRelationOid(it.table, it.mode as _)
         };
         let held = locks.iter().copied().take_while(is_free).collect();
-        let foothold = Foothold { locks: held, has_waited: false };
+        let foothold = Foothold { locks: held, ..Foothold::default() };
         if foothold.locks.len() == locks.len() {
             return Some(foothold);
         }

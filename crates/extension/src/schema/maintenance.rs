@@ -42,9 +42,9 @@ pub fn vacuum(utility: &Utility) {
     }
 
     // Within a transaction, a later hand-off would roll back this member's statistics.
-    // SAFETY: it only reads the transaction's state.
-    let is_alone = utility.is_top_level() && unsafe { !pg_sys::IsTransactionBlock() };
+    let is_alone = utility.is_alone();
     if !is_alone {
+        fences::confirm_locks(&[]);
         super::contents::note_weak_lock(pg_sys::ShareUpdateExclusiveLock);
     }
     let done_by = is_alone.then(this_member);

@@ -70,7 +70,7 @@ pub fn define(utility: &Utility) {
         temporary::is_opened_by(|| effects = run_tentatively(&utility, statement.nonce));
     // Checking a function's body opens the tables it reads, but appliers do not check it.
     places.temporary |= opened_temporary && original.tag() != NodeTag::T_CreateFunctionStmt;
-    foothold.release();
+    let _approach = foothold.release();
     places.add(effects.places);
 
     // The hook misses much, and PostgreSQL may have found another object than `targets` did.
@@ -177,6 +177,7 @@ fn push_with_rows(statement: Statement, reloaded: &[Class], effects: &Effects) {
 /// Claims what keeps out the rows that would no longer fit.
 fn claim_against_writers(tree: Tree, targets: &Targets, effects: &Effects, trace: &Trace) {
     claims::claim_locked(&effects.created);
+    fences::confirm_locks(&effects.former);
     if trace.changes_meanings && (effects.dropped_any || !keeps_names(tree)) {
         claims::claim_names();
     }

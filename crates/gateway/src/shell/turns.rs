@@ -132,7 +132,7 @@ pub async fn queue_for(attachment: &Attachment, keys: &[Key]) -> Result<Turn, Co
 
 /// Commits a write set, and submits it again while a fence turns it away, for about as long as a
 /// batch's fence stands. That is safe, since a write set that loses leaves no trace. It then loses
-/// only if it really conflicts with whatever the fence was for.
+/// only if it really conflicts with whatever the fence was for, or if another has used its locks.
 pub async fn commit_past_fences(
     replicator: &Replicator,
     write_set: Bytes,
@@ -140,6 +140,7 @@ pub async fn commit_past_fences(
     mut rows: Option<Undecided>,
 ) -> Result<Verdict, CommitError> {
     let mut first_refused_at = None;
+    let tenure = decode(&write_set).locks.map(|held| replicator.tenure(held));
     loop {
         // The replicator holds this verdict back until the fence has fallen, or for a second.
         let outcome = replicator.commit_in_turn(write_set.clone(), turn.take(), rows.take()).await;
@@ -149,10 +150,18 @@ pub async fn commit_past_fences(
                 || set.job.is_some()
                 || set.locks.is_some_and(|it| it.confirms_release)
         };
-        if !matches!(outcome, Ok(Verdict::Fenced { .. }))
-            || must_restart(decode(&write_set))
-            || *first_refused_at.get_or_insert_with(now) + FENCE_TIME_MAX <= now()
-        {
+        if !matches!(outcome, Ok(Verdict::Fenced { .. })) || must_restart(decode(&write_set)) {
+            return outcome;
+        }
+        let left =
+            (*first_refused_at.get_or_insert_with(now) + FENCE_TIME_MAX).saturating_sub(now());
+        let has_locks = async {
+            match &tenure {
+                Some(Some(tenure)) => timeout(left, tenure.resume()).await == Ok(true),
+                lost => lost.is_none(),
+            }
+        };
+        if left.is_zero() || !has_locks.await {
             return outcome;
         }
     }

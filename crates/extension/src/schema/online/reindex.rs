@@ -39,7 +39,9 @@ pub fn run(utility: &Utility) {
         if is_concurrent {
             never_concurrently(utility);
         }
-        fences::ahead_of_lock(Targets::of(tree).families());
+        let tables = Targets::of(tree).families();
+        let approach = (!utility.is_alone()).then(|| fences::approach_for_reindex(&tables));
+        fences::ahead_of_lock(tables);
         let run = || match tables_one_by_one(request) {
             Some(tables) => transaction::excused(|| run_one_by_one(utility, tables)),
             None => fences::across_commits(|| transaction::excused(|| utility.run())),
@@ -48,6 +50,9 @@ pub fn run(utility: &Utility) {
         refuse_if_ahead_of_log();
         let locked = catalog::lockable(catalog::locked_against_writers());
         table_locks::note_locked_for_maintenance(&locked);
+        if approach.is_some() {
+            fences::confirm_locks(&[]);
+        }
     }
     if !is_temporary {
         maintenance::advise(Schema::Reindexed);
