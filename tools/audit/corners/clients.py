@@ -34,6 +34,7 @@ SCHEMA = [
     INSERT INTO bunk SELECT i, i FROM generate_series(1, {BUNKS}) i;
     CREATE TABLE wish (id int PRIMARY KEY, place int UNIQUE DEFERRABLE INITIALLY DEFERRED);
     CREATE TABLE keyless (id int, n int); INSERT INTO keyless VALUES (1, 0);
+    CREATE TABLE stock (id int PRIMARY KEY, n int); CREATE INDEX ON stock (n);
     CREATE TABLE doorway (id int PRIMARY KEY);
     CREATE TABLE sale (id int PRIMARY KEY)""",
     """CREATE TABLE shelf (id int PRIMARY KEY, n int DEFAULT 0, pad char(1500) DEFAULT '');
@@ -44,7 +45,7 @@ SCHEMA = [
 ]
 # An event's `row` names one of these, into which it inserts its id.
 RECEIPTS = ["sale", "books.ledger", "claim", "doorway"]
-TABLES = [*RECEIPTS, "numbered", "bunk", "wish", "keyless", "shelf", *(f"gate{gate}" for gate in range(GATES))]
+TABLES = [*RECEIPTS, "numbered", "bunk", "wish", "keyless", "shelf", "stock", *(f"gate{gate}" for gate in range(GATES))]
 MAINTENANCE = ["VACUUM FULL books.ledger", "CLUSTER books.ledger USING ledger_pkey", "REINDEX SCHEMA books"]
 
 
@@ -207,6 +208,15 @@ class Client:
         own.run("COMMIT")
         event["places"] = sorted(place for [place] in own.numbers("SELECT place FROM bunk"))
 
+    def restock(self, event):
+        """All upsert the same new row twice, and the second time its key is checked again."""
+        own = self.connect()
+        sql = f"INSERT INTO stock VALUES ({int(now() * 4) % 10**9}, 1) ON CONFLICT (id) DO UPDATE SET n = stock.n + 1"
+        own.run(f"BEGIN ISOLATION LEVEL {random.choice(['REPEATABLE READ', 'READ COMMITTED'])}; {sql}")
+        time.sleep(random.uniform(0, 0.1))
+        own.run(sql)
+        own.run("COMMIT")
+
     def at_once(self, event, connection, sql):
         """Sends what PostgreSQL would answer without waiting for anybody."""
         event["at_once"] = sql
@@ -311,5 +321,5 @@ ROAMING = [
     (Client.hold, 8, 0.08), (Client.reserve, 4, 0.08), (Client.claim, 4, 0.1), (Client.swap, 2, 0.1),
     (Client.wish_twice, 1, 0.5), (Client.share_key, 1, 0.5), (Client.abandon, 1, 1),
     (Client.vanish, 1, 0.7), (Client.maintain, 1, 1.5), (Client.book, 3, 0.05),
-    (Client.grow, 1, 0.3), (Client.seek, 3, 0.1),
+    (Client.grow, 1, 0.3), (Client.seek, 3, 0.1), (Client.restock, 3, 0.1),
 ]
