@@ -51,7 +51,7 @@ The first had the default of two million seats for both workloads:
 - A member [restarts its PostgreSQL](bugs/hung-applier-is-never-ended.md) if an applier hangs for 15 s. A read-only `LOCK TABLE` needs a majority.
 - A statement that calls [a volatile function of an unknown library](bugs/function-in-c-acts-twice.md) is no longer retried.
 - A follower that is over 50 ms away [steps aside in a quiet group too](bugs/far-member-is-noticed-late.md), if another member wants its locks.
-- Newly refused: [a temporary row that names a new object](bugs/temporary-row-names-a-new-table.md), [an import with foreign tables](bugs/imported-foreign-table-is-written-twice.md), [C libraries that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
+- Newly refused: [a temporary row that names a new object](bugs/temporary-row-names-a-new-table.md), [an import with foreign tables](bugs/imported-foreign-table-is-written-twice.md), [functions in C that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
 
 ## Formats and protocols
 

@@ -15,4 +15,4 @@
 **Cost.** A backend reads a library's file once for each of its functions that it calls.
 
 **Independent attack.** The refusal is fair. Of all the libraries that the tests' packages install, only `autoinc.so` imports one of those functions, and it would otherwise issue numbers twice.
-It is coarse for another library that does, since all of its functions are refused.
+It was coarse for another library that does, since all of its functions were refused. [Now only the call is](whole-library-is-refused.md), and no file is read.

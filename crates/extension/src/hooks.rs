@@ -300,10 +300,24 @@ unsafe extern "C-unwind" fn object_access(
         session::on_role_access(access, object);
     }
     if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE {
+        // The start of its call would be too late for the snapshot of the query that makes it.
+        if object.to_u32() >= pg_sys::FirstNormalObjectId {
+            schema::note_call(object);
+        }
         schema::before_function(object);
         sandbox::before_function(object);
     }
     schema::on_object_access(access, catalog, object, part);
+}
+
+/// A function that is not built in may be about to be called. PostgreSQL tells us of most when it looks
+/// them up, but of one with `SECURITY DEFINER` or `SET` only as each call starts.
+fn before_call(function: pg_sys::Oid) {
+    executors::before_function(function);
+    schema::note_call(function);
+    session::libraries::before_call(function);
+    session::effects::before_call(function);
+    sequences::bypass::check_alias(function);
 }
 
 #[pg_guard]
@@ -313,12 +327,8 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
         pg_guard_ffi_boundary(|| next(function))
     };
     // Inlining passes no other hook, and reads the body by the session's settings and clock.
-    executors::before_function(function);
-    schema::note_call(function);
     session::before_inlining(function);
-    session::libraries::before_look_up(function);
-    session::effects::before_call(function);
-    sequences::bypass::check(function);
+    before_call(function);
     schema::event_triggers::is_of_interest(function)
         || sandbox::needs_hook(function)
         || oid_watch::forbids_inlining(function)
@@ -337,7 +347,7 @@ unsafe extern "C-unwind" fn call_hook(
             pg_guard_ffi_boundary(|| next(event, function, private));
         }
         if event == pg_sys::FmgrHookEventType::FHET_START {
-            sequences::bypass::check((*function).fn_oid);
+            before_call((*function).fn_oid);
         }
         schema::event_triggers::on_call(event, (*function).fn_oid);
         sandbox::on_call(event, &mut *function, &mut *private);

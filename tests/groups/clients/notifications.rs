@@ -131,12 +131,22 @@ fn a_parallel_worker_fails_where_its_notification_would_be_lost() {
 
 #[test]
 fn code_in_c_notifies_every_member() {
+    assert_code_in_c_notifies("SECURITY INVOKER");
+}
+
+#[test]
+fn code_in_c_that_runs_with_its_owners_rights_notifies_too() {
+    assert_code_in_c_notifies("SECURITY DEFINER");
+}
+
+fn assert_code_in_c_notifies(security: &str) {
     let group = Group::start(2);
     group.run(
         "CREATE EXTENSION tcn; CREATE TABLE fare (id int PRIMARY KEY);
          CREATE TRIGGER tell AFTER INSERT ON fare FOR EACH ROW
          EXECUTE FUNCTION triggered_change_notification()",
     );
+    group.superuser(1).run(&format!("ALTER FUNCTION triggered_change_notification {security}"));
     let listeners = [1, 2].map(|id| group.session(id));
     listeners.iter().for_each(|it| _ = it.run("LISTEN tcn; LISTEN marker"));
     group.run("BEGIN; SAVEPOINT s; INSERT INTO fare VALUES (1); ROLLBACK TO s; INSERT INTO fare VALUES (2); COMMIT");

@@ -161,6 +161,29 @@ fn a_deployment_that_locks_no_table_is_seen_whole_too() {
 }
 
 #[test]
+fn a_new_function_with_other_rights_or_settings_is_not_given_old_rows() {
+    let group = start();
+    for wrapping in ["SECURITY DEFINER", "SET search_path = public"] {
+        for (body, euros) in [("$1", "euros(cost) FROM fare"), ("(TABLE fare)", "euros(0)")] {
+            let define = |divisor| {
+                format!(
+                    "CREATE OR REPLACE FUNCTION euros(int) RETURNS int LANGUAGE sql {wrapping}
+                     RETURN {body} / {divisor}"
+                )
+            };
+            group.run(&format!("UPDATE fare SET cost = 10; {}", define(10)));
+            let (free, pinned) =
+                (having_read(&group, 2, "migration"), having_read(&group, 2, "booking"));
+            commit(&group, 1, "UPDATE fare SET cost = 1; UPDATE booking SET price = price + 1");
+            commit(&group, 1, &define(1));
+            assert_eq!(free.value(&format!("SELECT {euros}")), "1", "{wrapping}: {euros}");
+            pinned.fails(&format!("SELECT {euros}"), "40001");
+            free.run("COMMIT");
+        }
+    }
+}
+
+#[test]
 fn a_statement_that_waits_for_a_parent_finds_its_new_partition() {
     let group = start();
     group.run(

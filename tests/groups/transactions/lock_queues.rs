@@ -7,15 +7,20 @@ use interlock_tests::{Group, Pending, Session, State, Stopped, run, wait_until};
 const SEATS: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
                      INSERT INTO seat VALUES (1)";
 
+/// Builds a file in C of this directory, and returns the library's path.
+pub fn compile(group: &Group, name: &str) -> String {
+    let source = format!("{}/groups/transactions/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let headers = run(Command::new("pg_config").arg("--includedir-server")).succeeds();
+    let library = group.dir().join(format!("{name}.so"));
+    let options = ["-shared", "-fPIC", "-I", headers.trim(), &source, "-o"];
+    run(Command::new("cc").args(options).arg(&library)).succeeds();
+    library.display().to_string()
+}
+
 /// Creates the functions of `lock_queues.c`.
 fn install_lockers(group: &Group) {
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/groups/transactions/lock_queues.c");
-    let headers = run(Command::new("pg_config").arg("--includedir-server")).succeeds();
-    let library = group.dir().join("lock_queues.so");
-    let options = ["-shared", "-fPIC", "-I", headers.trim(), source, "-o"];
-    run(Command::new("cc").args(options).arg(&library)).succeeds();
+    let library = compile(group, "lock_queues");
     for name in ["lock_table", "extend_slowly", "fill_lock_table"] {
-        let library = library.display();
         let create =
             format!("CREATE FUNCTION {name}(regclass) RETURNS void AS '{library}' LANGUAGE c");
         group.superuser(1).run(&create);

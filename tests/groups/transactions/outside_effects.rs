@@ -2,6 +2,7 @@
 
 use interlock_tests::{Group, Session};
 
+use super::lock_queues::compile;
 use super::row_locks::blocked;
 
 /// Has Bob lose a sale that starts with `first`, and returns the code that he is told.
@@ -35,4 +36,43 @@ fn a_statement_that_has_acted_through_a_function_in_c_is_not_run_again() {
 
     let harmless = "SELECT gen_random_bytes(1), uuid_generate_v4() FROM seat; DO $$BEGIN END$$";
     assert_eq!(lose_after(&group, &bob, harmless), None);
+}
+
+/// PostgreSQL looks such functions up without telling any hook.
+const WRAPPINGS: [&str; 2] = ["SECURITY DEFINER", "SET search_path = public"];
+
+#[test]
+fn a_statement_whose_trigger_has_acted_with_other_rights_or_settings_is_not_run_again() {
+    let (group, bob) = box_office("CREATE TABLE sale ()");
+    let library = compile(&group, "outside_effects");
+    for (earlier, wrapping) in WRAPPINGS.into_iter().enumerate() {
+        bob.run(&format!(
+            "CREATE OR REPLACE FUNCTION pay() RETURNS trigger AS '{library}' LANGUAGE c {wrapping};
+             CREATE OR REPLACE TRIGGER pay BEFORE INSERT ON sale EXECUTE FUNCTION pay()"
+        ));
+        let told = lose_after(&group, &bob, "INSERT INTO sale SELECT FROM seat");
+        assert_eq!(bob.value("SELECT pg_read_file('payments')"), "5".repeat(earlier + 1));
+        assert_eq!(told.as_deref(), Some("40001"), "{wrapping}");
+    }
+}
+
+#[test]
+fn a_library_that_could_change_a_sequence_is_refused_only_when_it_does() {
+    let group = Group::start(1);
+    let superuser = group.superuser(1);
+    superuser.run("CREATE SEQUENCE numbers");
+    let built = compile(&group, "outside_effects");
+    for (copy, wrapping) in WRAPPINGS.into_iter().chain([""]).enumerate() {
+        // A library that a backend has met before is not looked at again.
+        let library = format!("{}/copy{copy}.so", group.dir().display());
+        std::fs::copy(&built, &library).unwrap();
+        superuser.run(&format!(
+            "CREATE OR REPLACE FUNCTION draw(regclass, int) RETURNS int8 AS '{library}' LANGUAGE c {wrapping}"
+        ));
+        for way in 1..=4 {
+            superuser.fails(&format!("SELECT draw('numbers', {way})"), "0A000");
+        }
+        assert_eq!(superuser.value("SELECT draw('numbers', 0)"), "9");
+    }
+    assert_eq!(superuser.value("SELECT is_called FROM numbers"), "f");
 }

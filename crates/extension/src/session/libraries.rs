@@ -1,7 +1,7 @@
-//! Has other libraries, such as `tcn`, notify the group.
+//! Points other libraries' links at our functions, where PostgreSQL has no hook.
 //!
-//! Code in C calls `Async_Notify`, where PostgreSQL has no hook, and the rollback at the hand-off
-//! would throw its notifications away. So each library's link to that function is pointed at ours.
+//! Code in C, such as `tcn`, calls `Async_Notify`, and the rollback at the hand-off would throw its
+//! notifications away. Other code [changes sequences](bypass) on one member alone.
 
 use std::ffi::{c_char, c_int, c_void};
 
@@ -13,12 +13,16 @@ use super::notify;
 use crate::backend::{Local, text};
 use crate::constant;
 use crate::schema::catalog;
+use crate::sequences::bypass;
 
 /// The files that hold functions which this backend has come to call.
 static KNOWN: Local<FxHashSet<String>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
 
-/// PostgreSQL is about to look up a function that is not built in.
-pub fn before_look_up(function: Oid) {
+/// A function that is not built in may be about to be called.
+pub fn before_call(function: Oid) {
+    unsafe extern "C-unwind" {
+        fn Async_Notify(channel: *const c_char, payload: *const c_char);
+    }
     let Some(file) = file_of(function) else { return };
     if file == "interlock" || KNOWN.with(|known| known.contains(&file)) {
         return;
@@ -28,10 +32,14 @@ pub fn before_look_up(function: Oid) {
     let inside = unsafe {
         pg_sys::load_external_function(name, c"Pg_magic_func".as_ptr(), true, catalog::null())
     };
-    for link in links_of(inside.addr()) {
-        // SAFETY: it holds the address of a function with the same signature as ours.
-        if let Err(error) = unsafe { constant::replace(link, (notify_group as *const ()).addr()) } {
-            pgrx::error!("could not intercept the notifications of library \"{file}\": {error}");
+    let notifying = ((Async_Notify as *const ()).addr(), notify_group as *const ());
+    let drawing = bypass::originals().map(|it| (it, bypass::refuse_call as *const ()));
+    for (original, ours) in drawing.into_iter().chain([notifying]) {
+        for link in links_of(inside.addr(), original) {
+            // SAFETY: it holds the address of a function for which ours can stand in.
+            if let Err(error) = unsafe { constant::replace(link, ours.addr()) } {
+                pgrx::error!("could not intercept the calls of library \"{file}\": {error}");
+            }
         }
     }
     KNOWN.with(|known| known.insert(file));
@@ -49,13 +57,10 @@ pub(super) fn file_of(function: Oid) -> Option<String> {
     })?
 }
 
-/// The words that lead to `Async_Notify` in the data of the library that holds this address.
+/// The words that lead to `target` in the data of the library that holds this address.
 /// PostgreSQL has all links resolved as it loads a library.
-fn links_of(address: usize) -> Vec<*const usize> {
-    unsafe extern "C-unwind" {
-        fn Async_Notify(channel: *const c_char, payload: *const c_char);
-    }
-    type Search = (usize, Vec<*const usize>);
+fn links_of(address: usize, target: usize) -> Vec<*const usize> {
+    type Search = (usize, usize, Vec<*const usize>);
     unsafe extern "C" fn visit(
         it: *mut libc::dl_phdr_info,
         _: usize,
@@ -63,7 +68,7 @@ fn links_of(address: usize) -> Vec<*const usize> {
     ) -> c_int {
         // SAFETY: the loader describes a library, whose segments are mapped and readable.
         unsafe {
-            let (it, (address, links)) = (&*it, &mut *search.cast::<Search>());
+            let (it, (address, target, links)) = (&*it, &mut *search.cast::<Search>());
             let headers = std::slice::from_raw_parts(it.dlpi_phdr, it.dlpi_phnum.into());
             let segments = headers.iter().filter(|it| it.p_type == libc::PT_LOAD).map(|header| {
                 let start = (it.dlpi_addr + header.p_vaddr) as usize;
@@ -76,15 +81,15 @@ fn links_of(address: usize) -> Vec<*const usize> {
                 let data = segments.filter(|it| it.1).map(|it| it.0);
                 let words = data.flat_map(|it| it.start.div_ceil(word)..it.end / word);
                 let words = words.map(|at| std::ptr::with_exposed_provenance::<usize>(at * word));
-                links.extend(words.filter(|&it| *it == (Async_Notify as *const ()).addr()));
+                links.extend(words.filter(|&it| *it == *target));
             }
         }
         0
     }
-    let mut search: Search = (address, Vec::new());
+    let mut search: Search = (address, target, Vec::new());
     // SAFETY: `search` outlives the call.
     unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
-    search.1
+    search.2
 }
 
 #[pg_guard]

@@ -1,0 +1,30 @@
+/* Does what no hook of PostgreSQL's can see. */
+#include "postgres.h"
+
+#include "commands/sequence.h"
+#include "fmgr.h"
+#include "utils/fmgrprotos.h"
+
+PG_MODULE_MAGIC;
+
+/* A trigger that takes a payment each time it runs. */
+PG_FUNCTION_INFO_V1(pay);
+Datum pay(PG_FUNCTION_ARGS) {
+    FILE *payments = fopen("payments", "a");
+    fputs("5", payments);
+    fclose(payments);
+    return PointerGetDatum(NULL);
+}
+
+/* Changes a sequence in one of four ways, or else leaves it alone. */
+PG_FUNCTION_INFO_V1(draw);
+Datum draw(PG_FUNCTION_ARGS) {
+    Datum sequence = PG_GETARG_DATUM(0), nine = Int64GetDatum(9);
+    switch (PG_GETARG_INT32(1)) {
+        case 1: PG_RETURN_INT64(nextval_internal(DatumGetObjectId(sequence), true));
+        case 2: return DirectFunctionCall1(nextval_oid, sequence);
+        case 3: return DirectFunctionCall2(setval_oid, sequence, nine);
+        case 4: return DirectFunctionCall3(setval3_oid, sequence, nine, BoolGetDatum(true));
+        default: return nine;
+    }
+}
