@@ -9,7 +9,11 @@
 **Cause.** Commits are applied in order. Only a backend itself can roll back, and killing it restarts all of PostgreSQL.
 
 **Tried.** A backend that *sleeps* in an applier's way is now treated as [a hang](hung-applier-is-never-ended.md), so its member is back after about 20 s
-(`faults::supervision::a_member_gets_rid_of_a_backend_that_hangs_in_the_way_of_a_commit`). One that computes is waited for, unless that holds up all members for 10 s. Either way the member is out meanwhile.
+(`faults::supervision::a_member_gets_rid_of_a_backend_that_hangs_in_the_way_of_a_commit`). One that computes was waited for without end. It now gets eight times as long, which is two minutes
+(`a_member_gets_rid_of_a_backend_that_computes_for_ever_in_the_way_of_a_commit`), or 10 s if it holds up all members. Either way the member is out meanwhile.
+
+**Why the rest stays.** The row's version names the holder's transaction, so no other can update it until that one ends, and no later commit may be shown before this one. Ending a backend from
+a signal handler leaves shared memory in any state, and restarting PostgreSQL at once costs every client of that member more than a short wait does.
 
 **Test.** `open::hangs::a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row`, which is expected to fail.
 

@@ -268,6 +268,30 @@ fn a_member_ends_an_applier_that_hangs() {
 }
 
 #[test]
+fn a_member_gets_rid_of_a_backend_that_computes_for_ever_in_the_way_of_a_commit() {
+    let group = Group::start_with(3, &["replication.hang_max_ms=2000"]);
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/groups/faults/spin.c");
+    let headers = run(Command::new("pg_config").arg("--includedir-server")).succeeds();
+    let library = group.dir().join("spin.so");
+    let options = ["-shared", "-fPIC", "-I", headers.trim(), source, "-o"];
+    run(Command::new("cc").args(options).arg(&library)).succeeds();
+    group.superuser(1).run(&format!(
+        "CREATE FUNCTION spin() RETURNS void AS '{}' LANGUAGE c",
+        library.display()
+    ));
+    group.run("CREATE TABLE seat AS SELECT 0 buyer");
+    let sick = group.follower();
+    let holder = group.synchronized(sick);
+    let _spinning = holder.send("BEGIN; UPDATE seat SET buyer = 1; SELECT spin()");
+    wait_until("it spins", || group.log(sick).contains("spinning for ever"));
+    let other = group.others(&[sick])[0];
+    eventually(|| group.try_session(other)?.try_run("UPDATE seat SET buyer = 2"));
+    wait_until("it restarts", || group.log(sick).contains("hangs, and holds up the commits"));
+    assert_eq!(eventually(|| group.try_session(sick)?.try_run("TABLE seat")), ["2"]);
+    group.assert_identical();
+}
+
+#[test]
 fn a_member_whose_appliers_all_hang_catches_up_by_itself() {
     let group = Group::start_with(3, &["replication.hang_max_ms=2000"]);
     group.run("CREATE TABLE booking (id int)");

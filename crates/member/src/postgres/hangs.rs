@@ -2,7 +2,8 @@
 //!
 //! Time alone cannot tell a hang from a long job, a slow disk or a busy machine. So a process counts
 //! as hung only while it uses no processor, wants none, waits for no disk, and has not told PostgreSQL
-//! that it waits for something.
+//! that it waits for something. A client's backend in an applier's way has been told to exit, so it
+//! counts as hung in the end whatever it does.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,15 +17,19 @@ use crate::member::Member;
 const LOOK: Duration = Duration::from_secs(1);
 const QUERY_WAIT_MAX: Duration = Duration::from_secs(5);
 
-/// The processes that commits may depend on, and whether each may sleep. `$1` lists those that
-/// block an applier. A lightweight lock does not show who holds it, so a wait for one makes it all.
+/// A backend that was told to exit gets this many times as long if it is at work.
+const RIVAL_FACTOR: u64 = 8;
+
+/// The processes that commits may depend on, whether each may sleep, and whether it is a rival: one
+/// that blocks an applier, as `$1` lists them, and is not the member's own.
+/// A lightweight lock does not show who holds it, so a wait for one makes it all.
 const SUSPECTS: &str = "
     WITH everyone AS MATERIALIZED (
-        SELECT pid, wait_event_type,
-               application_name = 'interlock replicator' AND usename = current_user
-                   OR pid = ANY ($1) AS is_needed
-        FROM pg_stat_activity)
-    SELECT pid, wait_event_type IS NOT NULL OR is_needed IS NOT TRUE FROM everyone
+        SELECT pid, wait_event_type, is_own OR pid = ANY ($1) AS is_needed,
+               NOT is_own AND pid = ANY ($1) AND backend_type = 'client backend' AS is_rival
+        FROM pg_stat_activity,
+             LATERAL (SELECT application_name = 'interlock replicator' AND usename = current_user) it (is_own))
+    SELECT pid, wait_event_type IS NOT NULL OR is_needed IS NOT TRUE, is_rival IS TRUE FROM everyone
     WHERE is_needed
        OR EXISTS (SELECT FROM everyone WHERE is_needed AND wait_event_type = 'LWLock')";
 
@@ -57,6 +62,8 @@ pub struct Hangs {
     looks_max: u64,
     /// The processes that were still at the last look, and for how many looks in a row.
     still: BTreeMap<i32, (Sample, u64)>,
+    /// Likewise, the rivals.
+    rivals: BTreeMap<i32, u64>,
     /// Where the last hang was, and how many looks it took. Another that is no further gets twice
     /// as many, so a commit that only looks hung gets through in the end.
     last: Option<(Position, u64)>,
@@ -65,7 +72,12 @@ pub struct Hangs {
 impl Hangs {
     pub fn new(hang_max_ms: u64) -> Self {
         let looks_max = hang_max_ms.div_ceil(LOOK.as_millis() as u64);
-        Self { looks_max: looks_max.max(1), still: BTreeMap::new(), last: None }
+        Self {
+            looks_max: looks_max.max(1),
+            still: BTreeMap::new(),
+            rivals: BTreeMap::new(),
+            last: None,
+        }
     }
 
     /// Returns once PostgreSQL must be restarted.
@@ -79,6 +91,7 @@ impl Hangs {
             let stands = std::mem::replace(&mut before, applied) == applied;
             let Some(stats) = waiting.filter(|_| stands) else {
                 self.still.clear();
+                self.rivals.clear();
                 client = None;
                 continue;
             };
@@ -89,11 +102,19 @@ impl Hangs {
             let Ok(Some(suspects)) = asked else { continue };
             // A trial's function may take its time, since no commit waits for it.
             let is_trial = stats.tally.certified <= stats.applied;
-            let take = |(pid, may_sleep)| Sample::take(pid, may_sleep || is_trial);
-            if let Some(pid) = self.observe(stats.applied, suspects.into_iter().filter_map(take)) {
+            let take = |&(pid, may_sleep, _): &_| Sample::take(pid, may_sleep || is_trial);
+            let hung = self.observe(stats.applied, suspects.iter().filter_map(take));
+            let rivals = suspects.iter().filter(|it| it.2).map(|it| it.0);
+            if let Some(pid) = hung.or(self.observe_rivals(rivals)) {
                 return format!("process {pid} hangs, and holds up the commits here");
             }
         }
+    }
+
+    /// Returns one that has been in the way at every look for too long.
+    fn observe_rivals(&mut self, pids: impl Iterator<Item = i32>) -> Option<i32> {
+        self.rivals = pids.map(|pid| (pid, self.rivals.get(&pid).map_or(0, |it| it + 1))).collect();
+        self.rivals.iter().find(|it| *it.1 >= RIVAL_FACTOR * self.looks_max).map(|it| *it.0)
     }
 
     /// Takes one look at a member that has applied nothing since the last. Returns who hangs.
@@ -116,14 +137,14 @@ async fn suspects(
     postgres: &Postgres,
     kept: &mut Option<tokio_postgres::Client>,
     blockers: Vec<i32>,
-) -> Option<Vec<(i32, bool)>> {
+) -> Option<Vec<(i32, bool, bool)>> {
     let client = match kept.take() {
         Some(client) => client,
         None => postgres.connect().await.ok()?,
     };
     let rows = client.query(SUSPECTS, &[&blockers]).await.ok()?;
     *kept = Some(client);
-    Some(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
+    Some(rows.iter().map(|row| (row.get(0), row.get(1), row.get(2))).collect())
 }
 
 #[cfg(test)]
@@ -147,6 +168,16 @@ mod tests {
         assert_eq!(after(|_| Sample { state: 'D', ..ASLEEP }), None, "the disk is slow");
         assert_eq!(after(|_| Sample { may_sleep: true, ..ASLEEP }), None, "it waits for a lock");
         assert_eq!(after(|n| Sample { processor_ticks: n / 10, ..ASLEEP }), None, "it is paced");
+    }
+
+    #[test]
+    fn a_rival_hangs_in_the_end_whatever_it_does_but_a_series_of_them_does_not() {
+        let after = |pid: fn(i32) -> i32| {
+            let mut hangs = Hangs::new(15_000);
+            (0..1000).find(|&look| hangs.observe_rivals([pid(look)].into_iter()).is_some())
+        };
+        assert_eq!(after(|_| 7), Some(120));
+        assert_eq!(after(|look| look / 100), None);
     }
 
     #[test]
