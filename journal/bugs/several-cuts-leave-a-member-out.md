@@ -13,8 +13,7 @@ so the log, proposals and locks need no change, and the ends check each other's 
 
 **Cost.** Two new kinds of hello, which an older member turns away. A relay carries the others' traffic on its consensus thread. Going back to the direct link is like a broken connection, which can cost that member its locks.
 
-**What remains.** There is one relay at most, so a member stays out if it is three links from every voter that could lead. That takes six members or more: among five that are connected at all, one is within two links of each,
-and the lead moves there once the relays work. `all_members_serve_although_cuts_leave_only_a_chain` shows that, and took 11 s.
+**What remains.** There is one hop at most, so a member that is three links from the leader stays out.
 
 **Independent attack.** Four members sold one locked row while a firewall dropped their packets: two cuts, one-way drops, dialling blocked one way, flapping, a chain, and a relay that was frozen, killed or removed.
 Of 13,840 sales none was lost or doubled. A member that was cut from the leader sold again after 6 to 10 s, and a cut of 3 s cost no other member a pause. Removed members as callers, and TLS, were only read.

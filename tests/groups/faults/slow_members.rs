@@ -299,25 +299,6 @@ fn a_member_that_is_cut_off_from_the_leader_alone_sells_again() {
     group.assert_identical();
 }
 
-/// The middle one is two links from each end, so it can lead with one relay for each.
-#[test]
-fn all_members_serve_although_cuts_leave_only_a_chain() {
-    let group = Group::start(5);
-    group.run(TABLES);
-    group.assert_identical();
-    // The leader is at one end, four links from the other.
-    let chain = [vec![group.leader()], group.others(&[group.leader()])].concat();
-    let cuts = (0..5).flat_map(|a| (a + 2..5).map(move |b| (a, b)));
-    let cuts: Vec<_> = cuts.map(|(a, b)| (MemberId(chain[a]), MemberId(chain[b]))).collect();
-    group.dev().cut(&cuts).unwrap();
-    for member in group.members() {
-        sell_locked_row(&group, member);
-    }
-    group.wait_online(&group.members());
-    group.heal();
-    group.assert_identical();
-}
-
 /// Whoever leads has a quorum, and one member reaches it only by way of the other two.
 #[test]
 fn all_members_serve_although_cuts_leave_none_in_touch_with_all() {

@@ -275,10 +275,9 @@ fn a_member_gets_rid_of_a_backend_that_computes_for_ever_in_the_way_of_a_commit(
     let library = group.dir().join("spin.so");
     let options = ["-shared", "-fPIC", "-I", headers.trim(), source, "-o"];
     run(Command::new("cc").args(options).arg(&library)).succeeds();
-    group.superuser(1).run(&format!(
-        "CREATE FUNCTION spin() RETURNS void AS '{}' LANGUAGE c",
-        library.display()
-    ));
+    group
+        .superuser(1)
+        .run(&format!("CREATE FUNCTION spin() RETURNS void AS '{}' LANGUAGE c", library.display()));
     group.run("CREATE TABLE seat AS SELECT 0 buyer");
     let sick = group.follower();
     let holder = group.synchronized(sick);
