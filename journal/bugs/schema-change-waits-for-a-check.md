@@ -14,3 +14,5 @@ which used to keep the locks until the present table was read.
 **Test.** `faults::recovery::a_schema_change_ends_a_check_and_does_not_wait_for_it`.
 
 **Cost.** One more backend during a check. `LOCK TABLE` and the like now end a check too.
+
+**Independent attack.** The script passes. Checks ran in a loop beside rewrites, renames, `TRUNCATE`, `DROP` and `VACUUM FULL`, and none reported a false difference. In the other order, [the check waited for the change](check-waits-for-a-job.md), which is mended.

@@ -241,3 +241,23 @@ fn a_schema_change_ends_a_check_and_does_not_wait_for_it() {
     assert!(!check.wait().unwrap().success());
     wait_until("no member reads on", || !(1..=3).any(is_scanning));
 }
+
+/// The appliers stand still while a check takes its locks.
+#[test]
+fn a_check_does_not_wait_at_its_mark_for_a_schema_change() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE fare (id int)");
+    let [changer, reader] = [1, 3].map(|id| group.synchronized(id));
+    reader.run("BEGIN; TABLE fare");
+    let change = changer.send("ALTER TABLE fare ADD note text");
+    let waits = "SELECT FROM pg_locks WHERE relation = 'fare'::regclass AND NOT granted";
+    wait_until("the job waits for the reader", || !reader.run(waits).is_empty());
+
+    let mut checker = Command::new(executable());
+    checker.arg("check").arg("--config").arg(group.dev().config_path(MemberId(3)));
+    let mut check = checker.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the check gives up", || check.try_wait().unwrap().is_some());
+    assert!(!check.wait().unwrap().success());
+    reader.run("COMMIT");
+    change.wait().unwrap();
+}

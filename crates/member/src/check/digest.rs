@@ -36,8 +36,16 @@ const SEQUENCES: &str = "SELECT format('SELECT %L, concat_ws('' '', last_value, 
 /// How often to look whether anybody waits for the check.
 const YIELD_POLL: Duration = Duration::from_millis(100);
 
-const IS_WAITED_FOR: &str = "SELECT FROM pg_stat_get_activity(NULL) \
-    WHERE CASE WHEN wait_event_type = 'Lock' THEN $1 = ANY (pg_blocking_pids(pid)) END LIMIT 1";
+/// Whether anybody waits for the check, or it waits for a job's worker, which logs in as we do.
+const IS_IN_THE_WAY: &str = "WITH backends AS MATERIALIZED (SELECT * FROM pg_stat_get_activity(NULL)) \
+    SELECT FROM backends waiter WHERE CASE WHEN wait_event_type <> 'Lock' OR wait_event IS NULL THEN false \
+        WHEN pid <> $1 THEN $1 = ANY (pg_blocking_pids(pid)) \
+        ELSE EXISTS (SELECT FROM backends holder WHERE holder.pid = ANY (pg_blocking_pids($1)) \
+            AND holder.usesysid = waiter.usesysid AND holder.backend_type = 'client backend') END LIMIT 1";
+
+/// Waits a while for the tables that are locked now, and keeps no lock itself.
+const AWAIT_TABLES: &str = "SET LOCAL statement_timeout = '5s'; \
+    SELECT count(pg_relation_size(oid)) FROM pg_class WHERE relkind IN ('r', 'm', 'S') AND relpersistence = 'p'";
 
 pub struct Examiner {
     client: Arc<Client>,
@@ -51,6 +59,8 @@ impl Examiner {
     /// Does beforehand all that need not be done while the applier waits.
     pub async fn prepare(client: Client, watcher: Client) -> Result<Self, Error> {
         client.batch_execute(SETTINGS).await?;
+        // If a job outlasts that, it ends the check at its mark.
+        let _ = client.batch_execute(AWAIT_TABLES).await;
         let pid = client.query_one("SELECT pg_backend_pid()", &[]).await?.get(0);
         let (client, (_alive, dropped)) = (Arc::new(client), oneshot::channel());
         tokio::spawn(give_way(client.clone(), pid, watcher, dropped));
@@ -98,6 +108,7 @@ impl Examiner {
 
 /// Ends the backend of `client` as soon as anybody waits for it, or nobody wants its result. It locks
 /// every table for hours, and a schema change that waited for it would keep all writers waiting.
+/// Nor may it wait for a job's lock: that job cannot commit, nor can any sale, until it has its snapshot.
 async fn give_way(
     client: Arc<Client>,
     pid: i32,
@@ -105,7 +116,7 @@ async fn give_way(
     mut dropped: oneshot::Receiver<()>,
 ) {
     while timeout(YIELD_POLL, &mut dropped).await.is_err()
-        && matches!(watcher.query_opt(IS_WAITED_FOR, &[&pid]).await, Ok(None))
+        && matches!(watcher.query_opt(IS_IN_THE_WAY, &[&pid]).await, Ok(None))
     {}
     // While the connection is open, the process id is still that backend's.
     if !client.is_closed() {
