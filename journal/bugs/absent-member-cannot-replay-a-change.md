@@ -16,7 +16,7 @@ that commit three times, and fetched another's database. It lost nothing, and th
 
 **Cost.** That member's rows are not in the order of such a `CLUSTER`.
 
-**What remains.** A statement that [builds the index on its way](absent-member-cannot-rewrite-a-table.md) still fails there.
+**What remains.** A statement that [builds the index on its way](absent-member-cannot-rewrite-a-table.md) still failed there, and is mended too.
 
 **Independent attack.** We compared the members' indexes and columns after `CLUSTER`, an index on a partitioned table, and attachments on two levels. The last [differed](grandparent-index-stays-invalid.md), and is mended.
 After a `CLUSTER` in name only, that member keeps a column's stored default, as one does that has not run `VACUUM FULL`. The rows were equal. The moved test asserts more than the open one did.

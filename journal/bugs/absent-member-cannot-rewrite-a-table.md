@@ -1,6 +1,6 @@
-# A member that was away fetches the database, because a rewrite builds an index that it alone cannot
+# A member that was away fetched the database, because a rewrite built an index that it alone could not
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. It is what remains of [absent-member-cannot-replay-a-change](absent-member-cannot-replay-a-change.md).
 
@@ -9,10 +9,11 @@ fetched another's database. It lost nothing, and the others went on. By reading,
 
 **Cause.** PostgreSQL builds every index of a table that it rewrites, and a change that has committed cannot be refused.
 
-**Why it is not mended.** No code was tried. The build has no hook, and skipping all calls of users' functions would also skip those that compute the new rows. It takes a function that fails on one machine only.
+**Fix.** The builds of PostgreSQL's six access methods pass through `schema/unbuilt.rs`. In a replay's last resort, an `ALTER TABLE`, `CLUSTER` or `CREATE INDEX` leaves empty each index that it builds and no constraint needs.
+They are marked invalid in the same transaction, and the member's worker fills those that it can.
 
-**Test.** `open::recovery::a_member_that_was_away_keeps_its_database_when_a_rewrite_builds_an_index_that_it_cannot`, which is expected to fail.
+**Test.** `ddl::local_state::a_member_that_was_away_keeps_its_database_when_a_rewrite_builds_an_index_that_it_cannot`. Beyond the open test's rewrite, it changes the key's own column, attaches a partition, indexes a parent, and has an index of each method.
 
-## What to avoid
+**Cost.** That member is without the table's other plain indexes until its worker has built them. If a constraint's index or one of an extension's access method cannot be built, it still fetches the database: it cannot do without the first.
 
-If `interlock check` reports an index that is invalid on one member, mend that before you alter its table, or do so while all members are online.
+**Tried and failed.** A guarded wrapper took the names of the table and the constraint out of every build's errors. `errors_in_utility_statements_keep_all_their_fields` caught that.

@@ -13,3 +13,6 @@
 **Test.** `operations::locales::no_role_stops_a_member_with_a_collation_of_another_version`. A test in `operations::import` shows that an adopted index is still caught.
 
 **Cost.** `init --from` needs the database's locales on its machine, as the member did.
+
+**Independent attack.** 16 odd ICU and libc collations were accepted: false or empty versions, an empty name, quotes and line feeds, reordered scripts, mixed categories. Each got a domain and a key, beside indexes that name odd time zones, one of them temporary.
+Two members were then killed. Both came back, and all agreed.

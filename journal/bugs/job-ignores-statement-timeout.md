@@ -10,7 +10,7 @@
 
 **Fix.** The origin aborts the job with `57014` if no member is ready, and none waits for a reader, after the timeout, 5 s, and sixteen times what the transaction took.
 The timeout alone would be wrong: a migration repeats many statements, each of which kept within it, and pacing can stretch them sixteenfold.
-Without a timeout nothing ends such a job but a cancel, as in PostgreSQL.
+Without a timeout there is [a wider limit](unfinished-job-keeps-its-tables.md).
 
 **Test.** `ddl::jobs::statement_timeout_ends_a_job_that_no_member_finishes`.
 

@@ -13,3 +13,5 @@
 **Test.** `ddl::online::a_pending_detach_is_finalized_although_the_parent_has_gained_a_column`.
 
 **Cost.** That refusal.
+
+**Independent attack.** Twelve kinds of change to the tables above a pending partition, and seven from a snapshot that was older than the detach. They found [wrong answers](pending-detach-hides-its-rows.md), which are mended.

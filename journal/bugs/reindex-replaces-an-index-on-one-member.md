@@ -13,3 +13,5 @@
 **Test.** `rights::names::a_reindex_meant_for_a_temporary_table_replaces_no_permanent_index_here_alone`.
 
 **Cost.** In that race, the permanent table is locked against writers for the rebuild.
+
+**Independent attack.** 15 spellings, with repeated and contrary options, on temporary, partitioned, permanent and catalog tables, schemas and databases. No index got a new OID. The race itself was not varied.

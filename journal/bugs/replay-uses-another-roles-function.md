@@ -13,3 +13,5 @@
 **Test.** `rights::functions::a_replay_uses_no_function_that_was_compiled_for_another_role`.
 
 **Cost.** A replay after another role's reads the catalogs afresh.
+
+**Independent attack.** The script passes, and another role's path did not reach a client's keys. That of [another client of the same role](another-clients-function-in-a-key.md) did, and so did [the writer's own](key-depends-on-the-search-path.md). Both are mended.

@@ -13,3 +13,5 @@
 **Test.** `rights::names::a_role_named_like_our_schema_creates_its_tables_in_public`.
 
 **Cost.** None.
+
+**Independent attack.** Six spellings of the path, `SET ROLE`, a definer that creates a table, and a table named like one of our views. All members agreed. A path with `"$user"` and a quoted name such as `"INTERLOCK"` is taken to name our schema, and gives the old `42501`; that was left.

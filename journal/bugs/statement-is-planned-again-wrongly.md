@@ -29,3 +29,7 @@ in which none of 62,000 statements then had an older function. The old transacti
 
 Their six tests follow the others, from `a_literal_is_not_read_again_under_a_setting_that_has_just_changed` on, and each failed before. Each new `40001` needs news of one of the plan's functions.
 Reading found no write that is done twice, no right gained, and no kept executor that outlives its plan. While no function changes, nothing is planned again.
+
+A third attack found that a rule's part was still read again after its statement had changed `search_path` or `DateStyle`, if it named the same tables. It then called another schema's function.
+A later part now gets `40001` unless all 15 settings by which text is read are as they were when the first began (`a_rule_is_not_read_again_under_settings_that_its_statement_has_changed`).
+A table's checks and defaults followed a replaced function, but [a domain's did not](another-clients-function-in-a-key.md).

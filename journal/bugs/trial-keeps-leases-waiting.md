@@ -14,4 +14,4 @@
 
 **Cost.** None. The insert still waits for the reader, as a schema change would, and so does a schema change that its reservation turns away.
 
-**Independent attack.** By reading, the lock is still taken before every commit that sets an index aside. Several such trials at once held up no plain sale, but they [deadlock with each other](trials-deadlock-over-an-index.md).
+**Independent attack.** By reading, the lock is still taken before every commit that sets an index aside. Several such trials at once held up no plain sale, but they [deadlocked with each other](trials-deadlock-over-an-index.md), which is mended.

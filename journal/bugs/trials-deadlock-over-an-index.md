@@ -1,6 +1,6 @@
 # Inserts of different rows got `40P01` under an index whose function fails when it is called again
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. It was found in an attack on [trial-keeps-leases-waiting](trial-keeps-leases-waiting.md).
 
@@ -9,10 +9,12 @@ With six writers on three members, one of them frozen part of the way through, 1
 
 **Cause.** Each trial holds the table as a writer, and then needs it alone to set the index aside (`set_aside` in `schema/index.rs`). The logs showed it being set aside again and again, probably because members chose different victims, so that neither job committed.
 
-**Test.** `open::trials::two_inserts_that_set_one_index_aside_do_not_deadlock`.
+**Fix.** A job for whose rows every member must call an index's function reserves one more key of that table, and loses to nobody on it (`rows/encode.rs`). So such jobs take turns, in the log's order.
 
-**Considered, and not tried.** To repeat the victim's trial would do on one member. But where members choose differently, each job would wait for the other's vote. The group would have to put such jobs in one order.
+**Test.** `rights::functions::inserts_that_set_one_index_aside_do_not_deadlock`. It has three writers, and allows no error. The open test had two, and looked for `40P01`.
+With six writers on three members and a function that fails in each trial, 9 of 31 inserts failed before, and none of 29 after.
 
-## What to avoid
+**Cost.** Those who wait for a turn are not served in order, and each is logged again whenever one ends. With 18 writers of such a table on a busy machine, as many inserts committed as before,
+but the slowest took 2 s and not 0.2 s, and the runs logged three times as many positions.
 
-Keep the functions of indexes quick, and independent of who calls them. Retry after `40P01`.
+**Considered, and not tried.** To repeat the victim's trial would end the error, but each earlier job could make a later one start again.

@@ -1,6 +1,6 @@
-# A schema change that too few members finish keeps writers off its tables
+# A schema change that too few members finished kept writers off its tables for good
 
-**State:** open
+**State:** mended
 
 **Scripts:** none.
 
@@ -8,10 +8,10 @@
 
 **Cause.** Nobody knows how long a trial should take. It yields to sales, runs on other machines, and may wait for readers.
 
-**Why it is not mended.** No code was tried. Any limit would abort some honest change of a large table, each time that it is run. A client can set one, and the job ends with its client.
+**Fix.** The origin has run the same statements, so their time there is a measure. A schema change without a `statement_timeout` now gets `57014` if no majority is ready, and nobody waits for a reader, after
+`interlock.trial_patience` (a minute), as much again for each quarter of a second that the transaction took, and 5 s. That is 240 times its own time, where pacing can stretch it 16 times.
+A change that needs more can set either, and zero sets no limit.
 
-**Test.** `open::hangs::a_job_that_no_member_finishes_gives_up_its_tables`, which is expected to fail.
+**Test.** `ddl::jobs::a_job_that_no_member_finishes_gives_up_its_tables`. It is the open test's story with the setting at its least, and it demands `57014` and a write afterwards. The open test gave the job 10 s, which no default should.
 
-## What to avoid
-
-Run migrations with a `statement_timeout`, which also ends this wait.
+**Cost.** One more setting. Such a job still keeps its tables for a minute or more, as a statement that hangs would in PostgreSQL. Run migrations with a `statement_timeout` to have less.

@@ -45,6 +45,11 @@ pub fn values(table: Key) -> Key {
     within(table, b"values")
 }
 
+/// Exclusive for a job for whose rows in this table every member must call an index's function.
+pub fn computed_entries(table: Key) -> Key {
+    within(table, b"computed entries")
+}
+
 /// Shared by a writer of this table whose check of a unique index may have missed older rows;
 /// exclusive for the step after which no such writer may commit.
 pub fn unchecked(table: Key) -> Key {

@@ -224,6 +224,7 @@ unsafe extern "C-unwind" fn handler(call: pg_sys::FunctionCallInfo) -> Datum {
         routine.amgetbitmap = Some(collect);
         routine.amrestrpos = Some(restore);
         routine.aminsert = Some(insert);
+        crate::schema::unbuilt::intercept(pg_sys::BTREE_AM_OID, routine);
         methods
     }
 }

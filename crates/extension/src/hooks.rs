@@ -328,6 +328,7 @@ unsafe extern "C-unwind" fn needs_call_hook(function: pg_sys::Oid) -> bool {
     };
     // Inlining passes no other hook, and reads the body by the session's settings and clock.
     session::before_inlining(function);
+    session::inlined::before_function(function);
     before_call(function);
     schema::event_triggers::is_of_interest(function)
         || sandbox::needs_hook(function)

@@ -65,6 +65,7 @@ pub extern "C-unwind" fn _PG_init() {
     session::query_text::install();
     busy_rows::install();
     table::watch_catalog();
+    schema::unbuilt::install();
     schema::worker::register();
     executors::watch_catalog();
     memory::arrange();

@@ -72,6 +72,10 @@ pub fn read_only<R>(run: impl FnOnce() -> R) -> R {
     result
 }
 
+pub fn is_read_only() -> bool {
+    IS_READ_ONLY.get()
+}
+
 /// Stops what [`read_only`] forbids.
 pub fn before_write() {
     if IS_READ_ONLY.get() {
@@ -134,9 +138,9 @@ fn is_called_unannounced(function: Oid) -> bool {
         pg_sys::OperatorRelationId,
         pg_sys::TypeRelationId,
     ];
-    catalog::dependent_catalogs(pg_sys::ProcedureRelationId, function)
+    catalog::dependents(pg_sys::ProcedureRelationId, function)
         .iter()
-        .any(|it| callers.contains(it))
+        .any(|it| callers.contains(&it.0))
 }
 
 /// Enters the sandbox when a user's function starts, and leaves it when that ends or fails.

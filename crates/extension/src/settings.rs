@@ -13,6 +13,7 @@ pub static MEMBER_ID: GucSetting<i32> = GucSetting::<i32>::new(0);
 pub static WRITE_SET_KB_MAX: GucSetting<i32> = GucSetting::<i32>::new(64 << 20);
 /// PostgreSQL's queue holds 8 GB. The rest is room for what comes while a listener is being ended.
 pub static LISTENER_LAG_KB_MAX: GucSetting<i32> = GucSetting::<i32>::new(6 << 20);
+pub static TRIAL_PATIENCE_MS: GucSetting<i32> = GucSetting::<i32>::new(60_000);
 pub static PORTABLE_TYPES: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 static APPLIER: GucSetting<bool> = GucSetting::<bool>::new(false);
 static LOAD_BALANCE: GucSetting<LoadBalance> = GucSetting::<LoadBalance>::new(LoadBalance::Auto);
@@ -74,6 +75,16 @@ pub fn define() {
         i32::MAX,
         GucContext::Sighup,
         GucFlags::UNIT_KB,
+    );
+    GucRegistry::define_int_guc(
+        c"interlock.trial_patience",
+        c"How long members may take to repeat a quick schema change that has no statement_timeout.",
+        c"A longer change gets as much again for each quarter of a second. Zero sets no limit.",
+        &TRIAL_PATIENCE_MS,
+        0,
+        i32::MAX,
+        GucContext::Userset,
+        GucFlags::UNIT_MS,
     );
     GucRegistry::define_string_guc(
         c"interlock.portable_types",

@@ -180,6 +180,56 @@ fn a_tenant_does_not_get_a_domain_with_another_tenant_folded_in() {
 }
 
 #[test]
+fn a_client_does_not_get_keys_that_were_read_under_another_clients_path() {
+    let group = one_loop(
+        "CREATE FUNCTION base() RETURNS int IMMUTABLE RETURN 10;
+         CREATE SCHEMA agency; CREATE FUNCTION agency.base() RETURNS int IMMUTABLE RETURN 1000;
+         CREATE FUNCTION place(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT n + base()';
+         CREATE FUNCTION placed(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT n + base()';
+         CREATE OPERATOR @@@ (RIGHTARG = int, FUNCTION = placed)",
+    );
+    let agencys = [
+        "SET search_path = agency, public; LOOK",
+        "BEGIN; SET LOCAL search_path = agency, public; LOOK; COMMIT",
+        "BEGIN; SAVEPOINT s; SET search_path = agency, public; LOOK; ROLLBACK TO s; COMMIT",
+    ];
+    for (sql, key) in agencys.into_iter().zip(["place(n)", "(@@@ n)", "place(n)"]) {
+        group.run(&format!(
+            "CREATE TABLE seat (n int); CREATE UNIQUE INDEX ON seat ({key});
+             CREATE TABLE sale (n int) PARTITION BY LIST ({key});
+             CREATE TABLE sale_11 PARTITION OF sale FOR VALUES IN (11); INSERT INTO seat VALUES (1)"
+        ));
+        group.session(1).run(&sql.replace("LOOK", "SELECT FROM seat, sale, sale_11"));
+        let clerk = group.session(1);
+        clerk.fails("INSERT INTO seat VALUES (1)", "23505");
+        clerk.run("INSERT INTO sale VALUES (1); INSERT INTO sale_11 VALUES (1)");
+        group.run("DROP TABLE seat, sale");
+    }
+}
+
+#[test]
+fn a_client_does_not_get_a_function_that_has_been_replaced_or_rolled_back() {
+    let define = |limit| {
+        format!(
+            "CREATE OR REPLACE FUNCTION fits(n int) RETURNS bool IMMUTABLE RETURN n < {limit};
+             CREATE OR REPLACE FUNCTION place(n int) RETURNS int IMMUTABLE RETURN n + {limit}"
+        )
+    };
+    let group = one_loop(&format!("{}; CREATE DOMAIN few AS int CHECK (fits(VALUE))", define(100)));
+    group.session(1).run("SELECT 50::few");
+    group.run(&define(10));
+    group.session(1).fails("SELECT 50::few", "23514");
+
+    group.run(
+        "CREATE TABLE seat (n int); CREATE UNIQUE INDEX ON seat (place(n));
+         INSERT INTO seat VALUES (1)",
+    );
+    group.session(1).run(&format!("BEGIN; {}; SELECT 50::few; TABLE seat; ROLLBACK", define(100)));
+    group.session(1).fails("SELECT 50::few", "23514");
+    group.session(1).fails("INSERT INTO seat VALUES (1)", "23505");
+}
+
+#[test]
 fn a_custom_setting_is_null_until_this_client_has_set_it() {
     let group = one_loop("CREATE TABLE sale (seat int)");
     group.superuser(1).run(

@@ -338,6 +338,30 @@ fn a_rule_is_not_planned_again_under_a_path_that_its_statement_has_set() {
     assert_eq!(writer.exchange(&[EXECUTE, Sync]), "E:40001, Z:E");
 }
 
+/// The rule's part names the same tables either way.
+#[test]
+fn a_rule_is_not_read_again_under_settings_that_its_statement_has_changed() {
+    let (group, mut writer) = start_locking();
+    group.run(
+        "CREATE FUNCTION fare() RETURNS int STABLE RETURN 1;
+         CREATE SCHEMA other; CREATE FUNCTION other.fare() RETURNS int STABLE RETURN 9;
+         CREATE TABLE sale (setting text, n int); CREATE RULE tell AS ON INSERT TO sale
+         DO ALSO INSERT INTO quote VALUES (edition(), new.n)",
+    );
+    let sales = [
+        "set_config('search_path', 'other, public', true), fare()",
+        "set_config('DateStyle', 'DMY', true), extract(month FROM '1/9/2000'::date)",
+    ];
+    for (sale, edition) in sales.into_iter().zip(2..) {
+        writer.query("BEGIN");
+        let sale = format!("INSERT INTO public.sale VALUES ({sale})");
+        writer.exchange(&[parse("", &sale), bind(""), Sync]);
+        group.run(&raise_to(edition));
+        assert_eq!(writer.exchange(&[EXECUTE, Sync]), "E:40001, Z:E", "{sale}");
+        writer.query("ROLLBACK");
+    }
+}
+
 #[test]
 fn a_cursor_that_is_run_again_is_not_taken_for_the_first_statement_of_its_string() {
     let group = Group::start(1);

@@ -481,6 +481,30 @@ fn statement_timeout_ends_a_job_that_no_member_finishes() {
     assert_timetable(&group, CHANGED);
 }
 
+/// The origin ran the statement in a moment.
+#[test]
+fn a_job_that_no_member_finishes_gives_up_its_tables() {
+    let group = Group::start(1);
+    group.superuser(1).run(
+        "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'show_config_by_name';
+         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
+    );
+    group.run(
+        "CREATE TABLE fare AS SELECT 1 id;
+         CREATE FUNCTION slow(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             WHILE public.setting('interlock.applier') = 'on' LOOP PERFORM public.nap(id); END LOOP;
+             RETURN id;
+         END $$",
+    );
+    let changer = group.synchronized(1);
+    assert_eq!(changer.value("SHOW interlock.trial_patience"), "1min");
+    changer.run("SET interlock.trial_patience = '1ms'");
+    changer.fails("ALTER TABLE fare ALTER id TYPE bigint USING slow(id)", "57014");
+    group.run("INSERT INTO fare VALUES (2)");
+    assert_eq!(group.run("SELECT DISTINCT pg_typeof(id) FROM fare"), ["integer"]);
+}
+
 #[test]
 fn statement_timeout_ends_a_job_that_only_its_origin_finishes() {
     let group = Group::start(3);

@@ -233,10 +233,10 @@ fn a_member_whose_oids_have_wrapped_around_attaches_the_indexes_that_the_others_
 }
 
 /// Fails on member 2 for `n = 2`. Whether a function fails can depend on the machine, such as on its memory.
-pub const PICKY_KEY: &str = "((1 / (n - setting('interlock.member_id')::int)))";
+const PICKY_KEY: &str = "((1 / (n - setting('interlock.member_id')::int)))";
 
 /// A group whose member 2 has set aside the index `picky` of the table `part`.
-pub fn group_with_an_index_set_aside() -> Group {
+fn group_with_an_index_set_aside() -> Group {
     let group = Group::start(3);
     group.superuser(1).run(
         "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
@@ -248,7 +248,7 @@ pub fn group_with_an_index_set_aside() -> Group {
 }
 
 /// Commits these while member 2 is away. Says whether it then fetches the database.
-pub fn makes_member_2_fetch(group: &Group, statements: &[&str]) -> bool {
+fn makes_member_2_fetch(group: &Group, statements: &[&str]) -> bool {
     let fetches = || group.log(2).matches("receiving the database").count();
     let (before, owner) = (fetches(), group.synchronized(1));
     group.behind_the_back_of(2, || {
@@ -279,6 +279,35 @@ fn a_member_that_was_away_keeps_its_database_when_an_index_that_it_set_aside_is_
     assert_eq!(ask(1, indexes), ["picky|t|t|t", "plain|f|f|t"]);
     assert_eq!(ask(2, indexes), ["picky|t|t|f", "plain|f|f|t"]);
     assert_eq!(ask(2, "SELECT n FROM whole"), ["2"]);
+}
+
+#[test]
+fn a_member_that_was_away_keeps_its_database_when_a_rewrite_builds_an_index_that_it_cannot() {
+    let group = group_with_an_index_set_aside();
+    let plain = "CREATE INDEX ON part (other); CREATE INDEX ON part USING hash (other);
+        CREATE INDEX ON part USING brin (other); CREATE INDEX ON part USING gin ((ARRAY[other]));
+        CREATE INDEX ON part USING gist (point(other, 0));
+        CREATE INDEX ON part USING spgist (point(other, 0)); ALTER TABLE part ADD UNIQUE (n)";
+    let changes = [
+        plain,
+        "ALTER TABLE part ALTER other TYPE bigint; INSERT INTO part VALUES (7, 0)",
+        "ALTER TABLE part ALTER n TYPE bigint",
+        "CREATE TABLE whole (n int, other int) PARTITION BY LIST (n);
+         CREATE TABLE late AS SELECT 2 n, 0 other",
+        &format!("CREATE INDEX ON whole {PICKY_KEY}"),
+        "ALTER TABLE whole ATTACH PARTITION late DEFAULT",
+        &format!("CREATE INDEX ON whole (other) WHERE {PICKY_KEY} > 0"),
+    ];
+    assert!(!makes_member_2_fetch(&group, &changes));
+    let ask = |id, sql: &str| eventually(|| group.try_session(id)?.try_run(sql));
+    let invalid = "SELECT indrelid::regclass::text FROM pg_index WHERE NOT indisvalid ORDER BY 1";
+    wait_until("it has built the others", || ask(2, invalid) == ["late", "late", "part"]);
+    for wanted in ["other = 0", "ARRAY[other] @> '{0}'", "point(other, 0) ~= '0,0'"] {
+        let sql = format!("SET enable_seqscan = off; SELECT n FROM part WHERE {wanted} ORDER BY 1");
+        assert_eq!(ask(2, &sql), ["2", "7"]);
+    }
+    let indexes = "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1";
+    assert_eq!(ask(2, indexes), ask(1, indexes));
 }
 
 #[test]

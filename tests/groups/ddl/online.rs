@@ -467,6 +467,66 @@ fn a_pending_detach_is_finalized_although_the_parent_has_gained_a_column() {
     group.assert_identical();
 }
 
+/// Leaves the detach of `monday`, which has one row, from `north` pending.
+fn leave_detach_pending(group: &Group) {
+    let (changer, reader) = (group.synchronized(1), group.synchronized(1));
+    reader.run("BEGIN; SELECT FROM north");
+    let detach = changer.send("ALTER TABLE north DETACH PARTITION monday CONCURRENTLY");
+    wait_until("it waits for the reader", || {
+        let jobs = group.status(1).replication.map(|it| it.jobs).unwrap_or_default();
+        jobs.iter().any(|job| job.votes.values().eq(&[Vote::WaitingForLock]))
+    });
+    cancel(&changer);
+    assert_eq!(detach.wait().unwrap_err().code, "57014");
+    reader.run("ROLLBACK");
+}
+
+const NORTH: &str = "CREATE TYPE sold AS (line int, day int, seat int);
+    CREATE TABLE sale OF sold PARTITION BY LIST (line);
+    CREATE TABLE north PARTITION OF sale DEFAULT PARTITION BY LIST (day);
+    CREATE TABLE monday PARTITION OF north FOR VALUES IN (2); INSERT INTO sale VALUES (1, 2, 3)";
+
+#[test]
+fn a_pending_detach_leaves_no_constraint_that_its_rows_break() {
+    let group = Group::start(1);
+    group.run(NORTH);
+    group.run(
+        "CREATE TABLE south (LIKE sale); CREATE TABLE above (LIKE sale) PARTITION BY LIST (seat)",
+    );
+    leave_detach_pending(&group);
+    let changer = group.synchronized(1);
+    for change in [
+        "CREATE TABLE east PARTITION OF sale FOR VALUES IN (1)",
+        "CREATE SCHEMA new CREATE TABLE east PARTITION OF public.sale FOR VALUES IN (1)",
+        "ALTER TABLE sale ATTACH PARTITION south FOR VALUES IN (1)",
+        "ALTER TABLE above ATTACH PARTITION sale FOR VALUES IN (9)",
+        "ALTER TYPE sold RENAME ATTRIBUTE day TO other CASCADE",
+    ] {
+        changer.fails(change, "0A000");
+    }
+    group.run("ALTER TABLE sale DETACH PARTITION north");
+    changer.fails("ALTER TYPE north RENAME ATTRIBUTE day TO other", "0A000");
+    group.run("CREATE TABLE tuesday PARTITION OF north FOR VALUES IN (3)");
+    group.run("ALTER TABLE north DETACH PARTITION monday FINALIZE");
+    let twice =
+        "SELECT seat FROM (TABLE monday UNION ALL TABLE monday) _ WHERE (line, day) = (1, 2)";
+    assert_eq!(group.run(twice), ["3", "3"]);
+}
+
+#[test]
+fn a_change_from_before_a_detach_began_does_not_reach_the_partition_on_its_origin_alone() {
+    let group = Group::start(1);
+    group.run(NORTH);
+    group.run("ALTER TABLE sale DETACH PARTITION north");
+    let changer = group.synchronized(1);
+    changer.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM sale");
+    leave_detach_pending(&group);
+    changer.fails("ALTER TABLE north DROP seat", "40001");
+    changer.run("ROLLBACK");
+    changer.run("ALTER TABLE north DROP seat");
+    assert_eq!(group.run("TABLE monday"), ["1|2|3"]);
+}
+
 #[test]
 fn a_reindex_of_many_tables_does_not_lose_to_another_members_writer() {
     let group = with_slow_member(1);

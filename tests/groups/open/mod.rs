@@ -8,7 +8,6 @@ mod lock_holders;
 mod logins;
 mod read_committed;
 mod recovery;
-mod trials;
 
 use std::collections::BTreeSet;
 use std::fs;

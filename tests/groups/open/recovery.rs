@@ -2,7 +2,6 @@
 
 use interlock_tests::{Group, State, expect_open, wait_until};
 
-use crate::ddl::local_state::{group_with_an_index_set_aside, makes_member_2_fetch};
 use crate::faults::state_transfer::{CRAWL, outrun_the_log, set, transfer_under_way};
 
 #[test]
@@ -26,11 +25,4 @@ fn a_majority_sells_while_one_of_it_fetches_the_database() {
     });
     assert_ne!(group.state(3), Some(State::Online));
     expect_open("majority-waits-for-a-transfer", !has_sold);
-}
-
-#[test]
-fn a_member_that_was_away_keeps_its_database_when_a_rewrite_builds_an_index_that_it_cannot() {
-    let group = group_with_an_index_set_aside();
-    let fetches = makes_member_2_fetch(&group, &["ALTER TABLE part ALTER other TYPE bigint"]);
-    expect_open("absent-member-cannot-rewrite-a-table", fetches);
 }

@@ -357,3 +357,55 @@ fn a_function_that_never_returns_keeps_no_other_index_from_being_built() {
         wait_until("the other index is valid", || other.run(is_valid) == ["t"]);
     }
 }
+
+/// Each trial holds the table as a writer for 5 s, and then needs it alone.
+#[test]
+fn inserts_that_set_one_index_aside_do_not_deadlock() {
+    let group = Group::start(1);
+    group.run(
+        "CREATE FUNCTION key(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             IF session_user = 'interlock_system' THEN PERFORM pg_sleep(3600); END IF;
+             RETURN n;
+         END $$;
+         CREATE TABLE note (about regclass); CREATE INDEX ON note (key(about::int))",
+    );
+    let authors = [1; 3].map(|id| group.synchronized(id));
+    for author in &authors {
+        author.run("BEGIN; INSERT INTO note VALUES ('note')");
+    }
+    for commit in authors.each_ref().map(|author| author.send("COMMIT")) {
+        commit.wait().unwrap();
+    }
+    assert_eq!(authors[0].number("SELECT count(*) FROM note"), 3);
+}
+
+/// Without `extensions` on the path, `=` compares two values of `citext` as text.
+#[test]
+fn a_row_whose_key_depends_on_the_search_path_is_not_stored_under_another() {
+    let group = Group::start(1);
+    group.run(
+        "CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
+         CREATE FUNCTION is_sold(state extensions.citext) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN state = 'sold'::extensions.citext; END $$;
+         CREATE TABLE booking (seat int, state extensions.citext)",
+    );
+    let clerk = group.synchronized(1);
+    clerk.run("SET search_path = public, extensions; INSERT INTO booking VALUES (1, 'SOLD')");
+    let index = "once ON booking (seat) WHERE is_sold(state)";
+    clerk.fails(&format!("CREATE UNIQUE INDEX CONCURRENTLY {index}"), "0A000");
+    clerk.fails("CREATE INDEX CONCURRENTLY ON booking (seat, is_sold(state))", "0A000");
+    clerk.run(&format!("CREATE UNIQUE INDEX {index}"));
+    clerk.fails("INSERT INTO booking VALUES (2, 'SOLD')", "0A000");
+    clerk.fails("ALTER TABLE booking ADD id serial", "0A000");
+    clerk.run("INSERT INTO booking VALUES (3, 'sold')");
+    let two_paths = "INSERT INTO booking VALUES (2, 'SOLD'); SET LOCAL search_path = public;
+                     INSERT INTO booking VALUES (4, 'free')";
+    clerk.fails(two_paths, "0A000");
+
+    clerk.run("ALTER FUNCTION is_sold SET search_path = extensions");
+    clerk.run("INSERT INTO booking VALUES (2, 'SOLD'); ALTER TABLE booking ADD id serial");
+    clerk.run("CREATE INDEX CONCURRENTLY ON booking (seat, is_sold(state))");
+    for seat in 1..=3 {
+        clerk.fails(&format!("INSERT INTO booking VALUES ({seat}, 'Sold')"), "23505");
+    }
+}

@@ -47,6 +47,22 @@ pub fn children_of(table: Oid) -> *mut pg_sys::List {
     unsafe { pg_guard_ffi_boundary(|| find_inheritance_children(table, pg_sys::NoLock as _)) }
 }
 
+/// Drops what this backend alone has cached of a relation, as an invalidation message would.
+pub fn forget_relation(relation: Oid) {
+    /// `SharedInvalRelcacheMsg`, padded to the size of any message.
+    #[repr(C)]
+    struct Message(i8, Oid, Oid, u32);
+    const RELCACHE: i8 = -2;
+    unsafe extern "C-unwind" {
+        fn LocalExecuteInvalidationMessage(message: *const Message);
+    }
+    // SAFETY: PostgreSQL only reads the message, and takes one for any OID at any time.
+    unsafe {
+        let message = Message(RELCACHE, pg_sys::MyDatabaseId, relation, 0);
+        pg_guard_ffi_boundary(|| LocalExecuteInvalidationMessage(&message));
+    }
+}
+
 /// The table from which this one, or a partition that it is part of, is being detached.
 pub fn pending_detach_from(mut table: Oid) -> Option<Oid> {
     // SAFETY: the functions for partitions are called only for one.
@@ -226,12 +242,25 @@ pub unsafe fn define_unbuilt_index(
     let (none, altering, check, skip_build, quiet) = (Oid::INVALID, false, true, true, false);
     // SAFETY: as the caller promises.
     unsafe {
-        let index = pg_guard_ffi_boundary(|| transformIndexStmt(table, statement, source));
+        let index = analyze_index(table, statement, source);
         pg_sys::DefineIndex(
             table, index, none, none, none, altering, check, check, skip_build, quiet,
         )
         .objectId
     }
+}
+
+/// Looks up the names in an index's expressions and predicate.
+///
+/// # Safety
+/// `statement` was parsed from `source`, and `table` is the one that it names, locked.
+pub unsafe fn analyze_index(
+    table: Oid,
+    statement: *mut pg_sys::IndexStmt,
+    source: *const c_char,
+) -> *mut pg_sys::IndexStmt {
+    // SAFETY: as the caller promises.
+    unsafe { pg_guard_ffi_boundary(|| transformIndexStmt(table, statement, source)) }
 }
 
 /// `FormData_pg_inherits`.

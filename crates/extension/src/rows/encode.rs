@@ -2,7 +2,7 @@
 
 use interlock_changes::net::{self, Place, Run, Write};
 use interlock_changes::{Row, Rows, keys, stream};
-use interlock_writeset::{Claim, consolidate};
+use interlock_writeset::{Claim, Position, consolidate};
 use pgrx::pg_sys::{self, Oid, Relation};
 
 use super::lookalikes::Lookalikes;
@@ -11,7 +11,9 @@ use crate::backend::Scratch;
 use crate::error::{fail, refuse};
 use crate::keys::{Claimant, Precision, Strength};
 use crate::locks::twins;
-use crate::table::{Coverage, Index, OpenIndexes, PartitionKeys, Table, Tuple, Version, place_of};
+use crate::table::{
+    Coverage, Index, OpenIndexes, PartitionKeys, Table, Tuple, Version, place_of, two_paths,
+};
 use crate::values::Purpose;
 use crate::{isolation, position, transaction};
 
@@ -53,11 +55,14 @@ struct RowWriter {
     weight: usize,
     /// Whether rows of this table have gone before `stream`.
     continues: bool,
+    /// Whether every member must call a user's function to index some row of this table.
+    calls_everywhere: bool,
 }
 
 impl Encoder {
     /// Adds to the transaction's write set. `events` are all that one table had since the last cut.
     pub fn encode(&mut self, events: &[Event]) {
+        self.rows.calls_everywhere = false;
         self.runs.clear();
         self.writes.clear();
         self.locks.clear();
@@ -87,12 +92,19 @@ impl Encoder {
             if table.indexes.iter().any(|index| index.runs_user_code) {
                 position::lose_to_changed_function();
             }
+            let places = || net::merge(&self.runs, &self.writes).filter_map(|it| it.new);
+            two_paths::check_written(&table, relation, places);
             table.as_writer(relation, || self.read_versions(relation, &table));
             pg_sys::relation_close(relation, pg_sys::NoLock as _);
             table
         };
         self.rows.flush(&table, &mut self.claims);
         twins::end_table(&table);
+        if self.rows.calls_everywhere {
+            // A trial may need the table alone, to set that index aside. So such jobs take turns.
+            let turn = Claim::exclusive(keys::computed_entries(table.key));
+            transaction::claim_from(Position::FUTURE_RESERVED, turn, &table.name);
+        }
         // Without a primary key, a new unique index changes the keys that row locks claim.
         let only_locks = events.iter().all(|event| matches!(event.action, Action::Locked(..)))
             && table.row_index().is_some();
@@ -313,6 +325,7 @@ impl RowWriter {
         if table.indexes.iter().enumerate().any(is_called_everywhere) {
             // In a trial, no other commit waits for the function.
             self.weight = self.weight.max(transaction::JOB_WEIGHT_MIN);
+            self.calls_everywhere = true;
         }
     }
 
@@ -366,6 +379,7 @@ pub fn capture_all(table: Oid) {
         let relation = pg_sys::relation_open(table, pg_sys::AccessShareLock as _);
         let table = Table::of(relation);
         pg_sys::CommandCounterIncrement();
+        two_paths::check_all(relation, None);
         let own = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
         let scan =
             pg_sys::table_beginscan_strat(relation, own, 0, std::ptr::null_mut(), true, false);

@@ -154,15 +154,15 @@ pub fn family(table: Oid) -> Vec<Oid> {
     family
 }
 
-/// For each object that depends on this one, the catalog that holds it. Runs no query, so it is
+/// Each object that depends on this one, after the catalog that holds it. Runs no query, so it is
 /// safe to call from within the planner or an index.
-pub fn dependent_catalogs(catalog: Oid, object: Oid) -> Vec<Oid> {
+pub fn dependents(catalog: Oid, object: Oid) -> Vec<(Oid, Oid)> {
     const DEPENDENCIES: Oid = Oid::from_u32(2608);
     const BY_REFERENCE: Oid = Oid::from_u32(2674);
     const REFERENCE_COLUMNS: [i16; 2] = [4, 5];
     let dependencies = open(DEPENDENCIES, pg_sys::AccessShareLock);
     let (mut keys, mut found) = ([pg_sys::ScanKeyData::default(); 2], Vec::new());
-    // SAFETY: the catalog is open while it is scanned, and each of its rows starts with an OID.
+    // SAFETY: the catalog is open while it is scanned, and each of its rows starts with two OIDs.
     unsafe {
         for ((key, column), value) in keys.iter_mut().zip(REFERENCE_COLUMNS).zip([catalog, object])
         {
@@ -172,7 +172,7 @@ pub fn dependent_catalogs(catalog: Oid, object: Oid) -> Vec<Oid> {
         let (table, keys) = (dependencies.as_ptr(), keys.as_mut_ptr());
         let scan = pg_sys::systable_beginscan(table, BY_REFERENCE, true, null(), 2, keys);
         while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
-            found.push(pg_sys::GETSTRUCT(row).cast::<Oid>().read());
+            found.push(pg_sys::GETSTRUCT(row).cast::<[Oid; 2]>().read().into());
         }
         pg_sys::systable_endscan(scan);
     }

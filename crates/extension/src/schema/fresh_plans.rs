@@ -17,7 +17,7 @@ use pgrx::pg_sys::{self, Datum, NodeTag, PlannedStmt, PortalData, QueryDesc, Tim
 use super::{catalog, claims};
 use crate::backend::{Local, cells, pointers};
 use crate::transaction::statement;
-use crate::{last_change, position};
+use crate::{last_change, position, session};
 
 /// The caches have heard of every change to a function up to here.
 static KNOWN: Local<Position> = Local::new(Position(0));
@@ -38,6 +38,9 @@ static BEGUN_IN: Local<[TimestampTz; 2]> = Local::new([0; 2]);
 
 /// The count of news when a `DECLARE` or an `EXECUTE` began, until it starts its query.
 static PLANNING_SINCE: Local<Option<u64>> = Local::new(None);
+
+/// The settings that a statement's text was read by, before any of its parts could change them.
+static FIRST_PART_READ: Local<u64> = Local::new(0);
 
 /// How things stood when a query began to start.
 #[derive(Clone, Copy)]
@@ -91,7 +94,7 @@ fn message_start() -> TimestampTz {
 pub fn after_analysis() {
     // The client's next portal is planned after this, and all of a query string's have one time.
     // SAFETY: a plain global.
-    if unsafe { pg_sys::ActivePortal.is_null() } && !crate::session::IS_PLANNING.get() {
+    if unsafe { pg_sys::ActivePortal.is_null() } && !session::IS_PLANNING.get() {
         let earlier = message_start() - 1;
         HEARD.with(|all| all.values_mut().for_each(|it| it.concerns = it.concerns.min(earlier)));
     }
@@ -147,6 +150,7 @@ pub unsafe fn before_start(query: &mut QueryDesc, began: Outset) -> Outset {
     // SAFETY: as the caller promises. An active portal is running.
     unsafe {
         catch_up_for(query);
+        note_part(query);
         // The portal of a `DECLARE` has the client's text, but not its statement's place in that.
         if let Some(portal) = pg_sys::ActivePortal.as_ref().filter(|_| !statement::is_in_utility())
             && has_news(&*query.plannedstmt, |news| news.concerns >= portal.creation_time)
@@ -160,6 +164,23 @@ pub unsafe fn before_start(query: &mut QueryDesc, began: Outset) -> Outset {
         }
         check_since(query, began);
         Outset { news_count: began.news_count, ..outset(query) }
+    }
+}
+
+/// Notes how the text is read, as the first of the parts starts that rules have made of a statement.
+///
+/// # Safety
+/// `query` is about to be started.
+unsafe fn note_part(query: &QueryDesc) {
+    // SAFETY: an active portal is running, and its list holds plans.
+    unsafe {
+        let parts = pg_sys::ActivePortal.as_ref().map_or(null_mut(), |it| it.stmts);
+        if cells(parts).len() > 1
+            && pointers::<PlannedStmt>(parts).find(|&it| (*it).utilityStmt.is_null())
+                == Some(query.plannedstmt)
+        {
+            FIRST_PART_READ.set(session::present_reading());
+        }
     }
 }
 
@@ -265,10 +286,11 @@ unsafe fn clients_statement(portal: &PortalData) -> Option<*mut pg_sys::RawStmt>
         if sent != Some(source) {
             return None;
         }
-        // Its literals might now be read otherwise. So might its names, after another statement.
+        // Its literals might now be read otherwise. So might its names, after another statement or part.
         let has_escapes = HAS_READ_ESCAPES.get() || !pg_sys::standard_conforming_strings;
         if has_escapes && source.to_bytes().contains(&b'\\')
             || BEGUN_IN.get()[0] > portal.creation_time
+            || cells(portal.stmts).len() > 1 && FIRST_PART_READ.get() != session::present_reading()
         {
             claims::lose_to_schema_change();
         }
@@ -325,7 +347,7 @@ unsafe fn plan_again(
     }
 }
 
-/// An earlier part of the statement may have changed `search_path`.
+/// An earlier part of the statement may have created a table that hides another.
 ///
 /// # Safety
 /// `part` is the rewriter's, and `plan` the planner's.

@@ -5,7 +5,7 @@
 //! the older rows in the background, and marks the index valid for itself. A unique index takes
 //! further steps through the log instead (`online/unique.rs`).
 
-use std::ffi::{c_char, c_void};
+use std::ffi::c_char;
 
 use interlock_changes::Change;
 use interlock_changes::schema::{Schema, Statement};
@@ -24,7 +24,7 @@ use super::tree::{Tree, each};
 use super::watch::watch;
 use super::{
     alter_table, announcement, claims, contents, fences, refusals, sizes, statement, temporary,
-    worker,
+    unbuilt, worker,
 };
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
@@ -95,6 +95,7 @@ pub fn create_concurrently(utility: &Utility) {
     }
     // Every wait that may be long comes before the fence, and in a mode that lets writers pass.
     let lock_table = || lock_table_of(tree, pg_sys::ShareUpdateExclusiveLock);
+    check_keys_of_rows(lock_table(), tree.copy(), utility.source);
     Class::of(lock_table()).inspect(|it| online::steps::await_writers_everywhere(it.name()));
     footprint::wait_for_related(&text, tree);
     let table = lock_table();
@@ -149,6 +150,23 @@ pub fn create_concurrently(utility: &Utility) {
         online::unique::complete(index);
     } else if transaction::excused(|| watch(|| finish(index))).left_sandbox {
         send_entries(index, || None);
+    }
+}
+
+/// Members will index the table's rows by a search path of their own, and cannot refuse them then.
+fn check_keys_of_rows(table: Oid, tree: Tree, source: *const c_char) {
+    let relation = catalog::open(table, pg_sys::NoLock);
+    // SAFETY: the table is locked, and `tree` is an `IndexStmt` on it, whose keys are `IndexElem`s.
+    unsafe {
+        let index = &*compat::analyze_index(table, tree.0.cast(), source);
+        let keys =
+            crate::backend::pointers::<pg_sys::IndexElem>(index.indexParams).map(|it| (*it).expr);
+        let keys = keys.filter(|it| !it.is_null()).map(Tree).fold(null(), super::tree::append);
+        let trees = [keys.cast(), index.whereClause];
+        // The statement will fail for any other function.
+        if !trees.iter().any(|&tree| pg_sys::contain_mutable_functions(tree)) {
+            table::two_paths::check_all(relation.as_ptr(), Some(trees));
+        }
     }
 }
 
@@ -218,48 +236,15 @@ pub fn create_empty(tree: Tree, source: *const c_char) -> Option<Oid> {
 
 /// Has the index's access method build it, from a stand-in for the table that shows no rows.
 pub fn build_empty(table: Oid, index: Oid) {
-    #[allow(clippy::too_many_arguments)]
-    extern "C-unwind" fn scan_nothing(
-        _: pg_sys::Relation,
-        _: pg_sys::Relation,
-        _: *mut pg_sys::IndexInfo,
-        _: bool,
-        _: bool,
-        _: bool,
-        _: pg_sys::BlockNumber,
-        _: pg_sys::BlockNumber,
-        _: pg_sys::IndexBuildCallback,
-        _: *mut c_void,
-        _: pg_sys::TableScanDesc,
-    ) -> f64 {
-        0.0
-    }
     let table = catalog::open(table, pg_sys::NoLock);
     let index = catalog::open(index, pg_sys::AccessExclusiveLock);
-    // SAFETY: the stand-in lives only for the call, while the real table is open and locked. It
-    // gets no file handle, which belongs to one owner, and any that it opens is closed.
+    // SAFETY: both relations are open and locked.
     unsafe {
-        let methods = pg_sys::TableAmRoutine {
-            index_build_range_scan: Some(scan_nothing),
-            ..*table.rd_tableam
-        };
-        let mut stand_in =
-            pg_sys::RelationData { rd_tableam: &methods, rd_smgr: null(), ..*table.as_ptr() };
-        struct Close(*mut pg_sys::RelationData);
-        impl Drop for Close {
-            fn drop(&mut self) {
-                // SAFETY: the stand-in outlives this guard.
-                unsafe {
-                    if !(*self.0).rd_smgr.is_null() {
-                        pg_sys::smgrclose((*self.0).rd_smgr);
-                    }
-                }
-            }
-        }
-        let stand_in = Close(&raw mut stand_in);
         let build = (*index.rd_indam).ambuild.expect("every index can be built");
         let info = pg_sys::BuildIndexInfo(index.as_ptr());
-        pg_sys::ffi::pg_guard_ffi_boundary(|| build(stand_in.0, index.as_ptr(), info));
+        unbuilt::without_rows(table.as_ptr(), |table| {
+            pg_sys::ffi::pg_guard_ffi_boundary(|| build(table, index.as_ptr(), info))
+        });
     }
 }
 
@@ -463,11 +448,22 @@ pub fn without_those_relied_on(tree: Tree, run: impl FnOnce()) {
         return cluster_in_name_only(request);
     }
     invalid.iter().for_each(|&index| set_valid(index, true));
-    run();
+    invalid.extend(without_builds(tree, run));
     for index in invalid.into_iter().filter(|&index| flags(index).is_some()) {
         set_valid(index, false);
         worker::wake();
     }
+}
+
+/// A statement may also build indexes on its way, as a rewrite does. It leaves them empty, and they
+/// are returned. Only statements that store nothing which they have looked up are run like that.
+fn without_builds(tree: Tree, run: impl FnOnce()) -> Vec<Oid> {
+    use pg_sys::NodeTag::{T_AlterTableStmt, T_ClusterStmt, T_IndexStmt};
+    if matches!(tree.tag(), T_AlterTableStmt | T_ClusterStmt | T_IndexStmt) {
+        return unbuilt::skipping_builds(run);
+    }
+    run();
+    Vec::new()
 }
 
 /// Marks the index that a `CLUSTER` names. The order of the rows is each member's own affair.

@@ -52,7 +52,7 @@ pub fn define(utility: &Utility) {
     let targets = Targets::of(original);
     let mut places = targets.places();
     refusals::check_statement(original);
-    super::online::detach::refuse_rename_above(original);
+    super::online::detach::check_above_pending(original, &targets);
     event_triggers::refuse_firing_on_replicas(original);
     index::refuse_if_relying_on_unfinished(original);
     resend::expose_calls(original, &targets);

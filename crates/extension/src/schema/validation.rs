@@ -9,7 +9,7 @@ use super::catalog::{self, Class};
 use super::tree::word;
 
 /// `pg_constraint`.
-const CONSTRAINTS: Oid = Oid::from_u32(2606);
+pub const CONSTRAINTS: Oid = Oid::from_u32(2606);
 
 /// The start of `FormData_pg_constraint`, as it is up to PostgreSQL 17.
 #[repr(C)]

@@ -89,7 +89,11 @@ pub fn keep_only_for(settings: &Settings) {
     if STATE.with(|it| it.context.session == 0) {
         install_plugin();
     }
-    change(|it| it.session = settings.hash_of(OF_PARSING));
+    let session = settings.hash_of(OF_PARSING);
+    if STATE.with(|it| it.context.session != session) {
+        super::inlined::changed_path();
+    }
+    change(|it| it.session = session);
 }
 
 /// Runs `run` with only the functions that were compiled for the same `purpose`. It is for running

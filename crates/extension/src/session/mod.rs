@@ -11,6 +11,7 @@ mod deallocate;
 pub mod effects;
 mod functions;
 mod identity;
+pub mod inlined;
 mod kept;
 pub mod libraries;
 pub mod notify;
@@ -44,6 +45,7 @@ pub use self::plans::{
     IS_PLANNING, after_analysis, before_inlining, note_settings as before_planning,
 };
 use self::settings::Settings;
+pub use self::settings::present_reading;
 pub use self::temporary::note_created;
 pub use self::temporary::touch as after_temporary_definition;
 use crate::backend::{Local, text};

@@ -48,6 +48,19 @@ pub const OF_PARSING: [&CStr; 6] = [
     c"standard_conforming_strings",
 ];
 
+/// A hash of the values by which a statement would be read and rewritten at this very moment.
+pub fn present_reading() -> u64 {
+    let mut hasher = DefaultHasher::new();
+    for name in OF_ANALYSIS.into_iter().chain(OF_PARSING).chain([c"row_security"]) {
+        // SAFETY: every version has these settings, and the value is used at once.
+        unsafe {
+            let value = pg_sys::GetConfigOption(name.as_ptr(), false, false);
+            (!value.is_null()).then(|| CStr::from_ptr(value)).hash(&mut hasher);
+        }
+    }
+    hasher.finish()
+}
+
 /// Where a session differs from the server's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {

@@ -32,6 +32,8 @@ const HANDLERS: [(u32, Handler); 3] = [
     (pg_sys::F_BRINHANDLER, pg_sys::brinhandler),
 ];
 
+const METHODS: [pg_sys::Oid; 3] = [pg_sys::GIST_AM_OID, pg_sys::SPGIST_AM_OID, pg_sys::BRIN_AM_OID];
+
 /// PostgreSQL's own `aminsert`, for each of those.
 static INSERTS: Local<[pg_sys::aminsert_function; 3]> = Local::new([None; 3]);
 
@@ -66,6 +68,7 @@ unsafe extern "C-unwind" fn handler<const METHOD: usize>(call: FunctionCallInfo)
         if HANDLERS[METHOD].0 == pg_sys::F_GISTHANDLER {
             BUILD.set(routine.ambuild.replace(build));
         }
+        crate::schema::unbuilt::intercept(METHODS[METHOD], routine);
         methods
     }
 }

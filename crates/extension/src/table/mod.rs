@@ -9,6 +9,7 @@ mod lock_keys;
 mod partition_keys;
 mod rights;
 mod tuple;
+pub mod two_paths;
 
 use std::rc::Rc;
 

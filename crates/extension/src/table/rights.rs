@@ -32,6 +32,41 @@ struct Writer {
     /// Its rights are not the session's, or some of the rows are another role's. Functions are then
     /// compiled anew, since the session may have had them compiled with types of its own.
     is_apart: bool,
+    /// The schemas of each path that the table has been written with, the last one last.
+    given_schemas: Vec<Vec<Oid>>,
+    is_borrowed: bool,
+}
+
+/// A transaction that writes one table with more paths than this has only the last ones compared.
+const PATHS_MAX: usize = 8;
+
+/// The path that entries are computed with, and those of the session that may find other things.
+pub(super) struct Paths {
+    role: Oid,
+    all: Vec<CString>,
+    /// As for a [`Writer`].
+    is_apart: bool,
+}
+
+impl Paths {
+    /// `None` if there is only one.
+    fn new(role: Oid, mut all: Vec<CString>, is_apart: bool) -> Option<Self> {
+        let plain =
+            |it: &CString| it.to_string_lossy().trim_start_matches("pg_catalog, ").to_owned();
+        all.sort_by_key(plain);
+        all.dedup_by_key(|it| plain(it));
+        (all.len() > 1).then_some(Self { role, all, is_apart })
+    }
+
+    pub fn under_each<R>(&self, run: impl Fn() -> R) -> impl Iterator<Item = R> {
+        self.all.iter().map(move |path| {
+            let run = || with_search_path(path, || sandbox::read_only(&run));
+            restricted(self.role, || match self.is_apart {
+                true => compiled::apart((self.role, path), run),
+                false => run(),
+            })
+        })
+    }
 }
 
 fn current_role() -> Oid {
@@ -53,23 +88,39 @@ impl Writer {
             true => borrowed_path(table, owner),
             false => table.search_path(compat::is_on_search_path),
         };
-        Self { role, given_path, path, is_apart: is_borrowed }
+        let given_schemas = vec![compat::search_path()];
+        Self { role, given_path, path, is_apart: is_borrowed, given_schemas, is_borrowed }
     }
 }
 
 /// The path of a `SECURITY DEFINER` function or a cascade, which may rely on its order. It may also
 /// be the caller's, so schemas that the caller could have filled are left out.
 fn borrowed_path(table: &Table, table_owner: Oid) -> CString {
-    // SAFETY: a plain global, and look-ups of roles and of schemas that have just been found.
-    let is_trusted = |schema: Oid, owner: Oid| unsafe {
-        let (role, caller) = (current_role(), pg_sys::GetOuterUserId());
-        let may_create = pg_sys::pg_namespace_aclcheck(schema, caller, pg_sys::ACL_CREATE as _)
-            == pg_sys::AclResult::ACLCHECK_OK;
-        pg_sys::has_privs_of_role(caller, role)
-            || !may_create && (owner == table_owner || pg_sys::has_privs_of_role(owner, role))
-    };
+    let role = current_role();
+    path_of(table, &compat::search_path(), |schema, owner| {
+        caller_has_rights_of(role) || is_out_of_reach(schema, owner, role, table_owner)
+    })
+}
+
+fn caller_has_rights_of(role: Oid) -> bool {
+    // SAFETY: a plain global, and a look-up of roles.
+    unsafe { pg_sys::has_privs_of_role(pg_sys::GetOuterUserId(), role) }
+}
+
+/// Whether only the table's owner, or someone with the rights of `role`, has filled this schema.
+fn is_out_of_reach(schema: Oid, owner: Oid, role: Oid, table_owner: Oid) -> bool {
+    // SAFETY: a plain global, and look-ups of roles and of a schema that has just been found.
+    unsafe {
+        let (caller, create) = (pg_sys::GetOuterUserId(), pg_sys::ACL_CREATE as _);
+        pg_sys::pg_namespace_aclcheck(schema, caller, create) != pg_sys::AclResult::ACLCHECK_OK
+            && (owner == table_owner || pg_sys::has_privs_of_role(owner, role))
+    }
+}
+
+/// A path of the table's schema, `public`, and those that are trusted, given their OIDs and owners.
+fn path_of(table: &Table, schemas: &[Oid], is_trusted: impl Fn(Oid, Oid) -> bool) -> CString {
     let mut names = Vec::new();
-    for schema in compat::search_path() {
+    for &schema in schemas {
         let cache = pg_sys::SysCacheIdentifier::NAMESPACEOID;
         let Some(row) = catalog::row::<pg_sys::FormData_pg_namespace>(cache, schema) else {
             continue;
@@ -105,7 +156,14 @@ pub unsafe fn note_writer(relation: Relation) {
     if !last.as_ref().is_some_and(is_same) {
         // SAFETY: as the caller promises.
         let mut writer = Writer::current(&table, unsafe { (*(*relation).rd_rel).relowner });
-        writer.is_apart |= last.is_some_and(|it| it.is_apart || it.role != writer.role);
+        if let Some(last) = last {
+            writer.is_apart |= last.is_apart || last.role != writer.role;
+            let own = writer.given_schemas.remove(0);
+            let earlier = last.given_schemas.iter().rev().filter(|it| **it != own);
+            writer.given_schemas.extend(earlier.take(PATHS_MAX - 1).cloned());
+            writer.given_schemas.reverse();
+            writer.given_schemas.push(own);
+        }
         WRITERS.with(|all| all.insert(oid, Rc::new(writer)));
     }
 }
@@ -121,8 +179,42 @@ impl Table {
 
     /// The table's schema and `public`, as far as they are wanted.
     fn search_path(&self, is_wanted: impl Fn(&str) -> bool) -> CString {
-        let quoted = quoted([&*self.schema, "public"].into_iter().filter(|it| is_wanted(it)));
+        let public = Some("public").filter(|it| self.schema != *it);
+        let quoted = quoted([&*self.schema].into_iter().chain(public).filter(|it| is_wanted(it)));
         CString::new(format!("pg_catalog, {quoted}pg_temp")).expect("names hold no NUL")
+    }
+
+    /// Those of this table's writers. Another role's rows meet no code that the caller has written.
+    ///
+    /// # Safety
+    /// `relation` is this table, and is open.
+    pub(super) unsafe fn paths_of_writers(&self, relation: Relation) -> Option<Paths> {
+        self.indexes.iter().find(|index| index.runs_user_code)?;
+        // SAFETY: as the caller promises.
+        let (oid, table_owner) = unsafe { ((*relation).rd_id, (*(*relation).rd_rel).relowner) };
+        let writer = WRITERS.with(|all| all.get(&oid).cloned())?;
+        let is_trusted = |schema, owner| {
+            !writer.is_apart
+                || [writer.role, table_owner].into_iter().all(caller_has_rights_of)
+                || is_out_of_reach(schema, owner, writer.role, table_owner)
+        };
+        // A borrowed path is used as it was given, as far as that is safe.
+        let given = writer.given_schemas.iter().rev().skip(writer.is_borrowed.into());
+        let all = given.map(|it| path_of(self, it, is_trusted)).chain([writer.path.clone()]);
+        Paths::new(writer.role, all.collect(), writer.is_apart)
+    }
+
+    /// Those of a client with the owner's rights, for whom PostgreSQL would build this table's indexes.
+    ///
+    /// # Safety
+    /// `relation` is this table, and is open.
+    pub(super) unsafe fn paths_of_builder(&self, relation: Relation) -> Option<Paths> {
+        // SAFETY: as the caller promises.
+        let owner = unsafe { (*(*relation).rd_rel).relowner };
+        // SAFETY: it only looks up roles.
+        unsafe { pg_sys::has_privs_of_role(current_role(), owner) }.then_some(())?;
+        let given = path_of(self, &compat::search_path(), |_, _| true);
+        Paths::new(owner, vec![given, self.search_path(compat::is_on_search_path)], true)
     }
 
     /// Runs `run`, which computes something of rows that this client has written, as their writer.

@@ -45,6 +45,7 @@ pub fn refuse_to_prepare() -> ! {
 
 /// A trial repeats statements that have each kept within `statement_timeout` here. So it gets that
 /// on top of what they took, as far as pacing can stretch it. Rows alone need no limit: they always end.
+/// Without that timeout it gets `interlock.trial_patience`, and that again for each [`PATIENCE_STEP_MS`].
 fn trial_timeout_ms() -> Option<u64> {
     const STRETCH_MAX: u64 = 16;
     // SAFETY: a plain global, and a transaction is running.
@@ -52,8 +53,18 @@ fn trial_timeout_ms() -> Option<u64> {
         let took_us = pg_sys::GetCurrentTimestamp() - pg_sys::GetCurrentTransactionStartTimestamp();
         (pg_sys::StatementTimeout as u64, took_us.max(0) as u64)
     };
-    (timeout_ms > 0 && super::is_job()).then(|| timeout_ms + STRETCH_MAX * took_us / 1000)
+    let (took_ms, patience_ms) = (took_us / 1000, crate::settings::TRIAL_PATIENCE_MS.get() as u64);
+    let limit_ms = match (timeout_ms, patience_ms) {
+        (0, 0) => None,
+        (0, _) => Some(patience_ms + patience_ms.saturating_mul(took_ms) / PATIENCE_STEP_MS),
+        _ => Some(timeout_ms + STRETCH_MAX * took_ms),
+    };
+    limit_ms.filter(|_| super::is_job())
 }
+
+/// By default that makes 240 times what the transaction took, which is far more than pacing and a
+/// slower machine need together.
+const PATIENCE_STEP_MS: u64 = 250;
 
 /// Turns the transaction into the report that hands it off.
 pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {

@@ -146,7 +146,8 @@ impl JobError {
     }
 
     fn trials_timed_out() -> Self {
-        let detail = "Too few members finished repeating the transaction.";
+        let detail = "Too few members finished repeating the transaction within what \
+                      statement_timeout allows, or else interlock.trial_patience.";
         Self::new("57014", "canceling statement due to statement timeout", Some(detail))
     }
 

@@ -128,25 +128,87 @@ fn not_now(message: String) -> ! {
     fail(PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE, message)
 }
 
-/// A partition that is being detached does not follow its parent's renames, and its bound is matched
-/// to its columns by name when it is finalized.
-pub fn refuse_rename_above(tree: Tree) {
-    let rename = tree.get::<pg_sys::RenameStmt>();
-    let Some(rename) = rename.filter(|it| it.renameType == pg_sys::ObjectType::OBJECT_COLUMN)
-    else {
+/// Checks a schema change against the partitions whose detach is pending.
+///
+/// Such a partition no longer follows the tables above it, and their checks leave its rows out. But
+/// its bound is worked out from them when it is finalized, and is then trusted. So that must not change.
+pub fn check_above_pending(tree: Tree, targets: &targets::Targets) {
+    let is_partitioned =
+        |it: &Oid| Class::of(*it).is_some_and(|it| it.is(pg_sys::RELKIND_PARTITIONED_TABLE));
+    let (renamed, rebounded, families) = (renamed_in(tree), rebounded_by(tree), targets.families());
+    if !renamed.iter().chain(&rebounded).chain(&families).any(is_partitioned) {
         return;
-    };
-    let table = resolve(Tree::of(rename.relation)).and_then(Class::of);
-    let Some(table) = table.filter(|it| it.is(pg_sys::RELKIND_PARTITIONED_TABLE)) else { return };
-    let sql = c"
-        SELECT attname FROM pg_inherits JOIN pg_attribute ON attrelid = inhrelid
-        WHERE inhdetachpending AND $1[1] IN (SELECT relid FROM pg_partition_ancestors(inhparent))";
-    if catalog::query(sql, &[table.0.oid]).iter().any(|it| it == word(rename.subname)) {
-        refuse(
-            "cannot rename a column of a table with a partition whose detach is pending",
-            "Run ALTER TABLE ... DETACH PARTITION ... FINALIZE first.",
-        );
     }
+    let sql = c"SELECT unnest(ARRAY[inhparent, inhrelid]) FROM pg_inherits WHERE inhdetachpending";
+    for &[parent, partition] in catalog::query_oids(sql, &[]).as_chunks().0 {
+        let above: Vec<Oid> = compat::ancestors_of(parent).chain([parent]).collect();
+        let is_above = |tables: &[Oid]| tables.iter().any(|it| above.contains(it));
+        // SAFETY: the name is the statement's own.
+        let has_column =
+            |it: &pg_sys::RenameStmt| unsafe { pg_sys::get_attnum(partition, it.subname) != 0 };
+        let hint = "Run ALTER TABLE ... DETACH PARTITION ... FINALIZE first.";
+        if is_above(&renamed) && tree.get().is_some_and(has_column) {
+            refuse(
+                "cannot rename a column of a table with a partition whose detach is pending",
+                hint,
+            );
+        }
+        if is_above(&rebounded) {
+            refuse(
+                "cannot narrow the bound of a table with a partition whose detach is pending",
+                hint,
+            );
+        }
+        // An older snapshot takes the statement down to the partition, where no replay would follow.
+        if families.contains(&parent) && catalog::family(parent).contains(&partition) {
+            claims::lose_to_schema_change();
+        }
+    }
+}
+
+/// The tables in which a statement renames a column, which may be through their type.
+fn renamed_in(tree: Tree) -> Vec<Oid> {
+    use pg_sys::ObjectType::{OBJECT_ATTRIBUTE, OBJECT_COLUMN};
+    let rename = tree.get::<pg_sys::RenameStmt>();
+    let rename = rename.filter(|it| matches!(it.renameType, OBJECT_ATTRIBUTE | OBJECT_COLUMN));
+    let Some(named) = rename.and_then(|it| resolve(Tree::of(it.relation))).and_then(Class::of)
+    else {
+        return Vec::new();
+    };
+    if !named.is(pg_sys::RELKIND_COMPOSITE_TYPE) {
+        return vec![named.0.oid];
+    }
+    catalog::query_oids(c"SELECT oid FROM pg_class WHERE reloftype = $1[1]", &[named.0.reltype])
+}
+
+/// How a row of `pg_partitioned_table` starts.
+#[repr(C)]
+struct KeyRow {
+    _table: Oid,
+    _strategy: u8,
+    _columns: i16,
+    default: Oid,
+}
+
+/// The tables that a statement gives a narrower bound: one that it attaches, and the default
+/// partition beside a new one.
+fn rebounded_by(tree: Tree) -> Vec<Oid> {
+    let default_of = |table| {
+        let key = catalog::row(pg_sys::SysCacheIdentifier::PARTRELID, resolve(table)?);
+        key.map(|it: KeyRow| it.default)
+    };
+    if let Some(schema) = tree.get::<pg_sys::CreateSchemaStmt>() {
+        return tree::each(schema.schemaElts).flat_map(rebounded_by).collect();
+    }
+    if let Some(create) = tree.get::<pg_sys::CreateStmt>().filter(|it| !it.partbound.is_null()) {
+        return tree::each(create.inhRelations).filter_map(default_of).collect();
+    }
+    let attaches = alter_table::of_kind(tree, AlterTableType::AT_AttachPartition);
+    let attach = attaches.iter().find_map(|it| Tree(it.def).get::<pg_sys::PartitionCmd>());
+    let Some((attach, alter)) = attach.zip(tree.get::<pg_sys::AlterTableStmt>()) else {
+        return Vec::new();
+    };
+    resolve(Tree::of(attach.name)).into_iter().chain(default_of(Tree::of(alter.relation))).collect()
 }
 
 /// Raises PostgreSQL's errors for a default partition, and for rows that others refer to.

@@ -1,0 +1,157 @@
+//! Refuses rows whose index keys depend on which of two search paths a user's function is read by.
+//!
+//! PostgreSQL looks keys up, and checks that they are unique, by the session's path. The entries that
+//! are stored are computed by one that no session can add to. Where the two differ, a row would be
+//! missing from its index, and could be stored twice.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use interlock_changes::net::Place;
+use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{self, Datum, Node, Oid, Relation};
+
+use super::index::{calls_user_code, written_trees};
+use super::rights::Paths;
+use super::{Table, Tuple, Version};
+use crate::backend::{Scratch, pointers, walk};
+use crate::error::refuse;
+use crate::schema::catalog::{self, null};
+
+unsafe extern "C-unwind" {
+    fn datum_image_hash(value: Datum, is_by_value: bool, length: std::ffi::c_int) -> u32;
+}
+
+/// An index's list of expressions, and its predicate. Either may be null.
+type Trees = [*mut Node; 2];
+
+/// Checks the new versions at these places, which this client has written.
+///
+/// # Safety
+/// `relation` is the table, and is open.
+pub unsafe fn check_written<Places: Iterator<Item = Place>>(
+    table: &Table,
+    relation: Relation,
+    places: impl Fn() -> Places,
+) {
+    // SAFETY: as the caller promises. Each version is used before it is released.
+    unsafe {
+        let Some(paths) = table.paths_of_writers(relation) else { return };
+        compare(relation, &paths, &keys_of(table), |visit| {
+            let mut row = Tuple::default();
+            for place in places() {
+                let version = Version::read(relation, place, &mut row);
+                visit(&row);
+                version.release();
+            }
+        });
+    }
+}
+
+/// Checks all rows of a table that is about to be indexed anew: by `new`, or else by all its indexes.
+///
+/// # Safety
+/// `relation` is open, and `new` holds expressions over its columns.
+pub unsafe fn check_all(relation: Relation, new: Option<Trees>) {
+    // SAFETY: as the caller promises. Each row is used before the next.
+    unsafe {
+        let table = Table::of(relation);
+        let Some(paths) = table.paths_of_builder(relation) else { return };
+        let mut keys = new.map_or_else(|| keys_of(&table), |it| vec![it]);
+        keys.retain(|trees| trees.iter().any(|&tree| walk(calls_user_code, tree)));
+        if keys.is_empty() {
+            return;
+        }
+        let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
+        compare(relation, &paths, &keys, |visit| {
+            // Both scans must start at the first row.
+            let scan = pg_sys::table_beginscan_strat(relation, snapshot, 0, null(), true, false);
+            let (mut row, forward) =
+                (Tuple::default(), pg_sys::ScanDirection::ForwardScanDirection);
+            while let Some(found) = pg_sys::heap_getnext(scan, forward).as_mut() {
+                row.deform(found, (*relation).rd_att);
+                visit(&row);
+            }
+            pg_sys::heap_endscan(scan);
+        });
+        pg_sys::UnregisterSnapshot(snapshot);
+    }
+}
+
+fn keys_of(table: &Table) -> Vec<Trees> {
+    let indexes = table.indexes.iter().filter(|it| it.runs_user_code && !it.is_spare);
+    let open = |index: Oid| catalog::open(index, pg_sys::AccessShareLock);
+    // SAFETY: each index is open while its trees are copied.
+    indexes.map(|it| unsafe { written_trees(open(it.oid).as_ptr()) }).collect()
+}
+
+/// # Safety
+/// `keys` are over the columns of `relation`, and `rows` visits the same rows of it each time.
+unsafe fn compare(
+    relation: Relation,
+    paths: &Paths,
+    keys: &[Trees],
+    rows: impl Fn(&mut dyn FnMut(&Tuple)),
+) {
+    // SAFETY: as the caller promises.
+    let digests: Vec<_> = paths.under_each(|| unsafe { digest(relation, keys, &rows) }).collect();
+    if digests.iter().any(|it| *it != digests[0]) {
+        refuse(
+            "cannot replicate a row whose index key depends on the search path",
+            "Members look names up in the table's schema and in public. Qualify those in the \
+             index's function, or give it a SET search_path clause.",
+        );
+    }
+}
+
+/// # Safety
+/// As for [`compare`].
+unsafe fn digest(relation: Relation, keys: &[Trees], rows: impl Fn(&mut dyn FnMut(&Tuple))) -> u64 {
+    let (mut hasher, memory) = (DefaultHasher::new(), Scratch::new());
+    // SAFETY: the slot has the table's layout, and is the one that the expressions read. Preparing
+    // them leaves the trees as they are.
+    unsafe {
+        let executor = pg_sys::CreateExecutorState();
+        let slot =
+            pg_sys::MakeSingleTupleTableSlot((*relation).rd_att, &raw const pg_sys::TTSOpsVirtual);
+        let context = pg_sys::MakePerTupleExprContext(executor);
+        (*context).ecxt_scantuple = slot;
+        let prepare = |&[expressions, predicate]: &Trees| {
+            let predicate = pg_sys::make_ands_implicit(predicate.cast());
+            let expressions = pg_sys::ExecPrepareExprList(expressions.cast(), executor);
+            (pg_sys::ExecPrepareQual(predicate, executor), expressions)
+        };
+        let keys: Vec<_> = keys.iter().map(prepare).collect();
+        rows(&mut |row| {
+            pg_sys::MemoryContextReset((*context).ecxt_per_tuple_memory);
+            row.store(slot);
+            for &(predicate, expressions) in &keys {
+                let values =
+                    || pointers(expressions).map(|it| hash_of_value(it, context)).collect();
+                let entry: Option<Vec<_>> =
+                    memory.run(|| pg_sys::ExecQual(predicate, context).then(values));
+                entry.hash(&mut hasher);
+            }
+        });
+        pg_sys::FreeExecutorState(executor);
+        pg_sys::ExecDropSingleTupleTableSlot(slot);
+    }
+    memory.free();
+    hasher.finish()
+}
+
+/// # Safety
+/// The expression is prepared, and the context has its row.
+unsafe fn hash_of_value(
+    expression: *mut pg_sys::ExprState,
+    context: *mut pg_sys::ExprContext,
+) -> Option<u32> {
+    let (mut is_null, mut length, mut is_by_value) = (false, 0, false);
+    // SAFETY: as the caller promises. The value is of the expression's type.
+    unsafe {
+        let value = pg_sys::ExecEvalExprSwitchContext(expression, context, &mut is_null);
+        let of_type = pg_sys::exprType((*expression).expr.cast());
+        pg_sys::get_typlenbyval(of_type, &mut length, &mut is_by_value);
+        let hash = || datum_image_hash(value, is_by_value, length.into());
+        (!is_null).then(|| pg_guard_ffi_boundary(hash))
+    }
+}
