@@ -15,7 +15,8 @@ otherwise unless it holds a page that has changed since the last checkpoint bega
 `provenance.rs` to `data_dir.rs`, and grew. `verify`'s imitation of a snapshot now also fits the heartbeat, the seal and the last `ctime` to the files.
 
 **Cost.** Two threads, and a look at every file each second. A member fetches the database needlessly if its own process alone was frozen for seconds
-before it died, or if a vacuum shortened a table in its last 100 ms.
+before it died. It also did so if a vacuum had shortened a table in its last 100 ms. That file is now excused if the WAL leaves it at just that size
+(`a_power_cut_after_tables_were_shortened_…`, which showed it).
 
 The work that was set aside has a fix for `chown -R` too. It is not carried over, since it misses single files.
 

@@ -18,7 +18,7 @@ PostgreSQL, and five small flushes a second.
 **Independent attack.** A WAL that lost its end after the last surviving note was not noticed, and a power cut can lose half a minute of unflushed notes. Now the note is flushed, and
 pages are compared with the WAL's end after every crash (`a_wal_that_has_lost_its_end_after_the_last_note_…`).
 
-**Limit.** Lost WAL that is newer than the last note is still missed [if almost nothing was written from it](lost-wal-leaves-no-trace.md).
+**Limit.** Lost WAL that is newer than the last note was still missed [if almost nothing was written from it](lost-wal-leaves-no-trace.md).
 
 **Second attack.** The comparison after every crash refused sound databases: [after an index build](crash-during-an-index-build-discards-the-database.md), and [after a rewrite](crash-during-a-rewrite-discards-the-database.md).
 The change to `the_wal_is_damaged` only adds a case. Its two older ones have the same steps and assertions.

@@ -10,25 +10,32 @@
 The member remembers the newest page that it has seen in each file. If that page is older later, or is gone without a truncation in the WAL, the member stops serving and
 fetches the database. Both take until the next inventory, normally a second.
 
-**Cost.** Each inventory reads the headers of up to 4,096 pages. When a table has shrunk, the WAL since the last checkpoint is read once. A large file that is dropped gets
-[a mark](crash-during-a-rewrite-discards-the-database.md) first, since it shrinks bit by bit.
+A tool that empties the file first, as `cp` does, or renames another into its place, as `rsync` does, is now noticed whatever pages the member has seen (`tripwires.rs`). The kernel takes away
+a private copy of a file's first page when the file is emptied, and the member looks for that before each heartbeat. What PostgreSQL writes after it has emptied a file is newer than the WAL was, and an old copy is not.
+This also covers `pg_xact`, `pg_multixact` and visibility maps. A file that stays empty is judged by the catalog and the WAL (`emptied.rs`). The member takes a last look when PostgreSQL has ended.
 
-**What stays.** The file can be read until that inventory. It is missed for good if the member has never seen a page that the copy lacks, if PostgreSQL writes that page
-again first, or if the inventory finds the file empty. Of a large file only some pages are seen. Only `interlock check` finds those cases.
+**Cost.** Each inventory reads the headers of up to 4,096 pages. When a table has shrunk, the WAL since the last checkpoint is read once. A large file that is dropped gets
+[a mark](crash-during-a-rewrite-discards-the-database.md) first, since it shrinks bit by bit. Each tripwire takes a page of memory: about 3 MB for a new database, and at most 4,096 pages.
+A drop or a truncation costs a query of the catalog, at most twice a second.
+
+**What stays.** The file can be read until it is noticed, normally for 100 ms. A tool that writes in place, as `dd conv=notrunc` and `rsync --inplace` do, trips no wire. If it gives the file the present time, that is
+missed for good when the member has never seen a page that the copy lacks, or PostgreSQL writes that page again first. A file has no wire before its first inventory, and a member that is killed within those 100 ms
+may miss it too. Only `interlock check` finds those cases.
 
 **Rejected.** `inotify` does not say who wrote, and `fanotify` says so only to a process with `CAP_SYS_ADMIN`, which a member should not have. PostgreSQL has no hook
 where it reads a page, and would need the LSN of every page to refuse one.
 
-**Test.** `faults::damaged_databases`: `a_file_that_is_put_back_while_postgres_runs_…`, the two of `a_file_that_is_written_over_while_postgres_runs_…`, and against false
-alarms `files_that_postgres_shortens_or_empties_…`. What stays is in `open::disks::a_file_that_is_written_over_while_postgres_runs_is_served`. That now holds the member's
-own process still while the page is written and replaced, since it would otherwise see it now and then. Its assertion is the same.
+**Test.** `faults::damaged_databases`: `a_file_that_is_put_back_while_postgres_runs_…`, the two of `a_file_that_is_written_over_while_postgres_runs_…`, the three with `unseen` in their names, and `a_file_that_a_tool_empties_…`. Against false
+alarms there are `files_that_postgres_shortens_or_empties_…` and `a_table_that_a_vacuum_empties_…`. What stays is in `open::disks::a_file_that_is_written_over_while_postgres_runs_is_served`. That holds the member's
+own process still while the page is written and replaced. It now writes in place, since its old case is noticed. Its assertion is the same.
 
 **Independent attack.** No false alarm came under [schema changes, vacuums, kills and power cuts](crash-during-a-rewrite-discards-the-database.md). [One was possible](emptied-file-passes-for-an-old-copy.md) on early releases
 of PostgreSQL 15. The mark of a slow drop now has a test, `a_file_that_is_dropped_bit_by_bit_…`, which fails if the mark is not heeded. The change to the open test is sound: it forces the case that stays, and asserts the same.
-By reading, a file is also missed if the member stops before its next inventory, or if the file is shorter and a checkpoint ends between two inventories.
+That attack came before the tripwires.
 
-No cure can be whole without a hook where PostgreSQL reads a page, but this is no proof that nothing more can be done. Landmarks could be taken from the WAL, which names every page that a
-checkpoint has written. That was not tried: it means reading all WAL as it is written, and a mistake would strike all members at once.
+**Tried, and not enough.** The tripwires were the attempt at a whole cure. The open test shows that a write in place gets past them: the kernel keeps no trace that tells it from one of PostgreSQL's.
+Landmarks from the WAL were not built. They would leave the same two gaps, the time until the next look and a page that is written again. And a relation that is dropped or rolled back loses its buffers unwritten,
+perhaps before the record of that is flushed, so its file would look old on every member at once. Only a check of each page that PostgreSQL reads could be whole, and that takes a change to PostgreSQL.
 
 ## What to avoid
 

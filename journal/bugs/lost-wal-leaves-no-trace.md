@@ -1,27 +1,35 @@
-# WAL that a disk loses after flushing it can go unnoticed
+# WAL that a disk lost after flushing it could go unnoticed
 
-**State:** open
+**State:** mended
 
 **Scripts:** none.
 
-**How it shows.** A disk loses the end of the WAL and [the notes of those flushes](damaged-wal.md), and keeps a later write to `pg_xact`. A transaction then counts as
-committed, though only a part of it is replayed.
+**How it showed.** A disk lost the end of the WAL and [the notes of those flushes](damaged-wal.md), and kept a later write. If that was to `pg_xact`, a transaction counted as
+committed, though only a part of it was replayed. It could also be a page of an index or of a visibility map, or a file that had become shorter.
 
-**Mended.** The member follows the transactions that write rows in the WAL. If one has no end there and `pg_xact` calls it committed, WAL was lost. That covers every
-transaction that has written a row in the segment where the last checkpoint began, or later. An index also no longer passes for unfinished if any page is newer than its first. The tests are
-`a_wal_that_has_lost_a_commit_which_only_pg_xact_knows_is_noticed`, which failed before, and `a_power_cut_after_subtransactions_have_committed_makes_no_copy`.
+**Cause.** The member looked only for pages of tables that were newer than the WAL's end.
 
-**What stays.** A transaction whose surviving rows are all from before that segment. The WAL's lists of running transactions would name it, but they also name some
-that had just committed, and those would condemn a sound database. And an index whose first page is the newest of the pages that were kept, which looks as if it had just been built.
+**Fix.** It now looks at each kind of write that PostgreSQL makes only after a flush of the WAL.
 
-**Test.** `open::disks::a_lost_commit_of_a_transaction_from_before_the_checkpoint_goes_unnoticed`.
+- **The status of a transaction.** One that has no end in the WAL must not be committed in `pg_xact`. The WAL shows those that wrote rows since the checkpoint, and the checkpoint's list of
+  running transactions names the older ones. That list could also name one that had just committed. So a checkpoint now waits for commits that are under way (`checkpoints.rs` in the extension).
+- **A page of an index.** One that looks as if it had just been built is no longer excused for that alone. Its file is marked, and after recovery the catalog must not have it in use.
+- **A page of a visibility map** counts as one of a table does.
+- **A file that has shrunk.** After each checkpoint the member notes a late page of each file which that checkpoint has flushed (`extents.rs`). If the page is gone or older, and the WAL has no
+  truncation, the file is marked in the same way.
 
-**Independent attack.** No false alarm came under [kills and power cuts](crash-during-a-rewrite-discards-the-database.md). The reading began at the checkpoint, though the rest of its segment is always
-kept. It now begins there, so the case of the open test is noticed: `a_wal_that_has_lost_the_commit_of_a_transaction_from_before_the_checkpoint_is_noticed`. The open test now switches segments after the first row, and asserts the same.
+**Test.** `faults::damaged_databases`. These failed before: `a_lost_commit_of_a_transaction_from_before_the_checkpoints_segment_…`, which was the open test and has the same steps,
+the two of `a_wal_that_ends_before_…`, `a_wal_that_has_lost_a_truncation_…` and `a_wal_that_has_lost_the_commit_which_emptied_a_file_…`. Against false alarms there are the tests `a_power_cut_after_…`.
+No test forces a checkpoint into the moment for which it now waits. Groups of three sold seats beside vacuums, rewrites, truncations, builds and
+checkpoints, while members were killed, stopped or paused (54 times) and their ext4 was shut down without a flush (102 times). None distrusted its database.
 
-One cure is left to try. If every commit delayed the end of a checkpoint until it has left the list of running transactions (`DELAY_CHKPT_COMPLETE`), the checkpoint's own list could be believed.
-That changes the path of every commit, and would not help with the index.
+**Cost.** A flag in each commit. After each checkpoint, a few page headers of each file are read, and one small file, `extents`, is flushed. After a crash, at most one query of the catalog.
 
-## What to avoid
+**Limits.** A shorter file shows only if the disk has kept the note of the last checkpoint, and the noted page is among those that are gone. At most 16,384 files are noted.
+No local check can be whole against a disk that drops any flushed write it likes, since it may drop the evidence too. PostgreSQL clears our flag in a commit that empties a temporary table.
+If that backend stood still for a whole checkpoint, just after its commit, a crash in the next seconds would cost that member a needless transfer.
 
-Use disks that keep what they have flushed. If one may not have, empty the member's directory, so that it fetches the database.
+**Rejected.** Letting the log or the peers remember how far the WAL is flushed. Any such note trails the flush, and the write that is kept may come in between.
+
+**Independent attack.** This was of the first fix, which followed only the rows in the WAL. No false alarm came under [kills and power cuts](crash-during-a-rewrite-discards-the-database.md). The reading began at the checkpoint, though the rest of its segment is always
+kept. It now begins there: `a_wal_that_has_lost_the_commit_of_a_transaction_from_before_the_checkpoint_is_noticed`.

@@ -582,6 +582,9 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         }
         _ => {}
     }
+    if event == XactEvent::XACT_EVENT_PRE_COMMIT {
+        crate::checkpoints::delay_until_committed();
+    }
     false
 }
 

@@ -7,6 +7,7 @@
 mod apply;
 mod backend;
 mod busy_rows;
+mod checkpoints;
 mod compat;
 mod constant;
 mod convoy;

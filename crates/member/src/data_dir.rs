@@ -8,6 +8,7 @@
 //! receipt       how far the log has been written
 //! generations   the highest that is known of each member
 //! heartbeat inventory   when PostgreSQL last ran, and on which files; see `inventory.rs`
+//! extents       how far each file reached at PostgreSQL's last checkpoint
 //! certifier/    the replicator's checkpoint
 //! lib/ etc/     the extension and PostgreSQL's settings, written at each start
 //! run/          private sockets
@@ -216,8 +217,9 @@ impl DataDir {
         }
         inventory::beat_durably(&self.root)?;
         inventory::take(&self.root);
-        let provenance = self.label()?.and_then(|label| label.provenance);
-        self.write_label(Some(provenance::seal(&self.path(PG))?), provenance)
+        // One that is distrusted would pass for a whole copy.
+        let Some(provenance) = self.label()?.and_then(|it| it.provenance) else { return Ok(()) };
+        self.write_label(Some(provenance::seal(&self.path(PG))?), Some(provenance))
     }
 
     /// Makes the flushed directory `incoming` the database.

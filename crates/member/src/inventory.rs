@@ -16,15 +16,18 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 
 use interlock_writeset::codec;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::data_dir::PG;
+use crate::emptied::Emptied;
 use crate::error::{Context, Result};
-use crate::files;
-use crate::landmarks::Landmarks;
+use crate::landmarks::{Landmarks, number_of};
 use crate::postgres::wal::{self, CONTROL_FILE, Control};
 use crate::provenance::{birth, is_touched, mtime};
+use crate::tripwires::Tripwires;
+use crate::{extents, files};
 
 const HEARTBEAT: &str = "heartbeat";
 const INVENTORY: &str = "inventory";
@@ -54,10 +57,14 @@ struct Inventory {
 
 impl Inventory {
     fn take(root: &Path) -> io::Result<Self> {
+        Ok(Self::take_with_files(root)?.0)
+    }
+
+    fn take_with_files(root: &Path) -> io::Result<(Self, BTreeMap<PathBuf, Metadata>)> {
         let control_mtime = mtime(&fs::metadata(root.join(PG).join(CONTROL_FILE))?);
-        let files = watched(&root.join(PG))?.into_iter();
-        let mtimes = files.map(|(path, file)| (path, mtime(&file))).collect();
-        Ok(Self { mount: mount(root)?, control_mtime, mtimes, ..Self::default() })
+        let files = watched(&root.join(PG))?;
+        let mtimes = files.iter().map(|(path, file)| (path.clone(), mtime(file))).collect();
+        Ok((Self { mount: mount(root)?, control_mtime, mtimes, ..Self::default() }, files))
     }
 
     /// A file that a tool has made older since the inventory `then`. If the clock goes back,
@@ -114,48 +121,109 @@ fn identity(file: &Metadata) -> (u64, Option<i64>) {
 
 /// Keeps the heartbeat and the inventory until it is dropped.
 pub struct Keeper {
-    _stops: [mpsc::Sender<()>; 2],
+    stops: [mpsc::Sender<()>; 2],
     put_back: watch::Receiver<Option<PathBuf>>,
     has_recovered: Arc<AtomicBool>,
+    pub emptied: Emptied,
+}
+
+/// What both of the keeper's threads use.
+struct Shared {
+    root: PathBuf,
+    tripwires: Mutex<Tripwires>,
+    put_back: watch::Sender<Option<PathBuf>>,
+}
+
+impl Shared {
+    /// Returns whether any file has been put back, now or before.
+    fn report(&self, path: Option<PathBuf>) -> bool {
+        self.put_back.send_if_modified(|found| {
+            *found = found.take().or(path);
+            found.is_some()
+        })
+    }
+
+    /// A heartbeat would excuse a file that was written before it. It waits only briefly for an inventory.
+    fn beat(&self) -> io::Result<()> {
+        let tripped = self.tripwires.try_lock_for(BEAT_EVERY).and_then(|mut it| it.check().ok()?);
+        if self.report(tripped) { Ok(()) } else { beat(&self.root) }
+    }
+}
+
+struct Inspector {
+    shared: Arc<Shared>,
+    has_recovered: Arc<AtomicBool>,
+    follows_pages: bool,
+    landmarks: Landmarks,
+    /// The `mtime` of the control file.
+    extents_noted_for: i64,
+    last: Inventory,
+    due: Instant,
+}
+
+impl Inspector {
+    fn look_if_due(&mut self, is_last: bool) -> io::Result<()> {
+        let control = fs::metadata(self.shared.root.join(PG).join(CONTROL_FILE))?;
+        let followed = std::mem::replace(&mut self.follows_pages, self.has_recovered.load(Relaxed));
+        let has_news = followed != self.follows_pages || mtime(&control) != self.last.control_mtime;
+        if is_last || has_news || Instant::now() >= self.due { self.look() } else { Ok(()) }
+    }
+
+    fn look(&mut self) -> io::Result<()> {
+        let (began, root) = (Instant::now(), &self.shared.root);
+        let database = root.join(PG);
+        let control = Control::read(&database);
+        let redo = control.as_ref().map(|it| it.redo);
+        let (mut next, files) = Inventory::take_with_files(root)?;
+        let listing = began.elapsed();
+        if self.follows_pages {
+            self.shared.report(self.shared.tripwires.lock().follow(&files).ok().flatten());
+            self.shared.report(self.landmarks.look(&database, &next.mtimes, redo).ok().flatten());
+        }
+        let is_new = |it: &Control| self.follows_pages && it.mtime != self.extents_noted_for;
+        if let Some(control) = control.filter(is_new)
+            && extents::note(root, &control, &files).is_ok()
+        {
+            self.extents_noted_for = control.mtime;
+        }
+        // A later inventory would excuse that file.
+        if !self.shared.report(next.put_back_since(&self.last, root))
+            && (next.control_mtime, &next.mtimes) != (self.last.control_mtime, &self.last.mtimes)
+        {
+            next.save(root, "new")?;
+            self.last = next;
+        }
+        self.due = began + INVENTORY_EVERY_MIN.max(listing * 100).max(began.elapsed() * 10);
+        Ok(())
+    }
 }
 
 impl Keeper {
     pub fn start(root: &Path) -> Result<Self> {
-        let (for_beats, root) = (root.to_owned(), root.to_owned());
-        let mut last = Inventory::default();
-        let mut due = Instant::now();
+        let emptied = Emptied::default();
+        let tripwires = Tripwires::new(root.join(PG), emptied.clone());
+        let tripwires = Mutex::new(tripwires.doing("make a pair of sockets")?);
         let (found, put_back) = watch::channel(None);
-        let (mut landmarks, has_recovered) =
-            (Landmarks::default(), Arc::new(AtomicBool::new(false)));
-        let follows_pages = has_recovered.clone();
-        let take_inventory = move || {
-            let (began, control) = (Instant::now(), root.join(PG).join(CONTROL_FILE));
-            if began >= due || mtime(&fs::metadata(control)?) != last.control_mtime {
-                let (database, follows_pages) = (root.join(PG), follows_pages.load(Relaxed));
-                let redo = Control::read(&database).map(|it| it.redo);
-                let mut next = Inventory::take(&root)?;
-                let listing = began.elapsed();
-                let gone_back =
-                    follows_pages.then(|| landmarks.look(&database, &next.mtimes, redo));
-                let gone_back = gone_back.and_then(|it| it.ok()?);
-                found.send_if_modified(|found| {
-                    *found =
-                        found.take().or(gone_back).or_else(|| next.put_back_since(&last, &root));
-                    found.is_some()
-                });
-                // A later inventory would excuse that file.
-                if found.borrow().is_none()
-                    && (next.control_mtime, &next.mtimes) != (last.control_mtime, &last.mtimes)
-                {
-                    next.save(&root, "new")?;
-                    last = next;
-                }
-                due = began + INVENTORY_EVERY_MIN.max(listing * 100).max(began.elapsed() * 10);
-            }
-            Ok(())
+        let shared = Arc::new(Shared { root: root.to_owned(), tripwires, put_back: found });
+        let has_recovered = Arc::new(AtomicBool::new(false));
+        let mut inspector = Inspector {
+            shared: shared.clone(),
+            has_recovered: has_recovered.clone(),
+            follows_pages: false,
+            landmarks: Landmarks::default(),
+            extents_noted_for: 0,
+            last: Inventory::default(),
+            due: Instant::now(),
         };
-        let beats = repeat(HEARTBEAT, move || beat(&for_beats))?;
-        Ok(Self { _stops: [beats, repeat(INVENTORY, take_inventory)?], put_back, has_recovered })
+        let beats = repeat(HEARTBEAT, move |_| shared.beat())?;
+        let looks = repeat(INVENTORY, move |is_last| inspector.look_if_due(is_last))?;
+        Ok(Self { stops: [beats, looks], put_back, has_recovered, emptied })
+    }
+
+    /// Takes a last look, once PostgreSQL has ended. Returns a file that was put back while it ran.
+    pub async fn finish(mut self) -> Option<PathBuf> {
+        drop(self.stops);
+        self.put_back.wait_for(Option::is_some).await.ok().and_then(|it| it.clone())
     }
 
     /// Call it once PostgreSQL has recovered. Until then it may write older pages over newer ones.
@@ -176,19 +244,20 @@ impl Keeper {
     }
 }
 
-/// Does `work` on a thread of its own, and a last time when the result is dropped.
+/// Does `work` on a thread of its own, and a last time, which it is told, when the result is dropped.
 fn repeat(
     name: &'static str,
-    mut work: impl FnMut() -> io::Result<()> + Send + 'static,
+    mut work: impl FnMut(bool) -> io::Result<()> + Send + 'static,
 ) -> Result<mpsc::Sender<()>> {
     let (stop, stopped) = mpsc::channel();
-    let mut attempt = move || work().unwrap_or_else(|it| tracing::debug!("no {name}: {it}"));
+    let mut attempt =
+        move |is_last| work(is_last).unwrap_or_else(|it| tracing::debug!("no {name}: {it}"));
     let run = move || {
-        attempt();
+        attempt(false);
         while stopped.recv_timeout(BEAT_EVERY) == Err(RecvTimeoutError::Timeout) {
-            attempt();
+            attempt(false);
         }
-        attempt();
+        attempt(true);
     };
     std::thread::Builder::new().name(name.into()).spawn(run).doing("start a thread")?;
     Ok(stop)
@@ -245,6 +314,7 @@ pub fn written_since(root: &Path, was_shut_down: bool) -> Result<Option<PathBuf>
             && match &control {
                 Some(control) if wal::holds_logged_pages(&path) && time > control.mtime => {
                     could_follow(&database.join(&path), control).on("read", &path)?
+                        || was_truncated(&database, &path, &file, control).on("read", &path)?
                 }
                 _ => true,
             };
@@ -260,6 +330,21 @@ pub fn written_since(root: &Path, was_shut_down: bool) -> Result<Option<PathBuf>
 fn could_follow(path: &Path, control: &Control) -> io::Result<bool> {
     let is_recent = |lsn| lsn >= control.redo || lsn <= 1;
     Ok(fs::metadata(path)?.len() == 0 || wal::has_page(path, is_recent)?)
+}
+
+/// Whether PostgreSQL has cut this file to its present size. That writes no page.
+fn was_truncated(
+    database: &Path,
+    path: &Path,
+    file: &Metadata,
+    control: &Control,
+) -> io::Result<bool> {
+    const SEGMENT_PAGES: u64 = 131_072;
+    let segment = path.extension().and_then(|it| it.to_str()?.parse().ok()).unwrap_or(0_u64);
+    let pages = segment * SEGMENT_PAGES + file.len() / wal::PAGE_BYTES;
+    let truncated = wal::truncated_since(database, control.redo)?.unwrap_or_default();
+    let left = number_of(path).and_then(|it| truncated.get(&it));
+    Ok(left.is_some_and(|&left| u64::from(left) == pages))
 }
 
 /// PostgreSQL may be deleting files meanwhile.

@@ -4,7 +4,7 @@
 //! recovered, the LSN of a page never goes back, and a page vanishes only by a truncation that is in
 //! the WAL. So the newest page that was seen in each file is kept as its *landmark*.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -19,7 +19,7 @@ const SAMPLE_PAGES: u64 = 32;
 const LOOK_PAGES_MAX: u64 = 4096;
 
 /// A page with no higher LSN is new, or part of an index that is being built.
-const UNLOGGED_LSN_MAX: u64 = 1;
+pub const UNLOGGED_LSN_MAX: u64 = 1;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Landmark {
@@ -133,9 +133,12 @@ fn was_emptied(file: &File, landmark: Landmark) -> io::Result<bool> {
     Ok(lsn_at(file, 0)?.is_none_or(|lsn| lsn <= UNLOGGED_LSN_MAX || lsn > landmark.lsn))
 }
 
-fn is_among(path: &Path, numbers: &BTreeSet<u32>) -> bool {
-    let number = path.file_stem().and_then(|it| it.to_str()?.parse().ok());
-    number.is_none_or(|number| numbers.contains(&number))
+pub fn is_among(path: &Path, numbers: &BTreeMap<u32, u32>) -> bool {
+    number_of(path).is_none_or(|number| numbers.contains_key(&number))
+}
+
+pub fn number_of(path: &Path) -> Option<u32> {
+    path.file_stem()?.to_str()?.parse().ok()
 }
 
 /// The file and its size in pages, unless it has been deleted.
@@ -149,7 +152,7 @@ fn open(path: &Path) -> io::Result<Option<(File, u64)>> {
 }
 
 /// `None` past the end of the file. A read beside a write may be torn, so two must agree.
-fn lsn_at(file: &File, page: u64) -> io::Result<Option<u64>> {
+pub fn lsn_at(file: &File, page: u64) -> io::Result<Option<u64>> {
     let read = || {
         let mut bytes = [0; 8];
         let is_whole = file.read_at(&mut bytes, page * PAGE_BYTES)? == bytes.len();

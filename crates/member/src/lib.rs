@@ -12,8 +12,10 @@ mod certificates;
 mod check;
 pub mod config;
 mod data_dir;
+mod emptied;
 mod error;
 mod extensions;
+mod extents;
 mod files;
 mod http;
 mod inventory;
@@ -33,6 +35,7 @@ mod stall;
 mod status;
 mod supervisor;
 mod transfer;
+mod tripwires;
 mod visit;
 mod wiring;
 

@@ -29,6 +29,9 @@ const PAUSE_MAX: Duration = Duration::from_secs(10);
 /// A leader that cannot find a successor in this time leaves anyway.
 const HAND_OVER_WAIT_MAX: Duration = Duration::from_secs(3);
 
+/// A PostgreSQL that hangs must not hold up a shutdown.
+const LAST_QUESTION_WAIT_MAX: Duration = Duration::from_secs(2);
+
 /// How an attempt ended.
 enum Trouble {
     /// Starting PostgreSQL and the replicator again may be enough.
@@ -249,7 +252,13 @@ impl Supervisor {
         let member = self.member.clone();
         self.start_postgres().await?;
         let server = self.server.as_mut().expect("PostgreSQL has started");
-        let put_back = server.keeper.file_put_back();
+        let (put_back, emptied) = (server.keeper.file_put_back(), server.keeper.emptied.clone());
+        let put_back = async {
+            tokio::select! {
+                path = put_back => path,
+                path = emptied.by_a_tool(&member.postgres) => path,
+            }
+        };
         let replicating = async {
             crate::locales::check(&member).await?;
             let config = wiring::replicator(&member);
@@ -310,8 +319,7 @@ impl Supervisor {
             });
         }
         self.postgres_has_started = true;
-        wal::remove_rewrite_marks(&member.dir.path(PG))
-            .map_err(|error| Trouble::Passing(error.to_string()))
+        check_recovery(member).await.map_err(|error| Trouble::Passing(error.to_string()))
     }
 
     /// What to make of it when PostgreSQL does not start, and its files are not to blame.
@@ -339,6 +347,12 @@ impl Supervisor {
             replicator.stop().await;
         }
         if let Some(server) = self.take_server() {
+            let emptied =
+                timeout(LAST_QUESTION_WAIT_MAX, server.keeper.emptied.judge(&member.postgres));
+            if let Ok(Ok(Some(path))) = emptied.await {
+                tracing::warn!("{path:?} was emptied while PostgreSQL ran");
+                let _ = member.dir.distrust_database();
+            }
             server.shut_down().await;
             if let Err(error) = member.dir.seal_database() {
                 tracing::warn!("a copy of this database will pass for torn: {error}");
@@ -350,6 +364,20 @@ impl Supervisor {
         member.gateway.close().await;
         tracing::info!("shut down");
     }
+}
+
+/// Settles what only the catalog can tell about lost WAL.
+async fn check_recovery(member: &Member) -> Result<()> {
+    let doubted = wal::doubted_relation(&member.postgres).await?;
+    let dir = member.dir.clone();
+    in_background(move || match doubted {
+        None => wal::remove_marks(&dir.path(PG)),
+        Some(name) => {
+            dir.distrust_database()?;
+            Err(Error::Refused(format!("the file of {name} does not fit PostgreSQL's WAL")))
+        }
+    })
+    .await
 }
 
 /// Says in the log if the group cannot go on without this member. A signal cannot be refused.

@@ -317,6 +317,11 @@ impl Peer {
         Ok(self.call(Node::vouch).await??)
     }
 
+    /// An operator says that the copy on this disk is the best that any member will have.
+    pub async fn accept_copy(&self) -> Result<(), PeerError> {
+        self.call(Node::accept_copy).await
+    }
+
     /// Silently drops whatever arrives from `members`, in place of those blocked before. For
     /// rehearsing partitions: a full one is blocked at both ends.
     pub fn block(&self, members: &[MemberId]) {

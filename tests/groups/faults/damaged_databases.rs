@@ -1,11 +1,12 @@
 //! A database that PostgreSQL would start on without complaint, and that lacks commits or has them twice.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use interlock_tests::{
-    Death, Group, MemberId, WAL_LANDMARK, copy, eventually, find_in_files, run, wait_until,
+    Death, Group, MemberId, Session, WAL_LANDMARK, copy, eventually, find_in_files, run, wait_until,
 };
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -131,6 +132,90 @@ fn a_file_that_is_written_over_while_postgres_runs_is_noticed_by_an_older_page()
 #[test]
 fn a_file_that_is_written_over_while_postgres_runs_is_noticed_by_a_missing_page() {
     a_file_is_written_over_while_postgres_runs(1000);
+}
+
+/// Member 3's own process stands still meanwhile, so it never sees a page that the copy lacks. It is
+/// asked to stop before it runs again.
+fn a_file_is_written_over_unseen(name: impl Fn(&Group) -> PathBuf, put_back: fn(&Path, Vec<u8>)) {
+    let group = railway(&[]);
+    let (pid, direct) = (Pid::from_raw(group.status(3).pid.cast_signed()), group.backdoor(3));
+    sell(&group, 1, 1);
+    await_looks(&group);
+    let file = name(&group);
+    let early = fs::read(&file).unwrap();
+    group.synchronized(3).run("INSERT INTO booking VALUES (2, 'Ann')");
+    kill(pid, Signal::SIGSTOP).unwrap();
+    wait_until("all its threads have stopped", || {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        threads.all(|it| {
+            fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "))
+        })
+    });
+    direct.run("CHECKPOINT");
+    put_back(&file, early);
+    kill(pid, Signal::SIGTERM).and_then(|()| kill(pid, Signal::SIGCONT)).unwrap();
+    wait_until("it has shut down", || group.log(3).contains("INFO shut down"));
+    group.kill(3);
+    group.restart(3);
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 2);
+    assert!(group.log(3).contains(TORN));
+}
+
+fn cp(file: &Path, bytes: Vec<u8>) {
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn a_file_that_is_written_over_unseen_is_noticed_because_it_was_emptied() {
+    a_file_is_written_over_unseen(|group| group.table_file(3, "booking"), cp);
+}
+
+#[test]
+fn the_status_of_transactions_that_is_written_over_unseen_is_noticed() {
+    a_file_is_written_over_unseen(|group| group.data_dir(3).join("pg/pg_xact/0000"), cp);
+}
+
+#[test]
+fn a_file_that_is_replaced_unseen_is_noticed() {
+    a_file_is_written_over_unseen(
+        |group| group.table_file(3, "booking"),
+        |file, bytes| {
+            let draft = file.with_file_name("draft");
+            cp(&draft, bytes);
+            let owner = file.metadata().unwrap();
+            std::os::unix::fs::chown(&draft, Some(owner.uid()), Some(owner.gid())).unwrap();
+            fs::rename(draft, file).unwrap();
+        },
+    );
+}
+
+#[test]
+fn a_file_that_a_tool_empties_while_postgres_runs_is_noticed() {
+    let group = railway(&[]);
+    let (table, _) = settled_file(&group);
+    table.set_len(0).unwrap();
+    wait_until("it has noticed", || group.log(3).contains(TORN));
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 2000);
+}
+
+#[test]
+fn a_table_that_a_vacuum_empties_and_sales_fill_again_is_not_taken_for_an_old_copy() {
+    let group = railway(&[]);
+    for _ in 0..2 {
+        sell(&group, 1, 500);
+        await_looks(&group);
+        group.run("DELETE FROM booking");
+        group.synchronized(3).run("SELECT FROM booking");
+        let (table, vacuumer) = (group.table_file(3, "booking"), group.backdoor(3));
+        wait_until("the table is empty", || {
+            vacuumer.run("VACUUM (TRUNCATE) booking");
+            table.metadata().unwrap().len() == 0
+        });
+    }
+    await_looks(&group);
+    sell(&group, 1, 500);
+    await_looks(&group);
+    assert!(!group.log(3).contains("was put back"));
 }
 
 #[test]
@@ -415,4 +500,137 @@ fn a_power_cut_after_subtransactions_have_committed_makes_no_copy() {
     group.write_commit_status(1, xid);
     group.restart(1);
     assert!(group.is_online_before_saying(1, TORN));
+}
+
+/// The disk loses the commit's WAL and the notes of flushes, and keeps the commit's status.
+#[test]
+fn a_lost_commit_of_a_transaction_from_before_the_checkpoints_segment_is_noticed() {
+    let group = Group::start_with(1, &["postgres.settings.wal_compression=off"]);
+    group.run("CREATE TABLE booking (seat int)");
+    let session = group.backdoor(1);
+    session.run("BEGIN; SET LOCAL synchronous_commit = on");
+    let xid = session.number("INSERT INTO booking VALUES (1) RETURNING xmin");
+    // So that this row is in an earlier segment than the checkpoint, and all that is lost lies in one.
+    group.backdoor(1).run("SELECT pg_switch_wal()");
+    group.superuser(1).run("CHECKPOINT");
+    session.run(&format!("{WAL_LANDMARK}; INSERT INTO booking VALUES (2); COMMIT"));
+    group.lose_the_wal_from_the_landmark(1);
+    group.write_commit_status(1, xid);
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, TORN));
+    assert!(group.log(1).contains("WAL cannot be read past"));
+}
+
+#[test]
+fn a_power_cut_after_transactions_have_outlasted_a_checkpoint_makes_no_copy() {
+    let group = lone_railway();
+    let sessions = [(); 3].map(|()| group.backdoor(1));
+    let xids = [0, 1, 2].map(|it| {
+        sessions[it].run("BEGIN; SET LOCAL synchronous_commit = on; SAVEPOINT a");
+        sessions[it].number(&format!("INSERT INTO booking VALUES (300{it}) RETURNING xmin"))
+    });
+    group.backdoor(1).run("SELECT pg_switch_wal()");
+    group.superuser(1).run("CHECKPOINT");
+    sessions[1].run("ROLLBACK");
+    sessions[0].run("COMMIT");
+    group.cut_power(1);
+    group.write_commit_status(1, xids[0]);
+    group.restart(1);
+    assert!(group.is_online_before_saying(1, TORN));
+}
+
+/// The index's first page is the newest that the disk has kept, as in one that has just been built.
+#[test]
+fn a_wal_that_ends_before_the_first_page_of_an_index_in_use_is_noticed() {
+    let group = lone_railway();
+    group.superuser(1).run("CHECKPOINT");
+    let index = group.table_file(1, "booking_pkey");
+    group.cut_power(1);
+    move_first_page_past_the_wal(&group, &index);
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, TORN));
+    assert!(group.log(1).contains("the file of public.booking_pkey does not fit"));
+    group.operate(1, &["accept-copy"]).succeeds();
+    group.wait_online(&[1]);
+}
+
+/// Makes a checkpoint, and waits until member 1 has noted its files as they are after that.
+fn await_extents(group: &Group, session: &Session) {
+    session.run("CHECKPOINT");
+    // A look that is under way may save the first. The look that saves the second began after the checkpoint.
+    let (inventory, probe) =
+        (group.data_dir(1).join("inventory"), group.data_dir(1).join("pg/base/probe"));
+    for _ in 0..2 {
+        fs::remove_file(&inventory).ok();
+        wait_until("it has listed its files", || {
+            fs::write(&probe, "changed").unwrap();
+            inventory.exists()
+        });
+    }
+    fs::remove_file(probe).unwrap();
+}
+
+fn shorten(session: &Session, table: &Path) {
+    let bytes = table.metadata().unwrap().len();
+    session.run("DELETE FROM booking WHERE seat > 100");
+    wait_until("the table is shorter", || {
+        session.run("VACUUM (TRUNCATE) booking");
+        table.metadata().unwrap().len() < bytes
+    });
+}
+
+/// `shrink` is lost from the WAL, and all that the disk keeps of it is that the table's file is shorter.
+fn a_wal_has_lost_what_shrank_a_file(shrink: fn(&Session, &Path)) {
+    let group = lone_railway();
+    let (table, session) = (group.table_file(1, "booking"), group.backdoor(1));
+    await_extents(&group, &session);
+    session.run(WAL_LANDMARK);
+    shrink(&session, &table);
+    group.lose_the_wal_from_the_landmark(1);
+    fs::File::create(group.data_dir(1).join("heartbeat")).unwrap();
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, TORN));
+}
+
+#[test]
+fn a_wal_that_has_lost_a_truncation_is_noticed() {
+    a_wal_has_lost_what_shrank_a_file(shorten);
+}
+
+#[test]
+fn a_wal_that_has_lost_the_commit_which_emptied_a_file_is_noticed() {
+    a_wal_has_lost_what_shrank_a_file(|session, _| drop(session.run("TRUNCATE booking")));
+}
+
+#[test]
+fn a_power_cut_after_tables_were_shortened_and_dropped_makes_no_copy() {
+    let group = lone_railway();
+    group.run("CREATE TABLE doomed AS TABLE booking");
+    let (table, session) = (group.table_file(1, "booking"), group.backdoor(1));
+    await_extents(&group, &session);
+    group.run("DROP TABLE doomed");
+    shorten(&session, &table);
+    group.cut_power(1);
+    group.restart(1);
+    assert!(group.is_online_before_saying(1, TORN));
+}
+
+#[test]
+fn a_wal_that_ends_before_a_visibility_map_is_noticed() {
+    let group = lone_railway();
+    group.backdoor(1).run("VACUUM booking");
+    group.superuser(1).run("CHECKPOINT");
+    let map = format!("{}_vm", group.table_file(1, "booking").display());
+    group.cut_power(1);
+    move_first_page_past_the_wal(&group, map.as_ref());
+    group.restart(1);
+    assert!(!group.is_online_before_saying(1, TORN));
+    assert!(group.log(1).contains("WAL cannot be read past"));
+}
+
+/// As if PostgreSQL had written it in its last moment, and the disk had lost the WAL of that.
+fn move_first_page_past_the_wal(group: &Group, file: &std::path::Path) {
+    let file = fs::File::options().write(true).open(file).unwrap();
+    file.write_all_at(&1_u32.to_ne_bytes(), 0).unwrap();
+    fs::File::create(group.data_dir(1).join("heartbeat")).unwrap();
 }

@@ -251,6 +251,38 @@ fn a_group_of_two_that_is_moved_by_copying_resumes_after_one_vouch() {
     sell(&group, 2, 0..1, "Ann");
 }
 
+/// The group has not grown to seven, which would only make the test heavy: nothing here can tell.
+#[test]
+fn three_copies_from_before_another_joined_wait_for_an_operator() {
+    let group = railway(3, &[]);
+    let files = |id| group.dir().join(format!("files-{id}"));
+    let first = [1, 2, 3];
+    first.into_iter().for_each(|id| group.stop(id));
+    first.into_iter().for_each(|id| copy(&group.data_dir(id), &files(id)));
+    first.into_iter().for_each(|id| group.restart(id));
+    group.wait_online(&first);
+    group.dev().add_member().unwrap();
+    wait_until("it votes", || group.status(4).voters.contains(&MemberId(4)));
+    sell(&group, 4, 0..5, "Ann");
+
+    group.kill(4);
+    first.into_iter().for_each(|id| group.wipe(id));
+    first.into_iter().for_each(|id| copy(&files(id), &group.data_dir(id)));
+    first.into_iter().for_each(|id| group.restart(id));
+    assert!(first.into_iter().all(|id| !group.is_online_before_saying(id, MAY_HAVE_BEEN_JOINED)));
+}
+
+#[test]
+fn a_group_of_three_that_is_moved_by_copying_resumes_after_one_vouch() {
+    let group = railway(3, &[]);
+    sell(&group, 1, 0..1, "Ann");
+    [1, 2, 3].into_iter().for_each(|id| drop(group.leave_disk_behind(id)));
+    [1, 2, 3].into_iter().for_each(|id| group.restart(id));
+    vouch_once_asked(&group, 1, MAY_HAVE_BEEN_JOINED);
+    group.assert_identical();
+    assert_eq!(bookings(&group, 2), 1);
+}
+
 /// The old machine has stayed up, so the disk that was left there matches its witness.
 #[test]
 fn a_disk_that_stayed_behind_when_its_member_moved_does_not_vote() {

@@ -1,8 +1,9 @@
 //! Open bugs: disks.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
-use interlock_tests::{Group, MemberId, WAL_LANDMARK, eventually, expect_open, wait_until};
+use interlock_tests::{Group, MemberId, eventually, expect_open, wait_until};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -113,7 +114,8 @@ fn a_file_that_is_written_over_while_postgres_runs_is_served() {
         })
     });
     direct.run("CHECKPOINT");
-    fs::write(&table, early).unwrap();
+    // As `dd conv=notrunc` does it.
+    fs::File::options().write(true).open(&table).unwrap().write_all_at(&early, 0).unwrap();
     kill(pid, Signal::SIGCONT).unwrap();
     // The restart only empties PostgreSQL's buffers.
     group.stop(3);
@@ -140,24 +142,4 @@ fn two_snapshots_from_when_the_group_had_two_members_serve_together() {
     let is_lost = group.is_online_before_saying(1, "before they joined")
         && group.synchronized(1).number("SELECT count(*) FROM booking") == 0;
     expect_open("first-members-go-back-together", is_lost);
-}
-
-/// The disk loses the commit's WAL and the notes of flushes, and keeps the commit's status.
-#[test]
-fn a_lost_commit_of_a_transaction_from_before_the_checkpoint_goes_unnoticed() {
-    let group = Group::start_with(1, &["postgres.settings.wal_compression=off"]);
-    group.run("CREATE TABLE booking (seat int)");
-    let session = group.backdoor(1);
-    session.run("BEGIN; SET LOCAL synchronous_commit = on");
-    let xid = session.number("INSERT INTO booking VALUES (1) RETURNING xmin");
-    // So that this row is in an earlier segment than the checkpoint, and all that is lost lies in one.
-    group.backdoor(1).run("SELECT pg_switch_wal()");
-    group.superuser(1).run("CHECKPOINT");
-    session.run(&format!("{WAL_LANDMARK}; INSERT INTO booking VALUES (2); COMMIT"));
-    group.lose_the_wal_from_the_landmark(1);
-    group.write_commit_status(1, xid);
-    group.restart(1);
-    let is_half = group.is_online_before_saying(1, "has lost part")
-        && group.synchronized(1).run("SELECT seat FROM booking") == ["1"];
-    expect_open("lost-wal-leaves-no-trace", is_half);
 }

@@ -64,6 +64,7 @@ impl Node {
     /// An operator says that neither this disk nor that of any member in touch is an old copy.
     pub fn vouch(&mut self) -> Result<(), VouchError> {
         let has_quorum = self.status().has_quorum;
+        let lacks_only_this = self.waiting() == Waiting::Alone;
         match self.trust() {
             Trust::Blank => return Err(VouchError::Empty),
             _ if !has_quorum && matches!(self.waiting(), Waiting::Recovery { .. }) => {
@@ -83,9 +84,19 @@ impl Node {
         let voters = &self.membership.voters;
         // Two voters need only one sound disk between them, if the other is in touch.
         let is_pair = voters.len() == 2 && voters.iter().any(|it| self.contacts.contains_key(it));
-        let suffices =
-            has_quorum || is_pair || 2 * voters.iter().filter(counts).count() > voters.len();
+        let suffices = has_quorum
+            || is_pair
+            || lacks_only_this
+            || 2 * voters.iter().filter(counts).count() > voters.len();
         if suffices { Ok(()) } else { Err(VouchError::TooFew) }
+    }
+
+    /// An operator says that the copy here is the best that any member will have. So it does not date from
+    /// before others joined. This member stays a suspect, and an election still takes everyone.
+    pub fn accept_copy(&mut self) {
+        if self.may_have_been_joined() && self.membership.voters.len() > 1 {
+            self.is_incomplete = false;
+        }
     }
 
     fn trust_on_order(&mut self, terms_skipped: Term) {

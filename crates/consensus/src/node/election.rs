@@ -57,6 +57,9 @@ impl Election {
     }
 }
 
+/// The largest minority of the largest group. No more disks than this may go back at once.
+pub(super) const MINORITY_MAX: usize = 4;
+
 impl Node {
     /// The connection from `member` has closed. If it was the leader, there is no need to wait for
     /// its silence: should it be alive after all, the others will ignore this member's canvassing.
@@ -106,7 +109,7 @@ impl Node {
             && (!is_behind && !self.may_have_been_joined() || self.survivors.is_some())
     }
 
-    /// Whether the voters are one or two, by disks that may all date from before others joined.
+    /// Whether the voters are few, by disks that may all date from before others joined.
     pub(super) fn may_have_been_joined(&self) -> bool {
         let may_be_current =
             |id| self.contacts.get(id).is_some_and(|it| it.trust >= Trust::Suspect);
@@ -114,7 +117,7 @@ impl Node {
         !self.trusted
             && match voters.len() {
                 1 => self.is_incomplete || self.knows_of_others,
-                2 => self.is_incomplete && !voters.iter().any(may_be_current),
+                2..=MINORITY_MAX => self.is_incomplete && !voters.iter().any(may_be_current),
                 _ => false,
             }
     }

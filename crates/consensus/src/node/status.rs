@@ -38,7 +38,7 @@ pub enum Waiting {
     Data { absent: Vec<MemberId>, incomplete: Vec<MemberId> },
     /// A majority has empty disks, so even everyone may lack a commit. It takes a forced recovery.
     Recovery { empty: Vec<MemberId> },
-    /// The voters are one or two, by logs that may date from before others joined.
+    /// The voters are few, by logs that may date from before others joined.
     Alone,
     /// A majority is in touch, and has elected nobody that this member can reach.
     Leader { absent: Vec<MemberId> },
@@ -94,10 +94,10 @@ impl Node {
             present.clone().copied().filter(|voter| trust(voter) == Trust::Blank).collect();
         let incomplete: Vec<MemberId> =
             present.copied().filter(|voter| trust(voter) < Trust::Suspect).collect();
-        if self.may_have_been_joined() && self.survivors.is_none() && absent.is_empty() {
-            Waiting::Alone
-        } else if 2 * empty.len() > voters.len() {
+        if 2 * empty.len() > voters.len() {
             Waiting::Recovery { empty }
+        } else if self.may_have_been_joined() && self.survivors.is_none() && absent.is_empty() {
+            Waiting::Alone
         } else if 2 * absent.len() >= voters.len() {
             Waiting::Majority { absent }
         } else if 2 * trusted <= voters.len() && !absent.is_empty() {

@@ -42,7 +42,7 @@ const EXTENSION_FILE: &str = "libinterlock_extension.so";
 pub struct Postgres {
     bin_dir: PathBuf,
     database: String,
-    dir: Arc<DataDir>,
+    pub dir: Arc<DataDir>,
     pub lives: Arc<Lives>,
 }
 

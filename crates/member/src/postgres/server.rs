@@ -28,6 +28,9 @@ const SHUTDOWN_WAIT_MAX: Duration = Duration::from_secs(60);
 /// An immediate shutdown writes nothing, so one that takes longer is stuck.
 const QUIT_WAIT_MAX: Duration = Duration::from_secs(1);
 
+/// Only a disk that hangs makes the last look at the files take this long.
+const LAST_LOOK_WAIT_MAX: Duration = Duration::from_secs(10);
+
 // Lines of `postmaster.pid`, from 0; see PostgreSQL's `pidfile.h`.
 const SHARED_MEMORY_LINE: usize = 6;
 const STATUS_LINE: usize = 7;
@@ -136,6 +139,10 @@ impl Server {
         self.signal(Signal::SIGKILL, QUIT_WAIT_MAX).await;
         kill_all_in(&self.dir);
         self.ended().await;
+        if let Ok(Some(path)) = timeout(LAST_LOOK_WAIT_MAX, self.keeper.finish()).await {
+            tracing::warn!("{path:?} was put back while PostgreSQL ran");
+            let _ = files::in_background(move || self.dir.distrust_database()).await;
+        }
         self.output.cause()
     }
 

@@ -3,7 +3,7 @@
 //! PostgreSQL takes the first record that it cannot read for the end of its WAL. If that record is
 //! damaged, the tables may already hold later commits, which the member would then apply again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
@@ -16,17 +16,21 @@ use interlock_link::REWRITE_MARK_PREFIX;
 use tokio_postgres::types::PgLsn;
 
 use super::Postgres;
-use super::records::{self, Record};
+use super::records::{self, Record, Transactions};
 use crate::data_dir::PG;
-use crate::error::{Context, Result};
+use crate::error::{Context, Result, failed};
+use crate::landmarks::is_among;
 use crate::provenance::mtime;
-use crate::{files, inventory};
+use crate::{extents, files, inventory};
 
 pub const CONTROL_FILE: &str = "global/pg_control";
 
 /// Holds an LSN that PostgreSQL has flushed. Its name keeps it out of base backups.
 const FLUSHED_FILE: &str = "pgsql_tmp_interlock_flushed";
 const NOTE_EVERY: Duration = Duration::from_millis(200);
+
+/// With a relation's path, marks a file that does not fit the WAL if it is still in use after recovery.
+const DOUBT_MARK_PREFIX: &str = "pgsql_tmp_interlock_doubted_";
 
 // These are as in `xlog_internal.h`, `xlogrecord.h` and `pg_control.h`.
 pub const PAGE_BYTES: u64 = 8192;
@@ -59,6 +63,7 @@ pub struct Control {
     has_crashed: bool,
     checkpoint: u64,
     timeline: u32,
+    next_xid: u32,
 }
 
 impl Control {
@@ -73,6 +78,7 @@ impl Control {
             checkpoint: u64_at(&bytes, 32),
             redo: u64_at(&bytes, 40),
             timeline: u32_at(&bytes, 48),
+            next_xid: u64_at(&bytes, 64) as u32,
             mtime: mtime(&fs::metadata(&path).ok()?),
         })
     }
@@ -110,78 +116,124 @@ fn write_note(path: &Path, lsn: u64) -> io::Result<()> {
 }
 
 /// Where recovery would end, if the database has got further than that. PostgreSQL must be down.
-pub fn early_end(database: &Path) -> Result<Option<PgLsn>> {
+/// Files that show this only if they are still in use are marked for [`doubted_relation`].
+pub fn early_end(root: &Path) -> Result<Option<PgLsn>> {
+    let database = &root.join(PG);
     // The recovery of a base backup knows how far it must get.
     let is_backup = ["backup_label", "recovery.signal"].iter().any(|it| database.join(it).exists());
     let control = Control::read(database).filter(|it| it.has_crashed && !is_backup);
     let Some(control) = control else { return Ok(None) };
-    let judge = || {
-        let Some(mut wal) = Wal::open(database, &control)? else { return Ok(None) };
-        let mut unfinished = unfinished_at_redo(database, &control)?;
-        let end = wal.read_to_end(|record| record.follow_transactions(&mut unfinished))?;
-        let noted = noted_flush(database);
-        let flushed = noted.unwrap_or(0);
-        // A flush ends with a record, or with a page. In the latter case it may end inside a record.
-        let is_flush_missing =
-            flushed > if flushed.is_multiple_of(PAGE_BYTES) { wal.at } else { end };
-        // What depends on WAL after the note was written after the note, give or take a delay.
-        let noted_at = fs::metadata(database.join(FLUSHED_FILE)).ok().filter(|_| noted.is_some());
-        let since = noted_at.map_or(0, |it| mtime(&it) - inventory::UNFLUSHED_NANOS);
-        // A power cut can keep a later page of a write and lose an earlier, so that alone is no damage.
-        let is_early = end <= control.checkpoint
-            || is_flush_missing
-            || is_any_committed(database, &unfinished)?
-            || is_any_page_past(database, since.max(control.mtime), end)?
-            || wal.goes_on()? && has_written_status(database, &control)?;
-        Ok(is_early.then_some(end.into()))
-    };
-    judge().on("read the WAL of", database)
+    let mut doubted = Vec::new();
+    let end = judge(root, &control, &mut doubted).on("read the WAL of", database)?;
+    if end.is_none() && !doubted.is_empty() {
+        doubted.iter().try_for_each(|path| mark_as_doubted(database, path))?;
+        files::sync(database)?;
+    }
+    Ok(end.map(PgLsn::from))
+}
+
+fn judge(root: &Path, control: &Control, doubted: &mut Vec<PathBuf>) -> io::Result<Option<u64>> {
+    let database = &root.join(PG);
+    let Some(mut wal) = Wal::open(database, control)? else { return Ok(None) };
+    let (mut transactions, mut truncated) =
+        (transactions_at_redo(database, control)?, BTreeMap::new());
+    let end = wal.read_to_end(|record| {
+        transactions.follow(record);
+        transactions.follow_lists(record);
+        truncated.extend(record.truncated_file());
+    })?;
+    doubted
+        .extend(extents::shrunk(root, control)?.into_iter().filter(|it| !is_among(it, &truncated)));
+    let noted = noted_flush(database);
+    let flushed = noted.unwrap_or(0);
+    // A flush ends with a record, or with a page. In the latter case it may end inside a record.
+    let is_flush_missing = flushed > if flushed.is_multiple_of(PAGE_BYTES) { wal.at } else { end };
+    // What depends on WAL after the note was written after the note, give or take a delay.
+    let noted_at = fs::metadata(database.join(FLUSHED_FILE)).ok().filter(|_| noted.is_some());
+    let since = noted_at.map_or(0, |it| mtime(&it) - inventory::UNFLUSHED_NANOS);
+    // A power cut can keep a later page of a write and lose an earlier, so that alone is no damage.
+    let is_early = end <= control.checkpoint
+        || is_flush_missing
+        || is_any_committed(database, &transactions.unfinished())?
+        || is_any_page_past(database, since.max(control.mtime), end, doubted)?
+        || wal.goes_on()? && has_written_status(database, control)?;
+    Ok(is_early.then_some(end))
+}
+
+fn mark_as_doubted(database: &Path, path: &Path) -> Result<()> {
+    let name = path.with_extension("").display().to_string().replace('/', "_");
+    let mark = database.join(format!("{DOUBT_MARK_PREFIX}{name}"));
+    match File::create_new(&mark) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        made => made.map(drop).on("create", &mark),
+    }
+}
+
+/// A relation that recovery has kept, though its file did not fit the WAL. Only one that was dropped, or
+/// whose build did not commit, can be so if no WAL was lost. Call it once PostgreSQL has recovered.
+pub async fn doubted_relation(postgres: &Postgres) -> Result<Option<String>> {
+    const IN_USE: &str = "
+        SELECT oid::regclass::text FROM pg_class LEFT JOIN pg_index ON indexrelid = oid
+        WHERE indisready IS NOT false AND relpersistence = 'p'
+          AND replace(pg_relation_filepath(oid), '/', '_') = ANY ($1)";
+    let names = marked(&postgres.dir.path(PG), DOUBT_MARK_PREFIX)?;
+    if names.is_empty() {
+        return Ok(None);
+    }
+    let rows = postgres.connect().await?.query(IN_USE, &[&names]).await;
+    Ok(rows.map_err(failed("read the catalog"))?.first().map(|row| row.get(0)))
 }
 
 /// The transactions that were open when the last checkpoint began, as far as its segment shows them.
-fn unfinished_at_redo(database: &Path, control: &Control) -> io::Result<BTreeSet<u32>> {
-    let mut unfinished = BTreeSet::new();
-    let Some(mut wal) = Wal::open(database, control)? else { return Ok(unfinished) };
+fn transactions_at_redo(database: &Path, control: &Control) -> io::Result<Transactions> {
+    let mut transactions = Transactions::new(control.next_xid);
+    let Some(mut wal) = Wal::open(database, control)? else { return Ok(transactions) };
     wal.rewind_in_segment()?;
     while wal.at < control.redo {
         match wal.read_record()? {
-            Reading::Whole => wal.record.follow_transactions(&mut unfinished),
+            Reading::Whole => transactions.follow(&wal.record),
             Reading::Overwritten => {}
             // Recovery does not need this part, and their ends may lie in it.
-            Reading::Unreadable => return Ok(BTreeSet::new()),
+            Reading::Unreadable => return Ok(Transactions::new(control.next_xid)),
         }
     }
-    Ok(unfinished)
+    Ok(transactions)
 }
 
-/// The numbers of the files that a running PostgreSQL has truncated since `redo`. `None` if that is
+/// The numbers of the files that PostgreSQL has truncated since `redo`, and the pages last left. `None` if that is
 /// not known, as when a later checkpoint may have removed that part of the WAL.
-pub fn truncated_since(database: &Path, redo: u64) -> io::Result<Option<BTreeSet<u32>>> {
+pub fn truncated_since(database: &Path, redo: u64) -> io::Result<Option<BTreeMap<u32, u32>>> {
     let control = || Control::read(database).filter(|it| it.redo == redo);
     let Some(before) = control() else { return Ok(None) };
     let flushed = noted_flush(database);
     let Some(mut wal) = Wal::open(database, &before)? else { return Ok(None) };
-    let mut numbers = BTreeSet::new();
+    let mut numbers = BTreeMap::new();
     let end = wal.read_to_end(|record| numbers.extend(record.truncated_file()))?;
     let is_whole = end > before.checkpoint && Some(wal.at) >= flushed && control().is_some();
     Ok(is_whole.then_some(numbers))
 }
 
-fn noted_flush(database: &Path) -> Option<u64> {
+pub fn noted_flush(database: &Path) -> Option<u64> {
     let note = fs::read(database.join(FLUSHED_FILE)).ok()?;
     (note.len() == 16 && u64_at(&note, 0) == !u64_at(&note, 8)).then(|| u64_at(&note, 0))
 }
 
-/// Whether a file that was written `since` has a page that depends on the WAL after `end`.
-fn is_any_page_past(database: &Path, since: i64, end: u64) -> io::Result<bool> {
+/// Whether a file that was written `since` has a page that depends on the WAL after `end`. Those that
+/// may be of an index that was being built go into `indexes` instead.
+fn is_any_page_past(
+    database: &Path,
+    since: i64,
+    end: u64,
+    indexes: &mut Vec<PathBuf>,
+) -> io::Result<bool> {
     for (path, file) in inventory::watched(database)? {
-        if file.is_file()
-            && mtime(&file) >= since
-            && holds_logged_pages(&path)
-            && !is_marked(database, &path)
-            && has_page_past(&database.join(path), end)?
-        {
-            return Ok(true);
+        let is_logged = holds_logged_pages(&path) || is_visibility_map(&path);
+        if file.is_file() && mtime(&file) >= since && is_logged && !is_marked(database, &path) {
+            match pages_past(&database.join(&path), end)? {
+                PagesPast::None => {}
+                PagesPast::AsInABuild => indexes.push(path),
+                PagesPast::Others => return Ok(true),
+            }
         }
     }
     Ok(false)
@@ -194,11 +246,26 @@ pub fn is_marked(database: &Path, path: &Path) -> bool {
 }
 
 /// Call it once PostgreSQL has recovered, and before it has clients. A number may be used again.
-pub fn remove_rewrite_marks(database: &Path) -> Result<()> {
+pub fn remove_marks(database: &Path) -> Result<()> {
+    remove_all(database, REWRITE_MARK_PREFIX).and_then(|()| remove_doubts(database))
+}
+
+/// For a database that is known not to be sound, and that only an operator can have used.
+pub fn remove_doubts(database: &Path) -> Result<()> {
+    remove_all(database, DOUBT_MARK_PREFIX)
+}
+
+fn remove_all(database: &Path, prefix: &str) -> Result<()> {
+    let remove = |name: &String| files::remove(&database.join(format!("{prefix}{name}")));
+    marked(database, prefix)?.iter().try_for_each(remove)
+}
+
+/// What follows `prefix` in the names of marks.
+fn marked(database: &Path, prefix: &str) -> Result<Vec<String>> {
     let entries = fs::read_dir(database).on("read", database)?.flatten();
-    let mut marks =
-        entries.filter(|it| it.file_name().to_string_lossy().starts_with(REWRITE_MARK_PREFIX));
-    marks.try_for_each(|mark| files::remove(&mark.path()))
+    Ok(entries
+        .filter_map(|it| Some(it.file_name().to_str()?.strip_prefix(prefix)?.into()))
+        .collect())
 }
 
 /// Whether `pg_xact` says of any of these that it has committed. PostgreSQL flushes the record of a
@@ -219,20 +286,32 @@ fn is_any_committed(database: &Path, transactions: &BTreeSet<u32>) -> io::Result
     Ok(false)
 }
 
+enum PagesPast {
+    None,
+    AsInABuild,
+    Others,
+}
+
 /// PostgreSQL flushes the WAL before it writes a page from its buffers. But it builds a B-tree or a
-/// GiST index past them, with the first page last, and so it extends a hash index. That shows nothing.
-fn has_page_past(path: &Path, end: u64) -> io::Result<bool> {
+/// GiST index past them, with the first page last, and so it extends a hash index.
+fn pages_past(path: &Path, end: u64) -> io::Result<PagesPast> {
     let first = File::open(path.with_extension("")).and_then(|it| files::read_up_to(&it, 0, 8));
     let built_until = match first.ok().filter(|it| it.len() == 8).map(|it| lsn_of_page(&it)) {
         Some(0) => u64::MAX,
         first => first.unwrap_or(0),
     };
+    let mut found = PagesPast::None;
     any_page(path, |page| {
         let is_of_those_indexes = page[16..18] == INDEX_SPECIAL_AT.to_ne_bytes();
         let is_unused = page.ends_with(UNUSED_HASH_PAGE_END.map(u16::to_ne_bytes).as_flattened());
         let lsn = lsn_of_page(page);
-        lsn > end && !(is_of_those_indexes && (lsn <= built_until || is_unused))
-    })
+        if lsn > end && !(is_of_those_indexes && is_unused) {
+            let is_built = is_of_those_indexes && lsn <= built_until;
+            found = if is_built { PagesPast::AsInABuild } else { PagesPast::Others };
+        }
+        matches!(found, PagesPast::Others)
+    })?;
+    Ok(found)
 }
 
 /// Whether the status of transactions, which has no LSN to go by, is newer than the last checkpoint.
@@ -250,6 +329,12 @@ pub fn holds_logged_pages(path: &Path) -> bool {
         && name.chars().all(|letter| letter.is_ascii_digit() || letter == '.')
 }
 
+/// Its bits may speak of a vacuum that the table has not had, if the WAL of both was lost.
+pub fn is_visibility_map(path: &Path) -> bool {
+    let main = path.to_str().and_then(|it| it.strip_suffix("_vm"));
+    main.is_some_and(|main| holds_logged_pages(Path::new(main)))
+}
+
 /// Whether a relation's file has a page with such an LSN.
 pub fn has_page(path: &Path, is_wanted: impl Fn(u64) -> bool) -> io::Result<bool> {
     any_page(path, |page| is_wanted(lsn_of_page(page)))
@@ -259,7 +344,7 @@ pub fn lsn_of_page(page: &[u8]) -> u64 {
     u64::from(u32_at(page, 0)) << 32 | u64::from(u32_at(page, 4))
 }
 
-fn any_page(path: &Path, is_wanted: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
+fn any_page(path: &Path, mut is_wanted: impl FnMut(&[u8]) -> bool) -> io::Result<bool> {
     let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
     let mut page = [0; PAGE_BYTES as usize];
     while read_page(&mut file, &mut page)? {

@@ -32,16 +32,20 @@ const SHOW_EVERY: Duration = Duration::from_millis(100);
 /// Looks at the data directory. It reads the whole checkpoint, so call it in the background.
 pub fn examine(member: &Member) -> Result<Files> {
     let dir = &member.dir;
-    let early_end = wal::early_end(&dir.path(PG))?;
+    let early_end = wal::early_end(&dir.path(""))?;
     if let Some(end) = early_end {
         tracing::warn!("PostgreSQL's WAL cannot be read past {end}, but its data has got further");
     }
     // Its tables and its WAL are then of different times, as in a torn copy.
     let is_copy = early_end.is_some() || dir.database_is_a_copy()?;
+    let is_sealed = is_copy && early_end.is_none() && dir.database_is_sealed()?;
+    if is_copy && !is_sealed {
+        wal::remove_doubts(&dir.path(PG))?;
+    }
     Ok(Files {
         has_database: dir.has_database(),
         is_copy,
-        is_sealed: is_copy && early_end.is_none() && dir.database_is_sealed()?,
+        is_sealed,
         checkpoint: checkpoint_index(&dir.path(CERTIFIER)),
     })
 }
@@ -52,7 +56,7 @@ pub async fn accept_copy(member: &Member) -> Result<()> {
         true => "the group's log does not reach back to this member, so its database is of no use",
         false if member.recipient.lock().accept_copy() => {
             tracing::warn!("using a copy that may be torn, on the operator's word");
-            return Ok(());
+            return member.peer()?.accept_copy().await.map_err(failed("accept the copy"));
         }
         false => "this member is not holding back a copy of a database",
     };

@@ -78,7 +78,11 @@ impl World {
 
     /// What `interlock accept-copy` does.
     pub fn accept_copy(&mut self, id: u64) {
-        self.act(id, |process| _ = process.recipient.accept_copy());
+        self.act(id, |process| {
+            if process.recipient.accept_copy() {
+                process.node.accept_copy();
+            }
+        });
     }
 
     /// The database of `id` fails in a way that blames its files. It would work if tried again.
