@@ -3,7 +3,7 @@
 import json, os, resource, shutil, signal, socket, struct, subprocess, sys, tempfile, traceback
 from urllib.parse import urlsplit
 
-DESCRIPTORS, STRANGERS = 1024, 1500
+DESCRIPTORS, STRANGERS, HTTP_STRANGERS = 1024, 1500, 600
 TLS_REQUEST = struct.pack("!ii", 8, 80877103)
 
 
@@ -16,6 +16,8 @@ def dev(directory, *arguments):
 def runs_out(directory):
     member = json.loads(dev(directory, "status", "--json"))[0]
     url = urlsplit(member["url"])
+    http = urlsplit(member["http"])
+    idlers = [socket.create_connection((http.hostname, http.port), 120) for _ in range(HTTP_STRANGERS)]
     # They all wait in the backlog, and so arrive at once.
     os.kill(member["pid"], signal.SIGSTOP)
     try:

@@ -27,6 +27,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Connections beyond the limit that may be on their way to a loop, where each closes the oldest
 /// that has not logged in. Further ones wait in the kernel's backlog, and take no descriptor.
+/// They are never more than an eighth of the limit.
 const IN_TRANSIT_MAX: usize = 256;
 
 const TRANSIT_PAUSE: Duration = Duration::from_millis(1);
@@ -106,10 +107,11 @@ async fn listen_again(shared: &Shared, socket: &Socket) -> TcpListener {
 
 async fn accept(shared: &Shared, socket: TcpListener) -> Stop {
     let (mut last, mut failing) = (0, false);
+    let sockets_max = shared.config.limits.sockets_max;
     let mut stay_away = pin!(shared.stay_away.notified());
     loop {
         let open = || shared.loops.iter().map(|it| it.connections.load(Relaxed)).sum::<usize>();
-        while open() >= shared.config.limits.sockets_max.saturating_add(IN_TRANSIT_MAX) {
+        while open() >= sockets_max.saturating_add(IN_TRANSIT_MAX.min(sockets_max / 8)) {
             tokio::time::sleep(TRANSIT_PAUSE).await;
         }
         let accepted = tokio::select! {

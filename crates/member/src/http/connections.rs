@@ -6,17 +6,21 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-const CONNECTIONS_MAX: usize = 512;
+const CONNECTIONS_MAX: u64 = 512;
+
+/// Under a low limit on file descriptors, they may take one in so many.
+const DESCRIPTORS_PER_CONNECTION: u64 = 16;
 
 /// In order of arrival. Dropping a sender closes that connection.
 type Open = Arc<Mutex<BTreeMap<u64, oneshot::Sender<()>>>>;
 
-#[derive(Default)]
 pub struct Connections {
     open: Open,
+    limit: usize,
     arrivals: u64,
 }
 
@@ -29,13 +33,19 @@ pub struct Connection {
 }
 
 impl Connections {
+    pub fn new() -> Self {
+        let descriptors = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+        let limit = CONNECTIONS_MAX.min(descriptors / DESCRIPTORS_PER_CONNECTION) as usize;
+        Self { open: Open::default(), limit, arrivals: 0 }
+    }
+
     /// Counts a new connection. The receiver resolves when it must close to make room.
     pub fn add(&mut self) -> (Connection, oneshot::Receiver<()>) {
         self.arrivals += 1;
         let (keep, evicted) = oneshot::channel();
         let mut open = self.open.lock();
         open.insert(self.arrivals, keep);
-        if open.len() > CONNECTIONS_MAX {
+        if open.len() > self.limit {
             open.pop_first();
         }
         (

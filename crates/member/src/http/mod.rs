@@ -57,7 +57,7 @@ pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
 
 pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<String>) {
     let site = Arc::new(Site { member, token, group: Mutex::default() });
-    let mut connections = Connections::default();
+    let mut connections = Connections::new();
     loop {
         let Ok((socket, from)) = listener.accept().await else {
             // Out of descriptors, most likely.
@@ -82,6 +82,8 @@ pub async fn serve(member: Arc<Member>, listener: TcpListener, token: Option<Str
                 _ = evicted => {}
             }
         });
+        // The one that has made room must close before more are accepted.
+        tokio::task::yield_now().await;
     }
 }
 
