@@ -11,7 +11,7 @@ or a `RESET ALL`, changed the level of the running transaction. And `SET TRANSAC
 **Cause.** With locking off every transaction has snapshot isolation, and the extension remembers what was asked for. Unless the transaction had named a level, it read the default
 anew each time. PostgreSQL chains, and checks the timing of, only the level that was granted.
 
-**Fix.** A change of the default first fixes the level of the running transaction. `AND CHAIN` passes the level on by PostgreSQL's rules. Asking for another level is put to PostgreSQL's check of timing,
+**Fix.** A change of the default first fixes the level of the running transaction. `AND CHAIN` passes the level on by PostgreSQL's rules, in PL/pgSQL too. Asking for another level is put to PostgreSQL's check of timing,
 and counts only if it passes.
 
 **Test.** `transactions::snapshots::a_transaction_keeps_the_level_that_it_began_with_or_was_chained_at`, against plain PostgreSQL, with locking off and on.

@@ -138,6 +138,15 @@ pub fn around_chain(is_commit: bool, run: impl FnOnce()) {
     });
 }
 
+/// PL/pgSQL is about to commit or roll back with `AND CHAIN`, or has done so. That passes no other hook.
+pub fn on_chain_in_procedure(is_done: bool) {
+    static LEVEL: Local<c_int> = Local::new(READ_COMMITTED);
+    match is_done {
+        false => LEVEL.set(asked()),
+        true => CHAIN.with(|chain| chain.running = Some(LEVEL.get())),
+    }
+}
+
 /// A client's transaction has ended. One that is rolled back to commit in place has not.
 pub fn follow_chain(has_committed: bool) {
     CHAIN.with(|chain| {

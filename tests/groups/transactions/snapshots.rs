@@ -306,8 +306,14 @@ fn a_transaction_keeps_the_level_that_it_began_with_or_was_chained_at() {
     const WRITE: &str = "INSERT INTO sale VALUES (NULL)";
     const CHAIN: &str = "COMMIT AND CHAIN";
     const LATE: &str = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ";
+    const PROCEDURE: &str = "DO $$ BEGIN
+        COMMIT; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+        INSERT INTO sale VALUES (NULL); COMMIT AND CHAIN; ROLLBACK AND CHAIN;
+        ASSERT current_setting('transaction_isolation') = 'repeatable read';
+    END $$";
     let (repeatable, committed) = ("repeatable read", "read committed");
-    let cases: [(&[&str], _); 13] = [
+    let cases: [(&[&str], _); 14] = [
+        (&[PROCEDURE], committed),
         (&["BEGIN", "SELECT", DEFAULT], committed),
         (&[DEFAULT, "BEGIN", "SELECT", "RESET ALL"], repeatable),
         (&["BEGIN", DEFAULT, CHAIN], committed),

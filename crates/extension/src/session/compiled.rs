@@ -55,8 +55,12 @@ static STATE: Local<State> = Local::new(State {
 static ASSIGN: Local<[pg_sys::GucStringAssignHook; 2]> = Local::new([None; 2]);
 
 // SAFETY: it holds only optional function pointers.
-static mut PLUGIN: PLpgSQL_plugin =
-    PLpgSQL_plugin { func_setup: Some(before_function), ..unsafe { std::mem::zeroed() } };
+static mut PLUGIN: PLpgSQL_plugin = PLpgSQL_plugin {
+    func_setup: Some(before_function),
+    stmt_beg: Some(on_statement::<false>),
+    stmt_end: Some(on_statement::<true>),
+    ..unsafe { std::mem::zeroed() }
+};
 
 pub fn watch_settings() {
     // SAFETY: both are strings, and the postmaster is still starting.
@@ -181,5 +185,24 @@ unsafe extern "C-unwind" fn before_function(
                 state.functions.insert(function, now);
             }
         });
+    }
+}
+
+/// Raises no error, and so needs no guard.
+unsafe extern "C-unwind" fn on_statement<const IS_DONE: bool>(
+    _: *mut PLpgSQL_execstate,
+    statement: *mut pg_sys::PLpgSQL_stmt,
+) {
+    use pg_sys::PLpgSQL_stmt_type::{PLPGSQL_STMT_COMMIT, PLPGSQL_STMT_ROLLBACK};
+    // SAFETY: its function is running, and the type says what the statement is.
+    let chains = unsafe {
+        match (*statement).cmd_type {
+            PLPGSQL_STMT_COMMIT => (*statement.cast::<pg_sys::PLpgSQL_stmt_commit>()).chain,
+            PLPGSQL_STMT_ROLLBACK => (*statement.cast::<pg_sys::PLpgSQL_stmt_rollback>()).chain,
+            _ => false,
+        }
+    };
+    if chains {
+        crate::isolation::on_chain_in_procedure(IS_DONE);
     }
 }
