@@ -48,7 +48,10 @@ impl Cuts {
 
     /// Members that have long been cut off, each with one that can relay, if no voter is in touch
     /// with all and so moving the lead would not do. A relay that does not help gives way to the next.
-    pub fn relays(&self, voters: &[MemberId]) -> Vec<(MemberId, MemberId)> {
+    ///
+    /// A member without a quorum does not count on the lead while it knows nothing of some voter,
+    /// which may be out of reach of the one that seems to reach all.
+    pub fn relays(&self, voters: &[MemberId], has_quorum: bool) -> Vec<(MemberId, MemberId)> {
         let relay = |far: MemberId| {
             let is_bridge =
                 |&it: &MemberId| self.are_linked(self.me, it) && self.are_linked(it, far);
@@ -57,7 +60,10 @@ impl Cuts {
             let turn = (self.now - self.since[&far].0 - LASTING).as_secs() / LASTING.as_secs();
             Some((far, bridges[(turn as usize).checked_rem(bridges.len())?]))
         };
-        let is_needed = |_: &MemberId| self.in_touch_with_all(|it| voters.contains(&it)).is_none();
+        let is_needed = |_: &MemberId| {
+            !has_quorum && voters.iter().any(|it| *it != self.me && !self.others().contains(it))
+                || self.in_touch_with_all(|it| voters.contains(&it)).is_none()
+        };
         self.lasting().into_iter().filter(is_needed).filter_map(relay).collect()
     }
 
@@ -121,7 +127,7 @@ mod tests {
     #[test]
     fn relays_take_turns_and_only_where_no_member_reaches_all() {
         let relays = |seconds, lost: &[_]| -> Vec<_> {
-            let relays = cuts_after(seconds, lost).relays(&[1, 2, 3, 4].map(MemberId));
+            let relays = cuts_after(seconds, lost).relays(&[1, 2, 3, 4].map(MemberId), false);
             relays.iter().map(|(far, via)| (far.0, via.0)).collect()
         };
         let two_cuts = [(1, 2), (2, 1), (3, 4), (4, 3)];
@@ -129,6 +135,18 @@ mod tests {
         assert_eq!(relays(6, &two_cuts), [(2, 3)]);
         assert_eq!(relays(11, &two_cuts), [(2, 4)]);
         assert_eq!(relays(6, &two_cuts[..2]), []);
+    }
+
+    /// Member 2 seems to reach all, since nobody that member 1 hears has heard of member 5.
+    #[test]
+    fn the_end_of_a_chain_asks_for_a_relay_if_it_has_no_quorum() {
+        let ids = |ids: &[u64]| ids.iter().copied().map(MemberId).collect::<Vec<_>>();
+        let hearing = Hearing::from([(MemberId(2), ids(&[1, 3, 4])), (MemberId(3), ids(&[2, 4]))]);
+        let mut cuts = Cuts::new(MemberId(1));
+        (0..30).for_each(|tick| cuts.tick(Duration::from_millis(200) * tick, hearing.clone()));
+        let voters = ids(&[1, 2, 3, 4, 5]);
+        assert!(cuts.relays(&voters, false).contains(&(MemberId(3), MemberId(2))));
+        assert_eq!(cuts.relays(&voters, true), []);
     }
 
     #[test]

@@ -80,7 +80,7 @@ pub async fn control(shared: Arc<Shared>) -> Result<(), Failure> {
         let leads = peer.leader == Some(shared.config.member);
         control.tick(seen, leads);
         control.pulse();
-        control.watch_cuts(leads, &peer.voters);
+        control.watch_cuts(leads, peer.has_quorum, &peer.voters);
         control.watch_log(&peer.voters)?;
         control.watch_hold_up()?;
         if leads {
@@ -217,11 +217,13 @@ impl Control {
 
     /// A member that cannot reach the leader cannot serve, so the lead moves to one that all reach.
     /// If there is none, others relay.
-    fn watch_cuts(&mut self, leads: bool, voters: &[MemberId]) {
+    fn watch_cuts(&mut self, leads: bool, has_quorum: bool, voters: &[MemberId]) {
         let (shared, now) = (&self.shared, self.shared.now());
         let (monitor, mut cuts) = (shared.monitor.lock(), shared.cuts.lock());
         cuts.tick(now, monitor.hearing());
-        cuts.relays(voters).into_iter().for_each(|(to, via)| shared.peer.suggest_relay(to, via));
+        cuts.relays(voters, has_quorum)
+            .into_iter()
+            .for_each(|(to, via)| shared.peer.suggest_relay(to, via));
         let is_fit = |member| voters.contains(&member) && monitor.is_at_ease(member);
         if leads
             && self.handed_over_at.is_none_or(|at| now - at > HAND_OVER_PAUSE)
