@@ -119,7 +119,7 @@ mod tests {
                 owner: LockOwner { pid: 1, serial: 1 },
                 last_request: 1,
                 confirms_release: false,
-                includes_advisory: false,
+                guards_work: false,
             };
             let set = WriteSet { locks: Some(held), ..WriteSet::default() };
             assert_eq!(certifier.certify(&set).verdict, Verdict::Commit);

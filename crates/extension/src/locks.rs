@@ -333,7 +333,7 @@ pub fn registration() -> Option<HeldLocks> {
         owner,
         last_request: 0,
         confirms_release: false,
-        includes_advisory: false,
+        guards_work: false,
     })
 }
 
@@ -363,6 +363,7 @@ pub fn timeout() -> Option<Duration> {
 
 /// What the write set must name. [`handed_off`] must follow once it is sure to be sent.
 pub fn held() -> Option<HeldLocks> {
+    let has_guards = held::has_guards();
     let held = STATE.with(|state| {
         state.holds_any().then(|| {
             Some(HeldLocks {
@@ -370,7 +371,7 @@ pub fn held() -> Option<HeldLocks> {
                 owner: state.owner(),
                 last_request: state.last_ask,
                 confirms_release: state.has_advisory_locks,
-                includes_advisory: state.has_advisory_locks || state.session_requests > 0,
+                guards_work: has_guards || state.has_advisory_locks || state.session_requests > 0,
             })
         })
     });

@@ -284,9 +284,9 @@ impl<W> Proxy<W> {
 
     /// Keeps a write set's locks until [`let_go`](Self::let_go), unless they are lost.
     pub fn keep(&mut self, held: &HeldLocks) -> bool {
-        // Row locks may have been given back, since claims stand in for them. Not so advisory locks.
+        // It may have given back all that it was granted. Otherwise they must still be there.
         let has_holdings = self.accounts.get(&held.owner).is_some_and(|it| !it.holdings.is_empty());
-        if self.registration != Some(held.registration) || held.includes_advisory && !has_holdings {
+        if self.registration != Some(held.registration) || held.guards_work && !has_holdings {
             return false;
         }
         let account = self.accounts.entry(held.owner).or_default();
@@ -555,10 +555,10 @@ mod tests {
             owner: LockOwner { pid: 1, serial: 1 },
             last_request: 1,
             confirms_release: true,
-            includes_advisory: true,
+            guards_work: true,
         };
         assert!(!proxy.keep(&held));
-        assert!(proxy.keep(&HeldLocks { includes_advisory: false, ..held }));
+        assert!(proxy.keep(&HeldLocks { guards_work: false, ..held }));
     }
 
     #[test]
@@ -574,7 +574,7 @@ mod tests {
             owner,
             last_request: 1,
             confirms_release: false,
-            includes_advisory: false,
+            guards_work: false,
         };
         assert!(proxy.keep(&held));
         let (scope, policy) = (LockScope::Session, interlock_link::WaitPolicy::Block);

@@ -32,7 +32,7 @@ pub struct HeldLocks {
     /// The client is answered only when the lock manager has confirmed their release, because it
     /// may next tell another client that they are free.
     pub confirms_release: bool,
-    /// Its session has an advisory lock, for the transaction or for longer. The next holder may
-    /// look at anything, so a job must not commit once that lock has gone to another.
-    pub includes_advisory: bool,
+    /// Its session has an advisory lock, a row's or that of a `LOCK TABLE`. The next holder may look at
+    /// anything and leave no claim, so it must not commit once that lock has gone to another.
+    pub guards_work: bool,
 }

@@ -306,3 +306,23 @@ fn a_holder_whose_locks_nobody_has_used_waits_out_a_fence() {
         commit.wait()
     });
 }
+
+#[test]
+fn a_job_does_not_commit_once_its_row_or_table_has_gone_to_another() {
+    for hers in [ROW, &lock("SHARE UPDATE EXCLUSIVE")] {
+        let (group, [ann, bob]) = start("off");
+        group.run("CREATE TABLE station (id int)");
+        let readers = [2, 3].map(|id| group.synchronized(id));
+        readers.iter().for_each(|reader| drop(reader.run("BEGIN; TABLE station")));
+        let _job =
+            ann.send(&format!("BEGIN; {hers}; {NEXT}; ALTER TABLE station ADD n int; COMMIT"));
+        let jobs = || bob.try_run("TABLE interlock.jobs").map(|rows| rows.len());
+        wait_until("the job waits for the readers", || jobs().is_ok_and(|it| it > 0));
+
+        group.kill(1);
+        let seen = eventually(|| bob.try_run(&format!("{hers}; SELECT count(*) FROM ticket")));
+        drop(readers);
+        wait_until("the job has ended", || jobs().is_ok_and(|it| it == 0));
+        assert_eq!(eventually(|| bob.try_run("SELECT count(*) FROM ticket")).last(), seen.last());
+    }
+}

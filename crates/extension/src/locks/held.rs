@@ -81,6 +81,16 @@ pub fn check_with_old_snapshot(unused: Unused) {
     });
 }
 
+/// Whether it holds a row, or a table by `LOCK TABLE`. A schema change's tables stay locked by its trials.
+pub fn has_guards() -> bool {
+    use LockMode::*;
+    let is_guard = |lock: &Lock| {
+        let mode = lock.mode.without_write();
+        matches!(mode, KeyShare | Share | NoKeyUpdate | Update | TableElsewhere(_))
+    };
+    HELD.with(|held| held.keys().any(is_guard))
+}
+
 /// Keeps only the first locks.
 fn truncate(count: usize) {
     HELD.with(|held| held.truncate(count));

@@ -53,8 +53,8 @@ pub struct Job {
     pub progress: BTreeMap<MemberId, u8>,
     /// The entries that list claims of it.
     listed_in: RangeInclusive<Index>,
-    /// The registration of its advisory locks, if it has any. It is aborted when that ends.
-    advisory_locks: Option<Registration>,
+    /// The registration of its locks, if they guard its client's work. It is aborted when that ends.
+    locks: Option<Registration>,
 }
 
 impl Job {
@@ -163,10 +163,10 @@ impl Board {
         self.remove(job).map(|it| Ending { job, waiter: it.waiter, outcome, source: None })
     }
 
-    /// Aborts the jobs whose advisory locks the roster no longer has. It takes no position.
+    /// Aborts the jobs whose locks the roster no longer has. It takes no position.
     pub fn abort_evicted(&mut self, certifier: &mut Certifier) -> Vec<Ending> {
         let has_ended = |registration| certifier.roster().member_with(registration).is_none();
-        let evicted = self.open.iter().filter(|job| job.advisory_locks.is_some_and(has_ended));
+        let evicted = self.open.iter().filter(|job| job.locks.is_some_and(has_ended));
         let evicted: Vec<_> = evicted.map(Job::id).collect();
         let abort = |job| self.abort(certifier, job, Ok(Verdict::LocksLost));
         evicted.into_iter().filter_map(abort).collect()
@@ -200,7 +200,7 @@ impl Board {
             votes: prepare.participants.into_iter().map(|it| (it, Vote::Working)).collect(),
             progress: BTreeMap::new(),
             listed_in: from.index..=from.index,
-            advisory_locks: set.locks.filter(|it| it.includes_advisory).map(|it| it.registration),
+            locks: set.locks.filter(|it| it.guards_work).map(|it| it.registration),
         });
         Ok(None)
     }

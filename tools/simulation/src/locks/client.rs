@@ -225,7 +225,7 @@ impl Client {
             owner,
             last_request,
             confirms_release: false,
-            includes_advisory: false,
+            guards_work: false,
         };
         if !at.proxy.keep(&held) {
             return self.roll_back(at);
