@@ -12,3 +12,6 @@
 **Test.** `faults::damaged_databases::a_file_that_is_emptied_and_filled_again_…`, which does that to the file itself, and failed before.
 
 **Cost.** An old copy whose first page had never been written goes unnoticed.
+
+**Independent attack.** No false alarm came while transactions emptied and filled their own tables beside checkpoints, kills and power cuts, on 15.20. An old copy with a blank first page
+is still excused. The excuse also covered a file that a tool had emptied, which is [now judged by the catalog](file-written-while-postgres-runs.md).

@@ -12,7 +12,8 @@ fetches the database. Both take until the next inventory, normally a second.
 
 A tool that empties the file first, as `cp` does, or renames another into its place, as `rsync` does, is now noticed whatever pages the member has seen (`tripwires.rs`). The kernel takes away
 a private copy of a file's first page when the file is emptied, and the member looks for that before each heartbeat. What PostgreSQL writes after it has emptied a file is newer than the WAL was, and an old copy is not.
-This also covers `pg_xact`, `pg_multixact` and visibility maps. A file that stays empty is judged by the catalog and the WAL (`emptied.rs`). The member takes a last look when PostgreSQL has ended.
+This also covers `pg_xact`, `pg_multixact` and visibility maps. A file that stays empty or is deleted is judged by the catalog and the WAL (`emptied.rs`). The member takes a last look when PostgreSQL has ended,
+and a checkpoint no longer hides a shorter file unless it has removed that part of the WAL.
 
 **Cost.** Each inventory reads the headers of up to 4,096 pages. When a table has shrunk, the WAL since the last checkpoint is read once. A large file that is dropped gets
 [a mark](crash-during-a-rewrite-discards-the-database.md) first, since it shrinks bit by bit. Each tripwire takes a page of memory: about 3 MB for a new database, and at most 4,096 pages.
@@ -25,7 +26,7 @@ may miss it too. Only `interlock check` finds those cases.
 **Rejected.** `inotify` does not say who wrote, and `fanotify` says so only to a process with `CAP_SYS_ADMIN`, which a member should not have. PostgreSQL has no hook
 where it reads a page, and would need the LSN of every page to refuse one.
 
-**Test.** `faults::damaged_databases`: `a_file_that_is_put_back_while_postgres_runs_…`, the two of `a_file_that_is_written_over_while_postgres_runs_…`, the three with `unseen` in their names, and `a_file_that_a_tool_empties_…`. Against false
+**Test.** `faults::damaged_databases`: `a_file_that_is_put_back_while_postgres_runs_…`, the two of `a_file_that_is_written_over_while_postgres_runs_…`, the three with `unseen` in their names, and the three of `a_file_that_a_tool_…`. Against false
 alarms there are `files_that_postgres_shortens_or_empties_…` and `a_table_that_a_vacuum_empties_…`. What stays is in `open::disks::a_file_that_is_written_over_while_postgres_runs_is_served`. That holds the member's
 own process still while the page is written and replaced. It now writes in place, since its old case is noticed. Its assertion is the same.
 

@@ -122,6 +122,7 @@ fn identity(file: &Metadata) -> (u64, Option<i64>) {
 /// Keeps the heartbeat and the inventory until it is dropped.
 pub struct Keeper {
     stops: [mpsc::Sender<()>; 2],
+    shared: Arc<Shared>,
     put_back: watch::Receiver<Option<PathBuf>>,
     has_recovered: Arc<AtomicBool>,
     pub emptied: Emptied,
@@ -215,14 +216,22 @@ impl Keeper {
             last: Inventory::default(),
             due: Instant::now(),
         };
-        let beats = repeat(HEARTBEAT, move |_| shared.beat())?;
+        let for_beats = shared.clone();
+        let beats = repeat(HEARTBEAT, move |_| for_beats.beat())?;
         let looks = repeat(INVENTORY, move |is_last| inspector.look_if_due(is_last))?;
-        Ok(Self { stops: [beats, looks], put_back, has_recovered, emptied })
+        Ok(Self { stops: [beats, looks], shared, put_back, has_recovered, emptied })
+    }
+
+    /// Checks the tripwires without waiting for the next heartbeat.
+    pub fn check_now(&self) -> impl Future<Output = ()> + use<> {
+        let shared = self.shared.clone();
+        let check = move || _ = shared.report(shared.tripwires.lock().check().ok().flatten());
+        async { _ = tokio::task::spawn_blocking(check).await }
     }
 
     /// Takes a last look, once PostgreSQL has ended. Returns a file that was put back while it ran.
     pub async fn finish(mut self) -> Option<PathBuf> {
-        drop(self.stops);
+        drop((self.stops, self.shared));
         self.put_back.wait_for(Option::is_some).await.ok().and_then(|it| it.clone())
     }
 

@@ -347,9 +347,12 @@ impl Supervisor {
             replicator.stop().await;
         }
         if let Some(server) = self.take_server() {
-            let emptied =
-                timeout(LAST_QUESTION_WAIT_MAX, server.keeper.emptied.judge(&member.postgres));
-            if let Ok(Ok(Some(path))) = emptied.await {
+            let (checked, emptied) = (server.keeper.check_now(), server.keeper.emptied.clone());
+            let ask = async {
+                checked.await;
+                emptied.judge(&member.postgres).await
+            };
+            if let Ok(Ok(Some(path))) = timeout(LAST_QUESTION_WAIT_MAX, ask).await {
                 tracing::warn!("{path:?} was emptied while PostgreSQL ran");
                 let _ = member.dir.distrust_database();
             }

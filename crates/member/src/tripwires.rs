@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
-use std::io;
+use std::io::{self, ErrorKind::NotFound};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::os::unix::net::UnixDatagram;
@@ -148,15 +148,16 @@ impl Tripwires {
 
     /// Looks only into directories that have changed, and so may miss what [`Self::follow`] will find.
     fn replaced(&mut self) -> Vec<PathBuf> {
-        let look = |path: &Path| fs::metadata(self.database.join(path)).ok();
+        let look = |path: &Path| fs::metadata(self.database.join(path));
+        let is_gone = |(path, wire): &(&PathBuf, &Wire)| {
+            look(path).map_or_else(|it| it.kind() == NotFound, |now| now.ino() != wire.inode)
+        };
         let mut replaced = Vec::new();
         for (dir, then) in &mut self.directories {
             let now = look(dir).map_or(0, |it| mtime(&it));
             if std::mem::replace(then, now) != now {
                 let within = self.wires.iter().filter(|(path, _)| path.parent() == Some(dir));
-                let others =
-                    within.filter(|it| look(it.0).is_some_and(|now| now.ino() != it.1.inode));
-                replaced.extend(others.map(|it| it.0.clone()));
+                replaced.extend(within.filter(is_gone).map(|it| it.0.clone()));
             }
         }
         replaced
@@ -165,6 +166,9 @@ impl Tripwires {
     /// Returns a file that a tool has replaced, or filled since it was found empty, and lays the wires
     /// that are missing. `files` lists the database. PostgreSQL must have recovered.
     pub fn follow(&mut self, files: &BTreeMap<PathBuf, Metadata>) -> io::Result<Option<PathBuf>> {
+        if let found @ Some(_) = self.check()? {
+            return Ok(found);
+        }
         self.wires.retain(|path, _| files.contains_key(path));
         self.emptied.retain(|path, _| files.contains_key(path));
         let directories = files.iter().filter(|(_, file)| file.is_dir());
@@ -191,19 +195,22 @@ impl Tripwires {
                 self.wires.insert(path.clone(), wire);
             }
         }
-        self.check()
+        Ok(None)
     }
 
     fn judge_all(&mut self, paths: Vec<PathBuf>) -> Option<PathBuf> {
         paths.into_iter().find(|path| self.is_a_tools_work(path))
     }
 
-    /// Judges a file that has been emptied or replaced.
+    /// Judges a file that has been emptied, deleted or replaced.
     fn is_a_tools_work(&mut self, path: &Path) -> bool {
         let is_news = self.wires.remove(path).is_some();
         let before = self.emptied.remove(path).unwrap_or(self.intact_at);
-        let Ok(file) = File::open(self.database.join(path)) else { return false };
-        match lsn_at(&file, 0) {
+        let first_page = match File::open(self.database.join(path)) {
+            Err(error) if error.kind() == NotFound && !is_status(path) => Ok(None),
+            file => file.and_then(|file| lsn_at(&file, 0)),
+        };
+        match first_page {
             // A disk that fails takes no wire away, and is not for us to judge.
             Err(_) => false,
             Ok(_) if is_status(path) => true,

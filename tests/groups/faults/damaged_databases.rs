@@ -190,6 +190,29 @@ fn a_file_that_is_replaced_unseen_is_noticed() {
 }
 
 #[test]
+fn a_file_that_a_tool_deletes_while_postgres_runs_is_noticed() {
+    let group = railway(&[]);
+    drop(settled_file(&group));
+    fs::remove_file(group.table_file(3, "booking")).unwrap();
+    wait_until("it has noticed", || group.log(3).contains(TORN));
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 2000);
+}
+
+#[test]
+fn a_file_that_a_tool_shortens_just_before_a_checkpoint_is_noticed() {
+    let group = railway(&[]);
+    // So that the checkpoint removes no WAL that the member needs.
+    group.backdoor(3).run("SELECT pg_switch_wal()");
+    let (table, _) = settled_file(&group);
+    let checkpointer = group.backdoor(3);
+    table.set_len(8192).unwrap();
+    // It may have noticed already, and ended PostgreSQL.
+    let _ = checkpointer.try_run("CHECKPOINT");
+    wait_until("it has noticed", || group.log(3).contains(TORN));
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 2000);
+}
+
+#[test]
 fn a_file_that_a_tool_empties_while_postgres_runs_is_noticed() {
     let group = railway(&[]);
     let (table, _) = settled_file(&group);

@@ -201,15 +201,16 @@ fn transactions_at_redo(database: &Path, control: &Control) -> io::Result<Transa
 }
 
 /// The numbers of the files that PostgreSQL has truncated since `redo`, and the pages last left. `None` if that is
-/// not known, as when a later checkpoint may have removed that part of the WAL.
+/// not known, as when a later checkpoint has removed that part of the WAL.
 pub fn truncated_since(database: &Path, redo: u64) -> io::Result<Option<BTreeMap<u32, u32>>> {
-    let control = || Control::read(database).filter(|it| it.redo == redo);
-    let Some(before) = control() else { return Ok(None) };
+    let Some(before) = Control::read(database) else { return Ok(None) };
     let flushed = noted_flush(database);
-    let Some(mut wal) = Wal::open(database, &before)? else { return Ok(None) };
+    let Some(mut wal) = Wal::open(database, &Control { redo, ..before })? else { return Ok(None) };
     let mut numbers = BTreeMap::new();
     let end = wal.read_to_end(|record| numbers.extend(record.truncated_file()))?;
-    let is_whole = end > before.checkpoint && Some(wal.at) >= flushed && control().is_some();
+    // Only WAL from before the last checkpoint is ever removed.
+    let is_whole =
+        Some(wal.at) >= flushed && Control::read(database).is_some_and(|now| end > now.checkpoint);
     Ok(is_whole.then_some(numbers))
 }
 
