@@ -35,6 +35,7 @@ of PostgreSQL 15. The mark of a slow drop now has a test, `a_file_that_is_droppe
 That attack came before the tripwires.
 
 **Tried, and not enough.** The tripwires were the attempt at a whole cure. The open test shows that a write in place gets past them: the kernel keeps no trace that tells it from one of PostgreSQL's.
+Of 19 ways to damage a running member's file and then stop or kill it, two went unnoticed, both in place and followed by a shutdown: `dd conv=notrunc` of an old copy, and a page of zeros.
 Landmarks from the WAL were not built. They would leave the same two gaps, the time until the next look and a page that is written again. And a relation that is dropped or rolled back loses its buffers unwritten,
 perhaps before the record of that is flushed, so its file would look old on every member at once. Only a check of each page that PostgreSQL reads could be whole, and that takes a change to PostgreSQL.
 

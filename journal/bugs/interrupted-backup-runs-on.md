@@ -13,3 +13,6 @@
 **Test.** `faults::recovery::a_backup_that_is_killed_leaves_no_process_behind`.
 
 **Cost.** None.
+
+**Independent attack.** No sender was left after SIGINT, SIGHUP, SIGQUIT or SIGTERM to the command, SIGTERM to the shell, or SIGKILL to `pg_basebackup` or its child. The command failed each time, and the script passes.
+By reading, a SIGKILL to the shell alone would leave the backup running.

@@ -134,6 +134,16 @@ fn a_file_that_is_written_over_while_postgres_runs_is_noticed_by_a_missing_page(
     a_file_is_written_over_while_postgres_runs(1000);
 }
 
+fn hold_still(pid: Pid) {
+    kill(pid, Signal::SIGSTOP).unwrap();
+    wait_until("all its threads have stopped", || {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        threads.all(|it| {
+            fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "))
+        })
+    });
+}
+
 /// Member 3's own process stands still meanwhile, so it never sees a page that the copy lacks. It is
 /// asked to stop before it runs again.
 fn a_file_is_written_over_unseen(name: impl Fn(&Group) -> PathBuf, put_back: fn(&Path, Vec<u8>)) {
@@ -144,13 +154,7 @@ fn a_file_is_written_over_unseen(name: impl Fn(&Group) -> PathBuf, put_back: fn(
     let file = name(&group);
     let early = fs::read(&file).unwrap();
     group.synchronized(3).run("INSERT INTO booking VALUES (2, 'Ann')");
-    kill(pid, Signal::SIGSTOP).unwrap();
-    wait_until("all its threads have stopped", || {
-        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
-        threads.all(|it| {
-            fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "))
-        })
-    });
+    hold_still(pid);
     direct.run("CHECKPOINT");
     put_back(&file, early);
     kill(pid, Signal::SIGTERM).and_then(|()| kill(pid, Signal::SIGCONT)).unwrap();
@@ -204,10 +208,11 @@ fn a_file_that_a_tool_shortens_just_before_a_checkpoint_is_noticed() {
     // So that the checkpoint removes no WAL that the member needs.
     group.backdoor(3).run("SELECT pg_switch_wal()");
     let (table, _) = settled_file(&group);
-    let checkpointer = group.backdoor(3);
+    let (pid, direct) = (Pid::from_raw(group.status(3).pid.cast_signed()), group.backdoor(3));
+    hold_still(pid);
     table.set_len(8192).unwrap();
-    // It may have noticed already, and ended PostgreSQL.
-    let _ = checkpointer.try_run("CHECKPOINT");
+    direct.run("CHECKPOINT");
+    kill(pid, Signal::SIGCONT).unwrap();
     wait_until("it has noticed", || group.log(3).contains(TORN));
     assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 2000);
 }
