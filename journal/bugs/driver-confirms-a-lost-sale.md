@@ -25,3 +25,7 @@ It now asserts that the next statement and the `COMMIT` fail.
 a freeze and schema changes, with locking off and on. Forty did so on three backends, with random cancels. No housekeeping failed, and what was stored agreed with every answer. A Close message in a lost transaction left a pinned backend's `PREPARE` or held cursor
 in place, which is mended (`what_a_lost_transaction_closes_on_a_pinned_backend_is_gone`). Of several portals with housekeeping only the last is known, but the `COMMIT` fails all the same.
 The old form of the changed test did assert the bug, and the new one is stricter. On an empty system, `scripts/install-packages` resolves to all that `clients/losers.rs` needs (checked with `apt-get --simulate`).
+
+**A later attack.** Up to 40 clients sent random query strings and pipelines at two rows through small pools, with savepoints, chains, cancels and timeouts, and in two runs with `COPY`, suspended portals and several Syncs at once.
+Locking was off or on, and in most runs members were stopped, killed, frozen and cut off. Each client worked out from its replies what had committed. Of over 120,000 sales none was lost, denied or stored twice.
+A [`SAVEPOINT` could succeed in a failed block](savepoint-succeeds-in-a-failed-block.md).

@@ -14,6 +14,6 @@ between preparing such a statement and running it.
 
 **Cost.** That refusal, and a new report from the extension to its gateway.
 
-**Independent attack.** Some 5,000 random sessions that change both settings, between pipelines and within them, were compared with plain PostgreSQL while their backends changed. Each got PostgreSQL's answer or this refusal,
-but for one warning that a Parse of a duplicate name left out. By reading, an unnamed statement that a convoy had parsed escaped the check, since its rider never learned how it was read. Such a transaction now runs alone if the statement is not ASCII
+**Independent attack.** Some 5,000 random sessions, many of which changed these settings between pipelines and within them, were compared with plain PostgreSQL while their backends changed. No text was read differently,
+and the settings made no difference but this refusal and one warning that a Parse of a duplicate name left out. By reading, an unnamed statement that a convoy had parsed escaped the check, since its rider never learned how it was read. Such a transaction now runs alone if the statement is not ASCII
 or has a backslash: `an_unnamed_statement_whose_reading_matters_does_not_ride`. The bodies of functions [were read by another client's setting](constant-of-another-client.md).
