@@ -14,3 +14,6 @@ which later failed at an `ATTACH PARTITION` of the whole table, and fetched anot
 **Test.** `ddl::local_state::an_index_that_one_member_has_set_aside_does_not_keep_a_grandparent_invalid_there`.
 
 **Cost.** The statement is refused while the origin has such a part, as it was for one on the same level.
+
+**Independent attack.** Ten changes were made to a tree of four levels while the member with the invalid index was away: indexes completed from above and from beside, a detach and a new attachment, a second index on the top, and rewrites.
+With [the fix for rewrites](absent-member-cannot-rewrite-a-table.md), it never fetched the database, and its partitioned indexes were as valid as the origin's after each.

@@ -10,8 +10,14 @@ The others went on. If a majority loses its trials at that moment, all sales wai
 **Cause.** A vote is not a promise: a trial is an open transaction, and commits are applied in order.
 
 **Tried.** A member that restarts now [withdraws its vote](vote-outlives-its-trial.md), which had stood for as long as the job was open. What is left is the time until that is logged.
-Another round of votes would only move the moment. To close it, a trial must survive its backend and never give way to an applier, as a prepared transaction does. That was not built:
-a prepared transaction cannot store the position at which it will commit, so a snapshot or a crash could fall between the two.
+Another round of votes would only move the moment. To close it, a trial must survive its backend.
+
+So a prototype ran `PREPARE TRANSACTION` before the vote, and at the job's turn `COMMIT PREPARED` and then a transaction that stored the position. On three members, the trial outlived the end of a worker's backend, and the job committed. But it did worse harm in two ways:
+
+- An older snapshot saw a rewritten table as empty, and got no `40001`. What a commit records for other backends is worked out from its own locks and memory, and a prepared transaction has left those behind.
+- A member that was killed between the two commits, which were held 2 s apart, did the job a second time. A digest caught that, and the member fetched the database. A job that is only rows has no such digest.
+
+A prepared transaction cannot store a position that is not known yet, and PostgreSQL commits no two transactions as one. Snapshots, recovery and state transfers would all have to learn of positions from a second place. That was not built, and the prototype was dropped.
 
 **Test.** `open::hangs::a_member_that_loses_its_trial_at_the_last_moment_goes_on_applying_sales`, which is expected to fail.
 
