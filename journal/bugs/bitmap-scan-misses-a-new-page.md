@@ -18,3 +18,7 @@ In PostgreSQL 15 no other scan looks at its table before its first row, and from
 They try four kinds of scan.
 
 **Cost.** One comparison for each page of a bitmap scan.
+
+**Independent attack.** We moved a row to a new page, or to another partition, while each of 21 statements waited, most of them with locking both off and on: bitmap scans of hash, GIN and GiST indexes, `OR`, a sample, a cursor, a loop in PL/pgSQL,
+a subquery, `MERGE`, a writing `WITH`, a generic plan, and a query behind `LOCK TABLE` with parallel plans forced. Each found the row. Where a stable function had pruned the partitions by the old rows, or a rule's first statement
+had read them, the answer was `40001`. None gave a wrong answer.

@@ -18,4 +18,9 @@ A range that is reserved [through two connections](range-reserved-through-two-co
 **Test.** In `data::sequences`: `a_range_is_not_built_on_an_overtaken_value_by_a_maximum_or_a_restart` and `a_sequence_is_not_set_back_below_values_that_overtook_the_sessions_own`.
 
 **Cost.** Only for a session whose last value is overtaken, and until anybody leases again or it runs `DISCARD SEQUENCES`. Its repair leaves a gap. A `RESTART WITH` a higher value gets `40001`,
-and so does a repair that goes through a variable, that stands in `FROM`, or by a column that neither owns the sequence nor has it as its default.
+and so does a repair that goes through a variable or the client, as Rails' `reset_pk_sequence!` does, or by a column that neither owns the sequence nor has it as its default.
+
+**A second attack.** We sent 22 repairs and resets, each from a session whose value was overtaken, and drew on both members after each. Django's passed, as did `coalesce(max(id), 0) + 1`,
+`TRUNCATE ... RESTART IDENTITY` and a `RESTART` from the start. Five that the text had let through got `40001` on every retry: pgloader's, a maximum in `FROM` or `WITH`, `+ 1::int8`, and `greatest` with the sequence's
+`last_value`. They now count as repairs, and are in the second test. A constant, as from Rails or `pg_dump`'s output, or `RESTART WITH` one past the maximum, still fails in such a session until it draws or reconnects, or anybody leases:
+nothing tells it from a reservation that is sent again. [A lone client was refused too](lone-client-cannot-set-its-sequence.md). The two expected-to-fail tests became one with the same statements and more, which is stricter.

@@ -18,3 +18,7 @@
 `clients::notifications::code_in_c_that_runs_with_its_owners_rights_notifies_too`. Each failed without the fix.
 
 **Cost.** A few more looks at the catalog cache for each call of such a function.
+
+**Independent attack.** A function in C that acts outside was not run again, with or without `SECURITY DEFINER`, as part of an aggregate, a window, an operator or a domain's check, by `CALL`, or in a warm PL/pgSQL expression.
+A load of 30,000 rows with such a function in PL/pgSQL in a check, a generated column and a unique index was applied, in 0.8 s against 0.6 s. A volatile one in C now tells the gateway at each call, which took 7 µs on a busy machine.
+Not tried: type input and output, index support, event triggers and the fast path. By reading, each looks its function up in the same way.

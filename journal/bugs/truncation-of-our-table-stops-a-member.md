@@ -13,3 +13,6 @@
 **Test.** `rights::local_commits::not_even_a_superuser_truncates_a_system_table_on_one_member`.
 
 **Cost.** None.
+
+**Independent attack.** `DELETE`, `UPDATE`, `MERGE`, `COPY` and `DROP` were refused, and so were writes through a view or a parent, and `TRUNCATE` of a parent. `VACUUM FULL` did no harm.
+[`ALTER TABLE` stopped the whole group](altering-our-table-stops-the-group.md).

@@ -14,3 +14,5 @@ No file is read any more.
 **Test.** `transactions::outside_effects::a_library_that_could_change_a_sequence_is_refused_only_when_it_does`, which failed before.
 
 **Cost.** None.
+
+**Independent attack.** A library [still drew](library-draws-by-a-pointer-or-an-oid.md) through a pointer that it had copied, and by a built-in OID. An `internal` alias with `SECURITY DEFINER` was refused.

@@ -64,6 +64,7 @@ pub extern "C-unwind" fn _PG_init() {
     values::dropped::install();
     transaction::bitmap_scans::install();
     session::query_text::install();
+    sequences::bypass::install();
     busy_rows::install();
     table::watch_catalog();
     schema::unbuilt::install();

@@ -177,7 +177,6 @@ impl Replicator {
         turn: Option<Turn>,
         locks: Option<KeptLocks>,
     ) -> Result<Verdict, CommitError> {
-        let began = soundings::now();
         let (command, reply) =
             self.shared.enroll(next_ticket(), Command::Write(&write_set), locks).await?;
         drop(write_set);
@@ -187,10 +186,7 @@ impl Replicator {
         let reply = reply.await.map_err(|_| CommitError::Unknown)?;
         self.shared.pacing.note_commit(proposed_at.elapsed());
         match reply {
-            Reply::Verdict(verdict) => {
-                self.shared.note_caught_up(began);
-                Ok(verdict)
-            }
+            Reply::Verdict(verdict) => Ok(verdict),
             Reply::Aborted(error) => Err(CommitError::Aborted(error)),
             _ => unreachable!("a write set is answered with a verdict, unless it is voided"),
         }

@@ -52,6 +52,8 @@ struct InFlight {
     room: Option<OwnedSemaphorePermit>,
     /// A write set's locks, which are kept for as long.
     locks: Option<KeptLocks>,
+    /// A time of [`soundings::now`] before the command, or the job, was proposed.
+    began: Duration,
 }
 
 pub fn next_ticket() -> Ticket {
@@ -196,13 +198,8 @@ impl Shared {
         let (began, on_the_machines_clock) = (self.now(), soundings::now());
         self.applied_through(self.peer.read_index().await).await;
         self.keep_fresh_until(began + self.config.staleness_max);
-        self.note_caught_up(on_the_machines_clock);
-    }
-
-    /// All that was acknowledged anywhere before this time of [`soundings::now`] is visible.
-    pub fn note_caught_up(&self, time: Duration) {
         let position = self.applied.borrow().position;
-        self.soundings.lock().note(time, position);
+        self.soundings.lock().note(on_the_machines_clock, position);
     }
 
     /// A copy of the ledger as far as the log has been read, unless the replicator has stopped.
@@ -241,7 +238,8 @@ impl Shared {
                 Standing::Online => {}
                 standing => return Err(CommitError::Refused(standing)),
             }
-            in_flight.insert(ticket, InFlight { waiter: Some(waiter), room: Some(room), locks });
+            let (waiter, room) = (Some(waiter), Some(room));
+            in_flight.insert(ticket, InFlight { waiter, room, locks, began: soundings::now() });
         }
         Ok((bytes, reply))
     }
@@ -257,7 +255,7 @@ impl Shared {
         let (waiter, reply) = oneshot::channel();
         let mut in_flight = self.in_flight.lock();
         let waiter = (self.standing() == Standing::Online).then_some(waiter);
-        in_flight.insert(ticket, InFlight { waiter, room: None, locks });
+        in_flight.insert(ticket, InFlight { waiter, room: None, locks, began: soundings::now() });
         reply
     }
 
@@ -282,17 +280,22 @@ impl Shared {
         }
     }
 
-    pub fn answer(&self, replies: impl ExactSizeIterator<Item = (Ticket, Reply)>) {
+    /// Each reply comes with the position that gave it, which is visible.
+    pub fn answer(&self, replies: impl ExactSizeIterator<Item = (Position, Ticket, Reply)>) {
         if replies.len() == 0 {
             return;
         }
         let found: Vec<_> = {
             let mut in_flight = self.in_flight.lock();
             replies
-                .filter_map(|(ticket, reply)| Some((in_flight.remove(&ticket)?, reply)))
+                .filter_map(|(at, ticket, reply)| Some((at, in_flight.remove(&ticket)?, reply)))
                 .collect()
         };
-        for (command, reply) in found {
+        for (at, command, reply) in found {
+            // A commit itself must count as later than all that went before it on this member.
+            if matches!(reply, Reply::Verdict(_)) {
+                self.soundings.lock().note(command.began, Position(at.0 - 1));
+            }
             drop(command.locks);
             if let Some(waiter) = command.waiter {
                 let _ = waiter.send(reply);

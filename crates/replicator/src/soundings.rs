@@ -18,7 +18,7 @@ pub fn now() -> Duration {
 pub struct Soundings(Vec<(Duration, Position)>);
 
 impl Soundings {
-    /// A barrier or a commit that `began` then has ended, with `position` visible.
+    /// A barrier that `began` then has ended at `position`, or a commit has come right after it.
     pub fn note(&mut self, began: Duration, position: Position) {
         match self.0.last_mut() {
             Some(last) if began <= last.0 => {}

@@ -401,6 +401,15 @@ fn a_range_is_not_built_on_an_overtaken_value_by_a_maximum_or_a_restart() {
         format!("ALTER TABLE ticket ALTER n RESTART WITH {next}"),
         format!("ALTER SEQUENCE number INCREMENT 1; SELECT setval('number', {next})"),
         format!("ALTER SEQUENCE number INCREMENT 1; ALTER SEQUENCE number RESTART {next}"),
+        "SELECT setval('number', m + 9) FROM (SELECT max(n) FROM ticket) _(m)".into(),
+        format!(
+            "WITH w(m, n) AS (SELECT max(n), {next} FROM ticket) SELECT setval('number', n) FROM w"
+        ),
+        format!(
+            "SELECT setval('number', m)
+             FROM (SELECT max(n) FROM ticket HAVING false UNION SELECT {next}) _(m)"
+        ),
+        format!("SELECT setval('number', greatest(max(n), (SELECT {next}))) FROM ticket"),
         // These would have the sequence give out the seller's numbers again.
         format!("SELECT setval('number', {first})"),
         format!("SELECT setval('number', {first}, false)"),
@@ -421,6 +430,12 @@ fn a_sequence_is_not_set_back_below_values_that_overtook_the_sessions_own() {
         "SELECT setval('number', (SELECT coalesce(max(n), 0) + 1 FROM ticket), false)",
         "SELECT setval(pg_get_serial_sequence('ticket', 'n'), coalesce(max(n), 1), max(n) IS NOT NULL) FROM ticket",
         "DO $$BEGIN PERFORM setval('number', greatest(1, (SELECT max(n)::int8 FROM ticket))); END$$",
+        "SELECT setval('number', max(n) + 1::int8, false) FROM ticket",
+        "SELECT setval('number', m) FROM (SELECT max(n) FROM ticket) _(m)",
+        "WITH w(m) AS (SELECT max(n) FROM ticket) SELECT setval('number', m + 1, false) FROM w",
+        "SELECT setval('number', greatest(max(n), (SELECT last_value FROM number))) FROM ticket",
+        "SELECT setval('number', (SELECT greatest(max(n),
+             (SELECT seqmin FROM pg_sequence WHERE seqrelid = 'number'::regclass LIMIT 1), 1) FROM ONLY ticket))",
         // A range of one value, which is drawn again from a new lease.
         "INSERT INTO ticket SELECT setval('number', nextval('number'))",
     ] {
@@ -441,5 +456,25 @@ fn a_sequence_is_reset_by_the_client_that_drew_its_first_value() {
         seller.run(DRAW_MANY);
         group.synchronized(1).run("TABLE number");
         operator.run(reset);
+    }
+}
+
+/// Nobody else draws. She passes no barrier, so only her own change shows how far the log had got.
+#[test]
+fn a_sequence_is_set_again_by_the_only_client_that_uses_it() {
+    let group = Group::start(1);
+    group.run(NUMBERED);
+    let operator = group.session(1);
+    for reset in [
+        "SELECT setval('number', 1, false)",
+        "ALTER SEQUENCE number RESTART",
+        "TRUNCATE ticket RESTART IDENTITY",
+    ] {
+        for set in ["SELECT setval('number', 500000)", "ALTER SEQUENCE number RESTART 500000"] {
+            operator.run(DRAW_MANY);
+            operator.run(reset);
+            operator.run(set);
+            operator.run(reset);
+        }
     }
 }

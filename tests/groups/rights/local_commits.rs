@@ -75,3 +75,22 @@ fn not_even_a_superuser_truncates_a_system_table_on_one_member() {
     }
     assert_eq!(superuser.run("INSERT INTO booking VALUES (2); TABLE booking"), ["1", "2"]);
 }
+
+#[test]
+fn not_even_a_superuser_alters_a_table_that_the_members_rely_on() {
+    let group = Group::start(1);
+    let superuser = group.superuser(1);
+    for change in [
+        "ALTER TABLE interlock.applied ALTER position TYPE text",
+        "ALTER TABLE interlock.applied DROP digest",
+        "ALTER TABLE interlock.applied RENAME TO other",
+        "ALTER TABLE interlock.voided ADD changed_at timestamptz NOT NULL",
+        "ALTER TABLE interlock.locales SET SCHEMA public",
+        "ALTER SCHEMA interlock RENAME TO other",
+    ] {
+        superuser.fails(change, "0A000");
+    }
+    superuser.run("ALTER TABLE interlock.applied ENABLE TRIGGER ALL");
+    superuser.run("VACUUM FULL interlock.voided");
+    assert_eq!(superuser.value("CREATE TABLE booking AS SELECT 1 AS seat; TABLE booking"), "1");
+}

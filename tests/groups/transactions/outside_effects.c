@@ -3,6 +3,7 @@
 
 #include "commands/sequence.h"
 #include "fmgr.h"
+#include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
 
 PG_MODULE_MAGIC;
@@ -16,7 +17,10 @@ Datum pay(PG_FUNCTION_ARGS) {
     return PointerGetDatum(NULL);
 }
 
-/* Changes a sequence in one of four ways, or else leaves it alone. */
+static PGFunction volatile kept;
+void _PG_init(void) { kept = nextval_oid; }
+
+/* Changes a sequence in one of eight ways, or else leaves it alone. */
 PG_FUNCTION_INFO_V1(draw);
 Datum draw(PG_FUNCTION_ARGS) {
     Datum sequence = PG_GETARG_DATUM(0), nine = Int64GetDatum(9);
@@ -25,6 +29,10 @@ Datum draw(PG_FUNCTION_ARGS) {
         case 2: return DirectFunctionCall1(nextval_oid, sequence);
         case 3: return DirectFunctionCall2(setval_oid, sequence, nine);
         case 4: return DirectFunctionCall3(setval3_oid, sequence, nine, BoolGetDatum(true));
+        case 5: return DirectFunctionCall1(kept, sequence);
+        case 6: return OidFunctionCall1(F_NEXTVAL, sequence);
+        case 7: return OidFunctionCall2(F_SETVAL_REGCLASS_INT8, sequence, nine);
+        case 8: return OidFunctionCall3(F_SETVAL_REGCLASS_INT8_BOOL, sequence, nine, BoolGetDatum(true));
         default: return nine;
     }
 }

@@ -69,7 +69,7 @@ fn a_library_that_could_change_a_sequence_is_refused_only_when_it_does() {
         superuser.run(&format!(
             "CREATE OR REPLACE FUNCTION draw(regclass, int) RETURNS int8 AS '{library}' LANGUAGE c {wrapping}"
         ));
-        for way in 1..=4 {
+        for way in 1..=8 {
             superuser.fails(&format!("SELECT draw('numbers', {way})"), "0A000");
         }
         assert_eq!(superuser.value("SELECT draw('numbers', 0)"), "9");

@@ -55,6 +55,22 @@ pub fn check_statement(tree: Tree) {
     }
 }
 
+/// Every member relies on the names and the columns of Interlock's own tables.
+pub fn check_system_tables(tree: Tree) {
+    let hint = "The members could no longer use it.";
+    let renamed = tree.get::<pg_sys::RenameStmt>();
+    let renamed = renamed.filter(|it| it.renameType == ObjectType::OBJECT_SCHEMA);
+    if renamed.is_some_and(|it| word(it.subname) == "interlock") {
+        refuse("cannot rename system schema \"interlock\"", hint);
+    }
+    // SAFETY: it only compares the number.
+    let is_ours = |&it: &Oid| is_founding(it) && unsafe { !pg_sys::IsCatalogRelationOid(it) };
+    let locked = catalog::locked_at_least(pg_sys::AccessExclusiveLock).into_iter().filter(is_ours);
+    if let Some(table) = locked.filter_map(Class::of).find(|it| it.is(pg_sys::RELKIND_RELATION)) {
+        refuse(format!("cannot alter system table \"{}\"", table.name().relation), hint);
+    }
+}
+
 /// Rows travel to the partition that their origin chose, where other members would not look.
 pub fn check_partition_keys(created: &[Oid]) {
     let is_partitioned = |it: &Class| it.is(pg_sys::RELKIND_PARTITIONED_TABLE);

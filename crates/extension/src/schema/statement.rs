@@ -149,6 +149,7 @@ fn record_values(
 fn check_outcome(tree: Tree, text: &str, created: &[Oid], targets: &Targets) {
     refuse_unlogged();
     roles::check_system_role(tree);
+    refusals::check_system_tables(tree);
     let mut keyed = created.to_vec();
     // A new field of a composite type is a new part of every key that holds one.
     if tree.tag() == NodeTag::T_AlterTableStmt && targets::row_type_is_used(&targets.families()) {

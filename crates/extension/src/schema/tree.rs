@@ -46,6 +46,7 @@ tagged! {
     ColumnDef T_ColumnDef
     ColumnRef T_ColumnRef
     CommentStmt T_CommentStmt
+    CommonTableExpr T_CommonTableExpr
     Const T_Const
     Constraint T_Constraint
     CopyStmt T_CopyStmt

@@ -4,6 +4,7 @@
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
+use crate::compat;
 use crate::error::refuse;
 use crate::schema::catalog;
 use crate::schema::tree::word;
@@ -34,9 +35,21 @@ pub fn originals() -> [usize; 5] {
     .map(|it| it.addr())
 }
 
-/// Stands in for any of those, since it takes no argument and never returns.
+/// Compiled code may also call them by their old OIDs, which PostgreSQL looks up in no catalog.
+pub fn install() {
+    for function in
+        [pg_sys::F_NEXTVAL, pg_sys::F_SETVAL_REGCLASS_INT8, pg_sys::F_SETVAL_REGCLASS_INT8_BOOL]
+    {
+        // SAFETY: the refusal can stand in for any function.
+        if let Err(error) = unsafe { compat::replace_builtin(function, refuse_call) } {
+            pgrx::error!("could not intercept the functions for sequences: {error}");
+        }
+    }
+}
+
+/// Stands in for any of those, since it reads no argument and never returns.
 #[pg_guard]
-pub unsafe extern "C-unwind" fn refuse_call() {
+pub unsafe extern "C-unwind" fn refuse_call(_call: pg_sys::FunctionCallInfo) -> pg_sys::Datum {
     refuse("cannot replicate a change to a sequence that is made by a function in C", HINT);
 }
 

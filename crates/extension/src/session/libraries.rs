@@ -58,7 +58,7 @@ pub(super) fn file_of(function: Oid) -> Option<String> {
 }
 
 /// The words that lead to `target` in the data of the library that holds this address.
-/// PostgreSQL has all links resolved as it loads a library.
+/// PostgreSQL has all links resolved as it loads a library, which may have copied some as it started.
 fn links_of(address: usize, target: usize) -> Vec<*const usize> {
     type Search = (usize, usize, Vec<*const usize>);
     unsafe extern "C" fn visit(
@@ -72,7 +72,7 @@ fn links_of(address: usize, target: usize) -> Vec<*const usize> {
             let headers = std::slice::from_raw_parts(it.dlpi_phdr, it.dlpi_phnum.into());
             let segments = headers.iter().filter(|it| it.p_type == libc::PT_LOAD).map(|header| {
                 let start = (it.dlpi_addr + header.p_vaddr) as usize;
-                (start..start + header.p_filesz as usize, header.p_flags & libc::PF_W != 0)
+                (start..start + header.p_memsz as usize, header.p_flags & libc::PF_W != 0)
             });
             let own = (notify_group as *const ()).addr();
             let holds = |address| segments.clone().any(|it| it.0.contains(address));

@@ -385,7 +385,7 @@ impl Follower {
         *self.shared.timeline.lock() = self.ledger.lineage.timeline;
 
         let due = self.replies.partition_point(|&(at, ..)| at <= position.min(limit));
-        let corrected = |(at, ticket, reply)| (ticket, self.voids.correct(at, reply));
+        let corrected = |(at, ticket, reply)| (at, ticket, self.voids.correct(at, reply));
         self.shared.answer(self.replies.drain(..due).map(corrected));
         self.voids.passed(position, limit, &self.shared);
     }
