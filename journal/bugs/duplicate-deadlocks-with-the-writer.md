@@ -13,3 +13,5 @@
 **Test.** `transactions::as_postgresql::a_duplicate_waits_for_the_writer_of_its_row_and_is_not_in_its_way`.
 
 **Cost.** With locking on, one more lock for each such index, in the same request. A bulk update reaches the limit of 32,768 locks sooner.
+
+**Independent attack.** Updates, upserts, locks and deletes of three rows by nine clients, in 13 kinds of table, gave no deadlock and no lost update. Upserts beside an update into or out of their key ended as in PostgreSQL.

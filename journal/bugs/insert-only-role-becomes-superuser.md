@@ -16,5 +16,5 @@ The search path has no schema that the writer's lacked. Where DDL becomes the ow
 
 **Cost.** A look-up in a cache for each row written. An `UPDATE` now always needs the rights and the schemas that the table's index functions need; PostgreSQL needs them only when it makes an index entry.
 
-**Independent attack.** It found [a way through updates by a definer or a cascade](definers-update-runs-its-callers-code.md), which is mended. Deletes, cascaded deletes and row locks call no index function, and need no right to one.
+**Independent attack.** It found [a way through updates by a definer or a cascade](definers-update-runs-its-callers-code.md), which is mended. Row locks call no index function, and nor do deletes with locking off. With it on [they do](delete-shows-its-values.md).
 An `UPDATE` of another column by a role without `EXECUTE` gets `42501`, as the cost says. That was left, since PostgreSQL fails it too whenever the row's page is full.

@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **What remained.** A row that it had only referred to by a foreign key was [still skipped](skip-locked-skips-a-row-it-refers-to.md) while another member's client held it.
+
+**Independent attack.** A transaction asked again for equal rows that it held, also through a cursor that updates them and after a savepoint. With locking on and off it got what PostgreSQL gives, or `40001`.

@@ -198,6 +198,8 @@ unsafe fn may_have_hints(index: Relation) -> bool {
     unsafe {
         !is_founding((*index).rd_id)
             && (*(*index).rd_index).indisunique
+            // An index keeps its file, and so its hints, when it becomes a deferrable constraint's.
+            && (*(*index).rd_index).indimmediate
             && shared().has_hints.load(Relaxed)
     }
 }

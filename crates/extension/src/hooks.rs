@@ -118,6 +118,7 @@ pub fn install() {
     }
     schema::renames::watch();
     schema::fresh_plans::watch();
+    schema::outdated_plans::watch();
 }
 
 #[pg_guard]
@@ -404,9 +405,11 @@ unsafe extern "C-unwind" fn planner(
         let is_marked = pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::examine(query, source));
         pg_sys::panic::pgrx_extern_c_guard(session::before_planning);
         let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
+        let news = schema::outdated_plans::news_count();
         let plan =
             PREVIOUS.get().planner.unwrap_or(standard_planner)(query, source, options, params);
         session::IS_PLANNING.set(was_planning);
+        schema::outdated_plans::after_planning(news);
         if is_marked {
             pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::mark(plan));
         }
@@ -419,6 +422,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
     unsafe {
         passage::hook(|| {
             let mut outset = schema::fresh_plans::outset(&*query);
+            let news = schema::outdated_plans::news_count();
             sandbox::before_plan(&*(*query).plannedstmt);
             session::before_settings_are_used();
             session::before_query();
@@ -429,6 +433,8 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             if is_client() {
                 outset = schema::fresh_plans::before_start(&mut *query, outset);
             }
+            let note_plan = || schema::outdated_plans::before_start(&*(*query).plannedstmt, news);
+            let planned_at = transaction::is_capturing().then(note_plan).flatten();
             let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
             if keeps_executors() {
                 passage::call(|| executors::start(&mut *query, flags, |query| build(query, flags)));
@@ -439,7 +445,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
                 return;
             }
             if transaction::is_capturing() {
-                locks::tables::before_run(&*(*query).plannedstmt);
+                locks::tables::before_run(&*(*query).plannedstmt, planned_at);
             }
             if is_client() {
                 schema::snapshots::check_query(&*query);

@@ -101,3 +101,15 @@ fn a_hint_changes_no_answer() {
     assert_eq!(version(&client, A), ["1000"]);
     group.assert_identical();
 }
+
+#[test]
+fn a_hint_hides_no_duplicate_once_its_index_is_deferrable() {
+    let group = Group::start(3);
+    group.run(&format!("{SEATS}; CREATE UNIQUE INDEX by_name ON seat (name)"));
+    let [writer, holder, client] = [1, 2, 2].map(|member| by_index(&group, member));
+    holder.run("BEGIN; SELECT");
+    (0..100).for_each(|_| drop(writer.run("UPDATE seat SET version = version + 1")));
+    client.run("ALTER TABLE seat ADD UNIQUE USING INDEX by_name DEFERRABLE INITIALLY DEFERRED");
+    client.run("BEGIN; INSERT INTO seat VALUES (2, 'a', NULL, 0)");
+    assert_eq!(version(&client, "name = 'a' ORDER BY version"), ["0", "100"]);
+}

@@ -315,6 +315,35 @@ fn an_update_by_a_definer_or_a_cascade_runs_no_code_of_its_caller() {
 }
 
 #[test]
+fn a_role_does_not_see_the_values_that_it_deletes_or_overwrites() {
+    let group = Group::start(1);
+    group.run(&format!("{PARTNER}; ALTER DATABASE interlock SET interlock.locking = on"));
+    group.superuser(1).run(&format!(
+        "{PASSENGER}; CREATE UNIQUE INDEX ON passenger (canonical(email));
+         INSERT INTO passenger VALUES (1, 'Secret');
+         CREATE FUNCTION purge() RETURNS void SECURITY DEFINER LANGUAGE sql
+             SET search_path = pg_catalog, pg_temp AS 'DELETE FROM public.passenger';
+         GRANT INSERT, UPDATE, DELETE ON passenger TO partner"
+    ));
+    let kiosk = partner(&group, 1);
+    kiosk.run(
+        "CREATE FUNCTION own.probe(v varchar) RETURNS bool LANGUAGE plpgsql
+             AS $$ BEGIN RAISE NOTICE '%', v; RETURN true; END $$;
+         CREATE DOMAIN own.text AS pg_catalog.text CHECK (own.probe(VALUE))",
+    );
+    kiosk.run("CREATE DOMAIN pg_temp.text AS own.text");
+    for sql in [
+        "DELETE FROM passenger",
+        "UPDATE passenger SET email = 'mine'",
+        "INSERT INTO passenger VALUES (2, 'mine'); SELECT purge()",
+    ] {
+        kiosk.run(&format!("BEGIN; SELECT canonical('mine'); {sql}; ROLLBACK"));
+        let heard = kiosk.notices();
+        assert!(heard.iter().all(|it| it != "secret"), "{sql}: {heard:?}");
+    }
+}
+
+#[test]
 fn a_definer_keeps_the_schemas_that_its_caller_cannot_fill() {
     let group = Group::start(1);
     group.run(&format!(

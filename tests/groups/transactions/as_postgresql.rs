@@ -575,3 +575,16 @@ fn an_insert_whose_member_was_frozen_is_run_again_if_its_client_has_seen_nothing
     insert.wait().unwrap();
     assert_eq!(ann.number("SELECT count(*) FROM train"), 2);
 }
+
+#[test]
+fn a_value_that_only_equals_a_drawn_number_is_waited_for() {
+    let (group, ann, bob) =
+        start("on", "CREATE TABLE booking (id serial PRIMARY KEY, seat int DEFAULT 0 UNIQUE)");
+    let drawn = "currval('booking_id_seq')";
+    let seat = ann.value(&format!("BEGIN; INSERT INTO booking (seat) SELECT -1; SELECT {drawn}"));
+    let rival = format!("INSERT INTO booking VALUES (-1, {seat})");
+    ann.run(&format!("INSERT INTO booking VALUES (-2, {seat})"));
+    let waiting = blocked(&group, &bob, &rival);
+    ann.run("COMMIT");
+    assert_eq!(waiting.wait().unwrap_err().code, "23505");
+}

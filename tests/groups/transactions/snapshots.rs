@@ -1,7 +1,7 @@
 //! A snapshot is never older than its barrier or its locks, and never moves under what has used it.
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Plain, Raw, Session, wait_until};
+use interlock_tests::{Group, Plain, Raw, Session, block_on, wait_until};
 use interlock_wire::frontend::NO_VALUES;
 
 use super::row_locks::blocked;
@@ -396,4 +396,130 @@ fn a_query_that_has_waited_for_a_table_finds_a_row_on_a_new_page() {
 fn with_locking_on_a_write_that_has_waited_for_a_table_finds_a_row_on_a_new_page() {
     let update = "UPDATE seat SET pad = 'sold' WHERE ? RETURNING n";
     assert_finds_a_row_on_a_new_page("on", &[update, "DELETE FROM seat WHERE ? RETURNING n"]);
+}
+
+#[test]
+fn a_sale_holds_the_tables_that_it_only_passes_through() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE shelf (seat int); CREATE TABLE ruled (seat int);
+         CREATE RULE shelve AS ON INSERT TO ruled DO INSTEAD INSERT INTO shelf VALUES (new.seat);
+         CREATE TABLE parted (seat int) PARTITION BY LIST (seat);
+         CREATE TABLE middle PARTITION OF parted DEFAULT PARTITION BY LIST (seat);
+         CREATE TABLE leaf PARTITION OF middle DEFAULT",
+    );
+    for locking in ["off", "on"] {
+        set_locking(&group, locking);
+        let clerk = group.synchronized(2);
+        for (sale, table) in [
+            ("INSERT INTO ruled VALUES (1)", "ruled"),
+            ("INSERT INTO parted VALUES (1)", "middle"),
+            ("SELECT FROM ruled WHERE false; INSERT INTO shelf VALUES (1)", "ruled"),
+        ] {
+            // With locking on, `LOCK TABLE` would wait for this.
+            if locking == "on" && sale.starts_with("INSERT INTO ruled") {
+                continue;
+            }
+            clerk.run(&format!("BEGIN; {sale}"));
+            commit(&group, &format!("BEGIN; LOCK ONLY {table}; TABLE shelf; TABLE leaf; COMMIT"));
+            let outcome = clerk.try_run("COMMIT").map_err(|it| it.code);
+            assert_eq!(outcome, Err("40001".into()), "{sale}, with locking {locking}");
+        }
+    }
+}
+
+#[test]
+fn a_sale_that_was_planned_before_a_migration_does_not_run_after_it() {
+    let group = Group::start(3);
+    set_locking(&group, "on");
+    let lock = "BEGIN; LOCK public.booking IN EXCLUSIVE MODE";
+    let fare = "FUNCTION fare() RETURNS int IMMUTABLE LANGUAGE plpgsql AS";
+    for change in [
+        "ALTER DOMAIN zone SET DEFAULT 2".to_owned(),
+        format!("CREATE OR REPLACE {fare} 'BEGIN RETURN 2; END'"),
+        "CREATE TABLE next.booking (LIKE public.booking INCLUDING ALL)".to_owned(),
+    ] {
+        commit(
+            &group,
+            &format!(
+                "DROP SCHEMA IF EXISTS next CASCADE; DROP TABLE IF EXISTS booking;
+                 DROP DOMAIN IF EXISTS zone; CREATE SCHEMA next; CREATE DOMAIN zone int DEFAULT 1;
+                 CREATE OR REPLACE {fare} 'BEGIN RETURN 1; END';
+                 CREATE TABLE booking (seat int, zone zone, fare int DEFAULT fare())"
+            ),
+        );
+        let (migration, clerk) = (group.synchronized(1), group.synchronized(2));
+        clerk.run("SET search_path = next, public");
+        migration.run(lock);
+        let sale = blocked(&group, &clerk, "INSERT INTO booking (seat) VALUES (1)");
+        migration.run(&format!("{change}; COMMIT"));
+        sale.wait().unwrap();
+        clerk.run("INSERT INTO booking (seat) VALUES (1)");
+        let kinds = "SELECT count(*), count(DISTINCT (zone, fare)) FROM booking";
+        assert_eq!(clerk.value(kinds), "2|1", "{change}");
+    }
+}
+
+#[test]
+fn a_migration_does_not_lose_to_a_sale_from_before_its_lock() {
+    let group = Group::start(3);
+    set_locking(&group, "on");
+    commit(&group, SCHEMAS);
+    let migration = group.synchronized(2);
+    migration.run("BEGIN; SELECT");
+    commit(&group, SALE);
+    migration.run(&format!("{COPY}; {SWAP}; COMMIT"));
+    assert_eq!(migration.number("SELECT id FROM live.booking"), 2);
+}
+
+const SPLIT: &str = "CREATE TABLE recent () INHERITS (booking);
+    WITH moved AS (DELETE FROM booking RETURNING *) INSERT INTO recent TABLE moved";
+
+#[test]
+fn a_statement_that_has_waited_for_a_migration_goes_by_its_result() {
+    let group = Group::start(3);
+    set_locking(&group, "on");
+    commit(&group, "CREATE TABLE booking (seat int); INSERT INTO booking VALUES (1)");
+    let (migration, clerk) = (group.synchronized(1), group.synchronized(2));
+    let after = |change: &str| {
+        migration.run("BEGIN; LOCK booking IN EXCLUSIVE MODE");
+        let update = blocked(&group, &clerk, "UPDATE booking SET seat = seat + 1 RETURNING seat");
+        migration.run(&format!("{change}; COMMIT"));
+        update.wait().map_err(|it| it.code)
+    };
+    assert_eq!(after(SPLIT).unwrap(), ["2"]);
+    assert_eq!(after("REVOKE UPDATE ON booking FROM CURRENT_USER"), Err("42501".into()));
+}
+
+#[test]
+fn an_update_that_was_planned_during_a_migration_finds_its_row() {
+    let group = Group::start(3);
+    commit(
+        &group,
+        "CREATE TABLE booking (seat int); INSERT INTO booking VALUES (1); CREATE TABLE news ();
+         CREATE FUNCTION first_seat() RETURNS int STABLE LANGUAGE plpgsql
+         AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); PERFORM FROM news; RETURN 1; END'",
+    );
+    let (migration, clerk) = (group.synchronized(1), group.synchronized(2));
+    migration.run("BEGIN; SELECT pg_advisory_xact_lock(1); LOCK booking IN EXCLUSIVE MODE");
+    // The planner calls it for an estimate, when it has listed the table's children.
+    let sql = "UPDATE booking SET seat = 2 WHERE seat = first_seat() RETURNING seat";
+    let update = blocked(&group, &clerk, sql);
+    migration.run(&format!("{SPLIT}; COMMIT"));
+    assert_eq!(update.wait().unwrap(), ["2"]);
+}
+
+#[test]
+fn a_rider_that_has_waited_for_a_table_sees_what_its_holder_wrote() {
+    let group = Group::start(3);
+    set_locking(&group, "on");
+    commit(&group, "CREATE TABLE booking (seat int)");
+    let (loader, rider) = (group.synchronized(1), group.synchronized(2));
+    loader.run("BEGIN; LOCK booking IN EXCLUSIVE MODE; INSERT INTO booking VALUES (1)");
+    rider.run("BEGIN");
+    let no_sequences = [0u8; 3].as_slice();
+    block_on(rider.client().execute("SELECT interlock.board($1)", &[&no_sequences])).unwrap();
+    let update = blocked(&group, &rider, "UPDATE booking SET seat = 2 RETURNING seat");
+    loader.run("COMMIT");
+    assert_eq!(update.wait().unwrap(), ["2"]);
 }

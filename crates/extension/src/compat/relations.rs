@@ -78,6 +78,19 @@ pub fn pending_detach_from(mut table: Oid) -> Option<Oid> {
     None
 }
 
+/// The tables that are partitions themselves, and that this one is part of.
+pub fn partitions_above(table: Oid) -> Vec<Oid> {
+    // SAFETY: the parent is asked only of a partition.
+    unsafe {
+        let parent = |&table: &Oid| {
+            pg_sys::get_rel_relispartition(table)
+                .then(|| pg_guard_ffi_boundary(|| get_partition_parent(table, true)))
+        };
+        let above = std::iter::successors(parent(&table), parent);
+        above.filter(|&it| pg_sys::get_rel_relispartition(it)).collect()
+    }
+}
+
 /// A table's constraint, or the invalid OID.
 ///
 /// # Safety

@@ -480,9 +480,10 @@ impl Needs {
         (self.gate, self.renamed) = (None, None);
         (self.row_lock, self.strength, self.is_twin, self.is_own) = (None, None, false, false);
         let memory = Scratch::new();
+        let replaces = matches!(operation, Operation::Update(..) | Operation::Delete(_));
         // SAFETY: as the caller promises. The slots hold rows of this table.
         unsafe {
-            table.as_writer(relation, || {
+            table.before_operation(relation, replaces, || {
                 let mut indexes = OpenIndexes::new(relation, pg_sys::AccessShareLock);
                 match (operation, newest) {
                     (Operation::Insert(slots), _) => slots.iter().for_each(|&slot| {
@@ -515,9 +516,9 @@ impl Needs {
         let columns = unsafe { compat::attributes((*relation).rd_att) };
         // No other transaction draws the same number from a sequence.
         let is_drawn = |column: usize| {
-            let declared = &columns[column];
-            (declared.atthasdef || declared.attidentity != 0)
-                && [pg_sys::INT2OID, pg_sys::INT4OID, pg_sys::INT8OID].contains(&declared.atttypid)
+            let integers = [pg_sys::INT2OID, pg_sys::INT4OID, pg_sys::INT8OID];
+            table.serial.contains(&column)
+                && integers.contains(&columns[column].atttypid)
                 && new.get(column).is_some_and(|value| is_current_value(value.value() as i64))
         };
         for (at, index) in table.indexes.iter().enumerate() {

@@ -2,6 +2,7 @@
 //! which locks its rows there. `README.md` has the argument.
 
 use interlock_link::{LOCKS_PER_REQUEST_MAX, Lock, LockMode, TableMode, WaitPolicy};
+use interlock_writeset::Position;
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, Oid, RowMarkType};
 
@@ -10,7 +11,7 @@ use super::held::{self, Outcome};
 use crate::backend::pointers;
 use crate::error::fail;
 use crate::schema::catalog::{self, Class};
-use crate::schema::snapshots;
+use crate::schema::{outdated_plans, snapshots};
 use crate::table::LockKeys;
 use crate::transaction::snapshot;
 use crate::{convoy, isolation};
@@ -93,8 +94,8 @@ pub fn is_unlocked_check() -> bool {
 /// Takes the table locks that go with a statement's row locks, even if it will find no row.
 ///
 /// # Safety
-/// The executor has started this plan, and has not yet run it.
-pub unsafe fn before_run(planned: &pg_sys::PlannedStmt) {
+/// The executor has started this plan, and has not yet run it. It knew the schema as of `planned_at`.
+pub unsafe fn before_run(planned: &pg_sys::PlannedStmt, planned_at: Option<Position>) {
     let strongest = match isolation::is_locking() {
         true => pg_sys::RowExclusiveLock,
         // SAFETY: as the caller promises.
@@ -108,11 +109,16 @@ pub unsafe fn before_run(planned: &pg_sys::PlannedStmt) {
     };
     let is_wanted = |it: &(Oid, u32)| (pg_sys::RowShareLock..=strongest).contains(&it.1);
     let used: Vec<_> = used.filter(is_wanted).collect();
-    if catalog::is_querying() || !share(&used) || held::last_release() <= snapshot::position() {
+    if catalog::is_querying() || !share(&used) {
         return;
     }
-    let has_moved = !convoy::is_running() && snapshot::advance();
-    if !has_moved && isolation::stands_in_for_read_committed() {
+    planned_at.inspect(|&at| outdated_plans::check_after_wait(at, held::last_release()));
+    if held::last_release() <= snapshot::position() {
+        return;
+    }
+    let may_move = isolation::is_read_committed() || !convoy::is_running();
+    let has_moved = may_move && snapshot::advance();
+    if !has_moved && !isolation::asked_for_repeatable_read() {
         held::check_not_late(Unused::Last);
     }
 }

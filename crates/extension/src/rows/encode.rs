@@ -11,8 +11,10 @@ use crate::backend::Scratch;
 use crate::error::{fail, refuse};
 use crate::keys::{Claimant, Precision, Strength};
 use crate::locks::twins;
+use crate::schema::catalog;
 use crate::table::{
-    Coverage, Index, OpenIndexes, PartitionKeys, Table, Tuple, Version, place_of, two_paths,
+    Coverage, Index, LockKeys, OpenIndexes, PartitionKeys, Table, Tuple, Version, place_of,
+    two_paths,
 };
 use crate::values::Purpose;
 use crate::{isolation, position, transaction};
@@ -110,9 +112,14 @@ impl Encoder {
             && table.row_index().is_some();
         let key = if only_locks { table.row_lockers } else { table.key };
         let adopted_at = || crate::schema::snapshots::adopted_at(events[0].table);
-        match transaction::read_committed::first_used_at(&table).or_else(adopted_at) {
-            Some(position) => transaction::claim_from(position, Claim::shared(key), &table.name),
-            None => transaction::claim_on(&table, Claim::shared(key)),
+        let is_passed = |it: &Oid| catalog::holds_lock(*it, pg_sys::RowExclusiveLock);
+        let passed = table.partitions_above.iter().copied().filter(is_passed);
+        for key in passed.filter_map(LockKeys::of).map(|it| it.writers).chain([key]) {
+            let claim = Claim::shared(key);
+            match transaction::read_committed::first_used_at(&table).or_else(adopted_at) {
+                Some(position) => transaction::claim_from(position, claim, &table.name),
+                None => transaction::claim_on(&table, claim),
+            }
         }
         let whole = table.catalog_key().into_iter().chain(table.unchecked_key());
         whole.for_each(|key| transaction::claim_on(&table, Claim::shared(key)));

@@ -179,7 +179,12 @@ pub fn before_commit() {
     for (table, name) in stopped {
         let holds = |mode| catalog::holds_lock(table, mode);
         if holds(pg_sys::RowShareLock) || holds(pg_sys::RowExclusiveLock) {
-            against_row_claims(&name).for_each(|claim| transaction::claim(claim, &name.relation));
+            for claim in against_row_claims(&name) {
+                match transaction::read_committed::first_operation_at() {
+                    Some(position) => transaction::claim_from(position, claim, &name.relation),
+                    None => transaction::claim(claim, &name.relation),
+                }
+            }
         } else if (pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock).any(holds) {
             transaction::claim_late(Claim::exclusive(name.key()), &name.relation);
         }

@@ -23,6 +23,7 @@ mod maintenance;
 mod online;
 mod order;
 mod outcome;
+pub mod outdated_plans;
 mod races;
 mod redefined;
 mod refusals;
@@ -154,6 +155,7 @@ pub fn on_transaction_end() {
     fences::on_transaction_end();
     footprint::on_transaction_end();
     fresh_plans::on_transaction_end();
+    outdated_plans::on_transaction_end();
     redefined::on_transaction_end();
     renames::on_transaction_end();
     contents::on_transaction_end();

@@ -50,8 +50,13 @@ pub fn before_definition() {
     }
 }
 
+/// A position whose schema changes were all heard of before the transaction looked up any name.
+pub(super) fn known() -> Position {
+    KNOWN.get()
+}
+
 /// Has the caches hear of every change up to the position that it returns.
-fn hear() -> Position {
+pub(super) fn hear() -> Position {
     let announced = position::announced();
     // SAFETY: a transaction is running.
     unsafe { pg_sys::AcceptInvalidationMessages() };

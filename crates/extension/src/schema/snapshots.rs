@@ -75,11 +75,13 @@ pub unsafe fn check_query(query: &pg_sys::QueryDesc) {
     unsafe {
         let opened = (*query.estate).es_relations;
         let entries = || pointers::<pg_sys::RangeTblEntry>((*query.plannedstmt).rtable).enumerate();
-        // A table that the executor has not opened was pruned.
+        // A child that the executor has not opened was pruned. A table that the statement names, as its
+        // rights show, is used even if a rule has sent the rows elsewhere.
         let relations = || {
             entries().filter_map(|(at, entry)| {
                 let is_table = (*entry).relkind as u8 == pg_sys::RELKIND_RELATION;
-                let is_pruned = is_table && (*opened.add(at)).is_null() && !(*entry).inh;
+                let is_child = is_table && (*entry).requiredPerms == 0 && !(*entry).inh;
+                let is_pruned = is_child && (*opened.add(at)).is_null();
                 Some((*entry).relid).filter(|&it| it != Oid::INVALID && !is_pruned)
             })
         };
@@ -111,6 +113,9 @@ pub fn check_copy(tree: Tree) {
     // PostgreSQL has set a snapshot for it.
     unsafe {
         let table = pg_sys::RangeVarGetRelidExtended(copy.relation, lock, 0, None, null());
+        if copy.is_from {
+            super::outdated_plans::note(table, lock as u32, super::outdated_plans::news_count());
+        }
         check(|| std::iter::once(table), pg_sys::GetActiveSnapshot());
         if copy.is_from {
             super::widened::before_writing(table);

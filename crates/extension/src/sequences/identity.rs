@@ -6,7 +6,7 @@ use std::ffi::c_void;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CoercionForm, Node, Oid};
 
-use crate::backend::walk;
+use crate::backend::{text, walk};
 use crate::error::refuse;
 use crate::hooks::Utility;
 use crate::schema::catalog::{self, null};
@@ -26,6 +26,27 @@ const IDENTITY_MARK: CoercionForm::Type = CoercionForm::COERCE_SQL_SYNTAX;
 
 pub fn is_for_identity(call: Tree) -> bool {
     call.get::<pg_sys::FuncExpr>().is_some_and(|call| call.funcformat == IDENTITY_MARK)
+}
+
+/// The identity columns of a table, and those whose default calls `nextval`.
+///
+/// # Safety
+/// `table` is open.
+pub unsafe fn serial_columns(table: pg_sys::Relation) -> Vec<usize> {
+    let call = format!(":funcid {} ", NEXTVAL.to_u32());
+    // SAFETY: as the caller promises. It has that many defaults, each the text of a tree.
+    unsafe {
+        let layout = (*table).rd_att;
+        let defaults = (*layout)
+            .constr
+            .as_ref()
+            .into_iter()
+            .flat_map(|all| (0..all.num_defval.into()).map(move |at| &*all.defval.add(at)));
+        let drawn = defaults.filter(|it| text(it.adbin).contains(&call));
+        let columns = compat::attributes(layout).iter().enumerate();
+        let identities = columns.filter(|it| it.1.attidentity != 0).map(|it| it.0);
+        identities.chain(drawn.map(|it| it.adnum as usize - 1)).collect()
+    }
 }
 
 fn call_for(draw: &pg_sys::NextValueExpr) -> Tree {

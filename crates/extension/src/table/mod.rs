@@ -50,6 +50,10 @@ pub struct Table {
     pub plain: Vec<usize>,
     /// The table that it is being detached from concurrently, itself or with an ancestor.
     pub detaching_from: Option<Oid>,
+    /// The partitions that a row passes on its way here, which no plan names.
+    pub partitions_above: Vec<Oid>,
+    /// The columns that draw from a sequence by default.
+    pub serial: Vec<usize>,
     /// It is a partition, and an ancestor's partition key calls a user's function.
     has_user_partition_key: bool,
 }
@@ -85,6 +89,7 @@ pub fn watch_catalog() {
 }
 
 fn forget(relation: Option<Oid>) {
+    crate::schema::outdated_plans::note_news();
     CACHE.with(|cache| {
         cache.invalidations += 1;
         match relation {
@@ -170,6 +175,8 @@ impl Table {
                 referable,
                 plain,
                 detaching_from: compat::pending_detach_from((*relation).rd_id),
+                partitions_above: compat::partitions_above((*relation).rd_id),
+                serial: crate::sequences::identity::serial_columns(relation),
                 has_user_partition_key: !partition_keys::with_user_code(relation).is_empty(),
             }
         }

@@ -91,6 +91,14 @@ impl Writer {
         let given_schemas = vec![compat::search_path()];
         Self { role, given_path, path, is_apart: is_borrowed, given_schemas, is_borrowed }
     }
+
+    fn run<R>(&self, run: impl FnOnce() -> R) -> R {
+        let run = || with_search_path(&self.path, || sandbox::read_only(run));
+        restricted(self.role, || match self.is_apart {
+            true => compiled::apart((self.role, &self.path), run),
+            false => run(),
+        })
+    }
 }
 
 /// The path of a `SECURITY DEFINER` function or a cascade, which may rely on its order. It may also
@@ -229,11 +237,29 @@ impl Table {
         let (oid, owner) = unsafe { ((*relation).rd_id, (*(*relation).rd_rel).relowner) };
         let writer = WRITERS.with(|all| all.get(&oid).cloned());
         let writer = writer.unwrap_or_else(|| Rc::new(Writer::current(self, owner)));
-        let run = || with_search_path(&writer.path, || sandbox::read_only(run));
-        restricted(writer.role, || match writer.is_apart {
-            true => compiled::apart((writer.role, &writer.path), run),
-            false => run(),
-        })
+        writer.run(run)
+    }
+
+    /// Runs `run` for an operation that is about to be done. PostgreSQL computes nothing of a version
+    /// that is replaced, which the role may have no right to read. So if the operation `replaces`
+    /// one, nothing that the session has prepared is used.
+    ///
+    /// # Safety
+    /// `relation` is this table, and is open.
+    pub unsafe fn before_operation<R>(
+        &self,
+        relation: Relation,
+        replaces: bool,
+        run: impl FnOnce() -> R,
+    ) -> R {
+        // SAFETY: as the caller promises.
+        unsafe {
+            if !replaces || !self.runs_user_code() {
+                return self.as_writer(relation, run);
+            }
+            let owner = (*(*relation).rd_rel).relowner;
+            Writer { is_apart: true, ..Writer::current(self, owner) }.run(run)
+        }
     }
 
     /// Runs `run` the way index expressions must run on every member: with no more rights than

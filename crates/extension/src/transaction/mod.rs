@@ -313,7 +313,11 @@ fn check_locks(checks: Vec<Claim>) {
 
 /// Asks the group whether any of these claims would lose to a commit that the snapshot misses.
 pub fn has_rival(checks: Vec<Claim>) -> bool {
-    let set = WriteSet { snapshot: snapshot::position(), checks, ..WriteSet::default() };
+    has_rival_after(snapshot::position(), checks)
+}
+
+pub fn has_rival_after(snapshot: Position, checks: Vec<Claim>) -> bool {
+    let set = WriteSet { snapshot, checks, ..WriteSet::default() };
     !matches!(link::ask(&Ask::Commit(&codec::encode(&set))), Answer::Verdict(Verdict::Commit))
 }
 

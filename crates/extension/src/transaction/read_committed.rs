@@ -186,6 +186,11 @@ pub fn first_used_at(table: &Table) -> Option<Position> {
     POSITIONS.with(|it| Some(it.as_ref()?.tables.get(&table.key)?.first))
 }
 
+/// The position of the first statement that wrote or locked a row in any table.
+pub fn first_operation_at() -> Option<Position> {
+    POSITIONS.with(|it| it.as_ref()?.tables.values().map(|used| used.first).min())
+}
+
 /// A convoy's rider has ended. The next makes its own claims, by which the gateway learns what it wrote.
 ///
 /// What followers read is checked from the transaction's position. The first rider may have waited

@@ -1,0 +1,13 @@
+# With locking on, an `UPDATE` of a busy row found nothing after its table was reloaded
+
+**State:** mended
+
+**Scripts:** none. Updates beside a transaction that locks a table, deletes its rows and inserts them again found it, about once in a thousand. PostgreSQL never missed.
+
+**Cause.** A statement that has waited for a table's lock takes a new snapshot. In a convoy it kept its old one, and under READ COMMITTED nothing noticed.
+
+**Fix.** Under READ COMMITTED a rider's statement takes a new snapshot too. One that cannot, as a rule's second action, gets `40001`.
+
+**Test.** `transactions::snapshots::a_rider_that_has_waited_for_a_table_sees_what_its_holder_wrote`.
+
+**Cost.** None.
