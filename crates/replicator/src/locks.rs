@@ -561,6 +561,8 @@ fn log_eviction(shared: &Shared, member: MemberId) {
         _ if !shared.peer.is_connected(member) => "is not connected".into(),
         None => "is silent".into(),
         Some(Standing::Online) => "does not answer the lock manager".into(),
+        // Its own log says at which commit, and raises the alarm.
+        Some(Standing::Stuck) => "is stuck".into(),
         Some(standing) => format!("is {standing}"),
     };
     tracing::info!("evicting member {member} from the lock table: it {reason}");
