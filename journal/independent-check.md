@@ -566,7 +566,7 @@ Only doctored records have failed the checks of scans, increments, unique values
 **Not checked:** what the open bugs' tests send; which version of a row `FOR KEY SHARE` returns; cuts in one direction, and a relay that dies; two of the new faults at once; a power cut that loses the page cache during a rewrite;
 and the fixes of imports, logins, session limits, temporary objects and machines that go back. Real drivers and the reproduction scripts were not run.
 
-## At `56e0287`, the final server code
+## At `56e0287`
 
 At `dc6efa5`, runs by those who wrote the code had passed the check of real drivers, and 221 of the 225 reproduction scripts. Three showed the open bugs below.
 The fourth was `one-slow-link-stops-sales-of-a-locked-row.py`, which led to [a fix](bugs/far-member-is-noticed-late.md).
@@ -593,3 +593,36 @@ at about half that load. In three pairs the hot row kept 72, 85 and 67% of its r
 So the likely cause is a want of processors, and not those fixes. That is not proved, and **both still count as failures**.
 
 What [was said above](#at-945cb8a-on-a-very-busy-machine) of seeds 10 and 17 still holds. **Not run:** `tools/audit/run`, `tools/audit/corners` with locking off, the interleavings, and anything on separate machines.
+
+## From `4504037` to `d938f1a`, with fresh seeds
+
+The recorder ran 54 times on the debug build, three at once, while the code changed. The machine's load was mostly two to five times its 32 cores. The first run was seed 13, which had shown
+[a wrong answer](bugs/bitmap-scan-misses-a-new-page.md), and it passed. The others took seeds from 101, with the options of the standard set and new mixes of faults, in both modes, on three and five members.
+Whoever ran them had written none of the code, but made the two fixes below. **The other 16 standard seeds were not run, and no later commit was checked.**
+
+| Build | Runs | Faults | Transactions | Acknowledged commits | Failed |
+|---|--:|--:|--:|--:|---|
+| `4504037` | 15 | 528 | 998,856 | 534,123 | Seeds 112 and 114 |
+| `54fb197` | 13 | 381 | 547,119 | 283,616 | |
+| `32e3435` | 13 | 494 | 742,625 | 372,502 | |
+| `4029bc5` | 8 | 327 | 446,300 | 226,839 | Seeds 141 and 201 |
+| `85d0b1b` | 3 | 71 | 140,138 | 69,788 | Seed 204 |
+| Just before `d938f1a`, with its change | 2 | 103 | 97,833 | 50,530 | |
+| All | 54 | 1,904 | 2,972,871 | 1,537,398 | **Five** |
+
+No commit was lost, no seat was sold twice, and no members differed.
+
+| Seed | Violation | Outcome |
+|---|---|---|
+| 112, 114 | One false `23505` each, for an upsert (B14, D10) | [Mended](bugs/own-row-gets-a-duplicate-error.md), with a test. Both seeds then passed once. |
+| 141, 201, 204 | Six alarms, for a new line in the log | [False alarms](bugs/eviction-line-sets-off-an-alarm.md). The line was reworded, and no behaviour changed. |
+| 141 | Nothing committed for 19.6 s, against a limit of 15 (B17, D52) | **Not mended.** Two members of four failed at a planted commit. The PostgreSQL of the other two was starting, which took 16 and 25 s. The order to void was taken only when one of those had failed too. |
+| 141 | A void took an order after 12 s (D19) | **Not mended.** The group waited for a member that had been killed just before the commit, and whose PostgreSQL took 14 s to start. |
+| 204 | A bare majority committed nothing for 60 s (D42) | **Not mended.** A planted commit came while a member was dead, and so needed an order. The recorder gave that only when the fault was over, and commits resumed at once. Sales had stood for 112 s. |
+
+The last three have one cause: **a commit that no member can apply stops all sales until every member has tried it, or an operator voids it.** That is [the rule](../crates/replicator/src/voiding/README.md#the-rule), since a silent member may have acknowledged it.
+During the slow starts the load was over 150, with 3 GB waiting to be written to the shared disk. That is their likely cause, but the logs do not say. Seeds 141 and 201 passed once after the rewording, which says nothing about the pauses.
+
+[`tools/audit/corners`](../tools/audit/corners/README.md) now also sends statements that wait for a table while their row moves to a new page, and transactions that upsert a new row twice. At `16372e3`, in runs of a minute,
+14, 15 and 55 of about 1,000 such statements missed their row, all in bitmap scans, and 29 upserts got `23505`. It then ran five times from `4504037` to `4029bc5`, the last three with the upserts:
+50 faults, 221,724 pieces of work, 18,168 such statements, and no violation.

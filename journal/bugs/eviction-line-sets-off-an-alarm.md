@@ -2,9 +2,9 @@
 
 **State:** mended
 
-**Scripts:** none. Seeds 141 and 201 of the recorder showed it, at `4029bc5`. Both plant commits that no member can apply.
+**Scripts:** none. Seeds 141, 201 and 204 of the recorder showed it, from `4029bc5` on. They plant commits that no member can apply.
 
-**How it showed.** The check searches the logs for signs of a divergence, and excuses lines that name the planted table. Five lines said "evicting member N from the lock table: it is stuck at a commit that it cannot apply".
+**How it showed.** The check searches the logs for signs of a divergence, and excuses lines that name the planted table. Six lines said "evicting member N from the lock table: it is stuck at a commit that it cannot apply".
 
 **Cause.** The line was new in `4739277`, and quoted the member's standing in full. It was true, and the members ended identical. So the alarm was false, as [an earlier one](donor-line-speaks-of-a-void.md) was.
 
