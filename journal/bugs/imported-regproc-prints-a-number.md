@@ -17,3 +17,7 @@ The import [rewrites the calls in the catalogs](import-loses-functions.md), but 
 **Cost.** Such a column must be made `text` for the import. `init` reads a table once more for each column that could hold one. A group that was founded before keeps its numbers.
 
 **Rejected.** Rewriting the values: a new OID sorts elsewhere, so a row could break a check, and a range could be reversed. No code was tried for that.
+
+**A second attack.** A database was imported that had eight contrib extensions, copies of the catalogs' `regproc` columns, a partitioned table with a long array of them, an empty materialized view, a dropped field that had named `nextval`,
+and a view whose names and strings look like stored constants. So was one with nine overloads and namesakes of the functions that we replace, which all still worked.
+The expected-to-fail test could not pass under a refusal. Its two successors demand that each place is named and that other values survive, which is as strict.

@@ -6,7 +6,7 @@
 
 **How it shows.** Clients take turns by a lock that the drawing session does not hold. One calls `nextval`, within a second of draws through another member, and sends its `setval`
 through another connection, as a pool may. The range holds numbers that the other member gave out. By reading, so it does if a plain `INSERT` drew the value and only another
-connection read it back, or if a change of the sequence committed between the two calls.
+connection read it back, if a change of the sequence committed between the two calls, or if the client fills its range first and then sets the sequence to the table's maximum.
 
 **Cause.** The check needs the session that was told the value. Any other sends a `setval` to a constant, just as an operator or `pg_restore` does, and theirs must succeed.
 So only the draw could prevent it, by never coming from an overtaken lease.
@@ -15,6 +15,15 @@ So only the draw could prevent it, by never coming from an overtaken lease.
 
 - A member that was 40 ms away had not yet heard of the newer lease, and 12 ranges of 12 still held sold numbers. Each draw would need a barrier as well.
 - Members then race for a lease with every `INSERT ... RETURNING`, and the farthest always loses. One that was 5 ms away fell from 203 sales a second to 0.2. The others lost 60%.
+
+**Tried again**, with both causes removed, for a plain `SELECT nextval(...)` only. A transaction's first draw passed a barrier, and a member without the newest lease queued for the next in the lock table.
+On a busy machine, with three members and four clients each:
+
+- Ranges that began with that statement were safe, 36 of 36, where 34 had held sold numbers. Those that began with `INSERT ... RETURNING` still held them, 36 of 36.
+- Sales that draw so fell from 1,900 a second to 245. A member that was 5 ms away fell from 176 to 13.
+- The healthy members waited in that queue for one that was far or frozen, for up to 0.95 s where it had been 0.17 s.
+
+It was not kept: it mends one form only, and makes sales wait for the slowest member. A whole fix would have to order every draw that a client can learn of through the log, without a lock.
 
 **Test.** `open::divergence::a_range_is_reserved_through_another_connection_than_drew_its_first_value`, which is expected to fail.
 
