@@ -21,4 +21,4 @@ The gateway and the extension share that search. A function is compiled again un
 **Cost.** A backend plans its statements again when it goes between clients that differ in those settings, and after each transaction that calls a function whose `SET` clause names one of the twelve.
 More statements with a word like `now` get a plan for each client.
 
-**Limit.** The search goes by spelling. It misses a word that is disguised, as in `E'\x6eow'`.
+**Independent attack.** The new search missed `'now()'`, which the old one found, and disguised words. [Both are mended](now-with-brackets-is-shared.md). The unit test that moved with the search is as strict as it was.

@@ -17,3 +17,6 @@ and counts only if it passes.
 **Test.** `transactions::snapshots::a_transaction_keeps_the_level_that_it_began_with_or_was_chained_at`, against plain PostgreSQL, with locking off and on.
 
 **Cost.** A level that is named too late now fails, as in PostgreSQL.
+
+**Independent attack.** 513 random sessions, three at a time on shared backends, chained, named levels, changed the default, failed at commit and called procedures that chain, in both protocols,
+with locking off and on. No reply differed from plain PostgreSQL's. Reruns after a conflict were not tried.

@@ -30,6 +30,9 @@ connections, after which every driver moves on. With the first host cut off for 
 **Cost.** While it stays away, that member takes no new login for local reads and no cancel, and says no reason. Beside asyncpg logging in 18 times a second, 4 of 1,324 such logins got in. Sessions that it has go on, and so does `interlock inspect`.
 Later versions of asyncpg cause that too, since their startup packet is the same. A login that is midway through TCP's handshake at that moment is reset. We take it that sales come before stale reads.
 
+**Independent attack.** A stranger could bring that absence about, and the port could be lost meanwhile. [Both are mended](stranger-closes-the-port.md). What remains breaks the promise that a member which is cut off
+takes local readers and cancels, for as long as asyncpg keeps logging in there with a right password. It is kept because the old bug stopped sales. Resetting only some connections would not do: see the table.
+
 **Why the first login cannot be saved.** `_connect` in asyncpg 0.27 moves on after an `OSError`, or after a timeout that leaves no time for the next host. Once it has sent its startup packet, a lost connection becomes
 `ConnectionDoesNotExistError`, and an error becomes a `PostgresError`. Neither is an `OSError`. So a member must decide before that packet, when it cannot tell a seller from a local reader, and would have to stay away
 whenever it is out of service. Nor can it pass the connection on to a healthy member, since it is cut off from those.
@@ -38,4 +41,4 @@ whenever it is out of service. Nor can it pass the connection on to a healthy me
 
 ## What to avoid
 
-With these versions, try a login again at once after `57P03`, or put a load balancer on `/ready` in front. asyncpg 0.32 and Postgres.js 4.4 move on by themselves.
+List more than one host for local readers, and give them a `statement_timeout`. With these versions, try a login again at once after `57P03`, or put a load balancer on `/ready` in front. asyncpg 0.32 and Postgres.js 4.4 move on by themselves.

@@ -14,3 +14,6 @@ so the Bind fails where PostgreSQL's would. Equal statements share that name, so
 **Test.** `clients::leftovers::a_pipeline_cannot_run_a_statement_that_a_function_in_it_has_deallocated`.
 
 **Cost.** A round trip within the member for such a Describe, and where one pipeline binds two statements with equal texts. The answer to the backend can be longer.
+
+**Independent attack.** Random pipelines deallocated by statements, functions, exception blocks and `DO`, and were compared with plain PostgreSQL. Four of 201 sessions showed
+[a sibling](deallocation-takes-a-later-statement.md). With that mended, none of 483 differed. The test is stricter than the one that was expected to fail: it has the same case, and demands every reply.

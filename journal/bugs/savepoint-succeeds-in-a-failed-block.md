@@ -13,3 +13,5 @@
 **Test.** `a_block_that_has_failed_stays_so_when_it_is_rolled_back_under_a_savepoint_command`, among the tests of `conversation`.
 
 **Cost.** None.
+
+**Independent attack.** With this fix, 17 real drivers sold seats under faults and none got a wrong answer, and the 17 scripts on the replies to commits still pass.

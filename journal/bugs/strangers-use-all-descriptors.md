@@ -16,3 +16,4 @@
 
 **Independent attack.** Strangers came to the ports for clients, members and HTTP, one by one and all at once, under limits of 1,024 to 4,096 descriptors. Under 1,024, all at once still used them up: the allowances were fixed numbers, and
 together too large. HTTP now gets at most a sixteenth of the limit, and sockets on their way to a loop an eighth of the gateway's share. The script has strangers on the HTTP port too, and failed before that.
+A second reader found the changed script stricter: it keeps its limit and its check, and adds strangers.

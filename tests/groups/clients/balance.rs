@@ -1,6 +1,7 @@
 //! Clients are spread over the members, and one that lists a healthy member gets in.
 
 use std::collections::BTreeSet;
+use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
@@ -163,5 +164,48 @@ else:
     // Local readers stay, and new ones get in again although the member is still cut off.
     assert_eq!(reader.query("SELECT"), "T:, D:, C:SELECT 1, Z:I");
     let url = url_of(&group, &[1], "options=-c%20interlock.consistency%3Dlocal");
+    assert_eq!(member_given(&url), "1");
+}
+
+/// Begins to log in as asyncpg does. Fails with the reply that refused.
+fn log_in_like_asyncpg(url: &str, password: &[u8]) -> Result<(), String> {
+    let (mut caller, mut packet) = (Raw::dial(url), Vec::new());
+    Startup::new(&[("client_encoding", "'utf-8'"), ("user", "app")]).put(&mut packet);
+    caller.write(&packet);
+    caller.authenticate(password)
+}
+
+#[test]
+fn a_stranger_cannot_shut_local_readers_out_of_a_member_that_is_cut_off() {
+    let group = Group::start(3);
+    group.partition(&[1]);
+    group.wait_for_state(1, State::Minority);
+    let url = group.url(1);
+    // Each of these fails unless the member listens.
+    for _ in 0..20 {
+        assert_eq!(log_in_like_asyncpg(&url, b"a guess").unwrap_err(), "E:57P03");
+    }
+    eventually(|| Raw::try_connect(&url, &[("interlock.consistency", "local")]));
+}
+
+#[test]
+fn a_member_keeps_its_port_while_it_does_not_listen() {
+    let group = Group::start(3);
+    group.partition(&[1]);
+    group.wait_for_state(1, State::Minority);
+    let url = group.url(1);
+    let address = url.split(['@', '/']).nth(3).unwrap();
+    let mut python = std::process::Command::new("/usr/bin/python3");
+    python.args([
+        "-c",
+        "import asyncio, asyncpg, sys; asyncio.run(asyncpg.connect(sys.argv[1]))",
+        &url,
+    ]);
+    wait_until("it stays away", || {
+        interlock_tests::run(&mut python);
+        TcpStream::connect(address).is_err()
+    });
+    assert!(TcpListener::bind(address).is_err(), "another process could take the port");
+    group.heal();
     assert_eq!(member_given(&url), "1");
 }

@@ -121,7 +121,17 @@ fn now_is_not_when_another_client_prepared_or_ran_the_same_statement() {
          CREATE DOMAIN past AS timestamptz CHECK (VALUE <= stamp())",
     );
     let clock = || group.session(1).number("SELECT (extract(epoch FROM now()) * 1e6)::bigint");
-    for time in ["lower('[now,)'::tstzrange)", "$$now$$::timestamptz", "stamp()"] {
+    let times = [
+        "lower('[now,)'::tstzrange)",
+        "$$now$$::timestamptz",
+        "stamp()",
+        "'now()'::timestamptz",
+        r"E'\x6eow'::timestamptz",
+        r"U&'\006eow'::timestamptz",
+        "'n'\n'ow'::timestamptz",
+        r#"lower('[n"o"w,)'::tstzrange)"#,
+    ];
+    for time in times {
         let query = format!("SELECT (extract(epoch FROM {time}) * 1e6)::bigint");
         let [mut client, mut other] = [(); 2].map(|()| Raw::connect(&group.url(1)));
         client.exchange(&[parse("it", &query), Sync]);
@@ -382,6 +392,22 @@ fn a_pipeline_cannot_run_a_statement_that_a_function_in_it_has_deallocated() {
         let requests = [&run[..], &pipeline(&["SELECT forget()"]), rest, &[Sync]].concat();
         let replies = client.exchange(&requests);
         assert_eq!(replies, format!("2, C:SELECT 0, 1, 2, D:, C:SELECT 1, {expected}"));
+    }
+}
+
+#[test]
+fn a_deallocation_spares_what_the_pipeline_prepares_after_it() {
+    let group = one_loop("SELECT");
+    let mut client = Raw::connect(&group.url(1));
+    client.query("SET interlock.consistency = local");
+    let close = Request::Close(Target::Statement(b"a"));
+    let forget = pipeline(&["DO $$ BEGIN EXECUTE 'DEALLOCATE ALL'; END $$"]);
+    let renew = [close, parse("a", "SELECT 7")];
+    // The gateway passes the whole pipeline on before it reads a reply, unless it has to yield.
+    for _ in 0..10 {
+        let requests = [&forget[..], &renew, &pipeline(&["SELECT 1 / 0"]), &[close, Sync]].concat();
+        assert_eq!(client.exchange(&requests), "1, 2, C:DO, 3, 1, 1, E:22012, Z:I");
+        assert_eq!(client.exchange(&[bind("a"), EXECUTE, Sync]), "2, D:7, C:SELECT 1, Z:I");
     }
 }
 

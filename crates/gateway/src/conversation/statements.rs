@@ -1,8 +1,7 @@
 //! A client's prepared statements, which belong to no backend.
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
-use std::collections::VecDeque;
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -197,19 +196,24 @@ impl Statements {
     }
 
     /// Removes one statement or all named ones, as of the message at `at`. Those that later
-    /// messages defined are not yet described, and stay.
+    /// messages defined stay.
     pub fn deallocate(&mut self, at: u64, name: Option<&[u8]>) {
-        let names: Vec<Box<[u8]>> = match name {
-            Some(name) => vec![name.into()],
+        let is_meant = |it: &[u8]| !it.is_empty() && name.is_none_or(|name| it == name);
+        let mut names: HashSet<Box<[u8]>> = match name {
+            Some(name) => [name.into()].into(),
             None => self.by_name.keys().cloned().collect(),
         };
-        for name in names {
-            if self.get(&name).is_some_and(|statement| statement.form.get().is_some()) {
-                self.replace(&name, None);
+        // Only the first later change of a name has replaced what that message found.
+        let mut changed = HashSet::new();
+        for change in self.changes.iter_mut().filter(|it| it.at > at && is_meant(&it.name)) {
+            if changed.insert(&*change.name) {
+                change.before = None;
+                names.remove(&change.name);
             }
         }
-        let gone = |it: &Change| !it.name.is_empty() && name.is_none_or(|name| *it.name == *name);
-        self.changes.iter_mut().filter(|it| it.at > at && gone(it)).for_each(|it| it.before = None);
+        for name in names.iter().filter(|it| is_meant(it)) {
+            self.replace(name, None);
+        }
     }
 
     pub fn forget_unnamed(&mut self) {

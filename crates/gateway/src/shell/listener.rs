@@ -58,6 +58,7 @@ pub fn bind(address: SocketAddr) -> io::Result<Socket> {
 }
 
 fn listen(socket: &Socket) -> io::Result<TcpListener> {
+    socket.set_reuse_address(true)?;
     socket.listen(BACKLOG)?;
     TcpListener::from_std(socket.try_clone()?.into())
 }
@@ -82,8 +83,8 @@ pub fn start(shared: Arc<Shared>, socket: Socket) -> io::Result<(Handle, Heartbe
 
 async fn serve(shared: &Shared, socket: Socket, mut listener: TcpListener) {
     while accept(shared, listener).await == Stop::ForNow {
-        // The socket keeps its address, and the kernel refuses whoever connects.
-        let _ = socket.shutdown(Shutdown::Read);
+        // The socket keeps its address from other processes, and the kernel refuses whoever connects.
+        let _ = socket.set_reuse_address(false).and_then(|()| socket.shutdown(Shutdown::Read));
         listener = tokio::select! {
             listener = listen_again(shared, &socket) => listener,
             () = shared.stop_listening.notified() => return,
@@ -93,7 +94,10 @@ async fn serve(shared: &Shared, socket: Socket, mut listener: TcpListener) {
 
 async fn listen_again(shared: &Shared, socket: &Socket) -> TcpListener {
     let deadline = now() + ABSENCE_MAX;
-    while shared.may_stay_away() && now() < deadline {
+    // While nobody can log in, a stranger may have asked for it.
+    let is_shut = || shared.readable_attachment().is_none();
+    let was_shut = is_shut();
+    while shared.may_stay_away() && (is_shut() || !was_shut) && now() < deadline {
         tokio::time::sleep(ABSENCE_POLL_PERIOD).await;
     }
     loop {

@@ -281,6 +281,11 @@ impl Shared {
         self.drain() != Drain::No || !matches!(standing, Some(Standing::Online | Standing::Stuck))
     }
 
+    /// Without one, nobody can log in, not even for local reads.
+    fn readable_attachment(&self) -> Option<Arc<Attachment>> {
+        self.attachment.read().clone().filter(|it| it.replicator.readable())
+    }
+
     /// How many connections each loop may have that are not logged in yet.
     fn pending_logins_max(&self) -> usize {
         let limits = &self.config.limits;

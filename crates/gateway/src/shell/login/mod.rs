@@ -97,15 +97,32 @@ fn pass_on(home: &EventLoop, error: Diagnostic) -> Failure {
     Failure::Refused(errors::redirected(&error))
 }
 
-/// Old versions of asyncpg try their next host only if they cannot connect. So a member that has turned
+/// Old versions of asyncpg try their next host only if they cannot connect. So a member that turns
 /// asyncpg away stops listening for a while, and the program's next login gets past it.
-fn make_way(shared: &Shared, startup: &Startup, failure: &Failure) {
-    // No other driver puts quotes round it.
-    let is_asyncpg = startup.pairs().next() == Some((b"client_encoding", b"'utf-8'"));
-    let is_for_now = matches!(failure, Failure::Refused(error) if &*error.sqlstate == "57P03");
-    if is_asyncpg && is_for_now && shared.may_stay_away() {
+fn make_way(shared: &Shared, startup: &Startup) {
+    if is_asyncpg(startup) && shared.may_stay_away() {
         shared.stay_away.notify_waiters();
     }
+}
+
+fn is_asyncpg(startup: &Startup) -> bool {
+    // No other driver puts quotes round it.
+    startup.pairs().next() == Some((b"client_encoding", b"'utf-8'"))
+}
+
+/// Whether a client that is about to be turned away may have the port closed for it. That shuts out
+/// cancels and local readers, so where there can be any it must know its password.
+async fn may_ask_for_way(
+    shared: &Shared,
+    stream: &mut Stream,
+    channel: Channel<'_>,
+    user: &str,
+    out: &mut Vec<u8>,
+) -> bool {
+    let Some(attachment) = shared.readable_attachment() else { return true };
+    let account = tokio::time::timeout(LOCAL_LOGIN_PATIENCE, attachment.roles.look_up_stale(user));
+    let Ok(Some(account)) = account.await else { return false };
+    authenticate(stream, channel, user, &account, out).await.is_ok_and(|role| role.can_log_in)
 }
 
 pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
@@ -118,8 +135,7 @@ pub async fn log_in(seat: &Seat, socket: TcpStream) -> Option<Admitted<'_>> {
             return None;
         }
         Ok(Opening::Startup(startup)) => {
-            let outcome = admit(seat, &mut stream, channel, &startup, &mut greeting).await;
-            outcome.inspect_err(|it| make_way(&seat.home.shared, &startup, it))
+            admit(seat, &mut stream, channel, &startup, &mut greeting).await
         }
         Ok(Opening::Unsupported { major, minor }) => Err(refuse(
             "0A000",
@@ -184,7 +200,14 @@ async fn admit<'a>(
     // Only the extension reads settings, so this is a guess that keeps most refusals cheap.
     let may_be_local = mentions(startup, "local");
     let attachment = serving_attachment(shared, may_be_local)
-        .inspect_err(|_| shared.balance.balancer.lock().note_fault(now()))?;
+        .inspect_err(|_| shared.balance.balancer.lock().note_fault(now()));
+    if attachment.is_err()
+        && is_asyncpg(startup)
+        && may_ask_for_way(shared, stream, channel, &user, out).await
+    {
+        make_way(shared, startup);
+    }
+    let attachment = attachment?;
     let placement = Placement::new(shared, startup);
     pass_door(&seat.home, &user).await?;
 
@@ -220,7 +243,8 @@ async fn admit<'a>(
     let role = PoolRole::new(user, role.oid, hasher.finish(), role.is_superuser);
     let mut opened = open_session(seat, &role, startup, !changes_role).await?;
     let local = opened.session.consistency == Some(Consistency::Local);
-    let standing = check_standing(shared, &attachment, local)?;
+    let standing =
+        check_standing(shared, &attachment, local).inspect_err(|_| make_way(shared, startup))?;
     if doubt.is_some() && !local {
         return Err(not_now("stalled"));
     }
