@@ -291,6 +291,19 @@ fn sales_go_on_without_an_operator_after_a_commit_that_crashes_postgres() {
     group.assert_identical();
 }
 
+#[test]
+fn a_commit_that_crashes_postgres_is_voided_again_when_its_client_tries_again() {
+    let group = start(1, &[CRASHES]);
+    let voided = format!("{SUMMARY}|f");
+    for tries in 1..=2 {
+        assert!(group.session(1).try_run(POISONED).is_err());
+        wait_until("it is given up", || {
+            group.log(1).matches("could not apply a commit").count() >= tries
+        });
+        assert_voided(&group, &vec![voided.as_str(); tries]);
+    }
+}
+
 /// The commit is acknowledged, lost from the database in a crash, and then crashes every try.
 #[test]
 fn a_commit_that_crashes_postgres_only_after_it_was_acknowledged_waits_for_an_order() {

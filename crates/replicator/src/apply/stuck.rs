@@ -222,7 +222,7 @@ impl Follower {
         });
         let written = write.await.map_err(|_| Failure::Stopped)?;
         written.map_err(|error| Failure::Disk(format!("could not record a report: {error}")))?;
-        self.shared.hooks.lives.forget();
+        self.shared.hooks.lives.will_report(position);
         self.shared.announce(Command::Void(VoidCommand::Report(report)));
         Ok(())
     }

@@ -61,6 +61,7 @@ impl Voids {
             Event::Voided(void) if self.known.back().is_none_or(|last| last.at < void.at) => {
                 let last = void.victims.last().expect("a void has a victim").position;
                 schedule.isolate(void.first()..=last);
+                self.lives.void_is_logged(void.first());
                 self.known.push_back(void.into());
             }
             _ => {}

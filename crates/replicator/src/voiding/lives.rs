@@ -25,6 +25,11 @@ enum Chain {
     Starting(u64),
     /// All since a `Start` that is in the log. This is the highest position noted by those before the last.
     Unbroken(Position),
+    /// The same, but a report of this commit may still count when it reaches the log.
+    Reporting {
+        through: Position,
+        commit: Position,
+    },
 }
 
 impl Lives {
@@ -39,10 +44,29 @@ impl Lives {
         self.note.as_raw_fd()
     }
 
-    /// Makes the next start a plain one. It must precede a report, word of an absence, and a new
-    /// opening of the log.
+    /// Makes the next start a plain one. It must precede word of an absence, and a new opening of
+    /// the log.
     pub fn forget(&self) {
         *self.chain.lock() = Chain::Broken;
+    }
+
+    /// Must precede a report. The next start is a plain one, unless that commit is voided first.
+    pub(crate) fn will_report(&self, commit: Position) {
+        let mut chain = self.chain.lock();
+        *chain = match *chain {
+            Chain::Unbroken(through) => Chain::Reporting { through, commit },
+            _ => Chain::Broken,
+        };
+    }
+
+    /// The log has voided this commit for failing, so no report of it counts any more.
+    pub(crate) fn void_is_logged(&self, voided: Position) {
+        let mut chain = self.chain.lock();
+        if let Chain::Reporting { through, commit } = *chain
+            && commit == voided
+        {
+            *chain = Chain::Unbroken(through);
+        }
     }
 
     pub(crate) fn start_is_logged(&self, life: u64) {
@@ -85,5 +109,17 @@ mod tests {
         lives.forget();
         lives.start_is_logged(1);
         assert_eq!(after_noting(9), VoidCommand::Start(1));
+    }
+
+    #[test]
+    fn a_life_that_has_reported_a_commit_is_resumed_only_once_that_is_voided() {
+        for (voided, is_resumed) in [(4, false), (5, true)] {
+            let lives = Lives::new().unwrap();
+            lives.start(1);
+            lives.start_is_logged(1);
+            lives.will_report(Position(5));
+            lives.void_is_logged(Position(voided));
+            assert_eq!(matches!(lives.start(2), VoidCommand::Resume { .. }), is_resumed);
+        }
     }
 }

@@ -260,6 +260,8 @@ impl Model for Group {
             }
             Action::Reach(member, data) => {
                 let it = &mut state.members[member];
+                it.is_unbroken |=
+                    (it.data, data) == (Data::Failed, Data::Skipped) && self.has_crashes;
                 it.data = data;
                 it.has_committed |= data == Data::Applied && self.has_crashes;
                 it.is_unbroken &= data != Data::Failed || self.has(Weakness::ResumesAfterReporting);
