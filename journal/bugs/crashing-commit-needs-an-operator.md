@@ -19,3 +19,10 @@ The model finds no lost commit with two faults, nor in one run with three (24 mi
 to be alone under way in three crashes on every member, as when it runs them all out of memory.
 
 **What remains.** As for any commit that cannot be applied, it takes an operator if a member is missing or its process has restarted. So it does if the crash comes in the commit itself, after all rows are written.
+
+**Independent attack.** No commit that a client had seen was voided. A second crashing commit [still took an operator](second-crashing-commit-needs-an-operator.md), which is mended.
+
+- Groups of one and three, with a slow WAL writer, went through 90 rounds under load. All postmasters were killed over and over, or a table in use began to crash its appliers, also at the replay of acknowledged commits. 23 commits were voided, and every row that was acknowledged or read was there at the end.
+- Three runs of the recorder with poison, which crashed in one and failed in two, among 100 kills, old disks and wipes, found no wrong void and no lost commit.
+- A directory from before, with a void in its log, was read rightly. The older build does not refuse a log with a `Resume` at its start: it says "could not read the log" again and again, and serves nobody.
+- The changed test did assert the bug, and all its assertions stand. With the applier's note turned off, the test of the acknowledged commit failed five times of five. The tests passed 22 times each, ten of them with 25 tests on two busy cores.

@@ -14,3 +14,6 @@ is over 2 s, and over twice the bound, lags for as long as most others are at ea
 **Tests.** In `flow/simulation.rs`: `a_member_whose_news_is_older_than_the_staleness_bound_is_never_fresh`, `a_remote_member_stays_aside_until_its_link_is_mended` and `nobody_steps_aside_if_all_are_remote`.
 
 **Cost.** The members' protocol has a new version. The whole round trip is counted, since one way cannot be measured, so a member that is half the bound away waits for a barrier in most transactions.
+
+**Independent attack.** Three members shared two cores with 24 busy loops, were frozen together and alone for 0.3 to 4 s, and had a PostgreSQL killed four times. Nobody lagged, and about as many reads were answered and refused as without the fix.
+By reading, only differences of monotonic clocks are used, so a clock that is set changes nothing, and a member that is not fresh waits for a barrier and refuses nothing. The older tests of `flow/simulation.rs` assert what they did, and their gossip still arrives at once.

@@ -19,6 +19,9 @@ The audit's run with seed 3 met this wait after every disk had been replaced by 
 
 **Test.** `open::recovery::a_majority_sells_while_one_of_it_fetches_the_database`, which is expected to fail.
 
+**A second reader** agrees that no fix keeps promise 1, whose first sentence forbids such a commit. The loss in the example needs B's disk to have gone *before* the commit and A's after it, so it shows that an acknowledged commit would no longer
+survive one further loss. It does not show that waiting saves any data: in the simulation the earlier commits go with those two disks either way. With B's disk intact, pinned logs were not tried.
+
 ## What to avoid
 
 Run five members, of which one may fetch a database while another is dead. Ask `interlock can-stop` before any stop. Set `log_retention` so that a member that is away

@@ -16,3 +16,6 @@ does (`locks/src/lookout.rs`). The manager logs why it evicts. `interlock verify
 **Tests.** `news_at_second_hand_counts_only_of_a_member_that_is_not_heard_directly` in `flow/simulation.rs`, and those in `lookout.rs`.
 
 **Cost.** A member that exits within 700 ms of registering keeps its locks for the rest of that time, and not for 200 ms. One that is silent for 700 ms still loses them, also if only a busy machine is to blame.
+
+**Independent attack.** `interlock verify` set up 24 new groups, four at a time on two cores, and none failed there. With 24 busy loops on a group's two cores for 25 s, nobody was evicted. Reading found that the fix only delays evictions, by 700 ms at most.
+Without the retry the tool is as strict as it first was. Its set-up can again fail if a member is silent for 700 ms, as can any test that holds a lock.

@@ -21,3 +21,5 @@ while it knows nothing of some voter (`the_end_of_a_chain_asks_for_a_relay_if_it
 **Independent attack.** Four members sold one locked row while a firewall dropped their packets: two cuts, one-way drops, dialling blocked one way, flapping, a chain, and a relay that was frozen, killed or removed.
 Of 13,840 sales none was lost or doubled. A member that was cut from the leader sold again after 6 to 10 s, and a cut of 3 s cost no other member a pause. Removed members as callers, and TLS, were only read.
 The moved test asserts more than the open one did, and fails on the build before the fix.
+
+Later, a chain of five with the leader at one end came right in 12 runs of 12, three at a time on busy cores.

@@ -17,6 +17,9 @@ a signal handler leaves shared memory in any state, and restarting PostgreSQL at
 
 **Test.** `open::hangs::a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row`, which is expected to fail.
 
+**Independent attack.** By reading, only a backend in the way of a commit is counted, and not a reader that a job's trial waits for. The count starts again if the applier has not looked for half a second, so a starved member may take longer.
+The new test passed 22 times, ten of them with 25 tests on two busy cores.
+
 ## What to avoid
 
 Do slow work in C or in an untrusted language before a transaction writes, or in a transaction of its own. Give clients the addresses of all members.
