@@ -257,6 +257,7 @@ unsafe extern "C-unwind" fn process_utility(
         completion,
     };
     convoy::mark_unfit();
+    schema::interrupted::before_utility(utility.tag());
     let run = || {
         transaction::read_committed::before_statement();
         // A read-only tree belongs to a cached plan, which is freed if the statement aborts a
@@ -363,6 +364,7 @@ unsafe extern "C-unwind" fn log(report: *mut pg_sys::ErrorData) {
     unsafe {
         if (*report).elevel == pgrx::PgLogLevel::ERROR as c_int {
             session::on_uncaught_error((*report).sqlerrcode);
+            schema::interrupted::on_uncaught_error((*report).sqlerrcode);
         }
         if let Some(next) = PREVIOUS.get().log {
             pg_guard_ffi_boundary(|| next(report));
@@ -605,6 +607,7 @@ unsafe extern "C-unwind" fn resources_released(
         position::before_locks_released();
     }
     if is_top_level && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS {
+        schema::interrupted::after_transaction(transaction::statement::is_in_utility());
         position::after_locks_released(has_committed);
         session::before_next_transaction();
     }
@@ -627,6 +630,7 @@ unsafe extern "C-unwind" fn subtransaction_event(
             transaction::roll_back_to_savepoint();
             locks::roll_back_to(id);
             schema::on_savepoint_rollback(id);
+            schema::interrupted::on_unknown_error();
             session::after_savepoint_rollback(id);
             convoy::after_savepoint_rollback();
             crate::deadline::after_savepoint_rollback();

@@ -2,6 +2,7 @@
 
 mod advisory_locks;
 mod as_postgresql;
+mod cancels;
 mod caught_errors;
 mod conflicts;
 mod constraints;

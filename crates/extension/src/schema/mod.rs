@@ -16,6 +16,7 @@ mod imported;
 mod in_flight;
 mod index;
 mod index_storage;
+pub mod interrupted;
 mod kinds;
 mod locales;
 pub mod lock_transfer;

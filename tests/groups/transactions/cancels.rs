@@ -1,0 +1,26 @@
+//! A statement that is canceled leaves its backend fit for the next.
+
+use interlock_tests::Group;
+
+use super::lock_queues::compile;
+
+#[test]
+fn a_rewrite_of_a_catalog_that_is_canceled_at_its_swap_damages_nothing() {
+    let group = Group::start(1);
+    let (operator, library) = (group.superuser(1), compile(&group, "cancels"));
+    operator.run(&format!(
+        "CREATE FUNCTION cancel_at_the_swap() RETURNS void AS '{library}' LANGUAGE c"
+    ));
+    // A session with a temporary table keeps its backend.
+    operator.run("CREATE TEMPORARY TABLE pin ()");
+    for (done, rewrite) in ["VACUUM FULL pg_class", "CLUSTER pg_class USING pg_class_oid_index"]
+        .into_iter()
+        .enumerate()
+    {
+        operator.run("SELECT cancel_at_the_swap()");
+        operator.fails(rewrite, "57014");
+        operator.run(&format!("CREATE TABLE booking_{done} (id int PRIMARY KEY)"));
+        let tables = "SELECT count(*) FROM pg_class WHERE relname ~ '^booking_.$'";
+        assert_eq!(operator.number(tables), done as i64 + 1);
+    }
+}
