@@ -128,3 +128,9 @@ A round succeeds only if leases have grown and one lasts until the next draw, wh
 
 `a_far_follower_that_holds_a_wanted_row_…` now forms its queue again if the holder has lost its lock to a silence. The author of the fix, who did not write that change, read it: the condition that it
 waits for is the same, and nothing commits meanwhile, so it is as strict.
+
+## A comparison that began under a commit
+
+`a_procedure_can_be_stopped_while_it_waits_for_a_verdict` failed once on a very busy machine, with other rows on member 2 than on member 1. Its last client hangs up while a commit is under way, and the members were compared at once,
+one after the other. Nobody had been told of that commit, so no barrier had to include it, and it could land between two readings. That is from reading: the failure kept only digests.
+The test now commits another row through the same member first. Its faults and its assertions are the same, and members that truly differ still fail it.

@@ -24,3 +24,17 @@ fn a_rewrite_of_a_catalog_that_is_canceled_at_its_swap_damages_nothing() {
         assert_eq!(operator.number(tables), done as i64 + 1);
     }
 }
+
+#[test]
+fn a_rebuild_of_a_catalog_does_not_keep_it_locked_while_it_waits() {
+    let group = Group::start(1);
+    let (operator, migration) = (group.superuser(1), group.session(1));
+    for rebuild in ["VACUUM FULL pg_class", "REINDEX TABLE pg_class", "VACUUM FULL"] {
+        migration.run("BEGIN; CREATE TABLE booking ()");
+        let code = operator.try_run(rebuild).expect_err(rebuild).code;
+        // An applier may have wanted the catalog first.
+        assert!(["55P03", "40001"].contains(&&*code), "{rebuild}: {code}");
+        migration.run("ROLLBACK");
+        assert_eq!(operator.value("SHOW lock_timeout"), "0");
+    }
+}

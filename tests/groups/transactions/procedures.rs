@@ -177,6 +177,8 @@ fn a_procedure_can_be_stopped_while_it_waits_for_a_verdict() {
         "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'DO %' AND state = 'active'";
     wait_until("its backend is free", || observer.number(running) == 0);
     drop(appliers);
+    // Nobody has heard of that commit, so only a later one of its member shows that it is decided.
+    group.session(1).run("INSERT INTO gate DEFAULT VALUES");
     group.assert_identical();
 }
 

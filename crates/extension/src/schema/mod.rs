@@ -5,6 +5,7 @@ mod alter_table;
 mod announcement;
 mod attempts;
 pub mod catalog;
+mod catalog_rebuilds;
 pub mod claims;
 mod contents;
 pub mod event_triggers;
@@ -106,7 +107,8 @@ fn dispatch(utility: &Utility) {
         refuse_in_background(kinds::command(tree));
     }
     let may_create = !matches!(kind, Kind::Local | Kind::Copy | Kind::Lock);
-    let run = || if is_client() { run_as(kind, utility) } else { utility.run() };
+    let as_client = || catalog_rebuilds::limit_waits(tree, || run_as(kind, utility));
+    let run = || if is_client() { as_client() } else { utility.run() };
     watch::with_right_to_create(may_create, run);
 }
 
