@@ -620,7 +620,7 @@ No commit was lost, no seat was sold twice, and no members differed.
 | 141 | A void took an order after 12 s (D19) | **Not mended.** The group waited for a member that had been killed just before the commit, and whose PostgreSQL took 14 s to start. |
 | 204 | A bare majority committed nothing for 60 s (D42) | **Not mended.** A planted commit came while a member was dead, and so needed an order. The recorder gave that only when the fault was over, and commits resumed at once. Sales had stood for 112 s. |
 
-The last three have one cause: **a commit that no member can apply stops all sales until every member has tried it, or an operator voids it.** That is [the rule](../crates/replicator/src/voiding/README.md#the-rule), since a silent member may have acknowledged it.
+The last three have one cause: **a commit that no member can apply stops all sales until every member has tried it, or an operator voids it.** That is [the rule](../crates/replicator/src/voiding/README.md#the-rule), since a silent member may have acknowledged it. It is [an open bug](bugs/failing-commit-waits-for-a-dead-member.md).
 During the slow starts the load was over 150, with 3 GB waiting to be written to the shared disk. That is their likely cause, but the logs do not say. Seeds 141 and 201 passed once after the rewording, which says nothing about the pauses.
 
 [`tools/audit/corners`](../tools/audit/corners/README.md) now also sends statements that wait for a table while their row moves to a new page, and transactions that upsert a new row twice. At `16372e3`, in runs of a minute,

@@ -11,4 +11,4 @@ mod restarts;
 mod slow_members;
 pub mod state_transfer;
 mod supervision;
-mod voiding;
+pub mod voiding;

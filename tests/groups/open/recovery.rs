@@ -1,8 +1,9 @@
 //! Open bugs: recovery.
 
-use interlock_tests::{Group, State, expect_open, wait_until};
+use interlock_tests::{Group, State, eventually, expect_open, wait_until};
 
 use crate::faults::state_transfer::{CRAWL, outrun_the_log, set, transfer_under_way};
+use crate::faults::voiding::FAILS;
 
 #[test]
 fn a_majority_sells_while_one_of_it_fetches_the_database() {
@@ -25,4 +26,24 @@ fn a_majority_sells_while_one_of_it_fetches_the_database() {
     });
     assert_ne!(group.state(3), Some(State::Online));
     expect_open("majority-waits-for-a-transfer", !has_sold);
+}
+
+#[test]
+fn sales_go_on_after_a_commit_that_nobody_can_apply_while_a_member_is_dead() {
+    let group = Group::start_with(3, &[FAILS]);
+    group.run("CREATE TABLE seat (id int); CREATE TABLE poison (n int)");
+    group.wait_online(&group.members());
+    group.kill(3);
+    let run = |sql| group.try_session(1)?.try_run(sql);
+    eventually(|| run("INSERT INTO seat VALUES (1)"));
+
+    let stuck = || group.status(1).replication?.stuck;
+    let waits = || stuck().is_some_and(|it| it.reported.len() == 2 && !it.awaited.is_empty());
+    let mut is_voided = false;
+    wait_until("it is voided, or the dead member is waited for", || {
+        is_voided = run("INSERT INTO poison VALUES (1)").is_err_and(|it| it.code == "58000");
+        is_voided || waits()
+    });
+    let has_sold = is_voided || run("INSERT INTO seat VALUES (2)").is_ok();
+    expect_open("failing-commit-waits-for-a-dead-member", !has_sold);
 }

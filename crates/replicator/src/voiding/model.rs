@@ -23,6 +23,8 @@ enum Weakness {
     /// A member that is removed after the commit is not waited for.
     IgnoresDepartures,
     MajoritySuffices,
+    /// Likewise, but only with member 0, which alone could answer the commit's own client.
+    MajorityWithOriginSuffices,
     TriesAgainAfterReporting,
     /// A member that has applied the commit reads past its void.
     SkipsConfirmation,
@@ -204,7 +206,10 @@ impl Group {
             }
         };
         let mut event = state.reports.decide(at, id(from), command);
-        if self.has(Weakness::MajoritySuffices) && state.reports.reporters(position).len() == 2 {
+        let reporters = state.reports.reporters(position);
+        let is_enough = self.has(Weakness::MajoritySuffices)
+            || self.has(Weakness::MajorityWithOriginSuffices) && reporters.contains(&id(0));
+        if is_enough && reporters.len() == 2 {
             let forged = |member| state.reports.decide(at, id(member), report.clone());
             event = event.or((0..MEMBERS).find_map(forged));
         }
@@ -367,6 +372,7 @@ fn each_part_of_the_rule_is_needed() {
         ReportsBeforeItsStartIsLogged,
         IgnoresDepartures,
         MajoritySuffices,
+        MajorityWithOriginSuffices,
         TriesAgainAfterReporting,
         SkipsConfirmation,
         HeedsLateAbsences,
