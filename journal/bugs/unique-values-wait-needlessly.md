@@ -7,12 +7,12 @@
 **How it showed.** With locking on, in three cases. Each wait can close a cycle, and then one transaction gets `40P01`. No data is lost.
 
 - A value of a `DEFERRABLE` constraint is waited for when it is written, and not at the commit, if that is a primary key or an exclusion constraint, or if the table has no primary key. So is a deferrable value that is given up while another has written a duplicate of it.
-- A row's values in all indexes are waited for before the first is checked, so `23505` may come late.
+- A row's values in all indexes are waited for before the first is checked, so `23505` may come late. That is left for `UPDATE`, `COPY` and `ON CONFLICT`, for a duplicate in a partial or computed index or in a column that was just drawn from a sequence, and for one that commits during the wait.
 - Under a comparison that we do not know, as that of `tsvector`, a new value waits for every transaction that has written another.
 
 **Cause.** Values are locked before the heap is called, and those that we cannot tell apart share one lock.
 
-**Fix.** [Deferrable unique constraints beside a primary key, and deletes under an unknown comparison](deferred-value-waits-too-soon.md) are mended. The cases above are not.
+**Fix.** [Deferrable unique constraints beside a primary key, and deletes under an unknown comparison](deferred-value-waits-too-soon.md) are mended, and so is [a plain `INSERT` of a duplicate](duplicate-waits-for-a-later-index.md). The cases above are not.
 
 **Test.** `open::read_committed`, for the first and the last case.
 
@@ -21,7 +21,7 @@
 **Tried and failed.** Putting a value off was built for tables without a primary key too. There a row is claimed by its unique columns, so it clashes with its rival's row: under contention 5% of
 transactions got `40001`, against 0.2% before, even with the claims on its own versions left out. That part was taken out again. A deferrable primary key is its row's claim in the same way.
 A delete that took no lock would give `23505` to a check that should have waited.
-Two uncommitted values of an unknown comparison lie on different members, where nothing can compare them. Nothing was built for exclusion constraints, or for the order of the indexes.
+Two uncommitted values of an unknown comparison lie on different members, where nothing can compare them. Nothing was built for exclusion constraints.
 
 **What to avoid.** Retry after `40P01`. Defer a constraint only if you need to, and choose keys of common types.
 

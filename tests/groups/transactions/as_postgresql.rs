@@ -588,3 +588,37 @@ fn a_value_that_only_equals_a_drawn_number_is_waited_for() {
     ann.run("COMMIT");
     assert_eq!(waiting.wait().unwrap_err().code, "23505");
 }
+
+#[test]
+fn an_insert_of_a_duplicate_does_not_wait_for_its_values_in_later_indexes() {
+    let (group, ann, bob) = start(
+        "on",
+        "CREATE TABLE booking (id int PRIMARY KEY, code int UNIQUE, seat int UNIQUE);
+         INSERT INTO booking VALUES (1, 1, 1), (2, NULL, 2)",
+    );
+    ann.run("BEGIN; INSERT INTO booking VALUES (3, 3, 7)");
+    bob.fails("INSERT INTO booking VALUES (1, 4, 7)", "23505");
+    bob.fails("INSERT INTO booking VALUES (4, 1, 7)", "23505");
+    ann.run("ROLLBACK");
+
+    // A null is no duplicate, and an arbiter is asked before any other index.
+    for (row, answer) in
+        [("(4, NULL, 7)", Err("23505")), ("(1, 4, 7) ON CONFLICT (seat) DO NOTHING", Ok(()))]
+    {
+        ann.run("BEGIN; INSERT INTO booking VALUES (3, 3, 7)");
+        let insert = blocked(&group, &bob, &format!("INSERT INTO booking VALUES {row}"));
+        ann.run("COMMIT");
+        assert_eq!(insert.wait().map(drop).map_err(|it| it.code), answer.map_err(String::from));
+        ann.run("DELETE FROM booking WHERE id = 3");
+    }
+
+    // If the duplicate goes, the later values are locked after all.
+    ann.run("BEGIN; DELETE FROM booking WHERE id = 1");
+    let insert = blocked(&group, &bob, "BEGIN; INSERT INTO booking VALUES (1, 4, 7)");
+    ann.run("COMMIT");
+    insert.wait().unwrap();
+    let rival = blocked(&group, &ann, "INSERT INTO booking VALUES (3, 3, 7)");
+    bob.run("COMMIT");
+    assert_eq!(rival.wait().unwrap_err().code, "23505");
+    group.assert_identical();
+}

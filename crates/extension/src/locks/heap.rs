@@ -16,7 +16,7 @@ use pgrx::pg_sys::{
 };
 
 use super::rerun::{self, Missed};
-use super::rows::{self, Attempt, Intent, Operation, Outcome};
+use super::rows::{self, Attempt, Intent, OnDuplicate, Operation, Outcome};
 use super::twin_search::TwinSearch;
 use super::{Unused, held, local, pages, recheck, tables, upsert};
 use crate::backend::{Local, text};
@@ -83,7 +83,7 @@ unsafe fn locked(
         if !is_captured(relation) {
             return write();
         }
-        if matches!(operation, Operation::Insert(_) | Operation::Update(..)) {
+        if matches!(operation, Operation::Insert(..) | Operation::Update(..)) {
             guarded(|| table::note_writer(relation));
         }
         if !isolation::is_locking() {
@@ -110,7 +110,7 @@ unsafe extern "C-unwind" fn tuple_insert(
 ) {
     // SAFETY: these are the caller's arguments.
     unsafe {
-        locked(relation, Operation::Insert(&[slot]), || {
+        locked(relation, Operation::Insert(&[slot], OnDuplicate::Fails), || {
             heap!(tuple_insert)(relation, slot, command, options, bulk);
             TM_Result::TM_Ok
         });
@@ -127,7 +127,8 @@ unsafe extern "C-unwind" fn multi_insert(
 ) {
     // SAFETY: these are the caller's arguments, with that many slots.
     unsafe {
-        locked(relation, Operation::Insert(std::slice::from_raw_parts(slots, count as _)), || {
+        let rows = std::slice::from_raw_parts(slots, count as _);
+        locked(relation, Operation::Insert(rows, OnDuplicate::GoesOn), || {
             heap!(multi_insert)(relation, slots, count, command, options, bulk);
             TM_Result::TM_Ok
         });
@@ -149,7 +150,7 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
         }
         let begin = || {
             guarded(|| tables::before_write((*relation).rd_id));
-            guarded(|| rows::begin(relation, Operation::Insert(&[slot])))
+            guarded(|| rows::begin(relation, Operation::Insert(&[slot], OnDuplicate::GoesOn)))
         };
         SPECULATION.set((isolation::is_locking() && is_captured(relation)).then(begin));
         if SPECULATION.get().is_some() {

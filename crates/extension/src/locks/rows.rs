@@ -40,10 +40,18 @@ const SINGLE_ROWS: usize = 16;
 /// What is about to be done in the heap.
 #[derive(Clone, Copy)]
 pub enum Operation<'a> {
-    Insert(&'a [*mut TupleTableSlot]),
+    Insert(&'a [*mut TupleTableSlot], OnDuplicate),
     Update(ItemPointerData, *mut TupleTableSlot),
     Delete(ItemPointerData),
     Lock(ItemPointerData, Intent, Strength, LockWaitPolicy::Type),
+}
+
+/// Whether an insert ends at the first index that has its value, before it needs any other.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OnDuplicate {
+    Fails,
+    /// As `ON CONFLICT` may, and the other rows of a batch.
+    GoesOn,
 }
 
 /// Why a row is locked. As in PostgreSQL, the check of a unique value waits only for writers.
@@ -109,6 +117,8 @@ struct Needs {
     claims: Vec<Claim>,
     /// In the order of the indexes, in which PostgreSQL would wait for them.
     values: Values,
+    /// They end at a value that is taken. The others are needed only if that has gone after the wait.
+    ends_at_duplicate: bool,
     rivals: Rivals,
     old: Tuple,
     new: Tuple,
@@ -210,7 +220,7 @@ unsafe fn begin_if(
     }
     needs.claims.retain(|claim| !values::is_put_off(claim.key()));
     if attempt.outcome == Outcome::Granted && !needs.was_held {
-        let rows = if let Operation::Insert(slots) = operation { slots.len() } else { 1 };
+        let rows = if let Operation::Insert(slots, _) = operation { slots.len() } else { 1 };
         with_usage(&table, |usage| usage.rows += rows);
     }
     (attempt.since, attempt.is_recent) = (position::visible(), is_recent());
@@ -263,7 +273,7 @@ impl Attempt {
 impl Operation<'_> {
     fn row(self) -> Option<ItemPointerData> {
         match self {
-            Self::Insert(_) => None,
+            Self::Insert(..) => None,
             Self::Update(tid, _) | Self::Delete(tid) | Self::Lock(tid, ..) => Some(tid),
         }
     }
@@ -293,7 +303,7 @@ fn with_usage<R>(table: &Table, use_it: impl FnOnce(&mut Usage) -> R) -> R {
 /// Whether an operation is to take locks of its own. A bulk statement may lock the table instead.
 fn wants_locks(table: &Table, operation: Operation) -> bool {
     let strength = match operation {
-        Operation::Insert(_) => None,
+        Operation::Insert(..) => None,
         Operation::Update(..) => Some(Strength::NoKeyUpdate),
         Operation::Delete(_) => Some(Strength::Update),
         Operation::Lock(.., strength, _) => Some(strength),
@@ -364,7 +374,29 @@ unsafe fn lock_new_value(
     }
 }
 
-/// Likewise for a value that is being deleted. If other values of a unique index may have its
+/// Whether an index would refuse a new row at once, as things stand.
+///
+/// # Safety
+/// `relation` is open, and `version` is a row for it.
+unsafe fn is_duplicate(
+    relation: Relation,
+    claimant: &mut Claimant,
+    at: usize,
+    version: &Tuple,
+) -> bool {
+    let (table, index) = (claimant.table, &claimant.table.indexes[at]);
+    if !(index.is_valid && index.is_immediate && index.has_exact_keys()) || index.is_computed {
+        return false;
+    }
+    claimant.indexes.entry(table, at, version).is_some_and(|entry| {
+        // An entry whose null is distinct from all others has no key.
+        index.constraint.as_ref().is_some_and(|it| it.key(&entry, claimant.scratch).is_some())
+            // SAFETY: as the caller promises, and only a B-tree can be unique.
+            && unsafe { values::exists(relation, claimant.indexes.open(table, at).0, &entry) }
+    })
+}
+
+/// Like [`lock_value`], for a value that is being deleted. If other values of a unique index may have its
 /// key, it is enough to keep out those who have found their value taken.
 fn lock_old_value(claimant: &mut Claimant, at: usize, version: &Tuple, locks: &mut Values) {
     let index = &claimant.table.indexes[at];
@@ -434,7 +466,7 @@ impl Needs {
                 Outcome::Granted => outcome = Outcome::Granted,
             }
             let before = std::mem::replace(&mut version, newest());
-            if before.map(place_of) == version.map(place_of) {
+            if before.map(place_of) == version.map(place_of) && !self.ends_at_duplicate {
                 return outcome;
             }
             // The new version needs a number of its own, and should get the lowest.
@@ -477,7 +509,7 @@ impl Needs {
         self.values.clear();
         self.rivals.deferrable.clear();
         self.rivals.taken.clear();
-        (self.gate, self.renamed) = (None, None);
+        (self.gate, self.renamed, self.ends_at_duplicate) = (None, None, false);
         (self.row_lock, self.strength, self.is_twin, self.is_own) = (None, None, false, false);
         let memory = Scratch::new();
         let replaces = matches!(operation, Operation::Update(..) | Operation::Delete(_));
@@ -486,9 +518,9 @@ impl Needs {
             table.before_operation(relation, replaces, || {
                 let mut indexes = OpenIndexes::new(relation, pg_sys::AccessShareLock);
                 match (operation, newest) {
-                    (Operation::Insert(slots), _) => slots.iter().for_each(|&slot| {
+                    (Operation::Insert(slots, on_duplicate), _) => slots.iter().for_each(|&slot| {
                         self.new.load(slot);
-                        memory.run(|| self.for_insert(relation, table, &mut indexes));
+                        memory.run(|| self.for_insert(relation, table, &mut indexes, on_duplicate));
                     }),
                     (_, Some(newest)) => memory.run(|| {
                         self.for_row(relation, table, &mut indexes, operation, newest);
@@ -506,8 +538,14 @@ impl Needs {
 
     /// # Safety
     /// `relation` is open, and `self.new` is a row for it.
-    unsafe fn for_insert(&mut self, relation: Relation, table: &Table, indexes: &mut OpenIndexes) {
-        let Self { claims, values, rivals, new, scratch, .. } = self;
+    unsafe fn for_insert(
+        &mut self,
+        relation: Relation,
+        table: &Table,
+        indexes: &mut OpenIndexes,
+        on_duplicate: OnDuplicate,
+    ) {
+        let Self { claims, values, ends_at_duplicate, rivals, new, scratch, .. } = self;
         let precision = Precision::ByOverlap;
         let mut claimant =
             Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
@@ -521,10 +559,19 @@ impl Needs {
                 && integers.contains(&columns[column].atttypid)
                 && new.get(column).is_some_and(|value| is_current_value(value.value() as i64))
         };
+        let last = table.indexes.iter().rposition(|index| index.constraint.is_some());
         for (at, index) in table.indexes.iter().enumerate() {
-            if !(index.is_unique && index.key_columns().any(is_drawn)) {
-                // SAFETY: as the caller promises.
-                unsafe { lock_new_value(relation, &mut claimant, at, new, (values, rivals)) };
+            if index.is_unique && index.key_columns().any(is_drawn) {
+                continue;
+            }
+            let may_end = on_duplicate == OnDuplicate::Fails && Some(at) < last;
+            // SAFETY: as the caller promises.
+            *ends_at_duplicate = unsafe {
+                lock_new_value(relation, &mut claimant, at, new, (values, rivals));
+                may_end && is_duplicate(relation, &mut claimant, at, new)
+            };
+            if *ends_at_duplicate {
+                break;
             }
         }
     }
