@@ -1,7 +1,8 @@
 //! Finds ports that are free, and that stay free while a member is down.
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener};
+use std::io;
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::symlink;
@@ -9,6 +10,7 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use tokio::net::TcpSocket;
 
 /// Below Linux's ephemeral range, where any outgoing connection could take a dead member's port.
 const SEARCHED: Range<u16> = 27_008..32_768;
@@ -77,8 +79,15 @@ pub(crate) fn release_claims_of(owner: &Path) {
 }
 
 pub fn check_free(port: u16) -> Result<()> {
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port));
-    listener.map(drop).with_context(|| format!("could not listen on port {port}"))
+    probe(port).map(drop).with_context(|| format!("could not listen on port {port}"))
+}
+
+/// Fails if anybody listens on the port. It must not listen itself: a child that another thread
+/// forks meanwhile keeps the socket until its `exec`, which may be after a member has started.
+fn probe(port: u16) -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into()).map(|()| socket)
 }
 
 #[cfg(test)]
@@ -90,5 +99,14 @@ mod tests {
         let reservation = Reservation::find(20).unwrap();
         assert!(Reservation::take(reservation.first, 1).is_none());
         assert!(Reservation::take(reservation.first + BLOCK as u16, 1).is_none());
+    }
+
+    #[test]
+    fn a_probe_that_a_child_has_inherited_keeps_nobody_from_the_port() {
+        let reservation = Reservation::find(1).unwrap();
+        let _inherited = probe(reservation.first).unwrap();
+        check_free(reservation.first).unwrap();
+        let _member = std::net::TcpListener::bind(("127.0.0.1", reservation.first)).unwrap();
+        assert!(check_free(reservation.first).is_err());
     }
 }
