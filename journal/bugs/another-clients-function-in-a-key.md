@@ -16,3 +16,6 @@ has used such a function with borrowed rights, or has heard of a change to any f
 **Tests.** In `clients::leftovers`: `a_client_does_not_get_keys_that_were_read_under_another_clients_path` and `a_client_does_not_get_a_function_that_has_been_replaced_or_rolled_back`.
 
 **Cost.** An application that has such keys, and sets its path in each transaction, reads their definitions again in each, and plans again. That was not measured. An old connection now follows a replaced function in a domain, which in PostgreSQL it may not.
+
+**Independent attack.** A reader in another time zone did the same to a function with a `timestamptz` literal, and the next client stored a duplicate. The settings by which literals are read now count as the path does, and have the same cost.
+The test is `a_client_does_not_get_keys_that_were_read_in_another_clients_time_zone`.

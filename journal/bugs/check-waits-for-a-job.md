@@ -13,3 +13,5 @@
 **Test.** `faults::recovery::a_check_does_not_wait_at_its_mark_for_a_schema_change`.
 
 **Cost.** A check that meets a long schema change fails, as one does that such a change meets.
+
+**Independent attack.** By reading only, and repeated runs of the test. Nothing found.

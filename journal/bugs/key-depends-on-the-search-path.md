@@ -16,5 +16,12 @@ and for a table's rows before `CREATE INDEX CONCURRENTLY`. Few will meet it: a n
 
 **Cost.** That refusal, which a `SET search_path` clause on the function ends. With a longer path, such an index's function is called twice more for each row, and `CREATE INDEX CONCURRENTLY` first reads the table twice.
 
-**Limits.** Rows that a definer or a cascade has written are never shown to a schema that the caller can fill, so that schema is not compared. Nor are rows that commit between that reading of the table and the new index,
-or those that a plain `CREATE INDEX` finds: it builds by its author's path, as PostgreSQL does.
+**Independent attack.** Three kinds of row were not compared, and got into an index under the wrong key or not at all. Each has a test in `rights::paths`, which failed before.
+
+- Those of a definer or a cascade, if its path has a schema that the caller can fill or that a third role owns. They are now compared as they are written, and only if PostgreSQL is about to call the function with that role and path anyway.
+  Such a row costs two more calls, each of which compiles a PL/pgSQL function anew. That was not measured.
+- Those that committed between the reading of the table and a concurrent index. The table is now read again once the index exists. After a difference a unique index stays invalid, and another is dropped.
+- All older rows, if the client's path lacked the table's schema or `public`. Members have both, and their path is now compared too.
+
+So a concurrent build on a user's function first reads the table up to four times, or six with three paths, unless the client's path is just the members'. [What remains](member-builds-an-index-by-its-own-path.md) is open.
+Indexes on `citext`, `pg_trgm`, `unaccent`, `cube`, `hstore` and `ltree` in a schema of their own were not refused, with or without a definer: `ordinary_uses_of_extensions_in_a_schema_of_their_own_are_not_refused`. PostGIS was not tried.

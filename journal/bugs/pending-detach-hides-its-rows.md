@@ -17,3 +17,5 @@ Also, a transaction whose snapshot was older than the detach could `ALTER` the p
 **Tests.** In `ddl::online`: `a_pending_detach_leaves_no_constraint_that_its_rows_break` and `a_change_from_before_a_detach_began_does_not_reach_the_partition_on_its_origin_alone`.
 
 **Cost.** Those refusals, and one query of `pg_inherits` for a change to a partitioned table.
+
+**Independent attack.** Nothing found on three members, with the parent detached and attached again, a partition added in a `DO` block, a sibling dropped, columns dropped and added, and rows written straight to the pending partition.

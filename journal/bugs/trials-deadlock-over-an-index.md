@@ -18,3 +18,5 @@ With six writers on three members and a function that fails in each trial, 9 of 
 but the slowest took 2 s and not 0.2 s, and the runs logged three times as many positions.
 
 **Considered, and not tried.** To repeat the victim's trial would end the error, but each earlier job could make a later one start again.
+
+**Independent attack.** By reading only, and repeated runs of the test. Nothing found. The new test is stricter than the open one in what it demands. It has one round and not eight, so it is less sure to meet the race if the fix is lost.

@@ -15,3 +15,10 @@ A change that needs more can set either, and zero sets no limit.
 **Test.** `ddl::jobs::a_job_that_no_member_finishes_gives_up_its_tables`. It is the open test's story with the setting at its least, and it demands `57014` and a write afterwards. The open test gave the job 10 s, which no default should.
 
 **Cost.** One more setting. Such a job still keeps its tables for a minute or more, as a statement that hangs would in PostgreSQL. Run migrations with a `statement_timeout` to have less.
+
+**Independent attack.** On three members, an index and a rewrite of 600,000 rows committed under the default. With the setting at 1 ms, so did a load of 300,000 rows, a change that waited 8 s for a reader, and a
+`CREATE UNIQUE INDEX CONCURRENTLY` that took members 8 s: the steps of the concurrent forms have no such limit. By reading, one sound change can meet it: an `ATTACH PARTITION` or the like, whose trial must first finish
+a concurrent index that other members are still building. It gets `57014`, and can be sent again. Any role may set zero, so the limit guards against accidents and not against a table's owner, who can as well keep a lock.
+
+The new test demands more of the outcome than the open one, and less of the time: **under the default, the open test's job still lasts longer than its 10 s.** No document promises those 10 s.
+The test checks the default's value and runs the same code with a smaller one. A test of the default itself would take a minute, and four more for each second that a busy machine adds to the statement.

@@ -218,6 +218,27 @@ fn a_client_does_not_get_keys_that_were_read_under_another_clients_path() {
 }
 
 #[test]
+fn a_client_does_not_get_keys_that_were_read_in_another_clients_time_zone() {
+    let group = one_loop(
+        "CREATE FUNCTION slot(hour int) RETURNS numeric IMMUTABLE LANGUAGE sql
+             AS $$ SELECT hour * 3600 + extract(epoch FROM '2030-01-01'::timestamptz - '2000-01-01Z') $$",
+    );
+    for look in [
+        "SET TimeZone = 'Asia/Tokyo'; SELECT FROM seat",
+        "BEGIN; SET LOCAL TimeZone = 'Asia/Tokyo'; SELECT FROM seat; COMMIT",
+        "SET TimeZone = 'Asia/Tokyo' | SELECT FROM seat",
+    ] {
+        group.run("CREATE TABLE seat AS SELECT 1 n; CREATE UNIQUE INDEX ON seat (slot(n))");
+        let tourist = group.session(1);
+        for sql in look.split('|') {
+            tourist.run(sql);
+        }
+        group.session(1).fails("INSERT INTO seat VALUES (1)", "23505");
+        group.run("DROP TABLE seat");
+    }
+}
+
+#[test]
 fn a_client_does_not_get_a_function_that_has_been_replaced_or_rolled_back() {
     let define = |limit| {
         format!(

@@ -3,6 +3,7 @@
 mod functions;
 mod local_commits;
 mod names;
+pub mod paths;
 mod secrets;
 mod sessions;
 

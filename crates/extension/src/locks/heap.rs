@@ -23,7 +23,7 @@ use crate::backend::{Local, text};
 use crate::error::fail;
 use crate::keys::Strength;
 use crate::rows::{is_replicated, kept_values};
-use crate::table::{Table, place_of};
+use crate::table::{Table, place_of, two_paths};
 use crate::transaction::snapshot;
 use crate::{constant, isolation, table, transaction};
 
@@ -67,6 +67,19 @@ pub fn install() {
 unsafe fn is_captured(relation: Relation) -> bool {
     // SAFETY: as the caller promises.
     transaction::is_capturing() && unsafe { is_replicated(relation) }
+}
+
+/// PostgreSQL is about to compute the index entries of these rows.
+///
+/// # Safety
+/// `relation` is open, the slots hold its new rows, and the caller owns nothing.
+unsafe fn before_entries(relation: Relation, slots: &[*mut TupleTableSlot]) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        if table::may_have_borrower() && is_captured(relation) {
+            guarded(|| two_paths::check_borrowed(relation, slots));
+        }
+    }
 }
 
 /// Runs `write` once nobody else is known to have its rows.
@@ -114,6 +127,7 @@ unsafe extern "C-unwind" fn tuple_insert(
             heap!(tuple_insert)(relation, slot, command, options, bulk);
             TM_Result::TM_Ok
         });
+        before_entries(relation, &[slot]);
     }
 }
 
@@ -132,6 +146,7 @@ unsafe extern "C-unwind" fn multi_insert(
             heap!(multi_insert)(relation, slots, count, command, options, bulk);
             TM_Result::TM_Ok
         });
+        before_entries(relation, rows);
     }
 }
 
@@ -148,6 +163,7 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
         if is_captured(relation) {
             guarded(|| table::note_writer(relation));
         }
+        before_entries(relation, &[slot]);
         let begin = || {
             guarded(|| tables::before_write((*relation).rd_id));
             guarded(|| rows::begin(relation, Operation::Insert(&[slot], OnDuplicate::GoesOn)))
@@ -238,6 +254,9 @@ unsafe extern "C-unwind" fn tuple_update(
             && isolation::asked_for_repeatable_read()
         {
             guarded(|| kept_values::note_update(relation, old, (*slot).tts_tid));
+        }
+        if gets_entries {
+            before_entries(relation, &[slot]);
         }
         result
     }

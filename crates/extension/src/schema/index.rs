@@ -6,13 +6,14 @@
 //! further steps through the log instead (`online/unique.rs`).
 
 use std::ffi::c_char;
+use std::panic::AssertUnwindSafe;
 
 use interlock_changes::Change;
 use interlock_changes::schema::{Schema, Statement};
 use interlock_link::Report;
 use interlock_writeset::{Claim, Verdict, WriteSet};
 use pgrx::pg_sys::{self, AlterTableType, Oid, SysCacheIdentifier};
-use pgrx::{PgRelation, PgSqlErrorCode};
+use pgrx::{PgRelation, PgSqlErrorCode, PgTryBuilder};
 
 use super::catalog::{self, Class, null, resolve};
 use super::footprint::{self, Mark, Trace};
@@ -147,10 +148,28 @@ pub fn create_concurrently(utility: &Utility) {
     claims::settled_position();
     let Some(index) = catalog::find(&index) else { return };
     if Stage::of(index).awaits_log() {
-        online::unique::complete(index);
-    } else if transaction::excused(|| watch(|| finish(index))).left_sandbox {
+        return online::unique::complete(index);
+    }
+    check_keys_or_drop(index);
+    if transaction::excused(|| watch(|| finish(index))).left_sandbox {
         send_entries(index, || None);
     }
+}
+
+/// Rows may have committed since [`check_keys_of_rows`]. Those that come after the index check themselves.
+fn check_keys_or_drop(index: Oid) {
+    PgTryBuilder::new(AssertUnwindSafe(|| {
+        let subtransaction = Subtransaction::begin();
+        table::two_paths::check_older_rows(index);
+        subtransaction.keep();
+    }))
+    .catch_when(PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED, |error| {
+        online::drop_in_steps(index);
+        error.rethrow()
+    })
+    .execute();
+    // The build waits for a stronger lock, and must hold no weaker one meanwhile.
+    start_afresh();
 }
 
 /// Members will index the table's rows by a search path of their own, and cannot refuse them then.

@@ -95,7 +95,7 @@ pub fn keep_only_for(settings: &Settings) {
     }
     let session = settings.hash_of(OF_PARSING);
     if STATE.with(|it| it.context.session != session) {
-        super::inlined::changed_path();
+        super::inlined::changed_reading();
     }
     change(|it| it.session = session);
 }

@@ -2,8 +2,8 @@
 //!
 //! A backend simplifies the expressions of an index, a partition key or a domain once, and keeps
 //! them. That builds in users' functions, as they were defined then and as that search path read them.
-//! The invariant: between transactions, what is kept was built under the session's own path and role,
-//! from functions that still stand. Where that may not hold, it is thrown away.
+//! The invariant: between transactions, what is kept was built under the session's own path, role and
+//! settings for literals, from functions that still stand. Where that may not hold, it is thrown away.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{c_int, c_void};
@@ -45,13 +45,13 @@ pub fn before_function(function: Oid) {
     IS_BUILT_IN.with(|all| all.insert(function.to_u32(), is_built_in));
     // SAFETY: plain globals.
     let is_borrowed = || unsafe { pg_sys::GetUserId() != pg_sys::GetOuterUserId() };
-    if is_built_in && (has_set_path() || is_borrowed()) {
+    if is_built_in && (has_set_reading() || is_borrowed()) {
         IS_STALE.set(true);
     }
 }
 
-/// Names are read otherwise from now on.
-pub fn changed_path() {
+/// Names or literals are read otherwise from now on.
+pub fn changed_reading() {
     IS_STALE.set(true);
 }
 
@@ -77,13 +77,14 @@ fn is_of_domain(constraint: Oid) -> bool {
     Constraint::of(constraint).is_some_and(|it| it.table == Oid::INVALID)
 }
 
-/// Whether the running transaction, or a function's `SET` clause, has set the path or the role.
-fn has_set_path() -> bool {
+/// Whether the running transaction, or a function's `SET` clause, has changed how a text is read.
+fn has_set_reading() -> bool {
     static RECORDS: Local<Option<[*mut pg_sys::config_generic; 3]>> = Local::new(None);
     let names = [c"search_path", c"role", c"session_authorization"];
     let records = RECORDS.with(|it| *it.get_or_insert_with(|| names.map(builtin)));
     // SAFETY: records live as long as the process.
     records.into_iter().any(|it| unsafe { !(*it).stack.is_null() })
+        || super::plans::has_changed_analysis()
 }
 
 fn watch() {
@@ -132,7 +133,7 @@ unsafe extern "C-unwind" fn on_release(
     // SAFETY: plain globals.
     let is_over = phase == ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS
         && unsafe { pg_sys::CurrentResourceOwner == pg_sys::TopTransactionResourceOwner };
-    if is_over && (IS_STALE.with(std::mem::take) || has_set_path()) {
+    if is_over && (IS_STALE.with(std::mem::take) || has_set_reading()) {
         forget_domains();
         RELATIONS.with(std::mem::take).into_iter().map(Oid::from).for_each(compat::forget_relation);
     }

@@ -98,6 +98,7 @@ fn is_planning_domain() -> bool {
 pub fn keep_only_for(settings: &Settings) {
     let hash = settings.hash_of(OF_ANALYSIS);
     if ANALYZED_UNDER.with(|known| known.replace(hash)) != Some(hash) {
+        super::inlined::changed_reading();
         invalidate();
     }
 }
@@ -119,13 +120,18 @@ pub unsafe fn after_analysis(source: *const c_char) {
 /// Notes whether what is being analyzed or planned meets other settings than the session's. A function's
 /// `SET` clause counts too: it holds for those that it calls, which other clients call without it.
 pub fn note_settings() {
+    if has_changed_analysis() {
+        IS_MIXED.set(true);
+    }
+}
+
+/// Whether the running transaction, or a function's `SET` clause, has set one of [`OF_ANALYSIS`].
+pub fn has_changed_analysis() -> bool {
     static RECORDS: Local<Option<[*mut pg_sys::config_generic; OF_ANALYSIS.len()]>> =
         Local::new(None);
     let records = RECORDS.with(|it| *it.get_or_insert_with(|| OF_ANALYSIS.map(builtin)));
     // SAFETY: records live as long as the process.
-    if records.into_iter().any(|record| unsafe { !(*record).stack.is_null() }) {
-        IS_MIXED.set(true);
-    }
+    records.into_iter().any(|record| unsafe { !(*record).stack.is_null() })
 }
 
 fn report_reading() {

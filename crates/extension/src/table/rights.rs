@@ -35,6 +35,8 @@ struct Writer {
     /// The schemas of each path that the table has been written with, the last one last.
     given_schemas: Vec<Vec<Oid>>,
     is_borrowed: bool,
+    /// All of a borrowed path, if `path` leaves some of it out.
+    whole_path: Option<CString>,
 }
 
 /// A transaction that writes one table with more paths than this has only the last ones compared.
@@ -89,7 +91,9 @@ impl Writer {
             false => table.search_path(compat::is_on_search_path),
         };
         let given_schemas = vec![compat::search_path()];
-        Self { role, given_path, path, is_apart: is_borrowed, given_schemas, is_borrowed }
+        let whole_path = is_borrowed.then(|| path_of(table, &given_schemas[0], |_, _| true));
+        let (whole_path, is_apart) = (whole_path.filter(|it| *it != path), is_borrowed);
+        Self { role, given_path, path, is_apart, given_schemas, is_borrowed, whole_path }
     }
 
     fn run<R>(&self, run: impl FnOnce() -> R) -> R {
@@ -176,6 +180,18 @@ pub unsafe fn note_writer(relation: Relation) {
     }
 }
 
+/// Whether the running transaction has written any table with users' functions.
+pub fn may_have_borrower() -> bool {
+    WRITERS.with(|all| !all.is_empty())
+}
+
+/// Those of a borrowed writer that has just written this table, if its commit will not have all its
+/// schemas. They may be tried only on a row whose keys PostgreSQL computes with that role and path.
+pub(super) fn paths_of_borrower(table: Oid) -> Option<Paths> {
+    let writer = WRITERS.with(|all| all.get(&table).cloned())?;
+    Paths::new(writer.role, vec![writer.whole_path.clone()?, writer.path.clone()], true)
+}
+
 pub fn forget_writers() {
     WRITERS.with(FxHashMap::clear);
 }
@@ -213,16 +229,23 @@ impl Table {
     }
 
     /// Those of a client with the owner's rights, for whom PostgreSQL would build this table's indexes.
+    /// If `members_build`, theirs is among them.
     ///
     /// # Safety
     /// `relation` is this table, and is open.
-    pub(super) unsafe fn paths_of_builder(&self, relation: Relation) -> Option<Paths> {
+    pub(super) unsafe fn paths_of_builder(
+        &self,
+        relation: Relation,
+        members_build: bool,
+    ) -> Option<Paths> {
         // SAFETY: as the caller promises.
         let owner = unsafe { (*(*relation).rd_rel).relowner };
         // SAFETY: it only looks up roles.
         unsafe { pg_sys::has_privs_of_role(current_role(), owner) }.then_some(())?;
         let given = path_of(self, &compat::search_path(), |_, _| true);
-        Paths::new(owner, vec![given, self.search_path(compat::is_on_search_path)], true)
+        let mut all = vec![given, self.search_path(compat::is_on_search_path)];
+        all.extend(members_build.then(|| self.search_path(|_| true)));
+        Paths::new(owner, all, true)
     }
 
     /// Runs `run`, which computes something of rows that this client has written, as their writer.

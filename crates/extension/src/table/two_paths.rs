@@ -11,11 +11,11 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, Datum, Node, Oid, Relation};
 
 use super::index::{calls_user_code, written_trees};
-use super::rights::Paths;
+use super::rights::{Paths, paths_of_borrower};
 use super::{Table, Tuple, Version};
 use crate::backend::{Scratch, pointers, walk};
 use crate::error::refuse;
-use crate::schema::catalog::{self, null};
+use crate::schema::catalog::{self, Class, null};
 
 unsafe extern "C-unwind" {
     fn datum_image_hash(value: Datum, is_by_value: bool, length: std::ffi::c_int) -> u32;
@@ -47,7 +47,50 @@ pub unsafe fn check_written<Places: Iterator<Item = Place>>(
     }
 }
 
-/// Checks all rows of a table that is about to be indexed anew: by `new`, or else by all its indexes.
+/// Checks rows that a definer or a cascade has just written, and that PostgreSQL is about to index.
+/// At the commit that would be too late: its caller's schemas must then see none of its rows.
+///
+/// # Safety
+/// `relation` is open, and each slot holds a row of it.
+pub unsafe fn check_borrowed(relation: Relation, slots: &[*mut pg_sys::TupleTableSlot]) {
+    // SAFETY: as the caller promises. Each row is used before the next.
+    unsafe {
+        let Some(paths) = paths_of_borrower((*relation).rd_id) else { return };
+        let memory = Scratch::new();
+        memory.run(|| {
+            compare(relation, &paths, &keys_of(&Table::of(relation)), |visit| {
+                let mut row = Tuple::default();
+                for &slot in slots {
+                    row.load(slot);
+                    visit(&row);
+                }
+            })
+        });
+        memory.free();
+    }
+}
+
+/// Checks the rows that are older than an index which members are to fill.
+pub fn check_older_rows(index: Oid) {
+    let relations = [catalog::table_of(index), index];
+    for relation in relations {
+        // SAFETY: any OID may be locked.
+        unsafe { pg_sys::LockRelationOid(relation, pg_sys::AccessShareLock as _) };
+    }
+    if Class::of(index).is_none() {
+        return;
+    }
+    let [table, index] = relations.map(|it| catalog::open(it, pg_sys::NoLock));
+    // SAFETY: both are open. A user's function needs an active snapshot, which an error pops.
+    unsafe {
+        pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
+        check_all(table.as_ptr(), Some(written_trees(index.as_ptr())));
+        pg_sys::PopActiveSnapshot();
+    }
+}
+
+/// Checks all rows of a table that is about to be indexed anew: by `new`, which members fill, or else
+/// by all its indexes.
 ///
 /// # Safety
 /// `relation` is open, and `new` holds expressions over its columns.
@@ -55,7 +98,7 @@ pub unsafe fn check_all(relation: Relation, new: Option<Trees>) {
     // SAFETY: as the caller promises. Each row is used before the next.
     unsafe {
         let table = Table::of(relation);
-        let Some(paths) = table.paths_of_builder(relation) else { return };
+        let Some(paths) = table.paths_of_builder(relation, new.is_some()) else { return };
         let mut keys = new.map_or_else(|| keys_of(&table), |it| vec![it]);
         keys.retain(|trees| trees.iter().any(|&tree| walk(calls_user_code, tree)));
         if keys.is_empty() {

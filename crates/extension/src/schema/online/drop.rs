@@ -37,6 +37,10 @@ pub fn drop_index(utility: &Utility) {
             "It goes by itself once that has ended.",
         );
     }
+    drop_in_steps(index);
+}
+
+pub fn drop_in_steps(index: Oid) {
     // A `REINDEX` or a rewrite may make it valid again, and a constraint then rely on it.
     let check_again = || {
         if Stage::of(index) != Stage::Unfilled {

@@ -12,6 +12,6 @@ mod stage;
 pub mod steps;
 pub mod unique;
 
-pub use self::drop::{drop_index, is_concurrent_drop};
+pub use self::drop::{drop_in_steps, drop_index, is_concurrent_drop};
 pub use self::stage::Stage;
 pub use self::steps::apply;

@@ -11,6 +11,7 @@ use crate::schema::catalog::{self, Class};
 use crate::schema::subtransaction::Subtransaction;
 use crate::schema::watch::watch;
 use crate::schema::{index, resend};
+use crate::table::two_paths;
 use crate::transaction;
 
 /// Makes an index valid that awaits the log, at whichever stage it was left.
@@ -19,6 +20,7 @@ pub fn complete(index: Oid) {
     if is_disabled() {
         steps::submit(index, IndexStep::Restart, || require(is_disabled()));
     }
+    two_paths::check_older_rows(index);
     // This first look fails early, and shows whether the other members can compute the entries.
     resend::forget_folded(vec![index]);
     if transaction::excused(|| watch(|| check_or_disable(index))).left_sandbox {
