@@ -6,14 +6,15 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use interlock_writeset::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::data_dir::PG;
-use crate::error::Result;
+use crate::error::{Context, Result};
 use crate::files;
 use crate::landmarks::{UNLOGGED_LSN_MAX, lsn_at};
 use crate::postgres::wal::{self, Control, PAGE_BYTES};
@@ -47,10 +48,19 @@ pub fn note(root: &Path, control: &Control, files: &BTreeMap<PathBuf, Metadata>)
     });
     let extents = Extents { checkpoint: (control.redo, control.mtime), pages: pages.collect() };
     let bytes = codec::encode(&extents);
-    files::replace(
-        &root.join(EXTENTS),
-        &[&crc32c::crc32c(&bytes).to_le_bytes(), &bytes[..]].concat(),
-    )
+    let (path, checksum) = (root.join(EXTENTS), crc32c::crc32c(&bytes).to_le_bytes());
+    write_in_place(&path, &[&checksum, &bytes[..]].concat()).on("write", &path)?;
+    files::sync(root)
+}
+
+/// A draft would vanish under a tool that copies the directory. A torn note fails its checksum, and
+/// the one before it is of no use after a new checkpoint.
+fn write_in_place(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut options = File::options();
+    options.write(true).create(true).truncate(true);
+    let mut file = options.custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()
 }
 
 fn last_page_before(path: &Path, redo: u64) -> io::Result<Option<(u64, u64)>> {

@@ -598,6 +598,17 @@ fn await_extents(group: &Group, session: &Session) {
     fs::remove_file(probe).unwrap();
 }
 
+/// `rsync` fails if a file that it has listed is gone, as a draft soon is.
+#[test]
+fn the_note_of_a_checkpoint_is_written_without_a_draft() {
+    let group = lone_railway();
+    let (path, session) = (group.data_dir(1).join("extents"), group.backdoor(1));
+    await_extents(&group, &session);
+    let first = fs::File::open(&path).unwrap();
+    await_extents(&group, &session);
+    assert_eq!(first.metadata().unwrap().ino(), path.metadata().unwrap().ino());
+}
+
 fn shorten(session: &Session, table: &Path) {
     let bytes = table.metadata().unwrap().len();
     session.run("DELETE FROM booking WHERE seat > 100");
