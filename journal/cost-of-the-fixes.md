@@ -42,7 +42,7 @@ The first had the default of two million seats for both workloads:
 - Clients that try their hosts in one order, as with libpq before 16, are [no longer spread](bugs/logins-refused-for-balance.md) until their first member is overloaded or full.
 - A member that is 3 s behind [loses its locks](bugs/hung-member-keeps-its-locks.md), and the sessions that held them, if another wants one.
 - A member that stays slow [is given a database again and again](bugs/slow-member-fills-its-disk.md), and a disk needs room for twice `log_retention`.
-- A member fetches the database [whenever its files are in doubt](bugs/copy-put-back-in-place.md). A group of one [needs `interlock vouch`](bugs/founders-old-disk.md) after it was copied, and after a reboot if it has seeds.
+- A member fetches the database [whenever its files are in doubt](bugs/copy-put-back-in-place.md). A group of one [needs `interlock vouch`](bugs/founders-old-disk.md) after it was copied, and after a reboot if it has seeds. So does [a group of up to four](bugs/first-members-go-back-together.md) that was moved by copying.
   A sole survivor whose [database is ahead of its log](bugs/database-ahead-of-its-log.md) stays down until an operator founds a group on it.
 - After a crash, a member [scans its recently written tables](bugs/damaged-wal.md) before it votes, which will be slow on a large database. That was not measured.
 - A member stays stopped [if its locales or time zones have changed](bugs/members-with-other-locales.md), and does not start [with too little memory](bugs/member-starts-with-too-little-memory.md).

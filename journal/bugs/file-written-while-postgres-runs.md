@@ -34,6 +34,9 @@ own process still while the page is written and replaced. It now writes in place
 of PostgreSQL 15. The mark of a slow drop now has a test, `a_file_that_is_dropped_bit_by_bit_…`, which fails if the mark is not heeded. The change to the open test is sound: it forces the case that stays, and asserts the same.
 That attack came before the tripwires.
 
+**Second attack.** No false alarm came on ext4, tmpfs or overlayfs. Groups of three ran 1,760 rounds of truncations, vacuums, rewrites and builds, also of catalogs and temporary tables, beside 29 kills, transfers,
+pauses, backups and runs of `tar` and `rsync`. None came after a restore, an import, a forced recovery or a start on a directory without `extents` either. The open test's old case is now an ordinary test, so nothing was lost when it began to write in place.
+
 **Tried, and not enough.** The tripwires were the attempt at a whole cure. The open test shows that a write in place gets past them: the kernel keeps no trace that tells it from one of PostgreSQL's.
 Of 19 ways to damage a running member's file and then stop or kill it, two went unnoticed, both in place and followed by a shutdown: `dd conv=notrunc` of an old copy, and a page of zeros.
 Landmarks from the WAL were not built. They would leave the same two gaps, the time until the next look and a page that is written again. And a relation that is dropped or rolled back loses its buffers unwritten,

@@ -24,6 +24,10 @@ serve in the second. Nothing that a join writes can help, since it comes after t
 
 **Independent attack.** For snapshots the argument holds. For copies of three or four members it was a choice, since those know that they are copies. They now wait as two do.
 
+**Second attack.** Groups of three and four that were moved by copying resumed with every commit after a `vouch` on the member with the shortest log. So did three after `accept-copy`, and five needed nothing.
+The cost breaks no promise in the list: D41 is about power cuts, and D53 allows a status that names the command. With one empty disk [it named none](copies-do-not-hear-an-empty-member.md).
+The simulation's `accept_copy` does what the command now does, and no assertion changed.
+
 ## What to avoid
 
 Once a group has grown, delete the copies and snapshots of its members from before. Never restore several members at once: empty their directories instead.

@@ -33,3 +33,6 @@ If that backend stood still for a whole checkpoint, just after its commit, a cra
 
 **Independent attack.** This was of the first fix, which followed only the rows in the WAL. No false alarm came under [kills and power cuts](crash-during-a-rewrite-discards-the-database.md). The reading began at the checkpoint, though the rest of its segment is always
 kept. It now begins there: `a_wal_that_has_lost_the_commit_of_a_transaction_from_before_the_checkpoint_is_noticed`.
+
+**Second attack.** No false alarm came in [the runs against the tripwires](file-written-while-postgres-runs.md), which also removed `extents` and put back an older one. Its draft [made `rsync` fail](draft-vanishes-under-rsync.md).
+The test that was open has the same steps, and now demands that the member does not serve, which is stricter.

@@ -283,6 +283,18 @@ fn a_group_of_three_that_is_moved_by_copying_resumes_after_one_vouch() {
     assert_eq!(bookings(&group, 2), 1);
 }
 
+#[test]
+fn two_copies_and_an_empty_disk_ask_for_a_vouch_and_resume() {
+    let group = railway(3, &[]);
+    sell(&group, 1, 0..1, "Ann");
+    [1, 2].into_iter().for_each(|id| drop(group.leave_disk_behind(id)));
+    group.wipe(3);
+    [1, 2, 3].into_iter().for_each(|id| group.restart(id));
+    vouch_once_asked(&group, 1, MAY_HAVE_BEEN_JOINED);
+    group.assert_identical();
+    assert_eq!(bookings(&group, 3), 1);
+}
+
 /// The old machine has stayed up, so the disk that was left there matches its witness.
 #[test]
 fn a_disk_that_stayed_behind_when_its_member_moved_does_not_vote() {

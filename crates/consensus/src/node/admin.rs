@@ -64,7 +64,13 @@ impl Node {
     /// An operator says that neither this disk nor that of any member in touch is an old copy.
     pub fn vouch(&mut self) -> Result<(), VouchError> {
         let has_quorum = self.status().has_quorum;
-        let lacks_only_this = self.waiting() == Waiting::Alone;
+        let lacks_only_this = self.may_have_been_joined()
+            && self.survivors.is_none()
+            && self
+                .membership
+                .voters
+                .iter()
+                .all(|it| *it == self.id || self.contacts.contains_key(it));
         match self.trust() {
             Trust::Blank => return Err(VouchError::Empty),
             _ if !has_quorum && matches!(self.waiting(), Waiting::Recovery { .. }) => {

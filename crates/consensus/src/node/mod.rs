@@ -196,6 +196,10 @@ impl Node {
             Body::Canvass { .. } | Body::Grant { .. } | Body::Deny { .. } | Body::Invite { .. } => {
                 self.hear_election(from, trust, body);
             }
+            // A voter that waits for an operator would never hear of an empty one, which only answers.
+            Body::Resign { .. } if (trust, self.trust()) == (Trust::Incomplete, Trust::Blank) => {
+                self.send(from, Body::Resign { term: self.term() });
+            }
             Body::Resign { term } if term == self.raft.term => self.disconnected(from),
             Body::Propose { entries } => self.accept_proposals(from, entries),
             Body::Read { ticket } => self.accept_read(from, incarnation, ticket),
