@@ -243,6 +243,29 @@ fn with_locking_on_writers_and_schema_changes_take_turns() {
 }
 
 #[test]
+fn with_locking_on_a_row_holds_the_partitions_that_it_has_passed() {
+    let (group, sessions) = start("on");
+    group.run(
+        "CREATE TABLE parted (seat int) PARTITION BY LIST (seat);
+         CREATE TABLE middle PARTITION OF parted DEFAULT PARTITION BY LIST (seat);
+         CREATE TABLE leaf PARTITION OF middle DEFAULT",
+    );
+    let (sale, lock) = ("INSERT INTO parted VALUES (1)", "LOCK ONLY middle");
+    assert_in_turn(&group, &sessions, sale, lock);
+    assert_in_turn(&group, &sessions, lock, sale);
+    assert_in_turn(&group, &sessions, &format!("INSERT INTO leaf VALUES (1); {sale}"), lock);
+
+    // So a migration cannot come between two statements of a sale, and deadlock with it.
+    let [ann, bob] = &sessions;
+    ann.run(&format!("BEGIN; {sale}"));
+    let detach = format!("BEGIN; {lock}; ALTER TABLE middle DETACH PARTITION leaf; COMMIT");
+    let migration = blocked(&group, bob, &detach);
+    ann.run("TABLE parted FOR UPDATE; COMMIT");
+    migration.wait().unwrap();
+    assert_eq!(bob.run("TABLE leaf"), ["1"]);
+}
+
+#[test]
 fn a_snapshot_that_misses_what_was_done_under_a_schema_changes_lock_is_not_used() {
     let (group, [ann, bob]) = start("off");
     let (clerk, change) = (group.synchronized(3), "ALTER TABLE series ADD m int");

@@ -416,8 +416,8 @@ fn a_sale_holds_the_tables_that_it_only_passes_through() {
             ("INSERT INTO parted VALUES (1)", "middle"),
             ("SELECT FROM ruled WHERE false; INSERT INTO shelf VALUES (1)", "ruled"),
         ] {
-            // With locking on, `LOCK TABLE` would wait for this.
-            if locking == "on" && sale.starts_with("INSERT INTO ruled") {
+            // With locking on, `LOCK TABLE` would wait for these.
+            if locking == "on" && sale.starts_with("INSERT") {
                 continue;
             }
             clerk.run(&format!("BEGIN; {sale}"));

@@ -106,7 +106,7 @@ unsafe fn locked(
                 _ => write(),
             };
         }
-        guarded(|| tables::before_write((*relation).rd_id));
+        guarded(|| tables::before_write(relation));
         let attempt = guarded(|| rows::begin(relation, operation));
         let result = write();
         guarded(|| attempt.end(result));
@@ -165,7 +165,7 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
         }
         before_entries(relation, &[slot]);
         let begin = || {
-            guarded(|| tables::before_write((*relation).rd_id));
+            guarded(|| tables::before_write(relation));
             guarded(|| rows::begin(relation, Operation::Insert(&[slot], OnDuplicate::GoesOn)))
         };
         SPECULATION.set((isolation::is_locking() && is_captured(relation)).then(begin));

@@ -12,7 +12,7 @@ use crate::backend::pointers;
 use crate::error::fail;
 use crate::schema::catalog::{self, Class};
 use crate::schema::{outdated_plans, snapshots};
-use crate::table::LockKeys;
+use crate::table::{LockKeys, Table};
 use crate::transaction::snapshot;
 use crate::{convoy, isolation};
 
@@ -123,9 +123,18 @@ pub unsafe fn before_run(planned: &pg_sys::PlannedStmt, planned_at: Option<Posit
     }
 }
 
-/// With locking on, for a table that no plan has named: that of a `COPY`, or a row's partition.
-pub fn before_write(table: Oid) {
-    share(&[(table, pg_sys::RowExclusiveLock)]);
+/// With locking on, for tables that no plan has named: that of a `COPY`, or a row's partition and
+/// those that it has passed on its way there.
+///
+/// # Safety
+/// The relation is open.
+pub unsafe fn before_write(relation: pg_sys::Relation) {
+    let mode = pg_sys::RowExclusiveLock;
+    // SAFETY: as the caller promises.
+    let (oid, table) = unsafe { ((*relation).rd_id, Table::of(relation)) };
+    let above = table.partitions_above.iter().rev().copied();
+    let passed = above.filter(|&it| catalog::holds_lock(it, mode));
+    share(&passed.chain([oid]).map(|it| (it, mode)).collect::<Vec<_>>());
 }
 
 /// Takes locks that the transaction has on this member already. Returns whether it had to ask.
