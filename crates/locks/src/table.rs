@@ -39,6 +39,9 @@ pub struct Decision {
     pub outcome: Result<Vec<u32>, String>,
 }
 
+/// A turn is late at its second look, or later where all members' turns take long, but never after this one.
+const TURN_LOOKS_MAX: u32 = 8;
+
 type Resource = (Kind, Key);
 
 fn resource(lock: Lock) -> Resource {
@@ -66,6 +69,8 @@ struct Entry {
     found: FxHashMap<Party, FxHashSet<Party>>,
     /// The holder of a turn at the last look, if it had all its turns by then.
     seen: Option<Party>,
+    /// At how many looks in a row it was seen.
+    looks: u32,
 }
 
 impl Entry {
@@ -190,6 +195,8 @@ pub struct Table {
     waits: u64,
     /// Members whose locks have made another skip one, since that was last asked.
     skipped_for: BTreeSet<MemberId>,
+    /// For each member, through how many looks its recent turns have lasted.
+    turn_lengths: FxHashMap<MemberId, u32>,
     /// Resources whose queues may be able to move.
     changed: Vec<Resource>,
     /// Parties that have begun to wait while they hold locks, and so may have closed a cycle.
@@ -251,12 +258,14 @@ impl Table {
             self.withdraw(party);
             self.drop_held(party, true, |_| true);
         }
+        self.turn_lengths.remove(&member);
         self.settle();
     }
 
     /// Takes each turn from a holder that had it at the last call too, if another member waits for
     /// it. The holder's member is probably slow or dead, so its other requests for that turn go
-    /// ahead without one, rather than hold up the queue once each.
+    /// ahead without one, rather than hold up the queue once each. Where no other member is quick
+    /// either, it is the group that is slow, and a holder is given longer.
     ///
     /// A holder that still queues for its next turn has not begun, and is not late. Whoever waits
     /// for it is kept waiting by the holder of that turn.
@@ -269,8 +278,13 @@ impl Table {
             let Some(entry) = self.entries.get_mut(&turn) else { continue };
             let holder = entry.holders_in(|_| true).find(|it| !self.waiting.contains_key(it));
             let seen = std::mem::replace(&mut entry.seen, holder);
-            let is_late = holder == seen && in_the_way.contains(&turn);
-            let Some(holder) = holder.filter(|_| is_late) else { continue };
+            entry.looks = if holder == seen { entry.looks.saturating_add(1) } else { 1 };
+            let Some(holder) = holder.filter(|_| in_the_way.contains(&turn)) else { continue };
+            let others = self.turn_lengths.iter().filter(|it| *it.0 != holder.member);
+            let quickest = others.map(|it| *it.1).min().unwrap_or(0);
+            if entry.looks < TURN_LOOKS_MAX.min(2 + 2 * quickest) {
+                continue;
+            }
             let waiters = entry.queue.iter().map(|it| it.0);
             for party in waiters.filter(|it| it.member == holder.member).collect::<Vec<_>>() {
                 self.end_wait(party, |next| Ok((0..next).collect()));
@@ -443,8 +457,14 @@ impl Table {
 
     fn drop_held(&mut self, party: Party, is_barrier: bool, goes: impl Fn(&Held) -> bool) {
         let Some(held) = self.held.get_mut(&party) else { return };
+        let mut turn_length = None;
         for Held { lock, .. } in held.extract_if(.., |held| goes(held)) {
-            self.entries.entry(resource(lock)).or_default().remove_holder(party, lock.mode);
+            let entry = self.entries.entry(resource(lock)).or_default();
+            entry.remove_holder(party, lock.mode);
+            if lock.mode == LockMode::Turn {
+                let looks = if entry.seen == Some(party) { entry.looks } else { 0 };
+                turn_length = turn_length.max(Some(looks.min(TURN_LOOKS_MAX)));
+            }
             // Those who only use a table would otherwise have to look for its lockers' claims.
             if is_barrier
                 || matches!(lock.mode, LockMode::Table(it) if it > TableMode::RowExclusive)
@@ -455,6 +475,11 @@ impl Table {
         }
         if held.is_empty() {
             self.held.remove(&party);
+        }
+        if let Some(looks) = turn_length {
+            // One turn that is given up early says little.
+            let length = self.turn_lengths.entry(party.member).or_default();
+            *length = looks.max(length.saturating_sub(1));
         }
     }
 
@@ -554,6 +579,33 @@ mod tests {
         assert_eq!(answered(&mut table), [12, 21]);
         (0..3).for_each(|_| table.expire_turns());
         assert_eq!(answered(&mut table), [], "no other member waits");
+    }
+
+    /// Members 1, 2 and 3 take turns that would last through so many looks. Returns whose are taken away.
+    fn late_members(lengths: [u32; 3]) -> BTreeSet<u64> {
+        let (mut table, mut late) = (Table::default(), BTreeSet::new());
+        [11, 21, 31].into_iter().for_each(|serial| ask(&mut table, serial));
+        for round in 0..30 {
+            let serial = answered(&mut table)[0];
+            for _ in 0..lengths[serial as usize / 10 - 1] {
+                if table.decisions.is_empty() {
+                    table.expire_turns();
+                }
+            }
+            late.extend((round >= 9 && !table.decisions.is_empty()).then_some(serial / 10));
+            end(&mut table, serial);
+            ask(&mut table, serial);
+        }
+        late
+    }
+
+    #[test]
+    fn a_turn_is_late_by_the_measure_of_the_quickest_other_member() {
+        assert_eq!(late_members([3, 3, 3]), [].into());
+        assert_eq!(late_members([0, 0, 2]), [3].into());
+        assert_eq!(late_members([0, 2, 2]), [2, 3].into());
+        assert_eq!(late_members([1, 1, 4]), [3].into());
+        assert_eq!(late_members([TURN_LOOKS_MAX; 3]), [1, 2, 3].into());
     }
 
     #[test]

@@ -5,9 +5,9 @@ use std::time::Duration;
 use interlock_writeset::{Claim, Key, Mode};
 use rustc_hash::FxHashMap;
 
-use super::{Cue, Cues};
+use super::{Cue, Cues, Pace};
 
-/// Losses are counted, and weak leads dropped, over periods this long.
+/// Losses are counted, and weak leads dropped, over periods this long, or longer at a slow [`Pace`].
 const PERIOD: Duration = Duration::from_millis(250);
 
 /// So many lost verdicts or waits on one member in one period make a row hot. A row that is merely popular
@@ -59,6 +59,7 @@ pub struct Heat {
     leads: FxHashMap<Cue, Lead>,
     period_ends: Duration,
     any_hot: bool,
+    pub pace: Pace,
 }
 
 impl Heat {
@@ -159,7 +160,7 @@ impl Heat {
         if now < self.period_ends {
             return;
         }
-        self.period_ends = now + PERIOD;
+        self.period_ends = now + self.pace.stretch(PERIOD);
         self.rows.retain(|_, row| {
             row.losses = 0;
             row.hot_until > now
@@ -247,6 +248,17 @@ mod tests {
             heat.lost(Claim::exclusive(MAP), step * PERIOD / 2);
             (0..100).for_each(|_| heat.lost(Claim::shared(OTHER_MAP), step * PERIOD / 2));
             assert!(!heat.any_hot());
+        }
+    }
+
+    #[test]
+    fn a_loss_with_every_other_verdict_heats_a_row_however_slow_they_are() {
+        for pace in [0, 24, 56].map(Pace) {
+            let mut heat = Heat { pace, ..Heat::default() };
+            for step in 0..HOT_LOSSES_MIN {
+                heat.lost(Claim::exclusive(MAP), 2 * step * pace.verdict_time());
+            }
+            assert!(heat.any_hot(), "{pace:?}");
         }
     }
 

@@ -4,9 +4,11 @@
 mod cues;
 mod heat;
 mod lines;
+mod pace;
 mod siege;
 
 pub use cues::{Cue, Cues};
 pub use heat::{COOLS_AFTER, Heat, Retry};
 pub use lines::{Conductor, Lines};
+pub use pace::Pace;
 pub use siege::{Enclosure, Siege};

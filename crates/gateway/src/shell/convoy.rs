@@ -26,7 +26,8 @@ use crate::pool::{Purpose, RoleKey};
 use crate::stats::Loss;
 use crate::{Cause, Stage};
 
-/// A convoy that has run this long is cut off, and the rider that was running goes alone.
+/// A convoy that has run this long is cut off, and the rider that was running goes alone. It may
+/// have to queue for a row's lock, which passes on with each verdict, so the limit grows with the pace.
 const RUN_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// Runs in one turn. Each that breaks down sheds a rider, and those left wait for the next turn.
@@ -156,7 +157,8 @@ impl Convoy {
         let leased = Lease::take(seat, &self.role, Purpose::Turn).await;
         client.lease(leased.map_err(|_| Breakdown::Whole)?);
 
-        let (mut expiry, mut is_cut_off) = (pin!(tokio::time::sleep(RUN_TIME_MAX)), false);
+        let time_max = self.attachment.hot.pace().stretch(RUN_TIME_MAX);
+        let (mut expiry, mut is_cut_off) = (pin!(tokio::time::sleep(time_max)), false);
         let need = poll_fn(|cx| {
             let polled = client.poll_until_not(Need::Nothing, cx);
             let mut is_stuck =
@@ -192,13 +194,13 @@ impl Convoy {
         riders: Vec<Rider>,
         arrivals: Vec<Arrival>,
     ) {
-        let Attachment { replicator, hot, .. } = &*self.attachment;
+        let hot = &self.attachment.hot;
         let claims = handed_off.as_ref().map(|it| claims_of(&it.write_set)).unwrap_or_default();
         let cues: Vec<_> = riders.iter().map(|rider| &rider.cues).collect();
         hot.with(|heat| heat.learn(&cues, &claims, now()));
         if let Some(HandedOff { write_set, _locks, rows }) = handed_off {
             let _committing = Committing::begin(&self.home, self.role.id);
-            let cause = match commit_past_fences(replicator, write_set, turn, rows).await {
+            let cause = match commit_past_fences(&self.attachment, write_set, turn, rows).await {
                 Ok(Verdict::Commit) => None,
                 Ok(Verdict::Fenced { .. } | Verdict::Reserved { .. }) => Some(Cause::Fenced),
                 Ok(_) => Some(Cause::Conflict),

@@ -2,13 +2,13 @@
 //! back what came of it.
 
 use std::pin::{Pin, pin};
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use interlock_replicator::{CommitError, Fence, Replicator, Turn, Undecided};
+use interlock_replicator::{CommitError, Fence, Turn, Undecided};
 use interlock_writeset::{Claim, FenceId, Key, Verdict, WriteSet, codec};
 use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep, timeout};
@@ -18,11 +18,12 @@ use super::convoy::{Rider, Route};
 use super::lease::PoolRole;
 use super::{Attachment, now};
 use crate::conversation::Need;
-use crate::hot::{COOLS_AFTER, Cues, Enclosure, Heat, Lines, Retry, Siege};
+use crate::hot::{COOLS_AFTER, Cues, Enclosure, Heat, Lines, Pace, Retry, Siege};
 use crate::{Cause, Stage};
 
 /// A transaction that has not reached its commit by then goes on without its turns. Other members
-/// take a turn away only later, and that empties this member's whole queue.
+/// take a turn away only later, and that empties this member's whole queue. If two verdicts
+/// take longer, it has that long.
 const TURN_TIME_MAX: Duration = Duration::from_millis(40);
 
 /// Likewise for a batch and its fence, which keeps others waiting for as long as it stands.
@@ -37,17 +38,31 @@ pub struct HotRows {
     heat: Mutex<Heat>,
     /// Spares ordinary transactions the lock.
     any: AtomicBool,
+    pace: AtomicU8,
     pub lines: Mutex<Lines<Route, Rider>>,
 }
 
 impl HotRows {
     pub fn with<R>(&self, use_it: impl FnOnce(&mut Heat) -> R) -> R {
         let mut heat = self.heat.lock();
+        heat.pace = self.pace();
         let result = use_it(&mut heat);
         if self.any.load(Relaxed) != heat.any_hot() {
             self.any.store(heat.any_hot(), Relaxed);
         }
         result
+    }
+
+    pub fn pace(&self) -> Pace {
+        Pace(self.pace.load(Relaxed))
+    }
+
+    /// In a quick group it writes nothing, so the loops do not fight over this word.
+    fn note_verdict(&self, took: Duration) {
+        let pace = self.pace();
+        if pace.after(took) != pace {
+            self.pace.store(pace.after(took).0, Relaxed);
+        }
     }
 }
 
@@ -134,7 +149,7 @@ pub async fn queue_for(attachment: &Attachment, keys: &[Key]) -> Result<Turn, Co
 /// batch's fence stands. That is safe, since a write set that loses leaves no trace. It then loses
 /// only if it really conflicts with whatever the fence was for, or if another has used its locks.
 pub async fn commit_past_fences(
-    replicator: &Replicator,
+    Attachment { replicator, hot, .. }: &Attachment,
     write_set: Bytes,
     mut turn: Option<Turn>,
     mut rows: Option<Undecided>,
@@ -142,8 +157,12 @@ pub async fn commit_past_fences(
     let mut first_refused_at = None;
     let tenure = decode(&write_set).locks.map(|held| replicator.tenure(held));
     loop {
+        let began = now();
         // The replicator holds this verdict back until the fence has fallen, or for a second.
         let outcome = replicator.commit_in_turn(write_set.clone(), turn.take(), rows.take()).await;
+        if matches!(outcome, Ok(Verdict::Commit)) {
+            hot.note_verdict(now() - began);
+        }
         // A schema change must start again, and so must one whose own fence or advisory locks have fallen.
         let must_restart = |set: WriteSet| {
             set.fence.is_some()
@@ -243,7 +262,8 @@ impl Client<'_> {
         match waited {
             Some(Ok(Ok(turn))) => {
                 turn.hurry(&self.seat.home.vigil);
-                self.contender.hold(Some(turn), None, TURN_TIME_MAX);
+                let time_max = TURN_TIME_MAX.max(2 * self.attachment.hot.pace().verdict_time());
+                self.contender.hold(Some(turn), None, time_max);
             }
             Some(Ok(Err(_))) => {}
             Some(Err(_)) => return !self.conversation.shed(),
@@ -257,7 +277,7 @@ impl Client<'_> {
         &mut self,
         mut write_set: Bytes,
     ) -> Option<Result<Verdict, CommitError>> {
-        let Attachment { replicator, hot, .. } = &**self.attachment;
+        let (attachment, hot) = (self.attachment, &self.attachment.hot);
         let cues = std::mem::take(&mut self.contender.cues);
         if !cues.is_empty() {
             let claims = claims_of(&write_set);
@@ -278,7 +298,7 @@ impl Client<'_> {
             drop(turn);
             Box::pin(self.commit_job(&write_set)).await?
         } else {
-            let commit = commit_past_fences(replicator, write_set.clone(), turn, self.rows.take());
+            let commit = commit_past_fences(attachment, write_set.clone(), turn, self.rows.take());
             self.during(Need::Verdict, pin!(commit)).await?
         };
         match outcome {
