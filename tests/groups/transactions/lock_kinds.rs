@@ -265,6 +265,26 @@ fn with_locking_on_a_row_holds_the_partitions_that_it_has_passed() {
     assert_eq!(bob.run("TABLE leaf"), ["1"]);
 }
 
+/// It must not have the parent on its own member meanwhile, since the sale's commit needs that.
+#[test]
+fn dropping_a_partition_waits_for_a_sale_in_another_and_both_commit() {
+    let (group, [ann, bob]) = start("off");
+    group.run(
+        "CREATE TABLE parted (day int PRIMARY KEY, sold int) PARTITION BY LIST (day);
+         CREATE TABLE past PARTITION OF parted FOR VALUES IN (1);
+         CREATE TABLE present PARTITION OF parted FOR VALUES IN (2);
+         CREATE TABLE future PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (2, 0), (3, 0)",
+    );
+    ann.run("BEGIN; SELECT FROM parted WHERE day = 2 FOR UPDATE");
+    let migration = blocked(&group, &bob, "DROP TABLE past");
+    let sale = "SELECT FROM parted WHERE day = 3 FOR UPDATE; UPDATE parted SET sold = sold + 1 WHERE day = 3";
+    let clerk = group.synchronized(3);
+    clerk.run(&format!("SET lock_timeout = '60s'; {sale}"));
+    ann.run(&format!("{sale}; COMMIT"));
+    migration.wait().unwrap();
+    assert_eq!(bob.number("SELECT sum(sold) FROM parted"), 2);
+}
+
 #[test]
 fn a_snapshot_that_misses_what_was_done_under_a_schema_changes_lock_is_not_used() {
     let (group, [ann, bob]) = start("off");

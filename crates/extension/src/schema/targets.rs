@@ -157,8 +157,7 @@ impl Targets {
             expect(self.dependents(tree), pg_sys::ShareLock);
         }
         if let parents @ [_, ..] = &*gains_or_loses_partition {
-            let sql = c"SELECT partdefid FROM pg_partitioned_table WHERE partrelid = ANY ($1)";
-            expect(catalog::query_oids(sql, parents), AccessExclusiveLock);
+            expect(default_partitions(parents), AccessExclusiveLock);
             expect(linked_to(parents), ShareRowExclusiveLock);
             if alter_table::of_kind(tree, AlterTableType::AT_AttachPartition).is_empty() {
                 named.extend(parents);
@@ -200,7 +199,8 @@ impl Targets {
         (mode >= pg_sys::ShareLock).then_some(mode)
     }
 
-    /// The target tables, with their descendants if the statement recurses to those. Parents and views come first.
+    /// The target tables, with their descendants if the statement recurses to those, and the parent of a
+    /// partition that it drops. Parents and views come first.
     pub fn locked_targets(&self, tree: Tree) -> Vec<Oid> {
         use NodeTag::*;
         let stays_at = |table: Oid| match tree.tag() {
@@ -217,10 +217,27 @@ impl Targets {
         let tables = self.relations.iter().map(|&it| catalog::table_of(it));
         let reached = |it| if only.contains(&it) || stays_at(it) { vec![it] } else { family(it) };
         let mut tables: Vec<Oid> = tables.flat_map(reached).collect();
+        if tree.tag() == T_DropStmt {
+            tables = [self.beside_dropped_partitions(tree), tables].concat();
+        }
         if tree.tag() == T_LockStmt {
             tables.extend(behind_views(&tables).into_iter().flat_map(family));
         }
         tables
+    }
+
+    /// To drop a partition locks its parent, and then the parent's default partition.
+    fn beside_dropped_partitions(&self, tree: Tree) -> Vec<Oid> {
+        let kind = tree.get::<pg_sys::DropStmt>().map(|it| it.removeType);
+        let is_partition = |&it: &Oid| Class::of(it).is_some_and(|it| it.0.relispartition);
+        let partitions: Vec<Oid> = self.relations.iter().copied().filter(is_partition).collect();
+        if kind != Some(ObjectType::OBJECT_TABLE) || partitions.is_empty() {
+            return Vec::new();
+        }
+        let sql = c"SELECT DISTINCT inhparent FROM pg_inherits WHERE inhrelid = ANY ($1)";
+        let parents = catalog::query_oids(sql, &partitions);
+        let defaults = default_partitions(&parents);
+        [parents, defaults].concat()
     }
 
     /// The tables at either end of the foreign keys that a command of `ALTER TABLE` drops or rebuilds.
@@ -341,6 +358,12 @@ fn referred_to(part: Tree) -> Vec<Oid> {
         .and_then(|it| resolve(Tree::of(it.pktable)))
         .into_iter()
         .collect()
+}
+
+fn default_partitions(parents: &[Oid]) -> Vec<Oid> {
+    let sql = c"
+        SELECT partdefid FROM pg_partitioned_table WHERE partrelid = ANY ($1) AND partdefid <> 0";
+    catalog::query_oids(sql, parents)
 }
 
 /// The tables that have a foreign key to or from one of these.
