@@ -15,3 +15,6 @@ Only one with an advisory lock was failed.
 **Test.** `a_commit_that_waits_out_a_fence_does_not_overlook_the_next_holder_of_its_locks`, in `transactions::lock_kinds`. `a_holder_whose_locks_nobody_has_used_waits_out_a_fence` shows that others still commit.
 
 **Cost.** A round trip to the lock manager for each further submission. One with more than 1,024 locks gets `40001` instead.
+
+**Independent attack.** The lock manager was killed, or frozen, before Bob took the row, while he held it, and after he had let go. Ann got `40001` each time, and no number was sold twice.
+A new manager counts every lock as released when it opened, so any commit since her hand-off then fails her. Without one she committed.

@@ -14,3 +14,6 @@ If Bob sells through a second connection and rolls back, the number is sold twic
 **Test.** `a_job_does_not_commit_once_its_row_or_table_has_gone_to_another`, in `transactions::lock_kinds`.
 
 **Cost.** Such a job is aborted after its origin has been silent for 0.7 s, where it had 2 s. With locking on, that is any job that has locked a row which it writes. The log's format and rules are the same.
+
+**Independent attack.** Only by reading. A search found no other test that kills, freezes or cuts off a member around a job with such locks. A member that is evicted only because the machine is busy
+already failed these transactions up to their certification, and now does until the job ends.

@@ -42,3 +42,7 @@ a lone `UPDATE` pass a lock's holder, and two clients that lock by `UPDATE` pass
 
 **What to avoid.** Write in the transaction that holds the lock. To guard work on another connection, have every client ask for its lock by name: an
 advisory lock, `SELECT ... FOR`, or `LOCK TABLE`.
+
+**Independent attack.** Only by reading. Points 1 and 2 hold as long as plain writers do not wait and a member that is cut off answers `local` reads, both of which are promised. Point 3 rules out only that the locker pays alone.
+The two narrower forms were tried and given up for their cost and for the tests that they broke, which is no proof. One lock was missing from the mended part: with locking on, that of
+[a partition which a row passes](migration-of-partitions-deadlocks-with-sales.md).

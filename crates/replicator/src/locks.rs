@@ -356,7 +356,7 @@ fn refusal(standing: Standing) -> LockAnswer {
 }
 
 /// The right to be the next to try for some hot rows. It ends when this is dropped, and the manager
-/// takes it away after about 100 ms.
+/// takes it away after about 100 ms, or later in a slow group.
 pub struct Turn {
     shared: Arc<Shared>,
     owner: LockOwner,
