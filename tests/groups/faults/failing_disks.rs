@@ -1,7 +1,7 @@
 //! Promise 1, when a real member's write or flush of the log ends in an I/O error.
 
 use interlock_dev::{Disk, DiskFailure, Rig};
-use interlock_tests::{Group, Load, MemberId, State, wait_until};
+use interlock_tests::{Group, Load, MemberId, State, eventually, wait_until};
 
 fn set_failure(group: &Group, id: u64, failure: Option<DiskFailure>) {
     group.dev().set_disk(MemberId(id), Disk { failure, ..Disk::default() }).unwrap();
@@ -31,6 +31,9 @@ fn nothing_is_acknowledged_on_its_word(group: &Group, failing: u64, failure: Dis
 
     group.heal();
     set_failure(group, failing, None);
+    group.wait_online(&group.members());
+    // The commit that went unanswered may still be on its way. It is not behind this one.
+    eventually(|| group.try_session(sound)?.try_run("INSERT INTO sale DEFAULT VALUES"));
     group.assert_identical();
 }
 

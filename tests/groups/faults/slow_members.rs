@@ -73,6 +73,9 @@ fn a_follower_that_loses_large_packets_loses_its_locks() {
 
     group.dev().set_link(MemberId(sick), Link::default()).unwrap();
     let _ = sale.wait();
+    group.wait_online(&group.members());
+    // A commit that went unanswered may still be on its way. It is not behind this one.
+    insist(&group, sick, "INSERT INTO ticket VALUES ('')");
     group.assert_identical();
     let sold = group.synchronized(healthy).number("SELECT sold FROM train WHERE id = 1");
     assert_ne!(sold, 100, "the first holder committed last");

@@ -29,7 +29,8 @@ fn a_rewrite_of_a_catalog_that_is_canceled_at_its_swap_damages_nothing() {
 fn a_rebuild_of_a_catalog_does_not_keep_it_locked_while_it_waits() {
     let group = Group::start(1);
     let (operator, migration) = (group.superuser(1), group.session(1));
-    for rebuild in ["VACUUM FULL pg_class", "REINDEX TABLE pg_class", "VACUUM FULL"] {
+    let by_schema = "REINDEX SCHEMA pg_catalog";
+    for rebuild in ["VACUUM FULL pg_class", "REINDEX TABLE pg_class", by_schema, "VACUUM FULL"] {
         migration.run("BEGIN; CREATE TABLE booking ()");
         let code = operator.try_run(rebuild).expect_err(rebuild).code;
         // An applier may have wanted the catalog first.
@@ -37,4 +38,17 @@ fn a_rebuild_of_a_catalog_does_not_keep_it_locked_while_it_waits() {
         migration.run("ROLLBACK");
         assert_eq!(operator.value("SHOW lock_timeout"), "0");
     }
+}
+
+#[test]
+fn a_concurrent_reindex_of_the_database_waits_as_long_as_its_client_allows() {
+    let group = Group::start(1);
+    let operator = group.superuser(1);
+    operator.run(
+        "CREATE FUNCTION patiently(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN ASSERT current_setting('lock_timeout') <> '5s'; RETURN id; END $$;
+         CREATE TABLE booking AS SELECT 1 AS id;
+         CREATE INDEX ON booking (patiently(id))",
+    );
+    operator.run("REINDEX DATABASE CONCURRENTLY interlock");
 }

@@ -4,7 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use interlock_tests::requests::pipeline;
-use interlock_tests::{Group, Load, Plain, Raw, Session, SqlError, State, Stopped, wait_until};
+use interlock_tests::{
+    Group, Load, Plain, Raw, Session, SqlError, State, Stopped, eventually, wait_until,
+};
 use interlock_wire::frontend::Request;
 
 /// `pause()` waits for as long as another session holds `gate` locked.
@@ -178,7 +180,7 @@ fn a_procedure_can_be_stopped_while_it_waits_for_a_verdict() {
     wait_until("its backend is free", || observer.number(running) == 0);
     drop(appliers);
     // Nobody has heard of that commit, so only a later one of its member shows that it is decided.
-    group.session(1).run("INSERT INTO gate DEFAULT VALUES");
+    eventually(|| group.try_session(1)?.try_run("INSERT INTO gate DEFAULT VALUES"));
     group.assert_identical();
 }
 

@@ -7,7 +7,7 @@
 use pgrx::pg_sys::{self, ReindexObjectType};
 
 use super::catalog::resolve;
-use super::tree::{Tree, all, option_is_on};
+use super::tree::{Tree, all, option_is_on, word};
 
 /// Well over the second after which PostgreSQL cancels an autovacuum that is in the way.
 const PATIENCE_MS: i32 = 5000;
@@ -44,9 +44,14 @@ fn rebuilds_a_catalog(tree: Tree) -> bool {
             && (vacuum.rels.is_null() || named.any(|it| is_catalog(it.relation)));
     }
     if let Some(reindex) = tree.get::<pg_sys::ReindexStmt>() {
-        use ReindexObjectType::{REINDEX_OBJECT_DATABASE, REINDEX_OBJECT_SYSTEM};
-        return [REINDEX_OBJECT_DATABASE, REINDEX_OBJECT_SYSTEM].contains(&reindex.kind)
-            || is_catalog(reindex.relation);
+        use ReindexObjectType::*;
+        return match reindex.kind {
+            // It passes over the catalogs, and is meant to wait for long transactions.
+            _ if option_is_on(reindex.params, "concurrently") => false,
+            REINDEX_OBJECT_DATABASE | REINDEX_OBJECT_SYSTEM => true,
+            REINDEX_OBJECT_SCHEMA => word(reindex.name) == "pg_catalog",
+            _ => is_catalog(reindex.relation),
+        };
     }
     tree.get::<pg_sys::ClusterStmt>().is_some_and(|it| is_catalog(it.relation))
 }
