@@ -134,3 +134,8 @@ waits for is the same, and nothing commits meanwhile, so it is as strict.
 `a_procedure_can_be_stopped_while_it_waits_for_a_verdict` failed once on a very busy machine, with other rows on member 2 than on member 1. Its last client hangs up while a commit is under way, and the members were compared at once,
 one after the other. Nobody had been told of that commit, so no barrier had to include it, and it could land between two readings. That is from reading: the failure kept only digests.
 The test now commits another row through the same member first. Its faults and its assertions are the same, and members that truly differ still fail it.
+
+**Independent check.** The old test was wrong, and the new one is as strict. We forced the failure by hanging all disks before that commit, and freeing them during the comparison. The old comparison then failed in 3 of 16 rounds.
+In each, the members were alike afterwards, with the sale counted once, and the new comparison passed in all 24 rounds. Its extra commit is now tried again if the member is out of service for a moment.
+Two more tests compared while an unanswered commit could be under way, and now end likewise, once all members are online: `a_follower_that_loses_large_packets_loses_its_locks` and `nothing_is_acknowledged_on_its_word`
+in `failing_disks.rs`. Neither was seen to fail.

@@ -14,3 +14,6 @@ No application sends those. A superuser can still redefine our functions.
 **Test.** `rights::local_commits::not_even_a_superuser_alters_a_table_that_the_members_rely_on`, which failed before.
 
 **Cost.** One more look at the lock table for each schema change. A script that alters all tables must leave ours out.
+
+**Independent attack.** No member stopped. A constraint, a rule and row security are refused. An index, a trigger and a child table are allowed, and commits went on. `DROP EXTENSION interlock CASCADE`, and a drop of the table
+after it was taken out of the extension, were voided. One needless refusal remains: any schema change after a `LOCK` of one of our tables in the same transaction.

@@ -17,3 +17,7 @@ Within that transaction it is as in PostgreSQL.
 failed at its second or third round, and now runs clean.
 
 **Cost.** Such a backend reads the catalog again, and plans again.
+
+**Independent attack.** The fix missed a superuser's session with `log_min_messages` at `log` or above, since PostgreSQL shows us only the errors that it logs. Such a session now empties its caches after
+every transaction with a utility statement. The test has two more cases, and failed before. On three members with sales and schema changes on all, we ran `vacuumdb --full`, `reindexdb --system` and `CLUSTER` for 45 s,
+and then rewrites of six catalogs under short timeouts for 30 s. `amcheck` found nothing after either, and `interlock check`, run after the second, agreed. A prepared statement and a temporary table outlived the emptying.

@@ -14,3 +14,5 @@ A pointer that a library copies to the heap as it is loaded is beyond any search
 **Test.** `transactions::outside_effects::a_library_that_could_change_a_sequence_is_refused_only_when_it_does` has four more ways to draw, and failed before.
 
 **Cost.** None to speak of.
+
+**Independent attack.** Nothing found. Temporary sequences and identity columns still work, and a function in `LANGUAGE internal` that names `nextval_oid` is refused. No further library was written.

@@ -15,3 +15,6 @@ A schema change dated nothing at all.
 **Test.** `data::sequences::a_sequence_is_set_again_by_the_only_client_that_uses_it`, which failed before.
 
 **Cost.** A change of the sequence between `nextval` and `setval` now [ends the check](range-reserved-through-two-connections.md) for such a client too, as it did for a synchronized one.
+
+**Independent attack.** Nothing found. By reading: the time is taken before a command or job is proposed, and a command that brings a verdict has a position of its own, so the one before it covers all that was
+acknowledged by then. Draws, restarts and `setval` by one client, and then through each of three members in turn, gave the right numbers and no error.

@@ -37,7 +37,8 @@ takes local readers and cancels, for as long as asyncpg keeps logging in there w
 `ConnectionDoesNotExistError`, and an error becomes a `PostgresError`. Neither is an `OSError`. So a member must decide before that packet, when it cannot tell a seller from a local reader, and would have to stay away
 whenever it is out of service. Nor can it pass the connection on to a healthy member, since it is cut off from those.
 
-**Tests.** `clients::balance::old_asyncpg_gets_past_a_member_that_is_cut_off_when_it_tries_again`. `open::logins::old_asyncpg_gets_past_a_member_that_is_cut_off` is for the first login, and is expected to fail.
+**Tests.** `clients::balance::old_asyncpg_gets_past_a_member_that_is_cut_off_when_it_tries_again`. `open::logins::old_asyncpg_gets_past_a_member_that_is_cut_off` is for the first login, and
+`a_member_that_is_cut_off_takes_local_readers_beside_asyncpg` for the closed port. Those two are expected to fail.
 
 ## What to avoid
 

@@ -13,10 +13,10 @@ fn a_rewrite_of_a_catalog_that_is_canceled_at_its_swap_damages_nothing() {
     ));
     // A session with a temporary table keeps its backend.
     operator.run("CREATE TEMPORARY TABLE pin ()");
-    for (done, rewrite) in ["VACUUM FULL pg_class", "CLUSTER pg_class USING pg_class_oid_index"]
-        .into_iter()
-        .enumerate()
-    {
+    let (vacuum, cluster) = ("VACUUM FULL pg_class", "CLUSTER pg_class USING pg_class_oid_index");
+    let cases = [(vacuum, "error"), (cluster, "error"), (vacuum, "log"), (cluster, "fatal")];
+    for (done, (rewrite, logged)) in cases.into_iter().enumerate() {
+        operator.run(&format!("SET log_min_messages = {logged}"));
         operator.run("SELECT cancel_at_the_swap()");
         operator.fails(rewrite, "57014");
         operator.run(&format!("CREATE TABLE booking_{done} (id int PRIMARY KEY)"));

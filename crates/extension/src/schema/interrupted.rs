@@ -7,6 +7,7 @@
 
 use std::ffi::c_int;
 
+use pgrx::PgLogLevel;
 use pgrx::PgSqlErrorCode::{
     ERRCODE_LOCK_NOT_AVAILABLE, ERRCODE_OUT_OF_MEMORY, ERRCODE_QUERY_CANCELED,
     ERRCODE_T_R_DEADLOCK_DETECTED,
@@ -45,7 +46,15 @@ pub fn on_uncaught_error(code: c_int) {
     }
 }
 
-/// A subtransaction is being rolled back, and we do not hear why.
+/// PostgreSQL tells us only of errors that it logs, and a superuser's session can turn that off.
+fn are_errors_heard() -> bool {
+    // SAFETY: a plain global.
+    let level = unsafe { pg_sys::log_min_messages };
+    // For the server's log, `LOG` ranks above `ERROR`.
+    level <= PgLogLevel::ERROR as c_int && level != PgLogLevel::LOG as c_int
+}
+
+/// There may have been an error, as when a subtransaction is rolled back, and we do not hear which.
 pub fn on_unknown_error() {
     if CACHES.get() == Caches::Changing {
         CACHES.set(Caches::InDoubt);
@@ -54,6 +63,9 @@ pub fn on_unknown_error() {
 
 /// A transaction has ended. A statement that `goes_on`, as `VACUUM` does, may write catalogs in the next.
 pub fn after_transaction(goes_on: bool) {
+    if !are_errors_heard() {
+        on_unknown_error();
+    }
     if CACHES.get() == Caches::InDoubt {
         // SAFETY: PostgreSQL does the same whenever a backend has missed too many invalidations, and
         // has just processed those of the transaction in this same state.
