@@ -27,7 +27,7 @@ A worker's wait for a table's writer is now no edge in the graph of waits: `a_wo
 
 **Independent attack.** Twelve kinds of migration ran again and again beside five sellers who lock rows, with locking on and off, and on plain PostgreSQL. That and an earlier run showed
 [two needless deadlocks over partitions](migration-of-partitions-deadlocks-with-sales.md), now mended. Three kinds deadlock on PostgreSQL too, but here the victim is more often the migration: two of them got through
-in at most one try of ten. The others were not starved, and held up no sale for more than 0.3 s. In the five kinds that we compared, sales got `40001` about as often as before the fix, or less.
+in at most one try of ten, and on PostgreSQL in one of three and four of five. The others were not starved, and held up no sale for much more than 0.3 s. In the five kinds that we compared, sales got `40001` about as often as before the fix, or less.
 A change that waited for the row lock of a member that was killed or frozen went on within about a second.
 
 The changed test was wrong as it stood: `ANALYZE` takes `SHARE UPDATE EXCLUSIVE`, which conflicts with itself. The new form still needs that claim to make the lock's holder lose, and its control shows that nothing else does.
