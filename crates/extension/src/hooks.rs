@@ -387,6 +387,7 @@ unsafe extern "C-unwind" fn analyzed(
         session::query_text::after_analysis((*state).p_sourcetext);
         session::after_analysis((*state).p_sourcetext);
         schema::fresh_plans::after_analysis();
+        schema::named_tables::after_analysis(query);
         transaction::statement::before_rules((*state).p_sourcetext, (*query).commandType);
     }
 }
@@ -406,12 +407,14 @@ unsafe extern "C-unwind" fn planner(
         });
         let is_marked = pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::examine(query, source));
         pg_sys::panic::pgrx_extern_c_guard(session::before_planning);
+        let named = pg_sys::panic::pgrx_extern_c_guard(|| schema::named_tables::entries_of(query));
         let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
         let news = schema::outdated_plans::news_count();
         let plan =
             PREVIOUS.get().planner.unwrap_or(standard_planner)(query, source, options, params);
         session::IS_PLANNING.set(was_planning);
         schema::outdated_plans::after_planning(news);
+        pg_sys::panic::pgrx_extern_c_guard(|| schema::named_tables::complete(&mut *plan, named));
         if is_marked {
             pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::mark(plan));
         }
@@ -433,6 +436,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             schema::widened::before_plan(&*(*query).plannedstmt);
             rerun::before_start(query);
             if is_client() {
+                schema::renames::refresh();
                 outset = schema::fresh_plans::before_start(&mut *query, outset);
             }
             let note_plan = || schema::outdated_plans::before_start(&*(*query).plannedstmt, news);

@@ -523,3 +523,55 @@ fn a_rider_that_has_waited_for_a_table_sees_what_its_holder_wrote() {
     loader.run("COMMIT");
     assert_eq!(update.wait().unwrap(), ["2"]);
 }
+
+#[test]
+fn a_sale_holds_the_tables_that_it_has_only_parsed_or_planned_against() {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE pending (seat int); CREATE TABLE booking (seat int);
+         CREATE RULE closed AS ON INSERT TO booking DO INSTEAD NOTHING;
+         CREATE VIEW sold AS TABLE booking",
+    );
+    const KEEP: &str = "INSERT INTO pending VALUES (1)";
+    for locking in ["off", "on"] {
+        set_locking(&group, locking);
+        let outcome = |before: &str, sale: &str| {
+            let clerk = group.synchronized(2);
+            clerk.run(before);
+            clerk.run(&format!("BEGIN; {sale}"));
+            commit(&group, "BEGIN; LOCK booking; DELETE FROM pending WHERE seat < 0; COMMIT");
+            clerk.try_run("COMMIT").map(drop).map_err(|it| it.code)
+        };
+        for lock in [
+            "INSERT INTO booking VALUES (1)",
+            "EXPLAIN TABLE sold",
+            "PREPARE look AS TABLE sold",
+            "PREPARE look AS SELECT (SELECT 1 FROM booking)",
+            "CREATE TEMP TABLE draft (LIKE booking) ON COMMIT DROP",
+            "WITH unused AS (TABLE sold) SELECT",
+        ] {
+            for sale in [format!("{lock}; {KEEP}"), format!("{KEEP}; {lock}")] {
+                assert_eq!(outcome("SELECT", &sale), Err("40001".into()), "{sale}, {locking}");
+            }
+        }
+        let prepare = format!("PREPARE keep AS WITH unused AS (TABLE booking) {KEEP}");
+        assert_eq!(outcome(&prepare, "EXECUTE keep"), Err("40001".into()), "{locking}");
+        let released = format!("SAVEPOINT s; EXPLAIN TABLE sold; ROLLBACK TO s; {KEEP}");
+        assert_eq!(outcome("SELECT", &released), Ok(()), "{locking}");
+    }
+}
+
+#[test]
+fn a_backend_that_was_idle_does_not_lose_to_a_migration_from_before_its_transaction() {
+    let group = Group::start(3);
+    let mut clerk = synchronized(&group);
+    clerk.query("SET interlock.retries = 0");
+    let migration = group.synchronized(1);
+    migration.run("CREATE TABLE booking (seat int)");
+    migration.run("ALTER TABLE booking ADD fare int");
+    clerk.query("BEGIN; SELECT");
+    clerk.exchange(&[parse("sale", "INSERT INTO booking VALUES (1)"), Sync]);
+    commit(&group, "CREATE TABLE unrelated ()");
+    let replies = clerk.exchange(&[bind("sale"), EXECUTE, Sync]) + &clerk.query("COMMIT");
+    assert_eq!(clerk.query(COUNT), clerk.query("SELECT 1::bigint AS count"), "{replies}");
+}

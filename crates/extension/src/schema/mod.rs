@@ -22,6 +22,7 @@ mod kinds;
 mod locales;
 pub mod lock_transfer;
 mod maintenance;
+pub mod named_tables;
 mod online;
 mod order;
 mod outcome;
@@ -114,9 +115,11 @@ fn dispatch(utility: &Utility) {
 
 fn run_as(kind: Kind, utility: &Utility) {
     table_locks::before_statement();
-    if !matches!(kind, Kind::Local) {
-        renames::before_definition();
+    match kind {
+        Kind::Local => renames::refresh(),
+        _ => renames::before_definition(),
     }
+    let locks_unseen = named_tables::locks_unseen(Tree(utility.node()));
     match kind {
         Kind::Local => utility.run(),
         Kind::Copy => {
@@ -141,6 +144,9 @@ fn run_as(kind: Kind, utility: &Utility) {
             races::as_conflicts(|| statement::define(utility))
         }
     }
+    if locks_unseen {
+        named_tables::note_locked();
+    }
 }
 
 pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
@@ -158,6 +164,7 @@ pub fn on_transaction_end() {
     fences::on_transaction_end();
     footprint::on_transaction_end();
     fresh_plans::on_transaction_end();
+    named_tables::on_transaction_end();
     outdated_plans::on_transaction_end();
     redefined::on_transaction_end();
     renames::on_transaction_end();

@@ -12,7 +12,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid, SysCacheIdentifier};
 
 use super::catalog::{self, Class};
-use super::claims;
+use super::{claims, outdated_plans};
 use crate::backend::Local;
 use crate::transaction::snapshot;
 use crate::{last_change, position};
@@ -47,6 +47,22 @@ pub fn before_definition() {
     let announced = hear();
     if HEARD.with(|heard| heard.is_empty()) {
         KNOWN.set(announced);
+    }
+}
+
+/// The backend may have been idle for long. As long as its transaction has heard no news, it knew of
+/// all that has been announced when it began.
+pub fn refresh() {
+    let is_quiet = || outdated_plans::news_count() == 0;
+    // SAFETY: it only reads the transaction's state.
+    if !is_quiet() || unsafe { !pg_sys::IsTransactionState() } {
+        return;
+    }
+    // A change is recorded before it is visible.
+    let announced = position::announced();
+    let announced = if last_change::of_schema() > KNOWN.get() { hear() } else { announced };
+    if is_quiet() {
+        KNOWN.with(|known| *known = announced.max(*known));
     }
 }
 

@@ -11,8 +11,8 @@ use pgrx::pg_sys::{self, Oid};
 use pgrx::{PgSqlErrorCode, pg_sys::Snapshot};
 
 use super::catalog::{self, Class, null};
-use super::table_locks;
 use super::tree::Tree;
+use super::{named_tables, table_locks};
 use crate::backend::{Local, pointers};
 use crate::error::raise;
 use crate::transaction::snapshot;
@@ -127,10 +127,12 @@ pub fn check_copy(tree: Tree) {
 /// The relations are locked, and `reads_with` is the active or registered snapshot of their reader.
 unsafe fn check<I: Iterator<Item = Oid>>(relations: impl Fn() -> I, reads_with: Snapshot) {
     if isolation::is_read_committed() {
-        check_own_snapshot(relations);
+        check_own_snapshot(&relations);
+        named_tables::before_use(relations);
         // SAFETY: as the caller promises.
         return unsafe { snapshot::note_read_with(reads_with) };
     }
+    named_tables::before_use(&relations);
     let seen = snapshot::position();
     if IS_BEHIND.get()
         || REQUIRED.get() > seen

@@ -215,7 +215,7 @@ pub fn claim_strong() {
 }
 
 /// The strongest of the locks that statements take on the relations that they use.
-fn mode_of_use(relation: Oid) -> Option<u32> {
+pub(super) fn mode_of_use(relation: Oid) -> Option<u32> {
     let modes = [pg_sys::RowExclusiveLock, pg_sys::RowShareLock, pg_sys::AccessShareLock];
     modes.into_iter().find(|&mode| catalog::holds_lock(relation, mode))
 }

@@ -81,6 +81,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
     let snapshot = with(|it| it.encoded_at).map_or(snapshot, |it| it.min(snapshot));
     crate::schema::renames::check();
     crate::schema::outdated_plans::claim();
+    crate::schema::named_tables::claim();
     crate::schema::table_locks::claim_used();
     let draws_from = with(|it| it.late_claims.len());
     crate::sequences::claim_draws();
