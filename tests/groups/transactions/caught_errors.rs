@@ -113,6 +113,31 @@ fn a_value_that_an_own_row_keeps_is_never_a_duplicate() {
 }
 
 #[test]
+fn a_kept_value_is_told_from_a_new_one_under_any_kind_of_constraint() {
+    let stage = Stage::new();
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    for (constraint, violation) in [
+        ("CREATE UNIQUE INDEX ON ticket (seat) WHERE state >= 0", "23505"),
+        ("CREATE UNIQUE INDEX ON ticket ((seat + state / 10)) INCLUDE (state)", "23505"),
+        ("ALTER TABLE ticket ADD UNIQUE (seat) DEFERRABLE", "23505"),
+        ("ALTER TABLE ticket ADD EXCLUDE USING hash (seat WITH =)", "23P01"),
+    ] {
+        ann.run("DROP TABLE IF EXISTS ticket; CREATE TABLE ticket (id int, seat int, state int)");
+        // Each update checks a constraint before this one, and one after it.
+        let other = "CREATE UNIQUE INDEX ON ticket (id); CREATE INDEX ON ticket (state)";
+        ann.run(&format!("{other}; {constraint}; {other}"));
+        for (rival, change, code) in [(5, "state = 1", "40001"), (6, "seat = 6", violation)] {
+            ann.run("DELETE FROM ticket");
+            bob.run(&format!("{ASKING}; INSERT INTO ticket VALUES (1, 5, 0)"));
+            ann.run(&format!("INSERT INTO ticket VALUES (2, {rival}, 0)"));
+            stage.beside_bob.run("SELECT");
+            bob.fails(&format!("UPDATE ticket SET {change} WHERE id = 1"), code);
+            bob.run("ROLLBACK");
+        }
+    }
+}
+
+#[test]
 fn a_caught_conflict_fails_the_commit_unless_repeatable_read_was_asked_for() {
     let stage = Stage::new();
     let bob = &stage.bob;

@@ -39,6 +39,9 @@ pub fn install() {
                 false => (pg_sys::hashhandler(call), pg_sys::HASH_AM_OID),
             };
             intercept(method, &mut *methods.cast_mut_ptr());
+            if !IS_GIN {
+                crate::rows::kept_values::watch_hash_entries(&mut *methods.cast_mut_ptr());
+            }
             methods
         }
     }

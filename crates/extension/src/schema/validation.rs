@@ -19,7 +19,7 @@ pub struct Constraint {
     schema: Oid,
     pub kind: u8,
     is_deferrable: bool,
-    is_deferred: bool,
+    pub is_deferred: bool,
     is_valid: bool,
     pub table: Oid,
     domain: Oid,

@@ -40,6 +40,14 @@ impl Entry {
         }
     }
 
+    /// The entry's encoding, but for the columns that are only included.
+    pub fn key(mut self, index: &Index) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.nulls[index.keys..].fill(true);
+        self.write(index, &mut bytes);
+        bytes
+    }
+
     pub fn read(index: &Index, stream: &[u8]) -> Option<Self> {
         let mut entry = Self::NULLS;
         for (column, bytes) in fields(stream) {

@@ -23,7 +23,7 @@ pub struct Index {
     /// The type of each of those, which need not be the type that the index stores.
     pub(super) types: Vec<Rc<Type>>,
     /// How many of those are keys, and not merely included.
-    keys: usize,
+    pub(super) keys: usize,
     /// The table's columns that the keys and the predicate read.
     reads: Vec<usize>,
     pub(super) is_btree: bool,
