@@ -19,5 +19,4 @@ That has since been [taken in the group](locks-that-do-not-meet.md).
 
 **Cost.** A claim more for each level of partitions below the first. A writer loses to a concurrent schema change of such a level, as it did to one of the table that it names.
 
-**What remains.** Locks that PostgreSQL takes only to parse or plan, for a table whose rows the statement neither reads nor writes, still leave no claim: `EXPLAIN`, `PREPARE`, `LIKE`,
-a view's or a function's definition, an unused `WITH`, a rule `DO INSTEAD NOTHING`. [differences.md](../../docs/differences.md#schema-changes) says so.
+**Independent attack.** Eleven of those migrations were run again under load, with locking on and off, and lost nothing. The locks that are taken only to parse or plan [could lose a sale too](parsed-table-leaves-no-claim.md).

@@ -20,3 +20,6 @@ The same load showed that with locking on, such a migration lost to every sale b
 **Cost.** Such a waiter gets `40001` if its client has seen part of its transaction, even if the schema change did not concern it.
 
 **What remains.** A plain `SELECT` can miss rows that move to a new child while it is planned. So it does in PostgreSQL, under the same load.
+
+**Independent attack.** Six writers, half of them with prepared statements, committed or rolled back 6,000 transactions beside 280 unrelated schema changes, with locking on and off. None got `40001`.
+That was with the fix for [a backend that had been idle](idle-backend-loses-to-an-old-migration.md), which did get one.

@@ -290,6 +290,7 @@ unsafe extern "C-unwind" fn object_access(
         executors::before_function(object);
         rerun::before_function(object);
         schema::fresh_plans::before_function(object);
+        schema::named_tables::before_function(object);
     }
     if access == pg_sys::ObjectAccessType::OAT_NAMESPACE_SEARCH {
         // SAFETY: that is the argument for this kind of access.

@@ -548,7 +548,9 @@ fn a_sale_holds_the_tables_that_it_has_only_parsed_or_planned_against() {
             "PREPARE look AS TABLE sold",
             "PREPARE look AS SELECT (SELECT 1 FROM booking)",
             "CREATE TEMP TABLE draft (LIKE booking) ON COMMIT DROP",
+            "CREATE TEMP TABLE draft ON COMMIT DROP AS TABLE booking WITH NO DATA",
             "WITH unused AS (TABLE sold) SELECT",
+            "SELECT pg_get_viewdef('sold')",
         ] {
             for sale in [format!("{lock}; {KEEP}"), format!("{KEEP}; {lock}")] {
                 assert_eq!(outcome("SELECT", &sale), Err("40001".into()), "{sale}, {locking}");

@@ -24,6 +24,27 @@ static RECENT: Local<BTreeMap<u32, Position>> = Local::new(BTreeMap::new());
 /// Those that were named before such a statement, but not by it. What it read may depend on their locks.
 static RELIED_ON: Local<BTreeMap<u32, Position>> = Local::new(BTreeMap::new());
 
+/// It has called a function that prints a stored query, and keeps the locks on that query's tables.
+static HAS_PRINTED: Local<bool> = Local::new(false);
+
+const PRINTERS: [u32; 9] = [
+    pg_sys::F_PG_GET_FUNCTIONDEF,
+    pg_sys::F_PG_GET_FUNCTION_SQLBODY,
+    pg_sys::F_PG_GET_RULEDEF_OID.to_u32(),
+    pg_sys::F_PG_GET_RULEDEF_OID_BOOL,
+    pg_sys::F_PG_GET_VIEWDEF_OID.to_u32(),
+    pg_sys::F_PG_GET_VIEWDEF_OID_BOOL,
+    pg_sys::F_PG_GET_VIEWDEF_OID_INT4,
+    pg_sys::F_PG_GET_VIEWDEF_TEXT,
+    pg_sys::F_PG_GET_VIEWDEF_TEXT_BOOL,
+];
+
+pub fn before_function(function: Oid) {
+    if PRINTERS.contains(&function.to_u32()) && is_watched() {
+        HAS_PRINTED.set(true);
+    }
+}
+
 fn is_users(relation: Oid) -> bool {
     relation.to_u32() >= pg_sys::FirstNormalObjectId
 }
@@ -102,7 +123,11 @@ pub fn locks_unseen(statement: Tree) -> bool {
         tree::all::<pg_sys::TableLikeClause>(it.tableElts).next().is_some()
     };
     let tags = [T_CreateFunctionStmt, T_CreatePolicyStmt, T_ExplainStmt, T_RuleStmt];
-    tags.contains(&statement.tag()) || statement.get().is_some_and(is_like)
+    // SAFETY: such a statement always has a target.
+    let has_no_data = |it: &pg_sys::CreateTableAsStmt| unsafe { (*it.into).skipData };
+    tags.contains(&statement.tag())
+        || statement.get().is_some_and(is_like)
+        || statement.get().is_some_and(has_no_data)
 }
 
 /// Notes all that is locked now. That asks the lock manager, which is too slow for every statement.
@@ -145,6 +170,10 @@ pub fn before_use<I: Iterator<Item = Oid>>(relations: impl Fn() -> I) {
 
 /// The transaction is about to be handed off. One that has used no rows goes by its footprint alone.
 pub fn claim() {
+    if HAS_PRINTED.get() {
+        note_locked();
+        RELIED_ON.with(|all| all.extend(RECENT.with(std::mem::take)));
+    }
     let mut recent = take_recent(snapshot::has_used);
     let relied_on = RELIED_ON.with(std::mem::take);
     recent.extend(&relied_on);
@@ -169,6 +198,7 @@ pub fn claim() {
 }
 
 pub fn on_transaction_end() {
+    HAS_PRINTED.set(false);
     RECENT.with(BTreeMap::clear);
     RELIED_ON.with(BTreeMap::clear);
 }
