@@ -13,3 +13,5 @@
 **Test.** `rights::functions::a_role_does_not_see_the_values_that_it_deletes_or_overwrites`.
 
 **Cost.** With locking on, an update compiles the PL/pgSQL function of a constraint's index twice more for each row. That was not measured. A delete needs the right to call that function, as before.
+
+**Independent attack.** By reading only, which found nothing. Its test passed twelve times, in three runs at once.

@@ -13,3 +13,5 @@
 **Test.** `data::busy_rows::a_hint_hides_no_duplicate_once_its_index_is_deferrable`.
 
 **Cost.** None.
+
+**Independent attack.** By reading only, which found nothing. Its test passed twelve times, in three runs at once.

@@ -11,3 +11,5 @@
 **Test.** `transactions::snapshots::a_rider_that_has_waited_for_a_table_sees_what_its_holder_wrote`.
 
 **Cost.** None.
+
+**Independent attack.** By reading only, which found nothing. Its test passed twelve times, in three runs at once.

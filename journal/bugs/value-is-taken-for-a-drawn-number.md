@@ -13,3 +13,5 @@
 **Test.** `transactions::as_postgresql::a_value_that_only_equals_a_drawn_number_is_waited_for`.
 
 **Cost.** A default that draws through a function of your own now takes a lock.
+
+**Independent attack.** By reading only, which found nothing. Its test passed twelve times, in three runs at once.

@@ -571,9 +571,11 @@ fn a_backend_that_was_idle_does_not_lose_to_a_migration_from_before_its_transact
     let migration = group.synchronized(1);
     migration.run("CREATE TABLE booking (seat int)");
     migration.run("ALTER TABLE booking ADD fare int");
+    // Once this is visible, the change before it has been announced too.
+    migration.run("INSERT INTO booking VALUES (2)");
     clerk.query("BEGIN; SELECT");
     clerk.exchange(&[parse("sale", "INSERT INTO booking VALUES (1)"), Sync]);
     commit(&group, "CREATE TABLE unrelated ()");
     let replies = clerk.exchange(&[bind("sale"), EXECUTE, Sync]) + &clerk.query("COMMIT");
-    assert_eq!(clerk.query(COUNT), clerk.query("SELECT 1::bigint AS count"), "{replies}");
+    assert_eq!(clerk.query(COUNT), clerk.query("SELECT 2::bigint AS count"), "{replies}");
 }
