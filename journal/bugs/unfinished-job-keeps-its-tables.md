@@ -1,6 +1,6 @@
-# A schema change that too few members finished kept writers off its tables for good
+# A schema change that too few members finish keeps writers off its tables for a minute or more
 
-**State:** mended
+**State:** open
 
 **Scripts:** none.
 
@@ -8,11 +8,12 @@
 
 **Cause.** Nobody knows how long a trial should take. It yields to sales, runs on other machines, and may wait for readers.
 
-**Fix.** The origin has run the same statements, so their time there is a measure. A schema change without a `statement_timeout` now gets `57014` if no majority is ready, and nobody waits for a reader, after
+**Mended in part.** It no longer lasts for good. The origin has run the same statements, so their time there is a measure. A schema change without a `statement_timeout` now gets `57014` if no majority is ready, and nobody waits for a reader, after
 `interlock.trial_patience` (a minute), as much again for each quarter of a second that the transaction took, and 5 s. That is 240 times its own time, where pacing can stretch it 16 times.
 A change that needs more can set either, and zero sets no limit.
 
-**Test.** `ddl::jobs::a_job_that_no_member_finishes_gives_up_its_tables`. It is the open test's story with the setting at its least, and it demands `57014` and a write afterwards. The open test gave the job 10 s, which no default should.
+**Test.** `ddl::jobs::a_job_that_no_member_finishes_gives_up_its_tables`. It sets the limit to its least, and demands `57014` and a write afterwards.
+What stays is in the test of the same name in `open::hangs`, which is unchanged: it gives the job 10 s under the default, and is expected to fail.
 
 **Cost.** One more setting. Such a job still keeps its tables for a minute or more, as a statement that hangs would in PostgreSQL. Run migrations with a `statement_timeout` to have less.
 
@@ -22,3 +23,9 @@ a concurrent index that other members are still building. It gets `57014`, and c
 
 The new test demands more of the outcome than the open one, and less of the time: **under the default, the open test's job still lasts longer than its 10 s.** No document promises those 10 s.
 The test checks the default's value and runs the same code with a smaller one. A test of the default itself would take a minute, and four more for each second that a busy machine adds to the statement.
+
+So the entry stays open, with that test and its limit. A default of 10 s would abort honest changes on a member that is only slow.
+
+## What to avoid
+
+Run migrations with a `statement_timeout`, or lower `interlock.trial_patience`.

@@ -65,3 +65,27 @@ fn a_member_serves_although_a_statement_that_ignores_interrupts_holds_a_row() {
     wait_until("it steps aside, or goes on", || is_out() || group.status(sick).applied >= applied);
     expect_open("stubborn-statement-takes-its-member-out", is_out());
 }
+
+/// The origin ran the statement in a moment.
+#[test]
+fn a_job_that_no_member_finishes_gives_up_its_tables() {
+    let group = Group::start(1);
+    group.superuser(1).run(
+        "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'show_config_by_name';
+         CREATE FUNCTION nap(float8) RETURNS void IMMUTABLE LANGUAGE internal AS 'pg_sleep'",
+    );
+    group.run(
+        "CREATE TABLE fare AS SELECT 1 id;
+         CREATE FUNCTION slow(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+             WHILE public.setting('interlock.applier') = 'on' LOOP PERFORM public.nap(id); END LOOP;
+             RETURN id;
+         END $$",
+    );
+    let changer = group.synchronized(1);
+    let change = changer.send("ALTER TABLE fare ALTER id TYPE bigint USING slow(id)");
+    let jobs = || group.status(1).replication.map(|it| it.jobs).unwrap_or_default();
+    let has_lasted = || jobs().iter().any(|job| job.age.as_secs() > 10);
+    wait_until("it ends, or has lasted", || change.is_answered() || has_lasted());
+    expect_open("unfinished-job-keeps-its-tables", !change.is_answered());
+}
