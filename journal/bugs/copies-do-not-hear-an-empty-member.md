@@ -4,7 +4,7 @@
 
 **Scripts:** none.
 
-**How it showed.** Two of three members were moved by copying, and the third started empty. Status said "no word from 3" for good, and named no command. `interlock vouch` then reported a failure and
+**How it showed.** Two of three members were moved to other machines by copying, and the third started empty. Status said "no word from 3" for good, and named no command. `interlock vouch` then reported a failure and
 advised `interlock recover`, though the group resumed.
 
 **Cause.** Since [such copies wait for an operator](first-members-go-back-together.md), they do not canvass. An empty member knows of no voters, and spoke only in answer to that.

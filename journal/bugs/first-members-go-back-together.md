@@ -10,7 +10,7 @@
 `interlock accept-copy` counts as that word, so a group whose disks were all copied after a crash still needs just that one command. Its member stays a suspect, and the election takes everyone. The tests are
 `faults::forks::two_copies_from_when_the_group_had_two_members_…`, `three_copies_from_before_another_joined_…` and the two of `a_group_of_…_that_is_moved_by_copying_…`.
 
-**Cost.** One `vouch`, when a whole group of up to four is shut down and moved by copying, or when all its logs are damaged.
+**Cost.** One `vouch`, when a whole group of up to four is shut down and moved by copying, or when all its logs are damaged. Three or four need none if a log still matches its witness, as after a move within one machine.
 
 **Why the rest stays.** Take snapshots of all members at one moment, and two runs.
 
@@ -26,6 +26,9 @@ serve in the second. Nothing that a join writes can help, since it comes after t
 
 **Second attack.** Groups of three and four that were moved by copying resumed with every commit after a `vouch` on the member with the shortest log. So did three after `accept-copy`, and five needed nothing.
 The cost breaks no promise in the list: D41 is about power cuts, and D53 allows a status that names the command. With one empty disk [it named none](copies-do-not-hear-an-empty-member.md).
+It also kept `load-starves-the-log.py` from starting its group, which it moves to other disks with `mv`. So a log that its witness knows now ends the wait: `…_moved_by_copying_within_its_machines_resumes_by_itself`.
+That script starts its group again. The machine was too busy for its measure of speed. The simulation does not model this rule.
+The test of the `vouch` for three now takes the witnesses away, as a move to other machines does, and asserts the same.
 The simulation's `accept_copy` does what the command now does, and no assertion changed.
 
 ## What to avoid

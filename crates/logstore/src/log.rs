@@ -55,6 +55,8 @@ pub struct Opened {
     pub log: Log,
     pub repair: Option<Repair>,
     pub continuity: Continuity,
+    /// The log is as a trusted member last wrote it on this machine, whatever lies beside it.
+    pub is_witnessed: bool,
 }
 
 impl Log {
@@ -121,12 +123,14 @@ impl Log {
         unreadable.iter().try_for_each(|segment| segment.name.set_aside(&*disk))?;
         replaced.iter().try_for_each(|segment| disk.remove(&segment.name.to_string()))?;
 
+        let is_witnessed = witness.is_witnessed;
         let catalog = Mutex::new(Catalog { segments, ..Catalog::default() });
         let (spare, witness) = (Mutex::new(None), Mutex::new(witness));
         let receipt = Mutex::new(receipt);
         let shelf = Arc::new(Shelf { disk, limits, catalog, spare, witness, receipt, secret });
         // Never write on in the old segment: what lies beyond a tear could come back to life.
-        Ok(Opened { log: Self::start_segment(shelf, group, serial, outline)?, repair, continuity })
+        let log = Self::start_segment(shelf, group, serial, outline)?;
+        Ok(Opened { log, repair, continuity, is_witnessed })
     }
 
     /// Reads the outline of a log that nobody is writing, whatever its group, and changes nothing.

@@ -134,6 +134,8 @@ pub(crate) struct Witness {
     file: Option<Box<dyn File>>,
     record: Record,
     is_marked: bool,
+    /// See [`crate::Opened::is_witnessed`].
+    pub is_witnessed: bool,
 }
 
 impl Witness {
@@ -159,7 +161,11 @@ impl Witness {
         let is_wiped = member.is_some() && outline.last() == 0;
         let written = file.as_deref().filter(|file| !file.size_bytes().is_ok_and(|size| size == 0));
 
-        let mut continuity = match written.map(Record::read) {
+        let last = written.map(Record::read);
+        let is_witnessed = !is_marked
+            && !is_corrupt
+            && last.flatten().is_some_and(|last| last.is_trusted && last.describes(&record));
+        let mut continuity = match last {
             _ if is_marked || is_corrupt || lacks_state || is_wiped => Continuity::Incomplete,
             Some(Some(last)) if !last.describes(&record) => Continuity::Incomplete,
             Some(Some(last)) if last.is_trusted => Continuity::Current,
@@ -174,7 +180,8 @@ impl Witness {
             write_marker(disk)?;
         }
         record.is_trusted = continuity == Continuity::Current;
-        let witness = Self { file, record, is_marked: continuity == Continuity::Incomplete };
+        let witness =
+            Self { file, record, is_marked: continuity == Continuity::Incomplete, is_witnessed };
         witness.save()?;
         Ok((witness, continuity))
     }

@@ -70,6 +70,9 @@ impl Peer {
         if !config.seeds.is_empty() && !config.disk_trust.never_rolled_back {
             node.set_knows_of_others();
         }
+        if storage.is_witnessed {
+            node.set_witnessed();
+        }
         survivors.iter().for_each(|survivors| node.recover(survivors.clone()));
 
         let runtime = runtime::Builder::new_current_thread()

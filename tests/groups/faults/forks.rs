@@ -273,10 +273,26 @@ fn three_copies_from_before_another_joined_wait_for_an_operator() {
 }
 
 #[test]
-fn a_group_of_three_that_is_moved_by_copying_resumes_after_one_vouch() {
+fn a_group_of_three_that_is_moved_by_copying_within_its_machines_resumes_by_itself() {
     let group = railway(3, &[]);
     sell(&group, 1, 0..1, "Ann");
     [1, 2, 3].into_iter().for_each(|id| drop(group.leave_disk_behind(id)));
+    [1, 2, 3].into_iter().for_each(|id| group.restart(id));
+    group.assert_identical();
+    assert_eq!(bookings(&group, 2), 1);
+}
+
+/// As on another machine, which has no witness of it.
+fn move_away(group: &Group, id: u64) {
+    drop(group.leave_disk_behind(id));
+    group.cut_power(id);
+}
+
+#[test]
+fn a_group_of_three_that_is_moved_by_copying_resumes_after_one_vouch() {
+    let group = railway(3, &[]);
+    sell(&group, 1, 0..1, "Ann");
+    [1, 2, 3].into_iter().for_each(|id| move_away(&group, id));
     [1, 2, 3].into_iter().for_each(|id| group.restart(id));
     vouch_once_asked(&group, 1, MAY_HAVE_BEEN_JOINED);
     group.assert_identical();
@@ -287,7 +303,7 @@ fn a_group_of_three_that_is_moved_by_copying_resumes_after_one_vouch() {
 fn two_copies_and_an_empty_disk_ask_for_a_vouch_and_resume() {
     let group = railway(3, &[]);
     sell(&group, 1, 0..1, "Ann");
-    [1, 2].into_iter().for_each(|id| drop(group.leave_disk_behind(id)));
+    [1, 2].into_iter().for_each(|id| move_away(&group, id));
     group.wipe(3);
     [1, 2, 3].into_iter().for_each(|id| group.restart(id));
     vouch_once_asked(&group, 1, MAY_HAVE_BEEN_JOINED);

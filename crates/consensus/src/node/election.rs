@@ -117,6 +117,7 @@ impl Node {
         !self.trusted
             && match voters.len() {
                 1 => self.is_incomplete || self.knows_of_others,
+                3.. if self.is_witnessed => false,
                 2..=MINORITY_MAX => self.is_incomplete && !voters.iter().any(may_be_current),
                 _ => false,
             }
@@ -125,6 +126,11 @@ impl Node {
     /// Says that there are other members, or were, whatever the log says.
     pub fn set_knows_of_others(&mut self) {
         self.knows_of_others = true;
+    }
+
+    /// Says that this is the log that the member last wrote on this machine.
+    pub fn set_witnessed(&mut self) {
+        self.is_witnessed = true;
     }
 
     /// How long a leader goes without a quorum before it gives up.

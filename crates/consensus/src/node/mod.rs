@@ -73,6 +73,8 @@ pub struct Node {
     holds_state: bool,
     /// Whether something outside the disk says that there are other members.
     knows_of_others: bool,
+    /// Whether the witness knew this log, so that it is no old one even beside a copied database.
+    is_witnessed: bool,
     /// The last term whose leader showed an entry that differs from one committed here.
     contradicted_in: Term,
     /// The group has gone on without some of what is committed here. This member says no more.
@@ -135,6 +137,7 @@ impl Node {
             is_incomplete: continuity == Continuity::Incomplete,
             holds_state: true,
             knows_of_others: false,
+            is_witnessed: false,
             contradicted_in: 0,
             has_forked: false,
             membership: Membership::default(),

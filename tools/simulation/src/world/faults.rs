@@ -44,7 +44,7 @@ impl World {
             ..Evidence::none()
         };
         let opened = Log::open_with(disk, GROUP, self.weather.limits, evidence, |_| true);
-        let Opened { log, repair, mut continuity } = match opened {
+        let Opened { log, repair, mut continuity, .. } = match opened {
             Err(LogError::Io(_)) => return machine.disk.fail_after(None),
             opened => opened.expect("a log opens after any crash"),
         };
