@@ -51,7 +51,11 @@ The first had the default of two million seats for both workloads:
 - A member [restarts its PostgreSQL](bugs/hung-applier-is-never-ended.md) if an applier hangs for 15 s. A read-only `LOCK TABLE` needs a majority.
 - A statement that calls [a volatile function of an unknown library](bugs/function-in-c-acts-twice.md) is no longer retried.
 - A follower that is over 50 ms away [steps aside in a quiet group too](bugs/far-member-is-noticed-late.md), if another member wants its locks.
-- Newly refused: [a temporary row that names a new object](bugs/temporary-row-names-a-new-table.md), [an import with foreign tables](bugs/imported-foreign-table-is-written-twice.md), [functions in C that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
+- A migration [waits for other members' lockers](bugs/schema-change-passes-a-row-lock.md), at four more round trips. A statement that waits for a table [gets `40001`](bugs/sale-planned-before-a-migration.md) if a schema change commits meanwhile.
+- A member that is half the staleness bound away [waits for a barrier](bugs/far-member-serves-stale-reads.md) in most transactions. A job that holds a lock [is aborted](bugs/job-outlives-its-row-lock.md) after 0.7 s of its origin's silence.
+- A member that is out of service [takes no connection for up to 10 s](bugs/old-drivers-stop-at-a-refusal.md) after it has refused asyncpg, not even for local reads.
+- A rebuild of a catalog [waits at most 5 s for a lock](bugs/rewrite-of-a-catalog-stalls-its-member.md). A `setval` or `RESTART` from a value that another member has overtaken [gets `40001`](bugs/range-reserved-by-a-maximum.md).
+- Newly refused: [a row whose key depends on the search path](bugs/key-depends-on-the-search-path.md), [an import with stale `regproc` values](bugs/imported-regproc-prints-a-number.md), [a temporary row that names a new object](bugs/temporary-row-names-a-new-table.md), [an import with foreign tables](bugs/imported-foreign-table-is-written-twice.md), [functions in C that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
 
 ## Formats and protocols
 
@@ -60,6 +64,6 @@ The first had the default of two million seats for both workloads:
 | Data directory | 5 | Refused, and left untouched. `interlock init --from` takes its backup. |
 | Log | 2, with a salt in each segment, new commands and new fields | Refused |
 | Checkpoint | 3 | Refused |
-| Protocol between members | 9 | Turned away, so there is no rolling upgrade |
+| Protocol between members | 10 | Turned away, so there is no rolling upgrade |
 
-The database has two more tables, `interlock.locales` and `interlock.dropped`, and `interlock.applied` has a digest. Builds from between `ed69019` and this one are not told apart, and must not be mixed.
+The database has two more tables, `interlock.locales` and `interlock.dropped`, and `interlock.applied` has a digest. A data directory has a new file, `extents`, and the log a command, `Resume`. Builds from between `ed69019` and this one are not told apart, and must not be mixed.

@@ -139,3 +139,10 @@ The test now commits another row through the same member first. Its faults and i
 In each, the members were alike afterwards, with the sale counted once, and the new comparison passed in all 24 rounds. Its extra commit is now tried again if the member is out of service for a moment.
 Two more tests compared while an unanswered commit could be under way, and now end likewise, once all members are online: `a_follower_that_loses_large_packets_loses_its_locks` and `nothing_is_acknowledged_on_its_word`
 in `failing_disks.rs`. Neither was seen to fail.
+
+Its second reader then made the same change to `a_follower_that_loses_large_packets_loses_its_locks` and to the tests of `failing_disks.rs`, and let that commit be tried again. A third found them as strict: each only adds a wait
+and a commit after its fault has ended, and every assertion stands.
+
+## A limit that was put back
+
+The fix for [an unfinished job](bugs/unfinished-job-keeps-its-tables.md) came with a test that lowers a new setting, in place of one that allows 10 s under the default. That is less strict, so the old test is back beside it, unchanged and expected to fail, and the bug is open.
