@@ -19,3 +19,6 @@ And a drop did not expect to lock its parent and the default partition. It took 
 With locking on, `a_sale_holds_the_tables_that_it_only_passes_through` required `LOCK ONLY middle` to pass an open insert, which PostgreSQL forbids. The first test above now requires it to wait, in both orders.
 
 **Cost.** None in round trips. The drop of a partition fences its parent before it runs, and not after.
+
+**Independent attack.** The changed test was wrong in that case: on plain PostgreSQL the insert holds `middle` in `ROW EXCLUSIVE` mode, and `LOCK ONLY middle NOWAIT` is refused. The new one is stricter, since the lock must wait and the sale
+need not fail. The claim on `middle` is still tested with locking off, and the same code makes it with locking on. Both fixes were read, and nothing was found. The three tests passed five times each on busy cores.
