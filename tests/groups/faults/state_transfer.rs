@@ -177,6 +177,28 @@ fn a_group_whose_disks_were_all_moved_after_a_crash_goes_on_when_an_operator_acc
 }
 
 #[test]
+fn a_copy_that_an_operator_has_accepted_stays_so_across_a_power_cut() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE booking AS SELECT 1 id");
+    group.assert_identical();
+    group.members().into_iter().for_each(|id| group.cut_power(id));
+    group.members().into_iter().for_each(|id| move_disk_after_a_crash(&group, id));
+    // Nobody can be elected without the third.
+    [1, 2].into_iter().for_each(|id| group.restart(id));
+    wait_for_reason(&group, 2, "waiting for a donor");
+    let config = group.dev().config_path(MemberId(2)).display().to_string();
+    interlock(&["accept-copy", "--config", &config]).succeeds();
+    let is_in_use = || group.status(2).postgres_pid.is_some();
+    wait_until("its PostgreSQL runs", is_in_use);
+
+    group.cut_power(2);
+    [2, 3].into_iter().for_each(|id| group.restart(id));
+    group.assert_identical();
+    assert_eq!(group.synchronized(3).value("TABLE booking"), "1");
+    wait_until("it has forgotten that word", || !group.data_dir(2).join("accepted").exists());
+}
+
+#[test]
 fn a_copy_that_may_be_torn_is_neither_used_nor_counted_while_no_other_member_can_give() {
     let group = Group::start(3);
     let id = group.follower();

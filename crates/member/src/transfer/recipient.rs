@@ -1,5 +1,6 @@
 //! The receiving side of a state transfer.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,9 +17,9 @@ use super::Offer;
 use super::download::{Figures, download};
 use super::incoming::{Incoming, Progress};
 use crate::config::Size;
-use crate::data_dir::{CERTIFIER, PG};
+use crate::data_dir::{ACCEPTED, CERTIFIER, PG};
 use crate::error::{Error, Result, failed};
-use crate::files::in_background;
+use crate::files::{self, in_background};
 use crate::member::Member;
 use crate::postgres::wal;
 use crate::visit::{self, GREETING_WAIT_MAX, Request, receive, within};
@@ -56,11 +57,36 @@ pub async fn accept_copy(member: &Member) -> Result<()> {
         true => "the group's log does not reach back to this member, so its database is of no use",
         false if member.recipient.lock().accept_copy() => {
             tracing::warn!("using a copy that may be torn, on the operator's word");
-            return member.peer()?.accept_copy().await.map_err(failed("accept the copy"));
+            let (peer, note) = (member.peer()?, member.dir.path(ACCEPTED));
+            in_background(move || files::replace(&note, b"")).await?;
+            if !peer.status().borrow().suspect {
+                forget_acceptance(member).await;
+            }
+            return peer.accept_copy().await.map_err(failed("accept the copy"));
         }
         false => "this member is not holding back a copy of a database",
     };
     Err(Error::Refused(refusal.into()))
+}
+
+/// Repeats the operator's word after a restart, until the member counts in elections again. After that
+/// it must not speak for a later copy of this directory.
+pub async fn keep_acceptance(member: &Member, peer: &Peer) -> Infallible {
+    if member.dir.path(ACCEPTED).exists() {
+        // It fails only if the log has closed, which ends this attempt.
+        let _ = peer.accept_copy().await;
+    }
+    if peer.status().wait_for(|group| !group.suspect).await.is_ok() {
+        forget_acceptance(member).await;
+    }
+    std::future::pending().await
+}
+
+async fn forget_acceptance(member: &Member) {
+    let note = member.dir.path(ACCEPTED);
+    if let Err(error) = in_background(move || files::remove(&note)).await {
+        tracing::warn!("{error}");
+    }
 }
 
 /// Returns once `pg` holds a database to start PostgreSQL on. `failure` says what was last wrong
