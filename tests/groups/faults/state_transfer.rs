@@ -191,8 +191,8 @@ fn a_copy_that_an_operator_has_accepted_stays_so_across_a_power_cut() {
     let is_in_use = || group.status(2).postgres_pid.is_some();
     wait_until("its PostgreSQL runs", is_in_use);
 
-    group.cut_power(2);
-    [2, 3].into_iter().for_each(|id| group.restart(id));
+    [1, 2].into_iter().for_each(|id| group.cut_power(id));
+    group.members().into_iter().for_each(|id| group.restart(id));
     group.assert_identical();
     assert_eq!(group.synchronized(3).value("TABLE booking"), "1");
     wait_until("it has forgotten that word", || !group.data_dir(2).join("accepted").exists());
