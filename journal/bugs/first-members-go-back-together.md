@@ -29,6 +29,7 @@ The cost breaks no promise in the list: D41 is about power cuts, and D53 allows 
 It also kept `load-starves-the-log.py` from starting its group, which it moves to other disks with `mv`. So a log that its witness knows now ends the wait: `…_moved_by_copying_within_its_machines_resumes_by_itself`.
 That script starts its group again. The machine was too busy for its measure of speed. The simulation does not model this rule.
 The test of the `vouch` for three now takes the witnesses away, as a move to other machines does, and asserts the same.
+An independent reading found it as strict: its old setup has a test of its own, and the tests of copies from before a join are unchanged.
 The simulation's `accept_copy` does what the command now does, and no assertion changed.
 
 ## What to avoid

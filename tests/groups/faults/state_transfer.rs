@@ -199,6 +199,23 @@ fn a_copy_that_an_operator_has_accepted_stays_so_across_a_power_cut() {
 }
 
 #[test]
+fn a_copy_of_an_accepted_copy_is_not_accepted() {
+    let group = Group::start(3);
+    group.members().into_iter().for_each(|id| group.cut_power(id));
+    move_disk_after_a_crash(&group, 2);
+    group.restart(2);
+    wait_for_reason(&group, 2, "waiting for a donor");
+    group.operate(2, &["accept-copy"]).succeeds();
+    let note = group.data_dir(2).join("accepted");
+    assert!(note.exists());
+
+    move_disk_after_a_crash(&group, 2);
+    group.restart(2);
+    wait_for_reason(&group, 2, "waiting for a donor");
+    assert!(!note.exists());
+}
+
+#[test]
 fn a_copy_that_may_be_torn_is_neither_used_nor_counted_while_no_other_member_can_give() {
     let group = Group::start(3);
     let id = group.follower();

@@ -40,6 +40,10 @@ pub fn examine(member: &Member) -> Result<Files> {
     // Its tables and its WAL are then of different times, as in a torn copy.
     let is_copy = early_end.is_some() || dir.database_is_a_copy()?;
     let is_sealed = is_copy && early_end.is_none() && dir.database_is_sealed()?;
+    if is_copy {
+        // The operator's word was for the directory that this is a copy of.
+        files::remove(&dir.path(ACCEPTED))?;
+    }
     if is_copy && !is_sealed {
         wal::remove_doubts(&dir.path(PG))?;
     }
