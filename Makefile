@@ -12,7 +12,7 @@ build:
 	@scripts/install-packages build
 	$(CARGO) build --release --locked -p interlock -p interlock-extension
 
-## Format, lints and all tests, including those against real groups. Each step names the whole
+## Format, lints and all tests, with real groups, and a few on the release build. Each step names the whole
 ## workspace, because another choice of packages means other features, and compiling it all again.
 test:
 	@scripts/install-packages build test
@@ -20,6 +20,9 @@ test:
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) build --workspace --lib --bins --tests --locked
+	$(CARGO) build --release --locked -p interlock -p interlock-extension
+	INTERLOCK_BUILT=1 INTERLOCK_EXECUTABLE=$(abspath $(RELEASE))/interlock \
+		$(CARGO) test --workspace --locked --test groups -- transactions::outside_effects
 	INTERLOCK_BUILT=1 RUST_TEST_THREADS=$(TEST_THREADS) scripts/failures-last \
 		$(CARGO) test --workspace --locked --no-fail-fast
 

@@ -17,20 +17,20 @@ const HINT: &str = "Call nextval() from SQL, as in a column's default.";
 
 /// The addresses of PostgreSQL's own functions. A library's links to them must lead to [`refuse_call`].
 pub fn originals() -> [usize; 5] {
-    // Only their addresses are used.
+    // Declared as what they are. Beside another declaration, an optimized build renames a `static`.
     unsafe extern "C-unwind" {
-        static nextval: u8;
-        static nextval_oid: u8;
-        static nextval_internal: u8;
-        static setval_oid: u8;
-        static setval3_oid: u8;
+        fn nextval(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum;
+        fn nextval_oid(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum;
+        fn nextval_internal(sequence: Oid, checks_rights: bool) -> i64;
+        fn setval_oid(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum;
+        fn setval3_oid(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum;
     }
     [
-        &raw const nextval,
-        &raw const nextval_oid,
-        &raw const nextval_internal,
-        &raw const setval_oid,
-        &raw const setval3_oid,
+        nextval as *const (),
+        nextval_oid as *const (),
+        nextval_internal as *const (),
+        setval_oid as *const (),
+        setval3_oid as *const (),
     ]
     .map(|it| it.addr())
 }
