@@ -12,10 +12,10 @@ Five members and the driver on one machine of 32 cores that ran nothing else, wi
 | | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms | Inserting 100,000 seats with locking, s |
 |---|--:|--:|--:|--:|--:|
 | `ed69019` | 14,918 / 17,270 / 18,861 | 24 / 20 / 19 | 677 / 726 / 829 | 905 / 897 / 618 | 1.0 / 0.8 / 0.7 |
-| `56e0287`, the present server | 12,365 / 11,229 / 15,969 | 30 / 32 / 23 | 665 / 656 / 707 | 692 / 864 / 897 | 12.5 / 3.7 / 3.3 |
+| `56e0287` | 12,365 / 11,229 / 15,969 | 30 / 32 / 23 | 665 / 656 / 707 | 692 / 864 / 897 | 12.5 / 3.7 / 3.3 |
 
 **The plain sale's median fell by 28%, and the contended one's by 8%.** The machine's host was busy, and more so in the later build's runs: its processors waited 47, 62 and 18 s for the host,
-against 29, 6 and 1 s. The rates follow those waits, so these runs cannot say how much of the fall is ours. Two earlier comparisons had fewer of the fixes:
+against 29, 6 and 1 s. The rates follow those waits, so these runs cannot say how much of the fall is ours. The fixes after `56e0287` are in none of these figures. Two earlier comparisons had fewer of the fixes:
 
 | | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms | Inserting 100,000 seats with locking, s |
 |---|--:|--:|--:|--:|--:|
@@ -66,4 +66,4 @@ The first had the default of two million seats for both workloads:
 | Checkpoint | 3 | Refused |
 | Protocol between members | 10 | Turned away, so there is no rolling upgrade |
 
-The database has two more tables, `interlock.locales` and `interlock.dropped`, and `interlock.applied` has a digest. A data directory has a new file, `extents`, and the log a command, `Resume`. Builds from between `ed69019` and this one are not told apart, and must not be mixed.
+The database has two more tables, `interlock.locales` and `interlock.dropped`, and `interlock.applied` has a digest. A data directory has two new files, `extents` and at times `accepted`, and the log a command, `Resume`. Builds from between `ed69019` and this one are not told apart, and must not be mixed.

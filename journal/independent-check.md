@@ -626,3 +626,28 @@ During the slow starts the load was over 150, with 3 GB waiting to be written to
 [`tools/audit/corners`](../tools/audit/corners/README.md) now also sends statements that wait for a table while their row moves to a new page, and transactions that upsert a new row twice. At `16372e3`, in runs of a minute,
 14, 15 and 55 of about 1,000 such statements missed their row, all in bitmap scans, and 29 upserts got `23505`. It then ran five times from `4504037` to `4029bc5`, the last three with the upserts:
 50 faults, 221,724 pieces of work, 18,168 such statements, and no violation.
+
+## At `259c3d0` and `f423d14`
+
+These were run by someone who had written some of the fixes. The recorder, its seeds and its limits were unchanged.
+
+| Build | Check | Result |
+|---|---|---|
+| `16372e3` | The recorder's 17 runs | **Seed 13 failed**, with [an `UPDATE` that missed its row](bugs/bitmap-scan-misses-a-new-page.md). 469 faults, 909,155 transactions. |
+| `259c3d0`, busy machine | The same | **Seed 6 failed**: [the group stayed down](bugs/accepted-copy-is-forgotten.md). 399 faults, 685,128 transactions. |
+| `f423d14`, release build, idle machine | The same | No violation. 449 faults, 957,681 transactions, 541,641 acknowledged commits. |
+| `f195b3d` | The 225 reproductions | 222 passed. `load-starves-the-log.py` [could not start its group](bugs/first-members-go-back-together.md). |
+| `5c5791d` | The same | 223 passed. [Two](bugs/rows-without-a-key-wait-needlessly.md) [are open](bugs/majority-waits-for-a-transfer.md). |
+| `5c5791d` | 17 real drivers | No wrong answer. |
+| `4504037` | The recorder, eight runs with other plans forced: bitmap, sequential, parallel and generic | Seven passed. One counted PostgreSQL's own "lost connection to parallel worker" as a false error, twice, at the moment when its postmaster was killed. |
+
+[PostgreSQL's own tests](../docs/compatibility.md) had not been run since the fixes began:
+
+| Script | Result |
+|---|---|
+| `regression-suite` | 143 of 221 files match at `ed69019`, and 134 at `4504037`: [a whole library was refused](bugs/whole-library-is-refused.md). At `f64f932` the same 143 match again. |
+| `isolation-specs` | 66 of 96 end as on one server, at `4504037`. |
+| `regression-stress race` | **Failed** at `f64f932`, with [a damaged catalog](bugs/canceled-rewrite-damages-a-catalog.md). It passed with that fix. |
+| `regression-stress drops`, `random-sql` | No member stopped, and all agreed, at `f195b3d`: 908 comparisons, and 12,757 statements. |
+
+**Not run on the last code:** `tools/audit`, the interleavings (last at `51d4646`), `make demo`, and the tests on two cores.
