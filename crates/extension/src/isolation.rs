@@ -19,6 +19,13 @@ use crate::settings::{builtin, is_client, reject};
 const SNAPSHOT_ISOLATION: c_int = pg_sys::XACT_REPEATABLE_READ as c_int;
 const READ_COMMITTED: c_int = pg_sys::XACT_READ_COMMITTED as c_int;
 
+/// `interlock.locking`. On, writers of one row wait for one another as on PostgreSQL, so that
+/// programs which never retry after `40001` work. How many retries that saves was not measured.
+///
+/// It is off because it gives up promise 2 at READ COMMITTED, and costs a round trip for each row
+/// and a barrier for each statement: the plain sale ran at 0.44 to 0.6 of its rate. The database's
+/// owner should turn it on only for programs that cannot retry. See `journal/lock-manager.md`, and
+/// `journal/cost-of-the-fixes.md` for what has been added to that cost since.
 static LOCKING: GucSetting<bool> = GucSetting::<bool>::new(false);
 
 /// Whether this process, which serves no client, has chosen its own default level.

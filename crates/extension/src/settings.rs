@@ -14,7 +14,13 @@ pub static WRITE_SET_KB_MAX: GucSetting<i32> = GucSetting::<i32>::new(64 << 20);
 /// PostgreSQL's queue holds 8 GB. The rest is room for what comes while a listener is being ended.
 pub static LISTENER_LAG_KB_MAX: GucSetting<i32> = GucSetting::<i32>::new(6 << 20);
 pub static TRIAL_PATIENCE_MS: GucSetting<i32> = GucSetting::<i32>::new(60_000);
+/// A type that is listed can be stored in a replicated table, where it would be refused. The list
+/// is empty because a value that holds an OID would mean something else on each member. Add a type
+/// once you know that it holds none. There is no gain to measure. See `journal/review.md`.
 pub static PORTABLE_TYPES: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
+/// On, a connection writes without being certified, as applying a commit must. It is off because a
+/// client's writes would then stay on one member. Only the member turns it on, for its own
+/// connections. There is no gain to measure. See `journal/apply.md`.
 static APPLIER: GucSetting<bool> = GucSetting::<bool>::new(false);
 static LOAD_BALANCE: GucSetting<LoadBalance> = GucSetting::<LoadBalance>::new(LoadBalance::Auto);
 

@@ -28,6 +28,7 @@ pub struct Tls {
     pub certificate: PathBuf,
     pub key: PathBuf,
     /// Turn away clients that do not ask for TLS.
+    /// The member's `require_tls` sets it, and says when.
     pub required: bool,
 }
 

@@ -37,6 +37,9 @@ pub enum CertificateCommand {
     Issue {
         /// The directory to write them to. They hold keys
         target: PathBuf,
+        // It renews without the old key, and without a restart. It is off because clients must then
+        // be given the new authority too. Give it when the key is lost or has leaked. There is no
+        // gain to measure. See `journal/certificates.md`.
         /// Sign with a new authority, because the old one's key is lost or has leaked
         #[arg(long, conflicts_with = "authority_key")]
         new_authority: bool,

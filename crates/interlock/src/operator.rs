@@ -265,6 +265,9 @@ pub struct Recover {
     /// The members that are left, this one included
     #[arg(long, value_name = "ID,ID", value_delimiter = ',', required = true)]
     survivors: Vec<u64>,
+    // It lets a minority sell again. It is off because commits that only the lost members held are
+    // then gone. Give it once they cannot come back. The time gained was not measured. See the
+    // forced recovery in `journal/simulation.md`.
     /// Go ahead, though acknowledged commits may be lost
     #[arg(long)]
     accept_loss: bool,

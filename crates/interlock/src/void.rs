@@ -11,6 +11,9 @@ use crate::ConfigFile;
 pub struct Void {
     /// The position of the commit, as `interlock status` shows it
     position: Option<u64>,
+    // It lets sales pass a commit that no member can apply. It is off because a client may have
+    // been told of that commit. Give it when the cause cannot be mended and the absent members
+    // cannot come back. The time gained was not measured. See `journal/voiding.md`.
     /// Go ahead, though an acknowledged commit may be lost
     #[arg(long, requires = "position")]
     accept_loss: bool,

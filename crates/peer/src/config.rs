@@ -29,6 +29,7 @@ pub struct DiskTrust {
     /// A file on the disk, which records where each member has last started anew.
     pub generations_file: Option<PathBuf>,
     /// The operator promises that the disk never goes back in time, so it needs no witness.
+    /// The member's `disk_never_rolled_back` sets it, and says why it is off.
     pub never_rolled_back: bool,
     /// The member's state needs the entries after this one. `None` if that state is missing, damaged
     /// or a copy, which overrules both of the above.

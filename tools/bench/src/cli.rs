@@ -65,6 +65,8 @@ pub struct BenchArgs {
     /// Rows of the largest load in a scenario of long work. Its other steps take a quarter or a twentieth
     #[arg(long, default_value_t = 20_000_000, value_parser = value_parser!(u64).range(20..=2_000_000_000))]
     rows: u64,
+    // It keeps a busy machine from failing a run. It is off because it would hide a stall. Give it
+    // where only the audit matters. There is no gain to measure. See `journal/strict-checks.md`.
     /// Pass although buyers were kept waiting or turned away, as on a machine that is busy with other work
     #[arg(long)]
     any_speed: bool,

@@ -35,9 +35,15 @@ pub struct Options {
     /// What a sale is, in any scenario that has sales
     #[arg(long, value_enum, default_value_t = Selling::Seat)]
     pub workload: Selling,
+    // It measures what programs that never retry get. It is off because the setting is: the plain
+    // sale ran at 0.44 to 0.6 of its rate with it. Give it to compare with PostgreSQL at READ
+    // COMMITTED. See `journal/lock-manager.md`.
     /// Turn interlock.locking on for the database, and leave it so
     #[arg(long)]
     locking: bool,
+    // It makes a plain PostgreSQL give the isolation that a group gives by default. It is off
+    // because applications seldom ask for it. Give it to compare like with like, as
+    // `docs/performance.md` does. It gains no speed, and has no entry in the journal.
     /// Ask for REPEATABLE READ [default: the server's own level]
     #[arg(long)]
     repeatable_read: bool,

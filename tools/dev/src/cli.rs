@@ -46,6 +46,8 @@ enum Verb {
     Kill {
         #[command(flatten)]
         member: Member,
+        // It rehearses a power cut. It is off because a process that dies keeps its witness. Give
+        // it to test suspects. There is no gain to measure. See `journal/witness.md`.
         /// As if its machine had rebooted, so that it comes back as a suspect
         #[arg(long)]
         reboot: bool,
@@ -110,6 +112,9 @@ struct Up {
     /// The first of three ports for each member; 0 finds free ones
     #[arg(long, default_value_t = 15432)]
     port: u16,
+    // It lets many groups share a machine; the memory saved was not measured. It is off because
+    // such a group is slow under load. Give it for tests, and never for figures. See
+    // `journal/test-tooling.md`.
     /// Give each member the least that works, instead of its share of this machine
     #[arg(long)]
     small: bool,

@@ -38,6 +38,8 @@ pub struct Fuzz {
     /// Send the statements in this log again, instead of generating any
     #[arg(long, value_name = "FILE", conflicts_with_all = ["statements", "sessions"])]
     replay: Option<PathBuf>,
+    // It is off because it hides races. Give it first when you narrow a failure down. How much more
+    // surely it repeats one was not measured. `journal/random-sql.md` is about the fuzzer.
     /// Replay whole transactions one at a time, which repeats more surely all but a race
     #[arg(long, requires = "replay")]
     serial: bool,

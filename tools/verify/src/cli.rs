@@ -36,12 +36,16 @@ pub struct Verify {
     /// What the clients do [default: all]
     #[arg(long, value_delimiter = ',')]
     workloads: Vec<Workload>,
+    // It puts the lock manager to the test. It is off because the setting is. Run both ways after a
+    // change to locks. There is no gain to measure. See `journal/checking-locks.md`.
     /// Turn interlock.locking on, so that most clients run at READ COMMITTED
     #[arg(long)]
     locking: bool,
     /// The kinds of fault to draw from [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Kind>,
+    // It tells whether a violation needs a fault. It is off because the promises are about faults.
+    // Give it as a control. There is no gain to measure. `journal/verify.md` is about this tool.
     /// Run without faults
     #[arg(long, conflicts_with = "faults")]
     no_faults: bool,

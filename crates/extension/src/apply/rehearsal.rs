@@ -8,6 +8,10 @@ use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgSqlErrorCode};
 
 use crate::error::fail;
 
+// Either gives a commit that no member can apply, which otherwise takes a bug. They are unset
+// because a write to the named table can stop all sales. Set one only in a group that is kept for
+// practice or tests. There is no gain to measure, and reading the two unset settings for each table
+// of a batch was not measured. See `journal/voiding.md`.
 static ERROR_ON: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 static CRASH_ON: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 

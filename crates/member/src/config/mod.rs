@@ -68,6 +68,11 @@ pub struct Clients {
     pub certificate: Option<PathBuf>,
     pub key: Option<PathBuf>,
     /// Turn away clients that do not ask for TLS.
+    ///
+    /// On, no password or row crosses the network in the clear. It is off here because it needs a
+    /// certificate; `interlock init` turns it on unless clients connect on loopback, and so should
+    /// you. TLS for clients cost 2.6%, 1.2% and nothing in three runs:
+    /// `journal/separate-machines.md`.
     pub require_tls: bool,
     /// Event loops, each with a pool of backends.
     pub loops: Option<usize>,
@@ -114,6 +119,10 @@ pub struct Peers {
     /// Other members' `host:port`, by which a member with an empty disk finds its group.
     pub seeds: Vec<String>,
     /// For rehearsing partitions: members whose traffic is dropped from the start.
+    ///
+    /// It gives a partition without root, and one that outlasts a restart. It is empty because it
+    /// cuts the member off: leave it to `interlock dev`. There is no gain to measure. See
+    /// "Partitions" in `journal/test-tooling.md`.
     pub blocked: Vec<MemberId>,
     pub authority: Option<PathBuf>,
     pub certificate: Option<PathBuf>,
@@ -167,11 +176,23 @@ pub struct Replication {
     /// A member that is further behind refuses writes, and reads that did not ask to be local.
     pub staleness_max_ms: u64,
     /// How long a schema change may keep writers off its tables.
+    ///
+    /// A limit frees other members' writers from a client that locks a table and stays idle, by
+    /// aborting it. It is 0, for none, because the lock that a fence stands for does not expire in
+    /// PostgreSQL, and a sound migration may be long. Set it where sales matter more than any
+    /// migration. The gain was not measured. `journal/jobs.md` compares fences with reservations;
+    /// no entry weighs this limit.
     pub fence_max_ms: u64,
     /// How long an applier may hang before PostgreSQL is restarted.
     #[serde(skip_serializing_if = "is_usual_hang_max")]
     pub hang_max_ms: u64,
     /// The operator promises that this member's disk is never replaced by an older copy of itself.
+    ///
+    /// On, a majority resumes after a power cut on all, without the rest or an operator. It is off
+    /// because no member can check the promise, and a restored disk could then lose acknowledged
+    /// commits. Turn it on only where nobody restores or clones disks. The time gained was not
+    /// measured, nor was its second flush for each commit. See `journal/witness.md` and
+    /// `journal/bugs/one-dead-server-after-a-power-cut.md`.
     pub disk_never_rolled_back: bool,
 }
 
@@ -206,6 +227,11 @@ pub struct Postgres {
     /// Unset, the library beside the executable or in `/usr/lib/interlock`.
     pub extension: Option<PathBuf>,
     /// Rebuild all indexes at a start, if this machine's locales differ from the database's.
+    ///
+    /// On, a member that would stay stopped starts again with sound indexes. It is off because the
+    /// member serves nobody during the rebuild, and a changed locale may be a mistake to undo. Turn
+    /// it on when a member complains after an upgrade of its C library, ICU or time zones. Neither
+    /// the gain nor the rebuild was measured. See `journal/bugs/members-with-other-locales.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub reindex_for_locales: bool,
     /// Laid over the settings that the member derives.
