@@ -9,13 +9,22 @@ Five members and the driver on one machine of 32 cores that ran nothing else, wi
     interlock bench sale --workload seat --clients 200 --seconds 15
     interlock bench sale --workload quota --locking --clients 100 --services 200 --seconds 15
 
+| | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms |
+|---|--:|--:|--:|--:|
+| `ed69019` | 19,657 / 17,241 / 16,979 | 18 / 20 / 20 | 803 / 757 / 747 | 487 / 569 / 877 |
+| `a269bf9` | 16,415 / 17,033 / 14,850 | 21 / 20 / 24 | 694 / 670 / 682 | 668 / 766 / 909 |
+
+**The plain sale's median fell by 5%, and the contended one's by 10%.** The processors waited 6, 16 and 19 s for their host in the older build's runs, and 17, 11 and 27 s in the later one's.
+
+An earlier comparison came out worse:
+
 | | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms | Inserting 100,000 seats with locking, s |
 |---|--:|--:|--:|--:|--:|
 | `ed69019` | 14,918 / 17,270 / 18,861 | 24 / 20 / 19 | 677 / 726 / 829 | 905 / 897 / 618 | 1.0 / 0.8 / 0.7 |
 | `56e0287` | 12,365 / 11,229 / 15,969 | 30 / 32 / 23 | 665 / 656 / 707 | 692 / 864 / 897 | 12.5 / 3.7 / 3.3 |
 
-**The plain sale's median fell by 28%, and the contended one's by 8%.** The machine's host was busy, and more so in the later build's runs: its processors waited 47, 62 and 18 s for the host,
-against 29, 6 and 1 s. The rates follow those waits, so these runs cannot say how much of the fall is ours. The fixes after `56e0287` are in none of these figures. Two earlier comparisons had fewer of the fixes:
+There the plain sale's median fell by 28%, and the contended one's by 8%. The machine's host was busy, and more so in the later build's runs: its processors waited 47, 62 and 18 s for the host,
+against 29, 6 and 1 s. The rates follow those waits, so these runs cannot say how much of the fall is ours. Two still earlier comparisons had fewer of the fixes:
 
 | | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms | Inserting 100,000 seats with locking, s |
 |---|--:|--:|--:|--:|--:|
