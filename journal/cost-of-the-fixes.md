@@ -73,6 +73,6 @@ The first had the default of two million seats for both workloads:
 | Data directory | 5 | Refused, and left untouched. `interlock init --from` takes its backup. |
 | Log | 2, with a salt in each segment, new commands and new fields | Refused |
 | Checkpoint | 3 | Refused |
-| Protocol between members | 10 | Turned away, so there is no rolling upgrade |
+| Protocol between members | 11 | Turned away, so there is no rolling upgrade |
 
-The database has two more tables, `interlock.locales` and `interlock.dropped`, and `interlock.applied` has a digest. A data directory has two new files, `extents` and at times `accepted`, and the log a command, `Resume`. Builds from between `ed69019` and this one are not told apart, and must not be mixed.
+The database has two more tables, `interlock.locales` and `interlock.dropped`, and `interlock.applied` has a digest. A data directory has two new files, `extents` and at times `accepted`, and the log a command, `Resume`. A membership [counts forced recoveries](bugs/recovery-order-strikes-again.md). Builds from between `ed69019` and this one are not told apart, and must not be mixed.

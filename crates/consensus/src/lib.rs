@@ -21,7 +21,7 @@ mod timing;
 pub mod transfer;
 
 pub use interlock_logstore::{Index, Term};
-pub use membership::{Change, LogBase, MEMBERS_MAX, Membership};
+pub use membership::{Change, LogBase, MEMBERS_MAX, Membership, RecoveryOrder};
 pub use message::{Body, Heartbeat, Lane, Message, Parcel};
 pub use node::{InstallError, Node, Output, Status, TERMS_SKIPPED_AFTER_LOSS, VouchError, Waiting};
 pub use proposal::{COMMAND_BYTES_MAX, Committed, MalformedEntry, Proposal};

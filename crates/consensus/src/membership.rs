@@ -22,6 +22,29 @@ pub struct Membership {
     pub expelled: BTreeSet<MemberId>,
     /// Remembered so that their certificates admit nobody.
     pub removed: BTreeSet<MemberId>,
+    /// How many forced recoveries the group has been through. In the log it follows the rest, and
+    /// is left out while it is zero, as older builds left it out.
+    #[serde(skip)]
+    pub recoveries: u64,
+}
+
+/// An operator's word that all members but `survivors` are gone for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryOrder {
+    pub survivors: BTreeSet<MemberId>,
+    /// Those that had been committed when it was given. It speaks of no group after another.
+    pub recoveries: u64,
+}
+
+impl RecoveryOrder {
+    pub fn new(survivors: BTreeSet<MemberId>, committed: &Membership) -> Self {
+        Self { survivors, recoveries: committed.recoveries }
+    }
+
+    /// Whether it has been carried out, though the group may have grown again since.
+    pub fn is_spent(&self, committed: &Membership) -> bool {
+        committed.voters.is_subset(&self.survivors) || committed.recoveries > self.recoveries
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,8 +108,9 @@ impl Membership {
     }
 
     /// What a forced recovery leaves.
-    pub fn reduced_to(&self, survivors: &BTreeSet<MemberId>) -> Self {
-        let mut next = self.clone();
+    pub fn reduced_to(&self, order: &RecoveryOrder) -> Self {
+        let (mut next, survivors) = (self.clone(), &order.survivors);
+        next.recoveries = self.recoveries.max(order.recoveries).saturating_add(1);
         next.expelled.extend(self.addresses.keys().filter(|member| !survivors.contains(member)));
         next.addresses.retain(|member, _| survivors.contains(member));
         next.voters = survivors.clone();
@@ -98,11 +122,21 @@ impl Membership {
     }
 
     pub(crate) fn entry(&self) -> Entry {
-        let (head, body) = (Head::Membership.encode(), codec::encode(self).into());
-        Entry { pinned: true, head, body, ..Entry::default() }
+        let body = match self.recoveries {
+            0 => codec::encode(self),
+            recoveries => codec::encode(&(self, recoveries)),
+        };
+        Entry {
+            pinned: true,
+            head: Head::Membership.encode(),
+            body: body.into(),
+            ..Entry::default()
+        }
     }
 
     pub(crate) fn decode(body: &[u8]) -> Option<Self> {
-        codec::decode(body).ok().filter(Self::is_valid)
+        let uncounted = codec::decode(body).map(|rest| (rest, 0));
+        let (rest, recoveries) = uncounted.or_else(|_| codec::decode(body)).ok()?;
+        Some(Self { recoveries, ..rest }).filter(Self::is_valid)
     }
 }

@@ -3,14 +3,12 @@
 //! The encoding is ours rather than raft-rs's protobuf, whose parser hostile input can overflow.
 //! Entry bodies follow the rest of the message, so that neither side has to copy them.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use interlock_writeset::{MemberId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::proposal::Head;
-use crate::{Change, Index, MEMBERS_MAX, Term, Trust};
+use crate::{Change, Index, MEMBERS_MAX, RecoveryOrder, Term, Trust};
 
 /// No real index or term comes near this, and below it no arithmetic overflows.
 const COUNTER_MAX: u64 = 1 << 60;
@@ -137,9 +135,7 @@ pub enum Body {
         incarnation: u64,
     },
     /// An operator says that all other members are gone for good.
-    Recover {
-        survivors: BTreeSet<MemberId>,
-    },
+    Recover(RecoveryOrder),
 }
 
 /// Messages in different lanes must not wait for one another.
@@ -185,7 +181,7 @@ impl Body {
             | Self::Grant { term, .. }
             | Self::Deny { term, .. }
             | Self::Invite { term } => is_term(term),
-            Self::Recover { survivors } => {
+            Self::Recover(RecoveryOrder { survivors, .. }) => {
                 survivors.len() <= MEMBERS_MAX && !survivors.contains(&MemberId(0))
             }
             Self::Resign { .. }

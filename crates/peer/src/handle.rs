@@ -1,6 +1,5 @@
 //! The peer as the rest of the member uses it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
@@ -8,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use interlock_consensus::transfer::View;
-use interlock_consensus::{Change, MEMBERS_MAX, Node};
+use interlock_consensus::{Change, MEMBERS_MAX, Node, RecoveryOrder};
 use interlock_logstore::{Log, LogError};
 use interlock_writeset::MemberId;
 use parking_lot::Mutex;
@@ -61,7 +60,8 @@ impl Peer {
         let listener = net::listen(&config)?;
         let tls = config.tls.as_ref().map(|tls| tls.load(config.id)).transpose()?;
         let (storage, log) = Storage::open(&config)?;
-        let survivors = offline::read_survivors(&*storage.directory).map_err(LogError::Io)?;
+        let order =
+            offline::read_order(&*storage.directory, &config.log_dir).map_err(LogError::Io)?;
         let incarnation = rand::random();
         let outline = storage.shelf.outline();
         let mut node =
@@ -73,7 +73,7 @@ impl Peer {
         if storage.is_witnessed {
             node.set_witnessed();
         }
-        survivors.iter().for_each(|survivors| node.recover(survivors.clone()));
+        order.iter().for_each(|order| node.recover(order.clone()));
 
         let runtime = runtime::Builder::new_current_thread()
             .enable_all()
@@ -110,7 +110,7 @@ impl Peer {
         let thread = thread::Builder::new()
             .name("consensus".into())
             .spawn(move || {
-                run(&parts, runtime, driver, log, survivors, events, &config.real_time_cores)
+                run(&parts, runtime, driver, log, order, events, &config.real_time_cores)
             })
             .map_err(PeerError::Thread)?;
         let running = Running { shared: shared.clone(), thread: Mutex::new(Some(thread)) };
@@ -373,7 +373,7 @@ fn run(
     runtime: Runtime,
     driver: tokio::task::JoinHandle<()>,
     log: Log,
-    survivors: Option<BTreeSet<MemberId>>,
+    order: Option<RecoveryOrder>,
     events: mpsc::Sender<Event>,
     real_time_cores: &[usize],
 ) {
@@ -382,7 +382,7 @@ fn run(
         let threads = [
             named("log-write").spawn_scoped(scope, || {
                 make_real_time(real_time_cores, Priority::Log);
-                storage::write_log(shared, log, survivors, &events)
+                storage::write_log(shared, log, order, &events)
             }),
             named("log-tend").spawn_scoped(scope, || storage::tend_log(shared)),
         ];

@@ -2,17 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use interlock_consensus::{MEMBERS_MAX, Membership};
+use interlock_consensus::{MEMBERS_MAX, Membership, RecoveryOrder};
 use interlock_logstore::{Directory, Disk, Limits, Log, LogError};
 use interlock_writeset::{MemberId, codec};
 
 use crate::{GroupId, Index, PeerError};
 
-/// Holds the survivors of a forced recovery, until the log itself says that they are the group.
+/// Holds the survivors of a forced recovery, until the log itself shows it carried out.
 const SURVIVORS: &str = "survivors";
+
+/// Holds the `ctime` of that file, which no copy of it has.
+const STAMP: &str = "survivors.stamp";
 
 /// Writes the log with which each founder of a group starts. They all get the same.
 pub fn found(
@@ -58,30 +62,52 @@ pub fn force_recover(log_dir: &Path, survivors: &[MemberId]) -> Result<Recovery,
     if survivors.is_empty() || membership.voters.is_subset(&survivors) {
         return invalid("the survivors must be some of the members, but not all voters".into());
     }
-    write_survivors(&disk, &survivors).map_err(LogError::Io)?;
+    let order = RecoveryOrder::new(survivors.clone(), &membership);
+    write_file(&disk, SURVIVORS, &codec::encode(&order)).map_err(LogError::Io)?;
+    stamp_of(log_dir).and_then(|it| write_file(&disk, STAMP, &it)).map_err(LogError::Io)?;
     let expelled = membership.addresses.into_keys().filter(|id| !survivors.contains(id)).collect();
     Ok(Recovery { last: outline.last(), expelled })
 }
 
-fn write_survivors(disk: &dyn Disk, survivors: &BTreeSet<MemberId>) -> io::Result<()> {
+fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     let file = disk.create("survivors.new")?;
-    file.write_at(&codec::encode(survivors), 0)?;
+    file.write_at(bytes, 0)?;
     file.sync()?;
-    disk.rename("survivors.new", SURVIVORS)?;
+    disk.rename("survivors.new", name)?;
     disk.sync()
 }
 
-pub(crate) fn read_survivors(disk: &dyn Disk) -> io::Result<Option<BTreeSet<MemberId>>> {
-    let file = match disk.open(SURVIVORS) {
+fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
+    let file = match disk.open(name) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         other => other?,
     };
     let mut bytes = vec![0; file.size_bytes()?.min(4096) as usize];
     file.read_at(&mut bytes, 0)?;
+    Ok(Some(bytes))
+}
+
+fn stamp_of(log_dir: &Path) -> io::Result<Vec<u8>> {
+    let file = std::fs::metadata(log_dir.join(SURVIVORS))?;
+    Ok(codec::encode(&(file.ctime(), file.ctime_nsec())))
+}
+
+/// The order for a forced recovery that was given in this very directory. One that came with a copy
+/// is dropped: the original may have been carried out, and the group have grown since.
+pub(crate) fn read_order(disk: &dyn Disk, log_dir: &Path) -> io::Result<Option<RecoveryOrder>> {
+    let Some(bytes) = read_file(disk, SURVIVORS)? else { return Ok(None) };
+    if read_file(disk, STAMP)? != Some(stamp_of(log_dir)?) {
+        tracing::warn!(
+            "ignoring an order for a forced recovery that may have come with a copy of this \
+             directory; if it is still needed, run `interlock recover` again"
+        );
+        return remove_order(disk).map(|()| None);
+    }
     codec::decode(&bytes).map(Some).map_err(io::Error::other)
 }
 
-pub(crate) fn remove_survivors(disk: &dyn Disk) -> io::Result<()> {
+/// The stamp may stay, since it fits no other file.
+pub(crate) fn remove_order(disk: &dyn Disk) -> io::Result<()> {
     disk.remove(SURVIVORS)?;
     disk.sync()
 }

@@ -1,18 +1,16 @@
 //! The threads that touch the disk, and what is done about damage.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use interlock_consensus::Membership;
+use interlock_consensus::{Membership, RecoveryOrder};
 use interlock_logstore::{
     Continuity, Directory, Entry, Evidence, File, Limits, Log, LogError, Opened, Repair, Shelf,
     Write,
 };
-use interlock_writeset::MemberId;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::mpsc;
 
@@ -152,10 +150,10 @@ impl Storage {
 
     /// Drops the order for a forced recovery once the flushed log shows it carried out. Left
     /// lying, it would strike again after the group has grown.
-    fn end_recovery(&self, survivors: &mut Option<BTreeSet<MemberId>>) -> Result<(), LogError> {
-        let voters = || Membership::committed_in(&self.shelf.outline()).voters;
-        if survivors.take_if(|survivors| voters().is_subset(survivors)).is_some() {
-            offline::remove_survivors(&*self.directory)?;
+    fn end_recovery(&self, order: &mut Option<RecoveryOrder>) -> Result<(), LogError> {
+        let committed = || Membership::committed_in(&self.shelf.outline());
+        if order.take_if(|order| order.is_spent(&committed())).is_some() {
+            offline::remove_order(&*self.directory)?;
         }
         Ok(())
     }
@@ -211,7 +209,7 @@ fn open_receipt(path: &Path) -> io::Result<Box<dyn File>> {
 pub fn write_log(
     shared: &Shared,
     mut log: Log,
-    mut survivors: Option<BTreeSet<MemberId>>,
+    mut order: Option<RecoveryOrder>,
     events: &mpsc::Sender<Event>,
 ) {
     let storage = &shared.storage;
@@ -227,7 +225,7 @@ pub fn write_log(
             }
         }
         let (count, started) = (writes.len(), Instant::now());
-        if let Err(error) = log.write(writes).and_then(|()| storage.end_recovery(&mut survivors)) {
+        if let Err(error) = log.write(writes).and_then(|()| storage.end_recovery(&mut order)) {
             return shared.fail(error.to_string());
         }
         storage.flushes.fetch_add(1, Relaxed);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use interlock_tests::{Group, MemberId, copy, eventually, find_in_files, wait_until};
 
@@ -177,6 +178,63 @@ fn a_member_that_is_added_anew_with_its_old_log_starts_anew() {
     group.restart(2);
     group.assert_identical_on(&[1, 2]);
     assert_eq!(bookings(&group, 2), 50);
+}
+
+/// Member 1 survives alone, and the others are added anew. `meanwhile` runs while its order is pending.
+fn recovered_and_grown_again(meanwhile: impl FnOnce(&Group)) -> Group {
+    let group = railway(3, &[]);
+    [2, 3].into_iter().for_each(|id| group.cut_power(id));
+    group.stop(1);
+    group.operate(1, &["recover", "--survivors", "1", "--accept-loss"]).succeeds();
+    meanwhile(&group);
+    group.restart(1);
+    group.wait_online(&[1]);
+    for id in [2, 3] {
+        let address = group.dev().config(MemberId(id)).unwrap().peers.address();
+        eventually(|| group.admin(1).add_member(MemberId(id), &address));
+        group.restart(id);
+        wait_until("it votes", || group.status(1).voters.contains(&MemberId(id)));
+    }
+    sell(&group, 2, 0..10, "Ann");
+    group.assert_identical();
+    group
+}
+
+fn assert_does_not_go_on_alone(group: &Group) {
+    group.partition(&[1]);
+    group.restart(1);
+    wait_until("it has read its log", || !group.status(1).voters.is_empty());
+    assert_eq!(group.status(1).voters.len(), 3);
+    sell(group, 2, 10..20, "Bob");
+    group.heal();
+    group.assert_identical();
+    assert_eq!(bookings(group, 1), 20);
+}
+
+/// A survivor that crashes while it catches up keeps its order so.
+#[test]
+fn an_order_for_a_forced_recovery_that_outlasts_it_does_not_split_the_group() {
+    let files = |group: &Group| (group.data_dir(1).join("log"), group.dir().join("order"));
+    let group = recovered_and_grown_again(|group| {
+        let (log, aside) = files(group);
+        fs::copy(log.join("survivors"), aside).unwrap();
+    });
+    group.stop(1);
+    let (log, aside) = files(&group);
+    fs::copy(aside, log.join("survivors")).unwrap();
+    let order = fs::metadata(log.join("survivors")).unwrap();
+    let stamp = interlock_writeset::codec::encode(&(order.ctime(), order.ctime_nsec()));
+    fs::write(log.join("survivors.stamp"), stamp).unwrap();
+    assert_does_not_go_on_alone(&group);
+}
+
+#[test]
+fn an_order_for_a_forced_recovery_that_comes_back_with_a_copy_does_not_split_the_group() {
+    let group = recovered_and_grown_again(|it| copy(&it.data_dir(1), &it.dir().join("copy")));
+    group.stop(1);
+    fs::remove_dir_all(group.data_dir(1)).unwrap();
+    copy(&group.dir().join("copy"), &group.data_dir(1));
+    assert_does_not_go_on_alone(&group);
 }
 
 fn a_founders_old_disk_waits_for_the_others(is_snapshot: bool) {

@@ -2,8 +2,6 @@
 //!
 //! Requests are best effort: the caller repeats one until it sees the effect.
 
-use std::collections::BTreeSet;
-
 use interlock_logstore::{Outline, Write};
 use interlock_writeset::MemberId;
 use raft::StateRole;
@@ -12,7 +10,7 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use super::{Node, TERMS_SKIPPED_AFTER_LOSS, Waiting};
 use crate::store::Store;
 use crate::transfer::View;
-use crate::{Body, Change, Index, LogBase, Membership, Term, Trust};
+use crate::{Body, Change, Index, LogBase, Membership, RecoveryOrder, Term, Trust};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InstallError {
@@ -65,7 +63,7 @@ impl Node {
     pub fn vouch(&mut self) -> Result<(), VouchError> {
         let has_quorum = self.status().has_quorum;
         let lacks_only_this = self.may_have_been_joined()
-            && self.survivors.is_none()
+            && self.recovery.is_none()
             && self
                 .membership
                 .voters
@@ -121,10 +119,12 @@ impl Node {
 
     /// An operator says that all members but `survivors` are gone for good. The survivors are told,
     /// elect the one with the longest log, and log a membership without the others.
-    pub fn recover(&mut self, survivors: BTreeSet<MemberId>) {
-        let is_needed = !self.membership.voters.is_subset(&survivors);
-        if is_needed && survivors.contains(&self.id) && self.leader().is_none() {
-            if self.survivors.replace(survivors).is_none() {
+    pub fn recover(&mut self, order: RecoveryOrder) {
+        let is_needed = !self.membership.voters.is_subset(&order.survivors)
+            && !order.is_spent(&Membership::committed_in(self.outline()))
+            && self.recovery.as_ref().is_none_or(|held| held.recoveries <= order.recoveries);
+        if is_needed && order.survivors.contains(&self.id) && self.leader().is_none() {
+            if self.recovery.replace(order).is_none() {
                 self.skip_terms(0);
             }
             self.membership_index = 0;
@@ -133,15 +133,15 @@ impl Node {
     }
 
     pub(super) fn tick_recovery(&mut self) {
-        let Some(survivors) = self.survivors.clone() else { return };
+        let Some(order) = self.recovery.clone() else { return };
         for member in self.others() {
-            self.send(member, Body::Recover { survivors: survivors.clone() });
+            self.send(member, Body::Recover(order.clone()));
         }
     }
 
     /// Makes a forced recovery part of the log, as soon as a survivor leads.
     pub(super) fn log_recovery(&mut self) {
-        if self.survivors.is_some() {
+        if self.recovery.is_some() {
             self.log_membership(self.membership.clone());
         }
     }
@@ -248,9 +248,13 @@ impl Node {
             return false;
         }
         let mut next = Membership::committed_in(self.outline());
-        self.survivors.take_if(|survivors| next.voters.is_subset(survivors));
-        if let Some(survivors) = &self.survivors {
-            next = next.reduced_to(survivors);
+        // A leader that was elected by its order may first commit an earlier one that was cut short.
+        let is_leader = self.leading.is_some();
+        self.recovery.take_if(|order| {
+            if is_leader { next.voters.is_subset(&order.survivors) } else { order.is_spent(&next) }
+        });
+        if let Some(order) = &self.recovery {
+            next = next.reduced_to(order);
         }
         self.disk.commit_matters |= self.membership_index != 0;
         self.membership_index = index;

@@ -106,7 +106,7 @@ impl Node {
         let is_behind = self.last_index() < self.election.rival_commit.max(self.commit_index());
         self.membership.voters.contains(&self.id)
             && !self.has_forked
-            && (!is_behind && !self.may_have_been_joined() || self.survivors.is_some())
+            && (!is_behind && !self.may_have_been_joined() || self.recovery.is_some())
     }
 
     /// Whether the voters are few, by disks that may all date from before others joined.
@@ -216,7 +216,7 @@ impl Node {
         let voters = &self.membership.voters;
         let present = voters.iter().filter_map(|voter| self.election.grants.get(voter));
         // A forced recovery hears every survivor, so that the longest log among them wins.
-        let ceiling = if self.survivors.is_some() { Trust::Suspect } else { Trust::Trusted };
+        let ceiling = if self.recovery.is_some() { Trust::Suspect } else { Trust::Trusted };
         if is_quorum(voters.len(), present.map(|&trust| trust.min(ceiling))) {
             for voter in mem::take(&mut self.election.grants).into_keys() {
                 self.deliver(voter, Body::Grant { term, trial, candidate: self.incarnation });

@@ -17,7 +17,7 @@ mod slowness;
 mod status;
 mod translate;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
@@ -31,7 +31,9 @@ pub use status::{Status, Waiting};
 
 use crate::proposer::Proposer;
 use crate::store::Store;
-use crate::{Body, COMMAND_BYTES_MAX, Index, Membership, Message, Term, Timing, Trust};
+use crate::{
+    Body, COMMAND_BYTES_MAX, Index, Membership, Message, RecoveryOrder, Term, Timing, Trust,
+};
 
 /// An append carries entries up to this size, or a single larger one.
 const APPEND_BYTES_MAX: usize = 1 << 20;
@@ -83,7 +85,7 @@ pub struct Node {
     membership: Membership,
     membership_index: Index,
     /// Set during a forced recovery, which overrides the logged membership.
-    survivors: Option<BTreeSet<MemberId>>,
+    recovery: Option<RecoveryOrder>,
     contacts: BTreeMap<MemberId, Contact>,
 
     now: Duration,
@@ -142,7 +144,7 @@ impl Node {
             has_forked: false,
             membership: Membership::default(),
             membership_index: 0,
-            survivors: None,
+            recovery: None,
             contacts: BTreeMap::new(),
             now: Duration::ZERO,
             tick_at: Duration::ZERO,
@@ -212,7 +214,7 @@ impl Node {
             Body::Change(change) => self.log_change(&change),
             Body::HandOver { term, to } if term == self.raft.term => self.start_hand_over(to),
             Body::Vouch { incarnation } if incarnation == self.incarnation => self.accept_vouch(),
-            Body::Recover { survivors } => self.recover(survivors),
+            Body::Recover(order) => self.recover(order),
             Body::Resign { .. }
             | Body::ReadAt { .. }
             | Body::HandOver { .. }

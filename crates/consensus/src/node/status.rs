@@ -63,7 +63,7 @@ impl Node {
             suspect: !self.trusted,
             is_obstructed: self.is_obstructed(),
             needs_state: self.trust() == Trust::Blank || is_stranded,
-            recovering: self.survivors.is_some(),
+            recovering: self.recovery.is_some(),
             has_forked: self.has_forked,
             waiting: (!has_quorum && self.membership.voters.contains(&self.id))
                 .then(|| self.waiting()),
@@ -96,7 +96,7 @@ impl Node {
             present.copied().filter(|voter| trust(voter) < Trust::Suspect).collect();
         if 2 * empty.len() > voters.len() {
             Waiting::Recovery { empty }
-        } else if self.may_have_been_joined() && self.survivors.is_none() && absent.is_empty() {
+        } else if self.may_have_been_joined() && self.recovery.is_none() && absent.is_empty() {
             Waiting::Alone
         } else if 2 * absent.len() >= voters.len() {
             Waiting::Majority { absent }

@@ -21,7 +21,7 @@ use crate::generations::Known;
 use crate::{GroupId, PeerError};
 
 const MAGIC: &[u8; 8] = b"ILOCKNET";
-const VERSION: u32 = 10;
+const VERSION: u32 = 11;
 const GREETING_BYTES_MAX: u32 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

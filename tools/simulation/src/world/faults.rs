@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlock_consensus::transfer::Recipient;
-use interlock_consensus::{Node, Timing};
+use interlock_consensus::{Node, RecoveryOrder, Timing};
 use interlock_logstore::{Continuity, Evidence, Log, LogError, Opened, Repair};
 use interlock_writeset::MemberId;
 
@@ -239,6 +239,8 @@ impl World {
         self.kill(survivors[0]);
         self.start(survivors[0]);
         let members: BTreeSet<MemberId> = survivors.iter().copied().map(MemberId).collect();
-        self.order(survivors[0], |node| node.recover(members));
+        self.order(survivors[0], |node| {
+            node.recover(RecoveryOrder::new(members, node.membership()))
+        });
     }
 }

@@ -1,6 +1,6 @@
 //! Growing, shrinking, and going on without a majority.
 
-use interlock_consensus::Change;
+use interlock_consensus::{Change, RecoveryOrder};
 use interlock_simulation::{Backup, World};
 use interlock_writeset::MemberId;
 
@@ -71,6 +71,32 @@ fn a_forced_recovery_keeps_the_longest_log_and_shuts_the_others_out() {
         world.restore(all[0], &Backup::default());
         world.start(all[0]);
         insist(&mut world, all[4], &Change::Add(MemberId(all[0]), String::new()), 3);
+    }
+}
+
+#[test]
+fn an_order_for_a_recovery_that_was_carried_out_does_not_strike_again() {
+    for seed in 0..TELLINGS {
+        let (mut world, all) = group(seed, 5, None);
+        let (lost, survivors) = all.split_at(3);
+        let members = survivors.iter().copied().map(MemberId).collect();
+        let order = RecoveryOrder::new(members, world.node(all[4]).membership());
+        lost.iter().for_each(|&member| world.cut_power(member));
+        assert_stalled(&mut world, survivors);
+        world.force_recovery(survivors);
+        commit(&mut world, survivors);
+        // The same ids come back, so the membership is as it was before.
+        for (&member, voters) in lost.iter().zip(3..) {
+            world.restore(member, &Backup::default());
+            world.start(member);
+            insist(&mut world, all[4], &Change::Add(MemberId(member), String::new()), voters);
+        }
+        commit(&mut world, &all);
+
+        lost.iter().for_each(|&member| world.cut_power(member));
+        assert_stalled(&mut world, survivors);
+        world.order(all[4], |node| node.recover(order));
+        assert_stalled(&mut world, survivors);
     }
 }
 
