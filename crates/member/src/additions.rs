@@ -21,6 +21,9 @@ const ADDITIONS: [(&str, &[&str]); 3] = [
     ),
 ];
 
+/// Users' event triggers must not run as the member.
+const WITHOUT_TRIGGERS: &str = "SET LOCAL session_replication_role = replica;";
+
 pub async fn install(client: &Client) -> Result<()> {
     for (script, objects) in ADDITIONS {
         let (_, name) = objects[0].split_once(' ').expect("a kind and a name");
@@ -28,7 +31,8 @@ pub async fn install(client: &Client) -> Result<()> {
         let is_missing = "SELECT to_regclass($1) IS NULL AND to_regproc($1) IS NULL";
         if client.query_one(is_missing, &[&name]).await.map_err(failed(&action))?.get(0) {
             let adopt = |object| format!("ALTER EXTENSION interlock ADD {object};");
-            let mut script = script.to_owned() + &objects.iter().map(adopt).collect::<String>();
+            let adoptions: String = objects.iter().map(adopt).collect();
+            let mut script = [WITHOUT_TRIGGERS, script, &adoptions].concat();
             if name == "interlock.locales" {
                 script += &crate::locales::adoption();
             }

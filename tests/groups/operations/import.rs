@@ -140,6 +140,25 @@ fn what_a_group_could_neither_keep_safe_nor_undo_is_not_imported() {
 }
 
 #[test]
+fn a_database_that_relies_on_serializable_is_not_imported() {
+    for (owner, says) in [
+        ("DATABASE interlock", "the database is SERIALIZABLE"),
+        ("ROLE app", "role app is SERIALIZABLE"),
+        ("ROLE app IN DATABASE interlock", "role app is SERIALIZABLE"),
+        ("SYSTEM", "its settings make SERIALIZABLE"),
+    ] {
+        let sql = format!("ALTER {owner} SET default_transaction_isolation = 'Serializable'");
+        import(&sql).1.fails_with(says);
+    }
+    let conf = |sql| import(&format!("COPY (VALUES ('')) TO PROGRAM $$ {sql} $$")).1;
+    let include = "mkdir more; echo default_transaction_isolation serializable > more/a.conf; \
+                   echo \"include_dir = 'more' # ours\" >> postgresql.conf";
+    conf(include.to_owned()).fails_with("its settings make SERIALIZABLE");
+    let overridden = "echo \"default_transaction_isolation='read committed'\" > more/b.conf";
+    conf(format!("{include}; {overridden}")).succeeds();
+}
+
+#[test]
 fn a_users_function_may_be_named_like_one_that_we_replace() {
     let machine = start(
         "SET ROLE app; CREATE FUNCTION pg_advisory_xact_lock(name text) RETURNS void
@@ -198,6 +217,20 @@ fn a_damaged_backup_is_not_restored() {
 
 #[test]
 fn a_backup_from_an_older_build_gets_the_objects_that_it_lacks() {
+    restore_a_backup_from_an_older_build("");
+}
+
+#[test]
+fn an_event_trigger_does_not_keep_a_backup_from_an_older_build_from_starting() {
+    restore_a_backup_from_an_older_build(
+        "CREATE TABLE public.audit (tag text);
+         CREATE FUNCTION public.note() RETURNS event_trigger LANGUAGE plpgsql
+             AS 'BEGIN INSERT INTO public.audit VALUES (tg_tag); END';
+         CREATE EVENT TRIGGER noting ON ddl_command_end EXECUTE FUNCTION public.note()",
+    );
+}
+
+fn restore_a_backup_from_an_older_build(schema: &str) {
     let group = Group::start(1);
     let objects = "SELECT pg_describe_object(classid, objid, 0), proacl FROM pg_depend
                    LEFT JOIN pg_proc ON oid = objid WHERE deptype = 'e' ORDER BY 1";
@@ -216,7 +249,7 @@ fn a_backup_from_an_older_build_gets_the_objects_that_it_lacks() {
     ] {
         backdoor.run(&format!("ALTER EXTENSION interlock DROP {object}; DROP {object}"));
     }
-    backdoor.run("ALTER ROLE app PASSWORD 'secret'");
+    backdoor.run(&format!("ALTER ROLE app PASSWORD 'secret'; {schema}"));
     interlock(&["backup", backup_name, "--config", config.to_str().unwrap()]).succeeds();
     machine.init(&["--from", backup_name]).succeeds();
     machine.start();

@@ -1,5 +1,6 @@
 //! Founds a group on a database that exists: another group's backup, or a plain PostgreSQL's.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -35,6 +36,11 @@ const RESTORE_OIDS: &str = "SELECT pg_temp.swap_next_oid(next) FROM pg_temp.form
 /// Whatever tied the copy to the server it came from.
 const TIES: [&str; 4] =
     ["standby.signal", "recovery.signal", "postgresql.auto.conf", "backup_manifest"];
+
+const DEFAULT_LEVEL: &str = "default_transaction_isolation";
+
+/// As in PostgreSQL.
+const INCLUDE_DEPTH_MAX: u32 = 10;
 
 /// Something that will not work as it did, in a sentence.
 pub type Finding = String;
@@ -106,7 +112,47 @@ fn obstacle_in_files(source: &Path) -> Option<&'static str> {
         Some("it has tablespaces, which a state transfer cannot carry")
     } else if has_entries("pg_twophase") {
         Some("it has prepared transactions; commit them or roll them back")
+    } else if is_serializable(source) {
+        Some(
+            "its settings make SERIALIZABLE the default, which a group cannot give; guard against \
+             write skew with locks or constraints, and take out default_transaction_isolation",
+        )
     } else {
         None
     }
+}
+
+/// Whether the server's own settings, which a group leaves behind, asked for SERIALIZABLE.
+fn is_serializable(source: &Path) -> bool {
+    let options = fs::read_to_string(source.join("postmaster.opts")).unwrap_or_default();
+    let option = |name: &str| {
+        let mut words = options.split('"').map(|it| it.trim_start_matches("--"));
+        words.find_map(|it| it.strip_prefix(name)?.strip_prefix('='))
+    };
+    let main = source.join(option("config_file").unwrap_or("postgresql.conf"));
+    let level = (option(DEFAULT_LEVEL).map(str::to_owned))
+        .or_else(|| default_level(&source.join("postgresql.auto.conf"), 0))
+        .or_else(|| default_level(&main, 0));
+    level.is_some_and(|it| it.eq_ignore_ascii_case("serializable"))
+}
+
+/// The last value that a settings file gives it, with the files that it includes.
+fn default_level(file: &Path, depth: u32) -> Option<String> {
+    let text = fs::read(file).ok().filter(|_| depth <= INCLUDE_DEPTH_MAX)?;
+    String::from_utf8_lossy(&text).lines().rev().find_map(|line| {
+        let (name, value) = line.split('#').next()?.trim().split_once(['=', ' ', '\t'])?;
+        let value = value.trim_matches(['=', ' ', '\t', '\'']);
+        let included = file.with_file_name("").join(value);
+        match name.to_ascii_lowercase().as_str() {
+            DEFAULT_LEVEL => Some(value.to_owned()),
+            "include" | "include_if_exists" => default_level(&included, depth + 1),
+            "include_dir" => {
+                let files = fs::read_dir(included).ok()?.flatten().map(|it| it.path());
+                let files = files.filter(|it| it.extension().is_some_and(|it| it == "conf"));
+                let files: BTreeSet<_> = files.collect();
+                files.iter().rev().find_map(|it| default_level(it, depth + 1))
+            }
+            _ => None,
+        }
+    })
 }
