@@ -286,6 +286,7 @@ unsafe extern "C-unwind" fn object_access(
     }
     if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE && is_client() {
         session::before_function(object);
+        transaction::refuse_local_outcome(object);
         convoy::before_function(object);
         executors::before_function(object);
         rerun::before_function(object);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
+use std::time::Duration;
 
 use interlock_tests::requests::{self, EXECUTE, bind, parse, pipeline};
 use interlock_tests::{Group, Raw, Session, SqlError, block_on, wait_until};
@@ -234,6 +235,46 @@ fn a_follower_sees_a_prefix_of_the_log_however_it_reads() {
         let fork = seen.windows(2).find(|pair| pair[0].1 > pair[1].1);
         assert_eq!(fork, None, "a long fork while reading {read}");
     }
+}
+
+/// Three of these sales weigh as much as a job.
+#[test]
+fn riders_that_add_up_to_a_job_see_a_prefix_of_the_log() {
+    const FARE: &str = "(SELECT pence FROM fare WHERE id = 1)";
+    let group = start(
+        "CREATE TABLE fare (id int PRIMARY KEY, pence int); CREATE TABLE ticket (sale int, place int);
+         INSERT INTO fare SELECT generate_series(1, 5000), 0; ANALYZE fare",
+    );
+    let client = |number, _, goes_on: &dyn Fn() -> bool| {
+        let (member, sql) = match number {
+            0..2 => (2, format!("SELECT sold || ' ' || {FARE} FROM train")),
+            2 => (2, "UPDATE fare SET pence = pence + 1 WHERE id = 1".into()),
+            _ => (
+                1,
+                format!(
+                    "WITH sale AS (UPDATE train SET sold = sold + 1 WHERE id = 1 RETURNING sold),
+                      tickets AS (INSERT INTO ticket SELECT sold, generate_series(1, 700) FROM sale)
+                 SELECT sold - 1 || ' ' || {FARE} FROM sale"
+                ),
+            ),
+        };
+        let (session, mut seen) = (group.session(member), Vec::new());
+        while goes_on() {
+            for row in unless_lost(session.try_run(&sql)).unwrap_or_default() {
+                let (sold, pence) = row.split_once(' ').unwrap();
+                seen.push((sold.parse::<i64>().unwrap(), pence.parse::<i64>().unwrap()));
+            }
+            if number == 2 {
+                thread::sleep(Duration::from_millis(150));
+            }
+        }
+        seen
+    };
+    let mut seen = crowd(client, || (0..30).for_each(|_| wait_for_sales(&group, 3, 10)));
+    seen.sort_unstable();
+    assert_eq!(seen.windows(2).find(|pair| pair[0].1 > pair[1].1), None, "a long fork");
+    let stats = group.status(1).gateway;
+    assert!(stats.convoyed <= 2 * stats.convoys, "a convoy was a job: {stats:?}");
 }
 
 #[test]

@@ -25,6 +25,18 @@ fn config_of(group: &Group, id: u64) -> String {
 }
 
 #[test]
+fn the_status_of_a_local_id_does_not_deny_a_commit() {
+    let group = Group::start(1);
+    group.run(BOOKINGS);
+    let session = group.session(1);
+    let id = session.value("INSERT INTO booking VALUES (1) RETURNING txid_current()");
+    session.run("CREATE FUNCTION fate(int8) RETURNS text LANGUAGE sql RETURN txid_status($1)");
+    for call in ["txid_status(ID)", "pg_xact_status('ID')", "* FROM txid_status(ID)", "fate(ID)"] {
+        session.fails(&format!("SELECT {}", call.replace("ID", &id)), "0A000");
+    }
+}
+
+#[test]
 fn an_id_from_before_a_restore_or_with_a_wrong_digit_is_unknown() {
     let group = Group::start(1);
     group.run(BOOKINGS);

@@ -124,6 +124,14 @@ fn finish_rider() {
     }
     // Without a cut, a row that one rider inserts and the next deletes would claim nothing.
     transaction::cut();
+    refuse_job();
+}
+
+/// What followers read is checked when a job is prepared, and could change before its commit.
+pub fn refuse_job() {
+    if is_running() && transaction::has_two_phases() {
+        refuse_at_once();
+    }
 }
 
 pub fn is_running() -> bool {

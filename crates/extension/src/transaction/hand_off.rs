@@ -94,6 +94,7 @@ pub fn encode(session: Option<Session>, waiter: Option<Waiter>) -> Vec<u8> {
             super::claim(lock, "pg_locks");
         }
     }
+    convoy::refuse_job();
     // Even a job that is merely large may wait, with its locks, for another that waits for readers.
     let job = with(Transaction::take_job_spec);
     let job = job.map(|spec| JobSpec { running: super::begin_wait_for_workers(), ..spec });

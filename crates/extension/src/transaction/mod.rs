@@ -145,14 +145,18 @@ impl Transaction {
         in_memory as u64 + self.spool.as_ref().map_or(0, SpoolFile::bytes)
     }
 
+    fn job_label(&self) -> Option<&'static str> {
+        let has_spooled = self.spool.as_ref().is_some_and(|spool| !spool.is_empty());
+        self.job.or((has_spooled || self.weight >= JOB_WEIGHT_MIN).then_some("large transaction"))
+    }
+
     /// Says how it commits in two phases, if it must. Its spool then belongs to the member.
     fn take_job_spec(&mut self) -> Option<JobSpec> {
         self.spool.take_if(|spool| spool.is_empty());
         if self.spool.is_some() {
             self.spill_changes();
         }
-        let is_large = self.spool.is_some() || self.weight >= JOB_WEIGHT_MIN;
-        let label = self.job.or(is_large.then_some("large transaction"))?;
+        let label = self.job_label()?;
         Some(JobSpec { spool: self.spool.take().map(SpoolFile::hand_off), ..job_spec(label) })
     }
 }
@@ -515,9 +519,25 @@ pub fn set_alone() {
     with(|transaction| transaction.alone = true);
 }
 
+/// PostgreSQL's own transaction may be rolled back when it is handed off, so its status says nothing
+/// of the commit.
+pub fn refuse_local_outcome(function: pg_sys::Oid) {
+    if [pg_sys::F_TXID_STATUS, pg_sys::F_PG_XACT_STATUS].contains(&function.to_u32()) {
+        crate::error::refuse(
+            "cannot tell a transaction's outcome by its local id in a group",
+            "Use interlock.transaction_id() and interlock.outcome().",
+        );
+    }
+}
+
 /// Has the members try the write set, and vote, before it commits. `label` is for status.
 pub fn make_job(label: &'static str) {
     with(|transaction| transaction.job = transaction.job.or(Some(label)));
+}
+
+/// Whether it will commit in two phases for any reason, by what has been cut so far.
+pub fn has_two_phases() -> bool {
+    with(|transaction| transaction.job_label().is_some())
 }
 
 pub fn is_job() -> bool {
