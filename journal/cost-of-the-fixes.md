@@ -44,6 +44,7 @@ The first had the default of two million seats for both workloads:
 - A transaction's first lock on a table's rows, and with locking on its first write, takes [one more round trip](bugs/table-lock-and-row-lock-are-held-at-once.md). So does [a deferrable unique value](bugs/deferred-value-waits-too-soon.md), and [the login of a role with a limit](bugs/session-limits-do-not-hold.md).
 - Each write under [an index on a function of an OID](bugs/applier-calls-a-users-function.md) takes a round of votes.
 - With locking off, [each statement of a lock's holder](bugs/holder-is-not-told.md) takes a round trip to a majority. That was not measured.
+- A query that calls a user's function [gets no parallel workers](bugs/parallel-worker-reads-unseen.md), and large sales of a busy row [no longer share a commit](bugs/convoy-becomes-a-job.md). Neither was measured.
 - A sole voter, and a member with `disk_never_rolled_back`, [flush twice](bugs/log-that-lost-its-end.md) for each commit. That was not measured.
 
 ## Availability

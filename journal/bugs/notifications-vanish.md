@@ -10,7 +10,7 @@
 
 **Fix.** A parallel worker raises PostgreSQL's error. And before a library's function is first called, its link to `Async_Notify` is pointed at ours (`session/libraries.rs`).
 
-**Test.** `clients::notifications::a_parallel_worker_fails_…` and `code_in_c_notifies_every_member`.
+**Test.** `clients::notifications::a_notification_is_not_lost_in_a_parallel_worker` and `code_in_c_notifies_every_member`.
 
 **Cost.** One look at the catalog cache whenever a function that is not built in is looked up.
 

@@ -288,6 +288,7 @@ unsafe extern "C-unwind" fn object_access(
         session::before_function(object);
         transaction::refuse_local_outcome(object);
         convoy::before_function(object);
+        transaction::workers::before_function(object);
         executors::before_function(object);
         rerun::before_function(object);
         schema::fresh_plans::before_function(object);
@@ -443,6 +444,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             }
             let note_plan = || schema::outdated_plans::before_start(&*(*query).plannedstmt, news);
             let planned_at = transaction::is_capturing().then(note_plan).flatten();
+            let readied = transaction::workers::before_start(&*(*query).plannedstmt);
             let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
             if keeps_executors() {
                 passage::call(|| executors::start(&mut *query, flags, |query| build(query, flags)));
@@ -468,6 +470,9 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
                 recheck::watch(query);
             } else if is_background() {
                 transaction::guard::check_plan((*query).plannedstmt);
+            }
+            if let Some(readied) = readied {
+                transaction::workers::after_start(&mut *query, readied);
             }
         });
     }

@@ -118,7 +118,7 @@ fn a_change_of_leader_neither_loses_nor_repeats_a_notification() {
 }
 
 #[test]
-fn a_parallel_worker_fails_where_its_notification_would_be_lost() {
+fn a_notification_is_not_lost_in_a_parallel_worker() {
     let group = Group::start(1);
     let session = group.session(1);
     session.run(
@@ -126,7 +126,11 @@ fn a_parallel_worker_fails_where_its_notification_would_be_lost() {
          AS $$ BEGIN PERFORM pg_notify('reminder', ''); RETURN 1; END $$",
     );
     session.run("SET max_parallel_workers_per_gather = 1; SET force_parallel_mode = on");
-    session.fails("SELECT remind()", "25000");
+    // No worker calls such a function, so it notifies as it does in any other query.
+    let listener = group.session(1);
+    listener.run("LISTEN reminder");
+    session.run("SELECT remind()");
+    wait_until("it is heard", || !listener.notifications().is_empty());
 }
 
 #[test]

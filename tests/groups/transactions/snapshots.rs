@@ -579,3 +579,45 @@ fn a_backend_that_was_idle_does_not_lose_to_a_migration_from_before_its_transact
     let replies = clerk.exchange(&[bind("sale"), EXECUTE, Sync]) + &clerk.query("COMMIT");
     assert_eq!(clerk.query(COUNT), clerk.query("SELECT 2::bigint AS count"), "{replies}");
 }
+
+/// Ann's queries would each run in a parallel worker.
+fn with_functions_for_workers() -> (Group, Session) {
+    let group = Group::start(2);
+    group.run(
+        "CREATE TABLE booking (seat int); INSERT INTO booking VALUES (1);
+         CREATE TABLE train (id int PRIMARY KEY); INSERT INTO train VALUES (1);
+         CREATE FUNCTION sold() RETURNS int8 STABLE PARALLEL SAFE LANGUAGE plpgsql
+             AS 'BEGIN RETURN count(*) FROM booking; END';
+         CREATE FUNCTION step(int8, int) RETURNS int8 IMMUTABLE PARALLEL SAFE LANGUAGE sql
+             AS 'SELECT count(*) FROM booking';
+         CREATE AGGREGATE tally(int) (sfunc = step, stype = int8, parallel = safe)",
+    );
+    let ann = group.synchronized(2);
+    ann.run("SET max_parallel_workers_per_gather = 1; SET force_parallel_mode = on");
+    (group, ann)
+}
+
+#[test]
+fn a_snapshot_does_not_move_under_what_a_function_would_read_in_a_parallel_worker() {
+    let (group, ann) = with_functions_for_workers();
+    ann.run("PREPARE cached AS SELECT sold()");
+    for read in ["SELECT sold()", "SELECT tally(id) FROM train", "EXECUTE cached", "EXECUTE cached"]
+    {
+        ann.run("BEGIN");
+        let seen = ann.number(read);
+        commit(&group, "INSERT INTO booking VALUES (2)");
+        ann.run("SELECT FROM train FOR UPDATE");
+        assert_eq!(ann.number(COUNT), seen, "after {read}");
+        ann.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_function_in_a_parallel_query_does_not_find_a_rewritten_table_empty() {
+    let (group, ann) = with_functions_for_workers();
+    ann.run("BEGIN; SELECT FROM train");
+    commit(&group, "ALTER TABLE booking ALTER seat TYPE int USING seat + 0");
+    assert_eq!(ann.number("SELECT sold()"), 1);
+    let plan = ann.run("EXPLAIN ANALYZE SELECT count(*) FROM train").concat();
+    assert!(plan.contains("Workers Planned: 1"), "{plan}");
+}

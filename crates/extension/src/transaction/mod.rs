@@ -12,6 +12,7 @@ pub mod read_committed;
 pub mod snapshot;
 mod spool;
 pub mod statement;
+pub mod workers;
 
 use std::collections::BTreeSet;
 use std::iter::repeat_n;

@@ -1,0 +1,19 @@
+# What a function read in a parallel worker escaped the snapshot's rules
+
+**State:** mended
+
+**Scripts:** none
+
+**Found by** an independent tester of the core.
+
+**How it showed.** With default settings, a `PARALLEL SAFE` function read a table in a large scan. The transaction's snapshot later moved past a change to that table, and an update was lost. After a rewrite
+of the table the function found it empty, and a seat was sold twice. It also read stale rows after `LOCK TABLE` and after an advisory lock.
+
+**Cause.** The leader notes and checks each table that the transaction uses. A worker's queries pass none of that.
+
+**Fix.** The leader runs a parallel plan by itself if it calls a function that is not PostgreSQL's own, unless that is immutable and in C (`transaction/workers.rs`). This is decided as the executor starts, by the functions that it readies.
+So it covers cached plans, views, policies, operators and aggregates. A function in SQL that was inlined has left its tables in the plan.
+
+**Test.** In `transactions::snapshots`, the two with `parallel` in their names. The test of a notification in a worker expected `25000`. Its function now runs in the leader, so it requires that the notification is heard.
+
+**Cost.** Such queries use one core. That was not measured.
