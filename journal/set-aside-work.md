@@ -13,4 +13,4 @@ the lock manager; `nextval` behind `ALTER SEQUENCE`; deadlocks of two jobs; jobs
 in an import; roles that lock members out; `vouch`; and members that report each other absent.
 
 Left behind: what only its own features could cause, and what is a feature or speed in itself, such as `UNLOGGED`, the database `postgres`, and table locks that wait on all members.
-What it only listed, and we have not yet tried, [ends the known defects](../docs/known-defects.md#reported-of-later-code-and-not-yet-tried-on-this).
+What it only listed has been tried here, and what showed is among [the known defects](../docs/known-defects.md).

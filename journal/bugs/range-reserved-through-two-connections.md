@@ -5,11 +5,30 @@
 **Scripts:** none; what is left of [this](range-reserved-by-a-maximum.md)
 
 **How it shows.** Clients take turns by a lock that the drawing session does not hold. One calls `nextval`, within a second of draws through another member, and sends its `setval`
-through another connection, as a pool may. The range holds numbers that the other member gave out. By reading, so it does if a plain `INSERT` drew the value and only another
-connection read it back, if a change of the sequence committed between the two calls, or if the client fills its range first and then sets the sequence to the table's maximum.
+through another connection, as a pool may. The range holds numbers that the other member gave out. [Most of that is mended](range-reserved-through-a-pool.md) if both connections go to one member. What is left:
+
+- The `setval` goes to another member, as in 12 ranges of 12.
+- It comes over five seconds after the value was told. A client that repeats only the refused `setval` got its range at the eleventh try.
+- By reading: its transaction holds a table lock, or the drawing session ran `DISCARD SEQUENCES`, as some pools do. A plain `INSERT` drew the value and only another connection read it back.
+  A change of the sequence committed between the two calls. Or the client fills its range first and then sets the sequence to the table's maximum.
 
 **Cause.** The check needs the session that was told the value. Any other sends a `setval` to a constant, just as an operator or `pg_restore` does, and theirs must succeed.
 So only the draw could prevent it, by never coming from an overtaken lease.
+
+**No rule at the `setval` can mend it.** Member 1 has leased 33 to 64, and member 2 has since given out 65 to 104. These two runs go on from there:
+
+| | A reservation | An operator |
+|---|---|---|
+| Connection A, member 1 | `SELECT nextval('s')` gives 41, the start of a range | The same statement gives 41, a ticket's number. Sales end. |
+| Connection B, any member, after any time | `SELECT setval('s', 1041)`, again after each `40001` | The same, since 1041 is where numbers are to go on |
+| Then | The client sells 41 to 1041 | Nothing |
+| The right answer | Never success, or 65 to 104 are sold twice | Success at some try, as on PostgreSQL |
+
+Up to the answer, every member gets the same bytes at the same times in both. So even a member that knew all that the others know must answer both alike. It can only choose for how long to refuse.
+And it does not know as much. If member 1 dies after its answer, the others cannot tell whether it gave out 41, since a draw is in no log. They would have to refuse an operator whenever a lease that was overtaken
+may have had values left. Asking every member at each `setval` was not built: it would wait for the slowest, and leave both cases open.
+
+This does not show that no fix is possible at the draw. Both attempts there failed on their cost.
 
 **Tried.** Each transaction that may tell its client a value took the newest lease for its first draw. That failed in two ways, on three members with four clients each:
 
@@ -25,7 +44,7 @@ On a busy machine, with three members and four clients each:
 
 It was not kept: it mends one form only, and makes sales wait for the slowest member. A whole fix would have to order every draw that a client can learn of through the log, without a lock.
 
-**Test.** `open::divergence::a_range_is_reserved_through_another_connection_than_drew_its_first_value`, which is expected to fail.
+**Test.** `open::divergence::a_range_is_reserved_through_another_member_than_drew_its_first_value`, which is expected to fail.
 
 ## What to avoid
 

@@ -82,6 +82,11 @@ impl Lease {
         Some(value)
     }
 
+    /// The value that [`draw`](Self::draw) gave last.
+    pub fn last_drawn(&self) -> Option<i64> {
+        (self.left < self.size).then(|| self.next.wrapping_sub(self.increment))
+    }
+
     /// How many values to ask for after this lease: what the member would use in a
     /// [`BUSY_LIFETIME`] at the rate it used these, but no more than twice as many.
     pub fn wanted_next(&self, now: Duration) -> u64 {
@@ -132,7 +137,9 @@ mod tests {
                     break;
                 };
                 mark = (lease.last(), true);
+                prop_assert_eq!(lease.last_drawn(), None);
                 while let Some(value) = lease.draw() {
+                    prop_assert_eq!(lease.last_drawn(), Some(value));
                     prop_assert_eq!(Some(value), nextval(&mut model, limits));
                 }
                 prop_assert_eq!(mark, model);

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
+use std::time::Instant;
 
 use futures_util::{SinkExt, StreamExt};
 use interlock_tests::requests::query;
@@ -477,4 +478,66 @@ fn a_sequence_is_set_again_by_the_only_client_that_uses_it() {
             operator.run(reset);
         }
     }
+}
+
+/// Sends `set` through another connection than drew the overtaken value, which must fail twice.
+/// Returns that value. A round does not count if it took so long that the member may have forgotten it.
+fn refusal_through(other: &Session, draw: impl Fn() -> i64, set: impl Fn(i64) -> String) -> i64 {
+    let mut first = 0;
+    wait_until("a round is quick enough", || {
+        let start = Instant::now();
+        first = draw();
+        let codes = [(); 2].map(|()| other.try_run(&set(first)).err().map(|it| it.code));
+        let is_refused = codes.iter().all(|it| it.as_deref() == Some("40001"));
+        assert!(is_refused || start.elapsed().as_secs() >= 5, "{}: {codes:?}", set(first));
+        is_refused
+    });
+    first
+}
+
+#[test]
+fn a_range_is_not_built_on_an_overtaken_value_through_another_connection_to_its_member() {
+    let group = Group::start(3);
+    group.run(NUMBERED);
+    let [loader, other, seller] = [1, 1, 2].map(|id| group.synchronized(id));
+    let (next, sale) = ("SELECT nextval('number')", "INSERT INTO ticket DEFAULT VALUES");
+    for (draw, set) in [
+        (next.into(), "SELECT setval('number', END)"),
+        (format!("{sale} RETURNING n"), "ALTER SEQUENCE number RESTART END"),
+        (format!("{sale}; SELECT lastval()"), "ALTER TABLE ticket ALTER n RESTART END"),
+    ] {
+        let set = |first: i64| set.replace("END", &(first + 1000).to_string());
+        let draw_in_pool = || {
+            let (first, _) = overtake(&loader, &seller, &draw);
+            loader.run("DISCARD ALL");
+            loader.run("SET interlock.consistency = synchronized");
+            first
+        };
+        let refused = refusal_through(&other, draw_in_pool, set);
+        let (mark, first) = (seller.number("SELECT last_value FROM number"), loader.number(&draw));
+        assert!(refused < mark && mark < first);
+        other.run(&set(first));
+    }
+}
+
+#[test]
+fn an_operator_sets_a_sequence_whose_last_value_was_overtaken() {
+    let group = Group::start(3);
+    group.run(NUMBERED);
+    let [clerk, operator, seller] = [1, 1, 2].map(|id| group.synchronized(id));
+    let set = || {
+        let (_, sold) = overtake(&clerk, &seller, "INSERT INTO ticket DEFAULT VALUES RETURNING n");
+        format!("SELECT setval('number', {sold} + 100000)")
+    };
+    operator.run(&format!("BEGIN; LOCK ticket; {}; COMMIT", set()));
+    operator.run(&format!("SELECT nextval('number'); {}", set()));
+    set();
+    operator.run("SELECT setval('number', max(n)) FROM ticket");
+    set();
+    operator.run("ALTER SEQUENCE number RESTART");
+    let disclaimed = set();
+    clerk.run("DISCARD SEQUENCES");
+    clerk.run(&disclaimed);
+    let repeated = set();
+    eventually(|| operator.try_run(&repeated));
 }

@@ -5,7 +5,7 @@ use interlock_tests::{Group, expect_open, wait_until};
 use crate::rights::paths::{BOOKING, sell_during};
 
 #[test]
-fn a_range_is_reserved_through_another_connection_than_drew_its_first_value() {
+fn a_range_is_reserved_through_another_member_than_drew_its_first_value() {
     let group = Group::start(3);
     group.run("CREATE SEQUENCE number");
     let (loader, seller) = (group.synchronized(1), group.synchronized(2));
@@ -18,7 +18,7 @@ fn a_range_is_reserved_through_another_connection_than_drew_its_first_value() {
         first < sold
     });
     let reserved =
-        group.synchronized(1).try_run(&format!("SELECT setval('number', {first} + 1000)"));
+        group.synchronized(3).try_run(&format!("SELECT setval('number', {first} + 1000)"));
     expect_open("range-reserved-through-two-connections", reserved.is_ok());
 }
 

@@ -11,6 +11,7 @@ use pgrx::pg_sys::{self, Oid};
 use pgrx::{PGRXSharedMemory, PgLwLock, PgRelation, PgSharedMemoryInitialization, PgSqlErrorCode};
 
 use super::draws::{self, Draw};
+use super::ranges::Moment;
 use super::{class_of, limits, private, ranges, stored};
 use crate::backend::{now, random};
 use crate::error::fail;
@@ -30,6 +31,15 @@ struct Slot {
     /// `ALTER SEQUENCE` gives the sequence a new file, and so ends its leases.
     file: Oid,
     lease: Lease,
+    told: Option<Told>,
+}
+
+/// A value that a client of this member may know.
+#[derive(Clone, Copy)]
+pub struct Told {
+    pub value: i64,
+    pub drawn: Moment,
+    pub told_at: Duration,
 }
 
 struct Leases {
@@ -62,6 +72,12 @@ impl Leases {
         let set = self.sets[sequence.to_u32() as usize % SETS].iter_mut();
         set.min_by_key(|slot| (slot.sequence != sequence, slot.lease.granted_at()))
             .expect("WAYS > 0")
+    }
+
+    /// The sequence's slot, if this is the last value that was drawn from it.
+    fn ending_with(&mut self, sequence: Oid, value: i64) -> Option<&mut Slot> {
+        let slot = self.slot(sequence);
+        (slot.sequence == sequence && slot.lease.last_drawn() == Some(value)).then_some(slot)
     }
 
     fn lease(&mut self, sequence: &PgRelation) -> Option<&mut Lease> {
@@ -156,7 +172,8 @@ fn lease_more(sequence: &PgRelation) -> Result<i64, Reserved> {
             let file = class_of(sequence).0.relfilenode;
             let mut leases = LEASES.exclusive();
             if leases.voidings == voidings {
-                *leases.slot(sequence.oid()) = Slot { sequence: sequence.oid(), file, lease };
+                let sequence = sequence.oid();
+                *leases.slot(sequence) = Slot { sequence, file, lease, told: None };
             }
             value
         }))
@@ -243,11 +260,42 @@ pub fn give_up(sequence: &PgRelation) -> ! {
     fail(PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE, message)
 }
 
+/// Gives up this member's lease. What was told of it is remembered.
 pub fn void(sequence: Oid) {
+    void_by(sequence, |slot| slot.file = Oid::INVALID);
+}
+
+/// The sequence has been set, so nothing that was drawn before counts.
+pub fn forget(sequence: Oid) {
+    void_by(sequence, |slot| *slot = Slot::default());
+}
+
+fn void_by(sequence: Oid, end: impl FnOnce(&mut Slot)) {
     let mut leases = LEASES.exclusive();
     leases.voidings += 1;
     let slot = leases.slot(sequence);
     if slot.sequence == sequence {
-        *slot = Slot::default();
+        end(slot);
     }
+}
+
+pub fn note_told(sequence: Oid, value: i64, drawn: Moment) {
+    let told = Told { value, drawn, told_at: now() };
+    if let Some(slot) = LEASES.exclusive().ending_with(sequence, value) {
+        slot.told = Some(told);
+    }
+}
+
+/// The client that drew this value builds no range on it.
+pub fn disclaim(sequence: Oid, value: i64) {
+    if let Some(slot) = LEASES.exclusive().ending_with(sequence, value) {
+        slot.told = None;
+    }
+}
+
+/// This member's last draw, if a client may know its value.
+pub fn last_told(sequence: Oid) -> Option<Told> {
+    let mut leases = LEASES.exclusive();
+    let told = leases.slot(sequence).told?;
+    leases.ending_with(sequence, told.value).map(|_| told)
 }

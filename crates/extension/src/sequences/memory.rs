@@ -4,8 +4,8 @@ use interlock_changes::schema::Name;
 use pgrx::pg_sys::Oid;
 use serde::{Deserialize, Serialize};
 
-use super::private;
 use super::ranges::Moment;
+use super::{leases, private};
 use crate::backend::Local;
 use crate::schema::catalog;
 
@@ -58,22 +58,30 @@ pub(super) fn current(sequence: Oid) -> Option<i64> {
 }
 
 /// The value that was just remembered has come from a lease.
-pub(super) fn note_leased(sequence: Oid, at: Moment, is_told: bool) {
+pub(super) fn note_leased(sequence: Oid, value: i64, at: Moment, is_told: bool) {
     MEMORY.with(|memory| memory.notes.push((sequence.to_u32(), Note::Leased { at, is_told })));
+    if is_told {
+        leases::note_told(sequence, value, at);
+    }
 }
 
 /// The client may learn the current values of the chosen sequences.
 pub(super) fn note_told(is_chosen: impl Fn(Oid) -> bool) {
+    let mut told = Vec::new();
     MEMORY.with(|memory| {
         for (sequence, note) in &mut memory.notes {
-            if let Note::Leased { is_told: is_told @ false, .. } = note
+            if let Note::Leased { at, is_told: is_told @ false } = note
                 && is_chosen((*sequence).into())
             {
                 *is_told = true;
                 CHANGED.set(true);
+                told.push((Oid::from(*sequence), *at));
             }
         }
     });
+    for (sequence, at) in told {
+        current(sequence).inspect(|&value| leases::note_told(sequence, value, at));
+    }
 }
 
 /// When the sequence's current value came from a lease, if it did and the client may know it.
@@ -117,6 +125,11 @@ pub fn restore(mut memory: Memory) {
         oids.filter(|oid| **oid == former).for_each(|oid| *oid = found.to_u32());
     }
     MEMORY.set(memory);
+}
+
+/// The client says that no range is to be built on its values.
+pub fn disclaim() {
+    saved().values.into_iter().for_each(|it| leases::disclaim(it.0.into(), it.1));
 }
 
 /// `DISCARD SEQUENCES`.

@@ -180,7 +180,7 @@ fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Res
     });
     memory::remember(sequence.oid(), value, true);
     if leased.is_some_and(|it| !it.is_first) {
-        memory::note_leased(sequence.oid(), ranges::Moment::now(), ranges::is_telling());
+        memory::note_leased(sequence.oid(), value, ranges::Moment::now(), ranges::is_telling());
     }
     Ok(value)
 }
@@ -203,6 +203,7 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
     let is_repair = repairs::is_repair(call, sequence.oid());
     if !is_repair {
         ranges::check(sequence, (value, is_called));
+        ranges::check_other_sessions(sequence, (value, is_called));
     }
     if is_shared {
         crate::transaction::before_immediate_effect();
@@ -305,7 +306,7 @@ pub fn apply(change: &Sequence, is_job: bool) {
     }
     store(&sequence, change.last_value, change.is_called);
     if change.voids_leases {
-        leases::void(sequence.oid());
+        leases::forget(sequence.oid());
         crate::last_change::note_set(sequence.oid());
     }
 }

@@ -12,12 +12,20 @@ use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::{PgRelation, PgSqlErrorCode, pg_sys};
 use serde::{Deserialize, Serialize};
 
-use super::{class_of, definition, leases, limits, memory, private, stored};
+use super::{RESERVATION_POLL, class_of, definition, leases, limits, memory, private, stored};
 use crate::backend::{Local, now, pointers};
 use crate::error::raise;
-use crate::schema::catalog;
 use crate::schema::tree::{Tree, all, word};
+use crate::schema::{catalog, table_locks};
 use crate::{link, position, session};
+
+/// For this long after a client was told a value, another session's `setval` may be building on it.
+/// Nothing tells that from an operator's, which must succeed in the end.
+const HAND_OVER_MAX: Duration = Duration::from_secs(5);
+
+/// How long such a `setval` waits for a lease, which shows that clients are not taking turns.
+/// A busy member asks for one four times a second.
+const LEASE_WAIT_MAX: Duration = Duration::from_millis(500);
 
 /// The sequences whose value was overtaken when this transaction altered them, which ended their leases.
 static OVERTAKEN_AND_ALTERED: Local<Vec<Oid>> = Local::new(Vec::new());
@@ -96,13 +104,13 @@ pub unsafe fn before_query(planned: &pg_sys::PlannedStmt) {
 /// The session's value, if it is overtaken and the sequence would go on from it or from beyond it.
 fn overtaken_value(sequence: &PgRelation, state: (i64, bool)) -> Option<i64> {
     let first = memory::current(sequence.oid())?;
-    let goes_on = progress(sequence, state) >= progress(sequence, (first, false));
-    (goes_on && is_overtaken(sequence)).then_some(first)
+    (goes_on_from(sequence, state, first) && is_overtaken(sequence)).then_some(first)
 }
 
-/// If anybody has leased since the draw, clients were not taking turns, and one server would not have
-/// kept a range free either. A lease that this member learned of late counts as earlier than the draw,
-/// unless it is known not to be.
+fn goes_on_from(sequence: &PgRelation, state: (i64, bool), value: i64) -> bool {
+    progress(sequence, state) >= progress(sequence, (value, false))
+}
+
 fn is_overtaken(sequence: &PgRelation) -> bool {
     let oid = sequence.oid();
     let Some((first, drawn)) = memory::current(oid).zip(memory::told_draw(oid)) else {
@@ -111,6 +119,13 @@ fn is_overtaken(sequence: &PgRelation) -> bool {
     if private::is_private(sequence) {
         return OVERTAKEN_AND_ALTERED.with(|it| it.contains(&oid));
     }
+    is_draw_overtaken(sequence, first, drawn)
+}
+
+/// If anybody has leased since the draw, clients were not taking turns, and one server would not have
+/// kept a range free either. A lease that this member learned of late counts as earlier than the draw,
+/// unless it is known not to be.
+fn is_draw_overtaken(sequence: &PgRelation, first: i64, drawn: Moment) -> bool {
     let is_last = stored(sequence) == (first, true) || leases::has_newest_lease(sequence);
     !is_last && !has_moved_after(sequence, drawn.position())
 }
@@ -152,7 +167,7 @@ pub fn check_restarts(statement: Tree) {
 }
 
 fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
-    if memory::told_draw(sequence).is_none() {
+    if memory::told_draw(sequence).is_none() && told_to_another(sequence).is_none() {
         return;
     }
     // SAFETY: any OID may be tried. The statement is about to lock it more strongly.
@@ -160,8 +175,8 @@ fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
         let relation = pg_sys::try_relation_open(sequence, pg_sys::AccessShareLock as _);
         (!relation.is_null()).then(|| PgRelation::from_pg_owned(relation))
     };
-    let Some(sequence) = sequence.filter(|it| it.is_sequence() && is_overtaken(it)) else { return };
-    if !private::is_private(&sequence) {
+    let Some(sequence) = sequence.filter(|it| it.is_sequence()) else { return };
+    if !private::is_private(&sequence) && is_overtaken(&sequence) {
         OVERTAKEN_AND_ALTERED.with(|it| it.push(sequence.oid()));
     }
     let option = |name| all::<pg_sys::DefElem>(options).find(|it| word(it.defname) == name);
@@ -169,7 +184,9 @@ fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
     let given = Some(restart).filter(|it| !it.arg.is_null()).or_else(|| option("start"));
     // SAFETY: it only reads the option. One that is no number raises the statement's own error.
     let value = given.map(|it| unsafe { pg_sys::defGetInt64(std::ptr::from_ref(it).cast_mut()) });
-    check(&sequence, (value.unwrap_or_else(|| definition(&sequence).start), false));
+    let state = (value.unwrap_or_else(|| definition(&sequence).start), false);
+    check(&sequence, state);
+    check_other_sessions(&sequence, state);
 }
 
 /// Fails a change to `state` that goes on from an overtaken value, and does so until the session
@@ -177,12 +194,52 @@ fn check_restart(sequence: Oid, options: *mut pg_sys::List) {
 pub fn check(sequence: &PgRelation, state: (i64, bool)) {
     let Some(first) = overtaken_value(sequence, state) else { return };
     leases::void(sequence.oid());
+    refuse(
+        sequence,
+        first,
+        "Retry from nextval. If no range is meant, run DISCARD SEQUENCES first.",
+    )
+}
+
+/// This member's last draw, if another session has lately been told its value.
+fn told_to_another(sequence: Oid) -> Option<leases::Told> {
+    let is_recent = |it: &leases::Told| now() < it.told_at + HAND_OVER_MAX;
+    leases::last_told(sequence)
+        .filter(|it| is_recent(it) && memory::current(sequence) != Some(it.value))
+}
+
+/// Like [`check`], for a value that the client may have drawn through another connection to this member.
+pub fn check_other_sessions(sequence: &PgRelation, state: (i64, bool)) {
+    let Some(told) = told_to_another(sequence.oid()) else { return };
+    // Whoever stops sales by a table lock always follows some seller's last draw.
+    let is_suspect = !table_locks::holds_any()
+        && !private::is_private(sequence)
+        && goes_on_from(sequence, state, told.value)
+        && is_draw_overtaken(sequence, told.value, told.drawn);
+    if !is_suspect {
+        return;
+    }
+    let (mark, start) = (stored(sequence), now());
+    leases::void(sequence.oid());
+    while stored(sequence) == mark {
+        if now() - start > LEASE_WAIT_MAX {
+            // The gateway would send it again until the value is forgotten.
+            session::effects::before_acting();
+            let hint = "Retry from nextval. If no range is meant, call nextval first.";
+            refuse(sequence, told.value, hint);
+        }
+        std::thread::sleep(RESERVATION_POLL);
+        pgrx::check_for_interrupts!();
+    }
+}
+
+fn refuse(sequence: &PgRelation, first: i64, hint: &str) -> ! {
     let message = format!("could not reserve values of sequence \"{}\"", sequence.name());
     let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
     raise(
         ErrorReport::new(code, message, "interlock")
             .set_detail(format!("Another member may have drawn values that follow {first}."))
-            .set_hint("Retry from nextval. If no range is meant, run DISCARD SEQUENCES first."),
+            .set_hint(hint),
     )
 }
 

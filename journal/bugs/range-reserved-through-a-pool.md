@@ -1,0 +1,22 @@
+# A range that was reserved through two connections to one member held numbers that had been drawn
+
+**State:** mended
+
+**Scripts:** none; a part of [this](range-reserved-through-two-connections.md), which stays open
+
+**Found by** the author, while mending [the check of `RESTART`](range-reserved-by-a-maximum.md).
+
+**How it showed.** A client was told 41 by `nextval`, after another member had given out higher numbers. It sent `setval` to 1041 through another connection to the same member, and that succeeded.
+
+**Cause.** Only the session that had been told the value remembered it.
+
+**Fix.** The member remembers too, for five seconds, if its last draw from a sequence was told to a client. Any session's `setval` or `RESTART` is checked against that value (`ranges::check_other_sessions`).
+If it is overtaken, the member gives up its lease and waits half a second. A new lease, by anybody, shows that clients are not taking turns, and the statement goes on. Otherwise it gets `40001`,
+and the gateway does not run it again. A retry from `nextval` succeeds. A repair by `max(id)`, and a `setval` under a table lock, are let through as before.
+
+**Test.** In `data::sequences`: `a_range_is_not_built_on_an_overtaken_value_through_another_connection_to_its_member`, which failed before, and `an_operator_sets_a_sequence_whose_last_value_was_overtaken`,
+for what must still succeed. The test of the open bug now sends its `setval` to another member.
+
+**Cost.** An operator's `setval` or `RESTART` to a higher constant can get `40001` in the five seconds after the last sale, if several members were drawing. It succeeds after that, or after a `nextval`.
+With six clients on three members, 7 of 20 were refused when sent just as sales had ended. Beside running sales none of 30 was, and the slowest took 0.36 s. A sequence that only one member uses, or that `pg_restore` has just created, is not affected.
+A draw that is told takes the lock on the member's leases once more. That was not measured.
