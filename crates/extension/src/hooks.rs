@@ -411,12 +411,14 @@ unsafe extern "C-unwind" fn planner(
         let is_marked = pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::examine(query, source));
         pg_sys::panic::pgrx_extern_c_guard(session::before_planning);
         let named = pg_sys::panic::pgrx_extern_c_guard(|| schema::named_tables::entries_of(query));
+        let writes = schema::inlined_writes::declared(&*query);
         let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
         let news = schema::outdated_plans::news_count();
         let plan =
             PREVIOUS.get().planner.unwrap_or(standard_planner)(query, source, options, params);
         session::IS_PLANNING.set(was_planning);
         schema::outdated_plans::after_planning(news);
+        pg_sys::panic::pgrx_extern_c_guard(|| schema::inlined_writes::check(&*plan, writes));
         pg_sys::panic::pgrx_extern_c_guard(|| schema::named_tables::complete(&mut *plan, named));
         if is_marked {
             pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::mark(plan));

@@ -541,3 +541,27 @@ fn an_operator_sets_a_sequence_whose_last_value_was_overtaken() {
     let repeated = set();
     eventually(|| operator.try_run(&repeated));
 }
+
+#[test]
+fn a_write_is_not_hidden_in_a_function_that_is_inlined() {
+    let group = Group::start(3);
+    group.run(TICKETS);
+    group.run(
+        "CREATE TABLE receipt (b bigint);
+        CREATE FUNCTION sell() RETURNS SETOF bigint STABLE LANGUAGE sql
+        AS 'WITH sold AS (INSERT INTO ticket (a) VALUES (0) RETURNING b) TABLE sold'",
+    );
+    let sales = [
+        "INSERT INTO receipt SELECT * FROM sell()",
+        "WITH own AS (DELETE FROM receipt) SELECT * FROM sell()",
+        "SELECT (SELECT * FROM sell())",
+        "SELECT * FROM sell()",
+    ];
+    sales.iter().for_each(|sale| _ = group.session(1).fails(sale, "0A000"));
+    group.run("ALTER FUNCTION sell VOLATILE");
+    for id in group.members() {
+        sales.iter().for_each(|sale| _ = group.synchronized(id).run(sale));
+    }
+    assert_eq!(group.synchronized(1).value("SELECT count(DISTINCT b) FROM ticket"), "12");
+    group.assert_identical();
+}

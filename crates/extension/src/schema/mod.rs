@@ -17,6 +17,7 @@ mod imported;
 mod in_flight;
 mod index;
 mod index_storage;
+pub mod inlined_writes;
 pub mod interrupted;
 mod kinds;
 mod locales;
