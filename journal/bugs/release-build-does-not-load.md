@@ -13,3 +13,6 @@
 **Test.** `make test` now makes the release build too, and runs `transactions::outside_effects` on it. The build from before the fix could start no group in the benchmark; that step was not run on it.
 
 **Cost.** About three minutes of `make test`.
+
+**Independent attack.** Every symbol that the release build takes from PostgreSQL is one that PostgreSQL exports. On that build, a library's direct draws were refused whether it was linked lazily, with `-fno-plt` and `-z now`, or with `-flto`.
+[Other ways to draw](library-draws-in-a-hook-or-by-a-default.md) got through, for a cause that is older.

@@ -386,6 +386,7 @@ unsafe extern "C-unwind" fn analyzed(
         if let Some(next) = PREVIOUS.get().analyzed {
             pg_guard_ffi_boundary(|| next(state, query, jumble));
         }
+        session::libraries::before_statement();
         session::portals::watch_message();
         session::query_text::after_analysis((*state).p_sourcetext);
         session::after_analysis((*state).p_sourcetext);

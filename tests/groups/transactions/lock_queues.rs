@@ -9,11 +9,16 @@ const SEATS: &str = "CREATE TABLE seat (id int PRIMARY KEY, buyer text);
 
 /// Builds a file in C of this directory, and returns the library's path.
 pub fn compile(group: &Group, name: &str) -> String {
+    compile_with(group, name, &[])
+}
+
+/// Like [`compile`], and links it with these libraries.
+pub fn compile_with(group: &Group, name: &str, libraries: &[&str]) -> String {
     let source = format!("{}/groups/transactions/{name}.c", env!("CARGO_MANIFEST_DIR"));
     let headers = run(Command::new("pg_config").arg("--includedir-server")).succeeds();
     let library = group.dir().join(format!("{name}.so"));
     let options = ["-shared", "-fPIC", "-I", headers.trim(), &source, "-o"];
-    run(Command::new("cc").args(options).arg(&library)).succeeds();
+    run(Command::new("cc").args(options).arg(&library).args(libraries)).succeeds();
     library.display().to_string()
 }
 

@@ -2,7 +2,7 @@
 
 use interlock_tests::{Group, Session};
 
-use super::lock_queues::compile;
+use super::lock_queues::{compile, compile_with};
 use super::row_locks::blocked;
 
 /// Has Bob lose a sale that starts with `first`, and returns the code that he is told.
@@ -75,4 +75,48 @@ fn a_library_that_could_change_a_sequence_is_refused_only_when_it_does() {
         assert_eq!(superuser.value("SELECT draw('numbers', 0)"), "9");
     }
     assert_eq!(superuser.value("SELECT is_called FROM numbers"), "f");
+}
+
+#[test]
+fn a_library_is_refused_a_draw_in_a_hook_or_for_another_library() {
+    let group = Group::start(1);
+    let hidden = compile(&group, "hidden_draws");
+    let helped = compile_with(&group, "helped_draws", &[&hidden]);
+    let superuser = group.superuser(1);
+    superuser.run(&format!(
+        "CREATE SEQUENCE numbers;
+         CREATE FUNCTION helped() RETURNS int8 AS '{helped}' LANGUAGE c"
+    ));
+    superuser.fails("SELECT helped()", "0A000");
+
+    // A file that the backend has not met.
+    let copy = format!("{}/copy.so", group.dir().display());
+    std::fs::copy(&hidden, &copy).unwrap();
+    superuser.fails(&format!("LOAD '{copy}'; SELECT 'audited'"), "0A000");
+    assert_eq!(superuser.value("SELECT is_called FROM numbers"), "f");
+
+    let preload = format!("postgres.settings.shared_preload_libraries={hidden}");
+    let preloading = Group::start_with(1, &[&preload]);
+    preloading.run("CREATE SEQUENCE numbers");
+    preloading.session(1).fails("SELECT 'audited'", "0A000");
+}
+
+#[test]
+fn a_library_that_fills_an_identity_column_repeats_no_number() {
+    let group = Group::start(3);
+    let library = compile(&group, "hidden_draws");
+    group.run("CREATE TABLE ticket (id int8 GENERATED ALWAYS AS IDENTITY, n int)");
+    group.superuser(1).run(&format!(
+        "CREATE FUNCTION first_default(regclass, bool) RETURNS int8 AS '{library}' LANGUAGE c"
+    ));
+    let mut drawn = Vec::new();
+    for by_copy in [false, true] {
+        let draw = format!("SELECT first_default('ticket', {by_copy})");
+        drawn.extend([1, 2, 3].map(|id| group.synchronized(id).number(&draw)));
+    }
+    assert!(
+        drawn.iter().all(|it| drawn.iter().filter(|&other| other == it).count() == 1),
+        "{drawn:?}"
+    );
+    group.assert_identical();
 }

@@ -1,9 +1,12 @@
 //! Keeps compiled code from calling PostgreSQL's own `nextval` or `setval`, as the module `autoinc`
 //! does. No hook sees such a call, and it would change one member's page in place.
 
+use std::ffi::{c_char, c_int};
+
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
 
+use super::identity;
 use crate::compat;
 use crate::error::refuse;
 use crate::schema::catalog;
@@ -33,6 +36,28 @@ pub fn originals() -> [usize; 5] {
         setval3_oid as *const (),
     ]
     .map(|it| it.addr())
+}
+
+/// The addresses of PostgreSQL's functions that give a library the default of an identity column, which
+/// calls no function. With each, ours that does the same but has it call our `nextval`.
+pub fn wrappers() -> [(usize, *const ()); 2] {
+    unsafe extern "C-unwind" {
+        fn build_column_default(table: pg_sys::Relation, column: c_int) -> *mut pg_sys::Node;
+        fn BeginCopyFrom(
+            parser: *mut pg_sys::ParseState,
+            table: pg_sys::Relation,
+            filter: *mut pg_sys::Node,
+            file: *const c_char,
+            is_program: bool,
+            source: pg_sys::copy_data_source_cb,
+            columns: *mut pg_sys::List,
+            options: *mut pg_sys::List,
+        ) -> pg_sys::CopyFromState;
+    }
+    [
+        ((build_column_default as *const ()).addr(), identity::column_default as *const ()),
+        ((BeginCopyFrom as *const ()).addr(), identity::begin_copy as *const ()),
+    ]
 }
 
 /// Compiled code may also call them by their old OIDs, which PostgreSQL looks up in no catalog.

@@ -1,7 +1,7 @@
 //! Identity columns. PostgreSQL draws their values without calling any function, so each such
 //! draw is turned into a call of our `nextval` before it runs.
 
-use std::ffi::c_void;
+use std::ffi::{c_char, c_int, c_void};
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CoercionForm, Node, Oid};
@@ -152,11 +152,7 @@ pub fn copy(utility: &Utility) {
             columns,
             options,
         );
-        for default in compat::copy_defaults(state) {
-            if let Some(draw) = Tree::of((**default).expr).get() {
-                *default = pg_sys::ExecInitExpr(call_for(draw).0.cast(), null());
-            }
-        }
+        redirect_defaults(state);
         let rows = passage::call(|| CopyFrom(state));
         pg_sys::EndCopyFrom(state);
         if let Some(completion) = utility.completion.as_mut() {
@@ -165,6 +161,53 @@ pub fn copy(utility: &Utility) {
         }
         pg_sys::CommandCounterIncrement();
     }
+}
+
+/// # Safety
+/// `copy` has just begun.
+unsafe fn redirect_defaults(copy: pg_sys::CopyFromState) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        for default in compat::copy_defaults(copy) {
+            if let Some(draw) = Tree::of((**default).expr).get() {
+                *default = pg_sys::ExecInitExpr(call_for(draw).0.cast(), null());
+            }
+        }
+    }
+}
+
+/// `BeginCopyFrom`, for other libraries.
+#[allow(clippy::too_many_arguments, reason = "it stands in for that function")]
+#[pg_guard]
+pub unsafe extern "C-unwind" fn begin_copy(
+    parser: *mut pg_sys::ParseState,
+    table: pg_sys::Relation,
+    filter: *mut Node,
+    file: *const c_char,
+    is_program: bool,
+    source: pg_sys::copy_data_source_cb,
+    columns: *mut pg_sys::List,
+    options: *mut pg_sys::List,
+) -> pg_sys::CopyFromState {
+    // SAFETY: these are the arguments that were meant for it.
+    unsafe {
+        let copy = pg_sys::BeginCopyFrom(
+            parser, table, filter, file, is_program, source, columns, options,
+        );
+        redirect_defaults(copy);
+        copy
+    }
+}
+
+/// `build_column_default`, for other libraries.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn column_default(
+    table: pg_sys::Relation,
+    column: c_int,
+) -> *mut Node {
+    // SAFETY: these are the arguments that were meant for it.
+    let default = unsafe { pg_sys::build_column_default(table, column) };
+    Tree(default).get().map_or(default, |draw| call_for(draw).0)
 }
 
 /// PostgreSQL refuses `COPY FROM` then, and may do so itself.

@@ -3,7 +3,7 @@
 //! Code in C, such as `tcn`, calls `Async_Notify`, and the rollback at the hand-off would throw its
 //! notifications away. Other code [changes sequences](bypass) on one member alone.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Oid, SysCacheIdentifier};
@@ -15,34 +15,51 @@ use crate::constant;
 use crate::schema::catalog;
 use crate::sequences::bypass;
 
+const MAGIC: &CStr = c"Pg_magic_func";
+
 /// The files that hold functions which this backend has come to call.
 static KNOWN: Local<FxHashSet<String>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
 
+static HAS_SEARCHED: Local<bool> = Local::new(false);
+
+/// A library that was preloaded may act in its hooks, without any call of a function of its own.
+pub fn before_statement() {
+    if !HAS_SEARCHED.get() {
+        redirect_links();
+    }
+}
+
 /// A function that is not built in may be about to be called.
 pub fn before_call(function: Oid) {
-    unsafe extern "C-unwind" {
-        fn Async_Notify(channel: *const c_char, payload: *const c_char);
-    }
     let Some(file) = file_of(function) else { return };
     if file == "interlock" || KNOWN.with(|known| known.contains(&file)) {
         return;
     }
     let name = crate::schema::tree::c_text(&file);
     // SAFETY: PostgreSQL is about to load this file itself. Every library has this function.
-    let inside = unsafe {
-        pg_sys::load_external_function(name, c"Pg_magic_func".as_ptr(), true, catalog::null())
-    };
+    unsafe { pg_sys::load_external_function(name, MAGIC.as_ptr(), true, catalog::null()) };
+    redirect_links();
+    KNOWN.with(|known| known.insert(file));
+}
+
+/// Does so in all the libraries that PostgreSQL has loaded so far, and in those that they need.
+pub fn redirect_links() {
+    unsafe extern "C-unwind" {
+        fn Async_Notify(channel: *const c_char, payload: *const c_char);
+    }
+    // SAFETY: it only looks the name up, and finds it in the first of those libraries.
+    let first = unsafe { libc::dlsym(libc::RTLD_DEFAULT, MAGIC.as_ptr()) };
     let notifying = ((Async_Notify as *const ()).addr(), notify_group as *const ());
     let drawing = bypass::originals().map(|it| (it, bypass::refuse_call as *const ()));
-    for (original, ours) in drawing.into_iter().chain([notifying]) {
-        for link in links_of(inside.addr(), original) {
+    for (original, ours) in drawing.into_iter().chain(bypass::wrappers()).chain([notifying]) {
+        for link in links_from(first.addr(), original) {
             // SAFETY: it holds the address of a function for which ours can stand in.
             if let Err(error) = unsafe { constant::replace(link, ours.addr()) } {
-                pgrx::error!("could not intercept the calls of library \"{file}\": {error}");
+                pgrx::error!("could not intercept the calls of a library: {error}");
             }
         }
     }
-    KNOWN.with(|known| known.insert(file));
+    HAS_SEARCHED.set(true);
 }
 
 /// The library of a function in C.
@@ -57,10 +74,11 @@ pub(super) fn file_of(function: Oid) -> Option<String> {
     })?
 }
 
-/// The words that lead to `target` in the data of the library that holds this address.
+/// The words that lead to `target` in the data of the library that holds this address, and of all later ones.
 /// PostgreSQL has all links resolved as it loads a library, which may have copied some as it started.
-fn links_of(address: usize, target: usize) -> Vec<*const usize> {
-    type Search = (usize, usize, Vec<*const usize>);
+fn links_from(address: usize, target: usize) -> Vec<*const usize> {
+    /// The address is taken when its library is reached. The loader lists them in the order of loading.
+    type Search = (Option<usize>, usize, Vec<*const usize>);
     unsafe extern "C" fn visit(
         it: *mut libc::dl_phdr_info,
         _: usize,
@@ -75,8 +93,9 @@ fn links_of(address: usize, target: usize) -> Vec<*const usize> {
                 (start..start + header.p_memsz as usize, header.p_flags & libc::PF_W != 0)
             });
             let own = (notify_group as *const ()).addr();
-            let holds = |address| segments.clone().any(|it| it.0.contains(address));
-            if holds(&*address) && !holds(&own) {
+            let holds = |address| segments.clone().any(|it| it.0.contains(&address));
+            address.take_if(|it| holds(*it));
+            if address.is_none() && !holds(own) {
                 let word = size_of::<usize>();
                 let data = segments.filter(|it| it.1).map(|it| it.0);
                 let words = data.flat_map(|it| it.start.div_ceil(word)..it.end / word);
@@ -86,7 +105,7 @@ fn links_of(address: usize, target: usize) -> Vec<*const usize> {
         }
         0
     }
-    let mut search: Search = (address, target, Vec::new());
+    let mut search: Search = (Some(address), target, Vec::new());
     // SAFETY: `search` outlives the call.
     unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
     search.2
