@@ -565,3 +565,66 @@ fn a_write_is_not_hidden_in_a_function_that_is_inlined() {
     assert_eq!(group.synchronized(1).value("SELECT count(DISTINCT b) FROM ticket"), "12");
     group.assert_identical();
 }
+
+#[test]
+fn the_renaming_of_another_schema_does_not_let_a_rollback_take_back_a_draw() {
+    let group = Group::start(3);
+    group.run("CREATE SCHEMA other; CREATE SEQUENCE s");
+    let (first, second) = (group.synchronized(1), group.synchronized(2));
+    for end in ["ROLLBACK", "COMMIT"] {
+        first.run("BEGIN; ALTER SCHEMA other RENAME TO new");
+        let drawn = first.number("SELECT nextval('s')");
+        first.run(end);
+        let next = second.number("SELECT nextval('s')");
+        assert!(next > drawn, "{end}: {drawn}, then {next}");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_savepoint_does_not_take_back_what_was_drawn_from_a_renamed_sequence() {
+    let group = Group::start(3);
+    let (first, second) = (group.synchronized(1), group.synchronized(2));
+    let name = "(SELECT seqrelid::regclass FROM pg_sequence WHERE seqstart = 101)";
+    let next = |session: &Session| session.number(&format!("SELECT nextval({name})"));
+    let alter = format!("DO $$BEGIN EXECUTE format('ALTER SEQUENCE %s CYCLE', {name}); END$$");
+    for change in [
+        "ALTER SCHEMA a RENAME TO b; SAVEPOINT p",
+        "ALTER SEQUENCE a.s RENAME TO s2; SAVEPOINT p",
+        "ALTER SEQUENCE a.s SET SCHEMA public; SAVEPOINT p",
+        "SAVEPOINT p; ALTER SEQUENCE a.s RENAME TO s2",
+        "SAVEPOINT p; ALTER SCHEMA a RENAME TO b",
+    ] {
+        for then in ["draw", "alter", "commit"] {
+            first.run("DROP SCHEMA IF EXISTS a, b CASCADE; DROP SEQUENCE IF EXISTS s");
+            first.run("CREATE SCHEMA a; CREATE SEQUENCE a.s START 101");
+            first.run(&format!("BEGIN; {change}"));
+            let mut drawn = vec![next(&first), next(&first)];
+            first.run("ROLLBACK TO p");
+            match then {
+                "draw" => drawn.push(next(&first)),
+                "alter" => drop(first.run(&alter)),
+                _ => {}
+            }
+            first.run("COMMIT");
+            drawn.push(next(&second));
+            assert!(
+                drawn.iter().zip(101..).all(|(&it, wanted)| it == wanted),
+                "{change}, {then}: {drawn:?}"
+            );
+        }
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_transaction_fails_if_what_its_savepoint_took_back_has_been_drawn_again() {
+    let group = Group::start(3);
+    group.run("CREATE SEQUENCE s");
+    let (first, second) = (group.synchronized(1), group.synchronized(2));
+    let drawn =
+        first.number("BEGIN; SAVEPOINT p; ALTER SEQUENCE s RENAME TO t; SELECT nextval('t')");
+    first.run("ROLLBACK TO p");
+    assert_eq!(eventually(|| second.try_run("SELECT nextval('s')")), [drawn.to_string()]);
+    first.fails("COMMIT", "40001");
+}

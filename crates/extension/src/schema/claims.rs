@@ -27,7 +27,8 @@ struct Held {
     /// The same for the claims on the schema.
     checked_from: FxHashMap<Claim, Position>,
     covered: Covered,
-    renamed_a_schema: bool,
+    /// The names that it has given to schemas by renaming them.
+    schema_names: FxHashSet<String>,
     /// Tables whose writers are stopped although it has not locked them, by every name they have had.
     stopped: Vec<(Oid, Name)>,
 }
@@ -213,15 +214,15 @@ pub fn move_epoch() {
     transaction::claim_from(Position::FUTURE, Claim::exclusive(keys::SCHEMA_EPOCH), SCHEMA);
 }
 
-pub fn note_renamed_schema() {
-    held(|held| held.renamed_a_schema = true);
+pub fn note_renamed_schema(new_name: &str) {
+    held(|held| held.schema_names.insert(new_name.to_owned()));
 }
 
 /// Whether a write set sent apart from this transaction could not reach the relation: it would
 /// run into our own fence, or use a name that only we can see.
 pub fn is_out_of_reach(name: &Name) -> bool {
     fences::encloses(name.key())
-        || HELD.with(|held| held.as_ref().is_some_and(|it| it.renamed_a_schema))
+        || HELD.with(|held| held.as_ref().is_some_and(|it| it.schema_names.contains(&name.schema)))
 }
 
 /// Certifies one change apart from the running transaction, and waits until it is applied here.

@@ -176,7 +176,9 @@ fn try_nextval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Res
     let leased = leased.transpose()?.flatten();
     let value = leased.map(|it| it.value).unwrap_or_else(|| {
         private::note_changed(&[sequence.oid()]);
-        crate::compat::next_value(sequence.oid())
+        let value = crate::compat::next_value(sequence.oid());
+        private::note_state(sequence);
+        value
     });
     memory::remember(sequence.oid(), value, true);
     if leased.is_some_and(|it| !it.is_first) {
@@ -211,6 +213,7 @@ fn try_setval(call: FunctionCallInfo, sequence: &PgRelation) -> Result<i64, Rese
     if !(is_shared && leases::set(sequence, (value, is_called), is_repair)?) {
         private::note_changed(&[sequence.oid()]);
         store(sequence, value, is_called);
+        private::note_state(sequence);
     }
     if is_called {
         memory::remember(sequence.oid(), value, false);

@@ -2,12 +2,14 @@
 //! and that a rollback discards. PostgreSQL's own code draws from it, and its state travels in
 //! the transaction's write set.
 
+use std::collections::BTreeMap;
+
 use interlock_changes::Change;
 use interlock_changes::schema::Sequence;
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, Oid};
 
-use super::{class_of, stored};
+use super::{class_of, leases, store, stored};
 use crate::backend::Local;
 use crate::schema::catalog::{self, Class};
 use crate::schema::claims;
@@ -17,21 +19,56 @@ use crate::{compat, transaction};
 /// Sequences that may be private, each with whether it changed since its state was last shipped.
 static TOUCHED: Local<Vec<(Oid, bool)>> = Local::new(Vec::new());
 
+/// A sequence that is private only because it was out of reach. On one server it would have kept its
+/// file, so the rollback to a savepoint must not take back what was drawn.
+#[derive(Clone, Copy)]
+struct Taken {
+    file: Oid,
+    /// The shared state that it was copied from.
+    mark: (i64, bool),
+    state: (i64, bool),
+}
+
+static TAKEN: Local<BTreeMap<u32, Taken>> = Local::new(BTreeMap::new());
+
 pub fn is_private(sequence: &PgRelation) -> bool {
     compat::has_file_of_this_transaction(sequence)
 }
 
 /// Makes the sequence private if an applier could not change it while this transaction lasts.
+/// If a savepoint's rollback has discarded an earlier copy, it goes on from where that had got to.
 pub fn take_if_out_of_reach(sequence: &PgRelation) -> bool {
     let class = class_of(sequence);
     // SAFETY: the sequence is open.
     let is_locked =
         unsafe { pg_sys::CheckRelationLockedByMe(sequence.as_ptr(), pg_sys::ShareLock as _, true) };
-    if !(is_locked || claims::is_out_of_reach(&class.name())) {
+    let earlier = TAKEN.with(|all| all.get(&sequence.oid().to_u32()).copied());
+    if !(is_locked || earlier.is_some() || claims::is_out_of_reach(&class.name())) {
         return false;
     }
     take(sequence);
+    let mark = stored(sequence);
+    let state = earlier.map_or(mark, |it| it.state);
+    // Others may have been given the same values since.
+    if earlier.is_some_and(|it| it.mark != mark) {
+        leases::give_up(sequence);
+    }
+    if state != mark {
+        note_changed(&[sequence.oid()]);
+        store(sequence, state.0, state.1);
+    }
+    let taken = Taken { file: class_of(sequence).0.relfilenode, mark, state };
+    TAKEN.with(|all| all.insert(sequence.oid().to_u32(), taken));
     true
+}
+
+/// Call after PostgreSQL's own code has drawn from the sequence, or set it.
+pub fn note_state(sequence: &PgRelation) {
+    let (oid, file) = (sequence.oid().to_u32(), class_of(sequence).0.relfilenode);
+    if let Some(taken) = TAKEN.with(|all| all.get(&oid).copied()).filter(|it| it.file == file) {
+        let state = stored(sequence);
+        TAKEN.with(|all| all.insert(oid, Taken { state, ..taken }));
+    }
 }
 
 /// Makes the sequence private, so that what is done to it commits with the transaction.
@@ -56,6 +93,13 @@ pub fn note_changed(relations: &[Oid]) {
 /// Called before each schema change, which may rename a sequence or check its state, and before
 /// the commit.
 pub fn ship_changed() {
+    let taken: Vec<Oid> = TAKEN.with(|all| all.keys().map(|&it| it.into()).collect());
+    for class in catalog::replicated(taken) {
+        let sequence = catalog::open(class.0.oid, pg_sys::RowExclusiveLock);
+        if !is_private(&sequence) {
+            take_if_out_of_reach(&sequence);
+        }
+    }
     let changed: Vec<Oid> = TOUCHED.with(|touched| {
         touched.iter_mut().filter_map(|it| std::mem::take(&mut it.1).then_some(it.0)).collect()
     });
@@ -84,4 +128,5 @@ pub fn on_savepoint_rollback() {
 
 pub fn on_transaction_end() {
     TOUCHED.with(Vec::clear);
+    TAKEN.with(BTreeMap::clear);
 }
