@@ -415,9 +415,11 @@ unsafe extern "C-unwind" fn planner(
         let writes = schema::inlined_writes::declared(&*query);
         let was_planning = session::IS_PLANNING.with(|it| std::mem::replace(it, true));
         let news = schema::outdated_plans::news_count();
+        let guarded_calls = session::guarded_calls();
         let plan =
             PREVIOUS.get().planner.unwrap_or(standard_planner)(query, source, options, params);
         session::IS_PLANNING.set(was_planning);
+        (*plan).dependsOnRole |= session::guarded_calls() != guarded_calls;
         schema::outdated_plans::after_planning(news);
         pg_sys::panic::pgrx_extern_c_guard(|| schema::inlined_writes::check(&*plan, writes));
         pg_sys::panic::pgrx_extern_c_guard(|| schema::named_tables::complete(&mut *plan, named));

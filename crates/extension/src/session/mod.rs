@@ -42,7 +42,7 @@ pub use self::kept::Kept;
 pub use self::placeholders::are_new as has_new_custom_settings;
 pub use self::placeholders::before_use as before_settings_are_used;
 pub use self::plans::{
-    IS_PLANNING, after_analysis, before_inlining, note_settings as before_planning,
+    IS_PLANNING, after_analysis, before_inlining, guarded_calls, note_settings as before_planning,
 };
 use self::settings::Settings;
 pub use self::settings::present_reading;

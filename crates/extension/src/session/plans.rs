@@ -30,6 +30,9 @@ static HAS_MIXED_DOMAIN: Local<bool> = Local::new(false);
 /// An error may leave it set until the transaction ends, which errs on the safe side.
 pub static IS_PLANNING: Local<bool> = Local::new(false);
 
+/// How often the planner has met a function that not everyone may execute.
+static GUARDED_CALLS: Local<u64> = Local::new(0);
+
 /// What the gateway was last told.
 static READING: Local<Option<Reading>> = Local::new(None);
 
@@ -53,6 +56,7 @@ pub fn before_function(function: pg_sys::Oid) {
     let is_folded = |it: pg_sys::FormData_pg_proc| {
         it.prolang != C_LANGUAGE && it.provolatile as u8 == pg_sys::PROVOLATILE_IMMUTABLE
     };
+    note_rights(function);
     if function.to_u32() < pg_sys::FirstNormalObjectId {
         return;
     }
@@ -65,6 +69,7 @@ pub fn before_function(function: pg_sys::Oid) {
 
 /// The planner may put this function's body in place of its call. It then reads the body's literals.
 pub fn before_inlining(function: pg_sys::Oid) {
+    note_rights(function);
     let is_for_domain = is_planning_domain();
     if !IS_PLANNING.get() && !is_for_domain
         || catalog::function(function).is_none_or(|it| it.prolang != SQL_LANGUAGE)
@@ -83,6 +88,23 @@ pub fn before_inlining(function: pg_sys::Oid) {
     let mixes_domain = is_for_domain && may_have_literal(body);
     HAS_MIXED_DOMAIN.with(|it| *it |= mixes_domain);
     IS_MIXED.with(|it| *it |= mixes_domain || may_read_the_clock(body));
+}
+
+/// The right to a function that is inlined or folded is checked only by the planner.
+fn note_rights(function: pg_sys::Oid) {
+    // SAFETY: the function exists, and no role stands for PUBLIC.
+    let is_public = || unsafe {
+        pg_sys::pg_proc_aclcheck(function, pg_sys::Oid::INVALID, pg_sys::ACL_EXECUTE)
+            == pg_sys::AclResult::ACLCHECK_OK
+    };
+    if IS_PLANNING.get() && !is_public() {
+        GUARDED_CALLS.with(|count| *count += 1);
+    }
+}
+
+/// A plan during which this has grown must be made again for another role.
+pub fn guarded_calls() -> u64 {
+    GUARDED_CALLS.get()
 }
 
 /// That passes no hook, and shows only in the memory that is in use.
