@@ -501,3 +501,70 @@ fn a_procedure_that_waits_for_the_group_between_its_transactions_can_be_canceled
     assert_eq!(caller.replies_through("Z"), "E:57014, Z:I");
     assert!(canceled_at.elapsed().as_secs() < 25, "the wait ran into its limit of 30 s");
 }
+
+#[test]
+fn a_role_does_not_get_a_function_through_the_plan_of_one_that_may_execute_it() {
+    let group = one_loop("SELECT");
+    group.superuser(1).run(
+        "CREATE ROLE staff; CREATE ROLE guest;
+         CREATE ROLE web LOGIN PASSWORD 'web' NOINHERIT IN ROLE staff, guest;
+         CREATE FUNCTION code() RETURNS text STABLE LANGUAGE sql AS $$SELECT 'secret'$$;
+         CREATE FUNCTION nested() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN code(); END';
+         REVOKE EXECUTE ON FUNCTION code FROM PUBLIC; GRANT EXECUTE ON FUNCTION code TO staff",
+    );
+    for sql in ["SELECT code()", "SELECT nested()"] {
+        let [mut guest, mut staff] = [(); 2].map(|()| {
+            let mut client = Raw::connect(&group.url_as(1, "web", "web"));
+            client.exchange(&[parse("it", sql), Sync]);
+            client
+        });
+        let call = |client: &mut Raw, role| {
+            client.query(&format!("BEGIN; SET LOCAL ROLE {role}"));
+            let replies = client.exchange(&[bind("it"), EXECUTE, Sync]);
+            client.query("ROLLBACK");
+            row(&replies)
+        };
+        for _ in 0..3 {
+            assert_eq!(call(&mut staff, "staff"), "secret");
+            let answer = call(&mut guest, "guest");
+            assert!(answer.contains("E:42501"), "{sql} gave {answer}");
+        }
+    }
+}
+
+/// lib/pq describes each statement in one transaction, and runs it in the next.
+#[test]
+fn the_unnamed_statement_keeps_its_types_across_a_migration() {
+    let group = one_loop("CREATE TABLE booking (seat int, fare int8)");
+    let mut client = Raw::connect(&group.url(1));
+    let book = "INSERT INTO booking (seat) VALUES (7) RETURNING seat";
+    client.exchange(&[parse("", book), describe(""), Sync]);
+    assert_eq!(row(&client.exchange(&[bind(""), EXECUTE, Sync])), "7");
+    group.run("ALTER TABLE booking ALTER seat TYPE int8");
+    for _ in 0..2 {
+        assert_eq!(client.exchange(&[bind(""), EXECUTE, Sync]), "E:0A000, Z:I");
+    }
+
+    client.exchange(&[parse("", "INSERT INTO booking VALUES (8, $1)"), describe(""), Sync]);
+    group.run("ALTER TABLE booking ALTER fare TYPE float8");
+    // One format, which is binary, and one value of eight bytes.
+    let values = [&[0, 1, 0, 1, 0, 1, 0, 0, 0, 8][..], &4200i64.to_be_bytes(), &[0, 0]].concat();
+    client.exchange(&[
+        Request::Bind { portal: b"", statement: b"", values: &values },
+        EXECUTE,
+        Sync,
+    ]);
+    assert_eq!(row(&client.query("SELECT fare FROM booking WHERE seat = 8")), "4200");
+}
+
+#[test]
+fn a_statement_whose_type_got_another_oid_at_its_commit_asks_to_be_prepared_again() {
+    let group = one_loop("SELECT");
+    let mut client = Raw::connect(&group.url(1));
+    client.query("BEGIN; CREATE TYPE class AS ENUM ('first'); CREATE TABLE seat (class class)");
+    client.exchange(&[parse("it", "INSERT INTO seat VALUES ($1)"), Sync]);
+    client.query("COMMIT");
+    let values = [&[0, 0, 0, 1, 0, 0, 0, 5][..], b"first", &[0, 0]].concat();
+    let bind = Request::Bind { portal: b"", statement: b"it", values: &values };
+    assert_eq!(client.exchange(&[bind, EXECUTE, Sync]), "E:0A000, Z:I");
+}

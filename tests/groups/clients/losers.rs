@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Raw, State, eventually};
+use interlock_tests::{Group, Raw, State, eventually, wait_until};
 use interlock_wire::frontend::Target;
 use tokio_postgres::config::Host;
 
@@ -193,4 +193,32 @@ fn a_member_that_is_cut_off_fails_neither_a_savepoint_nor_a_reset_and_confirms_n
     assert!(["E:25006, Z:I", "E:40001, Z:I"].contains(&&*answer), "{answer}");
     let answer = extended(&mut lone, &["INSERT INTO booking VALUES (2)"]);
     assert!(answer.contains("E:") && !answer.contains("C:"), "{answer}");
+}
+
+/// Some drivers return at the first row, and never look at the error behind it.
+#[test]
+fn a_lone_write_that_does_not_commit_gives_no_row() {
+    const SELL: &str = "UPDATE seat SET buyer = 'ann' RETURNING id";
+    let group = box_office();
+    group.run(
+        "CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN PERFORM pg_sleep(600); RETURN NULL; END';
+         CREATE CONSTRAINT TRIGGER linger AFTER UPDATE ON seat INITIALLY DEFERRED
+             FOR EACH ROW WHEN (NEW.buyer = 'ann') EXECUTE FUNCTION linger()",
+    );
+    let watcher = group.superuser(1);
+    let extended = [parse("", SELL), bind(""), EXECUTE, Sync];
+    for (requests, expected) in
+        [(&extended[..], "1, 2, E:40001, Z:I"), (&[query(SELL)], "T:id, E:40001, Z:I")]
+    {
+        for no_rerun in ["SET interlock.retries = 0", "LISTEN news"] {
+            let mut ann = Raw::connect(&group.url(1));
+            ann.query(&format!("SET interlock.consistency = synchronized; {no_rerun}"));
+            ann.send(requests);
+            let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+            wait_until("it is about to commit", || watcher.number(sleepers) == 1);
+            lose_the_seat(&group);
+            assert_eq!(ann.replies_through("Z"), expected, "after {no_rerun}");
+        }
+    }
 }

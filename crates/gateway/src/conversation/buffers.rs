@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use interlock_wire::Frame;
+use interlock_wire::backend::DATA_ROW;
 
 /// What an idle client's buffer may keep allocated.
 const IDLE_CAPACITY_BYTES_MAX: usize = 4 << 10;
@@ -86,11 +87,14 @@ pub struct Outbox {
     shown: usize,
     /// A message that is not shown, nor anything after it, until it is released or withdrawn.
     withheld: Option<Range<usize>>,
+    /// Where the rows begin that are kept back likewise, ahead of that message.
+    rows_at: Option<usize>,
 }
 
 impl Outbox {
     pub fn show(&mut self) {
-        self.shown = self.withheld.as_ref().map_or(self.bytes.len(), |it| it.start);
+        let withheld_at = self.withheld.as_ref().map(|it| it.start);
+        self.shown = self.rows_at.into_iter().chain(withheld_at).fold(self.bytes.len(), usize::min);
     }
 
     /// Withholds the last `length` bytes, which have not been shown.
@@ -98,20 +102,42 @@ impl Outbox {
         self.withheld = Some(self.bytes.len() - length..self.bytes.len());
     }
 
+    /// Withholds the rows that are added from now on.
+    pub fn withhold_rows(&mut self) {
+        self.rows_at.get_or_insert(self.bytes.len());
+    }
+
+    /// Rows stay withheld for as long as their tag is.
+    pub fn release_rows(&mut self) {
+        self.rows_at.take_if(|_| self.withheld.is_none());
+    }
+
     pub fn release(&mut self) {
-        self.withheld = None;
+        (self.withheld, self.rows_at) = (None, None);
     }
 
     pub fn withdraw(&mut self) {
         if let Some(withheld) = self.withheld.take() {
             self.bytes.drain(withheld);
         }
+        if let Some(at) = self.rows_at.take() {
+            let held = self.bytes.split_off(at);
+            let mut rest = &held[..];
+            while let Ok(Some(frame)) = Frame::first(rest, usize::MAX) {
+                rest = &rest[frame.bytes().len()..];
+                self.bytes.extend(if frame.tag() == DATA_ROW { &[] } else { frame.bytes() });
+            }
+        }
     }
 
-    /// Lets what came after the withheld message go ahead of it.
-    pub fn overtake(&mut self) {
+    /// Lets what came after the withheld message go ahead of it, and of its rows unless those are over `rows_bytes_max`.
+    pub fn overtake(&mut self, rows_bytes_max: usize) {
+        let end = self.withheld.as_ref().map_or(self.bytes.len(), |it| it.end);
+        self.rows_at.take_if(|at| end - *at > rows_bytes_max);
         if let Some(withheld) = self.withheld.take() {
-            self.bytes[withheld.start..].rotate_left(withheld.len());
+            let (start, ahead) = (self.rows_at.unwrap_or(withheld.start), self.bytes.len() - end);
+            self.bytes[start..].rotate_right(ahead);
+            self.rows_at.iter_mut().for_each(|at| *at += ahead);
             self.withhold(withheld.len());
         }
     }
@@ -120,6 +146,7 @@ impl Outbox {
     pub fn interject(&mut self, message: &[u8]) {
         self.bytes.splice(self.shown..self.shown, message.iter().copied());
         self.shown += message.len();
+        self.rows_at.iter_mut().for_each(|at| *at += message.len());
         if let Some(withheld) = &mut self.withheld {
             *withheld = withheld.start + message.len()..withheld.end + message.len();
         }
@@ -132,7 +159,7 @@ impl Outbox {
     /// Takes back all but the first `keep` bytes that are held.
     pub fn retract(&mut self, keep: usize) {
         self.bytes.truncate(self.shown + keep);
-        self.withheld = None;
+        self.release();
     }
 
     pub fn writable(&self) -> &[u8] {
@@ -144,6 +171,7 @@ impl Outbox {
         if self.written >= self.bytes.len() / 2 {
             self.bytes.drain(..self.written);
             self.shown -= self.written;
+            self.rows_at.iter_mut().for_each(|at| *at -= self.written);
             if let Some(withheld) = &mut self.withheld {
                 *withheld = withheld.start - self.written..withheld.end - self.written;
             }

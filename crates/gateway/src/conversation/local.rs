@@ -8,7 +8,7 @@ use interlock_wire::frontend::{NO_TYPES, Request, Target};
 use interlock_wire::{Diagnostic, Fields, Violation, put_message};
 
 use super::requests::{Message, Step};
-use super::statements::Statement;
+use super::statements::{Description, Statement};
 use super::{Begin, BoundEnding, Conversation, Need, Transaction};
 use crate::errors;
 use crate::sql::{Control, Kind};
@@ -125,7 +125,7 @@ impl Conversation {
     pub(super) fn parse_locally(&mut self, at: u64, name: &[u8], text: &[u8]) -> Option<()> {
         let statement = Statement::new(text, NO_TYPES);
         if name.is_empty() {
-            statement.rowless_types.get_or_init(|| NO_TYPES.into());
+            statement.description.get_or_init(Description::of_command);
         } else {
             if self.statements.get(name).is_some() || self.statements.is_full() {
                 return None;

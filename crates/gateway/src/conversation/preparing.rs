@@ -100,12 +100,15 @@ impl Conversation {
         if std::mem::replace(&mut self.running().has_unnamed, true) {
             return Resolved::Same;
         }
-        let parse = Request::Parse { name: b"", text: &statement.text, types: &statement.declared };
-        if statement.reading.get().is_none() {
+        let description = statement.description.get();
+        let types = description.map_or(&statement.declared, |it| &it.types);
+        let parse = Request::Parse { name: b"", text: &statement.text, types };
+        if statement.reading.get().is_none() && !(statement.is_query() && description.is_some()) {
             self.send(parse, Reply::Reload);
             return Resolved::Same;
         }
-        self.send(parse, Reply::Reread(statement.clone()));
+        parse.put(&mut self.backend().outgoing.bytes);
+        self.send(Request::Describe(Target::Statement(b"")), Reply::Reread(statement.clone()));
         Resolved::Later
     }
 

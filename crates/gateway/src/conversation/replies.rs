@@ -14,9 +14,9 @@ use interlock_writeset::codec;
 use super::backend::{SLOT_PREFIX, Slot};
 use super::housekeeping::BoundHousekeeping;
 use super::in_place::Committed;
-use super::statements::{Form, Statement};
+use super::statements::{Description, Form, Statement};
 use super::{BoundEnding, Conversation, Phase, Skip, Transaction};
-use crate::sql::{Control, Kind};
+use crate::sql::Control;
 use crate::{Cause, errors};
 
 /// Replies held back for a unit. Past it they flow, and the unit cannot be run again.
@@ -56,7 +56,7 @@ pub enum Reply {
     Prepare(Box<Preparation>),
     /// A Parse alone, such as of the client's unnamed statement on a new backend.
     Reload,
-    /// Likewise, of an unnamed statement that must turn out to be read as before.
+    /// A Parse and a Describe of an unnamed statement that must turn out as before.
     Reread(Rc<Statement>),
     Evict(Slot),
     /// All the messages of a deferred BEGIN.
@@ -94,9 +94,9 @@ impl Reply {
 
     fn is_ended_by(&self, tag: u8) -> bool {
         match self {
-            Self::Reload | Self::Reread(_) => tag == PARSE_COMPLETE,
+            Self::Reload => tag == PARSE_COMPLETE,
             Self::Bind { .. } => tag == BIND_COMPLETE,
-            Self::Parse { .. } | Self::Describe | Self::Prepare(_) => {
+            Self::Parse { .. } | Self::Describe | Self::Prepare(_) | Self::Reread(_) => {
                 matches!(tag, ROW_DESCRIPTION | NO_DATA)
             }
             Self::Execute | Self::Begin { .. } => {
@@ -132,7 +132,7 @@ impl Conversation {
             (Err(_), _) => self.terminate(&errors::backend_lost()),
         }
         if self.output.held_bytes() > HELD_BYTES_MAX && matches!(self.phase, Phase::Serving) {
-            self.output.overtake();
+            self.output.overtake(HELD_BYTES_MAX / 2);
             self.show();
         }
     }
@@ -260,6 +260,10 @@ impl Conversation {
                 unit.has_notice = true;
                 unit.is_long
             });
+            // PostgreSQL sends a notice at once, with whatever came before it.
+            if self.unit.is_none() {
+                self.output.release_rows();
+            }
         }
     }
 
@@ -275,10 +279,19 @@ impl Conversation {
             }
         } else if reply.is_for_client() {
             let ends_execute = ended && matches!(reply, Reply::Execute);
+            let is_query = matches!(reply, Reply::Query { .. });
             if serving {
+                // Some drivers take the first row for success, since PostgreSQL sends it with the tag.
+                if tag == DATA_ROW
+                    && (is_query && !self.is_convoy || self.may_stand_for_commit(frame))
+                {
+                    self.output.withhold_rows();
+                }
                 self.output.bytes.extend_from_slice(frame.bytes());
                 if ends_execute && self.may_stand_for_commit(frame) {
                     self.output.withhold(frame.bytes().len());
+                } else if ends_execute || tag == COMMAND_COMPLETE {
+                    self.output.release_rows();
                 }
             }
             match tag {
@@ -287,6 +300,7 @@ impl Conversation {
                 COPY_IN_RESPONSE => {
                     self.running().copying = true;
                     if serving {
+                        self.drop_syncs_before_copy();
                         self.show();
                     }
                 }
@@ -301,12 +315,14 @@ impl Conversation {
                 }
                 Reply::Prepare(preparation) => self.on_prepared(*preparation, frame.body()),
                 Reply::Parse { statement, types } => {
-                    self.on_parsed(&statement, (tag == NO_DATA).then_some(types));
+                    self.on_parsed(&statement, Description::of(types, frame.body()));
                 }
                 Reply::Reread(statement) => {
                     let reading = statement.what_matters_of(self.backend().reading);
-                    if reading.as_ref() != statement.reading.get() {
+                    if statement.reading.get().is_some_and(|first| Some(*first) != reading) {
                         self.running().mismatch = Some(Box::new(errors::reading_changed()));
+                    } else if statement.has_other_columns_than(frame.body()) {
+                        self.running().mismatch = Some(Box::new(errors::result_type_changed()));
                     }
                 }
                 Reply::Begin { plain } => self.backend().has_begin |= plain,
@@ -314,6 +330,16 @@ impl Conversation {
             }
         }
         Ok(())
+    }
+
+    /// PostgreSQL ignores the Sync that some drivers send before their data. It must be gone before the
+    /// `COPY` can fail, or the client would get a ReadyForQuery too many.
+    fn drop_syncs_before_copy(&mut self) {
+        let at = self.cursor.at;
+        while let [b'S' | b'H', 0, 0, 0, 4, ..] = self.input.from(at) {
+            self.input.cut(at, 5);
+            self.synchronized_before = self.synchronized_before.min(at);
+        }
     }
 
     /// Whether the last reply to an Execute may be the last before a Sync commits. Some drivers take
@@ -398,20 +424,22 @@ impl Conversation {
         }
     }
 
-    fn on_parsed(&mut self, unnamed: &Statement, rowless_types: Option<Box<[u8]>>) {
+    fn on_parsed(&mut self, unnamed: &Statement, description: Description) {
         if let Some(reading) = unnamed.what_matters_of(self.backend().reading) {
             unnamed.reading.get_or_init(|| reading);
         }
         if self.is_serving() {
             put_message(&mut self.output.bytes, PARSE_COMPLETE, &[]);
         }
-        if let Some(types) = rowless_types {
-            // The rider's own conversation takes it out again.
-            if self.is_convoy && self.is_serving() {
-                put_message(&mut self.output.bytes, PARAMETER_DESCRIPTION, &[&types]);
-            }
-            unnamed.rowless_types.get_or_init(|| types);
+        // The rider's own conversation takes it out again.
+        if self.is_convoy && self.is_serving() {
+            put_message(
+                &mut self.output.bytes,
+                PARAMETER_DESCRIPTION,
+                &[&codec::encode(&description)],
+            );
         }
+        unnamed.description.get_or_init(|| description);
     }
 
     fn on_prepared(&mut self, preparation: Preparation, columns: &[u8]) {
@@ -423,11 +451,9 @@ impl Conversation {
             put_message(&mut self.output.bytes, PARSE_COMPLETE, &[]);
         }
         let form = statement.form.get_or_init(|| found.clone());
-        // PostgreSQL holds only queries to their first result type, not FETCH or EXECUTE.
-        let is_query = matches!(statement.kind, Kind::Select | Kind::Modify);
         let mismatch = if form.reading.is_some() && form.reading != found.reading {
             errors::reading_changed()
-        } else if form.shape != found.shape && is_query {
+        } else if form.shape != found.shape && statement.is_query() {
             errors::result_type_changed()
         } else {
             let (key, began) = (self.slot_key(form), self.running().began);
@@ -485,6 +511,14 @@ impl Conversation {
         let was_preparing = matches!(reply, Reply::Prepare(_) | Reply::Refusal(_));
         let refusal = match reply {
             Reply::Refusal(error) => Some(Diagnostic::clone(error)),
+            // A type has another OID once its transaction has committed. Drivers heal from this error.
+            Reply::Prepare(_) | Reply::Reread(_)
+                if field(b'M')
+                    .is_some_and(|it| it.starts_with(b"cache lookup failed for type"))
+                    && !matches!(reply, Reply::Prepare(it) if it.statement.form.get().is_none()) =>
+            {
+                Some(errors::result_type_changed())
+            }
             _ if self.committed().is_unanswered => Some(errors::interrupted_after_commit()),
             // The member has refused a lease, a fence, a lock or a barrier.
             _ if self.committed().by_procedure

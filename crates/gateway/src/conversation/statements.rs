@@ -10,6 +10,7 @@ use interlock_wire::frontend::NO_TYPES;
 use interlock_wire::{Fields, Violation};
 use interlock_writeset::codec;
 use ring::digest;
+use serde::{Deserialize, Serialize};
 
 use crate::sql::{self, Head, Housekeeping, Kind};
 
@@ -38,8 +39,8 @@ pub struct Statement {
     pub deallocates: bool,
     /// Set for a named statement once PostgreSQL has described it.
     pub form: OnceCell<Form>,
-    /// The parameter types of the unnamed statement, once it is known to return no rows.
-    pub rowless_types: OnceCell<Box<[u8]>>,
+    /// Set for the unnamed statement once PostgreSQL has described it.
+    pub description: OnceCell<Description>,
     /// How the unnamed statement was read, if that can matter.
     pub reading: OnceCell<Reading>,
 }
@@ -63,6 +64,26 @@ pub struct Form {
     pub returns_rows: bool,
 }
 
+/// What the client of an unnamed statement relies on, whenever that is parsed again.
+#[derive(Serialize, Deserialize)]
+pub struct Description {
+    /// The parameter types, all resolved.
+    pub types: Box<[u8]>,
+    /// The names and types of the result's columns, if it returns rows.
+    shape: Option<Digest>,
+}
+
+impl Description {
+    /// `columns` is the body of a RowDescription, or empty.
+    pub fn of(types: Box<[u8]>, columns: &[u8]) -> Self {
+        Self { types, shape: shape_of(columns).ok() }
+    }
+
+    pub fn of_command() -> Self {
+        Self { types: NO_TYPES.into(), shape: None }
+    }
+}
+
 impl Statement {
     pub fn new(text: &[u8], declared: &[u8]) -> Self {
         let kind = Head::of(text).alone();
@@ -73,7 +94,7 @@ impl Statement {
             housekeeping: Housekeeping::alone(text).filter(|_| declared == NO_TYPES),
             deallocates: sql::deallocates(text),
             form: OnceCell::new(),
-            rowless_types: OnceCell::new(),
+            description: OnceCell::new(),
             reading: OnceCell::new(),
         }
     }
@@ -101,6 +122,16 @@ impl Statement {
             has_literal: may_have_literal(&self.text) || !self.text.is_ascii(),
             returns_rows: !columns.is_empty(),
         }
+    }
+
+    /// PostgreSQL holds only queries to their first result type, not FETCH or EXECUTE.
+    pub fn is_query(&self) -> bool {
+        matches!(self.kind, Kind::Select | Kind::Modify)
+    }
+
+    pub fn has_other_columns_than(&self, columns: &[u8]) -> bool {
+        self.is_query()
+            && self.description.get().is_some_and(|it| it.shape != shape_of(columns).ok())
     }
 
     /// Leaves out what cannot change the meaning of this text.
@@ -162,7 +193,11 @@ impl Statements {
         let statement = self.get(name)?;
         match statement.form.get() {
             Some(form) => (!form.returns_rows).then(|| form.types.clone()),
-            None => statement.rowless_types.get().cloned(),
+            None => statement
+                .description
+                .get()
+                .filter(|it| it.shape.is_none())
+                .map(|it| it.types.clone()),
         }
     }
 

@@ -178,6 +178,19 @@ fn short_messages_that_name_a_long_statement_are_served_one_quantum_at_a_time() 
 }
 
 #[test]
+fn a_copy_that_is_preempted_as_it_begins_gets_one_ready() {
+    let mut it = Script::local();
+    let copy = Request::Parse { name: b"", text: b"COPY seat FROM STDIN", types: NO_TYPES };
+    it.client_sends(&[copy, STATEMENT[1], STATEMENT[2], Request::Sync]);
+    it.conversation.preempt(it.conditions.now, None, it.conditions.now);
+    it.backend_says("1 t n 2 G");
+    it.backend_says("E57014");
+    it.backend_says("ZI");
+    it.client_sends(&[Request::CopyData(b"1"), Request::CopyDone, Request::Sync]);
+    assert_eq!(it.client_gets(), "1 2 G E40001 ZI");
+}
+
+#[test]
 fn replies_are_held_until_the_last_try() {
     let mut it = Script::local();
     it.client_sends(&[&STATEMENT[..], &[Request::Flush, Request::Sync]].concat());
@@ -187,7 +200,7 @@ fn replies_are_held_until_the_last_try() {
         assert_eq!(it.client_gets(), "");
         it.decide(Ok(Verdict::SnapshotTooOld));
     }
-    assert_eq!(it.client_gets(), "1 2 D E40001 ZI");
+    assert_eq!(it.client_gets(), "1 2 E40001 ZI");
 }
 
 #[test]

@@ -10,10 +10,11 @@ use interlock_wire::backend::{
 };
 use interlock_wire::frontend::{NO_TYPES, NO_VALUES, Request, Target};
 use interlock_wire::{Frame, put_message};
+use interlock_writeset::codec;
 
 use super::buffers::Place;
 use super::local::is_empty_bind;
-use super::statements::{Form, Statement};
+use super::statements::{Description, Form, Statement};
 use super::{Conversation, Need, Phase, Skip, Transaction};
 use crate::sql::{self, Control, Head, Kind};
 use crate::{Cause, errors};
@@ -173,21 +174,19 @@ impl Conversation {
         matches!(&self.phase, Phase::Riding(ride) if ride.is_canceled)
     }
 
-    /// Passes a trip's replies on. Returns the parameter types of the statement that it parsed last,
-    /// if that returns no rows.
-    fn pass_on(&mut self, mut replies: &[u8], closing: &[u8]) -> Option<Box<[u8]>> {
-        let mut rowless_types = None;
+    /// Passes a trip's replies on. Returns the description of the statement that it parsed last.
+    fn pass_on(&mut self, mut replies: &[u8], closing: &[u8]) -> Option<Description> {
+        let mut description = None;
         while let Ok(Some(frame)) = Frame::first(replies, usize::MAX) {
             replies = &replies[frame.bytes().len()..];
             if frame.tag() == PARAMETER_DESCRIPTION {
-                rowless_types = Some(frame.body().into());
+                description = codec::decode(frame.body()).ok();
             } else {
-                rowless_types.take_if(|_| frame.tag() == PARSE_COMPLETE);
                 self.output.bytes.extend(frame.bytes());
             }
         }
         self.output.bytes.extend(closing);
-        rowless_types
+        description
     }
 
     pub fn alight(&mut self, arrival: Arrival) {
@@ -197,16 +196,18 @@ impl Conversation {
         self.may_have_committed |= matches!(arrival, Arrival::Committed { .. } | Arrival::Unknown);
         match arrival {
             Arrival::Committed { replies, sequence_memory } => {
-                let rowless_types = self.pass_on(&replies, &ride.closing);
+                let description = self.pass_on(&replies, &ride.closing);
                 self.show();
                 if !sequence_memory.is_empty() {
                     self.session = Rc::new(self.session.with_sequence_memory(&sequence_memory));
                 }
                 if let Some(unnamed) = ride.unnamed {
                     if let Some(statement) = &unnamed {
-                        let of_commit = statement.kind.ends_block().then(|| NO_TYPES.into());
-                        let types = of_commit.or(rowless_types);
-                        types.into_iter().for_each(|it| _ = statement.rowless_types.set(it));
+                        let of_commit = statement.kind.ends_block().then(Description::of_command);
+                        of_commit
+                            .or(description)
+                            .into_iter()
+                            .for_each(|it| _ = statement.description.set(it));
                     }
                     self.statements.set(self.cursor.at, b"", unnamed);
                 }
