@@ -208,9 +208,12 @@ fn a_lone_write_that_does_not_commit_gives_no_row() {
     );
     let watcher = group.superuser(1);
     let extended = [parse("", SELL), bind(""), EXECUTE, Sync];
-    for (requests, expected) in
-        [(&extended[..], "1, 2, E:40001, Z:I"), (&[query(SELL)], "T:id, E:40001, Z:I")]
-    {
+    let closing = [parse("", SELL), bind(""), EXECUTE, Request::Close(Target::Portal(b"")), Sync];
+    for (requests, expected) in [
+        (&extended[..], "1, 2, E:40001, Z:I"),
+        (&closing, "1, 2, E:40001, Z:I"),
+        (&[query(SELL)], "T:id, E:40001, Z:I"),
+    ] {
         for no_rerun in ["SET interlock.retries = 0", "LISTEN news"] {
             let mut ann = Raw::connect(&group.url(1));
             ann.query(&format!("SET interlock.consistency = synchronized; {no_rerun}"));
@@ -220,5 +223,20 @@ fn a_lone_write_that_does_not_commit_gives_no_row() {
             lose_the_seat(&group);
             assert_eq!(ann.replies_through("Z"), expected, "after {no_rerun}");
         }
+    }
+}
+
+#[test]
+fn tokio_postgres_keeps_its_connection_if_it_has_lost_before_its_copy() {
+    let group = box_office();
+    let ann = group.synchronized(1);
+    for _ in 0..3 {
+        ann.run(&format!("BEGIN; {TAKE_SEAT}"));
+        lose_the_seat(&group);
+        let copy =
+            interlock_tests::block_on(ann.client().copy_in::<_, &[u8]>("COPY booking FROM STDIN"));
+        assert_eq!(copy.err().unwrap().code().unwrap().code(), "40001");
+        ann.run("ROLLBACK");
+        assert_eq!(ann.value("SELECT 'in step'"), "in step");
     }
 }

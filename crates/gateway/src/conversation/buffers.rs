@@ -102,6 +102,12 @@ impl Outbox {
         self.withheld = Some(self.bytes.len() - length..self.bytes.len());
     }
 
+    /// Adds the last `length` bytes to what is withheld, if they follow it.
+    pub fn withhold_too(&mut self, length: usize) {
+        let end = self.bytes.len();
+        self.withheld.iter_mut().filter(|it| it.end + length == end).for_each(|it| it.end = end);
+    }
+
     /// Withholds the rows that are added from now on.
     pub fn withhold_rows(&mut self) {
         self.rows_at.get_or_insert(self.bytes.len());

@@ -292,6 +292,8 @@ impl Conversation {
                     self.output.withhold(frame.bytes().len());
                 } else if ends_execute || tag == COMMAND_COMPLETE {
                     self.output.release_rows();
+                } else if tag == CLOSE_COMPLETE {
+                    self.output.withhold_too(frame.bytes().len());
                 }
             }
             match tag {
@@ -349,7 +351,12 @@ impl Conversation {
             self.committed().is_unanswered || matches!(frame.body(), b"COMMIT\0" | b"ROLLBACK\0");
         let execute = self.input.from(self.expected[0].at);
         let Ok(Some(execute_frame)) = Frame::first(execute, usize::MAX) else { return false };
-        let following = &execute[execute_frame.bytes().len()..];
+        let mut following = &execute[execute_frame.bytes().len()..];
+        // sqlx closes the portal first.
+        while following.first() == Some(&b'C') {
+            let close = Frame::first(following, usize::MAX).ok().flatten();
+            following = close.map_or(&[], |it| &following[it.bytes().len()..]);
+        }
         let may_be_sync = following.first().is_none_or(|&tag| tag == b'S')
             || following.starts_with(b"H\0\0\0\x04S\0\0\0\x04");
         may_be_sync && !has_ended && !self.is_convoy

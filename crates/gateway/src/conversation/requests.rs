@@ -126,7 +126,7 @@ impl Conversation {
             return Step::Wait(Need::Nothing);
         }
         self.is_ready = false;
-        if !message.is_sync() {
+        if !message.is_sync() && !matches!(message.request, Request::Close(_)) {
             self.output.release();
         }
         if let Some(step) = self.pass_over(message).or_else(|| self.postpone(message)) {
@@ -285,6 +285,13 @@ impl Conversation {
             (Skip::UntilSync, Sync) => {
                 self.skip = Skip::Nothing;
                 return None;
+            }
+            // tokio-postgres gives up so on a COPY that failed before it began, and expects no answer.
+            (Skip::Nothing, CopyFail { reason: b"" })
+                if matches!(self.transaction, Transaction::Failed(_))
+                    && message.following.starts_with(b"S\0\0\0\x04") =>
+            {
+                return Some(Step::Consumed(message.length + 5));
             }
             // PostgreSQL too ignores what is left of a COPY that failed.
             (Skip::UntilSync, _) | (_, CopyData(_) | CopyDone | CopyFail { .. }) => {}
