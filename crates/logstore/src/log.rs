@@ -57,6 +57,8 @@ pub struct Opened {
     pub continuity: Continuity,
     /// The log is as a trusted member last wrote it on this machine, whatever lies beside it.
     pub is_witnessed: bool,
+    /// The log is incomplete, but an operator has accepted it, and it has lost nothing since.
+    pub is_accepted: bool,
 }
 
 impl Log {
@@ -123,14 +125,14 @@ impl Log {
         unreadable.iter().try_for_each(|segment| segment.name.set_aside(&*disk))?;
         replaced.iter().try_for_each(|segment| disk.remove(&segment.name.to_string()))?;
 
-        let is_witnessed = witness.is_witnessed;
+        let Witness { is_witnessed, is_accepted, .. } = witness;
         let catalog = Mutex::new(Catalog { segments, ..Catalog::default() });
         let (spare, witness) = (Mutex::new(None), Mutex::new(witness));
         let receipt = Mutex::new(receipt);
         let shelf = Arc::new(Shelf { disk, limits, catalog, spare, witness, receipt, secret });
         // Never write on in the old segment: what lies beyond a tear could come back to life.
         let log = Self::start_segment(shelf, group, serial, outline)?;
-        Ok(Opened { log, repair, continuity, is_witnessed })
+        Ok(Opened { log, repair, continuity, is_witnessed, is_accepted })
     }
 
     /// Reads the outline of a log that nobody is writing, whatever its group, and changes nothing.

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use crate::receipt::Receipt;
 use crate::segment::{FrameMap, Name, SegmentReader};
-use crate::witness::{Witness, write_marker};
+use crate::witness::Witness;
 use crate::{Disk, Entry, File, Index, LogError, Outline};
 
 pub(crate) const SPARE: &str = "spare";
@@ -184,12 +184,16 @@ impl Shelf {
         Ok(self.base() >= index)
     }
 
+    /// Keeps an operator's word that this incomplete log will do: see [`crate::Opened::is_accepted`].
+    pub fn accept(&self) -> Result<(), LogError> {
+        Ok(self.witness.lock().accept(&*self.disk)?)
+    }
+
     /// Sets aside every segment after the one that holds the damaged entry `index`. The next
     /// [`crate::Log::open`] then finds a log that ends at the damage, like an old copy of itself.
     /// Nothing may be written any more.
     pub fn abandon_from(&self, index: Index) -> Result<(), LogError> {
-        self.witness.lock().set_trusted(false)?;
-        write_marker(&*self.disk)?;
+        self.witness.lock().abandon(&*self.disk)?;
         let segments = self.catalog.lock().segments.clone();
         let mut later = segments.iter().rev().take_while(|segment| segment.name.after >= index);
         later.try_for_each(|segment| segment.name.set_aside(&*self.disk))

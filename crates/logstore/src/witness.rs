@@ -4,8 +4,9 @@
 //! log stands, kept in memory that outlasts the process but not the machine, and so in no copy of
 //! the disk. It is brought up to date around every write, before that write is reported as done.
 //!
-//! The *marker* is an empty file beside the segments. It says that the log has lost data and has not
-//! caught up since, which neither the log nor the witness would still show after a reboot.
+//! The *marker* is a file beside the segments. It says that the log has lost data and has not
+//! caught up since, which neither the log nor the witness would still show after a reboot. It is empty
+//! unless an operator has accepted the log as it is, and any further loss empties it again.
 
 use std::io;
 
@@ -136,6 +137,8 @@ pub(crate) struct Witness {
     is_marked: bool,
     /// See [`crate::Opened::is_witnessed`].
     pub is_witnessed: bool,
+    /// See [`crate::Opened::is_accepted`].
+    pub is_accepted: bool,
 }
 
 impl Witness {
@@ -156,7 +159,8 @@ impl Witness {
         let (base_max, flushed) = (outline.base(), Mark::of(outline));
         let mut record =
             Record { group, member, is_trusted: false, base_max, flushed, pending: None };
-        let is_marked = disk.list()?.iter().any(|(name, _)| name == MARKER);
+        let marker = disk.list()?.into_iter().find(|(name, _)| name == MARKER);
+        let is_marked = marker.is_some();
         let lacks_state = state.is_none_or(|index| index < outline.base());
         let is_wiped = member.is_some() && outline.last() == 0;
         let written = file.as_deref().filter(|file| !file.size_bytes().is_ok_and(|size| size == 0));
@@ -165,9 +169,11 @@ impl Witness {
         let is_witnessed = !is_marked
             && !is_corrupt
             && last.flatten().is_some_and(|last| last.is_trusted && last.describes(&record));
+        let is_another = last.flatten().is_some_and(|last| !last.describes(&record));
+        let has_lost_more = is_corrupt || lacks_state || is_wiped || is_another;
+        let is_accepted = !has_lost_more && marker.is_some_and(|(_, bytes)| bytes > 0);
         let mut continuity = match last {
-            _ if is_marked || is_corrupt || lacks_state || is_wiped => Continuity::Incomplete,
-            Some(Some(last)) if !last.describes(&record) => Continuity::Incomplete,
+            _ if is_marked || has_lost_more => Continuity::Incomplete,
             Some(Some(last)) if last.is_trusted => Continuity::Current,
             None if never_rolled_back => Continuity::Current,
             Some(_) | None => Continuity::Unknown,
@@ -176,12 +182,12 @@ impl Witness {
             continuity = Continuity::Incomplete;
         }
         // The marker goes first: the new record will describe this log, and so no longer accuse it.
-        if continuity == Continuity::Incomplete {
+        let is_marked = continuity == Continuity::Incomplete;
+        if is_marked && !is_accepted {
             write_marker(disk)?;
         }
         record.is_trusted = continuity == Continuity::Current;
-        let witness =
-            Self { file, record, is_marked: continuity == Continuity::Incomplete, is_witnessed };
+        let witness = Self { file, record, is_marked, is_witnessed, is_accepted };
         witness.save()?;
         Ok((witness, continuity))
     }
@@ -216,6 +222,22 @@ impl Witness {
         self.save()
     }
 
+    /// Writes an operator's acceptance into the marker, if there is one.
+    pub fn accept(&self, disk: &dyn Disk) -> io::Result<()> {
+        if self.is_marked {
+            let marker = disk.open(MARKER)?;
+            marker.write_at(b"accepted\n", 0).and_then(|()| marker.sync())?;
+        }
+        Ok(())
+    }
+
+    /// Leaves an empty marker, which stays until the log is opened again.
+    pub fn abandon(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        self.is_marked = false;
+        self.set_trusted(false)?;
+        write_marker(disk)
+    }
+
     /// Says whether the marker is on disk, which the caller then removes with [`remove_marker`].
     pub fn take_marker(&mut self) -> bool {
         std::mem::take(&mut self.is_marked)
@@ -226,8 +248,8 @@ impl Witness {
     }
 }
 
-pub(crate) fn write_marker(disk: &dyn Disk) -> io::Result<()> {
-    disk.create(MARKER)?;
+fn write_marker(disk: &dyn Disk) -> io::Result<()> {
+    disk.create(MARKER)?.sync()?;
     disk.sync()
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use interlock_logstore::{
-    Ballot, Continuity, Directory, Entry, Evidence, Index, Limits, Log, Term, Write,
+    Ballot, Continuity, Directory, Entry, Evidence, Index, Limits, Log, Opened, Term, Write,
 };
 use interlock_writeset::MemberId;
 use tempfile::TempDir;
@@ -36,6 +36,11 @@ impl Machine {
     }
 
     fn open(&self) -> (Log, Continuity) {
+        let opened = self.opened();
+        (opened.log, opened.continuity)
+    }
+
+    fn opened(&self) -> Opened {
         let mut options = fs::File::options();
         let witness = options.read(true).write(true).create(true).open(self.path("witness"));
         let evidence = Evidence {
@@ -46,8 +51,7 @@ impl Machine {
             ..Evidence::none()
         };
         let disk = Arc::new(Directory::lock(&self.path("log")).unwrap());
-        let opened = Log::open_with(disk, 7, LIMITS, evidence, |_| true).unwrap();
-        (opened.log, opened.continuity)
+        Log::open_with(disk, 7, LIMITS, evidence, |_| true).unwrap()
     }
 
     fn restart(&self) -> Continuity {
@@ -201,4 +205,37 @@ fn a_disk_that_is_never_rolled_back_is_current_after_a_reboot_unless_it_was_repa
     assert_eq!([machine.reboot(), machine.reboot()], [Continuity::Incomplete; 2]);
     machine.open().0.write([Write::Trusted]).unwrap();
     assert_eq!(machine.reboot(), Continuity::Current);
+}
+
+#[test]
+fn an_operators_acceptance_lasts_until_the_log_is_trusted_or_loses_more() {
+    let ends: [fn(&mut Machine, Log); 5] = [
+        |_, mut log| log.write([Write::Trusted]).unwrap(),
+        |_, log| log.shelf().abandon_from(Index::MAX).unwrap(),
+        |machine, _| machine.state = None,
+        |machine, mut log| {
+            let before = machine.copy();
+            log.write([append(41, 1)]).unwrap();
+            machine.put_back(&before);
+        },
+        |machine, _| {
+            let mut files = machine.copy();
+            files.iter_mut().filter_map(|it| it.1.get_mut(20)).for_each(|byte| *byte ^= 1);
+            machine.put_back(&files);
+        },
+    ];
+    for (case, end) in ends.into_iter().enumerate() {
+        let (mut machine, _) = Machine::start();
+        machine.state = None;
+        machine.open().0.shelf().accept().unwrap();
+        machine.state = Some(Index::MAX);
+        assert_eq!(machine.reboot(), Continuity::Incomplete);
+        let Opened { log, is_accepted, .. } = machine.opened();
+        assert!(is_accepted);
+
+        end(&mut machine, log);
+        assert!(!machine.opened().is_accepted, "case {case}");
+        machine.state = Some(Index::MAX);
+        assert!(!machine.opened().is_accepted, "case {case}");
+    }
 }

@@ -9,7 +9,6 @@
 //! generations   the highest that is known of each member
 //! heartbeat inventory   when PostgreSQL last ran, and on which files; see `inventory.rs`
 //! extents       how far each file reached at PostgreSQL's last checkpoint
-//! accepted      an operator has accepted this copy, and the member does not count in elections yet
 //! certifier/    the replicator's checkpoint
 //! lib/ etc/     the extension and PostgreSQL's settings, written at each start
 //! run/          private sockets
@@ -39,7 +38,6 @@ pub const LOG: &str = "log";
 pub const CERTIFIER: &str = "certifier";
 pub const RECEIPT: &str = "receipt";
 pub const GENERATIONS: &str = "generations";
-pub const ACCEPTED: &str = "accepted";
 pub const LIB: &str = "lib";
 pub const ETC: &str = "etc";
 pub const RUN: &str = "run";

@@ -150,14 +150,13 @@ impl Supervisor {
     async fn attempt(&mut self) -> Result<Infallible, Trouble> {
         self.prepare_files()?;
         let peer = self.open_log().await?;
-        let (member, mut group) = (self.member.clone(), peer.status());
+        let mut group = peer.status();
         tokio::select! {
             biased;
             group = group.wait_for(|group| group.failure.is_some()) => {
                 let failure = group.ok().and_then(|group| group.failure.clone());
                 Err(Trouble::Log(failure.unwrap_or_else(|| "the log closed".into())))
             }
-            never = transfer::keep_acceptance(&member, &peer) => match never {},
             ended = self.run_database(&peer) => ended,
         }
     }

@@ -73,6 +73,9 @@ impl Peer {
         if storage.is_witnessed {
             node.set_witnessed();
         }
+        if storage.is_accepted {
+            node.accept_copy();
+        }
         order.iter().for_each(|order| node.recover(order.clone()));
 
         let runtime = runtime::Builder::new_current_thread()
@@ -320,8 +323,12 @@ impl Peer {
         Ok(self.call(Node::vouch).await??)
     }
 
-    /// An operator says that the copy on this disk is the best that any member will have.
+    /// An operator says that the copy on this disk is the best that any member will have. That holds
+    /// across restarts, until this member counts in elections again or its disk loses more.
     pub async fn accept_copy(&self) -> Result<(), PeerError> {
+        let shelf = self.shared.storage.shelf.clone();
+        let noted = tokio::task::spawn_blocking(move || shelf.accept()).await;
+        noted.map_err(|error| PeerError::Thread(error.into()))??;
         self.call(Node::accept_copy).await
     }
 

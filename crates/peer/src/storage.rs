@@ -61,6 +61,7 @@ pub struct Storage {
     pub shelf: Arc<Shelf>,
     pub continuity: Continuity,
     pub is_witnessed: bool,
+    pub is_accepted: bool,
     pub generations: Arc<Generations>,
     /// Only for its lock.
     witness: Option<fs::File>,
@@ -95,7 +96,7 @@ impl Storage {
             receipt: config.disk_trust.receipt_file.as_deref().map(open_receipt).transpose()?,
             secret: rand::random(),
         };
-        let Opened { log, repair, continuity, is_witnessed } =
+        let Opened { log, repair, continuity, is_witnessed, is_accepted } =
             Log::open_with(directory.clone(), config.group.0, limits, evidence, has_others)?;
         let generations = Generations::load(config.id, config.disk_trust.generations_file.clone());
         if continuity == Continuity::Current {
@@ -121,6 +122,7 @@ impl Storage {
             shelf: log.shelf().clone(),
             continuity,
             is_witnessed,
+            is_accepted,
             generations: Arc::new(generations),
             witness,
             writes: Mailbox::new(),

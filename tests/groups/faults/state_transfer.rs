@@ -195,7 +195,41 @@ fn a_copy_that_an_operator_has_accepted_stays_so_across_a_power_cut() {
     group.members().into_iter().for_each(|id| group.restart(id));
     group.assert_identical();
     assert_eq!(group.synchronized(3).value("TABLE booking"), "1");
-    wait_until("it has forgotten that word", || !group.data_dir(2).join("accepted").exists());
+    wait_until("it has forgotten that word", || !is_accepted(&group, 2));
+}
+
+fn is_accepted(group: &Group, id: u64) -> bool {
+    group.data_dir(id).join("log/incomplete").metadata().is_ok_and(|it| it.len() > 0)
+}
+
+#[test]
+fn an_accepted_copy_whose_log_is_then_damaged_says_that_data_is_missing() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE booking AS SELECT 1 id");
+    group.assert_identical();
+    group.members().into_iter().for_each(|id| group.cut_power(id));
+    move_disk_after_a_crash(&group, 2);
+    group.restart(2);
+    wait_for_reason(&group, 2, "waiting for a donor");
+    group.operate(2, &["accept-copy"]).succeeds();
+    wait_until("its PostgreSQL runs", || group.status(2).postgres_pid.is_some());
+
+    group.cut_power(2);
+    let log = group.data_dir(2).join("log");
+    let segments = fs::read_dir(&log).unwrap().map(|it| it.unwrap().path());
+    let last = segments.filter(|it| it.extension().is_some_and(|it| it == "log")).max().unwrap();
+    let last = fs::File::options().write(true).open(last).unwrap();
+    last.write_all_at(b"damage", 20).unwrap();
+    // The second start finds no more damage, and must not go back to the operator's word.
+    group.restart(1);
+    for _ in 0..2 {
+        group.restart(2);
+        wait_for_reason(&group, 1, "data is missing on 2");
+        group.cut_power(2);
+    }
+    [2, 3].into_iter().for_each(|id| group.restart(id));
+    group.assert_identical();
+    assert_eq!(group.synchronized(2).value("TABLE booking"), "1");
 }
 
 #[test]
@@ -206,13 +240,12 @@ fn a_copy_of_an_accepted_copy_is_not_accepted() {
     group.restart(2);
     wait_for_reason(&group, 2, "waiting for a donor");
     group.operate(2, &["accept-copy"]).succeeds();
-    let note = group.data_dir(2).join("accepted");
-    assert!(note.exists());
+    assert!(is_accepted(&group, 2));
 
     move_disk_after_a_crash(&group, 2);
     group.restart(2);
     wait_for_reason(&group, 2, "waiting for a donor");
-    assert!(!note.exists());
+    assert!(!is_accepted(&group, 2));
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! The receiving side of a state transfer.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,9 +16,9 @@ use super::Offer;
 use super::download::{Figures, download};
 use super::incoming::{Incoming, Progress};
 use crate::config::Size;
-use crate::data_dir::{ACCEPTED, CERTIFIER, PG};
+use crate::data_dir::{CERTIFIER, PG};
 use crate::error::{Error, Result, failed};
-use crate::files::{self, in_background};
+use crate::files::in_background;
 use crate::member::Member;
 use crate::postgres::wal;
 use crate::visit::{self, GREETING_WAIT_MAX, Request, receive, within};
@@ -40,10 +39,6 @@ pub fn examine(member: &Member) -> Result<Files> {
     // Its tables and its WAL are then of different times, as in a torn copy.
     let is_copy = early_end.is_some() || dir.database_is_a_copy()?;
     let is_sealed = is_copy && early_end.is_none() && dir.database_is_sealed()?;
-    if is_copy {
-        // The operator's word was for the directory that this is a copy of.
-        files::remove(&dir.path(ACCEPTED))?;
-    }
     if is_copy && !is_sealed {
         wal::remove_doubts(&dir.path(PG))?;
     }
@@ -57,40 +52,19 @@ pub fn examine(member: &Member) -> Result<Files> {
 
 pub async fn accept_copy(member: &Member) -> Result<()> {
     let needs_state = view(&member.peer()?).await?.needs_state;
+    let is_held_back = member.recipient.lock().need(false) == Some(Need::MayBeTorn);
     let refusal = match needs_state {
         true => "the group's log does not reach back to this member, so its database is of no use",
-        false if member.recipient.lock().accept_copy() => {
+        false if is_held_back => {
             tracing::warn!("using a copy that may be torn, on the operator's word");
-            let (peer, note) = (member.peer()?, member.dir.path(ACCEPTED));
-            in_background(move || files::replace(&note, b"")).await?;
-            if !peer.status().borrow().suspect {
-                forget_acceptance(member).await;
-            }
-            return peer.accept_copy().await.map_err(failed("accept the copy"));
+            // The log goes first, since the command cannot be repeated once the database is in use.
+            member.peer()?.accept_copy().await.map_err(failed("accept the copy"))?;
+            member.recipient.lock().accept_copy();
+            return Ok(());
         }
         false => "this member is not holding back a copy of a database",
     };
     Err(Error::Refused(refusal.into()))
-}
-
-/// Repeats the operator's word after a restart, until the member counts in elections again. After that
-/// it must not speak for a later copy of this directory.
-pub async fn keep_acceptance(member: &Member, peer: &Peer) -> Infallible {
-    if member.dir.path(ACCEPTED).exists() {
-        // It fails only if the log has closed, which ends this attempt.
-        let _ = peer.accept_copy().await;
-    }
-    if peer.status().wait_for(|group| !group.suspect).await.is_ok() {
-        forget_acceptance(member).await;
-    }
-    std::future::pending().await
-}
-
-async fn forget_acceptance(member: &Member) {
-    let note = member.dir.path(ACCEPTED);
-    if let Err(error) = in_background(move || files::remove(&note)).await {
-        tracing::warn!("{error}");
-    }
 }
 
 /// Returns once `pg` holds a database to start PostgreSQL on. `failure` says what was last wrong
