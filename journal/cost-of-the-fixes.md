@@ -45,6 +45,7 @@ The first had the default of two million seats for both workloads:
 - Each write under [an index on a function of an OID](bugs/applier-calls-a-users-function.md) takes a round of votes.
 - With locking off, [each statement of a lock's holder](bugs/holder-is-not-told.md) takes a round trip to a majority. That was not measured.
 - A query that calls a user's function [gets no parallel workers](bugs/parallel-worker-reads-unseen.md), and large sales of a busy row [no longer share a commit](bugs/convoy-becomes-a-job.md). Neither was measured.
+- Each member [reads its PostgreSQL's WAL](bugs/file-written-while-postgres-runs.md) as it is written, with at most a fifth of a core and about 8 MB. That was not measured.
 - A sole voter, and a member with `disk_never_rolled_back`, [flush twice](bugs/log-that-lost-its-end.md) for each commit. That was not measured.
 
 ## Availability
@@ -78,4 +79,4 @@ The first had the default of two million seats for both workloads:
 | Checkpoint | 3 | Refused |
 | Protocol between members | 11 | Turned away, so there is no rolling upgrade |
 
-The database has two more tables, `interlock.locales` and `interlock.dropped`, and `interlock.applied` has a digest. A data directory has two new files, `extents` and at times `accepted`, and the log a command, `Resume`. A membership [counts forced recoveries](bugs/recovery-order-strikes-again.md). Builds from between `ed69019` and this one are not told apart, and must not be mixed.
+The database has two more tables, `interlock.locales` and `interlock.dropped`, and `interlock.applied` has a digest. A data directory has a new file, `extents`. The log has a new command, `Resume`, and its marker may hold [an operator's acceptance](bugs/accepted-copy-is-forgotten.md). A membership [counts forced recoveries](bugs/recovery-order-strikes-again.md). Builds from between `ed69019` and this one are not told apart, and must not be mixed.

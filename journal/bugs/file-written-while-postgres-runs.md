@@ -15,20 +15,27 @@ a private copy of a file's first page when the file is emptied, and the member l
 This also covers `pg_xact`, `pg_multixact` and visibility maps. A file that stays empty or is deleted is judged by the catalog and the WAL (`emptied.rs`). The member takes a last look when PostgreSQL has ended,
 and a checkpoint no longer hides a shorter file unless it has removed that part of the WAL.
 
+A tool that writes in place, as `dd conv=notrunc` and `rsync --inplace` do, is now noticed by the WAL (`floors.rs`). The member follows that, and keeps for each page of a table or B-tree where its last change began.
+The page must be newer than that in its file, once a checkpoint has passed the change. So must the image that PostgreSQL logs when it next changes the page, which still holds the earlier LSN: that shows an old page
+which was read and written again. At a shutdown the member checks once more, and then also for pages that are zeros or gone.
+
 **Cost.** Each inventory reads the headers of up to 4,096 pages. When a table has shrunk, the WAL since the last checkpoint is read once. A large file that is dropped gets
 [a mark](crash-during-a-rewrite-discards-the-database.md) first, since it shrinks bit by bit. Each tripwire takes a page of memory: about 3 MB for a new database, and at most 4,096 pages.
-A drop or a truncation costs a query of the catalog, at most twice a second.
+A drop or a truncation costs a query of the catalog, at most twice a second. A thread reads all WAL, for at most 25 ms of every 125, and page headers for at most 5 ms a second. It keeps
+up to 262,144 floors, in about 8 MB. Its last look can add 2 s to a stop. What this costs at the peak rate was not measured.
 
-**What stays.** The file can be read until it is noticed, normally for 100 ms. A tool that writes in place, as `dd conv=notrunc` and `rsync --inplace` do, trips no wire. If it gives the file the present time, that is
-missed for good when the member has never seen a page that the copy lacks, or PostgreSQL writes that page again first. A file has no wire before its first inventory, and a member that is killed within those 100 ms
+**What stays.** The file can be read until it is noticed, normally for 100 ms. A write in place trips no wire, and takes a second or more to find. With the present time, it is missed
+if it spares the file's landmark and no page that it takes back has a floor. A page has none if it has not changed since PostgreSQL started, or since its table was last shortened, or lately enough to be among those that are kept;
+if it belongs to another kind of index, a sequence, a map or `pg_xact`; or if a checkpoint removed its WAL before the member had read that. A copy from after the last checkpoint began is missed too, if PostgreSQL changes its pages again. A file has no wire before its first inventory, and a member that is killed within those 100 ms
 may miss it too. Only `interlock check` finds those cases.
 
 **Rejected.** `inotify` does not say who wrote, and `fanotify` says so only to a process with `CAP_SYS_ADMIN`, which a member should not have. PostgreSQL has no hook
 where it reads a page, and would need the LSN of every page to refuse one.
 
 **Test.** `faults::damaged_databases`: `a_file_that_is_put_back_while_postgres_runs_…`, the two of `a_file_that_is_written_over_while_postgres_runs_…`, the three with `unseen` in their names, and the three of `a_file_that_a_tool_…`. Against false
-alarms there are `files_that_postgres_shortens_or_empties_…` and `a_table_that_a_vacuum_empties_…`. What stays is in `open::disks::a_file_that_is_written_over_while_postgres_runs_is_served`. That holds the member's
-own process still while the page is written and replaced. It now writes in place, since its old case is noticed. Its assertion is the same.
+alarms there are `files_that_postgres_shortens_or_empties_…` and `a_table_that_a_vacuum_empties_…`. What stays is in `open::disks::a_file_that_is_written_over_while_postgres_runs_is_served`. It now restarts the member
+before the write, since its earlier cases are noticed and have become ordinary tests. For the floors there are `…_unseen_and_in_place_…`, `a_page_of_zeros_…`, `an_old_copy_in_place_…` and the two of `an_old_page_that_postgres_has_written_again_…`,
+which all failed before, and against false alarms `pages_that_postgres_throws_away_unwritten_…`.
 
 **Independent attack.** No false alarm came under [schema changes, vacuums, kills and power cuts](crash-during-a-rewrite-discards-the-database.md). [One was possible](emptied-file-passes-for-an-old-copy.md) on early releases
 of PostgreSQL 15. The mark of a slow drop now has a test, `a_file_that_is_dropped_bit_by_bit_…`, which fails if the mark is not heeded. The change to the open test is sound: it forces the case that stays, and asserts the same.
@@ -39,8 +46,11 @@ pauses, backups and runs of `tar` and `rsync`. None came after a restore, an imp
 
 **Tried, and not enough.** The tripwires were the attempt at a whole cure. The open test shows that a write in place gets past them: the kernel keeps no trace that tells it from one of PostgreSQL's.
 Of 19 ways to damage a running member's file and then stop or kill it, two went unnoticed, both in place and followed by a shutdown: `dd conv=notrunc` of an old copy, and a page of zeros.
-Landmarks from the WAL were not built. They would leave the same two gaps, the time until the next look and a page that is written again. And a relation that is dropped or rolled back loses its buffers unwritten,
-perhaps before the record of that is flushed, so its file would look old on every member at once. Only a check of each page that PostgreSQL reads could be whole, and that takes a change to PostgreSQL.
+The floors were the next attempt, and find both. We had feared that a relation which is dropped or rolled back, and so loses its buffers unwritten, would look old on every member at once. But the record of that
+comes before the record of any checkpoint that misses those buffers, and files are judged only once the latter has been read. No false alarm came in 7,000 random statements or 90 s of the recorder's faults,
+both with 2 MB of buffers and eager vacuums, nor in the first 129 files of PostgreSQL's regression suite, all beside a checkpoint every few seconds. Nobody else has attacked the floors, and no run changed enough pages to make a member forget any.
+They are not whole either. Floors for all pages would have to outlast PostgreSQL and be exact after any crash, and an old page would still be served until the next look.
+Only a check of each page that PostgreSQL reads could be whole, and that takes a change to PostgreSQL.
 
 ## What to avoid
 

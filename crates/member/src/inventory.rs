@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use crate::data_dir::PG;
 use crate::emptied::Emptied;
 use crate::error::{Context, Result};
+use crate::floors::Auditor;
 use crate::landmarks::{Landmarks, number_of};
 use crate::postgres::wal::{self, CONTROL_FILE, Control};
 use crate::provenance::{birth, is_touched, mtime};
@@ -121,14 +122,14 @@ fn identity(file: &Metadata) -> (u64, Option<i64>) {
 
 /// Keeps the heartbeat and the inventory until it is dropped.
 pub struct Keeper {
-    stops: [mpsc::Sender<()>; 2],
+    stops: [mpsc::Sender<()>; 3],
     shared: Arc<Shared>,
     put_back: watch::Receiver<Option<PathBuf>>,
     has_recovered: Arc<AtomicBool>,
     pub emptied: Emptied,
 }
 
-/// What both of the keeper's threads use.
+/// What all of the keeper's threads use.
 struct Shared {
     root: PathBuf,
     tripwires: Mutex<Tripwires>,
@@ -219,7 +220,16 @@ impl Keeper {
         let for_beats = shared.clone();
         let beats = repeat(HEARTBEAT, move |_| for_beats.beat())?;
         let looks = repeat(INVENTORY, move |is_last| inspector.look_if_due(is_last))?;
-        Ok(Self { stops: [beats, looks], shared, put_back, has_recovered, emptied })
+        let (mut auditor, for_audits) = (Auditor::new(root.join(PG)), shared.clone());
+        let follows_wal = has_recovered.clone();
+        let audits = repeat("page-audit", move |is_last| {
+            if follows_wal.load(Relaxed) {
+                let found = auditor.look(is_last)?;
+                for_audits.report(found);
+            }
+            Ok(())
+        })?;
+        Ok(Self { stops: [beats, looks, audits], shared, put_back, has_recovered, emptied })
     }
 
     /// Checks the tripwires without waiting for the next heartbeat.
@@ -348,9 +358,8 @@ fn was_truncated(
     file: &Metadata,
     control: &Control,
 ) -> io::Result<bool> {
-    const SEGMENT_PAGES: u64 = 131_072;
     let segment = path.extension().and_then(|it| it.to_str()?.parse().ok()).unwrap_or(0_u64);
-    let pages = segment * SEGMENT_PAGES + file.len() / wal::PAGE_BYTES;
+    let pages = segment * u64::from(wal::SEGMENT_PAGES) + file.len() / wal::PAGE_BYTES;
     let truncated = wal::truncated_since(database, control.redo)?.unwrap_or_default();
     let left = number_of(path).and_then(|it| truncated.get(&it));
     Ok(left.is_some_and(|&left| u64::from(left) == pages))

@@ -17,6 +17,7 @@ mod error;
 mod extensions;
 mod extents;
 mod files;
+mod floors;
 mod http;
 mod inventory;
 mod landmarks;

@@ -193,6 +193,111 @@ fn a_file_that_is_replaced_unseen_is_noticed() {
     );
 }
 
+/// As `dd conv=notrunc` does it.
+fn write_in_place(file: &Path, bytes: Vec<u8>) {
+    fs::File::options().write(true).open(file).unwrap().write_all_at(&bytes, 0).unwrap();
+}
+
+/// So that the checkpoint after the next sale keeps that sale's WAL.
+fn bookings_in_a_new_segment(group: &Group) -> PathBuf {
+    group.backdoor(3).run("SELECT pg_switch_wal()");
+    group.table_file(3, "booking")
+}
+
+#[test]
+fn a_file_that_is_written_over_unseen_and_in_place_is_noticed_by_the_wal() {
+    a_file_is_written_over_unseen(bookings_in_a_new_segment, write_in_place);
+}
+
+#[test]
+fn a_page_of_zeros_that_is_written_unseen_is_noticed_at_the_shutdown() {
+    a_file_is_written_over_unseen(bookings_in_a_new_segment, |file, _| {
+        write_in_place(file, vec![0; 8192])
+    });
+}
+
+#[test]
+fn an_old_copy_in_place_is_noticed_though_the_newest_pages_lie_past_its_end() {
+    let group = railway(&[]);
+    sell(&group, 1, 100);
+    let table = bookings_in_a_new_segment(&group);
+    let early = fs::read(&table).unwrap();
+    sell(&group, 101, 1000);
+    await_looks(&group);
+    write_in_place(&table, early);
+    wait_until("it has noticed", || group.log(3).contains(TORN));
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 1000);
+}
+
+/// No page on disk is old by the time that the member runs again.
+fn postgres_reads_an_old_page_and_writes_it_again(compression: &str) {
+    let compression = format!("postgres.settings.wal_compression={compression}");
+    let group = railway(&["postgres.settings.shared_buffers=1MB", &compression]);
+    let (pid, direct) = (Pid::from_raw(group.status(3).pid.cast_signed()), group.backdoor(3));
+    sell(&group, 1, 1);
+    let table = bookings_in_a_new_segment(&group);
+    let early = fs::read(&table).unwrap();
+    group.synchronized(3).run("INSERT INTO booking VALUES (2, 'Ann')");
+    hold_still(pid);
+    direct.run("CHECKPOINT");
+    write_in_place(&table, early);
+    wait_until("the page has left the buffers", || {
+        direct.run("SELECT count(pg_get_function_arguments(oid)) FROM pg_proc");
+        direct.run("SELECT count(obj_description(oid, 'pg_proc')) FROM pg_proc");
+        direct.run("SELECT count(pg_get_viewdef(oid)) FROM pg_class");
+        direct.run("SELECT count(*) FROM (SELECT FROM pg_proc ORDER BY oid) procedures");
+        direct.number("SELECT count(*) FROM public.booking") == 1
+    });
+    direct.run("BEGIN; INSERT INTO public.booking VALUES (3); ROLLBACK");
+    direct.run("CHECKPOINT");
+    kill(pid, Signal::SIGCONT).unwrap();
+    wait_until("it has noticed", || group.log(3).contains(TORN));
+    assert_eq!(group.synchronized(3).number("SELECT count(*) FROM booking"), 2);
+}
+
+#[test]
+fn an_old_page_that_postgres_has_written_again_is_noticed_by_its_compressed_image() {
+    postgres_reads_an_old_page_and_writes_it_again("lz4");
+}
+
+#[test]
+fn an_old_page_that_postgres_has_written_again_is_noticed_by_its_plain_image() {
+    postgres_reads_an_old_page_and_writes_it_again("off");
+}
+
+/// PostgreSQL forgets a relation's changed pages a moment before it empties the file. The test keeps
+/// each file as it is in that moment, with a page that is older than the WAL says.
+#[test]
+fn pages_that_postgres_throws_away_unwritten_are_not_taken_for_old_ones() {
+    let group = railway(&[]);
+    let (pid, direct) = (Pid::from_raw(group.status(3).pid.cast_signed()), group.backdoor(3));
+    let ends = [
+        "DROP TABLE public.doomed; COMMIT",
+        "SAVEPOINT a; DROP TABLE public.doomed; COMMIT",
+        "ROLLBACK",
+        "ROLLBACK TO start; COMMIT",
+        "RELEASE start; ROLLBACK",
+    ];
+    // So that the checkpoints remove no WAL, and no earlier look has seen the files.
+    direct.run("SELECT pg_switch_wal()");
+    direct.run("CHECKPOINT");
+    hold_still(pid);
+    let files = ends.map(|end| {
+        direct.run("BEGIN; SAVEPOINT start; CREATE TABLE public.doomed AS SELECT 1 seat");
+        let path = direct.value("SELECT pg_relation_filepath('public.doomed')");
+        direct.run("CHECKPOINT");
+        let path = group.data_dir(3).join("pg").join(path);
+        let page = fs::read(&path).unwrap();
+        direct.run(&format!("INSERT INTO public.doomed VALUES (2); {end}"));
+        (path, page)
+    });
+    direct.run("CHECKPOINT");
+    files.into_iter().for_each(|(path, page)| cp(&path, page));
+    kill(pid, Signal::SIGCONT).unwrap();
+    group.stop(3);
+    assert!(!group.log(3).contains("was put back"));
+}
+
 #[test]
 fn a_file_that_a_tool_deletes_while_postgres_runs_is_noticed() {
     let group = railway(&[]);

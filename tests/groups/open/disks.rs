@@ -4,8 +4,6 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use interlock_tests::{Group, MemberId, eventually, expect_open, wait_until};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 
 fn railway(members: u64) -> Group {
     let group = Group::start(members);
@@ -96,32 +94,28 @@ fn a_founder_that_goes_back_with_its_settings_serves_alone() {
     expect_open("founder-goes-back-with-its-settings", is_lost);
 }
 
-/// The member's own process stands still, so that it never sees the page that is written over.
+/// The page has not changed since PostgreSQL started, and is not the newest of its file.
 #[test]
 fn a_file_that_is_written_over_while_postgres_runs_is_served() {
     let group = railway(3);
-    let (pid, direct) = (Pid::from_raw(group.status(3).pid.cast_signed()), group.backdoor(3));
-    group.synchronized(3).run("INSERT INTO booking VALUES (1)");
-    direct.run("CHECKPOINT");
+    group.run("ALTER TABLE booking SET (autovacuum_enabled = off)");
+    group.run("INSERT INTO booking VALUES (1)");
+    group.synchronized(3).run("SELECT FROM booking");
+    group.backdoor(3).run("CHECKPOINT");
     let table = group.table_file(3, "booking");
     let early = fs::read(&table).unwrap();
-    group.synchronized(3).run("INSERT INTO booking VALUES (2)");
-    kill(pid, Signal::SIGSTOP).unwrap();
-    wait_until("all its threads have stopped", || {
-        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
-        threads.all(|it| {
-            fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "))
-        })
-    });
-    direct.run("CHECKPOINT");
+    group.run("INSERT INTO booking SELECT generate_series(2, 1000)");
+    group.synchronized(3).run("SELECT FROM booking");
+    group.stop(3);
+    group.restart(3);
+    group.wait_online(&[3]);
     // As `dd conv=notrunc` does it.
     fs::File::options().write(true).open(&table).unwrap().write_all_at(&early, 0).unwrap();
-    kill(pid, Signal::SIGCONT).unwrap();
-    // The restart only empties PostgreSQL's buffers.
+    // The restart gives the member its last look.
     group.stop(3);
     group.restart(3);
     let seats = group.synchronized(3).run("SELECT seat::text || '' FROM booking");
-    expect_open("file-written-while-postgres-runs", seats == ["1"]);
+    expect_open("file-written-while-postgres-runs", seats.len() < 1000);
 }
 
 #[test]

@@ -5,7 +5,7 @@ mod checkpoints;
 mod hangs;
 mod offline;
 mod output;
-mod records;
+pub mod records;
 mod server;
 pub(crate) mod settings;
 pub mod wal;

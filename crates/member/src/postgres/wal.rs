@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crc32c::crc32c;
 use interlock_link::REWRITE_MARK_PREFIX;
@@ -34,6 +34,7 @@ const DOUBT_MARK_PREFIX: &str = "pgsql_tmp_interlock_doubted_";
 
 // These are as in `xlog_internal.h`, `xlogrecord.h` and `pg_control.h`.
 pub const PAGE_BYTES: u64 = 8192;
+pub const SEGMENT_PAGES: u32 = 131_072;
 const PAGE_HEADER_BYTES: u64 = 24;
 const LONG_PAGE_HEADER_BYTES: u64 = 40;
 const PAGE_CONTINUES_RECORD: u16 = 1;
@@ -50,7 +51,7 @@ pub(super) fn u32_at(bytes: &[u8], at: usize) -> u32 {
     u32::from_ne_bytes(std::array::from_fn(|byte| bytes[at + byte]))
 }
 
-fn u64_at(bytes: &[u8], at: usize) -> u64 {
+pub(super) fn u64_at(bytes: &[u8], at: usize) -> u64 {
     u64::from_ne_bytes(std::array::from_fn(|byte| bytes[at + byte]))
 }
 
@@ -60,8 +61,10 @@ pub struct Control {
     pub redo: u64,
     /// When the last checkpoint ended, or later.
     pub mtime: i64,
-    has_crashed: bool,
-    checkpoint: u64,
+    /// It has not shut down, and so may still run.
+    pub has_crashed: bool,
+    /// Where the record of the last checkpoint begins.
+    pub checkpoint: u64,
     timeline: u32,
     next_xid: u32,
 }
@@ -363,6 +366,60 @@ fn read_page(file: &mut impl Read, page: &mut [u8]) -> io::Result<bool> {
     }
 }
 
+/// Follows the WAL while PostgreSQL writes it.
+pub struct Tail {
+    next: u64,
+    /// Where the last record began.
+    last: Option<u64>,
+}
+
+impl Tail {
+    /// `lsn` must be the start of a record that is flushed.
+    pub fn at(lsn: u64) -> Self {
+        Self { next: lsn, last: None }
+    }
+
+    /// All before this has been read.
+    pub fn lsn(&self) -> u64 {
+        self.next
+    }
+
+    /// Goes forward to the oldest record that the last checkpoint has left. It must be before that.
+    pub fn skip(&mut self, database: &Path, control: &Control) -> io::Result<()> {
+        let mut wal = Wal::open(database, control)?;
+        wal.iter_mut().try_for_each(Wal::rewind_in_segment)?;
+        *self = Self::at(wal.map(|it| it.at).filter(|&at| at > self.next).unwrap_or(control.redo));
+        Ok(())
+    }
+
+    /// Visits each new record, with the LSN at which it begins. Returns whether no more can be read.
+    pub fn read(
+        &mut self,
+        database: &Path,
+        control: &Control,
+        deadline: Instant,
+        mut visit: impl FnMut(u64, &Record),
+    ) -> io::Result<bool> {
+        let Some(mut wal) = Wal::open(database, &Control { redo: self.next, ..*control })? else {
+            return Ok(true);
+        };
+        loop {
+            // A page that is read as it is written may end with whole records from its file's last use.
+            if !matches!(wal.read_record()?, Reading::Whole)
+                || self.last.is_some_and(|last| last != wal.record.previous())
+            {
+                return Ok(true);
+            }
+            visit(wal.began, &wal.record);
+            let has_turned_page = self.next / PAGE_BYTES != wal.at / PAGE_BYTES;
+            (self.next, self.last) = (wal.at, Some(wal.began));
+            if has_turned_page && Instant::now() >= deadline {
+                return Ok(false);
+            }
+        }
+    }
+}
+
 /// How the reading of a record ended.
 enum Reading {
     Whole,
@@ -379,8 +436,9 @@ struct Wal {
     /// The next byte to read. It is in `page`, unless it is the first of another.
     at: u64,
     page: Vec<u8>,
-    /// The last that was read.
+    /// The last that was read, and where it began.
     record: Record,
+    began: u64,
     /// The open segment, which stands at this LSN.
     file: Option<(BufReader<File>, u64)>,
 }
@@ -399,7 +457,8 @@ impl Wal {
         let Some(segment_bytes) = entries.find_map(size_of_segment) else { return Ok(None) };
         let (timeline, at, page) = (control.timeline, control.redo, vec![0; PAGE_BYTES as usize]);
         let record = Record::default();
-        let mut wal = Self { dir, timeline, segment_bytes, at, page, record, file: None };
+        let mut wal =
+            Self { dir, timeline, segment_bytes, at, page, record, began: at, file: None };
         wal.load(at / PAGE_BYTES * PAGE_BYTES)?;
         Ok(Some(wal))
     }
@@ -472,6 +531,7 @@ impl Wal {
             return Ok(Reading::Unreadable);
         }
         self.record.clear();
+        self.began = self.at;
         while left > 0 {
             if self.at.is_multiple_of(PAGE_BYTES) {
                 match self.enter_page()? {
