@@ -369,9 +369,15 @@ impl Supervisor {
     }
 }
 
-/// Settles what only the catalog can tell about lost WAL.
+/// Settles what only the catalog can tell about lost WAL, and about files that a crash has left.
 async fn check_recovery(member: &Member) -> Result<()> {
     let doubted = wal::doubted_relation(&member.postgres).await?;
+    // They only take room, which is no reason to stay down.
+    if doubted.is_none()
+        && let Err(error) = wal::remove_leftovers(&member.postgres).await
+    {
+        tracing::warn!("files that a crash has left may stay: {error}");
+    }
     let dir = member.dir.clone();
     in_background(move || match doubted {
         None => wal::remove_marks(&dir.path(PG)),

@@ -576,6 +576,37 @@ fn a_power_cut_in_the_middle_of_a_rewrite_makes_no_copy() {
     assert_eq!(group.synchronized(1).number("SELECT count(*) FROM booking"), 2001);
 }
 
+/// A drop is too brief to be sure of a checkpoint and a crash within it. So the test puts back what
+/// those leave: the files of a table whose drop recovery does not replay.
+#[test]
+fn the_files_of_a_drop_that_a_crash_has_interrupted_are_deleted() {
+    let group = lone_railway();
+    let mark = |file: &Path| {
+        let number = file.file_name().unwrap().display();
+        group.data_dir(1).join(format!("pg/pgsql_tmp_interlock_rewrite_{number}"))
+    };
+    group.run(
+        "CREATE TABLE doomed WITH (fillfactor = 10) AS
+             SELECT repeat('x', 500) filler FROM generate_series(1, 2200)",
+    );
+    let (doomed, session) = (group.table_file(1, "doomed"), group.backdoor(1));
+    group.run("DROP TABLE doomed");
+    wait_until("the drop has ended", || {
+        session.run("CHECKPOINT");
+        !doomed.exists()
+    });
+    let left = ["", ".1", "_fsm"].map(|it| PathBuf::from(format!("{}{it}", doomed.display())));
+    left.iter().for_each(|file| cp(file, vec![0; 8192]));
+    assert!(mark(&doomed).exists());
+    // A mark alone condemns no file. The catalog does not hold the number of its own.
+    ["booking", "pg_class"].iter().for_each(|it| cp(&mark(&group.table_file(1, it)), Vec::new()));
+    group.cut_power(1);
+    fs::File::create(group.data_dir(1).join("heartbeat")).unwrap();
+    group.restart(1);
+    assert_eq!(group.synchronized(1).number("SELECT count(*) FROM booking"), 2000);
+    assert!(left.iter().all(|file| !file.exists()));
+}
+
 /// The commit has emptied the old file, to which recovery would go back.
 #[test]
 fn a_wal_that_has_lost_a_finished_rewrite_is_noticed() {
