@@ -48,7 +48,7 @@ pauses, backups and runs of `tar` and `rsync`. None came after a restore, an imp
 Of 19 ways to damage a running member's file and then stop or kill it, two went unnoticed, both in place and followed by a shutdown: `dd conv=notrunc` of an old copy, and a page of zeros.
 The floors were the next attempt, and find both. We had feared that a relation which is dropped or rolled back, and so loses its buffers unwritten, would look old on every member at once. But the record of that
 comes before the record of any checkpoint that misses those buffers, and files are judged only once the latter has been read. No false alarm came in 7,000 random statements or 90 s of the recorder's faults,
-both with 2 MB of buffers and eager vacuums, nor in the first 129 files of PostgreSQL's regression suite, all beside a checkpoint every few seconds. Nobody else has attacked the floors, and no run changed enough pages to make a member forget any.
+both with 2 MB of buffers, eager vacuums and frequent checkpoints, nor in the first 170 files of PostgreSQL's regression suite. Nobody else has attacked the floors, and no run changed enough pages to make a member forget any.
 They are not whole either. Floors for all pages would have to outlast PostgreSQL and be exact after any crash, and an old page would still be served until the next look.
 Only a check of each page that PostgreSQL reads could be whole, and that takes a change to PostgreSQL.
 
