@@ -120,3 +120,12 @@ fn a_library_that_fills_an_identity_column_repeats_no_number() {
     );
     group.assert_identical();
 }
+
+#[test]
+fn a_statement_that_has_set_a_sequence_is_not_run_again() {
+    let (group, bob) = box_office("CREATE SEQUENCE numbers");
+    assert_eq!(lose_after(&group, &bob, "SELECT nextval('numbers') FROM seat"), None);
+    let told = lose_after(&group, &bob, "SELECT setval('numbers', 1000) FROM seat");
+    assert_eq!(told.as_deref(), Some("40001"));
+    assert_eq!(bob.number("SELECT nextval('numbers')"), 1001);
+}

@@ -212,6 +212,8 @@ pub fn set(sequence: &PgRelation, state: (i64, bool), is_repair: bool) -> Result
                 state
             }
         };
+        // A second run would set the sequence back below what others have drawn since the first.
+        session::effects::before_acting();
         Ok(publish(sequence, seen, state, true)?.then_some(true))
     })
 }
