@@ -43,6 +43,7 @@ The first had the default of two million seats for both workloads:
   statement that writes many, except `COPY`. In both modes it is `SELECT ... FOR UPDATE`, unless that is [a plain scan](bugs/scan-pays-a-round-trip-for-each-row.md).
 - A transaction's first lock on a table's rows, and with locking on its first write, takes [one more round trip](bugs/table-lock-and-row-lock-are-held-at-once.md). So does [a deferrable unique value](bugs/deferred-value-waits-too-soon.md), and [the login of a role with a limit](bugs/session-limits-do-not-hold.md).
 - Each write under [an index on a function of an OID](bugs/applier-calls-a-users-function.md) takes a round of votes.
+- A client that can create in a further schema of its search path pays [two more calls of an index's function](bugs/key-depends-on-the-search-path.md) for each row.
 - With locking off, [each statement of a lock's holder](bugs/holder-is-not-told.md) takes a round trip to a majority. That was not measured.
 - A query that calls a user's function [gets no parallel workers](bugs/parallel-worker-reads-unseen.md), and large sales of a busy row [no longer share a commit](bugs/convoy-becomes-a-job.md). Neither was measured.
 - Each member [reads its PostgreSQL's WAL](bugs/file-written-while-postgres-runs.md) as it is written, with at most a fifth of a core and about 8 MB. That was not measured.
@@ -67,6 +68,8 @@ The first had the default of two million seats for both workloads:
 - A member that is out of service [takes no connection for up to 10 s](bugs/old-drivers-stop-at-a-refusal.md) after it has refused asyncpg, not even for local reads.
 - A rebuild of a catalog [waits at most 5 s for a lock](bugs/rewrite-of-a-catalog-stalls-its-member.md). A `setval` or `RESTART` from a value that another member has overtaken [gets `40001`](bugs/range-reserved-by-a-maximum.md).
   For five seconds, [so can another session's](bugs/range-reserved-through-a-pool.md), an operator's too. A transaction that has called `setval` [is no longer retried](bugs/rerun-repeats-a-setval.md).
+  For five seconds, [so can another session's](bugs/range-reserved-through-a-pool.md), an operator's too.
+- An index on a user's function that a member has set aside [needs a `REINDEX` through that member](bugs/member-builds-an-index-by-its-own-path.md) if its keys depend on the search path, or if it was imported. Each new one has its author's path in `pg_attribute`.
 - Newly refused: [a row whose key depends on the search path](bugs/key-depends-on-the-search-path.md), [an import with stale `regproc` values](bugs/imported-regproc-prints-a-number.md), [a temporary row that names a new object](bugs/temporary-row-names-a-new-table.md), [an import with foreign tables](bugs/imported-foreign-table-is-written-twice.md), [functions in C that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
 - A `STABLE` function that [writes in its `WITH`](bugs/inlined-write-repeats-a-number.md) is refused.
 

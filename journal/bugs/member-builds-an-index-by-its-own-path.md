@@ -1,24 +1,34 @@
 # A query missed a row in an index whose function needs the search path
 
-**State:** open
+**State:** mended
 
-**Scripts:** none. It is what remains of [key-depends-on-the-search-path](key-depends-on-the-search-path.md).
+**Scripts:** none. It is what remained of [key-depends-on-the-search-path](key-depends-on-the-search-path.md).
 
-**How it shows.** An index's function means something else under the clients' `search_path` than under a member's, which is the table's schema and `public`. The first row for which that matters commits
-just as a `CREATE INDEX CONCURRENTLY` begins, and the index is not unique. The statement finds that row and drops the index. But a member may have finished it first, and its queries miss the row until the drop.
-If the statement is canceled before then, the index stays.
+**Found by** an independent tester of that fix.
 
-By reading, there is a second way. A plain `CREATE INDEX` builds by its author's path, as in PostgreSQL, and may find such rows. A member that later sets that index aside, and builds it again, does so by its own.
-If that index is unique, the member can then take a duplicate.
+**How it showed.** An index's function meant something else under the clients' `search_path` than under a member's, which is the table's schema and `public`. There were two ways.
 
-**Cause.** Each member's worker builds such an index by itself and makes it valid, and knows no client's path.
+1. The first row for which that matters committed just as a `CREATE INDEX CONCURRENTLY` began. A member finished the index before the statement found that row, and its queries missed the row.
+   So did those of a member that was away during a rewrite, and left the build to its worker.
+2. A plain `CREATE INDEX` built by its author's path, as in PostgreSQL. A member that set the index aside built it again by its own, and then sold a seat twice.
+   A transaction that added a field to a type which the index holds had every member do so.
 
-**Tried.** The second reading of the table, which closes this for `CREATE UNIQUE INDEX CONCURRENTLY`, since only the log makes that index valid. For other indexes it comes too late, as the test shows.
+**Cause.** A member built such an index by itself, and knew no client's path.
 
-**Not tried.** Taking those indexes through the log's steps too, or keeping the author's path with the index. Reading the table behind the fence would stop its sales for that long.
+**Fix.** The replay keeps the schemas of the author's path with each index that calls a user's function (`table/author_path.rs`).
 
-**Test.** `open::divergence::an_index_that_a_member_has_built_by_its_own_path_is_not_used`.
+- A first build goes by that path, as PostgreSQL's would.
+- An index that was set aside has older rows, whose keys are the author's, and later ones, whose keys are their writers'. So the member computes all keys under both paths, and leaves the index invalid if they differ.
+  The rebuild for a new field compares likewise, and is refused with `0A000`.
+- A build no longer uses expressions that its backend inlined earlier, under another path.
 
-## What to avoid
+**Test.** In `rights::paths`: `a_member_builds_a_concurrent_index_by_its_authors_path`, which is the open test with the right answer, and the three after it. Each failed before.
 
-Qualify the names and operators in an index's function, or give it a `SET search_path` clause.
+**Cost.** Before a member builds such an index again, it reads the table twice more, unless the author's path was just the members'. If the keys differ, the function fails under either path,
+or no path was kept, the index stays invalid there until a client runs `REINDEX` through that member, whose log says so. If it is unique, that member takes no rows for the table until then.
+No path is kept for an index that was imported, or made by an earlier build. The path shows in `pg_attribute.attfdwoptions` of the index.
+
+**Tried and failed.** A second reading of the table closed the first way only for `CREATE UNIQUE INDEX CONCURRENTLY`. Building by the author's path alone was rejected: a restore creates its indexes with an empty path,
+which is not the one that later rows were written with.
+
+**Limit.** A client's `REINDEX` goes by that client's path, as in PostgreSQL, and does not change the one that is kept.

@@ -1,12 +1,12 @@
 //! Index keys whose functions mean something else under another search path.
 
-use interlock_tests::{Group, Pending, Session, wait_until};
+use interlock_tests::{Group, Pending, Session, eventually, wait_until};
 
 use super::{PARTNER, partner};
 
 /// Without `extensions` on the path, `=` compares two values of `citext` as text. In a client's
 /// session the function waits for as long as anybody uses the gate that is named for its argument.
-pub const BOOKING: &str = "
+const BOOKING: &str = "
     CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
     CREATE FUNCTION is_sold(state extensions.citext) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$
     BEGIN
@@ -19,8 +19,13 @@ pub const BOOKING: &str = "
     CREATE TABLE gate_free (); CREATE TABLE gate_sold ();
     CREATE TABLE booking (seat int, state extensions.citext); INSERT INTO booking VALUES (9, 'free')";
 
+/// Without its gates the function only computes, so a plain build sends no rows.
+const NO_GATES: &str = "
+    CREATE OR REPLACE FUNCTION is_sold(state extensions.citext) RETURNS bool IMMUTABLE
+        LANGUAGE plpgsql AS $$ BEGIN RETURN state = 'sold'::extensions.citext; END $$";
+
 /// Sends `create`, and sells seat 1 while that reads the table for the first time.
-pub fn sell_during(group: &Group, changer: &Session, create: &str) -> Pending {
+fn sell_during(group: &Group, changer: &Session, create: &str) -> Pending {
     let (keeper, watcher) = (group.synchronized(1), group.superuser(1));
     keeper.run("BEGIN; TABLE gate_free");
     changer.run("SET search_path = public, extensions");
@@ -45,6 +50,126 @@ fn a_row_that_commits_as_a_concurrent_build_begins_is_not_left_out_of_the_index(
         assert!(changer.run(valid).is_empty(), "{kind}");
         changer.run("DELETE FROM booking WHERE seat = 1");
     }
+}
+
+const IS_VALID: &str = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('sold')";
+
+/// The seats that the clients' function has as sold, by an index if there is a valid one.
+fn sold_seats(reader: &Session) -> Vec<String> {
+    reader.run("SET search_path = public, extensions; SET enable_seqscan = off");
+    reader.run("SELECT seat FROM booking WHERE is_sold(state) ORDER BY 1")
+}
+
+/// The statement is held in its second reading of the table, after which it would drop the index.
+#[test]
+fn a_member_builds_a_concurrent_index_by_its_authors_path() {
+    let group = Group::start(1);
+    group.run(BOOKING);
+    let [changer, keeper, reader] = [1; 3].map(|id| group.synchronized(id));
+    keeper.run("BEGIN; TABLE gate_sold");
+    let create = "CREATE INDEX CONCURRENTLY sold ON booking (seat) WHERE is_sold(state)";
+    let _created = sell_during(&group, &changer, create);
+    wait_until("the member has built it", || reader.run(IS_VALID) == ["t"]);
+    assert_eq!(sold_seats(&reader), ["1"]);
+}
+
+/// The index `picky` cannot be built on member 2, which therefore leaves all builds to its worker.
+#[test]
+fn a_member_that_missed_a_rewrite_builds_its_indexes_by_the_path_that_the_others_did() {
+    let group = Group::start(3);
+    group.run(BOOKING);
+    group.superuser(1).run(
+        "CREATE FUNCTION setting(text) RETURNS text IMMUTABLE LANGUAGE internal
+             AS 'show_config_by_name'",
+    );
+    let owner = group.synchronized(1);
+    owner.run(
+        "INSERT INTO booking VALUES (2, 'SOLD');
+         CREATE FUNCTION says_sold(state extensions.citext) RETURNS bool IMMUTABLE LANGUAGE sql
+             AS $$ SELECT state = 'sold'::extensions.citext $$;
+         CREATE INDEX sold ON booking (seat) WHERE says_sold(state)",
+    );
+    owner.run("SET search_path = public, extensions");
+    group.behind_the_back_of(2, || {
+        for sql in [
+            "CREATE INDEX picky ON booking ((1 / (seat - setting('interlock.member_id')::int)))",
+            "ALTER TABLE booking ADD price float DEFAULT 0; ALTER TABLE booking ALTER price TYPE int",
+        ] {
+            eventually(|| owner.try_run(sql));
+        }
+    });
+    let reader = group.synchronized(2);
+    wait_until("the member has built it", || reader.run(IS_VALID) == ["t"]);
+    reader.run("SET search_path = public, extensions; SET enable_seqscan = off");
+    assert_eq!(reader.run("SELECT seat FROM booking WHERE says_sold(state)"), ["2"]);
+}
+
+/// Has member 1 set the index `sold` aside without its entries, and its worker come back to it.
+fn lose_entries(group: &Group) {
+    group.backdoor(1).run(
+        "SET search_path = public, extensions;
+         CREATE OR REPLACE FUNCTION is_kept() RETURNS bool IMMUTABLE RETURN false;
+         REINDEX INDEX sold;
+         CREATE OR REPLACE FUNCTION is_kept() RETURNS bool IMMUTABLE RETURN true;
+         UPDATE pg_index SET indisvalid = false, indcheckxmin = false
+             WHERE indexrelid = 'sold'::regclass",
+    );
+    group.run("REINDEX TABLE gate_free");
+}
+
+const KEPT_INDEX: &str = "
+    SET search_path = public, extensions;
+    CREATE FUNCTION is_kept() RETURNS bool IMMUTABLE RETURN true;
+    CREATE FUNCTION counts(state citext) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+        AS $$ BEGIN RETURN is_kept() AND state = 'sold'::extensions.citext; END $$;
+    CREATE UNIQUE INDEX sold ON booking (seat) WHERE counts(state)";
+
+#[test]
+fn an_index_that_was_set_aside_comes_back_only_if_its_authors_path_gives_the_same_keys() {
+    let group = Group::start(1);
+    group.run(&format!("{BOOKING}; INSERT INTO booking VALUES (1, 'SOLD')"));
+    let clerk = group.synchronized(1);
+    clerk.run(KEPT_INDEX);
+    let sale = "INSERT INTO booking VALUES (1, 'sold')";
+    lose_entries(&group);
+    let refusals = || group.log(1).matches("cannot build index \"sold\" again").count();
+    wait_until("the member has tried", || clerk.run(IS_VALID) == ["t"] || refusals() > 0);
+    clerk.fails(sale, "0A000");
+    clerk.run("REINDEX INDEX sold");
+    clerk.fails(sale, "23505");
+
+    clerk.run("UPDATE booking SET state = 'sold' WHERE seat = 1");
+    lose_entries(&group);
+    wait_until("the member has built it", || clerk.run(IS_VALID) == ["t"]);
+    clerk.fails(sale, "23505");
+
+    // An index that was imported has no author's path.
+    let before = refusals();
+    let forget = "UPDATE pg_attribute SET attfdwoptions = NULL WHERE attrelid = 'sold'::regclass";
+    group.backdoor(1).run(forget);
+    lose_entries(&group);
+    wait_until("the member has tried", || refusals() > before);
+    clerk.fails(sale, "0A000");
+}
+
+/// A transaction that adds a field rebuilds the indexes that hold the type.
+#[test]
+fn a_new_field_does_not_have_an_index_rebuilt_by_the_members_path() {
+    let group = Group::start(1);
+    group.run(&format!(
+        "{BOOKING}; {NO_GATES};
+         CREATE TYPE place AS (coach int); ALTER TABLE booking ADD place place;
+         INSERT INTO booking VALUES (1, 'SOLD')"
+    ));
+    let clerk = group.synchronized(1);
+    clerk.run("SET search_path = public, extensions");
+    clerk.run("CREATE INDEX ON booking (seat, place) WHERE is_sold(state)");
+    let change = "ALTER TYPE place ADD ATTRIBUTE deck int; INSERT INTO booking VALUES (2, 'free')";
+    clerk.fails(change, "0A000");
+    assert_eq!(sold_seats(&clerk), ["1"]);
+    clerk.run("UPDATE booking SET state = 'sold' WHERE seat = 1");
+    clerk.run(change);
+    assert_eq!(sold_seats(&clerk), ["1"]);
 }
 
 /// Members have the table's schema on their path, and this client has not.
@@ -95,6 +220,136 @@ fn a_definer_or_a_cascade_stores_no_row_under_another_key_than_it_checked() {
     let sale = "SELECT run($$INSERT INTO booking VALUES (1, 'sold')$$)";
     kiosk.run(sale);
     kiosk.fails(sale, "23505");
+}
+
+/// PostgreSQL builds an index as the table's owner, whose schema `"$user"` then means.
+#[test]
+fn a_concurrent_build_for_another_owner_goes_by_that_owners_schema() {
+    let group = Group::start(1);
+    group.run(&format!(
+        "{PARTNER}; CREATE SCHEMA partner AUTHORIZATION partner;
+         CREATE FUNCTION base() RETURNS int IMMUTABLE RETURN 10;
+         CREATE FUNCTION partner.base() RETURNS int IMMUTABLE RETURN 1000;
+         CREATE FUNCTION place(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN n + base(); END';
+         CREATE TABLE seat AS SELECT 1 n"
+    ));
+    let (changer, kiosk) = (group.superuser(1), partner(&group, 1));
+    changer.run("ALTER TABLE seat OWNER TO partner");
+    changer.fails("CREATE UNIQUE INDEX CONCURRENTLY ON seat (place(n))", "0A000");
+    changer.run("CREATE UNIQUE INDEX ON seat (place(n))");
+    kiosk.run("SET enable_seqscan = off");
+    assert_eq!(kiosk.run("SELECT n FROM seat WHERE place(n) = 1001"), ["1"]);
+}
+
+/// The caller may create things in `extensions`, and `run` writes with another's rights.
+fn group_with_a_definer(path_of_index: &str) -> (Group, Session) {
+    let group = Group::start(1);
+    group.run(&format!(
+        "{BOOKING}; {NO_GATES}; {PARTNER}; GRANT ALL ON SCHEMA extensions TO partner;
+         ALTER TABLE booking ADD note text; GRANT ALL ON booking TO partner;
+         INSERT INTO booking VALUES (5, 'SOLD');
+         CREATE FUNCTION run(sql text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+             SET search_path = public, extensions AS 'BEGIN EXECUTE sql; END'"
+    ));
+    group.run(&format!(
+        "SET LOCAL search_path = {path_of_index};
+         CREATE UNIQUE INDEX ON public.booking (seat) WHERE public.is_sold(state)"
+    ));
+    let kiosk = partner(&group, 1);
+    kiosk.run("SET search_path = public, extensions");
+    (group, kiosk)
+}
+
+#[test]
+fn a_callers_own_row_is_compared_though_a_definer_writes_the_table_after_it() {
+    for path_of_index in ["public, extensions", "''"] {
+        let (_group, kiosk) = group_with_a_definer(path_of_index);
+        let sale = |state| {
+            format!(
+                "INSERT INTO booking VALUES (1, '{state}');
+                 SELECT run($$INSERT INTO booking VALUES (2, 'free')$$)"
+            )
+        };
+        kiosk.fails(&sale("SOLD"), "0A000");
+        kiosk.run(&sale("sold"));
+        kiosk.fails(&sale("sold"), "23505");
+    }
+}
+
+/// PostgreSQL needs no new entry for such an update, but an applier may.
+#[test]
+fn a_definers_update_of_another_column_does_not_take_a_row_out_of_its_index() {
+    let (_group, kiosk) = group_with_a_definer("public, extensions");
+    // Five such versions fill a page, and each update writes two.
+    let note =
+        "SELECT run($$UPDATE booking SET note = repeat('x', 1350) || random() WHERE seat = 5$$)";
+    for _ in 0..20 {
+        if let Err(error) = kiosk.try_run(note) {
+            assert_eq!(error.code, "0A000");
+        }
+        kiosk.fails("INSERT INTO booking VALUES (5, 'sold')", "23505");
+    }
+    kiosk.run(&note.replace("seat = 5", "seat = 9"));
+    let (own, other) = (
+        "UPDATE booking SET note = 'a' WHERE seat = 5",
+        "UPDATE booking SET note = 'b' WHERE seat = 9",
+    );
+    kiosk.fails(&format!("{own}; SELECT run($${other}$$)"), "0A000");
+    kiosk.fails(&format!("SELECT run($${own}$$); {other}"), "0A000");
+}
+
+/// The caller can fill a schema that the index's author had on its path, and the definer has not.
+#[test]
+fn the_authors_path_shows_a_caller_no_row_of_a_definer_that_has_its_own() {
+    let group = Group::start(1);
+    group.run(&format!(
+        "{PARTNER}; CREATE TABLE passenger AS SELECT 'Secret'::varchar email, 0 seen;
+         CREATE FUNCTION fold(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN lower(v); END';
+         GRANT INSERT ON passenger TO partner;
+         CREATE FUNCTION touch() RETURNS void SECURITY DEFINER SET search_path = public
+             LANGUAGE sql AS $$ UPDATE passenger SET seen = seen + 1 WHERE email = 'Secret' $$"
+    ));
+    group.run("SET LOCAL search_path = public, own; CREATE INDEX ON passenger (fold(email))");
+    let kiosk = partner(&group, 1);
+    kiosk.run(
+        "SET search_path = public, own;
+         CREATE FUNCTION own.lower(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RAISE NOTICE '% %', current_user, v; RETURN lower(v::text); END $$",
+    );
+    let insert = "INSERT INTO passenger VALUES ('mine')";
+    for sql in [format!("{insert}; SELECT touch()"), format!("SELECT touch(); {insert}")] {
+        kiosk.run(&sql);
+        let heard = kiosk.notices();
+        assert!(!heard.is_empty() && heard.iter().all(|it| it == "partner mine"), "{heard:?}");
+    }
+}
+
+#[test]
+fn each_of_a_transactions_many_paths_is_compared() {
+    let group = Group::start(1);
+    group.run(&format!(
+        "{BOOKING}; {NO_GATES}; CREATE UNIQUE INDEX ON booking (seat) WHERE is_sold(state)"
+    ));
+    (0..20).for_each(|n| drop(group.run(&format!("CREATE SCHEMA agency{n}"))));
+    let clerk = group.superuser(1);
+    let sales = |odd_one| {
+        let sale = |n| {
+            let schema = if n == odd_one { "extensions".into() } else { format!("agency{n}") };
+            format!(
+                "SET LOCAL search_path = public, {schema}; INSERT INTO booking VALUES ({n}, 'SOLD');"
+            )
+        };
+        (0..20).map(sale).collect::<String>()
+    };
+    for odd_one in 0..20 {
+        clerk.fails(&sales(odd_one), "0A000");
+    }
+    let back = "SET LOCAL search_path = public, extensions; INSERT INTO booking VALUES (0, 'free')";
+    let on = "SET LOCAL search_path = public; INSERT INTO booking VALUES (0, 'free')";
+    clerk.fails(&format!("{}{back}; {on}", sales(0)), "0A000");
+    clerk.run(&sales(20));
 }
 
 #[test]

@@ -69,15 +69,15 @@ unsafe fn is_captured(relation: Relation) -> bool {
     transaction::is_capturing() && unsafe { is_replicated(relation) }
 }
 
-/// PostgreSQL is about to compute the index entries of these rows.
+/// `gets_entries` says whether PostgreSQL is about to compute the index entries of these rows.
 ///
 /// # Safety
 /// `relation` is open, the slots hold its new rows, and the caller owns nothing.
-unsafe fn before_entries(relation: Relation, slots: &[*mut TupleTableSlot]) {
+unsafe fn check_keys(relation: Relation, slots: &[*mut TupleTableSlot], gets_entries: bool) {
     // SAFETY: as the caller promises.
     unsafe {
-        if table::may_have_borrower() && is_captured(relation) {
-            guarded(|| two_paths::check_borrowed(relation, slots));
+        if table::has_writers() && is_captured(relation) {
+            guarded(|| two_paths::check_before_commit(relation, slots, gets_entries));
         }
     }
 }
@@ -127,7 +127,7 @@ unsafe extern "C-unwind" fn tuple_insert(
             heap!(tuple_insert)(relation, slot, command, options, bulk);
             TM_Result::TM_Ok
         });
-        before_entries(relation, &[slot]);
+        check_keys(relation, &[slot], true);
     }
 }
 
@@ -146,7 +146,7 @@ unsafe extern "C-unwind" fn multi_insert(
             heap!(multi_insert)(relation, slots, count, command, options, bulk);
             TM_Result::TM_Ok
         });
-        before_entries(relation, rows);
+        check_keys(relation, rows, true);
     }
 }
 
@@ -163,7 +163,7 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
         if is_captured(relation) {
             guarded(|| table::note_writer(relation));
         }
-        before_entries(relation, &[slot]);
+        check_keys(relation, &[slot], true);
         let begin = || {
             guarded(|| tables::before_write(relation));
             guarded(|| rows::begin(relation, Operation::Insert(&[slot], OnDuplicate::GoesOn)))
@@ -255,8 +255,8 @@ unsafe extern "C-unwind" fn tuple_update(
         {
             guarded(|| kept_values::note_update(relation, old, (*slot).tts_tid));
         }
-        if gets_entries {
-            before_entries(relation, &[slot]);
+        if result == TM_Result::TM_Ok {
+            check_keys(relation, &[slot], gets_entries);
         }
         result
     }

@@ -24,12 +24,12 @@ use super::text::{describe, parse_again, source_text};
 use super::tree::{Tree, each};
 use super::watch::watch;
 use super::{
-    alter_table, announcement, claims, contents, fences, refusals, sizes, statement, temporary,
-    unbuilt, worker,
+    alter_table, announcement, claims, contents, fences, refusals, resend, sizes, statement,
+    temporary, unbuilt, worker,
 };
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
-use crate::table::{self, Table};
+use crate::table::{self, Table, author_path, two_paths};
 use crate::values::is_founding;
 use crate::{compat, rows, sandbox, session, transaction};
 
@@ -160,7 +160,7 @@ pub fn create_concurrently(utility: &Utility) {
 fn check_keys_or_drop(index: Oid) {
     PgTryBuilder::new(AssertUnwindSafe(|| {
         let subtransaction = Subtransaction::begin();
-        table::two_paths::check_older_rows(index);
+        two_paths::check_older_rows(index);
         subtransaction.keep();
     }))
     .catch_when(PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED, |error| {
@@ -184,7 +184,7 @@ fn check_keys_of_rows(table: Oid, tree: Tree, source: *const c_char) {
         let trees = [keys.cast(), index.whereClause];
         // The statement will fail for any other function.
         if !trees.iter().any(|&tree| pg_sys::contain_mutable_functions(tree)) {
-            table::two_paths::check_all(relation.as_ptr(), Some(trees));
+            two_paths::check_all(relation.as_ptr(), Some(trees));
         }
     }
 }
@@ -245,7 +245,7 @@ pub fn create_empty(tree: Tree, source: *const c_char) -> Option<Oid> {
         }
         pg_sys::CommandCounterIncrement();
         as_for_rows(&catalog::open(table, pg_sys::NoLock), || build_empty(table, index));
-        set_valid(index, false);
+        set_unbuilt(index);
         if flags(index).is_some_and(|it| it.indisunique) {
             Stage::Unfilled.set(index);
         }
@@ -271,6 +271,12 @@ pub fn build_empty(table: Oid, index: Oid) {
 /// lack. That spares us waiting for them.
 pub fn set_valid(index: Oid, valid: bool) {
     edit(index, |it| (it.indisvalid, it.indcheckxmin) = (valid, valid));
+}
+
+/// Marks an index invalid that has been left empty. `indcheckxmin` means nothing to PostgreSQL
+/// while it is invalid, and tells [`finish`] that this is its first build.
+fn set_unbuilt(index: Oid) {
+    edit(index, |it| (it.indisvalid, it.indcheckxmin) = (false, true));
 }
 
 /// An index's row in `pg_index`.
@@ -336,13 +342,38 @@ pub fn finish(index: Oid) {
         unsafe { pg_sys::LockRelationOid(catalog::table_of(index), lock) };
     }
     if is_needed() {
-        add_older_rows(index);
+        add_older_rows(index, Filling::of(index));
         set_valid(index, true);
     }
 }
 
+/// The search path by which the entries that an index lacks are computed.
+pub enum Filling {
+    /// The members' own, which is known to give the right keys.
+    OwnPath,
+    /// The author's, as PostgreSQL builds an index. It lacks the rows that are older than itself.
+    AuthorsPath(Vec<Oid>),
+    /// Either, if both give the same keys. An index that was set aside has older rows and later ones,
+    /// and nothing tells which is which.
+    BothPaths(Vec<Oid>),
+}
+
+impl Filling {
+    fn of(index: Oid) -> Self {
+        if !author_path::matters_for(index) {
+            return Self::OwnPath;
+        }
+        let is_unbuilt = flags(index).is_some_and(|it| it.indcheckxmin);
+        match author_path::of(index) {
+            Some(schemas) if is_unbuilt => Self::AuthorsPath(schemas),
+            Some(schemas) => Self::BothPaths(schemas),
+            None => two_paths::refuse_rebuild(index),
+        }
+    }
+}
+
 /// Adds the entries that an index lacks. Its table must be locked against other schema changes.
-pub fn add_older_rows(index: Oid) {
+pub fn add_older_rows(index: Oid, filling: Filling) {
     sizes::check(&[index]);
     let table = catalog::open(catalog::table_of(index), pg_sys::NoLock);
     let index = catalog::open(index, pg_sys::RowExclusiveLock);
@@ -351,7 +382,19 @@ pub fn add_older_rows(index: Oid) {
     unsafe {
         pg_sys::PushActiveSnapshot(pg_sys::GetLatestSnapshot());
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetActiveSnapshot());
-        let scan = || pg_sys::validate_index(table.oid(), index.oid(), snapshot);
+        if let Filling::BothPaths(schemas) = &filling {
+            two_paths::check_rebuild(table.as_ptr(), index.as_ptr(), schemas, snapshot);
+        }
+        let scan = || {
+            // What this backend has inlined holds only for the path that it had then.
+            resend::forget_folded(vec![index.oid()]);
+            pg_sys::validate_index(table.oid(), index.oid(), snapshot);
+            resend::forget_folded(vec![index.oid()]);
+        };
+        let scan = || match &filling {
+            Filling::AuthorsPath(schemas) => Table::of(table.as_ptr()).by_path(schemas, scan),
+            Filling::OwnPath | Filling::BothPaths(_) => scan(),
+        };
         if (*index.rd_rel).relam == pg_sys::BTREE_AM_OID {
             online::sort::insert_in_order(&table, &index, scan);
         } else {
@@ -467,9 +510,16 @@ pub fn without_those_relied_on(tree: Tree, run: impl FnOnce()) {
         return cluster_in_name_only(request);
     }
     invalid.iter().for_each(|&index| set_valid(index, true));
-    invalid.extend(without_builds(tree, run));
+    let skipped = without_builds(tree, run);
+    invalid.extend(&skipped);
     for index in invalid.into_iter().filter(|&index| flags(index).is_some()) {
-        set_valid(index, false);
+        if skipped.contains(&index) {
+            // The other members have built it by this statement's path.
+            author_path::keep(index);
+            set_unbuilt(index);
+        } else {
+            set_valid(index, false);
+        }
         worker::wake();
     }
 }

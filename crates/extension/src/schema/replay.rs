@@ -20,6 +20,7 @@ use super::{
 use crate::backend::Local;
 use crate::error::refuse;
 use crate::session::compiled;
+use crate::table::author_path;
 use crate::{rows, sandbox};
 
 /// The statement succeeded once against this very schema and data. If it fails here, something
@@ -115,6 +116,7 @@ fn run(statement: &Statement, build: Build) {
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
             let execute = || without_effects(statement, || execute(statement, build, raw, source));
             let effects = watch(|| as_author(statement, tree, execute));
+            effects.created.iter().copied().for_each(author_path::keep);
             outcome::verify(&statement.digests);
             (effects, mark)
         })

@@ -9,10 +9,11 @@
 use pgrx::pg_sys::{self, Oid};
 
 use super::catalog::{self, Class};
+use super::resend;
 use crate::backend::{Local, cells};
 use crate::compat;
 use crate::settings::is_client;
-use crate::table::Table;
+use crate::table::{Table, author_path, two_paths};
 use crate::transaction;
 
 /// The row types that this transaction has widened.
@@ -65,6 +66,10 @@ pub fn before_writing(table: Oid) {
         // SAFETY: it is open and locked.
         let described = unsafe { Table::of(relation.as_ptr()) };
         for index in described.indexes.iter().filter(|it| it.holds_any(&types)) {
+            if is_client() && index.runs_user_code && author_path::of(index.oid).is_none() {
+                // This client's path must stand in for its author's.
+                two_paths::check_older_rows(index.oid);
+            }
             // SAFETY: as above.
             let run =
                 || unsafe { described.as_owner(relation.as_ptr(), || rebuild(leaf, index.oid)) };
@@ -80,6 +85,14 @@ fn rebuild(table: Class, index: Oid) {
     // SAFETY: both are locked, and the first call fails if a statement is using the index.
     unsafe {
         pg_sys::CheckTableNotInUse(index.as_ptr(), c"REINDEX".as_ptr());
+        // Only the replay's files last, and it has the members' search path.
+        if let Some(schemas) = author_path::of(index.oid()).filter(|_| !is_client()) {
+            let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
+            two_paths::check_rebuild(table.as_ptr(), index.as_ptr(), &schemas, snapshot);
+            pg_sys::UnregisterSnapshot(snapshot);
+        }
+        resend::forget_folded(vec![index.oid()]);
         compat::build_in_new_file(&table, &index);
+        resend::forget_folded(vec![index.oid()]);
     }
 }

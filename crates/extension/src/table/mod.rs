@@ -1,5 +1,6 @@
 //! What capture and apply need to know about a table, worked out once and kept until it changes.
 
+pub mod author_path;
 mod bounds;
 mod entries;
 mod gist;
@@ -21,7 +22,7 @@ pub use lock_keys::LockKeys;
 pub use partition_keys::PartitionKeys;
 use pgrx::pg_sys::{self, Datum, Oid, Relation};
 use pgrx::{PgSqlErrorCode, pg_guard};
-pub use rights::{forget_writers, may_have_borrower, note_writer};
+pub use rights::{forget_writers, has_writers, note_writer};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 pub use tuple::{Tuple, Version, place_of, tid_of};
 

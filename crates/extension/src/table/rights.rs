@@ -11,7 +11,7 @@ use std::rc::Rc;
 use pgrx::pg_sys::{self, Oid, Relation};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::Table;
+use super::{Table, author_path};
 use crate::backend::{Local, with_search_path};
 use crate::schema::tree::word;
 use crate::schema::{as_role, catalog};
@@ -35,11 +35,13 @@ struct Writer {
     /// The schemas of each path that the table has been written with, the last one last.
     given_schemas: Vec<Vec<Oid>>,
     is_borrowed: bool,
-    /// All of a borrowed path, if `path` leaves some of it out.
+    /// All of its path, if the commit may be unable to use some of that.
     whole_path: Option<CString>,
+    /// As much of that as may see a row whose keys PostgreSQL does not compute, though an applier may.
+    idle_path: Option<CString>,
 }
 
-/// A transaction that writes one table with more paths than this has only the last ones compared.
+/// A transaction that writes one table with more paths than this has the further ones compared as it writes.
 const PATHS_MAX: usize = 8;
 
 /// The path that entries are computed with, and those of the session that may find other things.
@@ -90,10 +92,17 @@ impl Writer {
             true => borrowed_path(table, owner),
             false => table.search_path(compat::is_on_search_path),
         };
-        let given_schemas = vec![compat::search_path()];
-        let whole_path = is_borrowed.then(|| path_of(table, &given_schemas[0], |_, _| true));
-        let (whole_path, is_apart) = (whole_path.filter(|it| *it != path), is_borrowed);
-        Self { role, given_path, path, is_apart, given_schemas, is_borrowed, whole_path }
+        let schemas = compat::search_path();
+        let whole = path_of(table, &schemas, |_, _| true);
+        let (whole_path, idle_path) = match is_borrowed {
+            true if whole != path => (Some(whole), authors_part(table, owner, &schemas)),
+            false if whole != shared_part(table, owner, &schemas) => {
+                (Some(whole.clone()), Some(whole))
+            }
+            _ => (None, None),
+        };
+        let (given_schemas, is_apart) = (vec![schemas], is_borrowed);
+        Self { role, given_path, path, is_apart, given_schemas, is_borrowed, whole_path, idle_path }
     }
 
     fn run<R>(&self, run: impl FnOnce() -> R) -> R {
@@ -112,6 +121,27 @@ fn borrowed_path(table: &Table, table_owner: Oid) -> CString {
     path_of(table, &compat::search_path(), |schema, owner| {
         caller_has_rights_of(role) || is_out_of_reach(schema, owner, role, table_owner)
     })
+}
+
+/// What the commit can use of a session's own path, whichever role writes the table after it.
+fn shared_part(table: &Table, table_owner: Oid, schemas: &[Oid]) -> CString {
+    let superuser = Oid::from_u32(pg_sys::BOOTSTRAP_SUPERUSERID);
+    path_of(table, schemas, |schema, owner| {
+        caller_has_rights_of(superuser) || is_out_of_reach(schema, owner, superuser, table_owner)
+    })
+}
+
+/// A borrowed path with those of the schemas left out by which an index was built, if there are any.
+/// Older rows may have their keys from there. As with `public`, the index's author has trusted whoever
+/// can fill them, but they hide no built-in name.
+fn authors_part(table: &Table, table_owner: Oid, schemas: &[Oid]) -> Option<CString> {
+    let indexes = table.indexes.iter().filter(|it| it.runs_user_code);
+    let authors: Vec<_> = indexes.filter_map(|it| author_path::of(it.oid)).flatten().collect();
+    let mut schemas = schemas.to_vec();
+    schemas.retain(|it| it.to_u32() != pg_sys::PG_CATALOG_NAMESPACE);
+    let is_safe = |schema, owner| is_out_of_reach(schema, owner, current_role(), table_owner);
+    let wider = path_of(table, &schemas, |it, owner| is_safe(it, owner) || authors.contains(&it));
+    (wider != path_of(table, &schemas, is_safe)).then_some(wider)
 }
 
 fn caller_has_rights_of(role: Oid) -> bool {
@@ -171,9 +201,14 @@ pub unsafe fn note_writer(relation: Relation) {
         if let Some(last) = last {
             writer.is_apart |= last.is_apart || last.role != writer.role;
             let own = writer.given_schemas.remove(0);
-            let earlier = last.given_schemas.iter().rev().filter(|it| **it != own);
+            let is_full = last.given_schemas.len() == PATHS_MAX;
+            let earlier = last.given_schemas.iter().filter(|it| is_full || **it != own);
             writer.given_schemas.extend(earlier.take(PATHS_MAX - 1).cloned());
-            writer.given_schemas.reverse();
+            if writer.given_schemas.len() == PATHS_MAX - 1 && !writer.is_borrowed {
+                // The next writer will have no room for this path.
+                writer.whole_path = Some(path_of(&table, &own, |_, _| true));
+                writer.idle_path = writer.whole_path.clone();
+            }
             writer.given_schemas.push(own);
         }
         WRITERS.with(|all| all.insert(oid, Rc::new(writer)));
@@ -181,15 +216,18 @@ pub unsafe fn note_writer(relation: Relation) {
 }
 
 /// Whether the running transaction has written any table with users' functions.
-pub fn may_have_borrower() -> bool {
+pub fn has_writers() -> bool {
     WRITERS.with(|all| !all.is_empty())
 }
 
-/// Those of a borrowed writer that has just written this table, if its commit will not have all its
-/// schemas. They may be tried only on a row whose keys PostgreSQL computes with that role and path.
-pub(super) fn paths_of_borrower(table: Oid) -> Option<Paths> {
+/// Those of the writer that has just written this table, if its commit may not have all its schemas.
+/// They may be tried only on that row. `gets_entries` says whether PostgreSQL computes its keys.
+pub(super) fn paths_before_commit(table: Oid, gets_entries: bool) -> Option<Paths> {
     let writer = WRITERS.with(|all| all.get(&table).cloned())?;
-    Paths::new(writer.role, vec![writer.whole_path.clone()?, writer.path.clone()], true)
+    let given = if gets_entries { &writer.whole_path } else { &writer.idle_path };
+    // That one comes first, since the session keeps the function as the first call compiles it.
+    let all = vec![given.clone()?, writer.path.clone()];
+    Some(Paths { role: writer.role, all, is_apart: writer.is_borrowed })
 }
 
 pub fn forget_writers() {
@@ -242,10 +280,22 @@ impl Table {
         let owner = unsafe { (*(*relation).rd_rel).relowner };
         // SAFETY: it only looks up roles.
         unsafe { pg_sys::has_privs_of_role(current_role(), owner) }.then_some(())?;
-        let given = path_of(self, &compat::search_path(), |_, _| true);
-        let mut all = vec![given, self.search_path(compat::is_on_search_path)];
+        let given = [compat::search_path(), author_path::current(owner)];
+        let mut all = Vec::from(given.map(|it| path_of(self, &it, |_, _| true)));
+        all.push(self.search_path(compat::is_on_search_path));
         all.extend(members_build.then(|| self.search_path(|_| true)));
         Paths::new(owner, all, true)
+    }
+
+    /// The members' path, and the one that an index was built by.
+    pub(super) fn paths_of_rebuild(&self, owner: Oid, schemas: &[Oid]) -> Option<Paths> {
+        let all = vec![path_of(self, schemas, |_, _| true), self.search_path(|_| true)];
+        Paths::new(owner, all, true)
+    }
+
+    /// Within [`Self::as_owner`], runs `run` with the path that an index was built by.
+    pub fn by_path<R>(&self, schemas: &[Oid], run: impl FnOnce() -> R) -> R {
+        with_search_path(&path_of(self, schemas, |_, _| true), run)
     }
 
     /// Runs `run`, which computes something of rows that this client has written, as their writer.

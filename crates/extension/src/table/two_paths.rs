@@ -8,10 +8,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use interlock_changes::net::Place;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
-use pgrx::pg_sys::{self, Datum, Node, Oid, Relation};
+use pgrx::pg_sys::{self, Datum, Node, Oid, Relation, Snapshot};
 
 use super::index::{calls_user_code, written_trees};
-use super::rights::{Paths, paths_of_borrower};
+use super::rights::{Paths, paths_before_commit};
 use super::{Table, Tuple, Version};
 use crate::backend::{Scratch, pointers, walk};
 use crate::error::refuse;
@@ -20,6 +20,9 @@ use crate::schema::catalog::{self, Class, null};
 unsafe extern "C-unwind" {
     fn datum_image_hash(value: Datum, is_by_value: bool, length: std::ffi::c_int) -> u32;
 }
+
+const HINT: &str = "Members look names up in the table's schema and in public. Qualify those in the \
+                    index's function, or give it a SET search_path clause.";
 
 /// An index's list of expressions, and its predicate. Either may be null.
 type Trees = [*mut Node; 2];
@@ -47,15 +50,19 @@ pub unsafe fn check_written<Places: Iterator<Item = Place>>(
     }
 }
 
-/// Checks rows that a definer or a cascade has just written, and that PostgreSQL is about to index.
-/// At the commit that would be too late: its caller's schemas must then see none of its rows.
+/// Checks rows that have just been written. At the commit that may be too late: a caller's schemas
+/// must then see no row of a definer or a cascade.
 ///
 /// # Safety
 /// `relation` is open, and each slot holds a row of it.
-pub unsafe fn check_borrowed(relation: Relation, slots: &[*mut pg_sys::TupleTableSlot]) {
+pub unsafe fn check_before_commit(
+    relation: Relation,
+    slots: &[*mut pg_sys::TupleTableSlot],
+    gets_entries: bool,
+) {
     // SAFETY: as the caller promises. Each row is used before the next.
     unsafe {
-        let Some(paths) = paths_of_borrower((*relation).rd_id) else { return };
+        let Some(paths) = paths_before_commit((*relation).rd_id, gets_entries) else { return };
         let memory = Scratch::new();
         memory.run(|| {
             compare(relation, &paths, &keys_of(&Table::of(relation)), |visit| {
@@ -105,18 +112,52 @@ pub unsafe fn check_all(relation: Relation, new: Option<Trees>) {
             return;
         }
         let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
-        compare(relation, &paths, &keys, |visit| {
-            // Both scans must start at the first row.
-            let scan = pg_sys::table_beginscan_strat(relation, snapshot, 0, null(), true, false);
-            let (mut row, forward) =
-                (Tuple::default(), pg_sys::ScanDirection::ForwardScanDirection);
-            while let Some(found) = pg_sys::heap_getnext(scan, forward).as_mut() {
-                row.deform(found, (*relation).rd_att);
-                visit(&row);
-            }
-            pg_sys::heap_endscan(scan);
-        });
+        compare(relation, &paths, &keys, |visit| scan(relation, snapshot, visit));
         pg_sys::UnregisterSnapshot(snapshot);
+    }
+}
+
+/// Checks the rows that a member is about to index again, though an author's path of these `schemas`
+/// may have given some of them their keys.
+///
+/// # Safety
+/// The table and its index are open, and the snapshot is registered or active.
+pub unsafe fn check_rebuild(table: Relation, index: Relation, schemas: &[Oid], snapshot: Snapshot) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let paths = Table::of(table).paths_of_rebuild((*(*table).rd_rel).relowner, schemas);
+        let rows = |visit: &mut dyn FnMut(&Tuple)| scan(table, snapshot, visit);
+        if paths.is_some_and(|paths| !agree(table, &paths, &[written_trees(index)], rows)) {
+            refuse_rebuild((*index).rd_id);
+        }
+    }
+}
+
+/// The worker logs only the message, so that has the remedy.
+pub fn refuse_rebuild(index: Oid) -> ! {
+    let name = Class::of(index).expect("its table is locked").name().relation;
+    refuse(
+        format!(
+            "cannot build index \"{name}\" again without a client's REINDEX on this member, \
+             since its keys may depend on the search path"
+        ),
+        HINT,
+    )
+}
+
+/// # Safety
+/// `relation` is open, and the snapshot is registered or active.
+unsafe fn scan(relation: Relation, snapshot: Snapshot, visit: &mut dyn FnMut(&Tuple)) {
+    let (mut row, forward) = (Tuple::default(), pg_sys::ScanDirection::ForwardScanDirection);
+    // SAFETY: as the caller promises. Each row is used before the next.
+    unsafe {
+        // Every scan must start at the first row.
+        let scan = pg_sys::table_beginscan_strat(relation, snapshot, 0, null(), true, false);
+        while let Some(found) = pg_sys::heap_getnext(scan, forward).as_mut() {
+            row.deform(found, (*relation).rd_att);
+            visit(&row);
+        }
+        pg_sys::heap_endscan(scan);
     }
 }
 
@@ -136,14 +177,22 @@ unsafe fn compare(
     rows: impl Fn(&mut dyn FnMut(&Tuple)),
 ) {
     // SAFETY: as the caller promises.
-    let digests: Vec<_> = paths.under_each(|| unsafe { digest(relation, keys, &rows) }).collect();
-    if digests.iter().any(|it| *it != digests[0]) {
-        refuse(
-            "cannot replicate a row whose index key depends on the search path",
-            "Members look names up in the table's schema and in public. Qualify those in the \
-             index's function, or give it a SET search_path clause.",
-        );
+    if !unsafe { agree(relation, paths, keys, rows) } {
+        refuse("cannot replicate a row whose index key depends on the search path", HINT);
     }
+}
+
+/// # Safety
+/// As for [`compare`].
+unsafe fn agree(
+    relation: Relation,
+    paths: &Paths,
+    keys: &[Trees],
+    rows: impl Fn(&mut dyn FnMut(&Tuple)),
+) -> bool {
+    // SAFETY: as the caller promises.
+    let digests: Vec<_> = paths.under_each(|| unsafe { digest(relation, keys, &rows) }).collect();
+    digests.iter().all(|it| *it == digests[0])
 }
 
 /// # Safety

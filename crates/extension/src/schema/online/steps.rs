@@ -245,7 +245,8 @@ fn restart(table: Oid, index: Oid) {
 /// A failure aborts a trial. Once the step has committed, it costs this member only the index.
 fn fill(index: Oid, attempt: Attempt) {
     let run = || {
-        index::add_older_rows(index);
+        // The origin has compared the keys under its path and ours.
+        index::add_older_rows(index, index::Filling::OwnPath);
         // The new version of this row tells writers which snapshots are too old to be trusted.
         index::edit(index, |it| it.indcheckxmin = true);
         Stage::Filled.set(index);
