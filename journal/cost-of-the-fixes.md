@@ -58,6 +58,7 @@ The first had the default of two million seats for both workloads:
   A sole survivor whose [database is ahead of its log](bugs/database-ahead-of-its-log.md) stays down until an operator founds a group on it.
 - After a crash, a member [scans its recently written tables](bugs/damaged-wal.md) before it votes, which will be slow on a large database. That was not measured.
 - A member stays stopped [if its locales or time zones have changed](bugs/members-with-other-locales.md), and does not start [with too little memory](bugs/member-starts-with-too-little-memory.md).
+- A writer claims [every table that it has locked](bugs/bound-write-leaves-no-claim.md), used or not, and so loses to more migrations. For that it walks its own locks in each message that uses rows, which was not measured.
 - There is more `40001`: for whoever [reads a busy table before locking](bugs/next-holder-misses-the-last.md), for [writers beside `ALTER SEQUENCE`](bugs/renumbering-repeats-a-number.md), and for
   [a job without voters](bugs/job-keeps-its-tables-without-voters.md).
 - A member [restarts its PostgreSQL](bugs/hung-applier-is-never-ended.md) if an applier hangs for 15 s. A read-only `LOCK TABLE` needs a majority.

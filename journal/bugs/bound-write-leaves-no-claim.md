@@ -1,19 +1,26 @@
 # A migration passed a transaction that had bound a write to its table, and never executed it
 
-**State:** open
+**State:** mended
 
-**Scripts:** none. It is what remains of [this bug](parsed-table-leaves-no-claim.md).
+**Scripts:** none. It was left over from [this bug](parsed-table-leaves-no-claim.md).
 
-**How it shows.** A client sends a Bind for an `INSERT` that it prepared in an earlier transaction, and no Execute. It writes another table. A migration on another member locks the first table and reads the second.
-On PostgreSQL it would wait, and see that write. Here both commit, and it has missed the write.
+**How it showed.** A client sent a Bind for an `INSERT` that it had prepared in an earlier transaction, and no Execute. It wrote another table. A migration on another member locked the first table and read the second.
+On PostgreSQL it would wait, and see that write. Here both committed, and it had missed the write. With locking on, a write that was executed late also committed on the strength of what was read after its Bind.
 
-**Cause.** The Bind locks the statement's tables, and nothing claims them.
+**Cause.** The Bind locks the statement's tables, and passes none of PostgreSQL's hooks. So nothing claimed them.
 
-**Tried and failed.** Locks are noted when a query is analyzed, planned or started, and after the utility statements that take them. That was run against this case, and misses it: a Bind of a cached plan that writes passes none of
-PostgreSQL's hooks, and its portal is gone before the commit's.
+**Fix.** The backend reads its own locks, from its fast-path slots and its lists in the lock table (`compat/own_locks.rs`). It does so once in each message that uses rows, and at the hand-off. A table
+that nothing has told of is claimed from the look before, or from the `BEGIN` (`schema/named_tables.rs`). That holds whatever took the lock. Two kinds stay unclaimed, since PostgreSQL takes them only now and then:
+those on the partitions that a generic plan prunes, and those that a backend takes on a partition's parents to learn its bounds.
 
-**Not tried.** Asking the lock manager at every commit. Its public list takes the locks of all backends, and would also name pruned partitions, and the parents that a backend locks only at its first use of a partition.
+**Tests.** In `transactions::snapshots`: `a_sale_holds_the_tables_that_it_has_locked_without_running_a_statement`, of whose 110 cases 92 failed before, and `a_sale_holds_the_table_of_a_bound_write_while_it_reads_another`, which failed too.
+`a_sale_does_not_hold_the_partitions_that_it_prunes_or_the_parent_of_one_that_it_writes` keeps the two exceptions.
 
-**Test.** `open::lock_holders::a_write_that_is_bound_and_never_executed_lets_a_migration_pass`.
+**Cost.** A walk over the transaction's own locks in each such message, which was not measured, and grows with their number. It takes no lock that others share while they fit the 16 slots.
+The time of such a lock is known only to within two looks, so a migration that commits between the earlier look and the lock gives `40001` too.
+With locking on, a statement that a rule has split gets `40001` if a later part has waited for a migration.
 
-**What to avoid.** Do not rely on the lock of a write that you have not executed. Use `LOCK TABLE`.
+**What remains.** A lock counts from later if `EXPLAIN`, `LOCK TABLE` or a schema change follows it before any use of rows, as if its Bind had been sent then. And it is taken for one of the two exceptions
+if the transaction has that too, on the same table and in the same mode.
+
+**Tried and failed.** Noting locks when a query is analyzed, planned or started. The portal of such a Bind is gone before the commit's hook.

@@ -17,4 +17,11 @@ A plan lists the tables that the planner dropped, as those of an unused `WITH`, 
 
 **Cost.** A look at each query's tables when it is analyzed and when it is planned, which was not measured. With locking on, a transaction that parses a statement, runs another, and then waits for the first one's table, gets `40001` where it used to commit.
 
-**What remains.** [A write that is bound and never executed](bound-write-leaves-no-claim.md).
+**Independent attack.** It found four faults. All went with the fix for [a write that is bound and never executed](bound-write-leaves-no-claim.md), which has the tests, and which replaced the lists of statements and functions.
+
+- A Describe of a cached statement and `pg_partition_tree` locked tables that nothing claimed.
+- So did `ALTER SEQUENCE ... OWNED BY`. Now the new locks of every schema change are noted.
+- With locking on, a transaction passed a migration that committed after its `EXPLAIN`, if it used rows again afterwards. Now a table is also claimed from when it was named.
+- A needless `40001`: once a transaction had parsed against a table with rules, it claimed all that it had locked, pruned partitions too. That went on after `DROP RULE`, which leaves the table marked. Now only new locks are noted.
+
+192 transactions wrote a table before, while and after its rule was dropped, on the build before that fix. The only `40001` went to writers on another member while the drop was open, as [for any schema change](../../docs/differences.md#schema-changes).

@@ -292,7 +292,6 @@ unsafe extern "C-unwind" fn object_access(
         executors::before_function(object);
         rerun::before_function(object);
         schema::fresh_plans::before_function(object);
-        schema::named_tables::before_function(object);
     }
     if access == pg_sys::ObjectAccessType::OAT_NAMESPACE_SEARCH {
         // SAFETY: that is the argument for this kind of access.
@@ -422,7 +421,10 @@ unsafe extern "C-unwind" fn planner(
         (*plan).dependsOnRole |= session::guarded_calls() != guarded_calls;
         schema::outdated_plans::after_planning(news);
         pg_sys::panic::pgrx_extern_c_guard(|| schema::inlined_writes::check(&*plan, writes));
-        pg_sys::panic::pgrx_extern_c_guard(|| schema::named_tables::complete(&mut *plan, named));
+        pg_sys::panic::pgrx_extern_c_guard(|| {
+            schema::named_tables::after_planning(&*plan, source, !params.is_null());
+            schema::named_tables::complete(&mut *plan, named);
+        });
         if is_marked {
             pg_sys::panic::pgrx_extern_c_guard(|| oid_watch::mark(plan));
         }

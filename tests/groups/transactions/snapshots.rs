@@ -563,6 +563,124 @@ fn a_sale_holds_the_tables_that_it_has_only_parsed_or_planned_against() {
     }
 }
 
+/// A backend that lacks a statement parses it, which claims its tables. A temporary table keeps the
+/// clerk on the one that has them all.
+fn clerk_with_cached_statements(group: &Group, statements: &[&str]) -> Raw {
+    let mut clerk = synchronized(group);
+    clerk.query("CREATE TEMP TABLE own ()");
+    for sql in statements {
+        assert_eq!(clerk.exchange(&[parse(sql, sql), bind(sql), Sync]), "1, 2, Z:I", "{sql}");
+    }
+    clerk
+}
+
+#[test]
+fn a_sale_holds_the_tables_that_it_has_locked_without_running_a_statement() {
+    let group = Group::start(3);
+    let many: Vec<_> = (0..20).map(|it| format!("other_{it}")).collect();
+    many.iter().for_each(|it| drop(group.run(&format!("CREATE TABLE {it} ()"))));
+    group.run(
+        "CREATE TABLE pending (seat int);
+         CREATE TABLE trip (seat int) PARTITION BY LIST (seat);
+         CREATE TABLE booking PARTITION OF trip FOR VALUES IN (1);
+         CREATE VIEW sold AS TABLE booking; CREATE SEQUENCE seats",
+    );
+    const KEEP: &str = "INSERT INTO pending VALUES (1)";
+    // That takes more locks than a backend has fast-path slots.
+    let crowded = format!("SELECT FROM {}; {KEEP}", many.join(", "));
+    let statements = [
+        "INSERT INTO booking VALUES (1)",
+        "INSERT INTO sold VALUES (1) RETURNING seat",
+        "DELETE FROM trip",
+        "WITH gone AS (DELETE FROM booking) SELECT",
+        "INSERT INTO pending TABLE booking",
+        "EXPLAIN TABLE booking",
+    ];
+    let mut locks: Vec<_> = statements.iter().map(|it| vec![bind(it), Sync]).collect();
+    locks.push(vec![describe(statements[1]), Sync]);
+    locks.push(vec![query("SELECT pg_partition_tree('trip')")]);
+    locks.push(vec![query("SELECT pg_get_viewdef('sold')")]);
+    locks.push(vec![query("EXPLAIN TABLE sold")]);
+    locks.push(vec![query("ALTER SEQUENCE seats OWNED BY booking.seat")]);
+    let mut passed = Vec::new();
+    for locking in ["off", "on"] {
+        set_locking(&group, locking);
+        let mut clerk = clerk_with_cached_statements(&group, &statements);
+        for lock in &locks {
+            let sales = [(KEEP, "", ""), ("", KEEP, ""), ("", "", KEEP), (KEEP, "", KEEP)];
+            for (first, second, last) in sales.into_iter().chain([(&*crowded, "", "")]) {
+                let sale = format!("{first} | {lock:?} | {second} | {last}, {locking}");
+                clerk.query(&format!("BEGIN; {first}"));
+                assert!(!clerk.exchange(lock).contains("E:"), "{sale}");
+                clerk.query(second);
+                commit(&group, "BEGIN; LOCK booking; DELETE FROM pending WHERE seat < 0; COMMIT");
+                let replies = clerk.query(last) + &clerk.query("COMMIT");
+                passed.extend((!replies.contains("E:40001")).then_some(sale));
+            }
+        }
+    }
+    assert!(passed.is_empty(), "{passed:#?}");
+}
+
+#[test]
+fn a_sale_holds_the_table_of_a_bound_write_while_it_reads_another() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE booking (seat int); CREATE TABLE fare AS SELECT 1 AS cents");
+    const SALE: &str = "INSERT INTO booking VALUES (1)";
+    for locking in ["off", "on"] {
+        set_locking(&group, locking);
+        let mut clerk = clerk_with_cached_statements(&group, &[SALE]);
+        let (portal, statement) = (&b"later"[..], SALE.as_bytes());
+        clerk.query("BEGIN");
+        clerk.exchange(&[Request::Bind { portal, statement, values: NO_VALUES }, Sync]);
+        clerk.query("TABLE fare");
+        commit(&group, "BEGIN; LOCK booking; UPDATE fare SET cents = cents + 1; COMMIT");
+        let replies = clerk.exchange(&[Request::Execute { portal, rows_max: 0 }, Sync]);
+        let replies = replies + &clerk.query("COMMIT");
+        assert!(replies.contains("E:40001"), "{locking}: {replies}");
+    }
+}
+
+#[test]
+fn a_sale_does_not_hold_the_partitions_that_it_prunes_or_the_parent_of_one_that_it_writes() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE trip (seat int) PARTITION BY LIST (seat)");
+    for seat in 1..=4 {
+        group.run(&format!("CREATE TABLE trip_{seat} PARTITION OF trip FOR VALUES IN ({seat})"));
+    }
+    group.run("INSERT INTO trip VALUES (1)");
+    for locking in ["off", "on"] {
+        set_locking(&group, locking);
+        for plans in ["auto", "force_generic_plan"] {
+            let clerk = group.synchronized(2);
+            clerk.run(&format!("SET plan_cache_mode = {plans}; CREATE TEMP TABLE own ()"));
+            clerk.run("PREPARE look (int) AS SELECT FROM trip WHERE seat = $1");
+            // The sixth makes a generic plan to compare with.
+            for _ in 0..7 {
+                clerk.run("BEGIN; EXECUTE look (1); INSERT INTO trip_1 VALUES (1)");
+                commit(&group, "BEGIN; LOCK trip_2; SELECT FROM trip_3; COMMIT");
+                clerk.run("COMMIT");
+            }
+        }
+        // A table that has had a rule counts as having one until it is vacuumed.
+        commit(&group, "CREATE RULE closed AS ON INSERT TO trip_3 DO INSTEAD NOTHING");
+        commit(&group, "DROP RULE closed ON trip_3");
+        let clerk = group.synchronized(2);
+        clerk.run("SET plan_cache_mode = force_generic_plan");
+        clerk.run("PREPARE look (int) AS SELECT FROM trip WHERE seat = $1");
+        clerk.run("BEGIN; EXECUTE look (1); INSERT INTO trip_1 VALUES (1)");
+        clerk.run("PREPARE unused AS TABLE trip_3");
+        commit(&group, "BEGIN; LOCK trip_2; SELECT FROM trip_3; COMMIT");
+        clerk.run("COMMIT");
+
+        let clerk = group.synchronized(2);
+        commit(&group, "ALTER TABLE trip_4 SET (fillfactor = 90)");
+        clerk.run("BEGIN; INSERT INTO trip_4 VALUES (4)");
+        commit(&group, "BEGIN; LOCK ONLY trip; SELECT FROM trip_3; COMMIT");
+        clerk.run("COMMIT");
+    }
+}
+
 #[test]
 fn a_backend_that_was_idle_does_not_lose_to_a_migration_from_before_its_transaction() {
     let group = Group::start(3);

@@ -6,6 +6,7 @@
 mod btree;
 mod copy;
 mod listeners;
+mod own_locks;
 mod parser;
 mod relations;
 mod statistics;
@@ -17,6 +18,7 @@ use pgrx::pg_sys::{self, Oid};
 pub use self::btree::*;
 pub use self::copy::*;
 pub use self::listeners::listeners_behind;
+pub use self::own_locks::weakly_locked;
 pub use self::parser::*;
 pub use self::relations::*;
 pub use self::statistics::*;

@@ -120,7 +120,9 @@ fn run_as(kind: Kind, utility: &Utility) {
         Kind::Local => renames::refresh(),
         _ => renames::before_definition(),
     }
-    let locks_unseen = named_tables::locks_unseen(Tree(utility.node()));
+    named_tables::before_utility();
+    let locks_unseen = !matches!(kind, Kind::Local | Kind::Copy)
+        || utility.tag() == pg_sys::NodeTag::T_ExplainStmt;
     match kind {
         Kind::Local => utility.run(),
         Kind::Copy => {

@@ -1,14 +1,18 @@
-//! Claims the tables that a transaction has locked only to parse or to plan.
+//! Claims the tables that a transaction has locked only to parse, to plan or to bind.
 //!
 //! PostgreSQL keeps those locks like any other, so a migration waits for them. An insert that a rule
 //! `DO INSTEAD NOTHING` has discarded may be what tells the migration that its transaction is still open.
+//!
+//! Some locks pass no hook, as those of a Bind or a Describe of a cached statement. So the backend looks at
+//! its own locks once in each message that uses rows, and at the hand-off.
 
 use std::collections::BTreeMap;
-use std::ffi::c_void;
+use std::ffi::{c_char, c_void};
 
 use interlock_writeset::{Claim, Position};
 use pgrx::pg_guard;
-use pgrx::pg_sys::{self, List, Node, NodeTag, Oid, RangeTblEntry};
+use pgrx::pg_sys::{self, List, Node, Oid, RangeTblEntry, TimestampTz};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::catalog::{self, Class, null};
 use super::table_locks;
@@ -16,7 +20,7 @@ use super::tree::{self, Tree};
 use crate::backend::Local;
 use crate::table::LockKeys;
 use crate::transaction::{self, snapshot};
-use crate::{position, session};
+use crate::{compat, position, session};
 
 /// The tables that were named after the last statement that used rows, by OID, and since when.
 static RECENT: Local<BTreeMap<u32, Position>> = Local::new(BTreeMap::new());
@@ -24,26 +28,21 @@ static RECENT: Local<BTreeMap<u32, Position>> = Local::new(BTreeMap::new());
 /// Those that were named before such a statement, but not by it. What it read may depend on their locks.
 static RELIED_ON: Local<BTreeMap<u32, Position>> = Local::new(BTreeMap::new());
 
-/// It has called a function that prints a stored query, and keeps the locks on that query's tables.
-static HAS_PRINTED: Local<bool> = Local::new(false);
+/// The modes in which each relation has been found locked, or is known to be pruned.
+static FOUND: Local<FxHashMap<Oid, u8>> = Local::new(FxHashMap::with_hasher(FxBuildHasher));
 
-const PRINTERS: [u32; 9] = [
-    pg_sys::F_PG_GET_FUNCTIONDEF,
-    pg_sys::F_PG_GET_FUNCTION_SQLBODY,
-    pg_sys::F_PG_GET_RULEDEF_OID.to_u32(),
-    pg_sys::F_PG_GET_RULEDEF_OID_BOOL,
-    pg_sys::F_PG_GET_VIEWDEF_OID.to_u32(),
-    pg_sys::F_PG_GET_VIEWDEF_OID_BOOL,
-    pg_sys::F_PG_GET_VIEWDEF_OID_INT4,
-    pg_sys::F_PG_GET_VIEWDEF_TEXT,
-    pg_sys::F_PG_GET_VIEWDEF_TEXT_BOOL,
-];
+/// [`FOUND`] keeps room for so many between transactions.
+const KEPT_RELATIONS_MAX: usize = 64;
 
-pub fn before_function(function: Oid) {
-    if PRINTERS.contains(&function.to_u32()) && is_watched() {
-        HAS_PRINTED.set(true);
-    }
-}
+/// The locks that are yet to be found were taken after this position.
+static LOOKED_AT: Local<Option<Position>> = Local::new(None);
+
+/// The start of the last message in which rows were used.
+static LOOKED_IN: Local<Option<TimestampTz>> = Local::new(None);
+
+/// The text of the last plan that had children and no values for parameters, and those children.
+static GENERIC: Local<(*const c_char, Vec<(Oid, u32)>)> =
+    Local::new((std::ptr::null(), Vec::new()));
 
 fn is_users(relation: Oid) -> bool {
     relation.to_u32() >= pg_sys::FirstNormalObjectId
@@ -56,6 +55,28 @@ fn is_watched() -> bool {
 fn note(tables: impl IntoIterator<Item = Oid>) {
     for table in tables.into_iter().filter(|&it| is_users(it)) {
         RECENT.with(|all| _ = all.entry(table.to_u32()).or_insert_with(position::announced));
+    }
+}
+
+/// Whether a plan has this table only as the child of another, and so may prune it.
+pub fn is_child(entry: &RangeTblEntry) -> bool {
+    entry.relkind as u8 == pg_sys::RELKIND_RELATION && entry.requiredPerms == 0 && !entry.inh
+}
+
+/// A generic plan locks the children that it then prunes. They need no claim, since PostgreSQL might
+/// as well have made a custom plan.
+pub fn note_pruned(child: Oid, mode: u32) {
+    FOUND.with(|all| *all.entry(child).or_default() |= 1 << mode);
+}
+
+/// The planner has made `plan` from `source`. PostgreSQL may make a generic plan only to learn its cost,
+/// and then makes a custom one at once.
+pub fn after_planning(plan: &pg_sys::PlannedStmt, source: *const c_char, is_custom: bool) {
+    let entries = tree::all::<RangeTblEntry>(plan.rtable).filter(|it| !is_custom && is_child(it));
+    let children = entries.map(|it| (it.relid, it.rellockmode as u32)).collect();
+    let (last_source, last_children) = GENERIC.with(|it| std::mem::replace(it, (source, children)));
+    if is_custom && last_source == source {
+        last_children.into_iter().for_each(|(child, mode)| note_pruned(child, mode));
     }
 }
 
@@ -116,23 +137,49 @@ pub fn complete(plan: &mut pg_sys::PlannedStmt, entries: *mut List) {
     }
 }
 
-/// Whether a utility statement may lock tables that no analyzed query names.
-pub fn locks_unseen(statement: Tree) -> bool {
-    use NodeTag::{T_CreateFunctionStmt, T_CreatePolicyStmt, T_ExplainStmt, T_RuleStmt};
-    let is_like = |it: &pg_sys::CreateStmt| {
-        tree::all::<pg_sys::TableLikeClause>(it.tableElts).next().is_some()
-    };
-    let tags = [T_CreateFunctionStmt, T_CreatePolicyStmt, T_ExplainStmt, T_RuleStmt];
-    // SAFETY: such a statement always has a target.
-    let has_no_data = |it: &pg_sys::CreateTableAsStmt| unsafe { (*it.into).skipData };
-    tags.contains(&statement.tag())
-        || statement.get().is_some_and(is_like)
-        || statement.get().is_some_and(has_no_data)
+/// The relations that have been locked in a new mode since the last call.
+fn newly_locked() -> Vec<Oid> {
+    let locked = compat::weakly_locked().into_iter();
+    FOUND.with(|all| {
+        let is_new = |&(relation, modes): &(Oid, u8)| {
+            let found = all.entry(relation).or_default();
+            modes & !std::mem::replace(found, *found | modes) != 0
+        };
+        locked.filter(is_new).map(|it| it.0).collect()
+    })
 }
 
-/// Notes all that is locked now. That asks the lock manager, which is too slow for every statement.
+/// A utility statement begins. If it is the transaction's first, as `BEGIN` is, no lock is older.
+pub fn before_utility() {
+    // SAFETY: it only reads the transaction's state. One that has failed has had its end.
+    if LOOKED_AT.get().is_none() && unsafe { pg_sys::IsTransactionState() } {
+        LOOKED_AT.set(Some(position::announced()));
+    }
+}
+
+/// Notes what a statement has just locked, though no analyzed query names it.
 pub fn note_locked() {
-    note(catalog::locked_at_least(pg_sys::AccessShareLock));
+    note(newly_locked());
+}
+
+/// The tables whose locks nothing has told of, and since when. Those that are about to be `used` are left out.
+fn look(used: impl Iterator<Item = Oid>) -> impl Iterator<Item = (u32, Position)> {
+    let now = position::announced();
+    let since = LOOKED_AT.with(|it| it.replace(now)).unwrap_or(now);
+    let mut tables = newly_locked();
+    tables.retain(|&it| LockKeys::of(it).is_some());
+    let used: FxHashSet<Oid> = used.take_while(|_| !tables.is_empty()).collect();
+    // A backend locks a partition's parents only when it first needs its bounds.
+    let is_for_bounds = |table: Oid| {
+        Class::of(table).is_some_and(|it| it.is(pg_sys::RELKIND_PARTITIONED_TABLE))
+            && table_locks::mode_of_use(table) == Some(pg_sys::AccessShareLock)
+            && (snapshot::has_used(table)
+                || catalog::family(table)
+                    .iter()
+                    .any(|it| used.contains(it) || snapshot::has_used(*it)))
+    };
+    tables.retain(|&it| !used.contains(&it) && !is_for_bounds(it));
+    tables.into_iter().map(move |it| (it.to_u32(), since))
 }
 
 /// Takes the recent tables but for those that are `used`, with what their rules and policies have led to.
@@ -156,11 +203,19 @@ fn take_recent(is_used: impl Fn(Oid) -> bool) -> BTreeMap<u32, Position> {
 /// A statement is about to use the rows of these relations.
 pub fn before_use<I: Iterator<Item = Oid>>(relations: impl Fn() -> I) {
     // What the planner calls runs before the statement has waited for its tables.
-    if RECENT.with(|all| all.is_empty()) || session::IS_PLANNING.get() || !relations().any(is_users)
-    {
+    if session::IS_PLANNING.get() || !relations().any(is_users) {
         return;
     }
-    for (table, since) in take_recent(|table| relations().any(|it| it == table)) {
+    let is_used = |table| relations().any(|it| it == table);
+    let mut recent = take_recent(is_used);
+    // SAFETY: it only reads a global.
+    let message = Some(unsafe { pg_sys::GetCurrentStatementStartTimestamp() });
+    // The locks of a schema change are noted at its end, when it has waited for them.
+    if is_watched() && !transaction::is_in_ddl() && LOOKED_IN.get() != message {
+        LOOKED_IN.set(message);
+        look(relations()).for_each(|(table, since)| _ = recent.entry(table).or_insert(since));
+    }
+    for (table, since) in recent {
         if crate::isolation::is_read_committed() {
             table_locks::note_first_use(table.into());
         }
@@ -170,11 +225,8 @@ pub fn before_use<I: Iterator<Item = Oid>>(relations: impl Fn() -> I) {
 
 /// The transaction is about to be handed off. One that has used no rows goes by its footprint alone.
 pub fn claim() {
-    if HAS_PRINTED.get() {
-        note_locked();
-        RELIED_ON.with(|all| all.extend(RECENT.with(std::mem::take)));
-    }
     let mut recent = take_recent(snapshot::has_used);
+    look(std::iter::empty()).for_each(|(table, since)| _ = recent.entry(table).or_insert(since));
     let relied_on = RELIED_ON.with(std::mem::take);
     recent.extend(&relied_on);
     recent.retain(|&it, _| !snapshot::has_used(it.into()) && !table_locks::has_created(it.into()));
@@ -189,16 +241,22 @@ pub fn claim() {
             && let Some(keys) = LockKeys::of(table)
         {
             let claim = Claim::shared(keys.shared_by(mode));
-            match relied_on.contains_key(&number) {
-                true => table_locks::claim_weak(table, mode, claim, &keys.name),
-                false => transaction::claim_from(since, claim, &keys.name),
+            transaction::claim_from(since, claim, &keys.name);
+            if relied_on.contains_key(&number) {
+                table_locks::claim_weak(table, mode, claim, &keys.name);
             }
         }
     }
 }
 
 pub fn on_transaction_end() {
-    HAS_PRINTED.set(false);
+    FOUND.with(|all| {
+        all.clear();
+        all.shrink_to(KEPT_RELATIONS_MAX);
+    });
+    LOOKED_AT.set(None);
+    LOOKED_IN.set(None);
+    GENERIC.with(|it| it.1 = Vec::new());
     RECENT.with(BTreeMap::clear);
     RELIED_ON.with(BTreeMap::clear);
 }

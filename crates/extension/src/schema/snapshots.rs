@@ -77,13 +77,15 @@ pub unsafe fn check_query(query: &pg_sys::QueryDesc) {
         let entries = || pointers::<pg_sys::RangeTblEntry>((*query.plannedstmt).rtable).enumerate();
         // A child that the executor has not opened was pruned. A table that the statement names, as its
         // rights show, is used even if a rule has sent the rows elsewhere.
+        let is_pruned = |&(at, entry): &(usize, *mut pg_sys::RangeTblEntry)| {
+            named_tables::is_child(&*entry) && (*opened.add(at)).is_null()
+        };
+        for (_, child) in entries().filter(is_pruned) {
+            named_tables::note_pruned((*child).relid, (*child).rellockmode as u32);
+        }
         let relations = || {
-            entries().filter_map(|(at, entry)| {
-                let is_table = (*entry).relkind as u8 == pg_sys::RELKIND_RELATION;
-                let is_child = is_table && (*entry).requiredPerms == 0 && !(*entry).inh;
-                let is_pruned = is_child && (*opened.add(at)).is_null();
-                Some((*entry).relid).filter(|&it| it != Oid::INVALID && !is_pruned)
-            })
+            let used = entries().filter(|it| !is_pruned(it)).map(|(_, entry)| (*entry).relid);
+            used.filter(|&it| it != Oid::INVALID)
         };
         // The check of a foreign key may read the newest rows, and compare them with ours.
         let own = Some(query.crosscheck_snapshot).filter(|it| !it.is_null());
