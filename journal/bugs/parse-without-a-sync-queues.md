@@ -19,4 +19,4 @@ The transaction begins again with its first statement, which queues like any oth
 **What remains.** A statement that runs still needs a backend, as it needs a connection in PostgreSQL.
 
 **Independent attack.** 252 random sessions prepared statements with a Flush or a Sync, in and out of blocks, beside 15 writers of one row in a pool of 18, and were compared with plain PostgreSQL. With locking on
-no waiter failed. One reply differed: in a failed block, a Bind of an unnamed statement whose Parse had failed got `25P02` for `26000`. That is not mended. The test is stricter than the one that was expected to fail, and the fuzzer lost no check.
+no waiter failed. One reply differed: in a failed block, a Bind of an unnamed statement whose Parse had failed got `25P02` for `26000`. That [has been mended since](lost-block-keeps-the-unnamed-statement.md). The test is stricter than the one that was expected to fail, and the fuzzer lost no check.

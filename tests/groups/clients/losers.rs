@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use interlock_tests::requests::*;
-use interlock_tests::{Group, Raw, State, eventually, wait_until};
+use interlock_tests::{Group, Plain, Raw, State, eventually, wait_until};
 use interlock_wire::frontend::Target;
 use tokio_postgres::config::Host;
 
@@ -93,6 +93,35 @@ fn housekeeping_succeeds_and_the_error_waits_for_a_statement_or_the_commit() {
     assert_eq!(client.query("SELECT 1"), "E:40001, Z:E");
     assert_eq!(client.query("COMMIT"), "E:40001, Z:I");
     assert_eq!(client.exchange(&[parse("a", "SELECT 2"), Sync]), "1, Z:I");
+}
+
+#[test]
+fn a_failed_block_lacks_the_statements_that_postgresql_lacks() {
+    let (group, plain) = (box_office(), Plain::start());
+    let fail = |client: &mut Raw| drop(client.query("BEGIN; SELECT 1 / 0"));
+    let lose = |client: &mut Raw| {
+        client.query(&format!("BEGIN; {TAKE_SEAT}"));
+        lose_the_seat(&group);
+        assert_eq!(client.query(TAKE_SEAT), "E:40001, Z:E");
+    };
+    let replies = |url: &str, fail: &dyn Fn(&mut Raw)| {
+        let (mut client, mut replies) = (Raw::connect(url), Vec::new());
+        client.exchange(&[parse("known", "SELECT 1"), Sync]);
+        for refused in [&[parse("", "SELECT 2"), Sync][..], &[query("SELECT 2")]] {
+            fail(&mut client);
+            assert_eq!(client.exchange(&[parse("", "ROLLBACK"), Sync]), "1, Z:E");
+            replies.push(client.exchange(refused));
+            for name in ["", "known", "unknown"] {
+                replies.push(client.exchange(&[bind(name), Sync]));
+                replies.push(client.exchange(&[describe(name), Sync]));
+            }
+            replies.push(client.query("ROLLBACK"));
+        }
+        replies
+    };
+    let expected = replies(&plain.url, &fail);
+    assert_eq!(replies(&group.url(1), &fail), expected);
+    assert_eq!(replies(&group.url(1), &lose), expected);
 }
 
 /// psqlODBC sends such a query by itself, and goes on to the program's next statement if it fails.

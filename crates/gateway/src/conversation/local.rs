@@ -218,12 +218,26 @@ impl Conversation {
             }
             Transaction::Failed(cause) => {
                 let is_error_due = self.is_error_due;
-                self.fail(message.at, errors::in_failed_block(), false);
+                self.fail(message.at, self.error_in_failed_block(message.request), false);
                 (self.transaction, self.is_error_due) = (Transaction::Failed(cause), is_error_due);
             }
             _ => unreachable!("only a transaction that was rolled back rejects messages"),
         }
         Step::Again
+    }
+
+    /// PostgreSQL looks for a statement before it looks at the block. One that SQL has prepared is known
+    /// only to the backend that it pins.
+    fn error_in_failed_block(&self, request: Request) -> Diagnostic {
+        match request {
+            Request::Bind { statement: name, .. } | Request::Describe(Target::Statement(name))
+                if self.statements.get(name).is_none()
+                    && (name.is_empty() || !self.session.pinned) =>
+            {
+                errors::unknown_statement(name)
+            }
+            _ => errors::in_failed_block(),
+        }
     }
 
     pub(super) fn reply(&mut self, tag: u8) {

@@ -274,6 +274,12 @@ impl Conversation {
         if self.skip == Skip::Failed && matches!(message.head.kind, Kind::Modify | Kind::Copy) {
             self.is_error_due = false;
         }
+        // PostgreSQL drops the unnamed statement before it looks at these.
+        if self.skip == Skip::Failed
+            && matches!(message.request, Parse { name: b"", .. } | Query { .. })
+        {
+            self.statements.forget_unnamed();
+        }
         match (self.skip, message.request) {
             (_, Terminate) => return Some(self.close_in_turn(None)),
             (Skip::Answered | Skip::Failed, Query { .. } | FunctionCall { .. } | Sync) => {
