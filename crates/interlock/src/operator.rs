@@ -180,7 +180,10 @@ impl Newcomer {
         let config = self.file.load()?;
         Invitation::new(&config, &self.signing.signer(&config)?, id, &self.address)?.save(path)?;
         let change = || -> Result<()> {
-            instead_of.map_or(Ok(()), |old| remove(&self.file, old))?;
+            if let Some(old) = instead_of {
+                self.file.client()?.require_unused(id)?;
+                remove(&self.file, old)?;
+            }
             Ok(self.file.client()?.add_member(id, &self.address)?)
         };
         change().inspect_err(|_| drop(std::fs::remove_file(path)))?;

@@ -23,15 +23,34 @@ const CALL_WAIT_MAX: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "call", rename_all = "snake_case", deny_unknown_fields)]
 pub(crate) enum Call {
-    Slow { apply_rate: u64 },
-    Block { members: Vec<MemberId> },
-    Freeze { how: Freeze },
-    HandOver { to: Option<MemberId> },
-    AddMember { id: MemberId, address: String },
-    RemoveMember { id: MemberId },
+    Slow {
+        apply_rate: u64,
+    },
+    Block {
+        members: Vec<MemberId>,
+    },
+    Freeze {
+        how: Freeze,
+    },
+    HandOver {
+        to: Option<MemberId>,
+    },
+    AddMember {
+        id: MemberId,
+        address: String,
+    },
+    RemoveMember {
+        id: MemberId,
+    },
+    /// Changes nothing, and fails if a member has or had this id.
+    RequireUnused {
+        id: MemberId,
+    },
     Vouch,
     AcceptCopy,
-    Void { position: Position },
+    Void {
+        position: Position,
+    },
     StopHazard,
     Check,
     Synchronize,
@@ -119,6 +138,10 @@ impl Client {
 
     pub fn remove_member(&self, id: MemberId) -> Result<()> {
         self.call(&Call::RemoveMember { id })
+    }
+
+    pub fn require_unused(&self, id: MemberId) -> Result<()> {
+        self.call(&Call::RequireUnused { id })
     }
 
     /// Declares that neither this member's disk nor that of any in touch with it is an old copy.

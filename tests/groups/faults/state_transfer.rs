@@ -285,6 +285,26 @@ pub fn outrun_the_log(group: &Group, members: &[u64]) {
 }
 
 #[test]
+fn a_member_that_is_behind_the_log_and_has_the_last_database_says_how_to_go_on_from_it() {
+    let group = Group::start_with(3, &["replication.log_retention=1MB"]);
+    group.run("CREATE TABLE bulk (filler text)");
+    group.assert_identical();
+    group.stop(3);
+    outrun_the_log(&group, &[1, 2]);
+    let postmasters = [1, 2].map(|id| i64::from(group.status(id).postgres_pid.unwrap()));
+    let hung = Stopped::new(postmasters);
+    [1, 2].into_iter().for_each(|id| group.wait_for_state(id, State::Stopped));
+    group.restart(3);
+    wait_for_reason(&group, 3, "run `interlock recover` with it as the only survivor");
+
+    drop(hung);
+    [3, 1, 2].into_iter().for_each(|id| group.kill(id));
+    group.operate(3, &["recover", "--survivors", "3", "--accept-loss"]).succeeds();
+    group.restart(3);
+    group.wait_online(&[3]);
+}
+
+#[test]
 fn a_majority_resumes_although_one_of_it_is_behind_the_log() {
     let group = Group::start_with(3, &["replication.log_retention=1MB"]);
     group.run("CREATE TABLE bulk (filler text)");

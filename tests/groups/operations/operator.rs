@@ -61,6 +61,29 @@ fn a_group_is_set_up_from_nothing_and_a_dead_member_is_replaced() {
     fourth.start();
     fourth.session(&password).run("INSERT INTO seat VALUES (11)");
     assert!(fourth.interlock(&["check"]).succeeds().starts_with("3 members agree"));
+
+    let (invitation, key) = (third.path("unused.invitation"), first.path("authority.key"));
+    for used in ["1", "4"] {
+        let replace = ["member", "replace", "2", used, "--address", "127.0.0.1:1", "--invitation"];
+        let arguments = [
+            &replace[..],
+            &[invitation.to_str().unwrap(), "--authority-key", key.to_str().unwrap()],
+        ]
+        .concat();
+        third.interlock(&arguments).fails_with("needs a new id");
+    }
+    assert!(fourth.interlock(&["check"]).succeeds().starts_with("3 members agree"));
+}
+
+#[test]
+fn a_member_that_quotes_all_names_does_not_differ() {
+    let group = Group::start(2);
+    group.run("CREATE TABLE seat (id serial PRIMARY KEY); INSERT INTO seat DEFAULT VALUES");
+    group.stop(2);
+    let setting = "postgres.settings.quote_all_identifiers=on".parse().unwrap();
+    group.dev().set(MemberId(2), &setting).unwrap();
+    group.restart(2);
+    group.assert_identical();
 }
 
 #[test]

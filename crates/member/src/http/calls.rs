@@ -28,6 +28,14 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
             }
             member.peer()?.add_member(id, address).await.map_err(failed("add the member"))?;
         }
+        Call::RequireUnused { id } => {
+            let peer = member.peer()?;
+            if peer.has_removed(id) || peer.status().borrow().addresses.contains_key(&id) {
+                return Err(Error::Refused(format!(
+                    "a replacement needs a new id, and {id} is not"
+                )));
+            }
+        }
         Call::RemoveMember { id } => {
             if !member.peer()?.status().borrow().addresses.contains_key(&id) {
                 return Err(Error::Refused(format!("there is no member {id}")));

@@ -157,7 +157,7 @@ fn explain_wait(member: &Member, need: Need) -> String {
         has_hope |= answer.is_some_and(|answer| answer != Willingness::Unable);
         let words = match answer {
             None => "does not answer",
-            Some(Willingness::Unable) => "has no working database",
+            Some(Willingness::Unable) => "has no working database that goes with the log",
             Some(Willingness::Halted) => "is halted until the group decides on a commit",
             Some(Willingness::Later) => "is not up to date",
             Some(Willingness::Busy) => "is giving to another",
@@ -168,6 +168,10 @@ fn explain_wait(member: &Member, need: Need) -> String {
     if need == Need::MayBeTorn && !has_hope {
         text += "; if no member will have a better database, and nothing wrote to this one while it \
                  was copied, run `interlock accept-copy`";
+    }
+    if need == Need::Behind && !has_hope {
+        text += "; if no member will have a database again, this one's may be the best that is \
+                 left: stop it, and run `interlock recover` with it as the only survivor";
     }
     text
 }

@@ -1,0 +1,17 @@
+# `interlock check` reported differences if one member had `quote_all_identifiers`
+
+**State:** mended
+
+**Scripts:** none
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** Members with the same data were said to differ.
+
+**Cause.** The check compares names and definitions as PostgreSQL prints them, and fixed the other settings for printing but not this one.
+
+**Fix.** It turns that off.
+
+**Test.** `operations::operator::a_member_that_quotes_all_names_does_not_differ`.
+
+**Cost.** None.
