@@ -13,7 +13,10 @@ of the table the function found it empty, and a seat was sold twice. It also rea
 
 **Fix.** The leader runs a parallel plan by itself if it calls a function that is not PostgreSQL's own, unless that is immutable and in C (`transaction/workers.rs`). This is decided as the executor starts, by the functions that it readies.
 So it covers cached plans, views, policies, operators and aggregates. A function in SQL that was inlined has left its tables in the plan.
+A `VALUES` list is readied only as it is read, so a plan with one and with any user's function gets no workers either.
 
-**Test.** In `transactions::snapshots`, the two with `parallel` in their names. The test of a notification in a worker expected `25000`. Its function now runs in the leader, so it requires that the notification is heard.
+PostgreSQL's own functions can still call a user's in a worker, as `json_to_record` does for a domain's check. If that reads a table it gets `0A000`. Few queries do both.
+
+**Test.** In `transactions::snapshots`, the three with `parallel` in their names. The test of a notification in a worker now reaches the worker through a domain, and also requires that one from the leader is heard.
 
 **Cost.** Such queries use one core. That was not measured.

@@ -6,9 +6,9 @@
 
 **Found by** an independent tester of the operator's tools.
 
-**How it showed.** The group was left with one member fewer. By reading, the id of a living member would have given that one the newcomer's address.
+**How it showed.** The group was left with one member fewer.
 
-**Cause.** The new id was looked at only after the removal, and adding a member that exists moves it.
+**Cause.** Whether the new id had been removed was looked at only after the removal.
 
 **Fix.** The command first asks whether the id is unused.
 

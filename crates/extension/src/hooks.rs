@@ -451,6 +451,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             }
             let note_plan = || schema::outdated_plans::before_start(&*(*query).plannedstmt, news);
             let planned_at = transaction::is_capturing().then(note_plan).flatten();
+            transaction::workers::refuse_nested(&*query);
             let readied = transaction::workers::before_start(&*(*query).plannedstmt);
             let build = PREVIOUS.get().executor_start.unwrap_or(standard_ExecutorStart);
             if keeps_executors() {

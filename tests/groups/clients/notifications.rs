@@ -126,7 +126,9 @@ fn a_notification_is_not_lost_in_a_parallel_worker() {
          AS $$ BEGIN PERFORM pg_notify('reminder', ''); RETURN 1; END $$",
     );
     session.run("SET max_parallel_workers_per_gather = 1; SET force_parallel_mode = on");
-    // No worker calls such a function, so it notifies as it does in any other query.
+    session.run("CREATE DOMAIN reminded AS int CHECK (VALUE = remind())");
+    session.fails(r#"SELECT n::text FROM json_to_record('{"n": 1}') it (n reminded)"#, "25000");
+    // No worker gets a query that names the function.
     let listener = group.session(1);
     listener.run("LISTEN reminder");
     session.run("SELECT remind()");

@@ -63,14 +63,14 @@ fn a_group_is_set_up_from_nothing_and_a_dead_member_is_replaced() {
     assert!(fourth.interlock(&["check"]).succeeds().starts_with("3 members agree"));
 
     let (invitation, key) = (third.path("unused.invitation"), first.path("authority.key"));
-    for used in ["1", "4"] {
+    for (used, refusal) in [("1", "needs a new id"), ("4", "there is a member 4 already")] {
         let replace = ["member", "replace", "2", used, "--address", "127.0.0.1:1", "--invitation"];
         let arguments = [
             &replace[..],
             &[invitation.to_str().unwrap(), "--authority-key", key.to_str().unwrap()],
         ]
         .concat();
-        third.interlock(&arguments).fails_with("needs a new id");
+        third.interlock(&arguments).fails_with(refusal);
     }
     assert!(fourth.interlock(&["check"]).succeeds().starts_with("3 members agree"));
 }
@@ -83,7 +83,8 @@ fn a_member_that_quotes_all_names_does_not_differ() {
     let setting = "postgres.settings.quote_all_identifiers=on".parse().unwrap();
     group.dev().set(MemberId(2), &setting).unwrap();
     group.restart(2);
-    group.assert_identical();
+    group.wait_online(&[1, 2]);
+    assert!(group.operate(1, &["check"]).succeeds().starts_with("2 members agree"));
 }
 
 #[test]

@@ -719,8 +719,13 @@ fn with_functions_for_workers() -> (Group, Session) {
 fn a_snapshot_does_not_move_under_what_a_function_would_read_in_a_parallel_worker() {
     let (group, ann) = with_functions_for_workers();
     ann.run("PREPARE cached AS SELECT sold()");
-    for read in ["SELECT sold()", "SELECT tally(id) FROM train", "EXECUTE cached", "EXECUTE cached"]
-    {
+    for read in [
+        "SELECT sold()",
+        "SELECT tally(id) FROM train",
+        "SELECT min(n) FROM train, LATERAL (VALUES (step(0, id)), (step(1, id))) v (n)",
+        "EXECUTE cached",
+        "EXECUTE cached",
+    ] {
         ann.run("BEGIN");
         let seen = ann.number(read);
         commit(&group, "INSERT INTO booking VALUES (2)");
@@ -738,4 +743,11 @@ fn a_function_in_a_parallel_query_does_not_find_a_rewritten_table_empty() {
     assert_eq!(ann.number("SELECT sold()"), 1);
     let plan = ann.run("EXPLAIN ANALYZE SELECT count(*) FROM train").concat();
     assert!(plan.contains("Workers Planned: 1"), "{plan}");
+}
+
+#[test]
+fn a_function_that_postgres_calls_by_itself_reads_no_table_in_a_parallel_worker() {
+    let (_group, ann) = with_functions_for_workers();
+    ann.run("CREATE DOMAIN sale AS int CHECK (VALUE <= sold())");
+    ann.fails(r#"SELECT n::text FROM json_to_record('{"n": 1}') it (n sale)"#, "0A000");
 }

@@ -5,8 +5,10 @@
 
 use pgrx::pg_sys::{self, Oid};
 
-use crate::backend::Local;
+use crate::backend::{Local, pointers};
+use crate::error::refuse;
 use crate::schema::catalog::{self, C_LANGUAGE};
+use crate::settings::is_applier;
 
 /// How often the executor has readied a function that may run queries.
 static READIED: Local<u64> = Local::new(0);
@@ -37,7 +39,8 @@ pub fn before_start(plan: &pg_sys::PlannedStmt) -> Option<u64> {
 /// # Safety
 /// The executor has just started `query`, for which [`before_start`] returned `before`.
 pub unsafe fn after_start(query: &mut pg_sys::QueryDesc, before: u64) {
-    if READIED.get() == before {
+    // SAFETY: a query has its plan.
+    if READIED.get() == before && !unsafe { may_ready_later(&*query.plannedstmt) } {
         return;
     }
     // SAFETY: the plan may be a cached one, so the query gets its own head of it, which lives as long as
@@ -51,5 +54,39 @@ pub unsafe fn after_start(query: &mut pg_sys::QueryDesc, before: u64) {
             pg_sys::PlannedStmt { parallelModeNeeded: false, ..*query.plannedstmt },
         );
         query.plannedstmt = serial;
+    }
+}
+
+/// The rows of a `VALUES` list are readied one by one, as they are reached.
+///
+/// # Safety
+/// The plan is whole.
+unsafe fn may_ready_later(plan: &pg_sys::PlannedStmt) -> bool {
+    const FUNCTIONS: i32 = pg_sys::SysCacheIdentifier::PROCOID as i32;
+    // SAFETY: that is what these lists hold. Only users' functions are among a plan's dependencies.
+    unsafe {
+        pointers::<pg_sys::PlanInvalItem>(plan.invalItems).any(|it| (*it).cacheId == FUNCTIONS)
+            && pointers::<pg_sys::RangeTblEntry>(plan.rtable)
+                .any(|it| (*it).rtekind == pg_sys::RTEKind::RTE_VALUES)
+    }
+}
+
+/// Refuses the query of a function that has reached a worker all the same, as through a domain's check.
+///
+/// # Safety
+/// `query` is about to be started.
+pub unsafe fn refuse_nested(query: &pg_sys::QueryDesc) {
+    // SAFETY: a plain global, and a query has its plan and its receiver.
+    let reads_unseen = unsafe {
+        pg_sys::ParallelWorkerNumber >= 0
+            && (*query.dest).mydest != pg_sys::CommandDest::DestTupleQueue
+            && pointers::<pg_sys::RangeTblEntry>((*query.plannedstmt).rtable)
+                .any(|it| (*it).relid.to_u32() >= pg_sys::FirstNormalObjectId)
+    };
+    if reads_unseen && !is_applier() {
+        refuse(
+            "cannot read a table from a function in a parallel worker",
+            "Set max_parallel_workers_per_gather to 0.",
+        );
     }
 }
