@@ -13,8 +13,7 @@
 **Fix.** Only a sequence in the renamed schema is copied, or one that the transaction has locked, as by renaming it. The backend remembers how far it drew from such a copy. If a savepoint's rollback discards that, the next draw, schema change or commit
 makes a new copy that goes on from there. If others have drawn meanwhile, the transaction gets `40001` (`sequences/private.rs`). So no transaction commits with a value that was given twice.
 
-If the transaction that renamed the sequence itself, or its own schema, does not commit, its values are still drawn again. PostgreSQL does that after an `ALTER SEQUENCE` that changes a parameter, but not after a rename. It is
-[listed as a difference](../../docs/differences.md#sequences): the member's applier cannot take a lease behind that transaction's lock, and a rollback has no write set.
+If the transaction that renamed the sequence itself, or its own schema, does not commit, its values are still drawn again. That is [an open bug](renamed-sequence-is-drawn-again.md).
 
 **Test.** In `data::sequences`: `the_renaming_of_another_schema_does_not_let_a_rollback_take_back_a_draw`, `a_savepoint_does_not_take_back_what_was_drawn_from_a_renamed_sequence` and
 `a_transaction_fails_if_what_its_savepoint_took_back_has_been_drawn_again`. All failed before.

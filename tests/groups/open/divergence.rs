@@ -19,3 +19,15 @@ fn a_range_is_reserved_through_another_member_than_drew_its_first_value() {
         group.synchronized(3).try_run(&format!("SELECT setval('number', {first} + 1000)"));
     expect_open("range-reserved-through-two-connections", reserved.is_ok());
 }
+
+#[test]
+fn what_a_transaction_drew_from_a_sequence_that_it_renamed_is_drawn_again_after_its_rollback() {
+    let group = Group::start(1);
+    group.run("CREATE SEQUENCE number");
+    let session = group.session(1);
+    session.run("BEGIN; ALTER SEQUENCE number RENAME TO ticket");
+    let drawn = session.number("SELECT nextval('ticket')");
+    session.run("ROLLBACK");
+    let again = session.number("SELECT nextval('number')");
+    expect_open("renamed-sequence-is-drawn-again", again == drawn);
+}

@@ -182,8 +182,9 @@ impl Connection {
             let mut sink = pin!(self.client.copy_in(&destination).await?);
             sink.send(Bytes::from(data.concat())).await?;
             sink.finish().await?;
-            // The driver returns before the implicit commit, which this waits for.
-            self.client.batch_execute("").await
+            // The driver returns before the implicit commit, which this waits for. An empty query
+            // would be a ping, which rightly ends a session that has just lost its locks.
+            self.client.check_connection().await
         };
         let outcome = copying.await;
         // If COPY fails before it has read a row, the driver gets one ReadyForQuery too many.
