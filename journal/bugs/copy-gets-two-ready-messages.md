@@ -16,3 +16,5 @@ which it expects no answer. That breaks it on PostgreSQL too, where no conflict 
 **Test.** `a_copy_that_is_preempted_as_it_begins_gets_one_ready`, in the gateway, and `clients::losers::tokio_postgres_keeps_its_connection_…`.
 
 **Cost.** None.
+
+**Independent attack.** A second tester sent 8,120 contended copies in tokio-postgres's order of messages (alone, in a block and behind a savepoint; finished, given up and malformed), of which 393 lost before they began and 1,176 afterwards. No answer was out of step, and exactly the confirmed rows were stored. tokio-postgres itself kept its connections through 965 losses.

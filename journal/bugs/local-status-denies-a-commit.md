@@ -15,3 +15,5 @@
 **Test.** `transactions::outcomes::the_status_of_a_local_id_does_not_deny_a_commit`.
 
 **Cost.** None.
+
+**Independent attack.** A second tester called `txid_status()` through a view, PL/pgSQL, a `DO` block, forced parallel mode, `query_to_xml`, the protocol's function call, and as a superuser. Each was refused with `0A000`.

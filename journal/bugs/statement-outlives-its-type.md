@@ -15,3 +15,5 @@
 **Test.** `clients::leftovers::a_statement_whose_type_got_another_oid_at_its_commit_asks_to_be_prepared_again`.
 
 **Cost.** None. PostgreSQL gives no error there.
+
+**Independent attack.** A second tester tried an enum, a domain, a composite and a range in eight statements each, named and unnamed. Each gave `0A000`, and asyncpg recovered by itself in all 32 cases, which the build before the fix did not pass.

@@ -16,3 +16,5 @@
 **Test.** `clients::leftovers::the_unnamed_statement_keeps_its_types_across_a_migration`.
 
 **Cost.** Such a query waits for one more answer from its backend, on the same machine. That was not measured.
+
+**Independent attack.** A second tester compared 24 statements with PostgreSQL, across five migrations and none, and got no wrong value; nor did lib/pq in 2,940 bookings during a migration. Two harmless differences remain: a Describe that fails with `0A000` is not preceded by its parameters, and a change of collation alone gives no `0A000`.

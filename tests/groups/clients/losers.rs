@@ -241,6 +241,7 @@ fn a_lone_write_that_does_not_commit_gives_no_row() {
     for (requests, expected) in [
         (&extended[..], "1, 2, E:40001, Z:I"),
         (&closing, "1, 2, E:40001, Z:I"),
+        (&[query(&format!("COPY ({SELL}) TO STDOUT"))], "H, E:40001, Z:I"),
         (&[query(SELL)], "T:id, E:40001, Z:I"),
     ] {
         for no_rerun in ["SET interlock.retries = 0", "LISTEN news"] {

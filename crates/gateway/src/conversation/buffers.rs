@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use interlock_wire::Frame;
-use interlock_wire::backend::DATA_ROW;
+use interlock_wire::backend::{COPY_DATA, COPY_DONE, DATA_ROW};
 
 /// What an idle client's buffer may keep allocated.
 const IDLE_CAPACITY_BYTES_MAX: usize = 4 << 10;
@@ -131,7 +131,7 @@ impl Outbox {
             let mut rest = &held[..];
             while let Ok(Some(frame)) = Frame::first(rest, usize::MAX) {
                 rest = &rest[frame.bytes().len()..];
-                self.bytes.extend(if frame.tag() == DATA_ROW { &[] } else { frame.bytes() });
+                self.bytes.extend(if is_of_rows(frame.tag()) { &[] } else { frame.bytes() });
             }
         }
     }
@@ -188,6 +188,11 @@ impl Outbox {
     pub fn shrink(&mut self) {
         shrink(&mut self.bytes);
     }
+}
+
+/// Whether a message with this tag carries a result's rows, or says that they are all there.
+pub fn is_of_rows(tag: u8) -> bool {
+    matches!(tag, DATA_ROW | COPY_DATA | COPY_DONE)
 }
 
 pub fn shrink(bytes: &mut Vec<u8>) {

@@ -12,6 +12,7 @@ use interlock_wire::{
 use interlock_writeset::codec;
 
 use super::backend::{SLOT_PREFIX, Slot};
+use super::buffers::is_of_rows;
 use super::housekeeping::BoundHousekeeping;
 use super::in_place::Committed;
 use super::statements::{Description, Form, Statement};
@@ -282,7 +283,7 @@ impl Conversation {
             let is_query = matches!(reply, Reply::Query { .. });
             if serving {
                 // Some drivers take the first row for success, since PostgreSQL sends it with the tag.
-                if tag == DATA_ROW
+                if is_of_rows(tag)
                     && (is_query && !self.is_convoy || self.may_stand_for_commit(frame))
                 {
                     self.output.withhold_rows();
