@@ -1,4 +1,4 @@
-# The lock of a plain write or query does not wait for those of other members
+# The lock of a plain write or query does not always wait for those of other members
 
 **State:** open
 
@@ -6,8 +6,9 @@
 
 **How it shows.** Clients on two members hold these at once, where PostgreSQL makes the second wait:
 
-- with locking off, what a plain write or a foreign key's check locks, and any lock that conflicts with it;
-- what a plain query or a dump locks, and `ACCESS EXCLUSIVE`. A schema change waits for such a reader only at its commit.
+- with locking off, a row that a plain write or a foreign key's check locks, and any lock on it that conflicts;
+- the table of a plain query, or with locking off of a plain write, and a schema change. That waits for such a reader only at its commit;
+- that table and `LOCK TABLE`, if the statement is outside a transaction block, in a `local` transaction or in a read-only one at `REPEATABLE READ`, as a dump is. So too if its member has been evicted or its schema renamed since.
 
 At most one of two such holders commits a write of its own. But what one does through a second connection is not protected. With locking off we sold a
 number twice under a row's lock and a plain `UPDATE`.
@@ -15,14 +16,18 @@ number twice under a row's lock and a plain `UPDATE`.
 **Cause.** These meet only as claims, which a holder that rolls back never makes.
 
 **Mended.** [Locks that a client asks for by name](table-lock-and-row-lock-are-held-at-once.md) meet, and so do [those of schema changes and `TRUNCATE`](schema-change-passes-a-row-lock.md), and with locking on those of writers.
+`LOCK TABLE` also meets [the plain queries and writes of a transaction block](table-lock-passes-a-plain-statement.md).
 
 **Why the rest cannot all meet.**
 
 1. *Two plain writers.* With locking off, writers on two members never wait for each other: either may commit first, and the other gets `40001`. So both statements succeed, and both clients hold the row.
    To make one wait is `interlock.locking`. A foreign key's check and the removal of its parent are two such writers.
 2. *A `local` read.* A member that is cut off answers it, while the majority goes on granting `LOCK TABLE`. No message passes between the two, so neither can know of the other. One of them would have to be refused.
-3. *The locker cannot pay alone.* Two holders exclude each other only if some member hears of both. If a plain statement tells only its own member, every `SELECT ... FOR` must hear from all members, and one slow
-   member holds up all those sales. So the plain statement must ask the lock manager, which is what we tried.
+3. *The locker of a row cannot pay alone.* Two holders exclude each other only if some member hears of both. If a plain statement tells only its own member, the locker must hear from all members. `LOCK TABLE` does. But `SELECT ... FOR` is part of
+   a sale, and one slow member would hold up all those sales.
+4. *Nor can the writer of a row, even in a block only.* Ann holds a seat `FOR UPDATE`, and her member freezes. Bob's plain sale of that seat comes to another member. The others cannot tell that member from one that is slow, and whose client still works
+   under the lock, until they have waited out its silence. For that time Bob's `UPDATE` must wait or be refused, whoever is asked. So a sale that has asked for no lock stops because one server is slow, against
+   [B17 and D52](../../docs/promises.md). We measured 0.6 s, where it takes 0.01 s. A client that asks for a lock by name, or turns locking on, has chosen that wait. `LOCK TABLE` stopped those writers already, by its fence.
 
 **Tried and failed.** A plain `UPDATE` or `DELETE` took `ROW EXCLUSIVE` in the group, and a row lock of a new mode that conflicts with `SELECT ... FOR` but not with other plain writes. It checked its snapshot against the
 last release, and stopped locking past 8,192 rows. A foreign key's check took `FOR KEY SHARE`, and a query `ACCESS SHARE`.
@@ -34,15 +39,12 @@ last release, and stopped locking past 8,192 rows. A foreign key's check took `F
 | Queries | A `local` read on a member that was cut off got `25006`, as point 2 says. |
 | Queries, only within a transaction block | The same for such a block. And `deadlock-of-jobs-outlasts-its-clients.py` could not run, since it requires a schema change to pass a reader on another member until its commit. |
 
-Two narrower forms are not shown to be impossible: that writes in a block meet only locks that are asked for by name, and that queries in a block, other than `local` ones, meet only `LOCK TABLE`. We kept neither. Each
-makes every ordinary transaction a holder, which pays the lock manager a round trip for each table or row, a majority one for each later statement, and fails when its member is evicted. The first would still let
-a lone `UPDATE` pass a lock's holder, and two clients that lock by `UPDATE` pass each other.
+A statement outside a block could meet `LOCK TABLE` as those in a block do. That was not built. Its client gets no answer while it has the lock, so only a function that reaches out, or a pipeline without `BEGIN`, can work under it.
 
 **Test.** `a_lock_that_a_statement_takes_on_its_own_member_alone_is_held_beside_anothers`, in `open/lock_holders.rs`.
 
 **What to avoid.** Write in the transaction that holds the lock. To guard work on another connection, have every client ask for its lock by name: an
 advisory lock, `SELECT ... FOR`, or `LOCK TABLE`.
 
-**Independent attack.** Only by reading. Points 1 and 2 hold as long as plain writers do not wait and a member that is cut off answers `local` reads, both of which are promised. Point 3 rules out only that the locker pays alone.
-The two narrower forms were tried and given up for their cost and for the tests that they broke, which is no proof. One lock was missing from the mended part: with locking on, that of
-[a partition which a row passes](migration-of-partitions-deadlocks-with-sales.md).
+**Independent attack.** Only by reading, and before point 4 was written. Points 1 and 2 hold as long as plain writers do not wait and a member that is cut off answers `local` reads, both of which are promised. Point 3 rules out only that the locker pays alone.
+One lock was missing from the mended part: with locking on, that of [a partition which a row passes](migration-of-partitions-deadlocks-with-sales.md).

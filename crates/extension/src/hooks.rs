@@ -132,6 +132,7 @@ unsafe extern "C-unwind" fn memory_request() {
     crate::busy_rows::request_memory();
     wal_writer::request_memory();
     crate::hand_offs::request_memory();
+    locks::users::request_memory();
     sequences::request_memory();
     schema::request_memory();
     memory::prepare_place();
@@ -148,6 +149,7 @@ unsafe extern "C-unwind" fn memory_startup() {
     crate::busy_rows::attach_memory();
     wal_writer::attach_memory();
     crate::hand_offs::attach_memory();
+    locks::users::attach_memory();
     sequences::attach_memory();
     schema::attach_memory();
 }
@@ -464,6 +466,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
             }
             if transaction::is_capturing() {
                 locks::tables::before_run(&*(*query).plannedstmt, planned_at);
+                locks::plain::before_run(&*(*query).plannedstmt, planned_at);
             }
             if is_client() {
                 schema::snapshots::check_query(&*query);

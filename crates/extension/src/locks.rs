@@ -9,6 +9,7 @@ mod held;
 mod local;
 mod pages;
 pub mod pings;
+pub mod plain;
 mod queues;
 pub mod recheck;
 pub mod rerun;
@@ -18,6 +19,7 @@ pub mod tables;
 mod twin_search;
 pub mod twins;
 mod upsert;
+pub mod users;
 pub mod values;
 
 use std::io::{self, ErrorKind, Read, Write};
@@ -393,6 +395,7 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
     heap::forget_speculation();
     pages::forget();
     held::roll_back_to(subtransaction);
+    users::roll_back_to(subtransaction);
     recheck::roll_back_to(subtransaction);
     running::roll_back_to(subtransaction);
     STATE.with(|state| {

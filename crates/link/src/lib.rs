@@ -32,7 +32,7 @@ pub use clock::{may_have_literal, may_read_the_clock};
 pub use locales::LOCALES_IN_USE_SQL;
 pub use lock::{
     Grant, LOCK_SOCKET_NAME, LOCKS_PER_REQUEST_MAX, Lock, LockAnswer, LockAsk, LockListing,
-    LockMode, LockRefusal, LockRelease, LockRequest, LockScope, TableMode, WaitPolicy,
+    LockMode, LockRefusal, LockRelease, LockRequest, LockScope, PLAIN_LINES, TableMode, WaitPolicy,
 };
 pub use report::{
     Abandoned, Consistency, HAND_OFF_SQLSTATE, HandOff, REPORT_MESSAGE_TYPE, Reading, Report,

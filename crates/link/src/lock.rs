@@ -15,6 +15,10 @@ pub const LOCK_SOCKET_NAME: &str = "locks";
 /// The most locks in one request.
 pub const LOCKS_PER_REQUEST_MAX: usize = 1024;
 
+/// Backends that wait for a table in the group line up at a lock of PostgreSQL's, on the part of that table
+/// whose number is their mode. Plain statements add this to it.
+pub const PLAIN_LINES: u16 = 16;
+
 /// Modes of different kinds (row, all rows, table, advisory, turn, completion) never conflict, even on one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockMode {
@@ -55,6 +59,9 @@ pub enum LockMode {
     TableElsewhere(TableMode),
     /// Waits for those who are in the way of that mode now. It is never held, and nobody queues behind it.
     TableHolders(TableMode),
+    /// Has every member's plain statements ask for a table in one mode, and is granted once they do. It
+    /// conflicts with nothing.
+    Watch,
 }
 
 /// PostgreSQL's modes for a table, weakest first.
@@ -137,6 +144,7 @@ impl LockMode {
             Self::Running => "running",
             Self::Completion => "completion",
             Self::StrongTable => "table lock",
+            Self::Watch => "watch",
             Self::Table(mode) | Self::TableElsewhere(mode) | Self::TableHolders(mode) => {
                 mode.name()
             }

@@ -16,6 +16,7 @@ mod proxy;
 mod releases;
 mod reports;
 mod table;
+mod watches;
 
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ pub use manager::{Health, Manager};
 pub use modes::conflicts;
 pub use protocol::{LocalWait, Note};
 pub use proxy::{Proxy, Surroundings};
+pub use watches::Watchlist;
 
 /// How often [`Manager::tick`] and [`Proxy::tick`] must be called. Time is counted in ticks, so a
 /// member that was frozen does not blame others for it.

@@ -12,12 +12,16 @@ use crate::deadlock::Graph;
 use crate::protocol::{Body, Note, ToManager, ToProxy};
 use crate::reports::Reports;
 use crate::table::{Decision, Party, Table};
+use crate::watches::Progress;
 
 /// A member is evicted if it takes this many ticks to declare its locks, which all others wait for.
 const DECLARATION_TICKS_MAX: u32 = 14;
 
 /// Or this many to acknowledge anything, although it is known to be up.
 const STALLED_TICKS_MAX: u32 = 100;
+
+/// Or this many to answer a `LOCK TABLE`, which takes a query of its PostgreSQL.
+const WATCH_TICKS_MAX: u32 = 60;
 
 /// A manager that does not hear a majority may itself be at fault. It evicts a member only after
 /// this many ticks, which outlast its consensus if it is cut off.
@@ -57,6 +61,9 @@ struct Link {
     must_tell: bool,
     /// Whether it was in another member's way at the last probe.
     is_in_the_way: bool,
+    watches: Progress,
+    /// For how many ticks a `LOCK TABLE` has waited for its next answer.
+    unwatched_ticks: u32,
     /// For how many ticks there has been reason to evict it.
     lost_ticks: u32,
     is_evicting: bool,
@@ -124,6 +131,8 @@ impl Manager {
                 undeclared_ticks: (registration.0 < self.epoch).then_some(0),
                 must_tell: false,
                 is_in_the_way: false,
+                watches: Progress::default(),
+                unwatched_ticks: 0,
                 lost_ticks: 0,
                 is_evicting: false,
             });
@@ -172,6 +181,10 @@ impl Manager {
                         || !release.covers(it.scope, it.number)
                 });
                 self.table.release(member, &release);
+            }
+            ToManager::HasWatches => link.watches.is_stale = true,
+            ToManager::Watching(version) => {
+                (link.watches.answered, link.unwatched_ticks) = (version, 0);
             }
             ToManager::Confirm => link.channel.send(ToProxy::Confirmed),
             ToManager::List => {
@@ -228,15 +241,18 @@ impl Manager {
             self.probe();
             self.tell_blockers();
         }
-        let mut evictions = Vec::new();
+        let (mut evictions, needed) = (Vec::new(), self.table.watches.needed());
         for (&member, link) in &mut self.links {
             link.channel.tick();
             link.undeclared_ticks = link.undeclared_ticks.map(|ticks| ticks + 1);
             link.must_tell = link.undeclared_ticks > Some(1);
+            let is_awaited = self.has_opened && link.watches.answered < needed;
+            link.unwatched_ticks = if is_awaited { link.unwatched_ticks + 1 } else { 0 };
             let health = health(member);
             let is_lost = health == Health::Down
                 || health == Health::Stalled && link.is_in_the_way
                 || link.undeclared_ticks > Some(DECLARATION_TICKS_MAX)
+                || link.unwatched_ticks > WATCH_TICKS_MAX
                 || link.channel.stalled_ticks() > STALLED_TICKS_MAX;
             link.lost_ticks = if is_lost { link.lost_ticks + 1 } else { 0 };
             let is_sure = link.lost_ticks > if hears_majority { 0 } else { DOUBT_TICKS };
@@ -310,7 +326,8 @@ impl Manager {
         let latest =
             self.links.values().map(|it| it.applied).fold(certifier.position(), Position::max);
         for decision in std::mem::take(&mut self.table.decisions) {
-            let Some(released) = self.last_release(&decision) else {
+            let Some(released) = self.last_release(&decision).filter(|_| self.all_watch(&decision))
+            else {
                 self.table.decisions.push(decision);
                 continue;
             };
@@ -338,10 +355,20 @@ impl Manager {
             {
                 send(member, Note { epoch, registration, body: Body::NewManager(manager) });
             }
+            // Until all have declared, the list may lack a key that is still held.
+            if self.has_opened {
+                self.table.watches.tell(&mut link.watches, &mut link.channel);
+            }
             while let Some(packet) = link.channel.next_packet() {
                 send(member, Note { epoch, registration, body: Body::ToProxy(packet) });
             }
         }
+    }
+
+    /// Whether every member watches the keys that a request has asked them to.
+    fn all_watch(&self, decision: &Decision) -> bool {
+        let needed = self.table.watches.needed_for(&decision.request.locks);
+        self.links.values().all(|link| link.watches.answered >= needed)
     }
 
     /// A position that covers all that was acknowledged before the granted locks were last

@@ -13,6 +13,7 @@ pub enum Kind {
     Completion,
     StrongTable,
     Relation,
+    Watch,
 }
 
 pub fn kind(mode: LockMode) -> Kind {
@@ -25,6 +26,7 @@ pub fn kind(mode: LockMode) -> Kind {
         Running | Completion => Kind::Completion,
         StrongTable => Kind::StrongTable,
         Table(_) | TableElsewhere(_) | TableHolders(_) => Kind::Relation,
+        Watch => Kind::Watch,
     }
 }
 

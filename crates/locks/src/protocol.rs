@@ -43,7 +43,7 @@ pub struct Holding {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToManager {
-    /// An earlier manager granted this.
+    /// An earlier manager granted this, or it stands for a [user](crate::watches).
     Declare(LockOwner, Holding),
     /// All holdings have been declared.
     Declared,
@@ -55,6 +55,10 @@ pub enum ToManager {
     List,
     /// Answers [`ToProxy::Probe`], in one part or more.
     Waits(u64, Vec<LocalWait<LockOwner>>),
+    /// It watches what an earlier manager told it to.
+    HasWatches,
+    /// Answers [`ToProxy::Watch`], once the users have been declared.
+    Watching(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,6 +87,10 @@ pub enum ToProxy {
     LetPass(i32),
     /// The job whose transaction holds this key as `Running` is the victim of a deadlock.
     AbortJob(Key),
+    /// A part of the next list of the keys that are held as `Watch`.
+    Watched(Vec<Key>),
+    /// Ends that list, and gives its version.
+    Watch(u64),
 }
 
 /// A wait that the lock table does not know of. `B` names a backend.
@@ -116,6 +124,7 @@ impl Message for ToProxy {
         32 + match self {
             Self::Granted { granted, .. } => 2 * granted.len(),
             Self::Deadlock { cycle, .. } => cycle.len(),
+            Self::Watched(keys) => 8 * keys.len(),
             Self::Listed(rows) => rows.iter().map(|row| 20 + 6 * row.blocked_by.len()).sum(),
             _ => 0,
         }

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use crate::channel::Channel;
 use crate::modes::{Kind, kind};
 use crate::protocol::{Body, Holding, LocalWait, Note, ToManager, ToProxy};
+use crate::watches::{Users, Watchlist};
 
 /// Locks of one owner, and of one member, past which requests for row locks are refused. Other
 /// kinds are bounded by PostgreSQL's own lock table and by the number of clients.
@@ -96,6 +97,7 @@ pub struct Proxy<W> {
     /// The backends that are to pass their queues. Each is named once.
     passes: Vec<i32>,
     victim: Option<Key>,
+    users: Users,
     answers: Vec<(W, LockAnswer)>,
 }
 
@@ -120,6 +122,7 @@ impl<W> Proxy<W> {
             is_wanted: false,
             passes: Vec::new(),
             victim: None,
+            users: Users::default(),
             answers: Vec::new(),
         }
     }
@@ -164,6 +167,7 @@ impl<W> Proxy<W> {
                 self.channel.send(ToManager::Declare(owner, holding.clone()));
             }
         }
+        self.users.declare(&mut self.channel);
         self.channel.send(ToManager::Declared);
         for (request, _) in self.accounts.values().filter_map(|it| it.open.as_ref()) {
             self.channel.send(ToManager::Acquire(request.clone()));
@@ -405,6 +409,8 @@ impl<W> Proxy<W> {
                 ToProxy::LetPass(pid) if self.passes.contains(&pid) => {}
                 ToProxy::LetPass(pid) => self.passes.push(pid),
                 ToProxy::AbortJob(key) => self.victim = Some(key),
+                ToProxy::Watched(keys) => self.users.add_part(keys),
+                ToProxy::Watch(version) => self.users.complete(version),
             }
         }
         self.set_applied(self.applied);
@@ -456,6 +462,16 @@ impl<W> Proxy<W> {
         std::mem::take(&mut self.passes)
     }
 
+    /// What PostgreSQL is to watch, if [`report_users`](Self::report_users) is due.
+    pub fn watchlist(&self) -> Option<&Watchlist> {
+        self.users.is_due().then(|| self.users.list())
+    }
+
+    /// `users` are the process ids and keys that PostgreSQL gave for the list with this serial.
+    pub fn report_users(&mut self, serial: u64, users: &[(i32, Key)]) {
+        self.users.report(serial, users, &mut self.channel);
+    }
+
     /// `waits` name backends by their process ids, and must be from after the probe was taken.
     pub fn report_waits(&mut self, probe: u64, waits: &[LocalWait<i32>]) {
         // An owner that was handed off has left its backend, unless it has locks for the session.
@@ -463,24 +479,24 @@ impl<W> Proxy<W> {
         let running = self.accounts.iter().filter(|(_, it)| it.keepers == 0 || stays(it));
         let owners: FxHashMap<_, _> = running.map(|(&owner, _)| (owner.pid, owner)).collect();
         let owner = |pid| owners.get(&pid).copied().unwrap_or(LockOwner { pid, serial: 0 });
+        let of_users = self
+            .users
+            .waits()
+            .map(|(waiter, pid)| LocalWait::Backend { waiter, blocker: owner(pid) });
+        let named = waits.iter().map(|&wait| match wait {
+            LocalWait::Backend { waiter, blocker } => {
+                LocalWait::Backend { waiter: owner(waiter), blocker: owner(blocker) }
+            }
+            LocalWait::Queued { waiter, blocker } => {
+                LocalWait::Queued { waiter: owner(waiter), blocker: owner(blocker) }
+            }
+            LocalWait::Worker { key, worker } => LocalWait::Worker { key, worker: owner(worker) },
+            LocalWait::Behind { key, worker } => LocalWait::Behind { key, worker: owner(worker) },
+        });
+        let waits: Vec<_> = of_users.chain(named).take(WAITS_REPORTED_MAX).collect();
         // Even an empty report replaces the last.
-        let parts = waits[..waits.len().min(WAITS_REPORTED_MAX)].chunks(1024);
-        for part in parts.chain(waits.is_empty().then_some(waits)) {
-            let named = part.iter().map(|&wait| match wait {
-                LocalWait::Backend { waiter, blocker } => {
-                    LocalWait::Backend { waiter: owner(waiter), blocker: owner(blocker) }
-                }
-                LocalWait::Queued { waiter, blocker } => {
-                    LocalWait::Queued { waiter: owner(waiter), blocker: owner(blocker) }
-                }
-                LocalWait::Worker { key, worker } => {
-                    LocalWait::Worker { key, worker: owner(worker) }
-                }
-                LocalWait::Behind { key, worker } => {
-                    LocalWait::Behind { key, worker: owner(worker) }
-                }
-            });
-            self.channel.send(ToManager::Waits(probe, named.collect()));
+        for part in waits.chunks(1024).chain(waits.is_empty().then_some(&waits[..])) {
+            self.channel.send(ToManager::Waits(probe, part.to_vec()));
         }
     }
 

@@ -12,6 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::modes::{Kind, conflicts, kind, meet_locally};
 use crate::protocol::Holding;
 use crate::releases::Releases;
+use crate::watches::Watches;
 
 /// Blockers that a listing names for one waiter.
 const BLOCKERS_LISTED_MAX: usize = 16;
@@ -203,6 +204,7 @@ pub struct Table {
     pub unchecked: Vec<Party>,
     pub decisions: Vec<Decision>,
     pub releases: Releases,
+    pub watches: Watches,
 }
 
 impl Table {
@@ -386,7 +388,7 @@ impl Table {
             blocked_by: blockers
                 .iter()
                 .take(BLOCKERS_LISTED_MAX)
-                .map(|it| (it.member, it.owner.pid))
+                .map(|it| (it.member, it.owner.pid.abs()))
                 .collect(),
         };
         let wanted = self.waiting.iter().map(move |(&party, waiting)| {
@@ -396,7 +398,9 @@ impl Table {
             row(party, lock, blockers)
         });
         let held = self.held.iter().flat_map(move |(&party, held)| {
-            let listed = held.iter().filter(|it| kind(it.lock.mode) != Kind::Relation);
+            let listed = held
+                .iter()
+                .filter(|it| !matches!(kind(it.lock.mode), Kind::Relation | Kind::Watch));
             listed.map(move |it| row(party, it.lock, Vec::new()))
         });
         wanted.chain(held)
@@ -409,6 +413,9 @@ impl Table {
     fn hold(&mut self, party: Party, held: Held) {
         if stands_aside(held.lock.mode) {
             return;
+        }
+        if held.lock.mode == LockMode::Watch {
+            self.watches.add(held.lock.key);
         }
         self.entries.entry(resource(held.lock)).or_default().add_holder(party, held.lock.mode);
         self.held.entry(party).or_default().push(held);
@@ -461,6 +468,9 @@ impl Table {
         for Held { lock, .. } in held.extract_if(.., |held| goes(held)) {
             let entry = self.entries.entry(resource(lock)).or_default();
             entry.remove_holder(party, lock.mode);
+            if lock.mode == LockMode::Watch {
+                self.watches.remove(lock.key);
+            }
             if lock.mode == LockMode::Turn {
                 let looks = if entry.seen == Some(party) { entry.looks } else { 0 };
                 turn_length = turn_length.max(Some(looks.min(TURN_LOOKS_MAX)));

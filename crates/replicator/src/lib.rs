@@ -95,7 +95,7 @@ impl Replicator {
         shared.spawn(flow::watch_reach(shared.clone()));
         shared.spawn(voiding::log_absences(shared.clone()));
         shared.spawn(asks::serve(replicator.clone(), asks));
-        shared.spawn(locks::report_waits(shared.clone()));
+        shared.spawn(locks::answer_manager(shared.clone()));
         Ok(replicator)
     }
 

@@ -17,7 +17,7 @@ use interlock_locks::{Health, LocalWait, Lookout, Manager, Note, Proxy, Surround
 use interlock_peer::{Index, Peer, Vigil};
 use interlock_writeset::{HeldLocks, Key, LockOwner, MemberId, Position, Registration, codec};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::command::Command;
 use crate::hand_offs::HandOffs;
@@ -38,6 +38,9 @@ const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(1);
 /// How often a write set that was turned away looks whether its locks are free again.
 const RETAKE_PERIOD: Duration = Duration::from_millis(20);
 
+/// How often a member looks whether the plain statements that a `LOCK TABLE` waits for have ended.
+const USERS_PERIOD: Duration = Duration::from_millis(10);
+
 /// Three numbers for each wait in PostgreSQL's lock manager. See `extension/src/locks/queues.rs`.
 /// Reading them holds that up, so it is done only if somebody waits there.
 const LOCAL_WAITS_SQL: &str = "
@@ -53,6 +56,8 @@ pub struct Locks {
     peer: Peer,
     own_notes: mpsc::Sender<Note>,
     probes: watch::Sender<u64>,
+    /// The proxy has a new list of tables to watch.
+    must_watch: Notify,
     /// The `Running` key of the last job that was the victim of a deadlock.
     victims: watch::Sender<Option<Key>>,
     /// How far into the log the proxy has followed the roster.
@@ -74,6 +79,7 @@ impl Locks {
             peer,
             own_notes,
             probes: watch::Sender::default(),
+            must_watch: Notify::new(),
             victims: watch::Sender::default(),
             followed: watch::Sender::default(),
             workers: Mutex::default(),
@@ -86,7 +92,11 @@ impl Locks {
     /// Calls the proxy, and then sends its notes and its answers.
     fn with<R>(&self, call: impl FnOnce(&mut Proxy<Waiter>) -> R) -> R {
         let mut proxy = self.proxy.lock();
-        let result = call(&mut proxy);
+        let serial = |proxy: &Proxy<_>| proxy.watchlist().map(|it| it.serial);
+        let (before, result) = (serial(&proxy), call(&mut proxy));
+        if serial(&proxy) > before {
+            self.must_watch.notify_one();
+        }
         // Sent under the lock, so that they leave in order.
         while let Some((manager, note)) = proxy.next_note() {
             if manager == self.member {
@@ -585,31 +595,54 @@ fn hears_majority(shared: &Shared) -> bool {
     2 * voters.iter().filter(is_heard).count() > voters.len()
 }
 
-/// Answers the manager's probes with the waits within this member, once it has reordered the queues
-/// that the last one found in a cycle. If PostgreSQL does not tell, the next probe tries again.
-pub async fn report_waits(shared: Arc<Shared>) -> Result<(), Failure> {
-    let mut probes = shared.locks.probes.subscribe();
-    let mut connection = None;
-    while probes.changed().await.is_ok() {
-        let probe = *probes.borrow_and_update();
+/// Answers the manager's questions about this member's PostgreSQL: who uses the tables that are watched,
+/// and who waits for whom. If PostgreSQL does not tell, it is asked again.
+pub async fn answer_manager(shared: Arc<Shared>) -> Result<(), Failure> {
+    let (mut probes, mut connection) = (shared.locks.probes.subscribe(), None);
+    loop {
+        let is_watching = shared.locks.proxy.lock().watchlist().is_some();
+        let probe = tokio::select! {
+            Ok(()) = probes.changed() => Some(*probes.borrow_and_update()),
+            () = shared.locks.must_watch.notified() => None,
+            () = tokio::time::sleep(USERS_PERIOD), if is_watching => None,
+        };
         let asked = async {
             let mut open = match connection.take() {
                 Some(open) => open,
                 None => Connection::open(&shared.config).await?,
             };
-            for pid in shared.locks.with(Proxy::take_passes) {
-                open.run(&format!("SELECT interlock.let_pass({pid})")).await?;
+            // A user that has ended must not be taken for its backend's next transaction, which may wait.
+            report_users(&shared.locks, &mut open).await?;
+            let mut pids = Vec::new();
+            if probe.is_some() {
+                // The last probe has found these queues in a cycle.
+                for pid in shared.locks.with(Proxy::take_passes) {
+                    open.run(&format!("SELECT interlock.let_pass({pid})")).await?;
+                }
+                pids = open.column(LOCAL_WAITS_SQL).await?;
             }
-            let pids = open.column(LOCAL_WAITS_SQL).await?;
             connection = Some(open);
             Ok::<Vec<i32>, Failure>(pids)
         };
         let pids =
-            asked.await.inspect_err(|error| tracing::debug!("could not list waits: {error}"));
-        let waits =
-            lasting_waits(pids.unwrap_or_default().as_chunks().0, shared.locks.worker_waits());
-        shared.locks.with(|proxy| proxy.report_waits(probe, &waits));
+            asked.await.inspect_err(|error| tracing::debug!("could not list locks: {error}"));
+        if let Some(probe) = probe {
+            let waits =
+                lasting_waits(pids.unwrap_or_default().as_chunks().0, shared.locks.worker_waits());
+            shared.locks.with(|proxy| proxy.report_waits(probe, &waits));
+        }
     }
+}
+
+/// See `extension/src/locks/users.rs`.
+async fn report_users(locks: &Locks, connection: &mut Connection) -> Result<(), Failure> {
+    let Some(list) = locks.proxy.lock().watchlist().cloned() else { return Ok(()) };
+    let keys: Vec<String> = list.keys.iter().map(|key| (key.bits() as i64).to_string()).collect();
+    let query = format!("SELECT pg_catalog.unnest(interlock.watch('{{{}}}'))", keys.join(","));
+    let numbers: Vec<i64> = connection.column(&query).await?;
+    let user = |&[pid, key]: &[i64; 2]| (pid as i32, Key::from_hash(key as u64));
+    let users: Vec<_> = numbers.as_chunks().0.iter().map(user).collect();
+    locks.with(|proxy| proxy.report_users(list.serial, &users));
     Ok(())
 }
 

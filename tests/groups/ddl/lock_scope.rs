@@ -3,6 +3,8 @@
 use interlock_replicator::Vote;
 use interlock_tests::{Group, Session, block_on, wait_until};
 
+use crate::transactions::plain_locks::UNSEEN;
+
 fn start() -> Group {
     let group = Group::start(2);
     group.wait_until_acquainted();
@@ -84,7 +86,8 @@ fn a_check_of_a_foreign_key_loses_only_to_locks_that_would_stop_it() {
         // Without a primary key, this changes what those claim who remove the row.
         ("CREATE UNIQUE INDEX ON station (code)", false),
     ] {
-        let seller = begin(&group, 2, "INSERT INTO ticket (train, station) VALUES (1, 1)");
+        let seller = begin(&group, 2, UNSEEN);
+        seller.run("INSERT INTO ticket (train, station) VALUES (1, 1)");
         client(&group, 1).run(change);
         assert_eq!(seller.try_run("COMMIT").is_ok(), commits, "{change}");
     }

@@ -4,6 +4,8 @@ use std::thread;
 
 use interlock_tests::{Death, Group, Load, eventually, wait_until, with_and_without_a_reboot};
 
+use crate::transactions::plain_locks::UNSEEN;
+
 const FIXTURE: &str = "
     DROP SCHEMA IF EXISTS s, renamed CASCADE; CREATE SCHEMA s;
     CREATE TYPE s.class AS ENUM ('first'); CREATE DOMAIN s.pence AS int; CREATE TYPE s.leg AS (a int);
@@ -312,7 +314,7 @@ fn lock_table_keeps_out_the_writers_of_other_members() {
     let group = Group::start(3);
     group.run("CREATE TABLE ticket (n int)");
     let (holder, writer) = (group.session(1), group.session(2));
-    writer.run("BEGIN; INSERT INTO ticket VALUES (1)");
+    writer.run(&format!("BEGIN; {UNSEEN}; INSERT INTO ticket VALUES (1)"));
     holder.run(
         "BEGIN; LOCK ticket IN EXCLUSIVE MODE; INSERT INTO ticket SELECT count(*) + 1 FROM ticket",
     );
@@ -335,8 +337,9 @@ fn holders_of_conflicting_table_locks_never_both_commit() {
     let (ann, bob) = (group.synchronized(1), group.synchronized(2));
     bob.run("SET interlock.retries = 0");
     let sale = "INSERT INTO ticket SELECT count(*) FROM ticket";
+    let write = format!("gate IN ACCESS SHARE MODE; {UNSEEN}; INSERT INTO parent VALUES (1)");
     for (first, second, conflict) in [
-        ("ONLY parent", "gate IN ACCESS SHARE MODE; INSERT INTO parent VALUES (1)", true),
+        ("ONLY parent", &*write, true),
         ("gate IN ROW EXCLUSIVE MODE", "gate IN SHARE UPDATE EXCLUSIVE MODE", false),
     ] {
         ann.run(&format!("BEGIN; LOCK {first}; {sale}"));
@@ -519,7 +522,7 @@ fn a_migration_that_begins_with_lock_table_deadlocks_with_no_reader_on_another_m
     let group = Group::start(3);
     group.run("CREATE TABLE seat (id int)");
     let (reader, watcher) = (group.session(2), group.session(2));
-    reader.run("BEGIN; TABLE seat");
+    reader.run(&format!("BEGIN; {UNSEEN}; TABLE seat"));
     let author = group.session(1);
     let migration = author.send(
         "BEGIN; LOCK TABLE seat; CREATE INDEX ON seat (id); ALTER TABLE seat ADD note text;

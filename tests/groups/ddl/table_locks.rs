@@ -2,6 +2,7 @@
 
 use interlock_tests::{Group, Load, Session, wait_until};
 
+use crate::transactions::plain_locks::UNSEEN;
 use crate::transactions::row_locks::blocked;
 
 fn start() -> Group {
@@ -195,7 +196,8 @@ fn a_statement_that_waits_for_a_parent_finds_its_new_partition() {
         let waiters = "SELECT count(*) FROM pg_locks WHERE NOT granted";
         wait_until("it waits", || watcher.number(waiters) == count);
     };
-    let holder = having_read(&group, 2, "rest");
+    let holder = group.synchronized(2);
+    holder.run(&format!("BEGIN; {UNSEEN}; SELECT FROM rest"));
     let split = admin.send(
         "BEGIN; LOCK payment; CREATE TABLE day_2 AS TABLE rest; DELETE FROM rest;
          ALTER TABLE payment ATTACH PARTITION day_2 FOR VALUES IN (2); COMMIT",
@@ -256,7 +258,7 @@ fn a_writer_loses_to_the_locks_that_would_have_waited_for_it() {
     ];
     for (id, (statement, lock, loses)) in (2..).zip(cases) {
         let writer = having_read(&group, 2, "migration");
-        writer.run(&format!("{statement}; INSERT INTO booking VALUES ({id}, 10)"));
+        writer.run(&format!("{UNSEEN}; {statement}; INSERT INTO booking VALUES ({id}, 10)"));
         commit(&group, 1, &format!("BEGIN; LOCK {lock}; TABLE booking; COMMIT"));
         let code = writer.try_run("COMMIT").err().map(|error| error.code);
         assert_eq!(code.as_deref(), loses.then_some("40001"), "{statement} beside LOCK {lock}");
@@ -292,7 +294,7 @@ fn setval_under_a_table_lock_stands_only_if_the_lock_did() {
     late.run("ROLLBACK");
 
     let seller = having_read(&group, 2, "migration");
-    seller.run(issue);
+    seller.run(&format!("{UNSEEN}; {issue}"));
     late.run(&format!("BEGIN; {repair}; ROLLBACK"));
     seller.run("COMMIT");
     commit(&group, 1, issue);

@@ -16,6 +16,7 @@ fn a_lock_that_a_statement_takes_on_its_own_member_alone_is_held_beside_anothers
         [&ann, &bob].iter().for_each(|it| drop(it.run("ROLLBACK")));
         both_hold
     };
-    let pairs = [(row, write), (write, write), ("LOCK series", "TABLE series")];
+    let local_query = "SET LOCAL interlock.consistency = local; TABLE series";
+    let pairs = [(row, write), (write, write), ("LOCK series", local_query)];
     expect_open("locks-that-do-not-meet", pairs.into_iter().any(both_hold));
 }

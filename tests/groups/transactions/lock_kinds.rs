@@ -2,6 +2,7 @@
 
 use interlock_tests::{Group, Session, eventually, wait_until};
 
+use super::plain_locks::UNSEEN;
 use super::row_locks::blocked;
 use super::snapshots::set_locking;
 
@@ -24,11 +25,11 @@ const CONFLICTS: [&str; 8] = [
 const NEXT: &str = "INSERT INTO ticket SELECT count(*) FROM ticket";
 const ROW: &str = "TABLE series FOR UPDATE";
 
-fn lock(mode: &str) -> String {
+pub fn lock(mode: &str) -> String {
     format!("LOCK series IN {mode} MODE")
 }
 
-fn start(locking: &str) -> (Group, [Session; 2]) {
+pub fn start(locking: &str) -> (Group, [Session; 2]) {
     let group = Group::start(3);
     group.run(
         "CREATE TABLE series (id serial PRIMARY KEY, n int) PARTITION BY HASH (id);
@@ -44,7 +45,7 @@ fn start(locking: &str) -> (Group, [Session; 2]) {
 
 /// Bob waits for Ann, who sells through a second connection. He then sees that sale.
 #[track_caller]
-fn assert_in_turn(group: &Group, [ann, bob]: &[Session; 2], hers: &str, his: &str) {
+pub fn assert_in_turn(group: &Group, [ann, bob]: &[Session; 2], hers: &str, his: &str) {
     ann.run(&format!("BEGIN; {hers}"));
     let waiting = blocked(group, bob, &format!("BEGIN; {his}"));
     let clerk = group.synchronized(3);
@@ -323,7 +324,7 @@ fn a_commit_that_waits_out_a_fence_does_not_overlook_the_next_holder_of_its_lock
     let (clerk, fencer) = (group.synchronized(3), group.synchronized(3));
     for hers in [ROW, &lock("SHARE UPDATE EXCLUSIVE")] {
         fencer.run("BEGIN; LOCK note");
-        ann.run(&format!("BEGIN; {hers}; {NEXT}; INSERT INTO note VALUES (1)"));
+        ann.run(&format!("BEGIN; {hers}; {NEXT}; {UNSEEN}; INSERT INTO note VALUES (1)"));
         let commit = ann.send("COMMIT");
         bob.run(&format!("BEGIN; {hers}"));
         clerk.run(NEXT);
@@ -340,7 +341,7 @@ fn a_holder_whose_locks_nobody_has_used_waits_out_a_fence() {
     // A commit waits for three seconds only, which a busy machine may take.
     eventually(|| {
         fencer.run("BEGIN; LOCK note");
-        ann.run(&format!("BEGIN; {ROW}; INSERT INTO note VALUES (1)"));
+        ann.run(&format!("BEGIN; {ROW}; {UNSEEN}; INSERT INTO note VALUES (1)"));
         let commit = ann.send("COMMIT");
         let rows = "SELECT count(*) FROM interlock.locks WHERE member_id = 1";
         wait_until("she has let go", || commit.is_answered() || clerk.number(rows) == 0);

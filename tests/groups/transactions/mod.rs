@@ -19,6 +19,7 @@ mod moving_rows;
 mod outcomes;
 mod outside_effects;
 mod pages;
+pub mod plain_locks;
 mod procedures;
 mod reads;
 pub mod row_locks;

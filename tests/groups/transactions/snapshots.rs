@@ -4,6 +4,7 @@ use interlock_tests::requests::*;
 use interlock_tests::{Group, Plain, Raw, Session, block_on, wait_until};
 use interlock_wire::frontend::NO_VALUES;
 
+use super::plain_locks::UNSEEN;
 use super::row_locks::blocked;
 
 const COUNT: &str = "SELECT count(*) FROM booking";
@@ -168,7 +169,7 @@ fn a_table_is_claimed_from_its_first_use_whatever_is_redefined_later() {
     for (change, schema) in [(SWAP, "old"), (rename, "live")] {
         commit(&group, SCHEMAS);
         let clerk = group.synchronized(2);
-        clerk.run(&format!("BEGIN; {SALE}"));
+        clerk.run(&format!("BEGIN; {UNSEEN}; {SALE}"));
         commit(&group, &format!("BEGIN; {COPY}; {change}; COMMIT"));
         clerk.fails(&format!("INSERT INTO {schema}.payment VALUES (2); COMMIT"), "40001");
     }
@@ -189,7 +190,7 @@ fn a_change_to_a_table_that_is_mistaken_for_another_hides_no_lock_on_that() {
         (oid("twin") - oid("booking")) % 65536 == 0
     });
     let clerk = group.synchronized(2);
-    clerk.run("BEGIN; TABLE payment; TABLE booking");
+    clerk.run(&format!("BEGIN; {UNSEEN}; TABLE payment; TABLE booking"));
     commit(&group, "INSERT INTO payment VALUES (1)");
     clerk.run("INSERT INTO booking VALUES (1)");
     let audit = "LOCK booking IN SHARE MODE; TABLE booking; ALTER TABLE twin ADD n int";
@@ -239,7 +240,7 @@ fn a_snapshot_does_not_move_past_a_setval_of_a_sequence_that_it_has_drawn_from()
     let clerk = group.synchronized(2);
     let reset = "LOCK ticket IN EXCLUSIVE MODE; SELECT setval('ticket_number_seq', max(number)) FROM ticket";
     for lock in ["TABLE train FOR UPDATE", "SELECT pg_advisory_xact_lock(1)"] {
-        clerk.run("BEGIN; INSERT INTO ticket DEFAULT VALUES");
+        clerk.run(&format!("BEGIN; {UNSEEN}; INSERT INTO ticket DEFAULT VALUES"));
         commit(&group, &format!("BEGIN; {reset}; COMMIT"));
         clerk.fails(&format!("{lock}; COMMIT"), "40001");
         clerk.run("ROLLBACK");
@@ -420,7 +421,7 @@ fn a_sale_holds_the_tables_that_it_only_passes_through() {
             if locking == "on" && sale.starts_with("INSERT") {
                 continue;
             }
-            clerk.run(&format!("BEGIN; {sale}"));
+            clerk.run(&format!("BEGIN; {UNSEEN}; {sale}"));
             commit(&group, &format!("BEGIN; LOCK ONLY {table}; TABLE shelf; TABLE leaf; COMMIT"));
             let outcome = clerk.try_run("COMMIT").map_err(|it| it.code);
             assert_eq!(outcome, Err("40001".into()), "{sale}, with locking {locking}");
@@ -538,7 +539,7 @@ fn a_sale_holds_the_tables_that_it_has_only_parsed_or_planned_against() {
         let outcome = |before: &str, sale: &str| {
             let clerk = group.synchronized(2);
             clerk.run(before);
-            clerk.run(&format!("BEGIN; {sale}"));
+            clerk.run(&format!("BEGIN; {UNSEEN}; {sale}"));
             commit(&group, "BEGIN; LOCK booking; DELETE FROM pending WHERE seat < 0; COMMIT");
             clerk.try_run("COMMIT").map(drop).map_err(|it| it.code)
         };
@@ -657,7 +658,9 @@ fn a_sale_does_not_hold_the_partitions_that_it_prunes_or_the_parent_of_one_that_
             clerk.run("PREPARE look (int) AS SELECT FROM trip WHERE seat = $1");
             // The sixth makes a generic plan to compare with.
             for _ in 0..7 {
-                clerk.run("BEGIN; EXECUTE look (1); INSERT INTO trip_1 VALUES (1)");
+                clerk.run(&format!(
+                    "BEGIN; {UNSEEN}; EXECUTE look (1); INSERT INTO trip_1 VALUES (1)"
+                ));
                 commit(&group, "BEGIN; LOCK trip_2; SELECT FROM trip_3; COMMIT");
                 clerk.run("COMMIT");
             }
@@ -668,7 +671,7 @@ fn a_sale_does_not_hold_the_partitions_that_it_prunes_or_the_parent_of_one_that_
         let clerk = group.synchronized(2);
         clerk.run("SET plan_cache_mode = force_generic_plan");
         clerk.run("PREPARE look (int) AS SELECT FROM trip WHERE seat = $1");
-        clerk.run("BEGIN; EXECUTE look (1); INSERT INTO trip_1 VALUES (1)");
+        clerk.run(&format!("BEGIN; {UNSEEN}; EXECUTE look (1); INSERT INTO trip_1 VALUES (1)"));
         clerk.run("PREPARE unused AS TABLE trip_3");
         commit(&group, "BEGIN; LOCK trip_2; SELECT FROM trip_3; COMMIT");
         clerk.run("COMMIT");

@@ -99,6 +99,7 @@ unsafe fn locked(
         if matches!(operation, Operation::Insert(..) | Operation::Update(..)) {
             guarded(|| table::note_writer(relation));
         }
+        guarded(|| tables::before_write(relation));
         if !isolation::is_locking() {
             return match operation {
                 Operation::Update(tid, _) => local::after_writer(relation, tid, XLTW_Update, write),
@@ -106,7 +107,6 @@ unsafe fn locked(
                 _ => write(),
             };
         }
-        guarded(|| tables::before_write(relation));
         let attempt = guarded(|| rows::begin(relation, operation));
         let result = write();
         guarded(|| attempt.end(result));
@@ -164,10 +164,11 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
             guarded(|| table::note_writer(relation));
         }
         check_keys(relation, &[slot], true);
-        let begin = || {
+        if is_captured(relation) {
             guarded(|| tables::before_write(relation));
-            guarded(|| rows::begin(relation, Operation::Insert(&[slot], OnDuplicate::GoesOn)))
-        };
+        }
+        let begin =
+            || guarded(|| rows::begin(relation, Operation::Insert(&[slot], OnDuplicate::GoesOn)));
         SPECULATION.set((isolation::is_locking() && is_captured(relation)).then(begin));
         if SPECULATION.get().is_some() {
             guarded(|| upsert::look_again(relation, slot));

@@ -6,8 +6,8 @@ use interlock_writeset::Position;
 use pgrx::PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE;
 use pgrx::pg_sys::{self, Oid, RowMarkType};
 
-use super::Unused;
 use super::held::{self, Outcome};
+use super::{Unused, plain};
 use crate::backend::pointers;
 use crate::error::fail;
 use crate::schema::catalog::{self, Class};
@@ -109,7 +109,7 @@ pub unsafe fn before_run(planned: &pg_sys::PlannedStmt, planned_at: Option<Posit
     };
     let is_wanted = |it: &(Oid, u32)| (pg_sys::RowShareLock..=strongest).contains(&it.1);
     let used: Vec<_> = used.filter(is_wanted).collect();
-    if catalog::is_querying() || !share(&used) {
+    if catalog::is_querying() || !share(&used, 0) {
         return;
     }
     planned_at.inspect(|&at| outdated_plans::check_after_wait(at, held::last_release()));
@@ -123,22 +123,33 @@ pub unsafe fn before_run(planned: &pg_sys::PlannedStmt, planned_at: Option<Posit
     }
 }
 
-/// With locking on, for tables that no plan has named: that of a `COPY`, or a row's partition and
-/// those that it has passed on its way there.
+/// For tables that no plan has named: that of a `COPY`, or a row's partition and those that it has
+/// passed on its way there.
 ///
 /// # Safety
 /// The relation is open.
 pub unsafe fn before_write(relation: pg_sys::Relation) {
+    // SAFETY: as the caller promises.
+    let is_partition = unsafe { (*(*relation).rd_rel).relispartition };
+    if !(isolation::is_locking() || is_partition && plain::takes_part()) {
+        return;
+    }
     let mode = pg_sys::RowExclusiveLock;
     // SAFETY: as the caller promises.
     let (oid, table) = unsafe { ((*relation).rd_id, Table::of(relation)) };
     let above = table.partitions_above.iter().rev().copied();
     let passed = above.filter(|&it| catalog::holds_lock(it, mode));
-    share(&passed.chain([oid]).map(|it| (it, mode)).collect::<Vec<_>>());
+    let used = passed.chain([oid]).map(|it| (it, mode));
+    match isolation::is_locking() {
+        true => _ = share(&used.collect::<Vec<_>>(), 0),
+        false if plain::take(used) => snapshots::require(held::last_release()),
+        false => {}
+    }
 }
 
 /// Takes locks that the transaction has on this member already. Returns whether it had to ask.
-fn share(tables: &[(Oid, u32)]) -> bool {
+/// `lines` is added to a mode to give the line in which it waits.
+pub(super) fn share(tables: &[(Oid, u32)], lines: u16) -> bool {
     let lock = |&(table, mode): &(Oid, u32)| {
         Some(Lock { key: LockKeys::of(table)?.writers, mode: LockMode::Table(table_mode(mode)) })
     };
@@ -148,7 +159,9 @@ fn share(tables: &[(Oid, u32)]) -> bool {
         // It must not hold a partition while it waits for the parent.
         held::release_since(mark);
         for used in tables {
-            lock(used).filter(|&it| !held::covers(it)).inspect(|&it| wait_in_line(it, *used));
+            lock(used)
+                .filter(|&it| !held::covers(it))
+                .inspect(|&it| wait_in_line(it, used.0, lines + used.1 as u16));
         }
     }
     outcome != Outcome::Unasked
@@ -156,9 +169,8 @@ fn share(tables: &[(Oid, u32)]) -> bool {
 
 /// One backend of a member waits in the group, and the others wait for it in PostgreSQL. There the
 /// gateway finds them, and takes their backends if they would fill its pool.
-fn wait_in_line(lock: Lock, (table, mode): (Oid, u32)) {
-    let (class, line, alone) =
-        (pg_sys::RelationRelationId, mode as u16, pg_sys::ExclusiveLock as _);
+fn wait_in_line(lock: Lock, table: Oid, line: u16) {
+    let (class, alone) = (pg_sys::RelationRelationId, pg_sys::ExclusiveLock as _);
     // SAFETY: any object may be locked. After an error, the abort releases it.
     unsafe {
         pg_sys::LockDatabaseObject(class, table, line, alone);

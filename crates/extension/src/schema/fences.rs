@@ -309,6 +309,7 @@ pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
     let mut approach = Approach::default();
     if let Some(lock) = lock {
         let tables = in_order_of(&targets.locked_targets(tree), tables.clone());
+        locks::plain::await_users(&tables, lock.mode as u32, may_wait);
         locks::tables::approach_strongly(&tables, lock.mode as u32, may_wait);
     } else if surely_locks_its_tables(tree) {
         approach = self::approach(&targets.locked_targets(tree), &expected, &tables);

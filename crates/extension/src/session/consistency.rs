@@ -107,6 +107,12 @@ unsafe extern "C-unwind" fn assigned(level: c_int, _extra: *mut c_void) {
     }
 }
 
+/// Whether the client reads without regard to the group.
+pub fn is_local() -> bool {
+    // SAFETY: a plain global.
+    unsafe { LEVEL == LOCAL }
+}
+
 fn is_barrier_due() -> bool {
     // SAFETY: a plain global.
     BARRIER_DUE.get() && unsafe { LEVEL == SYNCHRONIZED }

@@ -10,6 +10,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use interlock_link::PLAIN_LINES;
 use interlock_writeset::Position;
 use nix::sys::signal::{Signal, kill};
 use nix::time::{ClockId, clock_gettime};
@@ -224,6 +225,7 @@ pub fn end_backend(pid: i32) {
 }
 
 /// Lists the backends that hold or want what `waiter` wants, other than to read a relation.
+/// So it does one whose plain statement waits for a `LOCK TABLE`, which may be the job's.
 /// A wait for a transaction's end, as `CONCURRENTLY` makes, is like a wait for a reader.
 fn writers_sql(waiter: i32) -> String {
     format!(
@@ -232,6 +234,8 @@ fn writers_sql(waiter: i32) -> String {
          WHERE wanted.pid = {waiter} AND NOT wanted.granted AND other.pid IS NOT NULL
            AND wanted.locktype <> 'virtualxid'
            AND (wanted.locktype <> 'relation'
-                OR other.relation = wanted.relation AND other.mode <> 'AccessShareLock')"
+                OR other.relation = wanted.relation AND other.mode <> 'AccessShareLock'
+                OR other.classid = 'pg_class'::regclass AND other.locktype = 'object'
+                   AND other.objsubid > {PLAIN_LINES})"
     )
 }

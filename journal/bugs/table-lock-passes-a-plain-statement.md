@@ -1,0 +1,28 @@
+# `LOCK TABLE` and another member's plain query or write were held at once
+
+**State:** mended
+
+**Scripts:** none. These are variants of `row-lock-with-work-on-a-second-connection-sells-a-number-twice.py`.
+
+**Found by** the author, while mending [the locks that do not meet](locks-that-do-not-meet.md).
+
+**How it showed.** A transaction block that had read a table, or with locking off written it, did not keep out another member's `LOCK TABLE`, nor did it wait for one. What either did through a second connection was not protected.
+
+**Cause.** A plain statement told nobody but its own PostgreSQL.
+
+**Fix.** The rare party pays. `LOCK TABLE` in `SHARE` mode or a stronger one has every registered member [watch its tables](../../crates/extension/src/locks/README.md#plain-statements), and waits for those who have them already.
+Only while a table is watched does a plain statement of a block ask the group for it. [What remains](locks-that-do-not-meet.md) is still open.
+
+**Test.** `transactions::plain_locks`.
+
+Fifteen tests had a `LOCK TABLE` pass an open reader or writer, or the reverse, which PostgreSQL forbids. They check the claims and fences that protect a transaction which no lock has met. That transaction now sets
+`interlock.consistency = local` once it has its snapshot, and so is still not met. No assertion changed.
+
+**Cost.** A plain statement in a block notes each new table in shared memory, of which each backend has 16 kB more. It sends no message, unless the table is watched or it has noted 2,048. It then holds a lock in the group, with a round trip for that
+and one to a majority for each later statement, and fails if its member is evicted.
+
+Such a `LOCK TABLE` takes a round trip to every member, and a query there. It waits until a member that does not answer is evicted: about a second if that is dead, and 3 s if its PostgreSQL hangs. Nobody queues behind it meanwhile. It
+can deadlock with plain statements where it would on PostgreSQL. A query in a block now waits for another member's `ACCESS EXCLUSIVE` lock, for up to a second more if that member dies. If the holder goes on to change the schema, the waiter is
+rolled back, and is run again or gets `40001`. The protocol between members has a new version, and there is a new function, `interlock.watch`.
+
+**Tried and failed.** To have every query of a block take `ACCESS SHARE` in the group. It then also met schema changes, which `deadlock-of-jobs-outlasts-its-clients.py` forbids, and every ordinary transaction depended on the lock manager.
