@@ -46,8 +46,14 @@ fn a_sale_with_a_label_that_has_just_been_renamed_does_not_commit() {
     let sale = "INSERT INTO booking VALUES ('paid')";
     // A transaction that has written cannot move its snapshot past the change.
     let beginnings = ["SELECT", "INSERT INTO basket DEFAULT VALUES", sale];
+    let observer = group.operator(1);
+    let waits = "SELECT FROM pg_stat_activity WHERE wait_event = 'Extension' AND query LIKE 'INSERT INTO booking%'";
     for (locking, beginning) in ["off", "on"].into_iter().flat_map(|it| beginnings.map(|b| (it, b)))
     {
+        // With locking on, the change waits for an open sale, and a later one for the change.
+        if (locking, beginning) == ("on", sale) {
+            continue;
+        }
         group.run(&format!("ALTER DATABASE interlock SET interlock.locking = {locking}"));
         group.run("CREATE TYPE state AS ENUM ('paid'); CREATE TABLE booking (state state)");
         let (changer, clerk) = (client(&group), client(&group));
@@ -60,7 +66,9 @@ fn a_sale_with_a_label_that_has_just_been_renamed_does_not_commit() {
         let (before, selling) = (tally(), clerk.send(&format!("{sale}; COMMIT")));
         wait_until("it is decided", || {
             let now = tally();
-            selling.is_answered() || now.commits + now.conflicts > before.commits + before.conflicts
+            selling.is_answered()
+                || now.commits + now.conflicts > before.commits + before.conflicts
+                || locking == "on" && !observer.run(waits).is_empty()
         });
         assert_eq!(tally().commits, before.commits, "{beginning}, with locking {locking}");
         fs::remove_file(held).unwrap();

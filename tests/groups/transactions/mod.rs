@@ -11,6 +11,7 @@ mod equality;
 mod hermitage;
 mod hot_rows;
 mod lock_holders;
+mod lock_keys;
 mod lock_kinds;
 mod lock_manager;
 mod lock_queues;

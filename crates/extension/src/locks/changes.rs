@@ -90,6 +90,17 @@ pub fn confirm(locked: &[TableLock]) {
     }
 }
 
+/// For a change after which a table's rows, or the table itself, are locked by other keys. Waits for those
+/// who hold the old ones, and keeps out others until the transaction ends.
+pub fn retire_keys(tables: &[TableLock]) {
+    let missing: Vec<_> = tables.iter().copied().filter(|&it| !is_held(it)).collect();
+    let holders = Approach::default().ask(&locks(&missing, LockMode::TableHolders));
+    holders.unwrap_or_else(|refusal| super::raise_refusal(refusal));
+    held::acquire(&mut locks(&missing, LockMode::Table), true);
+    // With this one its job is aborted if the locks are lost.
+    held::acquire(&mut locks(&missing, LockMode::TableElsewhere), true);
+}
+
 fn is_held((key, mode): TableLock) -> bool {
     let holds = |mode| held::covers(Lock { key, mode: LockMode::Table(table_mode(mode)) });
     holds(mode)

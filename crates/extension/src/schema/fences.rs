@@ -15,6 +15,7 @@ use pgrx::pg_sys::{self, AclMode, Oid, SubTransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::catalog::{self, Class};
+use super::rekeying;
 use super::targets::{ExpectedLock, Targets};
 use super::tree::Tree;
 use crate::backend::{Local, random};
@@ -312,7 +313,12 @@ pub fn clear_the_way(tree: Tree, targets: &Targets) -> Foothold {
         locks::plain::await_users(&tables, lock.mode as u32, may_wait);
         locks::tables::approach_strongly(&tables, lock.mode as u32, may_wait);
     } else if surely_locks_its_tables(tree) {
-        approach = self::approach(&targets.locked_targets(tree), &expected, &tables);
+        let (rekeyed, mut in_group) = (rekeying::expected(tree, &tables), expected.clone());
+        for lock in in_group.iter_mut().filter(|it| rekeyed.contains(&it.table)) {
+            lock.mode = rekeying::ROWS_LOCK;
+            await_holders(lock.table, lock.mode);
+        }
+        approach = self::approach(&targets.locked_targets(tree), &in_group, &tables);
     }
     let has_waited = raise(&tables, may_wait) || approach.has_waited;
     // The statement's own functions and triggers may read rows once it has its locks.

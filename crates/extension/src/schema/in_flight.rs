@@ -15,7 +15,7 @@ use super::catalog::{self, Class};
 use super::targets::{self, Targets};
 use super::tree::{Tree, word};
 use super::watch::Effects;
-use super::{claims, statement};
+use super::{claims, rekeying, statement};
 use crate::transaction;
 
 /// Adds the claims for a statement that has just run.
@@ -47,15 +47,18 @@ pub fn abort_invalidated(tree: Tree, targets: &Targets, effects: &Effects) {
         targets.objects().into_iter().chain(effects.changed.iter().copied()).chain(trusted);
     let dependents = catalog::lockable(targets::tables_depending_on(changed));
     statement::push(Schema::Redefined(dependents.iter().map(Class::name).collect()));
+    // A write set has the name that its member knew when it was handed off, which may be either.
+    let former = |name: &Name| {
+        let rename = schema_rename.filter(|it| word(it.newname) == name.schema)?;
+        Some(Name { schema: word(rename.subname).into(), ..name.clone() })
+    };
+    let is_of_values = matches!(tree.tag(), T_AlterEnumStmt | T_AlterTableStmt);
+    if schema_rename.is_some() || drops_field || is_of_values {
+        rekeying::before_new_values(&dependents, former);
+    }
     for table in dependents.iter().filter(|it| it.is_replicated()) {
         let name = table.name();
-        // A write set has the name that its member knew when it was handed off, which may be either.
-        if let Some(rename) = schema_rename.filter(|it| word(it.newname) == name.schema) {
-            claims::stop_writers_of(
-                table.0.oid,
-                Name { schema: word(rename.subname).into(), ..name.clone() },
-            );
-        }
+        former(&name).into_iter().for_each(|it| claims::stop_writers_of(table.0.oid, it));
         let values = Claim::exclusive(keys::values(name.key()));
         transaction::claim_from(Position::FUTURE, values, &name.relation);
         claims::stop_writers_of(table.0.oid, name);

@@ -100,6 +100,9 @@ pub fn create_concurrently(utility: &Utility) {
     Class::of(lock_table()).inspect(|it| online::steps::await_writers_everywhere(it.name()));
     footprint::wait_for_related(&text, tree);
     let table = lock_table();
+    if super::rekeying::adds_unique_columns(tree) {
+        super::rekeying::before_new_unique_columns([table]);
+    }
     // Whoever has begun to write since then would lose to the job anyway.
     if !online::steps::lock_by_force(table, CREATION_LOCK) {
         claims::lose_to_schema_change();

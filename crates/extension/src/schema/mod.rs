@@ -31,6 +31,7 @@ pub mod outdated_plans;
 mod races;
 mod redefined;
 mod refusals;
+mod rekeying;
 pub mod renames;
 mod replay;
 mod resend;

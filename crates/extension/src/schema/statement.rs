@@ -182,6 +182,11 @@ fn claim_against_writers(tree: Tree, targets: &Targets, effects: &Effects, trace
     if trace.changes_meanings && (effects.dropped_any || !keeps_names(tree)) {
         claims::claim_names();
     }
+    if super::rekeying::adds_unique_columns(tree) {
+        super::rekeying::before_new_unique_columns(
+            effects.created.iter().map(|&it| super::catalog::table_of(it)),
+        );
+    }
     claims::claim_former_names(effects);
     if tree.tag() == NodeTag::T_RenameStmt {
         claims::claim_index_names(&targets.relations);

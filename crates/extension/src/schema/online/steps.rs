@@ -16,7 +16,7 @@ use crate::apply::relation_tag;
 use crate::error::fail;
 use crate::schema::catalog::{self, Class};
 use crate::schema::subtransaction::Subtransaction;
-use crate::schema::{claims, fences, index, resend, worker};
+use crate::schema::{claims, fences, index, rekeying, resend, worker};
 use crate::table::Table;
 use crate::values::tombstones::{self, Dying};
 use crate::{compat, link, session, transaction};
@@ -36,6 +36,10 @@ const HAND_OFF_GRACE: Duration = Duration::from_millis(250);
 pub fn submit(index: Oid, step: IndexStep, check: impl Fn()) {
     for _ in 0..TRIES_MAX {
         let table = catalog::table_of(index);
+        let is_unique = || index::flags(index).is_some_and(|it| it.indisunique);
+        if matches!(step, IndexStep::Restart | IndexStep::Disable) && is_unique() {
+            rekeying::before_new_unique_columns([table]);
+        }
         if step == IndexStep::Restart {
             fences::ahead_of_lock([table]);
         }

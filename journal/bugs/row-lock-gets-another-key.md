@@ -1,0 +1,27 @@
+# A locked row got a second holder after an online schema change
+
+**State:** mended
+
+**Scripts:** `core-row-lock-gets-two-holders-after-an-online-change.py`
+
+**Found by** an independent tester of the core.
+
+**How it showed.** Ann held a row `FOR UPDATE`. Then a unique index was added to its table, which had no primary key, or its schema or a label of an enum in its key was renamed. Bob got the same row on another member, Ann's statements
+still succeeded, and a number was sold twice through second connections. After a schema's rename a table's lock got a second holder too.
+
+**Cause.** The group knows a lock by a hash of names, labels and, without a primary key, the columns of all unique indexes. PostgreSQL lets these changes pass a row's holder, and they gave the row another key.
+
+**Fix.** Such a change takes the table in the group, under its old name: `ACCESS EXCLUSIVE` for a schema's rename, and otherwise `EXCLUSIVE` (`schema/rekeying.rs`). So no lock has the old key when it commits, and whoever has waited for it
+gets `40001` and is planned anew. That also covers a change to a composite type, and a unique index that is dropped concurrently, disabled by a duplicate or resumed.
+
+It does not cover a key of a `reg*` type whose object is renamed, or a superuser's change to how a type compares. Those were found by reading and not tried. There the claims still let only one holder commit.
+
+**Test.** `transactions::lock_keys`.
+
+With locking on, `a_sale_with_a_label_that_has_just_been_renamed_does_not_commit` had a rename and a sale pass each other. A later sale now waits, and must still get `40001`. The case of an open one has become
+`with_locking_on_the_rename_of_a_label_waits_for_an_open_sale`.
+
+**Cost.** These changes wait for the holders of rows, and with locking on for open writers, where PostgreSQL does not. Later ones wait for the change's transaction, and a cycle among them ends in `40P01`. Most of them used to lose at their commit.
+For a concurrent index that lasts for one short step. Three more round trips to the lock manager.
+
+**Tried and failed.** Nothing. To fail the holder's next statement instead would have left the row with two holders until then.

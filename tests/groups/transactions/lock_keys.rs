@@ -1,0 +1,59 @@
+//! A row's lock is still found after a schema change that gives it another key.
+
+use interlock_tests::{Group, wait_until};
+
+use super::row_locks::blocked;
+use super::snapshots::set_locking;
+
+#[test]
+fn a_change_that_gives_a_locked_row_another_key_waits_for_its_holder() {
+    let group = Group::start(3);
+    let (ann, observer) = (group.synchronized(1), group.superuser(1));
+    let waits = "SELECT FROM interlock.locks WHERE NOT granted UNION ALL SELECT FROM pg_locks WHERE NOT granted";
+    let row = "TABLE s.seat FOR KEY SHARE";
+    for admin in [2, 1].map(|id| group.synchronized(id)) {
+        for (key, hold, change) in [
+            ("UNIQUE", row, "CREATE UNIQUE INDEX ON s.seat (code)"),
+            ("UNIQUE", row, "CREATE UNIQUE INDEX CONCURRENTLY ON s.seat (code)"),
+            ("PRIMARY KEY", row, "ALTER TYPE s.class RENAME VALUE 'a' TO 'b'"),
+            ("PRIMARY KEY", row, "ALTER SCHEMA s RENAME TO renamed"),
+            ("PRIMARY KEY", "LOCK s.seat IN ACCESS SHARE MODE", "ALTER SCHEMA s RENAME TO renamed"),
+        ] {
+            admin.run(&format!(
+                "DROP SCHEMA IF EXISTS s, renamed CASCADE; CREATE SCHEMA s; CREATE TYPE s.class AS ENUM ('a');
+                 CREATE TABLE s.seat (class s.class {key}, code int); INSERT INTO s.seat VALUES ('a', 1)"
+            ));
+            ann.run(&format!("BEGIN; {hold}"));
+            let changing = admin.send(change);
+            wait_until("it waits", || changing.is_answered() || !observer.run(waits).is_empty());
+            assert!(!changing.is_answered(), "{change} passed {hold}");
+            ann.run("TABLE s.seat; ROLLBACK");
+            changing.wait().unwrap();
+        }
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn with_locking_on_the_rename_of_a_label_waits_for_an_open_sale() {
+    let group = Group::start(2);
+    group.run("CREATE TYPE state AS ENUM ('paid'); CREATE TABLE booking (state state)");
+    set_locking(&group, "on");
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    ann.run("BEGIN; INSERT INTO booking VALUES ('paid')");
+    let renaming = blocked(&group, &bob, "ALTER TYPE state RENAME VALUE 'paid' TO 'settled'");
+    ann.run("INSERT INTO booking VALUES ('paid'); COMMIT");
+    renaming.wait().unwrap();
+    assert_eq!(ann.run("TABLE booking"), ["settled"; 2]);
+    group.assert_identical();
+}
+
+#[test]
+fn a_unique_index_beside_a_primary_key_passes_the_holder_of_a_row() {
+    let group = Group::start(2);
+    group.run("CREATE TABLE seat (id int PRIMARY KEY, code int); INSERT INTO seat VALUES (1, 1)");
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    ann.run("BEGIN; TABLE seat FOR UPDATE");
+    bob.run("CREATE UNIQUE INDEX ON seat (code)");
+    bob.fails("TABLE seat FOR UPDATE NOWAIT", "55P03");
+}
