@@ -69,6 +69,7 @@ The first had the default of two million seats for both workloads:
 - A member that is out of service [takes no connection for up to 10 s](bugs/old-drivers-stop-at-a-refusal.md) after it has refused asyncpg, not even for local reads.
 - `LOCK TABLE` in `SHARE` mode or above [hears from every member](bugs/table-lock-passes-a-plain-statement.md), for up to 3 s if one hangs. It waits for plain statements in transaction blocks, and they for it.
 - A change that [gives rows other keys](bugs/row-lock-gets-another-key.md), as a schema's rename does, waits for their lockers and keeps them out.
+- `SELECT ... FOR` [fails with `53200`](bugs/row-locks-are-silently-not-taken.md) past 262,144 rows in a transaction, and is slower past 32,768.
 - A rebuild of a catalog [waits at most 5 s for a lock](bugs/rewrite-of-a-catalog-stalls-its-member.md). A `setval` or `RESTART` from a value that another member has overtaken [gets `40001`](bugs/range-reserved-by-a-maximum.md).
   For five seconds, [so can another session's](bugs/range-reserved-through-a-pool.md), an operator's too. A transaction that has called `setval` [is no longer retried](bugs/rerun-repeats-a-setval.md).
 - An index on a user's function that a member has set aside [needs a `REINDEX` through that member](bugs/member-builds-an-index-by-its-own-path.md) if its keys depend on the search path, or if it was imported. Each new one has its author's path in `pg_attribute`.

@@ -19,8 +19,11 @@ use crate::watches::{Users, Watchlist};
 
 /// Locks of one owner, and of one member, past which requests for row locks are refused. Other
 /// kinds are bounded by PostgreSQL's own lock table and by the number of clients.
-const LOCKS_PER_OWNER_MAX: usize = 1 << 16;
-const LOCKS_PER_MEMBER_MAX: usize = 1 << 18;
+const LOCKS_PER_OWNER_MAX: usize = 1 << 18;
+const LOCKS_PER_MEMBER_MAX: usize = 1 << 19;
+
+/// An owner gets so many even if others have taken its member's share.
+const LOCKS_PER_OWNER_MIN: usize = 256;
 
 /// Waits within a member that it reports for one probe.
 const WAITS_REPORTED_MAX: usize = 16 << 10;
@@ -213,7 +216,8 @@ impl<W> Proxy<W> {
 
     pub fn acquire(&mut self, request: LockRequest, waiter: W) {
         let own = self.accounts.get(&request.owner).map_or(0, |it| it.lock_count);
-        let is_full = own >= LOCKS_PER_OWNER_MAX || self.lock_count >= LOCKS_PER_MEMBER_MAX;
+        let is_full = own >= LOCKS_PER_OWNER_MAX
+            || own >= LOCKS_PER_OWNER_MIN && self.lock_count >= LOCKS_PER_MEMBER_MAX;
         if is_full && request.locks.iter().any(|lock| kind(lock.mode) == Kind::Row) {
             return self.answers.push((waiter, LockAnswer::Refused(LockRefusal::TableFull)));
         }
@@ -546,6 +550,21 @@ mod tests {
         let (mut proxy, ..) = holding(LockMode::TableExclusive);
         proxy.give_up_row_locks();
         assert_eq!(proxy.lock_count, 0);
+    }
+
+    #[test]
+    fn a_small_transaction_gets_its_rows_on_a_member_whose_share_is_taken() {
+        let (mut proxy, _, LockRelease { owner, scope, .. }) = holding(LockMode::Update);
+        proxy.lock_count = LOCKS_PER_MEMBER_MAX;
+        for (own, refusals) in [(1, 0), (LOCKS_PER_OWNER_MIN, 1)] {
+            proxy.accounts.get_mut(&owner).unwrap().lock_count = own;
+            let locks = vec![Lock { key: Key::from_hash(2), mode: LockMode::Update }];
+            proxy.acquire(
+                LockRequest { owner, number: 2, scope, policy: WaitPolicy::Block, locks },
+                (),
+            );
+            assert_eq!(proxy.take_answers().len(), refusals);
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod hot_rows;
 mod lock_holders;
 mod lock_keys;
 mod lock_kinds;
+mod lock_limits;
 mod lock_manager;
 mod lock_queues;
 mod locking;

@@ -313,12 +313,14 @@ unsafe extern "C-unwind" fn tuple_lock(
         if !is_locking && !is_selected {
             return local::after_writer(relation, first, XLTW_Lock, || lock(first, wait, flags));
         }
+        let is_check = is_key_share && guarded(|| pg_sys::InNoForceRLSOperation());
+        let intent = if is_selected && !is_check { Intent::Select } else { Intent::Hold };
         // Most writers are not in the way of `FOR KEY SHARE`.
         let (has_changed, meets_writers) = (Cell::new(false), !is_locking && !is_key_share);
         let lock_in_group = |row, flags, awaits_verdicts: bool| loop {
             let is_free =
                 !awaits_verdicts || guarded(|| local::wait_for_verdict(relation, row, blocks));
-            let operation = Operation::Lock(row, Intent::Hold, strength, wait);
+            let operation = Operation::Lock(row, intent, strength, wait);
             let attempt = is_free.then(|| guarded(|| rows::begin(relation, operation)));
             let Some(attempt) = attempt.filter(|it| it.outcome != Outcome::Refused) else {
                 guarded(|| attempt.map(|it| it.end(TM_Result::TM_WouldBlock)));
@@ -393,7 +395,7 @@ unsafe fn lock_in_batch(
     strength: Strength,
     lock: impl FnOnce() -> TM_Result::Type,
 ) -> bool {
-    let operation = Operation::Lock(tid, Intent::Hold, strength, LockWaitPolicy::LockWaitBlock);
+    let operation = Operation::Lock(tid, Intent::Select, strength, LockWaitPolicy::LockWaitBlock);
     // SAFETY: as the caller promises.
     unsafe {
         if !guarded(|| pages::begin(relation, tid, strength)) {

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use indexmap::IndexSet;
 use interlock_changes::keys;
-use interlock_link::{Lock, LockMode};
+use interlock_link::{Lock, LockMode, TableMode};
 use interlock_writeset::{Claim, Key, Position};
+use pgrx::PgSqlErrorCode::ERRCODE_OUT_OF_MEMORY;
+use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{self, ItemPointerData, LockWaitPolicy, Relation, TM_Result, TupleTableSlot};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -15,6 +17,7 @@ pub use super::held::Outcome;
 use super::held::{self, Mark, lock_for};
 use super::{twins, values};
 use crate::backend::{Local, Scratch};
+use crate::error::raise;
 use crate::keys::{Claimant, Precision, Strength};
 use crate::sequences::memory::is_current_value;
 use crate::table::{OpenIndexes, Table, Tuple, Version, place_of};
@@ -23,13 +26,13 @@ use crate::{compat, isolation, position};
 
 /// A statement that has locked this many rows of one table is a bulk statement. If it changes rows
 /// there, it locks the whole table instead. It asks for no further locks on new values, or on the
-/// rows that its foreign keys refer to.
+/// rows that its foreign keys refer to. `SELECT ... FOR` is never one.
 const BULK_ROWS_MIN: usize = 8 << 10;
 
 /// How long a bulk statement waits for a whole table, with other writers queued behind it.
 const ESCALATION_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Past this many locks, a statement asks only for those of `SKIP LOCKED` and `NOWAIT`, and for its
+/// Past this many locks, a statement asks only for those of `SELECT ... FOR`, and for its
 /// first few in each table.
 const LOCKS_MAX: usize = 32 << 10;
 const FIRST_ROWS: usize = 64;
@@ -57,6 +60,8 @@ pub enum OnDuplicate {
 /// Why a row is locked. As in PostgreSQL, the check of a unique value waits only for writers.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Intent {
+    /// By `SELECT ... FOR`, whose client may rely on it without ever committing.
+    Select,
     Hold,
     Write,
     Check,
@@ -165,13 +170,26 @@ pub fn room_for_batch(table: &Table, strength: Strength) -> usize {
     if rows < SINGLE_ROWS || strength == Strength::KeyShare || table.row_index().is_none() {
         return 0;
     }
-    let room = LOCKS_MAX.saturating_sub(held::count());
-    let has = |mode| held::covers(Lock { key: table.key, mode });
-    match isolation::is_locking() {
-        false => room,
-        true if !has(LockMode::TableShared) || has(LockMode::TableExclusive) => 0,
-        true => room.min(BULK_ROWS_MIN.saturating_sub(rows)),
+    let shared = Lock { key: table.key, mode: LockMode::TableShared };
+    match isolation::is_locking() && !held::covers(shared) {
+        true => 0,
+        false if has_every_row(table) => LOCKS_MAX.saturating_sub(held::count()),
+        false => usize::MAX,
     }
+}
+
+/// Whether a lock on the table keeps out all who could lock its rows.
+fn has_every_row(table: &Table) -> bool {
+    let has = |mode| held::covers(Lock { key: table.key, mode: LockMode::Table(mode) });
+    has(TableMode::Exclusive) || has(TableMode::AccessExclusive)
+}
+
+fn raise_table_full() -> ! {
+    raise(
+        ErrorReport::new(ERRCODE_OUT_OF_MEMORY, "could not lock any more rows", "interlock")
+            .set_detail("The group's lock table has no more room for this transaction.")
+            .set_hint("Lock fewer rows at a time, or first use LOCK TABLE in EXCLUSIVE mode."),
+    )
 }
 
 /// # Safety
@@ -204,6 +222,10 @@ unsafe fn begin_if(
         attempt.outcome = unsafe { needs.meet(relation, &table, operation, is_wanted) };
     }
     let is_locked = is_wanted && needs.row_lock.is_none_or(held::covers);
+    let may_go_on = is_locked || needs.is_own || attempt.outcome == Outcome::Refused;
+    if is_wanted && !may_go_on && operation.needs_own_lock(&table) {
+        raise_table_full();
+    }
     if !is_locked
         && attempt.outcome != Outcome::Refused
         && operation.row().is_some()
@@ -278,6 +300,11 @@ impl Operation<'_> {
         }
     }
 
+    /// Others go on under their claims if they are too many.
+    fn needs_own_lock(self, table: &Table) -> bool {
+        matches!(self, Self::Lock(_, Intent::Select, ..)) && !has_every_row(table)
+    }
+
     fn may_wait(self) -> bool {
         !matches!(self, Self::Lock(.., policy) if policy != LockWaitPolicy::LockWaitBlock)
     }
@@ -302,6 +329,9 @@ fn with_usage<R>(table: &Table, use_it: impl FnOnce(&mut Usage) -> R) -> R {
 
 /// Whether an operation is to take locks of its own. A bulk statement may lock the table instead.
 fn wants_locks(table: &Table, operation: Operation) -> bool {
+    if operation.needs_own_lock(table) {
+        return true;
+    }
     let strength = match operation {
         Operation::Insert(..) => None,
         Operation::Update(..) => Some(Strength::NoKeyUpdate),
@@ -683,7 +713,9 @@ impl Needs {
                     self.claims.push(Claim::exclusive(reference));
                 }
             }
-            Operation::Lock(tid, Intent::Hold, Strength::KeyShare, _) if !self.is_own => {
+            Operation::Lock(tid, Intent::Select | Intent::Hold, Strength::KeyShare, _)
+                if !self.is_own =>
+            {
                 self.gate = (!operation.may_wait()).then(|| lock_for(&Claim::shared(reference)));
                 twins::note_stand_in(table, place_of(tid), place_of(newest));
             }

@@ -1,0 +1,21 @@
+# Past a limit, `SELECT ... FOR` took no lock in the group and did not say so
+
+**State:** mended
+
+**Scripts:** `core-row-locks-are-silently-not-taken.py`
+
+**Found by** an independent tester of the core.
+
+**How it showed.** A statement locked over 32,768 rows, or over 8,192 `FOR KEY SHARE`, and the rest were free on other members. Once a member's transactions held 262,144 locks, none of its clients got any, even for one row.
+Two clients were told that they held a row. At most one committed, but work outside the transaction could be done twice.
+
+**Cause.** Locks were only advice, so a statement that had too many went on under its claims. A client may rely on `SELECT ... FOR` and never commit.
+
+**Fix.** `SELECT ... FOR` asks for every row, with locking on or off, and gets `53200` if the lock table refuses one. A transaction may have 262,144 locks and a member 524,288, and any transaction gets 256 whatever the others have.
+Under `LOCK TABLE` in `EXCLUSIVE` mode or above, nobody else can lock rows, and there is no limit. Writes and the checks of foreign keys keep their [documented limits](../../docs/applications.md#locking-for-programs-that-never-retry).
+
+**Test.** `transactions::lock_limits`, and the proxy's `a_small_transaction_gets_its_rows_on_a_member_whose_share_is_taken`.
+
+**Cost.** A transaction that locks over 262,144 rows now fails, which PostgreSQL's users rarely do. One with over 32,768 is slower, and the lock table may take twice the memory. With locking on, a bulk `SELECT ... FOR` no longer locks its whole table.
+
+**Tried and failed.** Nothing. To lock the table instead would have stopped the sales of its other rows, and had two bulk readers `FOR SHARE` deadlock.
