@@ -10,7 +10,7 @@
 
 **Cause.** The check compares names and definitions as PostgreSQL prints them, and fixed the other settings for printing but not this one.
 
-**Fix.** It turns that off.
+**Fix.** It turns that off. A second tester found the same with `standard_conforming_strings`, which is now fixed too; seven other settings made no difference.
 
 **Test.** `operations::operator::a_member_that_quotes_all_names_does_not_differ`.
 

@@ -17,3 +17,5 @@
 **Cost.** Such transactions take turns instead of riding together. That was not measured.
 
 **Rejected.** Reserving the checks would turn away the writers of whatever a follower had read.
+
+**Independent attack.** The finder's load ran with 120, 250, 1,500 and 6,000 tickets a sale, without faults. None of 6,971 committed sales saw a state that contradicted any of 14,827 reads.

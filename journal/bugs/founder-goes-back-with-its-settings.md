@@ -23,4 +23,4 @@ A second reading agrees. Generations that rise cannot help, since only those who
 
 ## What to avoid
 
-Delete snapshots of the first member's machine once a second member has joined. Keep the founder's `peers.seeds` filled in.
+Delete snapshots of the first member's machine once a second member has joined, and those of a forced recovery's only survivor likewise. Keep the founder's `peers.seeds` filled in.

@@ -15,3 +15,6 @@
 **Test.** `operations::import::a_database_that_relies_on_serializable_is_not_imported`.
 
 **Cost.** None to a group. A base backup of a server that keeps its settings elsewhere, as Debian's does, holds no `postgresql.conf` to read.
+
+**Independent attack.** `init` refused the default from `ALTER ROLE ALL`, a role in the database, `ALTER SYSTEM`, an included directory, odd case and line ends, and `-c`, and took a source where it was commented out; a group refused it from `ALTER` and at login. It missed three spellings on the server's command line: `--default-transaction-isolation=`, `-c` without a space, and `--config-file=`.
+Those three are mended since, with a test in `setup/existing.rs`.

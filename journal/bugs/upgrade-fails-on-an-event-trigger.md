@@ -15,3 +15,5 @@
 **Test.** `operations::import::an_event_trigger_does_not_keep_a_backup_from_an_older_build_from_starting`.
 
 **Cost.** None.
+
+**Independent attack.** Two backups from `ed69019` with triggers on all four events, which fail for the member's role, each became a group of three and were backed up and restored again; one also had a read-only default, a timeout and default privileges. No trigger fired in the upgrade, they fired once for a later change, and `interlock check` passed.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use interlock_consensus::{Membership, Message, Node, Output, Status};
+use interlock_consensus::{Body, Change, Membership, Message, Node, Output, Status};
 use interlock_logstore::Entry;
 use interlock_writeset::MemberId;
 use tokio::sync::{mpsc, oneshot};
@@ -91,6 +91,9 @@ impl Driver {
 
     fn handle(&mut self, event: Event) {
         match event {
+            // Its sender has missed that removal.
+            Event::Message(_, Message { body: Body::Change(Change::Add(id, _)), .. })
+                if self.node.membership().removed.contains(&id) => {}
             Event::Message(from, message) => self.node.receive(from, message),
             Event::Disconnected(member) => self.node.disconnected(member),
             Event::Flushed(count) => self.node.flushed(count),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use interlock_consensus::transfer::View;
@@ -59,9 +59,11 @@ impl Peer {
         }
         let listener = net::listen(&config)?;
         let tls = config.tls.as_ref().map(|tls| tls.load(config.id)).transpose()?;
+        // Opening the log writes both the witness and the directory.
+        let witness = config.disk_trust.witness_file.as_deref();
+        let doubt = offline::doubt_of_order(&config.log_dir, witness, SystemTime::now());
         let (storage, log) = Storage::open(&config)?;
-        let order =
-            offline::read_order(&*storage.directory, &config.log_dir).map_err(LogError::Io)?;
+        let order = offline::read_order(&*storage.directory, doubt).map_err(LogError::Io)?;
         let incarnation = rand::random();
         let outline = storage.shelf.outline();
         let mut node =
@@ -299,7 +301,11 @@ impl Peer {
         }
         let change = Change::Add(id, address.clone());
         let is_done = |status: &PeerStatus| status.addresses.get(&id) == Some(&address);
-        let request = move |node: &mut Node| node.change(change);
+        let request = move |node: &mut Node| {
+            if !node.membership().removed.contains(&id) {
+                node.change(change);
+            }
+        };
         self.insist("add the member", CHANGE_WAIT_MAX, request, is_done).await
     }
 

@@ -1,10 +1,11 @@
 //! What is done to a log while its member is not running.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
 use interlock_consensus::{MEMBERS_MAX, Membership, RecoveryOrder};
 use interlock_logstore::{Directory, Disk, Limits, Log, LogError};
@@ -17,6 +18,9 @@ const SURVIVORS: &str = "survivors";
 
 /// Holds the `ctime` of that file, which no copy of it has.
 const STAMP: &str = "survivors.stamp";
+
+/// A snapshot keeps the stamp, but is seldom put back so soon.
+const ORDER_AGE_MAX: Duration = Duration::from_secs(3600);
 
 /// Writes the log with which each founder of a group starts. They all get the same.
 pub fn found(
@@ -88,18 +92,43 @@ fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
 }
 
 fn stamp_of(log_dir: &Path) -> io::Result<Vec<u8>> {
-    let file = std::fs::metadata(log_dir.join(SURVIVORS))?;
+    let file = fs::metadata(log_dir.join(SURVIVORS))?;
     Ok(codec::encode(&(file.ctime(), file.ctime_nsec())))
 }
 
-/// The order for a forced recovery that was given in this very directory. One that came with a copy
-/// is dropped: the original may have been carried out, and the group have grown since.
-pub(crate) fn read_order(disk: &dyn Disk, log_dir: &Path) -> io::Result<Option<RecoveryOrder>> {
+/// Why the order in this directory, if there is one, may have been carried out in another. The group may
+/// have grown since.
+pub(crate) fn doubt_of_order(
+    log_dir: &Path,
+    witness: Option<&Path>,
+    now: SystemTime,
+) -> Option<&'static str> {
+    let written = |path: &Path| fs::metadata(path).and_then(|it| it.modified()).ok();
+    let stamp = log_dir.join(STAMP);
+    let is_stamped = fs::read(&stamp).is_ok_and(|it| stamp_of(log_dir).is_ok_and(|own| it == own));
+    let Some(given) = written(&stamp).filter(|_| is_stamped) else {
+        return Some("it may have come with a copy of this directory");
+    };
+    let is_later = |path: &Path| written(path).is_some_and(|time| time > given);
+    let files = fs::read_dir(log_dir).into_iter().flatten().flatten();
+    if witness.is_some_and(is_later) && !files.map(|it| it.path()).any(|it| is_later(&it)) {
+        return Some("this member has since run on another directory");
+    }
+    now.duration_since(given)
+        .is_ok_and(|age| age > ORDER_AGE_MAX)
+        .then_some("it is over an hour old")
+}
+
+/// The order for a forced recovery, which is dropped if there is a `doubt` of it.
+pub(crate) fn read_order(
+    disk: &dyn Disk,
+    doubt: Option<&str>,
+) -> io::Result<Option<RecoveryOrder>> {
     let Some(bytes) = read_file(disk, SURVIVORS)? else { return Ok(None) };
-    if read_file(disk, STAMP)? != Some(stamp_of(log_dir)?) {
+    if let Some(doubt) = doubt {
         tracing::warn!(
-            "ignoring an order for a forced recovery that may have come with a copy of this \
-             directory; if it is still needed, run `interlock recover` again"
+            "ignoring an order for a forced recovery, since {doubt}; if it is still needed, run \
+             `interlock recover` again"
         );
         return remove_order(disk).map(|()| None);
     }

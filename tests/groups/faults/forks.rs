@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, SystemTime};
 
 use interlock_tests::{Group, MemberId, copy, eventually, find_in_files, wait_until};
 
@@ -235,6 +236,56 @@ fn an_order_for_a_forced_recovery_that_comes_back_with_a_copy_does_not_split_the
     fs::remove_dir_all(group.data_dir(1)).unwrap();
     copy(&group.dir().join("copy"), &group.data_dir(1));
     assert_does_not_go_on_alone(&group);
+}
+
+/// The operator recovers a copy of the directory, and keeps the original with its order.
+fn the_original_of_a_recovered_directory_comes_back(is_much_later: bool) {
+    let paths = |group: &Group| (group.data_dir(1), group.dir().join("original"));
+    let group = recovered_and_grown_again(|group| {
+        let (data, original) = paths(group);
+        fs::rename(&data, &original).unwrap();
+        copy(&original, &data);
+        group.operate(1, &["recover", "--survivors", "1", "--accept-loss"]).succeeds();
+    });
+    let (data, original) = paths(&group);
+    if is_much_later {
+        group.cut_power(1);
+        let stamp = fs::File::open(original.join("log/survivors.stamp"));
+        stamp.unwrap().set_modified(SystemTime::now() - Duration::from_secs(7200)).unwrap();
+    } else {
+        group.stop(1);
+    }
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&original, &data).unwrap();
+    assert_does_not_go_on_alone(&group);
+}
+
+#[test]
+fn an_order_for_a_forced_recovery_ends_when_its_member_has_run_on_another_directory() {
+    the_original_of_a_recovered_directory_comes_back(false);
+}
+
+#[test]
+fn an_order_for_a_forced_recovery_ends_after_an_hour() {
+    the_original_of_a_recovered_directory_comes_back(true);
+}
+
+#[test]
+fn a_member_that_missed_a_removal_does_not_add_that_id_again() {
+    let group = Group::start(3);
+    let stale = group.follower();
+    let (leader, newcomer) = (group.leader(), MemberId(5));
+    group.partition(&[stale]);
+    eventually(|| group.admin(leader).add_member(newcomer, "127.0.0.1:1"));
+    eventually(|| group.admin(leader).remove_member(newcomer));
+    let admin = group.admin(stale);
+    std::thread::scope(|scope| {
+        let adding = scope.spawn(|| admin.add_member(newcomer, "127.0.0.1:2"));
+        wait_until("it has been asked", || group.log(stale).contains("127.0.0.1:2"));
+        group.heal();
+        assert!(adding.join().unwrap().is_err());
+    });
+    assert!(!group.status(leader).addresses.contains_key(&newcomer));
 }
 
 fn a_founders_old_disk_waits_for_the_others(is_snapshot: bool) {

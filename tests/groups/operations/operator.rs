@@ -78,10 +78,13 @@ fn a_group_is_set_up_from_nothing_and_a_dead_member_is_replaced() {
 #[test]
 fn a_member_that_quotes_all_names_does_not_differ() {
     let group = Group::start(2);
-    group.run("CREATE TABLE seat (id serial PRIMARY KEY); INSERT INTO seat DEFAULT VALUES");
+    group.run(r"CREATE TABLE seat (id serial PRIMARY KEY, mark text DEFAULT '\')");
+    group.run("INSERT INTO seat DEFAULT VALUES");
     group.stop(2);
-    let setting = "postgres.settings.quote_all_identifiers=on".parse().unwrap();
-    group.dev().set(MemberId(2), &setting).unwrap();
+    for setting in ["quote_all_identifiers=on", "standard_conforming_strings=off"] {
+        let setting = format!("postgres.settings.{setting}").parse().unwrap();
+        group.dev().set(MemberId(2), &setting).unwrap();
+    }
     group.restart(2);
     group.wait_online(&[1, 2]);
     assert!(group.operate(1, &["check"]).succeeds().starts_with("2 members agree"));

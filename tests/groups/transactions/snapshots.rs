@@ -750,7 +750,12 @@ fn a_function_in_a_parallel_query_does_not_find_a_rewritten_table_empty() {
 
 #[test]
 fn a_function_that_postgres_calls_by_itself_reads_no_table_in_a_parallel_worker() {
-    let (_group, ann) = with_functions_for_workers();
+    const READ: &str = r#"SELECT n::text FROM json_to_record('{"n": 1}') it (n sale)"#;
+    let (group, ann) = with_functions_for_workers();
     ann.run("CREATE DOMAIN sale AS int CHECK (VALUE <= sold())");
-    ann.fails(r#"SELECT n::text FROM json_to_record('{"n": 1}') it (n sale)"#, "0A000");
+    ann.fails(READ, "0A000");
+
+    // As `spatial_ref_sys` belongs to PostGIS.
+    group.superuser(2).run("CREATE EXTENSION citext; ALTER EXTENSION citext ADD TABLE booking");
+    assert_eq!(ann.value(READ), "1");
 }

@@ -76,12 +76,19 @@ unsafe fn may_ready_later(plan: &pg_sys::PlannedStmt) -> bool {
 /// # Safety
 /// `query` is about to be started.
 pub unsafe fn refuse_nested(query: &pg_sys::QueryDesc) {
+    // An extension's immutable functions rely on its own tables not to change, as PostGIS's do.
+    let is_users = |table: Oid| {
+        // SAFETY: it only reads a catalog.
+        let extension =
+            || unsafe { pg_sys::getExtensionOfObject(pg_sys::RelationRelationId, table) };
+        table.to_u32() >= pg_sys::FirstNormalObjectId && extension() == Oid::INVALID
+    };
     // SAFETY: a plain global, and a query has its plan and its receiver.
     let reads_unseen = unsafe {
         pg_sys::ParallelWorkerNumber >= 0
             && (*query.dest).mydest != pg_sys::CommandDest::DestTupleQueue
             && pointers::<pg_sys::RangeTblEntry>((*query.plannedstmt).rtable)
-                .any(|it| (*it).relid.to_u32() >= pg_sys::FirstNormalObjectId)
+                .any(|it| is_users((*it).relid))
     };
     if reads_unseen && !is_applier() {
         refuse(

@@ -21,7 +21,8 @@ const SCHEMA: &str = include_str!("schema.sql");
 /// Rows are digested as text, which must not depend on one member's settings.
 const SETTINGS: &str = "SET timezone = 'UTC'; SET datestyle = 'iso, ymd'; SET lc_monetary = 'C'; \
     SET intervalstyle = 'postgres'; SET extra_float_digits = 1; SET bytea_output = 'hex'; \
-    SET quote_all_identifiers = off; SET max_parallel_workers_per_gather = 0";
+    SET quote_all_identifiers = off; SET standard_conforming_strings = on; \
+    SET max_parallel_workers_per_gather = 0";
 
 const TABLES: &str = "SELECT c.oid::regclass::text FROM pg_class c \
     JOIN pg_namespace n ON n.oid = relnamespace \

@@ -126,8 +126,11 @@ fn obstacle_in_files(source: &Path) -> Option<&'static str> {
 fn is_serializable(source: &Path) -> bool {
     let options = fs::read_to_string(source.join("postmaster.opts")).unwrap_or_default();
     let option = |name: &str| {
-        let mut words = options.split('"').map(|it| it.trim_start_matches("--"));
-        words.find_map(|it| it.strip_prefix(name)?.strip_prefix('='))
+        options.rsplit('"').find_map(|word| {
+            let (named, value) = word.trim_start_matches("--").split_once('=')?;
+            let named = named.strip_prefix("-c").unwrap_or(named).replace('-', "_");
+            named.eq_ignore_ascii_case(name).then_some(value)
+        })
     };
     let main = source.join(option("config_file").unwrap_or("postgresql.conf"));
     let level = (option(DEFAULT_LEVEL).map(str::to_owned))
@@ -155,4 +158,27 @@ fn default_level(file: &Path, depth: u32) -> Option<String> {
             _ => None,
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn serializable_is_found_however_the_command_line_spells_it() {
+        let source = tempfile::tempdir().unwrap();
+        fs::write(source.path().join("own.conf"), "default_transaction_isolation = serializable")
+            .unwrap();
+        for (options, expected) in [
+            (r#""-c" "default_transaction_isolation=serializable""#, true),
+            (r#""-cdefault_transaction_isolation=serializable""#, true),
+            (r#""--default-transaction-isolation=SERIALIZABLE""#, true),
+            (r#""--config-file=other.conf" "--config-file=own.conf""#, true),
+            (r#""--config-file=own.conf" "-cdefault_transaction_isolation=read committed""#, false),
+        ] {
+            fs::write(source.path().join("postmaster.opts"), format!("postgres {options}"))
+                .unwrap();
+            assert_eq!(is_serializable(source.path()), expected, "{options}");
+        }
+    }
 }
