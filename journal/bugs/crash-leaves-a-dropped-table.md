@@ -11,8 +11,8 @@
 **Cause.** Recovery deletes them only if it replays the drop's commit, and it does not if a checkpoint has passed that. PostgreSQL has this gap too. We shrink large files bit by bit, which makes it much longer.
 
 **Fix.** Such a file already has [a mark](crash-during-a-rewrite-discards-the-database.md). After recovery the member deletes the files of each marked number that the catalog does not know.
-That also removes what a crash leaves of an unfinished `CLUSTER` or `VACUUM FULL`. If it fails, the member warns and goes on.
+That also removes the heap that a crash leaves of an unfinished `CLUSTER` or `VACUUM FULL`. If it fails, the member warns and goes on.
 
 **Test.** `faults::damaged_databases::the_files_of_a_drop_that_a_crash_has_interrupted_are_deleted`, which failed before. It puts the files back after a real drop, and also marks two tables that are in use.
 
-**Cost.** One query at a start that finds marks. A file without a mark can still be left, as in PostgreSQL. Marks are in no base backup, so a transfer that is made during such a drop may bring the recipient part of the file.
+**Cost.** One query at a start that finds marks. A file without a mark can still be left, as in PostgreSQL. An independent tester showed that of a table's indexes, which are marked only when their turn comes. Marks are in no base backup, so a transfer that is made during such a drop may bring the recipient part of the file.
