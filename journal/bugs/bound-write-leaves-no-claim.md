@@ -20,7 +20,7 @@ those on the partitions that a generic plan prunes, and those that a backend tak
 The time of such a lock is known only to within two looks, so a migration that commits between the earlier look and the lock gives `40001` too.
 With locking on, a statement that a rule has split gets `40001` if a later part has waited for a migration.
 
-**What remains.** A lock counts from later if `EXPLAIN`, `LOCK TABLE` or a schema change follows it before any use of rows, as if its Bind had been sent then. And it is taken for one of the two exceptions
-if the transaction has that too, on the same table and in the same mode.
+**What remains.** A lock is [taken for one of the two exceptions](described-parent-leaves-no-claim.md) if the transaction has that too. A later `EXPLAIN`, `LOCK TABLE` or schema change took an older lock for its own,
+as an independent tester showed. Those now look first, and `a_later_explain_does_not_take_an_older_lock_for_its_own` fails without that.
 
 **Tried and failed.** Noting locks when a query is analyzed, planned or started. The portal of such a Bind is gone before the commit's hook.

@@ -624,6 +624,24 @@ fn a_sale_holds_the_tables_that_it_has_locked_without_running_a_statement() {
 }
 
 #[test]
+fn a_later_explain_does_not_take_an_older_lock_for_its_own() {
+    let group = Group::start(3);
+    group
+        .run("CREATE TABLE booking (); CREATE VIEW sold AS TABLE booking; CREATE TABLE pending ()");
+    for locking in ["off", "on"] {
+        set_locking(&group, locking);
+        let mut clerk = synchronized(&group);
+        clerk.query(&format!("BEGIN; {UNSEEN}"));
+        clerk.query(
+            "TABLE pending; SELECT pg_get_viewdef('sold'); INSERT INTO pending DEFAULT VALUES",
+        );
+        commit(&group, "BEGIN; LOCK booking; DELETE FROM pending WHERE random() < 0; COMMIT");
+        let replies = clerk.query("EXPLAIN SELECT") + &clerk.query("COMMIT");
+        assert!(replies.contains("E:40001"), "{locking}: {replies}");
+    }
+}
+
+#[test]
 fn a_sale_holds_the_table_of_a_bound_write_while_it_reads_another() {
     let group = Group::start(3);
     group.run("CREATE TABLE booking (seat int); CREATE TABLE fare AS SELECT 1 AS cents");

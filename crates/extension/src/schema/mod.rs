@@ -124,6 +124,9 @@ fn run_as(kind: Kind, utility: &Utility) {
     named_tables::before_utility();
     let locks_unseen = !matches!(kind, Kind::Local | Kind::Copy)
         || utility.tag() == pg_sys::NodeTag::T_ExplainStmt;
+    if locks_unseen {
+        named_tables::before_locking();
+    }
     match kind {
         Kind::Local => utility.run(),
         Kind::Copy => {

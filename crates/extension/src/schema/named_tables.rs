@@ -157,6 +157,15 @@ pub fn before_utility() {
     }
 }
 
+/// A statement begins whose locks [`note_locked`] will date from its end. Older ones must not pass for its own.
+pub fn before_locking() {
+    if is_watched() && !transaction::is_in_ddl() && LOOKED_IN.get().is_some() {
+        for (table, since) in look(std::iter::empty()) {
+            RECENT.with(|all| _ = all.entry(table).or_insert(since));
+        }
+    }
+}
+
 /// Notes what a statement has just locked, though no analyzed query names it.
 pub fn note_locked() {
     note(newly_locked());

@@ -1,0 +1,22 @@
+# A migration passes a transaction that has only described a statement on a partitioned table
+
+**State:** open
+
+**Scripts:** none. It is what remains of [this](bound-write-leaves-no-claim.md).
+
+**Found by** an independent tester of that fix.
+
+**How it shows.** A client sends a Describe for a cached query of a partitioned table, never runs it, and writes one of the partitions. A migration on another member runs `LOCK ONLY` on the parent, and misses the
+transaction's writes. Both commit. On PostgreSQL the migration would wait. A partition that was only bound, and that a generic plan then prunes, is not claimed either, though `LOCK TABLE` now waits for that one.
+
+**Cause.** PostgreSQL takes the same lock by itself, once in each backend, to learn a partition's bounds. That one must not count, or ordinary sales would lose at random to whoever locks the parent.
+
+**Tried.** Reading the backend's own locks, which mended the other cases. The lock table shows that a lock is held, and not why.
+
+**Not tried.** Having the gateway tell the backend of each Bind and Describe that no Execute follows.
+
+**Test.** `open::lock_holders::a_described_parent_is_not_held_by_a_sale_that_writes_its_partition`.
+
+## What to avoid
+
+Do not rely on the lock of a statement that you have not run. Use `LOCK TABLE`.
