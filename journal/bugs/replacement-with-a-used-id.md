@@ -10,7 +10,7 @@
 
 **Cause.** Whether the new id had been removed was looked at only after the removal.
 
-**Fix.** The command first asks whether the id is unused.
+**Fix.** The command first asks whether the id is unused. A second tester got the same with the id 0, and by running the command on the member that is to go. Both are refused too.
 
 **Test.** The end of `operations::operator::a_group_is_set_up_from_nothing_and_a_dead_member_is_replaced`.
 

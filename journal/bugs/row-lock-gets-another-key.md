@@ -16,6 +16,8 @@ gets `40001` and is planned anew. That also covers a change to a composite type,
 
 It does not cover a key of a `reg*` type whose object is renamed, or a superuser's change to how a type compares. Those were found by reading and not tried. There the claims still let only one holder commit.
 
+An independent tester found that the first fix queued at once for a holder on the change's own member, and so stopped the table's sales behind an idle one. It now waits for those without queueing.
+
 **Test.** `transactions::lock_keys`.
 
 With locking on, `a_sale_with_a_label_that_has_just_been_renamed_does_not_commit` had a rename and a sale pass each other. A later sale now waits, and must still get `40001`. The case of an open one has become

@@ -176,8 +176,12 @@ impl Newcomer {
             "a replacement needs a new id; to keep the old one, \
             just start that member on an empty data directory"
         );
-        // Written first, so that a bad path leaves the group as it was.
         let config = self.file.load()?;
+        ensure!(
+            instead_of != Some(config.id),
+            "a member cannot add its own replacement once it is removed; run this on another"
+        );
+        // Written first, so that a bad path leaves the group as it was.
         Invitation::new(&config, &self.signing.signer(&config)?, id, &self.address)?.save(path)?;
         let change = || -> Result<()> {
             if let Some(old) = instead_of {

@@ -63,8 +63,13 @@ fn a_group_is_set_up_from_nothing_and_a_dead_member_is_replaced() {
     assert!(fourth.interlock(&["check"]).succeeds().starts_with("3 members agree"));
 
     let (invitation, key) = (third.path("unused.invitation"), first.path("authority.key"));
-    for (used, refusal) in [("1", "needs a new id"), ("4", "there is a member 4 already")] {
-        let replace = ["member", "replace", "2", used, "--address", "127.0.0.1:1", "--invitation"];
+    for (old, new, refusal) in [
+        ("2", "1", "needs a new id"),
+        ("2", "0", "needs a new id"),
+        ("2", "4", "there is a member 4 already"),
+        ("3", "5", "run this on another"),
+    ] {
+        let replace = ["member", "replace", old, new, "--address", "127.0.0.1:1", "--invitation"];
         let arguments = [
             &replace[..],
             &[invitation.to_str().unwrap(), "--authority-key", key.to_str().unwrap()],

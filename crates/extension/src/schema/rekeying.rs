@@ -7,8 +7,8 @@ use interlock_changes::schema::Name;
 use pgrx::pg_sys::{self, Oid};
 
 use super::catalog::{self, Class};
-use super::table_locks;
 use super::tree::Tree;
+use super::{fences, table_locks};
 use crate::locks::changes;
 use crate::table::Table;
 
@@ -23,7 +23,9 @@ pub fn before_new_values(tables: &[Class], former: impl Fn(&Name) -> Option<Name
         Some(name) => Some((name.key(), pg_sys::AccessExclusiveLock)),
         None => table.is_replicated().then(|| (table.name().key(), ROWS_LOCK)),
     };
-    changes::retire_keys(&tables.iter().filter(is_shared).filter_map(lock).collect::<Vec<_>>());
+    let locks = || tables.iter().filter(is_shared).filter_map(|it| Some((it.0.oid, lock(it)?)));
+    let await_local = || locks().for_each(|(table, (_, mode))| fences::await_holders(table, mode));
+    changes::retire_keys(&locks().map(|it| it.1).collect::<Vec<_>>(), await_local);
 }
 
 /// These tables gain or lose a unique index. Without a primary key, the columns of all of those make a row's key.

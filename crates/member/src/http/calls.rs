@@ -30,7 +30,10 @@ async fn answer(member: &Member, call: Call) -> Result<Value> {
         }
         Call::RequireUnused { id } => {
             let peer = member.peer()?;
-            if peer.has_removed(id) || peer.status().borrow().addresses.contains_key(&id) {
+            if id.0 == 0
+                || peer.has_removed(id)
+                || peer.status().borrow().addresses.contains_key(&id)
+            {
                 return Err(Error::Refused(format!(
                     "a replacement needs a new id, and {id} is not"
                 )));
