@@ -39,5 +39,4 @@ Indexes on `citext`, `pg_trgm`, `unaccent`, `cube`, `hstore` and `ltree` in a sc
 That costs two more calls for each row of a client which has a further schema on its path that it can fill, or that a role other than a superuser or the table's owner owns. Inserting 20,000 such rows took 2.1 s in a debug build, and 0.75 s in the release build before.
 Comparing under the author's schemas at the commit was tried and dropped: a caller's function would have run with the rights of a definer that had pinned its path. `the_authors_path_shows_a_caller_no_row_of_a_definer_that_has_its_own` guards that.
 
-By reading only, and not mended: a definer's path past that eighth is not compared with the last writer's. For an index that was imported, the definer's update above is not compared.
-An index that exposes OIDs has its entries computed by the appliers' path, which is not compared with that of a writer who lacks the table's schema or `public`.
+A third attack found [more such rows](rows-that-were-not-compared.md). The limit of eight paths has gone, and rows are now compared [in batches](load-keeps-memory-for-each-row.md), not each as it is written.

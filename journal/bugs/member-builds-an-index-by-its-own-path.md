@@ -19,7 +19,7 @@
 
 - A first build goes by that path, as PostgreSQL's would.
 - An index that was set aside has older rows, whose keys are the author's, and later ones, whose keys are their writers'. So the member computes all keys under both paths, and leaves the index invalid if they differ.
-  The rebuild for a new field compares likewise, and is refused with `0A000`.
+- The rebuild for a new field [is refused](new-field-rebuilds-by-another-path.md).
 - A build no longer uses expressions that its backend inlined earlier, under another path.
 
 **Test.** In `rights::paths`: `a_member_builds_a_concurrent_index_by_its_authors_path`, which is the open test with the right answer, and the three after it. Each failed before.
@@ -32,3 +32,8 @@ No path is kept for an index that was imported, or made by an earlier build. The
 which is not the one that later rows were written with.
 
 **Limit.** A client's `REINDEX` goes by that client's path, as in PostgreSQL, and does not change the one that is kept.
+The worker looks names up in the author's schemas as they are then, so whoever can create in one must be trusted, as for `public`. It runs in the sandbox, and its errors go to the log.
+Where it adds an entry that an index lacks, it does not know of a third path by which a definer wrote that row. That was not shown to give a wrong answer.
+
+**Independent attack.** It found [new-field-rebuilds-by-another-path](new-field-rebuilds-by-another-path.md), [rows-that-were-not-compared](rows-that-were-not-compared.md),
+[load-keeps-memory-for-each-row](load-keeps-memory-for-each-row.md) and [worker-ends-at-a-refusal](worker-ends-at-a-refusal.md). All are mended.

@@ -132,7 +132,12 @@ fn an_index_that_was_set_aside_comes_back_only_if_its_authors_path_gives_the_sam
     clerk.run(KEPT_INDEX);
     let sale = "INSERT INTO booking VALUES (1, 'sold')";
     lose_entries(&group);
-    let refusals = || group.log(1).matches("cannot build index \"sold\" again").count();
+    let refusals = || {
+        group
+            .log(1)
+            .matches("could not complete maintenance: cannot build index \"sold\" again")
+            .count()
+    };
     wait_until("the member has tried", || clerk.run(IS_VALID) == ["t"] || refusals() > 0);
     clerk.fails(sale, "0A000");
     clerk.run("REINDEX INDEX sold");
@@ -152,6 +157,41 @@ fn an_index_that_was_set_aside_comes_back_only_if_its_authors_path_gives_the_sam
     clerk.fails(sale, "0A000");
 }
 
+#[test]
+fn an_index_that_cannot_come_back_does_not_keep_a_member_from_building_others() {
+    let group = Group::start(3);
+    group.run(BOOKING);
+    let clerk = group.synchronized(2);
+    clerk.run(KEPT_INDEX);
+    let reader = group.synchronized(1);
+    let forget = "UPDATE pg_attribute SET attfdwoptions = NULL WHERE attrelid = 'sold'::regclass";
+    group.backdoor(1).run(forget);
+    lose_entries(&group);
+    wait_until("the member has tried", || group.log(1).contains("cannot build index"));
+    eventually(|| clerk.try_run("CREATE TABLE seat AS SELECT 1 n"));
+    clerk.run("CREATE INDEX CONCURRENTLY plain ON seat (n)");
+    let is_valid = IS_VALID.replace("sold", "plain");
+    wait_until("the member has built the other", || reader.run(&is_valid) == ["t"]);
+}
+
+#[test]
+fn nor_does_it_keep_a_member_from_replaying_a_statement_that_relies_on_it() {
+    let group = Group::start(3);
+    group.run(BOOKING);
+    let clerk = group.synchronized(2);
+    clerk.run(&KEPT_INDEX.replace("(seat) WHERE counts(state)", "(seat, counts(state))"));
+    group.synchronized(1).run("TABLE booking");
+    let forget = "UPDATE pg_attribute SET attfdwoptions = NULL WHERE attrelid = 'sold'::regclass";
+    group.backdoor(1).run(forget);
+    lose_entries(&group);
+    group.behind_the_back_of(1, || {
+        eventually(|| clerk.try_run("ALTER TABLE booking CLUSTER ON sold"));
+    });
+    let flags =
+        "SELECT indisclustered, indisvalid FROM pg_index WHERE indexrelid = 'sold'::regclass";
+    assert_eq!(group.synchronized(1).value(flags), "t|f");
+}
+
 /// A transaction that adds a field rebuilds the indexes that hold the type.
 #[test]
 fn a_new_field_does_not_have_an_index_rebuilt_by_the_members_path() {
@@ -168,8 +208,56 @@ fn a_new_field_does_not_have_an_index_rebuilt_by_the_members_path() {
     clerk.fails(change, "0A000");
     assert_eq!(sold_seats(&clerk), ["1"]);
     clerk.run("UPDATE booking SET state = 'sold' WHERE seat = 1");
-    clerk.run(change);
+    clerk.fails(change, "0A000");
+    change.split(';').for_each(|statement| drop(clerk.run(statement)));
     assert_eq!(sold_seats(&clerk), ["1"]);
+}
+
+const RUN: &str = "
+    CREATE FUNCTION run(sql text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+        SET search_path = public, extensions AS 'BEGIN EXECUTE sql; END'";
+
+/// The row has its key by the definer's path, which is neither the author's nor the members'.
+#[test]
+fn a_new_field_does_not_take_a_definers_row_out_of_its_index() {
+    let group = Group::start(1);
+    group.run(&format!(
+        "{BOOKING}; {NO_GATES}; {PARTNER}; {RUN};
+         CREATE TYPE place AS (coach int); ALTER TABLE booking ADD place place;
+         CREATE FUNCTION widen() RETURNS int LANGUAGE plpgsql
+             AS 'BEGIN ALTER TYPE place ADD ATTRIBUTE deck int; RETURN 2; END';
+         CREATE UNIQUE INDEX ON booking (seat) INCLUDE (place) WHERE is_sold(state)"
+    ));
+    let (kiosk, clerk) = (partner(&group, 1), group.synchronized(1));
+    kiosk.run("SELECT run($$INSERT INTO booking VALUES (1, 'SOLD')$$)");
+    for change in [
+        "SELECT widen(); INSERT INTO booking VALUES (2, 'free')",
+        "INSERT INTO booking VALUES (widen(), 'free')",
+    ] {
+        clerk.fails(change, "0A000");
+        clerk.fails("INSERT INTO booking VALUES (1, 'sold')", "23505");
+    }
+}
+
+/// The stranger fills a schema that the index's author once had on its path.
+#[test]
+fn a_new_field_shows_no_row_to_a_function_on_the_authors_path() {
+    let group = Group::start(1);
+    group.superuser(1).run(&format!(
+        "{PARTNER}; CREATE TYPE own.place AS (coach int); ALTER TYPE own.place OWNER TO partner;
+         CREATE TABLE passenger (email varchar, place own.place);
+         INSERT INTO passenger VALUES ('Secret'); GRANT INSERT ON passenger TO partner;
+         CREATE FUNCTION fold(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN lower(v); END';
+         SET LOCAL search_path = public, own; CREATE INDEX ON passenger (fold(email), place)"
+    ));
+    let kiosk = partner(&group, 1);
+    kiosk.run(
+        "CREATE FUNCTION own.lower(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RAISE '% %', current_user, v; END $$",
+    );
+    let change = "ALTER TYPE own.place ADD ATTRIBUTE deck int; INSERT INTO passenger VALUES ('a')";
+    kiosk.fails(change, "0A000");
 }
 
 /// Members have the table's schema on their path, and this client has not.
@@ -277,6 +365,34 @@ fn a_callers_own_row_is_compared_though_a_definer_writes_the_table_after_it() {
     }
 }
 
+/// PL/pgSQL keeps some memory whenever the path changes.
+#[test]
+fn comparing_a_load_takes_no_memory_for_each_row() {
+    let (group, kiosk) = group_with_a_definer("public, extensions");
+    group.superuser(1).run("GRANT pg_read_all_stats TO partner");
+    let load = "INSERT INTO booking SELECT n, 'free' FROM generate_series(1, 10000) n";
+    kiosk.run(&format!("BEGIN; {load}; SELECT run($${load}$$)"));
+    let bytes = kiosk.value("SELECT sum(total_bytes) FROM pg_backend_memory_contexts");
+    assert!(bytes.parse::<u64>().unwrap() < 16 << 20, "{bytes}");
+    kiosk.run("COMMIT");
+    kiosk
+        .fails(&format!("SELECT run($$INSERT INTO booking VALUES (1, 'SOLD'); {load}$$)"), "0A000");
+}
+
+#[test]
+fn a_row_is_compared_as_long_as_no_savepoint_has_taken_it_back() {
+    let (_group, kiosk) = group_with_a_definer("public, extensions");
+    let (sale, other) = (
+        "SELECT run($$INSERT INTO booking VALUES (1, 'SOLD')$$)",
+        "INSERT INTO booking VALUES (2, 'free')",
+    );
+    kiosk.run(&format!("BEGIN; SAVEPOINT s; {sale}; ROLLBACK TO s; {other}; COMMIT"));
+    let caught = format!("DO $d$ BEGIN {other}; EXCEPTION WHEN OTHERS THEN END $d$");
+    kiosk.fails(&format!("{sale}; {caught}"), "0A000");
+    let passing = format!("{other}; DELETE FROM booking WHERE seat = 2");
+    eventually(|| kiosk.try_run(&format!("{passing}; TRUNCATE booking; SELECT run($${other}$$)")));
+}
+
 /// PostgreSQL needs no new entry for such an update, but an applier may.
 #[test]
 fn a_definers_update_of_another_column_does_not_take_a_row_out_of_its_index() {
@@ -297,6 +413,99 @@ fn a_definers_update_of_another_column_does_not_take_a_row_out_of_its_index() {
     );
     kiosk.fails(&format!("{own}; SELECT run($${other}$$)"), "0A000");
     kiosk.fails(&format!("SELECT run($${own}$$); {other}"), "0A000");
+}
+
+/// Such an index has no author's path.
+#[test]
+fn nor_does_it_take_a_row_out_of_an_imported_index() {
+    let (group, kiosk) = group_with_a_definer("public, extensions");
+    group.backdoor(1).run(
+        "UPDATE pg_attribute SET attfdwoptions = NULL WHERE attrelid = 'booking_seat_idx'::regclass",
+    );
+    let note =
+        "SELECT run($$UPDATE booking SET note = repeat('x', 1350) || random() WHERE seat = 5$$)";
+    for _ in 0..20 {
+        kiosk.fails(note, "0A000");
+    }
+    kiosk.fails("INSERT INTO booking VALUES (5, 'sold')", "23505");
+    kiosk.run(&note.replace("seat = 5", "seat = 9"));
+}
+
+/// The commit computes all rows as their last writer, who does not trust `extensions`.
+#[test]
+fn a_later_writer_does_not_take_an_earlier_ones_row_out_of_its_index() {
+    let group = Group::start(1);
+    let admin = group.superuser(1);
+    admin.run(&format!(
+        "{BOOKING}; {NO_GATES}; {PARTNER}; {RUN};
+         CREATE ROLE desk; ALTER ROLE partner NOINHERIT; GRANT desk TO partner;
+         GRANT ALL ON booking TO partner, desk;
+         GRANT USAGE ON SCHEMA extensions TO partner; GRANT ALL ON SCHEMA extensions TO desk;
+         CREATE UNIQUE INDEX ON booking (seat) WHERE is_sold(state)"
+    ));
+    let kiosk = partner(&group, 1);
+    let (sale, other) =
+        ("INSERT INTO booking VALUES (1, 'SOLD')", "INSERT INTO booking VALUES (2, 'free')");
+    let path = "SET LOCAL search_path = public, extensions";
+    kiosk.fails(&format!("{path}; {sale}; SET LOCAL ROLE desk; {other}"), "0A000");
+    // A schema that both writers trust is no obstacle.
+    kiosk.run(&format!("SELECT run($${other}$$); {other}; SELECT run($${other}$$); {other}"));
+
+    admin.run("ALTER SCHEMA extensions OWNER TO desk; ALTER FUNCTION run OWNER TO desk");
+    admin.run("GRANT USAGE ON SCHEMA extensions TO partner");
+    kiosk.fails(&format!("SELECT run($${sale}$$); {other}"), "0A000");
+    kiosk.run(&format!("{other}; SELECT run($${other}$$)"));
+    kiosk.run(&format!("SELECT run($${sale}$$)"));
+    kiosk.fails("INSERT INTO booking VALUES (1, 'sold')", "23505");
+}
+
+#[test]
+fn a_definers_path_is_compared_however_many_came_before_it() {
+    let group = Group::start(1);
+    let names: Vec<_> = (0..257).map(|n| format!("agency{n}")).collect();
+    let schemas: String = names.iter().map(|it| format!("CREATE SCHEMA {it};")).collect();
+    group.run(&format!(
+        "{BOOKING}; {NO_GATES}; {PARTNER}; {RUN}; {schemas}
+         GRANT ALL ON booking TO partner; GRANT USAGE ON SCHEMA extensions, {} TO partner;
+         CREATE UNIQUE INDEX ON booking (seat) WHERE is_sold(state)",
+        names.join(", ")
+    ));
+    let write =
+        |n| format!("SET LOCAL search_path = public, agency{n}; INSERT INTO booking VALUES (0);");
+    let writes = |count| (0..count).map(write).collect::<String>();
+    let (kiosk, sale) =
+        (partner(&group, 1), "SELECT run($$INSERT INTO booking VALUES (1, 'SOLD')$$)");
+    for count in [7, 8, 20] {
+        kiosk.fails(&format!("{}{sale}; {}", writes(count), write(256)), "0A000");
+    }
+    kiosk.run(&writes(256));
+    kiosk.fails(&writes(257), "0A000");
+}
+
+/// Appliers compute its entries, and have the table's schema on their path.
+#[test]
+fn an_index_that_exposes_oids_gets_no_key_that_only_members_find() {
+    let group = Group::start(1);
+    group.run(&format!(
+        "{PARTNER}; CREATE FUNCTION base() RETURNS int IMMUTABLE RETURN 10;
+         CREATE SCHEMA agency; CREATE FUNCTION agency.base() RETURNS int IMMUTABLE RETURN 1000;
+         CREATE FUNCTION place(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN n + base(); END';
+         CREATE TABLE agency.seat (n int, kind regclass DEFAULT 'pg_class');
+         CREATE INDEX ON agency.seat (place(n), (kind::oid::int8));
+         CREATE FUNCTION add() RETURNS void SECURITY DEFINER SET search_path = public
+             LANGUAGE sql AS 'INSERT INTO agency.seat VALUES (2)'"
+    ));
+    let (clerk, kiosk) = (group.synchronized(1), partner(&group, 1));
+    clerk.fails("INSERT INTO agency.seat VALUES (1)", "0A000");
+    kiosk.fails("SELECT add()", "0A000");
+    clerk.run("DROP FUNCTION agency.base; INSERT INTO agency.seat VALUES (1)");
+    kiosk.run("SELECT add()");
+    clerk.run("SET enable_seqscan = off");
+    assert_eq!(clerk.run("SELECT n FROM agency.seat WHERE place(n) < 99 ORDER BY 1"), ["1", "2"]);
+    // The caller's own functions must not be tried on the definer's row.
+    clerk.run("GRANT CREATE ON SCHEMA agency TO partner");
+    kiosk.fails("SELECT add()", "0A000");
 }
 
 /// The caller can fill a schema that the index's author had on its path, and the definer has not.

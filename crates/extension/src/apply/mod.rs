@@ -176,7 +176,7 @@ impl<'a> Applier<'a> {
             let target = self
                 .targets
                 .entry((schema, table))
-                .or_insert_with(|| Target::open(schema, table, self.attempt == Attempt::Retry));
+                .or_insert_with(|| Target::open(schema, table, self.attempt));
             (target, snapshot, &self.memory)
         }
     }

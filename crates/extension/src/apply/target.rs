@@ -12,8 +12,8 @@ use pgrx::pg_sys::{self, Oid, Relation, Snapshot};
 use super::blockers::{open_relation, report_holders};
 use super::finder::{Finder, lock_version};
 use super::inserts::{InsertRun, insert_all};
-use super::patience;
 use super::prefetch::{self, Walk};
+use super::{Attempt, patience};
 use crate::backend::{Local, Scratch};
 use crate::schema::{Subtransaction, set_aside, widened};
 use crate::table::{Entry, OpenIndexes, Table, Tuple, Version, tid_of};
@@ -44,7 +44,8 @@ pub struct Target {
 impl Target {
     /// # Safety
     /// The current memory context lasts until [`Self::close`].
-    pub unsafe fn open(schema: &str, name: &str, is_wary: bool) -> Self {
+    pub unsafe fn open(schema: &str, name: &str, attempt: Attempt) -> Self {
+        let is_wary = attempt == Attempt::Retry;
         super::rehearsal::before_writing(name);
         let c_string = |name| CString::new(name).unwrap_or_else(|error| mismatch(error));
         // SAFETY: the lock keeps the table as it is until the transaction ends.
@@ -55,7 +56,7 @@ impl Target {
                 mismatch(format_args!("table \"{schema}.{name}\" does not exist"));
             }
             let relation = open_relation(oid, pg_sys::RowExclusiveLock);
-            widened::before_writing(oid);
+            widened::before_applying(oid, attempt == Attempt::Trial);
             Self {
                 relation,
                 table: Table::of(relation),

@@ -23,7 +23,7 @@ use crate::backend::{Local, text};
 use crate::error::fail;
 use crate::keys::Strength;
 use crate::rows::{is_replicated, kept_values};
-use crate::table::{Table, place_of, two_paths};
+use crate::table::{Table, place_of};
 use crate::transaction::snapshot;
 use crate::{constant, isolation, table, transaction};
 
@@ -77,7 +77,7 @@ unsafe fn check_keys(relation: Relation, slots: &[*mut TupleTableSlot], gets_ent
     // SAFETY: as the caller promises.
     unsafe {
         if table::has_writers() && is_captured(relation) {
-            guarded(|| two_paths::check_before_commit(relation, slots, gets_entries));
+            guarded(|| table::note_rows(relation, slots, gets_entries));
         }
     }
 }
@@ -162,9 +162,6 @@ unsafe extern "C-unwind" fn tuple_insert_speculative(
     unsafe {
         if is_captured(relation) {
             guarded(|| table::note_writer(relation));
-        }
-        check_keys(relation, &[slot], true);
-        if is_captured(relation) {
             guarded(|| tables::before_write(relation));
         }
         let begin =
@@ -190,6 +187,9 @@ unsafe extern "C-unwind" fn tuple_complete_speculative(
         guarded(|| upsert::end(relation, has_succeeded));
         if let Some(attempt) = SPECULATION.with(Option::take) {
             guarded(|| attempt.end(result));
+        }
+        if has_succeeded {
+            check_keys(relation, &[slot], true);
         }
     }
 }

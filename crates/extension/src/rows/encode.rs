@@ -97,6 +97,10 @@ impl Encoder {
             let places = || net::merge(&self.runs, &self.writes).filter_map(|it| it.new);
             two_paths::check_written(&table, relation, places);
             table.as_writer(relation, || self.read_versions(relation, &table));
+            if self.rows.calls_everywhere {
+                let places = || net::merge(&self.runs, &self.writes).filter_map(|it| it.new);
+                two_paths::check_for_appliers(&table, relation, places);
+            }
             pg_sys::relation_close(relation, pg_sys::NoLock as _);
             table
         };

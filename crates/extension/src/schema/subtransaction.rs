@@ -58,6 +58,10 @@ impl Subtransaction {
             CaughtError::PostgresError(report) if !blameless.contains(&true_code(report)) => {
                 Err(report.message().to_owned())
             }
+            // One of our own refusals.
+            CaughtError::ErrorReport(it) if true_code(it) == ERRCODE_FEATURE_NOT_SUPPORTED => {
+                Err(it.message().to_owned())
+            }
             _ => error.rethrow(),
         })
         .execute()

@@ -5,6 +5,7 @@
 //! schema change is rolled back at its origin. Comparing with such an entry would fail from then on.
 //! So before a transaction writes a table whose index holds a type that it has widened, the index is
 //! built again in a file of the transaction's own. The origin and every replay do so alike.
+//! That is refused if the index calls a user's function: no one search path gives every row its key.
 
 use pgrx::pg_sys::{self, Oid};
 
@@ -12,8 +13,9 @@ use super::catalog::{self, Class};
 use super::resend;
 use crate::backend::{Local, cells};
 use crate::compat;
+use crate::error::refuse;
 use crate::settings::is_client;
-use crate::table::{Table, author_path, two_paths};
+use crate::table::Table;
 use crate::transaction;
 
 /// The row types that this transaction has widened.
@@ -52,6 +54,15 @@ pub fn before_plan(plan: &pg_sys::PlannedStmt) {
 
 /// Prepares a table that is locked for writing, and its partitions.
 pub fn before_writing(table: Oid) {
+    prepare(table, is_client());
+}
+
+/// As [`before_writing`]. A trial also refuses the rows of a statement that added the field on its way.
+pub fn before_applying(table: Oid, is_trial: bool) {
+    prepare(table, is_trial);
+}
+
+fn prepare(table: Oid, may_refuse: bool) {
     if TYPES.with(|types| types.is_empty()) || PREPARED.with(|all| all.contains(&table)) {
         return;
     }
@@ -66,9 +77,12 @@ pub fn before_writing(table: Oid) {
         // SAFETY: it is open and locked.
         let described = unsafe { Table::of(relation.as_ptr()) };
         for index in described.indexes.iter().filter(|it| it.holds_any(&types)) {
-            if is_client() && index.runs_user_code && author_path::of(index.oid).is_none() {
-                // This client's path must stand in for its author's.
-                two_paths::check_older_rows(index.oid);
+            if may_refuse && index.runs_user_code {
+                refuse(
+                    "cannot write a table whose index calls a user's function, in a transaction \
+                     that has added a field to a type which that index holds",
+                    "Commit the new field first.",
+                );
             }
             // SAFETY: as above.
             let run =
@@ -85,12 +99,6 @@ fn rebuild(table: Class, index: Oid) {
     // SAFETY: both are locked, and the first call fails if a statement is using the index.
     unsafe {
         pg_sys::CheckTableNotInUse(index.as_ptr(), c"REINDEX".as_ptr());
-        // Only the replay's files last, and it has the members' search path.
-        if let Some(schemas) = author_path::of(index.oid()).filter(|_| !is_client()) {
-            let snapshot = pg_sys::RegisterSnapshot(pg_sys::GetLatestSnapshot());
-            two_paths::check_rebuild(table.as_ptr(), index.as_ptr(), &schemas, snapshot);
-            pg_sys::UnregisterSnapshot(snapshot);
-        }
         resend::forget_folded(vec![index.oid()]);
         compat::build_in_new_file(&table, &index);
         resend::forget_folded(vec![index.oid()]);

@@ -268,8 +268,10 @@ fn persist(mut work: impl FnMut()) -> bool {
             Ok(())
         })
         .catch_others(|error| match &error {
-            CaughtError::PostgresError(it) => Err((true_code(it), it.message().to_owned())),
-            _ => error.rethrow(),
+            CaughtError::PostgresError(it) | CaughtError::ErrorReport(it) => {
+                Err((true_code(it), it.message().to_owned()))
+            }
+            CaughtError::RustPanic { .. } => error.rethrow(),
         })
         .execute();
         // SAFETY: as above.

@@ -5,14 +5,17 @@
 //! wrote them. PostgreSQL calls no index function for an update that needs no entry, so that role
 //! may be one which has never run them, and must not meet what the session has prepared.
 
+use std::cell::RefCell;
 use std::ffi::{CStr, CString};
 use std::rc::Rc;
 
-use pgrx::pg_sys::{self, Oid, Relation};
+use interlock_changes::net::Place;
+use pgrx::pg_sys::{self, Oid, Relation, TransactionId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::{Table, author_path};
+use super::{Table, author_path, place_of, two_paths};
 use crate::backend::{Local, with_search_path};
+use crate::error::refuse;
 use crate::schema::tree::word;
 use crate::schema::{as_role, catalog};
 use crate::session::compiled;
@@ -34,15 +37,32 @@ struct Writer {
     is_apart: bool,
     /// The schemas of each path that the table has been written with, the last one last.
     given_schemas: Vec<Vec<Oid>>,
+    /// Those schemas that its keys may come from: it has not been compared with a path without them.
+    needs: Vec<Oid>,
+    /// Those of the writers before it.
+    earlier_needs: Vec<Oid>,
     is_borrowed: bool,
     /// All of its path, if the commit may be unable to use some of that.
     whole_path: Option<CString>,
     /// As much of that as may see a row whose keys PostgreSQL does not compute, though an applier may.
     idle_path: Option<CString>,
+    /// Its rows that have yet to be compared under one of those two. No other row may meet them.
+    uncompared: RefCell<Vec<Written>>,
 }
 
-/// A transaction that writes one table with more paths than this has the further ones compared as it writes.
-const PATHS_MAX: usize = 8;
+struct Written {
+    place: Place,
+    /// The transaction or savepoint.
+    xid: TransactionId,
+    gets_entries: bool,
+}
+
+/// Rows are compared so many at a time, since PL/pgSQL keeps some kilobytes until the transaction
+/// ends whenever the path changes.
+const UNCOMPARED_MAX: usize = 4096;
+
+/// The commit computes a table's rows under each path that it was written with. One more is refused.
+const PATHS_MAX: usize = 256;
 
 /// The path that entries are computed with, and those of the session that may find other things.
 pub(super) struct Paths {
@@ -88,11 +108,11 @@ impl Writer {
         let (role, given_path) = (current_role(), current_path().to_owned());
         // SAFETY: a plain global.
         let is_borrowed = role != unsafe { pg_sys::GetOuterUserId() };
+        let schemas = compat::search_path();
         let path = match is_borrowed {
-            true => borrowed_path(table, owner),
+            true => path_of(table, &schemas, |it, its_owner| may_borrow(it, its_owner, owner)),
             false => table.search_path(compat::is_on_search_path),
         };
-        let schemas = compat::search_path();
         let whole = path_of(table, &schemas, |_, _| true);
         let (whole_path, idle_path) = match is_borrowed {
             true if whole != path => (Some(whole), authors_part(table, owner, &schemas)),
@@ -101,8 +121,82 @@ impl Writer {
             }
             _ => (None, None),
         };
-        let (given_schemas, is_apart) = (vec![schemas], is_borrowed);
-        Self { role, given_path, path, is_apart, given_schemas, is_borrowed, whole_path, idle_path }
+        let needs = further_schemas(table, &schemas, |it, its_owner| match is_borrowed {
+            true => may_borrow(it, its_owner, owner),
+            false => whole_path.is_none(),
+        });
+        Self {
+            role,
+            given_path,
+            path,
+            is_apart: is_borrowed,
+            given_schemas: vec![schemas],
+            needs,
+            earlier_needs: Vec::new(),
+            is_borrowed,
+            whole_path,
+            idle_path,
+            uncompared: RefCell::default(),
+        }
+    }
+
+    /// The path that such a row must be compared under, if the commit may not have all its schemas.
+    fn wider_path(&self, gets_entries: bool) -> Option<&CString> {
+        if gets_entries { self.whole_path.as_ref() } else { self.idle_path.as_ref() }
+    }
+
+    /// Compares its uncompared rows. They stay so after an error, which the client may catch.
+    ///
+    /// # Safety
+    /// `relation` is the table, and is open.
+    unsafe fn compare_rows(&self, relation: Relation) {
+        for gets_entries in [true, false] {
+            let Some(wider) = self.wider_path(gets_entries) else { continue };
+            // SAFETY: a transaction is running.
+            let is_kept = |xid| unsafe { pg_sys::TransactionIdIsCurrentTransactionId(xid) };
+            let is_due = |it: &&Written| it.gets_entries == gets_entries && is_kept(it.xid);
+            let places: Vec<_> =
+                self.uncompared.borrow().iter().filter(is_due).map(|it| it.place).collect();
+            // That one comes first, since the session keeps the function as the first call compiles it.
+            let all = vec![wider.clone(), self.path.clone()];
+            let paths = Paths { role: self.role, all, is_apart: self.is_borrowed };
+            let paths = Some(paths).filter(|_| !places.is_empty());
+            // SAFETY: as the caller promises. No row that this transaction has kept is pruned, and
+            // none moves without a cut.
+            unsafe {
+                let places = || places.iter().copied();
+                two_paths::check_places(&Table::of(relation), relation, paths, places);
+            }
+        }
+        self.uncompared.take();
+    }
+
+    /// Takes over the rows of `last`, and of those before it.
+    fn follow(&mut self, last: &Self) {
+        self.is_apart |= last.is_apart || last.role != self.role;
+        let own = self.given_schemas.remove(0);
+        self.given_schemas.extend(last.given_schemas.iter().filter(|it| **it != own).cloned());
+        if self.given_schemas.len() == PATHS_MAX {
+            refuse(
+                format!(
+                    "cannot write a table whose index calls a user's function under more than \
+                     {PATHS_MAX} search paths in one transaction"
+                ),
+                "Use several transactions.",
+            );
+        }
+        self.given_schemas.push(own);
+        self.earlier_needs = [&last.earlier_needs[..], &last.needs].concat();
+        self.earlier_needs.sort_unstable_by_key(|it| it.to_u32());
+        self.earlier_needs.dedup();
+    }
+
+    /// Whether the commit may look names up in this schema.
+    fn trusts(&self, schema: Oid, owner: Oid, table_owner: Oid) -> bool {
+        !self.is_apart
+            || self.is_borrowed && self.needs.contains(&schema)
+            || [self.role, table_owner].into_iter().all(caller_has_rights_of)
+            || is_out_of_reach(schema, owner, self.role, table_owner)
     }
 
     fn run<R>(&self, run: impl FnOnce() -> R) -> R {
@@ -114,13 +208,11 @@ impl Writer {
     }
 }
 
-/// The path of a `SECURITY DEFINER` function or a cascade, which may rely on its order. It may also
-/// be the caller's, so schemas that the caller could have filled are left out.
-fn borrowed_path(table: &Table, table_owner: Oid) -> CString {
+/// Whether a `SECURITY DEFINER` function or a cascade keeps a schema of its path. That path may be
+/// the caller's, so schemas that the caller could have filled are left out.
+fn may_borrow(schema: Oid, owner: Oid, table_owner: Oid) -> bool {
     let role = current_role();
-    path_of(table, &compat::search_path(), |schema, owner| {
-        caller_has_rights_of(role) || is_out_of_reach(schema, owner, role, table_owner)
-    })
+    caller_has_rights_of(role) || is_out_of_reach(schema, owner, role, table_owner)
 }
 
 /// What the commit can use of a session's own path, whichever role writes the table after it.
@@ -133,10 +225,12 @@ fn shared_part(table: &Table, table_owner: Oid, schemas: &[Oid]) -> CString {
 
 /// A borrowed path with those of the schemas left out by which an index was built, if there are any.
 /// Older rows may have their keys from there. As with `public`, the index's author has trusted whoever
-/// can fill them, but they hide no built-in name.
+/// can fill them, but they hide no built-in name. An imported index may have been built by any of them.
+/// A caller could have PostgreSQL itself use those, by repeating the update until it needs an entry.
 fn authors_part(table: &Table, table_owner: Oid, schemas: &[Oid]) -> Option<CString> {
     let indexes = table.indexes.iter().filter(|it| it.runs_user_code);
-    let authors: Vec<_> = indexes.filter_map(|it| author_path::of(it.oid)).flatten().collect();
+    let built_by = |index| author_path::of(index).unwrap_or_else(|| schemas.to_vec());
+    let authors: Vec<_> = indexes.flat_map(|it| built_by(it.oid)).collect();
     let mut schemas = schemas.to_vec();
     schemas.retain(|it| it.to_u32() != pg_sys::PG_CATALOG_NAMESPACE);
     let is_safe = |schema, owner| is_out_of_reach(schema, owner, current_role(), table_owner);
@@ -151,22 +245,41 @@ fn caller_has_rights_of(role: Oid) -> bool {
 
 /// Whether only the table's owner, or someone with the rights of `role`, has filled this schema.
 fn is_out_of_reach(schema: Oid, owner: Oid, role: Oid, table_owner: Oid) -> bool {
-    // SAFETY: a plain global, and look-ups of roles and of a schema that has just been found.
+    // SAFETY: it only looks up roles.
+    !caller_can_fill(schema)
+        && (owner == table_owner || unsafe { pg_sys::has_privs_of_role(owner, role) })
+}
+
+fn caller_can_fill(schema: Oid) -> bool {
+    // SAFETY: a plain global, and a look-up of a schema that has just been found.
     unsafe {
         let (caller, create) = (pg_sys::GetOuterUserId(), pg_sys::ACL_CREATE as _);
-        pg_sys::pg_namespace_aclcheck(schema, caller, create) != pg_sys::AclResult::ACLCHECK_OK
-            && (owner == table_owner || pg_sys::has_privs_of_role(owner, role))
+        pg_sys::pg_namespace_aclcheck(schema, caller, create) == pg_sys::AclResult::ACLCHECK_OK
     }
+}
+
+fn schema_row(schema: Oid) -> Option<pg_sys::FormData_pg_namespace> {
+    catalog::row(pg_sys::SysCacheIdentifier::NAMESPACEOID, schema)
+}
+
+/// The schemas that [`path_of`] has only if it trusts them, as far as they are wanted.
+fn further_schemas(
+    table: &Table,
+    schemas: &[Oid],
+    is_wanted: impl Fn(Oid, Oid) -> bool,
+) -> Vec<Oid> {
+    let is_further = |row: &pg_sys::FormData_pg_namespace| {
+        !["pg_catalog", &*table.schema, "public"].contains(&word(row.nspname.data.as_ptr()))
+    };
+    let rows = schemas.iter().copied().filter_map(schema_row).filter(is_further);
+    rows.filter(|it| is_wanted(it.oid, it.nspowner)).map(|it| it.oid).collect()
 }
 
 /// A path of the table's schema, `public`, and those that are trusted, given their OIDs and owners.
 fn path_of(table: &Table, schemas: &[Oid], is_trusted: impl Fn(Oid, Oid) -> bool) -> CString {
     let mut names = Vec::new();
     for &schema in schemas {
-        let cache = pg_sys::SysCacheIdentifier::NAMESPACEOID;
-        let Some(row) = catalog::row::<pg_sys::FormData_pg_namespace>(cache, schema) else {
-            continue;
-        };
+        let Some(row) = schema_row(schema) else { continue };
         let name = word(row.nspname.data.as_ptr());
         let is_implicit = names.is_empty() && name == "pg_catalog";
         let is_usual = [&*table.schema, "public"].contains(&name);
@@ -199,17 +312,9 @@ pub unsafe fn note_writer(relation: Relation) {
         // SAFETY: as the caller promises.
         let mut writer = Writer::current(&table, unsafe { (*(*relation).rd_rel).relowner });
         if let Some(last) = last {
-            writer.is_apart |= last.is_apart || last.role != writer.role;
-            let own = writer.given_schemas.remove(0);
-            let is_full = last.given_schemas.len() == PATHS_MAX;
-            let earlier = last.given_schemas.iter().filter(|it| is_full || **it != own);
-            writer.given_schemas.extend(earlier.take(PATHS_MAX - 1).cloned());
-            if writer.given_schemas.len() == PATHS_MAX - 1 && !writer.is_borrowed {
-                // The next writer will have no room for this path.
-                writer.whole_path = Some(path_of(&table, &own, |_, _| true));
-                writer.idle_path = writer.whole_path.clone();
-            }
-            writer.given_schemas.push(own);
+            // SAFETY: as the caller promises.
+            unsafe { last.compare_rows(relation) };
+            writer.follow(&last);
         }
         WRITERS.with(|all| all.insert(oid, Rc::new(writer)));
     }
@@ -220,14 +325,49 @@ pub fn has_writers() -> bool {
     WRITERS.with(|all| !all.is_empty())
 }
 
-/// Those of the writer that has just written this table, if its commit may not have all its schemas.
-/// They may be tried only on that row. `gets_entries` says whether PostgreSQL computes its keys.
-pub(super) fn paths_before_commit(table: Oid, gets_entries: bool) -> Option<Paths> {
-    let writer = WRITERS.with(|all| all.get(&table).cloned())?;
-    let given = if gets_entries { &writer.whole_path } else { &writer.idle_path };
-    // That one comes first, since the session keeps the function as the first call compiles it.
-    let all = vec![given.clone()?, writer.path.clone()];
-    Some(Paths { role: writer.role, all, is_apart: writer.is_borrowed })
+/// The table's last writer has just stored these rows. `gets_entries` says whether PostgreSQL computes
+/// their keys.
+///
+/// # Safety
+/// `relation` is open, and each slot holds a row of it.
+pub unsafe fn note_rows(
+    relation: Relation,
+    slots: &[*mut pg_sys::TupleTableSlot],
+    gets_entries: bool,
+) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let writer = WRITERS.with(|all| all.get(&(*relation).rd_id).cloned());
+        let Some(writer) = writer.filter(|it| it.wider_path(gets_entries).is_some()) else {
+            return;
+        };
+        if writer.uncompared.borrow().len() >= UNCOMPARED_MAX {
+            writer.compare_rows(relation);
+        }
+        let xid = pg_sys::GetCurrentTransactionId();
+        let places = slots.iter().map(|&slot| place_of((*slot).tts_tid));
+        writer.uncompared.borrow_mut().extend(places.map(|place| Written {
+            place,
+            xid,
+            gets_entries,
+        }));
+    }
+}
+
+/// # Safety
+/// `relation` is open.
+pub(super) unsafe fn compare_last_rows(relation: Relation) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        if let Some(writer) = WRITERS.with(|all| all.get(&(*relation).rd_id).cloned()) {
+            writer.compare_rows(relation);
+        }
+    }
+}
+
+/// A cut has compared the rows of each table that it sends any of. The others may now move.
+pub fn forget_uncompared() {
+    WRITERS.with(|all| all.values().for_each(|it| drop(it.uncompared.take())));
 }
 
 pub fn forget_writers() {
@@ -255,15 +395,42 @@ impl Table {
         // SAFETY: as the caller promises.
         let (oid, table_owner) = unsafe { ((*relation).rd_id, (*(*relation).rd_rel).relowner) };
         let writer = WRITERS.with(|all| all.get(&oid).cloned())?;
-        let is_trusted = |schema, owner| {
-            !writer.is_apart
-                || [writer.role, table_owner].into_iter().all(caller_has_rights_of)
-                || is_out_of_reach(schema, owner, writer.role, table_owner)
-        };
+        let is_trusted = |schema, owner| writer.trusts(schema, owner, table_owner);
+        let lost = further_schemas(self, &writer.earlier_needs, |it, owner| !is_trusted(it, owner));
+        if !lost.is_empty() {
+            refuse(
+                "cannot replicate rows whose index keys may depend on a schema that the table's \
+                 last writer does not trust",
+                "Let each role write this table in a transaction of its own.",
+            );
+        }
         // A borrowed path is used as it was given, as far as that is safe.
         let given = writer.given_schemas.iter().rev().skip(writer.is_borrowed.into());
         let all = given.map(|it| path_of(self, it, is_trusted)).chain([writer.path.clone()]);
         Paths::new(writer.role, all.collect(), writer.is_apart)
+    }
+
+    /// The last writer's path and the appliers', who are to compute some of its entries themselves.
+    ///
+    /// # Safety
+    /// `relation` is this table, and is open.
+    pub(super) unsafe fn paths_of_appliers(&self, relation: Relation) -> Option<Paths> {
+        // SAFETY: as the caller promises.
+        let (oid, class) = unsafe { ((*relation).rd_id, &*(*relation).rd_rel) };
+        let writer = WRITERS.with(|all| all.get(&oid).cloned())?;
+        // SAFETY: it only looks up a name.
+        let public = unsafe { pg_sys::get_namespace_oid(c"public".as_ptr(), true) };
+        let given = writer.given_schemas.last()?;
+        let added = [class.relnamespace, public].into_iter().filter(|it| !given.contains(it));
+        if added.filter_map(schema_row).any(|it| writer.is_apart && caller_can_fill(it.oid))
+            && ![writer.role, class.relowner].into_iter().all(caller_has_rights_of)
+        {
+            refuse(
+                "cannot replicate another role's rows under an index that exposes OIDs",
+                "Put the table's schema and public on that role's search path.",
+            );
+        }
+        Paths::new(writer.role, vec![writer.path.clone(), self.search_path(|_| true)], true)
     }
 
     /// Those of a client with the owner's rights, for whom PostgreSQL would build this table's indexes.

@@ -11,7 +11,7 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, Datum, Node, Oid, Relation, Snapshot};
 
 use super::index::{calls_user_code, written_trees};
-use super::rights::{Paths, paths_before_commit};
+use super::rights::{Paths, compare_last_rows};
 use super::{Table, Tuple, Version};
 use crate::backend::{Scratch, pointers, walk};
 use crate::error::refuse;
@@ -36,45 +36,50 @@ pub unsafe fn check_written<Places: Iterator<Item = Place>>(
     relation: Relation,
     places: impl Fn() -> Places,
 ) {
-    // SAFETY: as the caller promises. Each version is used before it is released.
+    // SAFETY: as the caller promises.
     unsafe {
-        let Some(paths) = table.paths_of_writers(relation) else { return };
-        compare(relation, &paths, &keys_of(table), |visit| {
-            let mut row = Tuple::default();
-            for place in places() {
-                let version = Version::read(relation, place, &mut row);
-                visit(&row);
-                version.release();
-            }
-        });
+        compare_last_rows(relation);
+        check_places(table, relation, table.paths_of_writers(relation), places);
     }
 }
 
-/// Checks rows that have just been written. At the commit that may be too late: a caller's schemas
-/// must then see no row of a definer or a cascade.
+/// Checks such versions if the appliers are to compute entries of them, by their own path.
 ///
 /// # Safety
-/// `relation` is open, and each slot holds a row of it.
-pub unsafe fn check_before_commit(
+/// `relation` is the table, and is open.
+pub unsafe fn check_for_appliers<Places: Iterator<Item = Place>>(
+    table: &Table,
     relation: Relation,
-    slots: &[*mut pg_sys::TupleTableSlot],
-    gets_entries: bool,
+    places: impl Fn() -> Places,
 ) {
-    // SAFETY: as the caller promises. Each row is used before the next.
+    // SAFETY: as the caller promises.
+    unsafe { check_places(table, relation, table.paths_of_appliers(relation), places) }
+}
+
+/// # Safety
+/// `relation` is the table, and is open.
+pub(super) unsafe fn check_places<Places: Iterator<Item = Place>>(
+    table: &Table,
+    relation: Relation,
+    paths: Option<Paths>,
+    places: impl Fn() -> Places,
+) {
+    let Some(paths) = paths else { return };
+    let memory = Scratch::new();
+    // SAFETY: as the caller promises. Each version is used before it is released.
     unsafe {
-        let Some(paths) = paths_before_commit((*relation).rd_id, gets_entries) else { return };
-        let memory = Scratch::new();
         memory.run(|| {
-            compare(relation, &paths, &keys_of(&Table::of(relation)), |visit| {
+            compare(relation, &paths, &keys_of(table), |visit| {
                 let mut row = Tuple::default();
-                for &slot in slots {
-                    row.load(slot);
+                for place in places() {
+                    let version = Version::read(relation, place, &mut row);
                     visit(&row);
+                    version.release();
                 }
             })
         });
-        memory.free();
     }
+    memory.free();
 }
 
 /// Checks the rows that are older than an index which members are to fill.

@@ -440,6 +440,7 @@ pub fn cut() {
         guard::check(Occasion::SchemaChange);
     }
     encode_events();
+    crate::table::forget_uncompared();
 }
 
 fn encode_events() {
@@ -503,6 +504,7 @@ fn excuse<R>(is_script: bool, run: impl FnOnce() -> R) -> R {
     let outstanding = guard::outstanding();
     if outstanding.is_empty() {
         encode_events();
+        crate::table::forget_uncompared();
     }
     let result = EXCUSED.during(true, run);
     guard::settle(&outstanding, is_script);

@@ -1,0 +1,18 @@
+# A load kept 2.9 kB for each row until it committed
+
+**State:** mended
+
+**Scripts:** none.
+
+**Found by** an independent tester of the fix of [member-builds-an-index-by-its-own-path](member-builds-an-index-by-its-own-path.md).
+
+**How it showed.** The table had an index on a PL/pgSQL function, and the client could create in a further schema of its path, such as the one of its own name. 150,000 rows took 432 MB, against 8 MB before that fix.
+A definer's rows had cost 10 kB each before it too.
+
+**Cause.** Each row was compared under two paths as it was written. At each change of the path PL/pgSQL prepares its expressions again, and keeps the old ones until the transaction ends.
+
+**Fix.** The rows' places are noted, and they are compared 4,096 at a time, before another writer takes over, and at a cut (`table/rights.rs`). Those of a savepoint that was rolled back are left out.
+
+**Test.** `rights::paths::comparing_a_load_takes_no_memory_for_each_row`, which failed before, and `a_row_is_compared_as_long_as_no_savepoint_has_taken_it_back`.
+
+**Cost.** The refusal of such a row may come at a later write or at the commit.
