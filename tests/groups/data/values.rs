@@ -10,7 +10,9 @@ const TYPES: &str = "
     CREATE DOMAIN good_fare AS fare;
     CREATE TYPE trip AS (fares fare[], at point);
     CREATE TYPE classes AS RANGE (subtype = class, multirange_type_name = class_sets);
-    CREATE TYPE texts AS RANGE (subtype = text, collation = \"C\");
+    CREATE TYPE texts AS RANGE (subtype = text, collation = \"C\")";
+
+const OBJECTS: &str = "
     CREATE SCHEMA \"odd \"\"name\";
     CREATE TABLE \"odd \"\"name\".target (id int, class class);
     CREATE FUNCTION twice(int) RETURNS int LANGUAGE sql RETURN 2 * $1;
@@ -117,8 +119,12 @@ fn group_with_skewed_oids() -> Group {
     for id in [2, 3, 3] {
         group.session(id).run("CREATE TEMP TABLE skew (a text, b int PRIMARY KEY)");
     }
-    group.superuser(1).run("CREATE EXTENSION citext; CREATE EXTENSION hstore");
-    group.run(TYPES);
+    // Each member numbers these types by itself, as in a database that an older build has made.
+    for id in group.members() {
+        let extensions = "CREATE EXTENSION citext; CREATE EXTENSION hstore";
+        group.backdoor(id).run(&format!("{extensions}; SET ROLE app; {TYPES}"));
+    }
+    group.run(OBJECTS);
     let oids = [1, 2, 3].map(|id| group.session(id).number("SELECT 'class'::regtype::oid"));
     assert!(oids[0] != oids[1] && oids[1] != oids[2], "{oids:?}");
     group

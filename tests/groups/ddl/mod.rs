@@ -17,4 +17,5 @@ mod schema_fuzz;
 mod schema_races;
 mod settings;
 mod table_locks;
+mod type_oids;
 mod user_code;

@@ -22,6 +22,7 @@ pub use self::own_locks::weakly_locked;
 pub use self::parser::*;
 pub use self::relations::*;
 pub use self::statistics::*;
+use crate::backend::Local;
 
 unsafe extern "C-unwind" {
     pub static XactLastCommitEnd: pg_sys::XLogRecPtr;
@@ -60,6 +61,38 @@ pub unsafe fn swap_next_oid(next: Oid) -> Oid {
         let counters = &mut *pg_sys::TransamVariables;
         counters.oidCount = 0;
         std::mem::replace(&mut counters.nextOid, next)
+    }
+}
+
+/// Where the server's counters are, while this process uses a copy.
+static SHARED_COUNTERS: Local<Option<pg_sys::VariableCache>> = Local::new(None);
+
+/// Has this process draw `next` as its next OID, from a copy of the server's counters.
+///
+/// # Safety
+/// Until [`use_shared_counters`], it draws one OID, and neither takes a snapshot nor begins or ends a transaction.
+pub unsafe fn use_own_counters(next: Oid) {
+    // SAFETY: it holds only numbers.
+    static mut COPY: pg_sys::VariableCacheData = unsafe { std::mem::zeroed() };
+    use_shared_counters();
+    // SAFETY: the pointer is this process's own. With one in reserve, the draw is not logged.
+    unsafe {
+        let shared = pg_sys::ShmemVariableCache;
+        COPY = pg_sys::VariableCacheData { nextOid: next, oidCount: 1, ..shared.read_volatile() };
+        SHARED_COUNTERS.set(Some(shared));
+        pg_sys::ShmemVariableCache = &raw mut COPY;
+        // Serving an interrupt could do anything.
+        pg_sys::InterruptHoldoffCount += 1;
+    }
+}
+
+pub fn use_shared_counters() {
+    if let Some(shared) = SHARED_COUNTERS.with(Option::take) {
+        // SAFETY: plain globals. An error clears the count.
+        unsafe {
+            pg_sys::ShmemVariableCache = shared;
+            pg_sys::InterruptHoldoffCount = pg_sys::InterruptHoldoffCount.saturating_sub(1);
+        }
     }
 }
 

@@ -46,6 +46,7 @@ mod targets;
 mod temporary;
 mod text;
 pub mod tree;
+pub mod type_oids;
 pub mod unbuilt;
 pub mod validation;
 mod watch;
@@ -166,6 +167,7 @@ pub fn on_savepoint_rollback(savepoint: pg_sys::SubTransactionId) {
 }
 
 pub fn on_transaction_end() {
+    type_oids::on_transaction_end();
     announcement::on_transaction_end();
     claims::on_transaction_end();
     fences::on_transaction_end();

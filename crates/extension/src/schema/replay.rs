@@ -15,7 +15,8 @@ use super::subtransaction::Subtransaction;
 use super::tree::{self, Tree, all, c_text, word};
 use super::watch::watch;
 use super::{
-    alter_table, extensions, footprint, index, outcome, resend, settings, temporary, validation,
+    alter_table, extensions, footprint, index, outcome, resend, settings, temporary, type_oids,
+    validation,
 };
 use crate::backend::Local;
 use crate::error::refuse;
@@ -115,6 +116,7 @@ fn run(statement: &Statement, build: Build) {
         // With the session's role changed too, not even RESET ROLE leads back to the superuser.
         catalog::with_settings(&[("session_authorization", &statement.session_role)], || {
             let execute = || without_effects(statement, || execute(statement, build, raw, source));
+            let execute = || type_oids::from_nonce(statement.nonce, execute);
             let effects = watch(|| as_author(statement, tree, execute));
             effects.created.iter().copied().for_each(author_path::keep);
             outcome::verify(&statement.digests);

@@ -13,7 +13,7 @@ use super::tree::{self, Tree};
 use super::watch::{Effects, watch};
 use super::{
     alter_table, claims, contents, event_triggers, extensions, fences, in_flight, index, outcome,
-    refusals, resend, roles, sizes, temporary,
+    refusals, resend, roles, sizes, temporary, type_oids,
 };
 use crate::backend::Local;
 use crate::error::refuse;
@@ -241,15 +241,19 @@ pub fn push(change: Schema) {
 /// Runs the statement as the appliers will, so that what would fail there fails here first.
 fn run_tentatively(utility: &Utility, nonce: u64) -> Effects {
     let tree = Tree(utility.node());
+    let is_script = extensions::runs_script(tree);
     let run = || {
         // SAFETY: a plain global.
         let role = unsafe { pg_sys::GetUserId() };
-        let effects = watch(|| as_role(role, lock_on_role(tree), || alter_table::run(utility)));
+        let run = || match is_script {
+            true => type_oids::tentatively(nonce, || alter_table::run(utility)),
+            false => alter_table::run(utility),
+        };
+        let effects = watch(|| as_role(role, lock_on_role(tree), run));
         effects.created.iter().for_each(|&table| rows::attach(table));
         crate::values::tombstones::record(&effects.dropped, nonce);
         effects
     };
-    let is_script = extensions::runs_script(tree);
 
     let rows_before = transaction::rows_captured();
     let (effects, triggers) = event_triggers::during(|| {

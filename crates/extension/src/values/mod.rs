@@ -107,6 +107,15 @@ impl Type {
         })
     }
 
+    /// A new type is about to get this OID.
+    pub fn forget(oid: Oid) {
+        TYPES.with(|types| types.remove(&oid));
+    }
+
+    pub fn forget_all() {
+        TYPES.with(FxHashMap::clear);
+    }
+
     fn describe(oid: Oid) -> Self {
         // SAFETY: it only raises an error. Types nest as deep as their author likes.
         unsafe { pg_sys::check_stack_depth() };

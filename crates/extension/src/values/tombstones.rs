@@ -11,8 +11,9 @@ use pgrx::pg_sys::{self, Datum, Oid};
 
 use super::Type;
 use super::names::Kind;
-use crate::schema::catalog;
 use crate::schema::tree::word;
+use crate::schema::{catalog, type_oids};
+use crate::settings::is_applier;
 
 /// An object that is about to be dropped.
 pub struct Dying {
@@ -66,7 +67,13 @@ fn arguments_of(catalog: Oid, object: Oid) -> Vec<Oid> {
 
 /// Notes the objects that a change has dropped, at its origin and in each replay.
 pub fn record(dropped: &[Dying], nonce: u64) {
-    if dropped.is_empty() || !may_hold_references() {
+    let are_all_noted = !dropped.is_empty() && may_hold_references();
+    // A replay must not give such a number out again.
+    let is_retired = |it: &Dying| {
+        is_applier() && it.catalog == pg_sys::TypeRelationId && type_oids::is_common(it.object)
+    };
+    let dropped: Vec<_> = dropped.iter().filter(|it| are_all_noted || is_retired(it)).collect();
+    if dropped.is_empty() {
         return;
     }
     let table = catalog::open_named(&named("dropped"), pg_sys::RowExclusiveLock);
@@ -84,7 +91,7 @@ pub fn record(dropped: &[Dying], nonce: u64) {
 }
 
 /// True on every member if any row refers to an object. Most databases can hold none, and so keep
-/// no notes. A user's type that can is made of a built-in one that can.
+/// notes only of types. A user's type that can is made of a built-in one that can.
 fn may_hold_references() -> bool {
     let sql = c"
         SELECT part FROM (
