@@ -83,3 +83,14 @@ fn a_commit_that_a_forced_recovery_lost_is_not_called_aborted() {
     assert_eq!(lost.map(|id| outcome(&session, &id)), ["unknown"; 2]);
     assert_eq!(outcome(&session, &book(&session, 4, "ROLLBACK")), "aborted");
 }
+
+#[test]
+fn a_block_that_is_told_of_a_commit_sees_it() {
+    let group = Group::start(3);
+    group.run(BOOKINGS);
+    let asker = group.session(1);
+    asker.run("BEGIN; SELECT 1");
+    let id = book(&group.session(2), 1, "COMMIT");
+    assert_eq!(asker.value(&format!("SELECT interlock.outcome('{id}')")), "committed");
+    assert_eq!(asker.number("SELECT count(*) FROM booking"), 1);
+}

@@ -10,7 +10,7 @@ use pgrx::{IntoDatum, PgSqlErrorCode, pg_getarg};
 use super::notify;
 use crate::backend::{Local, now, random};
 use crate::error::fail;
-use crate::{link, sql_function, transaction};
+use crate::{isolation, link, sql_function, transaction};
 
 sql_function!("interlock_open_session", open_session);
 sql_function!("interlock_adopt", adopt);
@@ -85,7 +85,12 @@ unsafe fn outcome(call: FunctionCallInfo) -> Datum {
         let code = PgSqlErrorCode::ERRCODE_INVALID_TEXT_REPRESENTATION;
         fail(code, format!("invalid transaction id: \"{name}\""));
     };
-    match link::ask(&Ask::Outcome(name)) {
+    let answer = link::ask(&Ask::Outcome(name));
+    // At READ COMMITTED the next statement would see that commit.
+    if isolation::stands_in_for_read_committed() {
+        let _ = transaction::snapshot::advance();
+    }
+    match answer {
         Answer::Outcome(Outcome::Committed) => text("committed"),
         Answer::Outcome(Outcome::Aborted) => text("aborted"),
         Answer::Outcome(Outcome::Unknown) => text("unknown"),
