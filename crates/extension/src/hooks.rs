@@ -367,6 +367,7 @@ unsafe extern "C-unwind" fn log(report: *mut pg_sys::ErrorData) {
     // SAFETY: this is the argument that the hook was called with.
     unsafe {
         if (*report).elevel == pgrx::PgLogLevel::ERROR as c_int {
+            transaction::overtaken::on_uncaught_error(&mut *report);
             session::on_uncaught_error((*report).sqlerrcode);
             schema::interrupted::on_uncaught_error((*report).sqlerrcode);
         }
@@ -604,6 +605,7 @@ fn on_transaction_event(event: XactEvent::Type) -> bool {
         XactEvent::XACT_EVENT_ABORT => {
             position::at_abort();
             transaction::abandoned::at_abort();
+            transaction::statement::at_abort();
             transaction::end();
             locks::end();
             schema::on_transaction_end();
@@ -650,6 +652,7 @@ unsafe extern "C-unwind" fn subtransaction_event(
         SubXactEvent::SUBXACT_EVENT_COMMIT_SUB => transaction::release_savepoint(),
         SubXactEvent::SUBXACT_EVENT_ABORT_SUB => {
             transaction::roll_back_to_savepoint();
+            transaction::statement::at_savepoint_abort();
             locks::roll_back_to(id);
             schema::on_savepoint_rollback(id);
             schema::interrupted::on_unknown_error();

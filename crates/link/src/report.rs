@@ -54,6 +54,9 @@ pub enum Report<'a> {
     Unrepeatable,
     /// The transaction block has got a lock in the group.
     Locked,
+    /// A transaction block is being rolled back before its commit. `begin` would start one with its modes.
+    /// If it `has_own_parsing`, it has changed a setting by which statements are parsed.
+    RolledBack { begin: &'a str, has_own_parsing: bool },
 }
 
 /// The settings by which the bytes of a statement become its tokens.

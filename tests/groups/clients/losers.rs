@@ -270,3 +270,47 @@ fn tokio_postgres_keeps_its_connection_if_it_has_lost_before_its_copy() {
         assert_eq!(ann.value("SELECT 'in step'"), "in step");
     }
 }
+
+#[test]
+fn a_chain_keeps_the_modes_of_a_block_that_was_rolled_back_unseen() {
+    let group = box_office();
+    let session = group.session(1);
+    let modes = "SELECT concat_ws(' ', current_setting('transaction_isolation'),
+        current_setting('transaction_read_only'))";
+    let level = "ISOLATION LEVEL REPEATABLE READ";
+    for (steps, expected) in [
+        (format!("BEGIN | SET TRANSACTION {level} | {TAKE_SEAT}"), "repeatable read off"),
+        (format!("BEGIN {level}; {TAKE_SEAT}"), "repeatable read off"),
+        (format!("BEGIN {level} | {TAKE_SEAT} | SET TRANSACTION READ ONLY"), "repeatable read on"),
+        (format!("BEGIN | {TAKE_SEAT}"), "read committed off"),
+    ] {
+        steps.split('|').for_each(|step| _ = session.run(step));
+        lose_the_seat(&group);
+        session.run("ROLLBACK AND CHAIN");
+        assert_eq!(session.value(modes), expected, "{steps}");
+        session.run("ROLLBACK; BEGIN");
+        assert_eq!(session.value(modes), "read committed off");
+        session.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn a_lost_block_prepares_nothing_by_another_search_path_than_its_own() {
+    let group = box_office();
+    group.run("CREATE SCHEMA tenant; CREATE TABLE tenant.booking (seat text, price int)");
+    let mut client = Raw::connect(&group.url(1));
+    let prepare = [parse("a", "SELECT * FROM booking"), Sync];
+    for setting in [
+        "SET LOCAL search_path = tenant",
+        "SELECT set_config('search_path', 'tenant', true)",
+        "SAVEPOINT s; SET search_path = tenant",
+    ] {
+        client.query(&format!("BEGIN; {TAKE_SEAT}; {setting}"));
+        lose_the_seat(&group);
+        assert_eq!(client.exchange(&prepare), "E:40001, Z:E", "{setting}");
+        client.query("ROLLBACK");
+    }
+    client.query(&format!("BEGIN; {TAKE_SEAT}"));
+    lose_the_seat(&group);
+    assert_eq!(client.exchange(&prepare), "1, Z:T");
+}

@@ -592,3 +592,26 @@ fn an_internal_error_becomes_a_conflict_only_if_a_race_can_explain_it() {
         assert_eq!(change.wait().unwrap_err().code, code, "{failure}, beside {beside}");
     }
 }
+
+/// As graphile-worker migrates: the row comes first, so that a rival waits there.
+#[test]
+fn a_migration_that_a_rival_has_done_meanwhile_fails_with_a_conflict() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE migration (id int PRIMARY KEY)");
+    let (loser, winner) = (group.synchronized(1), group.synchronized(2));
+    let steps =
+        ["CREATE TABLE job (a int)", "ALTER TABLE job ADD b int", "TABLE job; DROP TABLE job"];
+    for (id, step) in steps.into_iter().enumerate() {
+        let begin = format!("BEGIN; INSERT INTO migration VALUES ({id})");
+        loser.run(&begin);
+        winner.run(&format!("{begin}; {step}; COMMIT"));
+        assert_eq!(group.synchronized(1).number("SELECT max(id) FROM migration"), id as i64);
+        loser.fails(step, "40001");
+        loser.run("ROLLBACK");
+    }
+    // An error that has nothing to do with the rival stays as it is.
+    loser.run("BEGIN; INSERT INTO migration VALUES (9)");
+    winner.run("CREATE TABLE job (a int)");
+    group.synchronized(1).run("TABLE job");
+    loser.fails("CREATE TABLE job (a int)", "42P07");
+}

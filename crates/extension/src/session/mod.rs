@@ -47,7 +47,7 @@ pub use self::plans::{
     IS_PLANNING, after_analysis, before_inlining, guarded_calls, note_settings as before_planning,
 };
 use self::settings::Settings;
-pub use self::settings::present_reading;
+pub use self::settings::{has_set_parsing, present_reading};
 pub use self::temporary::note_created;
 pub use self::temporary::touch as after_temporary_definition;
 use crate::backend::{Local, text};

@@ -48,6 +48,16 @@ pub const OF_PARSING: [&CStr; 6] = [
     c"standard_conforming_strings",
 ];
 
+/// Whether the running transaction has set any of the above. A function's `SET` clause does not count.
+pub fn has_set_parsing() -> bool {
+    let mut records = OF_ANALYSIS.into_iter().chain(OF_PARSING).map(crate::settings::builtin);
+    // SAFETY: records live as long as the process, and their stacks until the transaction's cleanup.
+    records.any(|record| unsafe {
+        std::iter::successors((*record).stack.as_ref(), |it| it.prev.as_ref())
+            .any(|it| it.state != pg_sys::GucStackState::GUC_SAVE)
+    })
+}
+
 /// A hash of the values by which a statement would be read and rewritten at this very moment.
 pub fn present_reading() -> u64 {
     let mut hasher = DefaultHasher::new();

@@ -8,6 +8,7 @@ pub mod doom;
 pub mod guard;
 pub mod hand_off;
 pub mod in_place;
+pub mod overtaken;
 pub mod read_committed;
 pub mod snapshot;
 mod spool;

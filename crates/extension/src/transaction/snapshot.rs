@@ -59,6 +59,11 @@ pub fn position() -> Position {
     })
 }
 
+/// Like [`position`], if that has been asked for. It takes no snapshot.
+pub fn known_position() -> Option<Position> {
+    STATE.with(|it| it.position)
+}
+
 /// Whether a statement has run with a snapshot, other than by being parsed or prepared.
 pub fn has_run() -> bool {
     STATE.with(|it| it.has_run)

@@ -3,12 +3,13 @@
 
 use std::ffi::{CStr, c_char};
 
+use interlock_link::Report;
 use pgrx::pg_sys::{self, CmdType, CommandTag, NodeTag};
 
 use super::{cut, guard, is_capturing, with};
 use crate::backend::{Local, text};
 use crate::hooks::Utility;
-use crate::settings::builtin;
+use crate::settings::{builtin, is_client};
 use crate::{isolation, session};
 
 #[derive(Clone, Copy)]
@@ -30,6 +31,17 @@ pub(super) struct Chain {
 }
 
 impl Chain {
+    pub fn of_running() -> Self {
+        // SAFETY: plain globals.
+        let (is_read_only, is_deferrable) =
+            unsafe { (pg_sys::XactReadOnly, pg_sys::XactDeferrable) };
+        Self {
+            is_repeatable_read: isolation::asked_for_repeatable_read(),
+            is_read_only,
+            is_deferrable,
+        }
+    }
+
     /// The statement that begins the next transaction.
     pub fn begin(self) -> String {
         let level = if self.is_repeatable_read { "REPEATABLE READ" } else { "READ COMMITTED" };
@@ -84,8 +96,28 @@ pub fn keeping_last<R>(analyze: impl FnOnce() -> R) -> R {
     LAST.during(LAST.get(), analyze)
 }
 
+/// Whether a savepoint that has been rolled back had its own settings for parsing.
+static HAD_OWN_PARSING: Local<bool> = Local::new(false);
+
+/// The rollback of a block begins with its savepoints, whose settings are gone by [`at_abort`].
+pub fn at_savepoint_abort() {
+    HAD_OWN_PARSING.with(|it| *it |= is_client() && session::has_set_parsing());
+}
+
+/// Tells the gateway what it needs to stand in for a block that is rolled back under its client.
+pub fn at_abort() {
+    // SAFETY: it only reads the transaction's state.
+    let is_block = unsafe { pg_sys::IsTransactionBlock() };
+    if is_client() && is_block && LAST.get().tag != CommandTag::CMDTAG_COMMIT {
+        let begin = &Chain::of_running().begin();
+        let has_own_parsing = HAD_OWN_PARSING.get() || session::has_set_parsing();
+        session::tell_gateway(&Report::RolledBack { begin, has_own_parsing });
+    }
+}
+
 /// The next commit may come with no statement of its own, and must not repeat this one's chain.
 pub(super) fn forget() {
+    HAD_OWN_PARSING.set(false);
     LAST.set(NONE);
 }
 
@@ -176,11 +208,7 @@ unsafe fn describe(utility: &Utility) -> Statement {
         if tag == CommandTag::CMDTAG_COMMIT {
             statement.rest_at = rest_at(utility);
             statement.chain =
-                (*utility.node().cast::<pg_sys::TransactionStmt>()).chain.then(|| Chain {
-                    is_repeatable_read: isolation::asked_for_repeatable_read(),
-                    is_read_only: pg_sys::XactReadOnly,
-                    is_deferrable: pg_sys::XactDeferrable,
-                });
+                (*utility.node().cast::<pg_sys::TransactionStmt>()).chain.then(Chain::of_running);
         }
         statement
     }

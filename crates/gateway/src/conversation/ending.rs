@@ -242,6 +242,7 @@ impl Conversation {
             abort.error = errors::index_left_building();
         }
         let (query, deferred) = (self.running().query, self.running().deferred);
+        let rolled_back = self.running().rolled_back.take();
         let parameters = self.backend().parameters.clone();
         (self.transaction, self.interrupt) = (Transaction::None, false);
         match *ending {
@@ -252,6 +253,9 @@ impl Conversation {
             Ending::Abort(abort) => {
                 self.parameters = parameters;
                 self.conclude_abort(abort, query);
+                if let Some(block) = rolled_back.filter(|_| self.is_rolled_back()) {
+                    (self.begin, self.has_own_parsing) = (Some(block.begin), block.has_own_parsing);
+                }
             }
             Ending::Defer if deferred => self.transaction = Transaction::Deferred,
             Ending::Defer => {}

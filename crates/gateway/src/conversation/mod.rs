@@ -154,6 +154,8 @@ pub struct Conversation {
     has_savepoint: bool,
     /// The client's block has taken a lock in the group.
     has_locked: bool,
+    /// The block that was rolled back had changed a setting by which statements are parsed.
+    has_own_parsing: bool,
     /// The block has failed, but no write has been told why, so its program may not know yet.
     is_error_due: bool,
     /// No message has been looked at since the last ReadyForQuery.
@@ -238,6 +240,7 @@ impl Conversation {
             bound_housekeeping: None,
             has_savepoint: false,
             has_locked: false,
+            has_own_parsing: false,
             is_error_due: false,
             is_ready: true,
             closures: Closures::default(),
@@ -485,6 +488,7 @@ impl Conversation {
     fn forget_block(&mut self) {
         (self.bound_ending, self.bound_housekeeping, self.has_savepoint) = (None, None, false);
         (self.has_locked, self.is_error_due, self.has_begin_portal) = (false, false, false);
+        self.has_own_parsing = false;
     }
 
     /// Lets the client see what has been held back, which ends the unit.

@@ -4,6 +4,9 @@
 //! error, and then gives up at the 25P02 that follows. So a batch that only prepares is served in
 //! a stand-in transaction, and the error waits for the first message that is anything else.
 //!
+//! A stand-in lacks the block's settings. Where those would make another statement of the same text,
+//! which the client would keep, the Parse does get the error.
+//!
 //! While an error is postponed, no other message gets past [`Conversation::postpone`]. So nothing
 //! is ever executed in the stand-in.
 
@@ -16,7 +19,7 @@ impl Conversation {
     /// Moves into or out of the stand-in transaction. `None` lets the message go ahead.
     pub(super) fn postpone(&mut self, message: Message) -> Option<Step> {
         let is_doomed = matches!(self.transaction, Transaction::Doomed { in_block: true, .. });
-        if !is_doomed && self.postponed.is_none() {
+        if (!is_doomed || self.has_own_parsing) && self.postponed.is_none() {
             return None;
         }
         let needs_no_backend = is_doomed && self.housekeeping_in(message.request).is_some();

@@ -16,7 +16,8 @@ use super::buffers::is_of_rows;
 use super::housekeeping::BoundHousekeeping;
 use super::in_place::Committed;
 use super::statements::{Description, Form, Statement};
-use super::{BoundEnding, Conversation, Phase, Skip, Transaction};
+use super::transaction::RolledBack;
+use super::{Begin, BoundEnding, Conversation, Phase, Skip, Transaction};
 use crate::sql::Control;
 use crate::{Cause, errors};
 
@@ -222,6 +223,15 @@ impl Conversation {
             }
             Report::Unrepeatable => self.show(),
             Report::Locked => self.has_locked |= self.is_serving(),
+            Report::RolledBack { begin, has_own_parsing } => {
+                // A deferred BEGIN that was cut short has not set all its modes.
+                if let Transaction::Running(running) = &mut self.transaction
+                    && !self.expected.iter().any(|it| matches!(it.reply, Reply::Begin { .. }))
+                {
+                    let begin = Begin { text: begin.as_bytes().into(), chained: false };
+                    running.rolled_back = Some(Box::new(RolledBack { begin, has_own_parsing }));
+                }
+            }
             Report::Synchronized => self.running().is_synchronized = true,
             Report::Pinning(is_pinning) => self.running().is_pinning = is_pinning,
             Report::Terminating(token) => self.termination_token = Some(token),
@@ -401,6 +411,7 @@ impl Conversation {
                 if self.is_serving() {
                     let is_last = !self.expected.iter().skip(1).any(|it| it.reply.runs_statement());
                     self.running().has_ended = is_last && self.running().closing;
+                    self.running().rolled_back = None;
                     // ROLLBACK TO has the same tag.
                     if tag == b"COMMIT" || self.is_executing_ending() {
                         self.forget_block();

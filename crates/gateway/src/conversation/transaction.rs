@@ -35,6 +35,13 @@ pub struct Begin {
     pub chained: bool,
 }
 
+/// What a block was when its backend rolled it back.
+pub struct RolledBack {
+    /// It has that block's modes, however they were set.
+    pub begin: Begin,
+    pub has_own_parsing: bool,
+}
+
 /// Why a transaction is to be rolled back, and what its client will be told.
 pub struct Doom {
     pub cause: Cause,
@@ -86,6 +93,7 @@ pub struct Running {
     pub only_resets: bool,
     /// It has been interrupted, and the backend has yet to show where that stopped it.
     pub doom: Option<Box<Doom>>,
+    pub rolled_back: Option<Box<RolledBack>>,
     /// It is left alone until then, being about to end by itself.
     pub spared_until: Duration,
     /// A write or a COPY has been bound, and takes its snapshot when it is executed.
