@@ -651,3 +651,25 @@ These were run by someone who had written some of the fixes. The recorder, its s
 | `regression-stress drops`, `random-sql` | No member stopped, and all agreed, at `f195b3d`: 908 comparisons, and 12,757 statements. |
 
 **Not run on the last code:** `tools/audit`, the interleavings (last at `51d4646`), `make demo`, and the tests on two cores.
+
+## Three testers at `a269bf9`
+
+Each had the code, the promises and the known bugs, and wrote none of it. They worked for about 50 minutes on the release build, on a machine whose load was often over 100.
+
+| Part | What was run | New bugs |
+|---|---|---|
+| The core | The recorder's 17 runs: 265 faults, 318,839 transactions, 148,385 acknowledged commits. `tools/audit/corners`, 146 reproductions, 2,448 new interleavings, and loads of their own under 51 faults. | [Parallel workers](bugs/parallel-worker-reads-unseen.md), [convoys](bugs/convoy-becomes-a-job.md), [a repeated `setval`](bugs/rerun-repeats-a-setval.md), [a rename](bugs/rename-lets-a-rollback-take-back-a-draw.md), and two of [row locks](bugs/row-lock-gets-another-key.md) |
+| Clients and connectors | 75,861 random steps against PostgreSQL, 64,588 sales under 27 faults with a checker of their own, 15 drivers, and two job queues | [A row before its error](bugs/row-precedes-its-error.md), [the unnamed statement](bugs/unnamed-statement-changes-its-types.md), [`txid_status`](bugs/local-status-denies-a-commit.md), [`COPY`](bugs/copy-gets-two-ready-messages.md), [a right](bugs/shared-plan-skips-a-right.md), and [types' OIDs](bugs/statement-outlives-its-type.md) |
+| The operator's tools | 104,734 sales under 73 faults, with 19 restores, 16 forced recoveries, 17 voids and 23 changes of membership; 12 imports and 4 upgrades | [A recovery that struck again](bugs/recovery-order-strikes-again.md), in two ways, [one that hung](bugs/recovery-hangs-without-advice.md), [an import](bugs/import-drops-serializable.md) and [an upgrade](bugs/upgrade-fails-on-an-event-trigger.md) |
+
+None of those 17 showed in a record. All came of reading the code, or of a driver that had not been tried. The first tester counted 26 broken promises, with the known issues.
+
+**Two of the recorder's runs failed,** and neither was run again.
+
+- In seed 14 nothing committed for 18 s, against a limit of 15. Two members had no database, and the third took 13.6 s to start its PostgreSQL. That is [an open bug](bugs/majority-waits-for-a-transfer.md), and probably a busy disk.
+- In seed 12 the recorder raised an exception of its own. By reading, two of its clients shared a connection. No check of a promise failed.
+
+Other testers then attacked each fix for about half an hour, and their results are in its entry. They found over 25 more faults: gaps in the fixes, and about ten that the fixes had caused. **So the search has not run dry.**
+
+While the disk was saturated, `a_copy_from_the_same_run_is_a_suspect_…` failed nine times, because PostgreSQL took a minute to start. Soon afterwards it passed in about 110 s on both this code and `a269bf9`. It was not changed.
+A run of the fuzzer got `57P01`, because it waited for a `COPY` with an empty query, which [ends a session that has lost its locks](bugs/ping-vouches-for-a-lost-lock.md). It now waits with a Sync, and still fails on any `57P01`.

@@ -31,5 +31,5 @@ All have one cause, two records of one fact, and so the word moved into the mark
 which failed before, and the log store's `an_operators_acceptance_lasts_until_…`. The two earlier tests look at the marker where they looked at the file, and assert the same.
 A power cut between the command and the start of PostgreSQL still makes status ask for `accept-copy` again.
 
-**Independent attack.** (1d93ab8)
+**Independent attack.**
 A third attack found no fault: the word outlasted kills, a stop and lost witnesses in groups of two, three and five, which resumed with every commit. It ended when the log was cut, emptied or put back by itself, when the certifier's checkpoint was deleted, and when the directory was copied again; with an old log and the only later commit on an absent member, status said that data was missing, and the commit was kept. The two changed tests are as strict as before.

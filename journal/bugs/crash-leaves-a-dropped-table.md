@@ -17,5 +17,5 @@ That also removes the heap that a crash leaves of an unfinished `CLUSTER` or `VA
 
 **Cost.** One query at a start that finds marks. A file without a mark can still be left, as in PostgreSQL. An independent tester showed that of a table's indexes, which are marked only when their turn comes. Marks are in no base backup, so a transfer that is made during such a drop may bring the recipient part of the file.
 
-**Independent attack.** (0855e62)
+**Independent attack.**
 In 16 real crashes, 12 of them inside a slow drop, a truncation or a rewrite (also of `pg_class`, `pg_proc` and `pg_authid`), no file that was in use was deleted, and the marked files of the member's database went. But a file is marked only when its turn comes, so the indexes that waited behind a shrinking table stayed for good (two of 68 MB, beside a table of 62 MB), as did small files and a rewrite's new TOAST file. The test has only one relation, and so cannot see that.

@@ -52,7 +52,7 @@ both with 2 MB of buffers, eager vacuums and frequent checkpoints, nor in the fi
 They are not whole either. Floors for all pages would have to outlast PostgreSQL and be exact after any crash, and an old page would still be served until the next look.
 Only a check of each page that PostgreSQL reads could be whole, and that takes a change to PostgreSQL.
 
-**Independent attack.** (4fa5ebd)
+**Independent attack.**
 Someone else then attacked the floors, and got no false alarm: 55,000 statements on all six kinds of index, with vacuums, truncations, rewrites (also of catalogs) and rollbacks, 1 to 4 MB of buffers and a checkpoint about each second, beside 57 stops, kills, pauses and transfers; nor from the benchmark's sales (only 400 a second, on a busy machine) and long work, nor from tables of 510,000 pages, or of about 285,000 with a clean stop. An old page that was written in place was noticed within seconds, and the changed open test is as strict, since its old case is now an ordinary test. File numbers were not reused, which takes a wraparound of OIDs within one life of PostgreSQL.
 
 ## What to avoid
