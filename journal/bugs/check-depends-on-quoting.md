@@ -15,3 +15,5 @@
 **Test.** `operations::operator::a_member_that_quotes_all_names_does_not_differ`.
 
 **Cost.** None.
+
+**Independent attack.** Members agreed with `quote_all_identifiers` and six other settings changed on one. `standard_conforming_strings = off` gave the same false alarm for any definition with a backslash; on b4 it no longer does.

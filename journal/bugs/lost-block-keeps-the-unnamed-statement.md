@@ -18,3 +18,5 @@ or a Query was refused, the unnamed statement from before it lived on, so that a
 **Cost.** None.
 
 **What remains.** A session that keeps its backend still gets `25P02` there for an unknown name, which SQL may have prepared.
+
+**Independent attack.** 153 random sessions sent Parse, Bind, Describe, Close and Query to a block that had lost, and were compared with plain PostgreSQL up to their first difference. In 55 it said `25P02` where PostgreSQL says `42601` for bad syntax or `42P05` for a second Parse of `ROLLBACK` under one name. In one a Bind succeeded where PostgreSQL says `26000`, seemingly because an empty Query in such a block does not drop the unnamed statement; none of this is mended.

@@ -23,3 +23,5 @@ PostgreSQL's own functions can still call a user's in a worker, as `json_to_reco
 
 **Independent attack.** The fix held for twelve forms of query, among them set-returning functions, window aggregates, operators, views and dynamic SQL. It missed functions that the executor does not ready at its start: in a `VALUES` list, with default settings, 5 of 7 updates were lost and a seat was sold twice in 4 of 7; under `force_parallel_mode` a cast to json and a domain's check in `json_to_record` escaped too. The new test of a notification is right, but not as strict as the old one: it never reaches a worker, so the refusal in `session/notify.rs`, which such a `VALUES` list still reaches, is no longer tested by it.
 All of that is mended since. The refusal then struck PostGIS, whose immutable functions read `spatial_ref_sys`, as a third tester found. So it spares the tables of extensions.
+
+**Independent attack.** In 25 forms of query, 21 of them with a parallel plan (`VALUES` lists with operators, subqueries and views, aggregates, `XMLTABLE`, domains, contrib's types), no read of a table escaped; three that reach a domain's table-reading check through an array's or a record's input got the documented `0A000`. The refusal also struck PostGIS's `ST_Transform`, `ST_DWithin` and `ST_Distance` on 160,000 points with default settings, which had worked before; on b4 they work again.

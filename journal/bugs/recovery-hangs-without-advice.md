@@ -15,3 +15,5 @@
 **Test.** `faults::state_transfer::a_member_that_is_behind_the_log_and_has_the_last_database_…`.
 
 **Cost.** None.
+
+**Independent attack.** With the other two members' PostgreSQL frozen, a member that was behind the log gave the advice, and following it gave a group that took writes and had that member's old data. That was one run. The advice also appears while the others are only hung, so its "if" matters.
