@@ -19,3 +19,5 @@ They are marked invalid in the same transaction, and the member's worker fills t
 **Tried and failed.** A guarded wrapper took the names of the table and the constraint out of every build's errors. `errors_in_utility_statements_keep_all_their_fields` caught that.
 
 **Independent attack.** By reading only, and repeated runs of the test. The new test has the open one's rewrite and its demand, and more. The worker built by [its own search path](member-builds-an-index-by-its-own-path.md), which is mended.
+In a later attack, one of three members was stopped during a rewrite and two builds of indexes on a function that needs the search path. It came back with the same answers and refused the duplicate,
+and `interlock check` agreed. No build failed on it, so the hand-over to its worker was not shown to be reached.

@@ -40,3 +40,4 @@ That costs two more calls for each row of a client which has a further schema on
 Comparing under the author's schemas at the commit was tried and dropped: a caller's function would have run with the rights of a definer that had pinned its path. `the_authors_path_shows_a_caller_no_row_of_a_definer_that_has_its_own` guards that.
 
 A third attack found [more such rows](rows-that-were-not-compared.md). The limit of eight paths has gone, and rows are now compared [in batches](load-keeps-memory-for-each-row.md), not each as it is written.
+It reproduced all three gaps that had been seen by reading, each with a control and against plain PostgreSQL. `COPY`, upserts, `MERGE` and updates were not refused falsely.

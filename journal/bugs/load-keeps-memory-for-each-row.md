@@ -11,8 +11,13 @@ A definer's rows had cost 10 kB each before it too.
 
 **Cause.** Each row was compared under two paths as it was written. At each change of the path PL/pgSQL prepares its expressions again, and keeps the old ones until the transaction ends.
 
-**Fix.** The rows' places are noted, and they are compared 4,096 at a time, before another writer takes over, and at a cut (`table/rights.rs`). Those of a savepoint that was rolled back are left out.
+**Fix.** The rows' places are noted, and they are compared 4,096 at a time and at a cut, each under its own writer's role and paths (`table/rights.rs`). Those of a savepoint that was rolled back are left out.
 
-**Test.** `rights::paths::comparing_a_load_takes_no_memory_for_each_row`, which failed before, and `a_row_is_compared_as_long_as_no_savepoint_has_taken_it_back`.
+**Test.** `rights::paths::comparing_a_load_takes_no_memory_for_each_row` and the one after it, which failed before, and `a_row_is_compared_as_long_as_no_savepoint_has_taken_it_back`.
 
 **Cost.** The refusal of such a row may come at a later write or at the commit.
+
+**Tried and failed.** Comparing whenever another writer took over still kept 15 kB for each turn of a client and a definer.
+
+**Limit.** A client's rows are still compared when it goes on under another `SET ROLE`, which keeps some kilobytes each time.
+With `interlock.locking` on, a unique key is computed for each row's lock, under the writer's shorter path. That ends with the locks, at 8,192 rows of a table, and came to 58 MB.

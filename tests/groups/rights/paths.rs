@@ -380,6 +380,30 @@ fn comparing_a_load_takes_no_memory_for_each_row() {
 }
 
 #[test]
+fn nor_does_it_if_a_client_and_a_definer_take_turns() {
+    let (group, kiosk) = group_with_a_definer("public, extensions");
+    group.superuser(1).run("GRANT pg_read_all_stats TO partner");
+    // With a clause that sets another path, PostgreSQL itself would keep memory for each call.
+    group.run("ALTER FUNCTION run RESET search_path");
+    let sale = |state| format!("INSERT INTO booking VALUES (1, '{state}')");
+    let turns = |count| {
+        let row = sale("free");
+        format!(
+            "DO $d$ BEGIN FOR n IN 1..{count} LOOP {row}; PERFORM run($${row}$$); END LOOP; END $d$"
+        )
+    };
+    kiosk.run(&format!("BEGIN; {}", turns(3000)));
+    let bytes = kiosk.value("SELECT sum(total_bytes) FROM pg_backend_memory_contexts");
+    assert!(bytes.parse::<u64>().unwrap() < 16 << 20, "{bytes}");
+    kiosk.run("COMMIT");
+    for first in [sale("SOLD"), format!("SELECT run($${}$$)", sale("SOLD"))] {
+        for count in [2, 3000] {
+            kiosk.fails(&format!("{first}; {}", turns(count)), "0A000");
+        }
+    }
+}
+
+#[test]
 fn a_row_is_compared_as_long_as_no_savepoint_has_taken_it_back() {
     let (_group, kiosk) = group_with_a_definer("public, extensions");
     let (sale, other) = (

@@ -46,15 +46,16 @@ struct Writer {
     whole_path: Option<CString>,
     /// As much of that as may see a row whose keys PostgreSQL does not compute, though an applier may.
     idle_path: Option<CString>,
-    /// Its rows that have yet to be compared under one of those two. No other row may meet them.
-    uncompared: RefCell<Vec<Written>>,
+    /// The rows, its own and earlier writers', that have yet to be compared under such a path.
+    uncompared: RefCell<Vec<Batch>>,
 }
 
-struct Written {
-    place: Place,
-    /// The transaction or savepoint.
-    xid: TransactionId,
-    gets_entries: bool,
+/// Rows that are to be compared under these paths, which no other row may meet.
+#[derive(Clone)]
+struct Batch {
+    paths: Paths,
+    /// Each with the transaction or savepoint that wrote it.
+    rows: Vec<(Place, TransactionId)>,
 }
 
 /// Rows are compared so many at a time, since PL/pgSQL keeps some kilobytes until the transaction
@@ -65,6 +66,7 @@ const UNCOMPARED_MAX: usize = 4096;
 const PATHS_MAX: usize = 256;
 
 /// The path that entries are computed with, and those of the session that may find other things.
+#[derive(Clone, PartialEq)]
 pub(super) struct Paths {
     role: Oid,
     all: Vec<CString>,
@@ -140,31 +142,27 @@ impl Writer {
         }
     }
 
-    /// The path that such a row must be compared under, if the commit may not have all its schemas.
-    fn wider_path(&self, gets_entries: bool) -> Option<&CString> {
-        if gets_entries { self.whole_path.as_ref() } else { self.idle_path.as_ref() }
+    /// Those that such a row must be compared under, if the commit may not have all its schemas.
+    fn paths_of_row(&self, gets_entries: bool) -> Option<Paths> {
+        let wider = if gets_entries { &self.whole_path } else { &self.idle_path };
+        // That one comes first, since the session keeps the function as the first call compiles it.
+        let all = vec![wider.clone()?, self.path.clone()];
+        Some(Paths { role: self.role, all, is_apart: self.is_borrowed })
     }
 
-    /// Compares its uncompared rows. They stay so after an error, which the client may catch.
+    /// Compares the uncompared rows. They stay so after an error, which the client may catch.
     ///
     /// # Safety
     /// `relation` is the table, and is open.
     unsafe fn compare_rows(&self, relation: Relation) {
-        for gets_entries in [true, false] {
-            let Some(wider) = self.wider_path(gets_entries) else { continue };
-            // SAFETY: a transaction is running.
-            let is_kept = |xid| unsafe { pg_sys::TransactionIdIsCurrentTransactionId(xid) };
-            let is_due = |it: &&Written| it.gets_entries == gets_entries && is_kept(it.xid);
-            let places: Vec<_> =
-                self.uncompared.borrow().iter().filter(is_due).map(|it| it.place).collect();
-            // That one comes first, since the session keeps the function as the first call compiles it.
-            let all = vec![wider.clone(), self.path.clone()];
-            let paths = Paths { role: self.role, all, is_apart: self.is_borrowed };
-            let paths = Some(paths).filter(|_| !places.is_empty());
+        let batches = self.uncompared.borrow().clone();
+        for Batch { paths, mut rows } in batches {
             // SAFETY: as the caller promises. No row that this transaction has kept is pruned, and
             // none moves without a cut.
             unsafe {
-                let places = || places.iter().copied();
+                rows.retain(|&(_, xid)| pg_sys::TransactionIdIsCurrentTransactionId(xid));
+                let paths = Some(paths).filter(|_| !rows.is_empty());
+                let places = || rows.iter().map(|&(place, _)| place);
                 two_paths::check_places(&Table::of(relation), relation, paths, places);
             }
         }
@@ -189,6 +187,7 @@ impl Writer {
         self.earlier_needs = [&last.earlier_needs[..], &last.needs].concat();
         self.earlier_needs.sort_unstable_by_key(|it| it.to_u32());
         self.earlier_needs.dedup();
+        self.uncompared.swap(&last.uncompared);
     }
 
     /// Whether the commit may look names up in this schema.
@@ -312,8 +311,12 @@ pub unsafe fn note_writer(relation: Relation) {
         // SAFETY: as the caller promises.
         let mut writer = Writer::current(&table, unsafe { (*(*relation).rd_rel).relowner });
         if let Some(last) = last {
-            // SAFETY: as the caller promises.
-            unsafe { last.compare_rows(relation) };
+            // After a `SET ROLE`, the session may compile the functions with the new role's types.
+            let is_exposed = |it: &Batch| !it.paths.is_apart && it.paths.role != writer.role;
+            if !writer.is_borrowed && last.uncompared.borrow().iter().any(is_exposed) {
+                // SAFETY: as the caller promises.
+                unsafe { last.compare_rows(relation) };
+            }
             writer.follow(&last);
         }
         WRITERS.with(|all| all.insert(oid, Rc::new(writer)));
@@ -338,19 +341,19 @@ pub unsafe fn note_rows(
     // SAFETY: as the caller promises.
     unsafe {
         let writer = WRITERS.with(|all| all.get(&(*relation).rd_id).cloned());
-        let Some(writer) = writer.filter(|it| it.wider_path(gets_entries).is_some()) else {
-            return;
-        };
-        if writer.uncompared.borrow().len() >= UNCOMPARED_MAX {
+        let Some(writer) = writer else { return };
+        let Some(paths) = writer.paths_of_row(gets_entries) else { return };
+        let count: usize = writer.uncompared.borrow().iter().map(|it| it.rows.len()).sum();
+        if count >= UNCOMPARED_MAX {
             writer.compare_rows(relation);
         }
         let xid = pg_sys::GetCurrentTransactionId();
-        let places = slots.iter().map(|&slot| place_of((*slot).tts_tid));
-        writer.uncompared.borrow_mut().extend(places.map(|place| Written {
-            place,
-            xid,
-            gets_entries,
-        }));
+        let rows = slots.iter().map(|&slot| (place_of((*slot).tts_tid), xid));
+        let mut batches = writer.uncompared.borrow_mut();
+        match batches.iter_mut().find(|it| it.paths == paths) {
+            Some(batch) => batch.rows.extend(rows),
+            None => batches.push(Batch { paths, rows: rows.collect() }),
+        }
     }
 }
 
