@@ -17,3 +17,7 @@ wrappers, whose defaults call our `nextval`. Code that builds such an expression
 **Test.** In `transactions::outside_effects`: `a_library_is_refused_a_draw_in_a_hook_or_for_another_library` and `a_library_that_fills_an_identity_column_repeats_no_number`. Both failed before.
 
 **Cost.** A backend reads the variables of those libraries at its first statement, and again for each new library. That was not measured.
+
+**An independent tester of the fix** found it incomplete. A hook's draw was refused after `LOAD`, but not when `CREATE FUNCTION` had loaded the library: it drew 1, and so did another member (`seq-library-loaded-by-create-function-draws.py`).
+The wrappers for defaults were read, not run. The search is now made whenever the loader's count of libraries has changed. That count is read as each statement is analyzed, as a query starts and after each utility statement, at a cost that was not measured.
+The test is `a_library_that_was_loaded_to_create_a_function_is_refused_a_draw_in_its_hook`, which failed before.

@@ -268,6 +268,7 @@ unsafe extern "C-unwind" fn process_utility(
         transaction::statement::around_utility(&utility, || {
             sandbox::before_utility();
             session::around_utility(&utility, || schema::run(&utility));
+            session::libraries::redirect_if_loaded();
         });
     };
     // SAFETY: this is the outermost Rust frame, and it owns nothing.
@@ -388,7 +389,7 @@ unsafe extern "C-unwind" fn analyzed(
         if let Some(next) = PREVIOUS.get().analyzed {
             pg_guard_ffi_boundary(|| next(state, query, jumble));
         }
-        session::libraries::before_statement();
+        session::libraries::redirect_if_loaded();
         session::portals::watch_message();
         session::query_text::after_analysis((*state).p_sourcetext);
         session::after_analysis((*state).p_sourcetext);
@@ -439,6 +440,7 @@ unsafe extern "C-unwind" fn executor_start(query: *mut pg_sys::QueryDesc, flags:
     // SAFETY: these are the arguments that the hook was called with, and this frame owns nothing.
     unsafe {
         passage::hook(|| {
+            session::libraries::redirect_if_loaded();
             let mut outset = schema::fresh_plans::outset(&*query);
             let news = schema::outdated_plans::news_count();
             sandbox::before_plan(&*(*query).plannedstmt);

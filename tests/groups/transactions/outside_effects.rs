@@ -102,6 +102,22 @@ fn a_library_is_refused_a_draw_in_a_hook_or_for_another_library() {
 }
 
 #[test]
+fn a_library_that_was_loaded_to_create_a_function_is_refused_a_draw_in_its_hook() {
+    for (symbol, is_found) in [("first_default", true), ("missing", false)] {
+        let group = Group::start(1);
+        let library = compile(&group, "hidden_draws");
+        let superuser = group.superuser(1);
+        superuser.run("CREATE SEQUENCE numbers; PREPARE audit AS SELECT 'audited'");
+        // The transaction keeps the session on the backend that has loaded it.
+        let created = superuser.try_run(&format!(
+            "BEGIN; SAVEPOINT p; CREATE FUNCTION {symbol}() RETURNS int8 AS '{library}' LANGUAGE c"
+        ));
+        assert_eq!(created.is_ok(), is_found);
+        superuser.fails("ROLLBACK TO p; EXECUTE audit", "0A000");
+    }
+}
+
+#[test]
 fn a_library_that_fills_an_identity_column_repeats_no_number() {
     let group = Group::start(3);
     let library = compile(&group, "hidden_draws");

@@ -20,13 +20,28 @@ const MAGIC: &CStr = c"Pg_magic_func";
 /// The files that hold functions which this backend has come to call.
 static KNOWN: Local<FxHashSet<String>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
 
-static HAS_SEARCHED: Local<bool> = Local::new(false);
+/// What [`load_count`] was at the last search.
+static SEARCHED_AT: Local<Option<u64>> = Local::new(None);
 
-/// A library that was preloaded may act in its hooks, without any call of a function of its own.
-pub fn before_statement() {
-    if !HAS_SEARCHED.get() {
+/// A library may act in its hooks, without any call of a function of its own. It may have been
+/// preloaded, or loaded by `LOAD` or by a `CREATE FUNCTION`, even one that failed.
+pub fn redirect_if_loaded() {
+    if SEARCHED_AT.get() != Some(load_count()) {
         redirect_links();
     }
+}
+
+/// How many libraries this process has ever loaded.
+fn load_count() -> u64 {
+    unsafe extern "C" fn visit(it: *mut libc::dl_phdr_info, _: usize, count: *mut c_void) -> c_int {
+        // SAFETY: the loader describes a library, and gives the same count with each.
+        unsafe { *count.cast::<u64>() = (*it).dlpi_adds };
+        1
+    }
+    let mut count = 0_u64;
+    // SAFETY: `count` outlives the call.
+    unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut count).cast()) };
+    count
 }
 
 /// A function that is not built in may be about to be called.
@@ -43,7 +58,7 @@ pub fn before_call(function: Oid) {
 }
 
 /// Does so in all the libraries that PostgreSQL has loaded so far, and in those that they need.
-pub fn redirect_links() {
+fn redirect_links() {
     unsafe extern "C-unwind" {
         fn Async_Notify(channel: *const c_char, payload: *const c_char);
     }
@@ -59,7 +74,7 @@ pub fn redirect_links() {
             }
         }
     }
-    HAS_SEARCHED.set(true);
+    SEARCHED_AT.set(Some(load_count()));
 }
 
 /// The library of a function in C.

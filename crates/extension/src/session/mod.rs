@@ -255,10 +255,6 @@ pub fn around_utility(utility: &Utility, run: impl FnOnce()) {
                 let payload = if notify.payload.is_null() { "" } else { text(notify.payload) };
                 notify::record(text(notify.conditionname), payload);
             }
-            T_LoadStmt => {
-                run();
-                libraries::redirect_links();
-            }
             T_CreateStmt | T_CreateTableAsStmt => temporary::around_creation(utility, run),
             _ => run(),
         }
