@@ -20,3 +20,11 @@ for what must still succeed. The test of the open bug now sends its `setval` to 
 **Cost.** An operator's `setval` or `RESTART` to a higher constant can get `40001` in the five seconds after the last sale, if several members were drawing. It succeeds after that, or after a `nextval`.
 With six clients on three members, 7 of 20 were refused when sent just as sales had ended. Beside running sales none of 30 was, and the slowest took 0.36 s. A sequence that only one member uses, or that `pg_restore` has just created, is not affected.
 A draw that is told takes the lock on the member's leases once more. That was not measured.
+
+**An independent tester of the fix,** on a release build with three members, found it incomplete. With no delay, no range through two connections to one member held a sold number (0 of 36), but on a follower that was 20 ms away
+14 of 16 did, and 5 of 16 at 5 ms (`seq-pool-range-passes-on-a-far-member.py`). The member had not yet heard of the later lease, and took its own for the newest.
+It now first catches up with all that was acknowledged before the draw, for a `RESTART` too. That costs a barrier, if the value was drawn a moment ago and behind none.
+The test is `a_range_is_not_built_through_two_connections_to_a_member_that_is_behind`, which failed before.
+
+The tester also tried what operators send. Within five seconds of an overtaken draw, `pg_restore --data-only` into existing sequences, a `RESTART` to the maximum plus one, and resets written as Rails and Sequel send them
+got `40001` in both tries each, where all had succeeded before. `pg_restore --clean`, a restore after `TRUNCATE ... RESTART IDENTITY`, Django's statements for a reset and a flush, and `max(id) + 1` succeeded.

@@ -46,6 +46,9 @@ It was not kept: it mends one form only, and makes sales wait for the slowest me
 
 **Test.** `open::divergence::a_range_is_reserved_through_another_member_than_drew_its_first_value`, which is expected to fail.
 
+**An independent tester** found the argument sound for what it claims: no rule at the `setval` both refuses every such range and lets an operator's unchanged `setval` succeed in the end. It does not exclude a fix at the draw, or one that refuses operators for good.
+The changed test is as strict: only the member differs, its steps still show the bug (3 of 3), and its former case, which got `40001` in 3 of 3, is now required to by an ordinary test.
+
 ## What to avoid
 
 Call `nextval` and `setval` in one transaction. Or draw the numbers with `SELECT nextval(...) FROM generate_series(...)`, which never repeats one.

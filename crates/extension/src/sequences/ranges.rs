@@ -47,7 +47,7 @@ impl Moment {
         }
     }
 
-    /// A position that covers all that had been acknowledged by then.
+    /// A position that covers all that had been acknowledged by then. It waits until that is visible.
     fn position(self) -> Position {
         match self {
             Self::Position(position) => position,
@@ -126,8 +126,10 @@ fn is_overtaken(sequence: &PgRelation) -> bool {
 /// kept a range free either. A lease that this member learned of late counts as earlier than the draw,
 /// unless it is known not to be.
 fn is_draw_overtaken(sequence: &PgRelation, first: i64, drawn: Moment) -> bool {
+    // This comes first: until it is visible, the page may lack a lease that was taken before the draw.
+    let drawn_at = drawn.position();
     let is_last = stored(sequence) == (first, true) || leases::has_newest_lease(sequence);
-    !is_last && !has_moved_after(sequence, drawn.position())
+    !is_last && !has_moved_after(sequence, drawn_at)
 }
 
 pub fn on_transaction_end() {
