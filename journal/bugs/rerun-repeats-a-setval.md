@@ -10,10 +10,14 @@
 
 **Cause.** `setval` commits apart from its transaction, but did not count as something that a rollback leaves in place.
 
-**Fix.** It does, from just before it is sent to the log, since the wait for its verdict can be interrupted. Its own checks come before that, so their `40001` is still retried.
+**Fix.** It does, once it has committed, or if the wait for its verdict ends in an error. One that lost has set nothing, so the `40001` of its own checks is still retried.
 One that commits with its transaction, as under a table lock, is run again as before.
 
 **Test.** `transactions::outside_effects::a_statement_that_has_set_a_sequence_is_not_run_again`, which failed before.
 
-**Cost.** A transaction that loses after a `setval` now gets `40001` itself. So, with locking off, does a `setval` that has waited a second behind an open `ALTER SEQUENCE` on another member.
+**Cost.** A transaction that loses after a `setval` now gets `40001` itself.
 A client's own retry sets the sequence again, as it would on PostgreSQL.
+
+**An independent tester of the fix** saw the finder's script pass, and found a regression. The first fix counted a `setval` from before it was sent to the log, so one that had only lost to another member's lease was not retried either.
+A lone `SELECT setval(s, nextval(s) + 99)` through three members got `40001` in 87 of 889 calls, and in none of 550 before (`seq-setval-loses-its-retry.py`). Under an advisory lock none did.
+That is mended as described above. The test is `data::sequences::a_setval_that_lost_and_so_set_nothing_is_run_again`, which failed with the first fix.

@@ -1,6 +1,7 @@
 //! The values that this member has leased. They are kept in shared memory only, so no crash, old
 //! disk or copied directory can bring back a lease that was already used.
 
+use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
 use interlock_changes::lease::Lease;
@@ -8,7 +9,10 @@ use interlock_changes::schema::Sequence;
 use interlock_changes::{Change, keys};
 use interlock_writeset::{Claim, Position, Verdict, WriteSet};
 use pgrx::pg_sys::{self, Oid};
-use pgrx::{PGRXSharedMemory, PgLwLock, PgRelation, PgSharedMemoryInitialization, PgSqlErrorCode};
+use pgrx::{
+    PGRXSharedMemory, PgLwLock, PgRelation, PgSharedMemoryInitialization, PgSqlErrorCode,
+    PgTryBuilder,
+};
 
 use super::draws::{self, Draw};
 use super::ranges::Moment;
@@ -16,7 +20,7 @@ use super::{class_of, limits, private, ranges, stored};
 use crate::backend::{now, random};
 use crate::error::fail;
 use crate::schema::{claims, table_locks};
-use crate::session;
+use crate::{convoy, session};
 
 /// Sequences in use at once, in sets of [`WAYS`]. Past it the oldest lease goes, leaving a gap.
 const SETS: usize = 256;
@@ -212,10 +216,28 @@ pub fn set(sequence: &PgRelation, state: (i64, bool), is_repair: bool) -> Result
                 state
             }
         };
-        // A second run would set the sequence back below what others have drawn since the first.
-        session::effects::before_acting();
-        Ok(publish(sequence, seen, state, true)?.then_some(true))
+        Ok(publish_setval(sequence, seen, state)?.then_some(true))
     })
+}
+
+/// Unless the verdict is that nothing was set, the transaction must not be run again. That would set
+/// the sequence back below what others have drawn meanwhile.
+fn publish_setval(
+    sequence: &PgRelation,
+    seen: Position,
+    state: (i64, bool),
+) -> Result<bool, Reserved> {
+    convoy::refuse_at_once();
+    let outcome = PgTryBuilder::new(AssertUnwindSafe(|| publish(sequence, seen, state, true)))
+        .catch_others(|error| {
+            session::effects::before_acting();
+            error.rethrow()
+        })
+        .execute();
+    if matches!(outcome, Ok(true)) {
+        session::effects::before_acting();
+    }
+    outcome
 }
 
 /// Repeats `attempt` until it wins. It gets a position that the page is at least as new as.
