@@ -20,3 +20,6 @@ PostgreSQL's users would rarely send it. Its manual forbids a `STABLE` function 
 
 **The rest of that attack.** On a release build, 37 other statements left the sequence alike on all members. They drew through rules, views, `MERGE`, `ON CONFLICT`, partitions, `COPY`, domains, rewrites,
 `ANALYZE`, held cursors, compiled expressions and parallel plans.
+
+**An independent tester of the fix** tried 23 more ways to reach such a function, through views, rules, `MERGE`, `COPY`, cursors and other functions. They were refused or never ran it, and moved no member's sequence.
+None of 18 statements without such a function, 17 of them with writes in `WITH`, was refused on any member.

@@ -19,3 +19,9 @@ If the transaction that renamed the sequence itself, or its own schema, does not
 `a_transaction_fails_if_what_its_savepoint_took_back_has_been_drawn_again`. All failed before.
 
 **Cost.** That `40001`, if the rename itself was rolled back after a draw.
+
+**An independent tester of the fix** ran 295 random transactions of draws, savepoints, renames, moves and other schema changes, 27 of them with locking on. They repeated no value beyond the listed difference. Two errors were new, and are mended:
+
+- Restoring the copy after `ROLLBACK TO` needed the `UPDATE` right on the sequence (`42501`), and a transaction that was not read-only (`seq-savepoint-after-rename-needs-update-right.py`). It now needs neither, since the draw has been checked.
+  The test is `what_a_savepoint_took_back_is_restored_without_the_right_to_set_the_sequence`, which failed before.
+- A swap of two schemas with a draw or `setval` between the renames [got `40001` with no other client](schema-rename-loses-to-its-own-lease.md).

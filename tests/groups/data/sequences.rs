@@ -5,8 +5,9 @@ use std::thread;
 use std::time::Instant;
 
 use futures_util::{SinkExt, StreamExt};
+use interlock_dev::{Link, Rig};
 use interlock_tests::requests::query;
-use interlock_tests::{Group, Raw, Session, block_on, eventually, wait_until};
+use interlock_tests::{Group, MemberId, Raw, Session, block_on, eventually, wait_until};
 
 /// No unique index, so that a repeat would be stored and found.
 const TICKETS: &str =
@@ -627,4 +628,91 @@ fn a_transaction_fails_if_what_its_savepoint_took_back_has_been_drawn_again() {
     first.run("ROLLBACK TO p");
     assert_eq!(eventually(|| second.try_run("SELECT nextval('s')")), [drawn.to_string()]);
     first.fails("COMMIT", "40001");
+}
+
+#[test]
+fn a_range_is_not_built_through_two_connections_to_a_member_that_is_behind() {
+    let group = Group::start_rigged(3, &[Rig::Links]);
+    let far = group.follower();
+    let seller = group.synchronized(group.others(&[far])[0]);
+    let [loader, other] = [far, far].map(|id| group.session(id));
+    group.dev().set_link(MemberId(far), Link { delay_ms: 40, ..Link::default() }).unwrap();
+    // The seller takes one lease, of which the loader's member hears too late.
+    let draw = || {
+        let (mut first, next) = (0, "SELECT nextval('number')");
+        wait_until("the loader's value is overtaken", || {
+            loader.run("DROP SEQUENCE IF EXISTS number; CREATE SEQUENCE number");
+            loader.run("SELECT nextval('number') FROM generate_series(1, 4)");
+            // This passes the barrier that its `setval` would otherwise wait for.
+            other.run("SELECT");
+            let sold = seller.number(next);
+            first = loader.number(next);
+            first < sold
+        });
+        first
+    };
+    for set in ["SELECT setval('number', END)", "ALTER SEQUENCE number RESTART END"].repeat(3) {
+        refusal_through(&other, draw, |first| set.replace("END", &(first + 1000).to_string()));
+    }
+}
+
+#[test]
+fn what_a_savepoint_took_back_is_restored_without_the_right_to_set_the_sequence() {
+    let group = Group::start(3);
+    group.run(NUMBERED);
+    let (first, second) = (group.synchronized(1), group.synchronized(2));
+    first.run("CREATE ROLE clerk; GRANT clerk TO CURRENT_USER; GRANT ALL ON ticket TO clerk");
+    let sale = "INSERT INTO ticket DEFAULT VALUES RETURNING n";
+    for (from, to, then) in
+        [("number", "a", sale), ("a", "b", "SELECT"), ("b", "c", "SET TRANSACTION READ ONLY")]
+    {
+        first.run(&format!("BEGIN; ALTER SEQUENCE {from} RENAME TO {to}; SET LOCAL ROLE clerk"));
+        let drawn = first.number(&format!("SAVEPOINT p; {sale}"));
+        first.run(&format!("ROLLBACK TO p; {then}; COMMIT"));
+        assert!(second.number(sale) > drawn, "{then}");
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn the_renaming_of_a_schema_does_not_lose_to_its_own_draw_or_setval() {
+    let group = Group::start(3);
+    let (first, second) = (group.synchronized(1), group.synchronized(2));
+    for use_it in ["nextval('stage.s')", "setval('stage.s', 100)"] {
+        first.run("DROP SCHEMA IF EXISTS live, old CASCADE");
+        first.run("CREATE SCHEMA live; CREATE SCHEMA stage; CREATE SEQUENCE stage.s");
+        first.run("BEGIN; ALTER SCHEMA live RENAME TO old");
+        let value = first.number(&format!("SELECT {use_it}"));
+        first.run("ALTER SCHEMA stage RENAME TO live; COMMIT");
+        assert_eq!(second.number("SELECT nextval('live.s')"), value + 1);
+    }
+    group.assert_identical();
+}
+
+#[test]
+fn a_draw_after_the_renaming_of_its_schema_is_not_repeated_under_the_old_name() {
+    let group = Group::start(3);
+    group.run("CREATE SCHEMA a; CREATE SEQUENCE a.s");
+    let (first, second) = (group.synchronized(1), group.synchronized(2));
+    let drawn = first.number("BEGIN; ALTER SCHEMA a RENAME TO b; SELECT nextval('b.s')");
+    let repeated =
+        second.try_run("SELECT nextval('a.s')").is_ok_and(|it| it == [drawn.to_string()]);
+    assert!(!(repeated && first.try_run("COMMIT").is_ok()));
+}
+
+#[test]
+fn a_setval_that_lost_and_so_set_nothing_is_run_again() {
+    let group = Group::start_rigged(3, &[Rig::Links]);
+    group.run(NUMBERED);
+    group.assert_identical();
+    let far = group.follower();
+    let (loader, seller) = (group.session(far), group.synchronized(group.others(&[far])[0]));
+    group.dev().set_link(MemberId(far), Link { delay_ms: 40, ..Link::default() }).unwrap();
+    for _ in 0..3 {
+        loader.run(DRAW_MANY);
+        let sold = seller.number(DRAW_MANY);
+        // The loader's member has not yet heard of the seller's lease.
+        let end = loader.number("SELECT setval('number', nextval('number') + 99)");
+        assert!(end - 99 > sold);
+    }
 }

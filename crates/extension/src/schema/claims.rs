@@ -179,7 +179,10 @@ pub fn before_commit() {
     // its rows are hashed from. Others' claims would not meet its own, so it takes the whole table.
     for (table, name) in stopped {
         let holds = |mode| catalog::holds_lock(table, mode);
-        if holds(pg_sys::RowShareLock) || holds(pg_sys::RowExclusiveLock) {
+        // A sequence has no such claims, and the transaction would lose to its own lease. If it drew
+        // from a copy instead, it has the lock that is claimed below.
+        let has_rows = Class::of(table).is_none_or(|it| !it.is(pg_sys::RELKIND_SEQUENCE));
+        if has_rows && (holds(pg_sys::RowShareLock) || holds(pg_sys::RowExclusiveLock)) {
             for claim in against_row_claims(&name) {
                 match transaction::read_committed::first_operation_at() {
                     Some(position) => transaction::claim_from(position, claim, &name.relation),

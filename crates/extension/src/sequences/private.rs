@@ -12,7 +12,7 @@ use pgrx::pg_sys::{self, Oid};
 use super::{class_of, leases, store, stored};
 use crate::backend::Local;
 use crate::schema::catalog::{self, Class};
-use crate::schema::claims;
+use crate::schema::{as_role, claims};
 use crate::settings::is_client;
 use crate::{compat, transaction};
 
@@ -55,11 +55,20 @@ pub fn take_if_out_of_reach(sequence: &PgRelation) -> bool {
     }
     if state != mark {
         note_changed(&[sequence.oid()]);
-        store(sequence, state.0, state.1);
+        restore(sequence, state);
     }
     let taken = Taken { file: class_of(sequence).0.relfilenode, mark, state };
     TAKEN.with(|all| all.insert(sequence.oid().to_u32(), taken));
     true
+}
+
+/// Puts back what the client had the right to do when it drew, whatever it may do now.
+fn restore(sequence: &PgRelation, (last_value, is_called): (i64, bool)) {
+    // SAFETY: a plain global. After an error, the abort restores it.
+    let was_read_only = unsafe { (&raw mut pg_sys::XactReadOnly).replace(false) };
+    as_role(pg_sys::BOOTSTRAP_SUPERUSERID.into(), 0, || store(sequence, last_value, is_called));
+    // SAFETY: as above.
+    unsafe { pg_sys::XactReadOnly = was_read_only };
 }
 
 /// Call after PostgreSQL's own code has drawn from the sequence, or set it.
