@@ -67,7 +67,7 @@ The first had the default of two million seats for both workloads:
 - A migration [waits for other members' lockers](bugs/schema-change-passes-a-row-lock.md), at four more round trips. A statement that waits for a table [gets `40001`](bugs/sale-planned-before-a-migration.md) if a schema change commits meanwhile.
 - A member that is half the staleness bound away [waits for a barrier](bugs/far-member-serves-stale-reads.md) in most transactions. A job that holds a lock [is aborted](bugs/job-outlives-its-row-lock.md) after 0.7 s of its origin's silence.
 - A member that is out of service [takes no connection for up to 10 s](bugs/old-drivers-stop-at-a-refusal.md) after it has refused asyncpg, not even for local reads.
-- `LOCK TABLE` in `SHARE` mode or above [hears from every member](bugs/table-lock-passes-a-plain-statement.md), for up to 3 s if one hangs. It waits for plain statements in transaction blocks, and they for it.
+- `LOCK TABLE` in `SHARE` mode or above [hears from every member](bugs/table-lock-passes-a-plain-statement.md), for up to 3 s if one hangs. It waits for plain statements in transaction blocks, and they for it. That can have a member which is 50 ms away set aside as lagging.
 - A change that [gives rows other keys](bugs/row-lock-gets-another-key.md), as a schema's rename does, waits for their lockers and keeps them out.
 - `SELECT ... FOR` [fails with `53200`](bugs/row-locks-are-silently-not-taken.md) past 262,144 rows in a transaction, and is slower past 32,768.
 - A rebuild of a catalog [waits at most 5 s for a lock](bugs/rewrite-of-a-catalog-stalls-its-member.md). A `setval` or `RESTART` from a value that another member has overtaken [gets `40001`](bugs/range-reserved-by-a-maximum.md).

@@ -14,7 +14,7 @@ still succeeded, and a number was sold twice through second connections. After a
 **Fix.** Such a change takes the table in the group, under its old name: `ACCESS EXCLUSIVE` for a schema's rename, and otherwise `EXCLUSIVE` (`schema/rekeying.rs`). So no lock has the old key when it commits, and whoever has waited for it
 gets `40001` and is planned anew. That also covers a change to a composite type, and a unique index that is dropped concurrently, disabled by a duplicate or resumed.
 
-It does not cover a key of a `reg*` type whose object is renamed, or a superuser's change to how a type compares. Those were found by reading and not tried. There the claims still let only one holder commit.
+It does not cover [a key of a `reg*` type whose object is renamed](row-lock-is-keyed-by-an-objects-name.md), which an independent tester has shown, or a superuser's change to how a type compares, which was found by reading and not tried. There the claims still let only one holder commit.
 
 An independent tester found that the first fix queued at once for a holder on the change's own member, and so stopped the table's sales behind an idle one. It now waits for those without queueing.
 

@@ -14,6 +14,11 @@ Two clients were told that they held a row. At most one committed, but work outs
 **Fix.** `SELECT ... FOR` asks for every row, with locking on or off, and gets `53200` if the lock table refuses one. A transaction may have 262,144 locks and a member 524,288, and any transaction gets 256 whatever the others have.
 Under `LOCK TABLE` in `EXCLUSIVE` mode or above, nobody else can lock rows, and there is no limit. Writes and the checks of foreign keys keep their [documented limits](../../docs/applications.md#locking-for-programs-that-never-retry).
 
+An independent tester found two faults in that fix, and both are mended.
+
+- Those locks used up the 32,768 of the transaction's writes, so with locking on an update of 65 rows then locked its table (`rl-small-update-locks-its-whole-table.py`). They are now counted apart.
+- Past 8,192 rows without a key, equal rows shared one lock (`rl-equal-rows-are-still-silently-not-locked.py`). Each that is selected now gets a number. The time for that grows with the square of the number of rows that are equal.
+
 **Test.** `transactions::lock_limits`, and the proxy's `a_small_transaction_gets_its_rows_on_a_member_whose_share_is_taken`.
 
 **Cost.** A transaction that locks over 262,144 rows now fails, which PostgreSQL's users rarely do. One with over 32,768 is slower, and the lock table may take twice the memory. With locking on, a bulk `SELECT ... FOR` no longer locks its whole table.

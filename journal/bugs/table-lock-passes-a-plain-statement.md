@@ -13,6 +13,9 @@
 **Fix.** The rare party pays. `LOCK TABLE` in `SHARE` mode or a stronger one has every registered member [watch its tables](../../crates/extension/src/locks/README.md#plain-statements), and waits for those who have them already.
 Only while a table is watched does a plain statement of a block ask the group for it. [What remains](locks-that-do-not-meet.md) is still open.
 
+**The fix broke readers,** as an independent tester found (`lt-read-only-block-gets-40001-behind-lock-table.py`). A block that only read waited for the lock, and got `40001` if its snapshot could not move, if the holder changed the schema, or if the waiters filled the pool.
+Now a block that has neither written nor locked anything waits only in its first statement, which has used no rows and which the gateway can run again. Its later queries pass a lock that is held, as they did before the fix, and that case is open again.
+
 **Test.** `transactions::plain_locks`.
 
 Fifteen tests had a `LOCK TABLE` pass an open reader or writer, or the reverse, which PostgreSQL forbids. They check the claims and fences that protect a transaction which no lock has met. That transaction now sets
@@ -24,5 +27,8 @@ and one to a majority for each later statement, and fails if its member is evict
 Such a `LOCK TABLE` takes a round trip to every member, and a query there. It waits until a member that does not answer is evicted: about a second if that is dead, and 3 s if its PostgreSQL hangs. Nobody queues behind it meanwhile. It
 can deadlock with plain statements where it would on PostgreSQL. A query in a block now waits for another member's `ACCESS EXCLUSIVE` lock, for up to a second more if that member dies. If the holder goes on to change the schema, the waiter is
 rolled back, and is run again or gets `40001`. The protocol between members has a new version, and there is a new function, `interlock.watch`.
+
+A far member whose plain statements wait for such locks counts as being in the group's queues. An independent tester saw one that was 50 ms away set aside after three short `LOCK TABLE`s elsewhere, and refuse writes with `25006` for the 40 s that were watched
+(`lt-lock-table-takes-a-far-member-out-of-service.py`). The others went on selling, and one at 15 ms was not set aside. This is not mended.
 
 **Tried and failed.** To have every query of a block take `ACCESS SHARE` in the group. It then also met schema changes, which `deadlock-of-jobs-outlasts-its-clients.py` forbids, and every ordinary transaction depended on the lock manager.

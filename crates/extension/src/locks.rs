@@ -320,6 +320,7 @@ fn is_any_lost(is_exact: bool) -> bool {
 /// Checks the locks that are older than the client's message, once for each message. A convoy's
 /// riders hear nothing before its verdict.
 pub fn before_statement(has_passed_barrier: bool) {
+    plain::note_statement();
     if STATE.with(|state| state.checked_in != message_start()) && !crate::convoy::is_running() {
         check_not_lost(!has_passed_barrier);
         STATE.with(|state| state.checked_in = message_start());
@@ -415,6 +416,7 @@ pub fn roll_back_to(subtransaction: pg_sys::SubTransactionId) {
 /// The transaction has ended in this backend.
 pub fn end() {
     roll_back_to(0);
+    plain::end();
     rows::end();
     twins::end();
     values::end();

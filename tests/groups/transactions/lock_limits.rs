@@ -44,3 +44,31 @@ fn more_rows_than_the_lock_table_holds_are_refused_unless_their_table_is_locked(
     ann.fails(&all, "53200");
     ann.run(&format!("BEGIN; LOCK seat IN EXCLUSIVE MODE; {all}; ROLLBACK"));
 }
+
+#[test]
+fn selected_rows_do_not_use_up_the_locks_of_writes() {
+    let group = start(33_000);
+    group.run("CREATE TABLE fare (id int PRIMARY KEY, n int); INSERT INTO fare SELECT generate_series(1, 200)");
+    set_locking(&group, "on");
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    ann.run(&format!("BEGIN; {}", lock_up_to(33_000, "UPDATE")));
+    ann.run("UPDATE fare SET n = 1 WHERE id <= 100");
+    assert_eq!(
+        bob.run("SELECT id FROM fare WHERE id IN (100, 200) FOR UPDATE SKIP LOCKED"),
+        ["200"]
+    );
+}
+
+#[test]
+fn equal_rows_are_locked_after_very_many_others() {
+    let group = Group::start(2);
+    group.run(
+        "CREATE TABLE seat (train int); INSERT INTO seat SELECT generate_series(1, 8200);
+         INSERT INTO seat VALUES (0), (0), (0)",
+    );
+    let [ann, bob] = [1, 2].map(|id| group.synchronized(id));
+    ann.run("BEGIN; TABLE seat FOR UPDATE");
+    assert!(bob.run("SELECT train FROM seat WHERE train = 0 FOR UPDATE SKIP LOCKED").is_empty());
+    ann.run("DELETE FROM seat WHERE train = 0; COMMIT");
+    assert_eq!(bob.number("SELECT count(*) FROM seat"), 8200);
+}

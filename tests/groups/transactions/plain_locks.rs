@@ -118,3 +118,32 @@ fn a_table_lock_does_not_wait_for_ever_for_a_member_whose_postgresql_hangs() {
     ann.run("BEGIN; LOCK series; UPDATE series SET n = 1; COMMIT");
     drop(postmaster);
 }
+
+#[test]
+fn a_block_that_has_only_read_does_not_lose_to_a_table_lock() {
+    let (group, [ann, bob]) = start("off");
+    bob.run("SET lock_timeout = '5s'");
+    ann.run("BEGIN; LOCK ticket");
+    bob.run("BEGIN; TABLE series");
+    group.synchronized(3).run("UPDATE series SET n = n + 1");
+    ann.run("INSERT INTO ticket VALUES (1)");
+    assert_eq!(bob.number("SELECT count(*) FROM ticket"), 0);
+    ann.run("COMMIT");
+    assert_eq!(bob.number("SELECT count(*) FROM ticket"), 0);
+    bob.run("COMMIT");
+}
+
+#[test]
+fn a_query_that_cannot_be_run_again_does_not_wait_to_be_rolled_back_by_a_migration() {
+    let (group, [ann, bob]) = start("off");
+    bob.run("SET lock_timeout = '5s'");
+    ann.run("BEGIN; LOCK ticket");
+    for first in ["SET LOCAL work_mem = '8MB'", "SELECT 1", "SAVEPOINT a"] {
+        ["BEGIN", first, "TABLE ticket", "COMMIT"].iter().for_each(|it| drop(bob.run(it)));
+    }
+    let reader = group.synchronized(2);
+    reader.run("BEGIN");
+    let reading = blocked(&group, &reader, "SELECT count(*) FROM ticket; COMMIT");
+    ann.run("ALTER TABLE ticket ADD note text; INSERT INTO ticket VALUES (1); COMMIT");
+    assert_eq!(reading.wait().unwrap(), ["1"]);
+}

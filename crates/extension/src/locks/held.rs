@@ -23,6 +23,9 @@ static LAST_CONFLICT: Local<Position> = Local::new(Position(0));
 /// How many of the held locks [`check_with_old_snapshot`] has seen.
 static CHECKED: Local<usize> = Local::new(0);
 
+/// How many of them `SELECT ... FOR` has taken. It may be too high after some were released.
+static SELECTED: Local<usize> = Local::new(0);
+
 /// The latest of the transaction's grants' [`Grant::released`].
 static LAST_RELEASE: Local<Position> = Local::new(Position(0));
 
@@ -45,6 +48,15 @@ pub enum Outcome {
 
 pub fn count() -> usize {
     HELD.with(|held| held.len())
+}
+
+/// Like [`count`], without those of `SELECT ... FOR`.
+pub fn count_for_writes() -> usize {
+    count().saturating_sub(SELECTED.get())
+}
+
+pub fn note_selected(count: usize) {
+    SELECTED.set(SELECTED.get() + count);
 }
 
 /// A position after which no commit conflicts with a lock that this backend has been granted.
@@ -95,6 +107,7 @@ pub fn has_guards() -> bool {
 fn truncate(count: usize) {
     HELD.with(|held| held.truncate(count));
     CHECKED.set(CHECKED.get().min(count));
+    SELECTED.set(SELECTED.get().min(count));
 }
 
 /// Whether it holds this lock, or a stronger one.

@@ -11,13 +11,16 @@ use pgrx::pg_sys::{self, Oid};
 
 use super::tables::{self, table_mode};
 use super::{held, users};
-use crate::backend::pointers;
+use crate::backend::{Local, pointers};
 use crate::error::fail;
 use crate::schema::catalog::{self, Class};
 use crate::schema::{outdated_plans, snapshots};
 use crate::table::LockKeys;
 use crate::transaction::{self, snapshot};
 use crate::{convoy, isolation, link, position, session};
+
+/// When the message began in which the transaction first ran a statement other than `BEGIN`.
+static FIRST_MESSAGE: Local<Option<pg_sys::TimestampTz>> = Local::new(None);
 
 /// For a `LOCK TABLE` in `SHARE` mode or a stronger one. Has the plain statements that conflict with it
 /// ask the group from now on, and waits for those on other members that did not. Nobody queues behind it.
@@ -106,11 +109,34 @@ pub(super) fn take(used: impl Iterator<Item = (Oid, u32)>) -> bool {
         let lock = Lock { key: keys.writers, mode: LockMode::Table(table_mode(mode)) };
         (!held::covers(lock)).then(|| (used, keys.shared_by(mode)))
     };
+    let mut only_reads = true;
+    let used = used.inspect(|it| only_reads &= it.1 == pg_sys::AccessShareLock);
     let mut new: Vec<_> = used.filter(|&it| !users::is_listed(it)).filter_map(with_key).collect();
     // It must not be found with one table while it waits for another, which PostgreSQL might have taken first.
     let watched: Vec<_> = new.extract_if(.., |it| users::is_watched(it.1)).map(|it| it.0).collect();
-    let has_asked = tables::share(&watched, PLAIN_LINES);
+    let ask = |it: &[_]| {
+        !(it.is_empty() || only_reads && is_amid_reads()) && tables::share(it, PLAIN_LINES)
+    };
+    let has_asked = ask(&watched);
     new.retain(|&(used, key)| !users::is_listed(used) && !users::list(used, key));
     let late: Vec<_> = new.into_iter().map(|it| it.0).collect();
-    tables::share(&late, PLAIN_LINES) || has_asked
+    ask(&late) || has_asked
+}
+
+/// Such a transaction goes on with its snapshot. After a wait it might neither move that nor be run
+/// again, and its client expects no `40001`.
+fn is_amid_reads() -> bool {
+    // SAFETY: it only reads the transaction's state.
+    let has_begun = unsafe { pg_sys::IsSubTransaction() }
+        || snapshot::used_count() > 0
+        || FIRST_MESSAGE.get().is_some_and(|it| it != super::message_start());
+    has_begun && !transaction::has_changes() && !held::has_guards()
+}
+
+pub(super) fn note_statement() {
+    FIRST_MESSAGE.set(FIRST_MESSAGE.get().or(Some(super::message_start())));
+}
+
+pub(super) fn end() {
+    FIRST_MESSAGE.set(None);
 }

@@ -158,6 +158,7 @@ pub unsafe fn begin(relation: Relation, operation: Operation) -> Attempt {
 pub unsafe fn begin_granted(relation: Relation, operation: Operation) -> Attempt {
     let count = |table: &Table| {
         with_usage(table, |usage| usage.rows += 1);
+        held::note_selected(1);
         false
     };
     // SAFETY: as the caller promises.
@@ -220,6 +221,9 @@ unsafe fn begin_if(
     if is_wanted || read_committed::takes_claims(&table) || is_recent() {
         // SAFETY: as the caller promises.
         attempt.outcome = unsafe { needs.meet(relation, &table, operation, is_wanted) };
+    }
+    if matches!(operation, Operation::Lock(_, Intent::Select, ..)) {
+        held::note_selected(held::count().saturating_sub(mark.held));
     }
     let is_locked = is_wanted && needs.row_lock.is_none_or(held::covers);
     let may_go_on = is_locked || needs.is_own || attempt.outcome == Outcome::Refused;
@@ -344,7 +348,9 @@ fn wants_locks(table: &Table, operation: Operation) -> bool {
         return false;
     }
     let usage = with_usage(table, |usage| *usage);
-    let has_room = held::count() < LOCKS_MAX || usage.rows < FIRST_ROWS;
+    let is_selected = matches!(operation, Operation::Lock(_, Intent::Select, ..));
+    let count = if is_selected { held::count() } else { held::count_for_writes() };
+    let has_room = count < LOCKS_MAX || usage.rows < FIRST_ROWS;
     let is_optional = strength <= Some(Strength::KeyShare);
     let is_bulk = usage.rows >= BULK_ROWS_MIN;
     if !operation.may_wait() || has_room && !is_bulk {
@@ -638,6 +644,9 @@ impl Needs {
         };
         let mut claimant =
             Claimant { table, precision, is_at_cut: false, indexes, claims, scratch };
+        if table.may_have_twins(old) && !version.is_own() && operation.needs_own_lock(table) {
+            twins::number_selected(claimant.row_key(old), place_of(newest));
+        }
         let row = claimant.lock(old, place_of(newest), strength);
         (self.is_twin, self.is_own) = (table.may_have_twins(old), version.is_own());
         let is_in_doubt = !isolation::is_locking() && !self.is_twin && !operation.may_wait();

@@ -14,7 +14,7 @@ use crate::backend::Local;
 use crate::table::Table;
 use crate::{convoy, isolation, position, transaction};
 
-/// Rows that a transaction numbers, apart from those of `SKIP LOCKED`. Further ones share number 0.
+/// Rows that a transaction numbers, apart from those of `SELECT ... FOR`. Further ones share number 0.
 const NUMBERED_MAX: usize = 8 << 10;
 
 #[derive(Default)]
@@ -64,10 +64,19 @@ impl Twins {
 
 /// The number of the row at `place` within its set, unless the transaction has too many.
 pub fn number(set: Key, place: Place) -> Option<usize> {
+    number_within(NUMBERED_MAX, set, place)
+}
+
+/// Numbers a row that is about to get a lock of its own. The lock table bounds those.
+pub fn number_selected(set: Key, place: Place) {
+    number_within(usize::MAX, set, place);
+}
+
+fn number_within(limit: usize, set: Key, place: Place) -> Option<usize> {
     let held = held::count();
     with(|it| match it.numbers.get(&(set, place)) {
         Some(&(number, _)) => Some(number),
-        None if it.numbers.len() >= NUMBERED_MAX => None,
+        None if it.numbers.len() >= limit => None,
         None => {
             let number = it.unused(set).next()?;
             it.assign(set, place, number, held);

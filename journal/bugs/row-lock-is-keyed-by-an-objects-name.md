@@ -1,0 +1,18 @@
+# A locked row whose key is of a `reg*` type gets a second holder when that object is renamed
+
+**State:** open
+
+**Scripts:** `rl-reg-key-gets-two-holders.py`
+
+**Found by** an independent tester of the fix of [row-lock-gets-another-key](row-lock-gets-another-key.md).
+
+**How it shows.** Ann holds a row whose primary key is a `regclass`, a `regrole` or a `regnamespace`. That table, role or schema is renamed, or the table is dropped. Bob then gets the row on another member, and Ann's statements still succeed.
+Only one of them commits, but a number was sold twice through second connections.
+
+**Cause.** The lock's key hashes the object's name, since OIDs differ between members. No dependency leads from an object to the rows that name it, so the change does not know whom to wait for.
+
+**Tried and failed.** No fix was tried. Every rename and drop would have to wait for the holders of all tables with such a key.
+
+**Test.** `a_row_whose_key_names_a_renamed_table_gets_a_second_holder`, in `open/lock_holders.rs`.
+
+**What to avoid.** Key such a table by `text`, or write in the transaction that holds the lock.
