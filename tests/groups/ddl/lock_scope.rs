@@ -86,7 +86,7 @@ fn a_check_of_a_foreign_key_loses_only_to_locks_that_would_stop_it() {
         // Without a primary key, this changes what those claim who remove the row.
         ("CREATE UNIQUE INDEX ON station (code)", false),
     ] {
-        let seller = begin(&group, 2, UNSEEN);
+        let seller = begin(&group, 2, if change.contains("LOCK") { UNSEEN } else { "SELECT" });
         seller.run("INSERT INTO ticket (train, station) VALUES (1, 1)");
         client(&group, 1).run(change);
         assert_eq!(seller.try_run("COMMIT").is_ok(), commits, "{change}");

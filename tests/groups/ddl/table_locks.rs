@@ -258,7 +258,9 @@ fn a_writer_loses_to_the_locks_that_would_have_waited_for_it() {
     ];
     for (id, (statement, lock, loses)) in (2..).zip(cases) {
         let writer = having_read(&group, 2, "migration");
-        writer.run(&format!("{UNSEEN}; {statement}; INSERT INTO booking VALUES ({id}, 10)"));
+        // The lock must not wait for a writer that does not lose.
+        let unseen = if loses { UNSEEN } else { "SELECT" };
+        writer.run(&format!("{unseen}; {statement}; INSERT INTO booking VALUES ({id}, 10)"));
         commit(&group, 1, &format!("BEGIN; LOCK {lock}; TABLE booking; COMMIT"));
         let code = writer.try_run("COMMIT").err().map(|error| error.code);
         assert_eq!(code.as_deref(), loses.then_some("40001"), "{statement} beside LOCK {lock}");

@@ -539,7 +539,9 @@ fn a_sale_holds_the_tables_that_it_has_only_parsed_or_planned_against() {
         let outcome = |before: &str, sale: &str| {
             let clerk = group.synchronized(2);
             clerk.run(before);
-            clerk.run(&format!("BEGIN; {UNSEEN}; {sale}"));
+            // The sale's own statement is to be the first that takes a snapshot.
+            clerk.run("SELECT");
+            clerk.run(&format!("BEGIN; SET LOCAL interlock.consistency = local; {sale}"));
             commit(&group, "BEGIN; LOCK booking; DELETE FROM pending WHERE seat < 0; COMMIT");
             clerk.try_run("COMMIT").map(drop).map_err(|it| it.code)
         };
@@ -670,14 +672,17 @@ fn a_sale_does_not_hold_the_partitions_that_it_prunes_or_the_parent_of_one_that_
     group.run("INSERT INTO trip VALUES (1)");
     for locking in ["off", "on"] {
         set_locking(&group, locking);
-        for plans in ["auto", "force_generic_plan"] {
+        // On PostgreSQL too, a lock waits for the partitions that a generic plan prunes.
+        for (plans, unseen) in
+            [("auto", UNSEEN), ("force_generic_plan", UNSEEN), ("force_custom_plan", "SELECT")]
+        {
             let clerk = group.synchronized(2);
             clerk.run(&format!("SET plan_cache_mode = {plans}; CREATE TEMP TABLE own ()"));
             clerk.run("PREPARE look (int) AS SELECT FROM trip WHERE seat = $1");
             // The sixth makes a generic plan to compare with.
             for _ in 0..7 {
                 clerk.run(&format!(
-                    "BEGIN; {UNSEEN}; EXECUTE look (1); INSERT INTO trip_1 VALUES (1)"
+                    "BEGIN; {unseen}; EXECUTE look (1); INSERT INTO trip_1 VALUES (1)"
                 ));
                 commit(&group, "BEGIN; LOCK trip_2; SELECT FROM trip_3; COMMIT");
                 clerk.run("COMMIT");
