@@ -16,7 +16,7 @@ gets `40001` and is planned anew. That also covers a change to a composite type,
 
 It does not cover [a key of a `reg*` type whose object is renamed](row-lock-is-keyed-by-an-objects-name.md), which an independent tester has shown, or a superuser's change to how a type compares, which was found by reading and not tried. There the claims still let only one holder commit.
 
-An independent tester found that the first fix queued at once for a holder on the change's own member, and so stopped the table's sales behind an idle one. It now waits for those without queueing.
+An independent tester found that the first fix queued at once for a holder on the change's own member, and so stopped the table's sales behind an idle one. It now waits for those without queueing. Another found that it still queued behind a holder who came meanwhile. It now waits so for three rounds of holders, and only then queues.
 
 **Test.** `transactions::lock_keys`.
 

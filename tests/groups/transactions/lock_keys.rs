@@ -63,9 +63,9 @@ fn sales_go_on_while_such_a_change_waits_for_an_idle_holder_on_its_own_member() 
     let group = Group::start(2);
     group.run(
         "CREATE TYPE class AS ENUM ('a'); CREATE TABLE seat (id int UNIQUE, class class);
-         INSERT INTO seat VALUES (1), (2)",
+         INSERT INTO seat VALUES (1), (2), (3)",
     );
-    let [ann, admin, bob] = [1, 1, 2].map(|id| group.synchronized(id));
+    let [ann, admin, bob, carl] = [1, 1, 2, 2].map(|id| group.synchronized(id));
     let observer = group.superuser(1);
     let waits = "SELECT FROM interlock.locks WHERE NOT granted UNION ALL SELECT FROM pg_locks WHERE NOT granted";
     for change in [
@@ -75,11 +75,14 @@ fn sales_go_on_while_such_a_change_waits_for_an_idle_holder_on_its_own_member() 
         ann.run("BEGIN; SELECT FROM seat WHERE id = 1 FOR UPDATE");
         let changing = admin.send(change);
         wait_until("it waits", || !observer.run(waits).is_empty());
-        for _ in 0..20 {
-            assert_eq!(bob.value("SELECT id FROM seat WHERE id = 2 FOR UPDATE"), "2");
+        carl.run("BEGIN; SELECT FROM seat WHERE id = 3 FOR UPDATE");
+        for holder in [&ann, &carl] {
+            for _ in 0..20 {
+                assert_eq!(bob.value("SELECT id FROM seat WHERE id = 2 FOR UPDATE"), "2");
+            }
+            assert!(!changing.is_answered(), "{change}");
+            holder.run("ROLLBACK");
         }
-        assert!(!changing.is_answered(), "{change}");
-        ann.run("ROLLBACK");
         changing.wait().unwrap();
     }
 }

@@ -93,15 +93,19 @@ pub fn confirm(locked: &[TableLock]) {
 /// For a change after which a table's rows, or the table itself, are locked by other keys. Waits for those
 /// who hold the old ones, and keeps out others until the transaction ends. PostgreSQL has not waited for the
 /// holders on this member, so `await_local` must, with nobody queued behind it.
-pub fn retire_keys(tables: &[TableLock], await_local: impl FnOnce()) {
+pub fn retire_keys(tables: &[TableLock], await_local: impl Fn()) {
+    /// A busy table is never free, so in the end it queues.
+    const TRIES_MAX: u32 = 4;
     let missing: Vec<_> = tables.iter().copied().filter(|&it| !is_held(it)).collect();
-    let holders = Approach::default().ask(&locks(&missing, LockMode::TableHolders));
-    holders.unwrap_or_else(|refusal| super::raise_refusal(refusal));
-    let mark = held::mark();
-    if held::acquire(&mut locks(&missing, LockMode::Table), false) == Outcome::Refused {
+    for tried in 1..=TRIES_MAX {
+        let holders = Approach::default().ask(&locks(&missing, LockMode::TableHolders));
+        holders.unwrap_or_else(|refusal| super::raise_refusal(refusal));
+        let (mark, waits) = (held::mark(), tried == TRIES_MAX);
+        if held::acquire(&mut locks(&missing, LockMode::Table), waits) != Outcome::Refused {
+            break;
+        }
         held::release_since(mark);
         await_local();
-        held::acquire(&mut locks(&missing, LockMode::Table), true);
     }
     // With this one its job is aborted if the locks are lost.
     held::acquire(&mut locks(&missing, LockMode::TableElsewhere), true);
