@@ -10,11 +10,11 @@ const TYPES: &str = "
     CREATE DOMAIN good_fare AS fare;
     CREATE TYPE trip AS (fares fare[], at point);
     CREATE TYPE classes AS RANGE (subtype = class, multirange_type_name = class_sets);
-    CREATE TYPE texts AS RANGE (subtype = text, collation = \"C\")";
+    CREATE TYPE texts AS RANGE (subtype = text, collation = \"C\");
+    CREATE SCHEMA \"odd \"\"name\";
+    CREATE TABLE \"odd \"\"name\".target (id int, class class)";
 
 const OBJECTS: &str = "
-    CREATE SCHEMA \"odd \"\"name\";
-    CREATE TABLE \"odd \"\"name\".target (id int, class class);
     CREATE FUNCTION twice(int) RETURNS int LANGUAGE sql RETURN 2 * $1;
     CREATE OPERATOR !! (RIGHTARG = int, FUNCTION = twice);
     CREATE COLLATION plain FROM \"C\";

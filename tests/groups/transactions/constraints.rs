@@ -50,17 +50,27 @@ struct Track {
 impl Track {
     fn new() -> Self {
         let group = Group::start(3);
-        group.superuser(1).run("CREATE EXTENSION citext; CREATE EXTENSION btree_gist");
         group.run("CREATE TABLE allowance (spent int)");
         let [first, second, observer] = [1, 2, 2].map(|id| group.synchronized(id));
         // Temporary objects use up OIDs on one member only.
         group.session(2).run("CREATE TEMP TABLE skew (a text)");
+        for id in group.members() {
+            group.backdoor(id).run("CREATE EXTENSION citext; CREATE EXTENSION btree_gist");
+        }
         Self { group, first, second, observer }
     }
 
     /// `reset` puts back the rows that the pairs expect.
     fn race(&self, schema: &str, reset: &str, pairs: &[Pair]) {
-        self.first.run(schema);
+        // Each member numbers the types by itself, as in a database that an older build has made.
+        let is_type = |it: &&str| {
+            ["CREATE TYPE", "CREATE DOMAIN"].iter().any(|kind| it.trim().starts_with(kind))
+        };
+        let (types, rest): (Vec<_>, Vec<_>) = schema.split_inclusive(';').partition(is_type);
+        for id in self.group.members() {
+            self.group.backdoor(id).run(&format!("SET ROLE app; {}", types.concat()));
+        }
+        self.first.run(&rest.concat());
         for pair in pairs {
             for order in [[0, 1], [1, 0]] {
                 self.check(reset, pair, order, Applier::Ahead);

@@ -220,7 +220,10 @@ impl Trial {
         let group = Group::start(3);
         // Temporary objects use up OIDs on one member only.
         group.session(2).run("CREATE TEMP TABLE skew (a text)");
-        group.superuser(1).run(SCHEMA);
+        // Each member numbers these types by itself, as in a database that an older build has made.
+        group.members().into_iter().for_each(|id| drop(group.backdoor(id).run(SCHEMA)));
+        let oid = |id| group.session(id).number("SELECT 'person'::regtype::oid");
+        assert_ne!(oid(1), oid(2));
         let sessions = [1, 2].map(|id| group.synchronized(id));
         Self { _group: group, sessions, random: StdRng::seed_from_u64(1), wrong: Vec::new() }
     }
