@@ -26,7 +26,7 @@ No author's path was known (3). The appliers' path was not among those compared 
 **Test.** In `rights::paths`: `a_later_writer_does_not_take_an_earlier_ones_row_out_of_its_index`, `a_definers_path_is_compared_however_many_came_before_it`,
 `nor_does_it_take_a_row_out_of_an_imported_index` and `an_index_that_exposes_oids_gets_no_key_that_only_members_find`. Each failed before.
 
-**Cost.** The refusals of 1, 2 and 4 also meet functions that do not depend on the path. PostgreSQL's users rarely send such transactions. A schema that a superuser or the table's owner owns, and the caller cannot fill, is no obstacle in 1.
+**Cost.** The refusals of 1, 2 and 4 also meet functions that do not depend on the path, though those of 1 and 2 [only if they could](cast-index-refuses-a-definers-sale.md). PostgreSQL's users rarely send such transactions. A schema that a superuser or the table's owner owns, and the caller cannot fill, is no obstacle in 1.
 The commit computes its rows once for each path.
 
 **Limit.** Under an imported index, a definer or a cascade that takes over its caller's path now calls the index's function by that path at every update, in the sandbox. PostgreSQL does so only at an update that needs an entry,

@@ -484,6 +484,37 @@ fn a_later_writer_does_not_take_an_earlier_ones_row_out_of_its_index() {
 }
 
 #[test]
+fn keys_that_look_no_name_up_are_written_by_any_roles_under_any_paths() {
+    let group = Group::start(1);
+    let admin = group.superuser(1);
+    let schemas: String = (0..300).map(|n| format!("CREATE SCHEMA agency{n};")).collect();
+    admin.run(&format!(
+        "{PARTNER}; CREATE ROLE api; CREATE SCHEMA api AUTHORIZATION api; {schemas}
+         CREATE FUNCTION run(sql text) RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+             SET search_path = api, public AS 'BEGIN EXECUTE sql; END';
+         ALTER FUNCTION run OWNER TO api; CREATE EXTENSION citext;
+         CREATE DOMAIN seat AS text CHECK (VALUE <> '');
+         CREATE FUNCTION loose(v text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN lower(v); END';
+         CREATE FUNCTION pinned(v text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             SET search_path = public AS 'BEGIN RETURN loose(v); END';
+         CREATE FUNCTION bound(v text) RETURNS text IMMUTABLE RETURN lower(pinned(v));
+         CREATE FUNCTION wrapped(v text) RETURNS text IMMUTABLE RETURN loose(v);
+         CREATE TABLE booking (v text DEFAULT '1'); GRANT ALL ON booking TO partner, api;
+         CREATE INDEX ON booking ((v::int), (v::seat), citext_hash(v::citext), pinned(v), bound(v))"
+    ));
+    let (kiosk, sale) = (partner(&group, 1), "INSERT INTO booking DEFAULT VALUES");
+    let both = format!("SELECT run('{sale}'); {sale}");
+    let write = |n| format!("SET LOCAL search_path = public, agency{n}; {sale};");
+    let tenants: String = (0..300).map(write).collect();
+    kiosk.run(&both);
+    admin.run(&tenants);
+    admin.run("CREATE INDEX ON booking (wrapped(v))");
+    kiosk.fails(&both, "0A000");
+    admin.fails(&tenants, "0A000");
+}
+
+#[test]
 fn a_definers_path_is_compared_however_many_came_before_it() {
     let group = Group::start(1);
     let names: Vec<_> = (0..257).map(|n| format!("agency{n}")).collect();

@@ -13,6 +13,7 @@ use interlock_changes::net::Place;
 use pgrx::pg_sys::{self, Oid, Relation, TransactionId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::lookups::keys_may_follow_path;
 use super::{Table, author_path, place_of, two_paths};
 use crate::backend::{Local, with_search_path};
 use crate::error::refuse;
@@ -170,11 +171,13 @@ impl Writer {
     }
 
     /// Takes over the rows of `last`, and of those before it.
-    fn follow(&mut self, last: &Self) {
+    fn follow(&mut self, last: &Self, table: &Table) {
         self.is_apart |= last.is_apart || last.role != self.role;
         let own = self.given_schemas.remove(0);
         self.given_schemas.extend(last.given_schemas.iter().filter(|it| **it != own).cloned());
-        if self.given_schemas.len() == PATHS_MAX {
+        if self.given_schemas.len() == PATHS_MAX && !keys_may_follow_path(table) {
+            self.given_schemas.clear();
+        } else if self.given_schemas.len() == PATHS_MAX {
             refuse(
                 format!(
                     "cannot write a table whose index calls a user's function under more than \
@@ -317,7 +320,7 @@ pub unsafe fn note_writer(relation: Relation) {
                 // SAFETY: as the caller promises.
                 unsafe { last.compare_rows(relation) };
             }
-            writer.follow(&last);
+            writer.follow(&last, &table);
         }
         WRITERS.with(|all| all.insert(oid, Rc::new(writer)));
     }
@@ -400,7 +403,7 @@ impl Table {
         let writer = WRITERS.with(|all| all.get(&oid).cloned())?;
         let is_trusted = |schema, owner| writer.trusts(schema, owner, table_owner);
         let lost = further_schemas(self, &writer.earlier_needs, |it, owner| !is_trusted(it, owner));
-        if !lost.is_empty() {
+        if !lost.is_empty() && keys_may_follow_path(self) {
             refuse(
                 "cannot replicate rows whose index keys may depend on a schema that the table's \
                  last writer does not trust",
