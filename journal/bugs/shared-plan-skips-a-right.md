@@ -14,6 +14,9 @@
 
 **Test.** `clients::leftovers::a_role_does_not_get_a_function_through_the_plan_of_one_that_may_execute_it`.
 
+The first fix also looked up those rights for the member's own queries. That took a lock, so a client that had filled PostgreSQL's lock table stopped its member.
+`a_client_that_fills_the_lock_table_is_ended_…` showed it.
+
 **Cost.** Such statements are planned again whenever a backend passes between roles. That was not measured.
 
 **Independent attack.** A second tester tried eleven ways to a guarded object (among them a set-returning function, an operator, a view, a domain and a schema), directly and through PL/pgSQL, under local, session and login roles. None leaked; five did before the fix, as did a plan that outlived a revoked membership.

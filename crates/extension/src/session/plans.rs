@@ -16,7 +16,7 @@ use pgrx::{pg_guard, pg_sys};
 use super::settings::{OF_ANALYSIS, Settings};
 use crate::backend::Local;
 use crate::schema::catalog::{self, C_LANGUAGE, SQL_LANGUAGE};
-use crate::settings::builtin;
+use crate::settings::{builtin, is_client};
 
 /// A hash of the settings under which the cached statements were analyzed.
 static ANALYZED_UNDER: Local<Option<u64>> = Local::new(None);
@@ -97,7 +97,8 @@ fn note_rights(function: pg_sys::Oid) {
         pg_sys::pg_proc_aclcheck(function, pg_sys::Oid::INVALID, pg_sys::ACL_EXECUTE)
             == pg_sys::AclResult::ACLCHECK_OK
     };
-    if IS_PLANNING.get() && !is_public() {
+    // The member's own queries must not open a shared catalog, since they run when the lock table is full.
+    if IS_PLANNING.get() && is_client() && !is_public() {
         GUARDED_CALLS.with(|count| *count += 1);
     }
 }
