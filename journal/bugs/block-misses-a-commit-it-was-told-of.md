@@ -15,3 +15,5 @@
 **Test.** `transactions::outcomes::a_block_that_is_told_of_a_commit_sees_it`, which failed before.
 
 **Cost.** None.
+
+**Independent attack.** A tester asked for an outcome in ten kinds of block, 25 times on a slowed member, and between a read and a write of a row that had changed. No update was lost, and the snapshot stayed only at `REPEATABLE READ`, after a read of a changed table, or when it had been exported.

@@ -27,3 +27,5 @@ as an independent tester showed. Those now look first, and `a_later_explain_does
 
 **Independent attack.** Of 32 ways to hold a lock beside a migration, each with locking off and on, only those in the two gaps got past it; rollbacks to savepoints did not. Both gaps give outcomes that PostgreSQL cannot, in three contrived programs: a sale relied on a lock from `pg_get_viewdef` in a message of several statements with a later `EXPLAIN`, from a Bind before a plan that pruned the table, or from a Describe of a parent before a write to its partition, and it kept the old fare while the migration missed it. Of 468 runs of ordinary statements beside a `LOCK TABLE`, two got a new `40001`, both in one case: a function's query pruned a partition that is itself partitioned.
 (For the editor: "as if its Bind had been sent then" is untrue within one message, where rows may have been used under the lock.)
+
+**Independent attack.** In the finder's script the later `EXPLAIN` no longer gives a wrong outcome, with locking off or on. Of five utility statements after another member's `LOCK TABLE`, only an `EXPLAIN` of the locked table now gets `40001`, as a plain read of it does.

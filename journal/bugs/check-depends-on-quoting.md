@@ -17,3 +17,5 @@
 **Cost.** None.
 
 **Independent attack.** Members agreed with `quote_all_identifiers` and six other settings changed on one. `standard_conforming_strings = off` gave the same false alarm for any definition with a backslash; on b4 it no longer does.
+
+**Independent attack.** The script for `standard_conforming_strings` passes, and the changed test keeps its old case. Nothing new was tried.

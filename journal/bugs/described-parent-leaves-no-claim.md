@@ -17,6 +17,8 @@ transaction's writes. Both commit. On PostgreSQL the migration would wait. A par
 
 **Test.** `open::lock_holders::a_described_parent_is_not_held_by_a_sale_that_writes_its_partition`.
 
+**Independent attack.** It shows as described, with locking off and on.
+
 ## What to avoid
 
 Do not rely on the lock of a statement that you have not run. Use `LOCK TABLE`.

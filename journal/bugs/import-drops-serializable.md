@@ -18,3 +18,5 @@
 
 **Independent attack.** `init` refused the default from `ALTER ROLE ALL`, a role in the database, `ALTER SYSTEM`, an included directory, odd case and line ends, and `-c`, and took a source where it was commented out; a group refused it from `ALTER` and at login. It missed three spellings on the server's command line: `--default-transaction-isolation=`, `-c` without a space, and `--config-file=`.
 Those three are mended since, with a test in `setup/existing.rs`.
+
+**Independent attack.** The finder's script for the three spellings passes. Nothing new was tried.

@@ -21,3 +21,5 @@ wrappers, whose defaults call our `nextval`. Code that builds such an expression
 **An independent tester of the fix** found it incomplete. A hook's draw was refused after `LOAD`, but not when `CREATE FUNCTION` had loaded the library: it drew 1, and so did another member (`seq-library-loaded-by-create-function-draws.py`).
 The wrappers for defaults were read, not run. The search is now made whenever the loader's count of libraries has changed. That count is read as each statement is analyzed, as a query starts and after each utility statement, at a cost that was not measured.
 The test is `a_library_that_was_loaded_to_create_a_function_is_refused_a_draw_in_its_hook`, which failed before.
+
+**Independent attack.** A second tester's draws in three hooks were refused in 9 of 9 cases, after `LOAD`, `CREATE FUNCTION` and a failed one that a `DO` block caught. Compiled expressions, a parallel plan, an encoding's conversion, `pgcrypto` and `hstore` still worked. A draw in `_PG_init` itself still moves one member's sequence alone, which is [an open bug](library-draws-while-it-loads.md).

@@ -21,3 +21,5 @@ A definer's rows had cost 10 kB each before it too.
 
 **Limit.** A client's rows are still compared when it goes on under another `SET ROLE`, which keeps some kilobytes each time.
 With `interlock.locking` on, a unique key is computed for each row's lock, under the writer's shorter path. That ends with the locks, at 8,192 rows of a table, and came to 58 MB.
+
+**Independent attack.** The finder's script passes. Loads of 9,000 rows with updates, upserts and deletes, nested savepoints around `TRUNCATE`, a `CLUSTER`, and 4,500 inserts of which some failed and were caught gave no error or crash under seven kinds of index.

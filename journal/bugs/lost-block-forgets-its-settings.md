@@ -16,3 +16,5 @@ And a Parse in such a block ignored its `SET LOCAL search_path`, so the client k
 **Tests.** `clients::losers::a_chain_keeps_the_modes_of_a_block_that_was_rolled_back_unseen` and `a_lost_block_prepares_nothing_by_another_search_path_than_its_own`, which failed before.
 
 **Cost.** That `40001` comes one message earlier. The link between a member and its extension has one more report.
+
+**Independent attack.** A tester ran 635 random blocks with modes, settings, savepoints, Parses and chains, each once undisturbed and once pre-empted. Modes and search path always agreed afterwards, and a Parse gave either the right columns or `40001`.

@@ -20,3 +20,5 @@ PostgreSQL's users rarely send this: it takes a composite value and a user's fun
 **Test.** The three in `rights::paths` that begin with `a_new_field`. Each failed before. The oldest had expected the write to commit where both paths agree, and now expects the refusal, and that two transactions succeed.
 
 **Cost.** That refusal. The field must be committed first.
+
+**Independent attack.** The finder's three scripts now pass. On three members, a new field and a write in one transaction still commit if the index that holds the type calls no function, and so do `ADD COLUMN` and a backfill under an index on a function of the whole row (one member). The changed test is as strict, given that the write is now refused on purpose.

@@ -25,3 +25,5 @@ PostgreSQL's own functions can still call a user's in a worker, as `json_to_reco
 All of that is mended since. The refusal then struck PostGIS, whose immutable functions read `spatial_ref_sys`, as a third tester found. So it spares the tables of extensions.
 
 **Independent attack.** In 25 forms of query, 21 of them with a parallel plan (`VALUES` lists with operators, subqueries and views, aggregates, `XMLTABLE`, domains, contrib's types), no read of a table escaped; three that reach a domain's table-reading check through an array's or a record's input got the documented `0A000`. The refusal also struck PostGIS's `ST_Transform`, `ST_DWithin` and `ST_Distance` on 160,000 points with default settings, which had worked before; on b4 they work again.
+
+**Independent attack.** The scripts for PostGIS and for the `VALUES` list pass. By reading, a changing table that belongs to an extension is now unguarded where PostgreSQL itself calls a function in a worker; that was not tried.

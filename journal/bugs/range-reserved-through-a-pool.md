@@ -28,3 +28,5 @@ The test is `a_range_is_not_built_through_two_connections_to_a_member_that_is_be
 
 The tester also tried what operators send. Within five seconds of an overtaken draw, `pg_restore --data-only` into existing sequences, a `RESTART` to the maximum plus one, and resets written as Rails and Sequel send them
 got `40001` in both tries each, where all had succeeded before. `pg_restore --clean`, a restore after `TRUNCATE ... RESTART IDENTITY`, Django's statements for a reset and a flush, and `max(id) + 1` succeeded.
+
+**Independent attack.** A second tester built 96 ranges on an overtaken value through two connections to one member, which was mostly 15 ms away or slowed, idle or under load. They used `setval` alone, in a transaction and in `DO`, and `RESTART`. All got `40001`, and the first tester's script passes.

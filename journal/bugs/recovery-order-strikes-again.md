@@ -27,3 +27,5 @@ An order must be given again if its directory was moved by copying or changed it
 
 **Independent attack.** A survivor that still held the order was crashed, paused, cut off, or made to need a transfer, while three of seven regrew to seven; each time it rejoined, also through a change of leader, and a seat sold once (one run each). An order that was narrowed before it was carried out worked in 5 of 5, but one given on a member that missed the end of an earlier recovery hangs with "waiting for an election" however often it is repeated there: it must be given on another survivor, which neither status nor the guide says. A rename keeps the stamp as a snapshot does, so an original directory that was set aside after `recover`, put back and started out of the others' reach sold a seat twice (2 of 2).
 The renamed directory is mended since, and the guide names the other survivor.
+
+**Independent attack.** The finder's script for the renamed directory passes. Nothing new was tried.

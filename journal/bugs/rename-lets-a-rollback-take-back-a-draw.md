@@ -25,3 +25,5 @@ If the transaction that renamed the sequence itself, or its own schema, does not
 - Restoring the copy after `ROLLBACK TO` needed the `UPDATE` right on the sequence (`42501`), and a transaction that was not read-only (`seq-savepoint-after-rename-needs-update-right.py`). It now needs neither, since the draw has been checked.
   The test is `what_a_savepoint_took_back_is_restored_without_the_right_to_set_the_sequence`, which failed before.
 - A swap of two schemas with a draw or `setval` between the renames [got `40001` with no other client](schema-rename-loses-to-its-own-lease.md).
+
+**Independent attack.** A second tester's 177 races of a schema's rename with another member included draws and renames that a savepoint took back, and repeated no committed number. The script for the missing `UPDATE` right and the read-only transaction passes.

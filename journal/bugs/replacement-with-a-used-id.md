@@ -17,3 +17,5 @@
 **Cost.** One more administrative call.
 
 **Independent attack.** A removed, a living and a pending id, a bad address and an unknown old member were all refused with the group unchanged. The command still removes the old member and then fails if the new id is 0, or if it is run on the member that it replaces (b3 and b4). It accepts the address of a living member.
+
+**Independent attack.** The second finder's script passes, and the changed test keeps both old cases. Nothing new was tried.

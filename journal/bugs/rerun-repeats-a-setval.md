@@ -21,3 +21,5 @@ A client's own retry sets the sequence again, as it would on PostgreSQL.
 **An independent tester of the fix** saw the finder's script pass, and found a regression. The first fix counted a `setval` from before it was sent to the log, so one that had only lost to another member's lease was not retried either.
 A lone `SELECT setval(s, nextval(s) + 99)` through three members got `40001` in 87 of 889 calls, and in none of 550 before (`seq-setval-loses-its-retry.py`). Under an advisory lock none did.
 That is mended as described above. The test is `data::sequences::a_setval_that_lost_and_so_set_nothing_is_run_again`, which failed with the first fix.
+
+**Independent attack.** A second tester sent 5,249 statements with a `setval` in eleven forms beside sales, with locking off and on, through conflicts, cancels, timeouts and 15 kills, pauses and partitions. Numbers repeated in one form only, with locking on: a `setval` in the `SET` list of an `UPDATE` that waits for its row, which plain PostgreSQL also evaluates twice. Without faults the same load repeated numbers after 97 of 1,272 on the build before the fix; the lone `setval(s, nextval(s) + 99)` now got no `40001` in 755 calls.

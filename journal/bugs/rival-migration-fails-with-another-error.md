@@ -16,3 +16,5 @@ Fifteen seconds of such starts gave 39 other errors before, and only `40001` aft
 **Test.** `ddl::schema_races::a_migration_that_a_rival_has_done_meanwhile_fails_with_a_conflict`, which failed before.
 
 **Cost.** A true error of that kind comes only at the retry, if the transaction has inserted into a busy table beside a schema change.
+
+**Independent attack.** A tester raised six errors in a block that had inserted beside a schema change. A syntax error, a denied permission and a program's own `55000` all became `40001` with their messages kept, which is the stated cost; a division by zero kept its code, and `ROLLBACK TO` still let the block commit.

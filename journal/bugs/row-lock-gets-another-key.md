@@ -27,3 +27,8 @@ With locking on, `a_sale_with_a_label_that_has_just_been_renamed_does_not_commit
 For a concurrent index that lasts for one short step. Three more round trips to the lock manager.
 
 **Tried and failed.** Nothing. To fail the holder's next statement instead would have left the row with two holders until then.
+
+**Independent attack.** A tester ran some 40 schema changes against a row's holder, and raced five kinds of change with lockers on three members (1,679 holds, locking on and off, no overlap). Only `reg*` keys got two holders, after a rename or a `DROP TABLE`, and just one of them committed; a superuser's changes to `hstore`, `ltree`, `citext` and `isn` gave none. The fix itself stopped a table's sales on every member while the change waited for an idle holder on its own member (`rl-rekeying-stops-sales-behind-a-local-holder.py`).
+
+**Independent attack.** The finder's script passes. The change waits without queueing only once: a second idle holder that comes meanwhile, on any member, still stops the table's `FOR UPDATE` sales until it ends (4 of 4, twice), but no row got two holders.
+Both stalls are mended since, and the `reg*` keys are [an open bug](row-lock-is-keyed-by-an-objects-name.md).

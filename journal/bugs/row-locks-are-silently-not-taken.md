@@ -24,3 +24,6 @@ An independent tester found two faults in that fix, and both are mended.
 **Cost.** A transaction that locks over 262,144 rows now fails, which PostgreSQL's users rarely do. One with over 32,768 is slower, and the lock table may take twice the memory. With locking on, a bulk `SELECT ... FOR` no longer locks its whole table.
 
 **Tried and failed.** Nothing. To lock the table instead would have stopped the sales of its other rows, and had two bulk readers `FOR SHARE` deadlock.
+
+**Independent attack.** A tester filled a member's 524,288 locks: one-row sales went on with pauses under a second, a client with 201 rows got them and one with 401 got `53200`, and holders of 524,000 locks kept them through a leader's kill. Past 8,192 rows of a table without a key, equal rows were still returned unlocked (`rl-equal-rows-are-still-silently-not-locked.py`). With locking on, the fix let 33,000 selected rows use up the writes' allowance, so that an update of 100 rows locked its whole table and an insert of 100 got `40001` (`rl-small-update-locks-its-whole-table.py`).
+Both are mended since.

@@ -16,3 +16,5 @@ The bug is older than that fix, which had extended it to a swap of two schemas.
 **Test.** In `data::sequences`: `the_renaming_of_a_schema_does_not_lose_to_its_own_draw_or_setval`, which failed before, and `a_draw_after_the_renaming_of_its_schema_is_not_repeated_under_the_old_name`, for what must still hold.
 
 **Cost.** None is known.
+
+**Independent attack.** An independent tester raced 177 transactions that renamed a schema and drew from or set its sequence against another member's sales, `RESTART` or `setval` under a table lock, with one member 15 ms away and locking on in 83. No committed number repeated, and the members' sequences agreed. The finder's script passes.

@@ -15,3 +15,5 @@
 **Test.** `faults::forks::a_member_that_missed_a_removal_does_not_add_that_id_again`.
 
 **Cost.** None.
+
+**Independent attack.** The finder's script passes. Nothing new was tried.

@@ -32,3 +32,6 @@ A far member whose plain statements wait for such locks counts as being in the g
 (`lt-lock-table-takes-a-far-member-out-of-service.py`). The others went on selling, and one at 15 ms was not set aside. This is not mended.
 
 **Tried and failed.** To have every query of a block take `ACCESS SHARE` in the group. It then also met schema changes, which `deadlock-of-jobs-outlasts-its-clients.py` forbids, and every ordinary transaction depended on the lock manager.
+
+**Independent attack.** On three members, 4,151 holds by lockers, readers and writers under four kills and a partition never overlapped, and 35 s of random locks, writes and schema changes left no hang; `pg_dump -j2` and migrations under pgbench finished. One hole showed: the first block on a member that has just restarted passed a held `LOCK TABLE` in 3 of 5 tries. New costs are that a block which only reads, and has already used a busy table, gets `40001` behind `LOCK TABLE` (70 of 402 under load, none before), that a hung PostgreSQL costs each `LOCK TABLE` 3 s until its member stops 15 s later, and that a member 50 ms away is set aside after a few such locks.
+The readers' `40001` is mended since. The tester judged the changed tests sound, but less strict in two points, which were then restored.

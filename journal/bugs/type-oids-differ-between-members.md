@@ -25,3 +25,6 @@ If a member has a temporary type at the very number, or two jobs that run side b
 **Tests.** The four of `ddl::type_oids`, which failed before. `data::values` needs types whose OIDs differ, and now creates them on each member behind the group's back. It still asserts that they differ.
 
 **Cost.** Types' OIDs no longer rise in the order of creation, so `DROP ... CASCADE` lists types last and in any order. `interlock.dropped` grows by two rows for each type or table that is dropped or rewritten.
+
+**Independent attack.** A tester ran PostgreSQL's regression suite (217 files), all of contrib and PostGIS, schema changes on three members under kills, a transfer, dump and restore, a restored backup, an upgrade and seven drivers: no member stopped or differed, and new types had equal OIDs wherever they were compared. A replay now holds a lock on the index of `pg_type`, so `VACUUM FULL pg_type` or `REINDEX SYSTEM` beside a waiting migration fails with `55P03`, and stalls new clients' queries on that member for 4 to 8 s. By reading, `transactions::equality` and `transactions::constraints` no longer race types whose OIDs differ, and `data::values` no longer has a table's row type that does.
+Those tests now make such types behind the group's back. The stall is [an open bug](replay-holds-up-a-rewrite-of-pg-type.md).

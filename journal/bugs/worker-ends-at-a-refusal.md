@@ -15,3 +15,5 @@
 **Test.** `rights::paths::an_index_that_cannot_come_back_does_not_keep_a_member_from_building_others` and the one after it. Both failed before.
 
 **Cost.** None.
+
+**Independent attack.** The finder's script passes, and a member stayed online when the sandbox refused a build in its worker. The changed test is stricter, since it counts only refusals that the worker has caught. The replay's half was only read.

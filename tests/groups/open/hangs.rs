@@ -89,3 +89,25 @@ fn a_job_that_no_member_finishes_gives_up_its_tables() {
     wait_until("it ends, or has lasted", || change.is_answered() || has_lasted());
     expect_open("unfinished-job-keeps-its-tables", !change.is_answered());
 }
+
+/// On PostgreSQL, a migration that waits for a table has no lock on that catalog.
+#[test]
+fn a_replay_that_waits_for_a_reader_holds_up_a_rewrite_of_pg_type() {
+    let group = Group::start(3);
+    group.run("CREATE TABLE other (a int)");
+    let (admin, reader, operator) = (group.session(1), group.synchronized(3), group.superuser(3));
+    reader.run("BEGIN; TABLE other");
+    operator.run("SET interlock.consistency = local");
+    let _migration = admin.send("ALTER TABLE other ADD b int");
+    let waiter = "SELECT pid FROM pg_locks WHERE relation = 'other'::regclass AND NOT granted";
+    let held = format!(
+        "SELECT count(*) FILTER (WHERE relation = 'pg_type_oid_index'::regclass)
+         FROM pg_locks WHERE pid IN ({waiter}) HAVING count(*) > 0"
+    );
+    let mut locks = Vec::new();
+    wait_until("the replay waits", || {
+        locks = operator.run(&held);
+        !locks.is_empty()
+    });
+    expect_open("replay-holds-up-a-rewrite-of-pg-type", locks != ["0"]);
+}

@@ -15,7 +15,7 @@ mod lock_keys;
 mod lock_kinds;
 mod lock_limits;
 mod lock_manager;
-mod lock_queues;
+pub mod lock_queues;
 mod locking;
 mod moving_rows;
 mod outcomes;
