@@ -33,7 +33,7 @@ which is not the one that later rows were written with.
 
 **Limit.** A client's `REINDEX` goes by that client's path, as in PostgreSQL, and does not change the one that is kept.
 The worker looks names up in the author's schemas as they are then, so whoever can create in one must be trusted, as for `public`. It runs in the sandbox, and its errors go to the log.
-Where it adds an entry that an index lacks, it does not know of a third path by which a definer wrote that row. That was not shown to give a wrong answer.
+Where it adds an entry that an index lacks, it does not know of a third path by which a definer wrote that row. That [can give a wrong answer](late-build-goes-by-the-authors-path.md).
 
 **Independent attack.** On real groups, some 35 schema changes on such indexes (partitions, `LIKE`, concurrent builds, `REINDEX`, rewrites, dropped and renamed schemas), a member that was stopped during a rewrite,
 a joiner, and the older build's data directories and backup gave no wrong answer. An index that was still being built at the upgrade stayed invalid, since it has no author's path.

@@ -42,3 +42,30 @@ fn a_library_that_draws_while_it_is_loaded_moves_one_members_sequence() {
     let again = group.synchronized(2).number("SELECT nextval('numbers')");
     expect_open("library-draws-while-it-loads", drawn && again == 1);
 }
+
+/// The member is put back to where its worker had not come to the index yet.
+#[test]
+fn a_late_build_adds_a_row_that_its_writers_path_had_left_out_of_the_index() {
+    let group = Group::start(1);
+    group.run(
+        "CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
+         CREATE FUNCTION is_free(state extensions.citext) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN state <> 'sold'::extensions.citext; END $$;
+         CREATE TABLE booking (seat int, state extensions.citext);
+         CREATE TABLE other (n int PRIMARY KEY);
+         CREATE INDEX free ON booking (seat) WHERE is_free(state);
+         CREATE FUNCTION sell() RETURNS void SECURITY DEFINER SET search_path = public, extensions
+             LANGUAGE sql AS $$ INSERT INTO booking VALUES (1, 'SOLD') $$",
+    );
+    let reader = group.superuser(1);
+    reader.run("SELECT sell()");
+    let of_index = "WHERE indexrelid = 'free'::regclass";
+    let unbuilt = format!("UPDATE pg_index SET indisvalid = false, indcheckxmin = true {of_index}");
+    group.backdoor(1).run(&unbuilt);
+    group.run("REINDEX TABLE other");
+    let is_valid = format!("SELECT indisvalid FROM pg_index {of_index}");
+    wait_until("the member has built it", || reader.run(&is_valid) == ["t"]);
+    reader.run("SET search_path = public, extensions; SET enable_seqscan = off");
+    let free = reader.run("SELECT seat FROM booking WHERE is_free(state)");
+    expect_open("late-build-goes-by-the-authors-path", !free.is_empty());
+}

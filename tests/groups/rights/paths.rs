@@ -192,6 +192,37 @@ fn nor_does_it_keep_a_member_from_replaying_a_statement_that_relies_on_it() {
     assert_eq!(group.synchronized(1).value(flags), "t|f");
 }
 
+/// The member is put back to where its worker had not come to the index yet.
+#[test]
+fn a_late_build_calls_no_function_that_a_stranger_has_added_to_the_authors_path() {
+    let group = Group::start(1);
+    let admin = group.superuser(1);
+    admin.run(&format!(
+        "{PARTNER}; CREATE TABLE passenger (email varchar); INSERT INTO passenger VALUES ('Secret');
+         CREATE FUNCTION fold(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN lower(v); END';
+         SET LOCAL search_path = public, own; CREATE INDEX sold ON passenger (fold(email))"
+    ));
+    admin.run("CREATE TABLE other (n int PRIMARY KEY)");
+    let is_built_after_adding = |name| {
+        partner(&group, 1).run(&format!(
+            "CREATE FUNCTION own.{name}(v varchar) RETURNS text IMMUTABLE RETURN 'x'"
+        ));
+        group.backdoor(1).run(
+            "UPDATE pg_index SET indisvalid = false, indcheckxmin = true
+                 WHERE indexrelid = 'sold'::regclass",
+        );
+        admin.run("REINDEX TABLE other");
+        let is_valid = || admin.run(IS_VALID) == ["t"];
+        wait_until("it has tried", || is_valid() || group.log(1).contains("cannot build index"));
+        is_valid()
+    };
+    assert!(is_built_after_adding("harmless"));
+    assert!(!is_built_after_adding("lower"));
+    admin.run("REINDEX INDEX sold");
+    assert_eq!(admin.run(IS_VALID), ["t"]);
+}
+
 /// A transaction that adds a field rebuilds the indexes that hold the type.
 #[test]
 fn a_new_field_does_not_have_an_index_rebuilt_by_the_members_path() {

@@ -29,6 +29,7 @@ use super::{
 };
 use crate::error::{fail, refuse};
 use crate::hooks::Utility;
+use crate::settings::is_client;
 use crate::table::{self, Table, author_path, two_paths};
 use crate::values::is_founding;
 use crate::{compat, rows, sandbox, session, transaction};
@@ -367,7 +368,8 @@ impl Filling {
             return Self::OwnPath;
         }
         let is_unbuilt = flags(index).is_some_and(|it| it.indcheckxmin);
-        match author_path::of(index) {
+        let is_usable = |it: &Vec<Oid>| is_client() || !author_path::has_newcomer(index, it);
+        match author_path::of(index).filter(is_usable) {
             Some(schemas) if is_unbuilt => Self::AuthorsPath(schemas),
             Some(schemas) => Self::BothPaths(schemas),
             None => two_paths::refuse_rebuild(index),
