@@ -650,7 +650,7 @@ These were run by someone who had written some of the fixes. The recorder, its s
 | `regression-stress race` | **Failed** at `f64f932`, with [a damaged catalog](bugs/canceled-rewrite-damages-a-catalog.md). It passed with that fix. |
 | `regression-stress drops`, `random-sql` | No member stopped, and all agreed, at `f195b3d`: 908 comparisons, and 12,757 statements. |
 
-**Not run on the last code:** `tools/audit`, the interleavings (last at `51d4646`), `make demo`, and the tests on two cores.
+**Not run on that code:** `tools/audit`, the interleavings (last at `51d4646`), `make demo`, and the tests on two cores.
 
 ## Three testers at `a269bf9`
 
@@ -669,7 +669,7 @@ None of those 17 showed in a record. All came of reading the code, or of a drive
 - In seed 14 nothing committed for 18 s, against a limit of 15. Two members had no database, and the third took 13.6 s to start its PostgreSQL. That is [an open bug](bugs/majority-waits-for-a-transfer.md), and probably a busy disk.
 - In seed 12 the recorder raised an exception of its own. By reading, two of its clients shared a connection. No check of a promise failed.
 
-Other testers then attacked each fix for about half an hour, and their results are in its entry. They found over 25 more faults: gaps in the fixes, and about ten that the fixes had caused. **So the search has not run dry.**
+Other testers then attacked each fix for about half an hour, and their results are in its entry. They found about 40 more faults: gaps in the fixes, and about 15 that the fixes had caused. Most are mended, and the rest are known issues or recorded costs. **So the search has not run dry.**
 
 While the disk was saturated, `a_copy_from_the_same_run_is_a_suspect_…` failed nine times, because PostgreSQL took a minute to start. Soon afterwards it passed in about 110 s on both this code and `a269bf9`. It was not changed.
 A run of the fuzzer got `57P01`, because it waited for a `COPY` with an empty query, which [ends a session that has lost its locks](bugs/ping-vouches-for-a-lost-lock.md). It now waits with a Sync, and still fails on any `57P01`.
