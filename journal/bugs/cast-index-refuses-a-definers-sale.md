@@ -19,3 +19,5 @@ So did one that wrote the table under 300 paths. A domain, a function in C, a `R
 
 **Limit.** A function whose body is a string and that has no `SET search_path` still counts, whatever it does, even if a savepoint has taken the definer's row back. So does one with default arguments,
 and a `RETURN` body that reads a table or calls a built-in function which is not immutable. A function in C that is declared immutable is believed.
+
+**Independent attack.** A path with `"$user"` in it passed for a fixed one. That is mended, and showed [an older bug](key-depends-on-the-role.md).

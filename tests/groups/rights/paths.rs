@@ -681,3 +681,29 @@ fn ordinary_uses_of_extensions_in_a_schema_of_their_own_are_not_refused() {
     clerk.run("ALTER TABLE stop ADD number serial");
     kiosk.fails("SELECT app.add(1)", "23505");
 }
+
+/// A definer with this path sells a seat whose key goes by the role's own schema, and its caller sells another.
+/// Returns the group, and the error of that transaction if it has one.
+pub fn sell_under_a_key_that_goes_by_the_role(path: &str) -> (Group, Option<String>) {
+    let group = Group::start(1);
+    group.superuser(1).run(&format!(
+        r#"CREATE ROLE api; CREATE SCHEMA api AUTHORIZATION api; GRANT USAGE ON SCHEMA api TO app;
+           CREATE FUNCTION api.fold(v text) RETURNS text IMMUTABLE RETURN lower(v);
+           CREATE FUNCTION public.fold(v text) RETURNS text IMMUTABLE RETURN v;
+           CREATE FUNCTION key(v text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+               SET search_path = "$user", public AS 'BEGIN RETURN fold(v); END';
+           CREATE TABLE booking (seat text); CREATE UNIQUE INDEX ON booking (key(seat));
+           GRANT ALL ON booking TO app, api;
+           CREATE FUNCTION api.sell() RETURNS void SECURITY DEFINER LANGUAGE plpgsql
+               SET search_path = {path} AS $$BEGIN INSERT INTO booking VALUES ('A'); END$$;
+           ALTER FUNCTION api.sell OWNER TO api"#
+    ));
+    let sold = group.session(1).try_run("SELECT api.sell(); INSERT INTO booking VALUES ('z')");
+    (group, sold.err().map(|error| error.code))
+}
+
+#[test]
+fn a_path_that_names_the_role_is_not_taken_for_a_fixed_one() {
+    let (_group, error) = sell_under_a_key_that_goes_by_the_role("api, public");
+    assert_eq!(error.as_deref(), Some("0A000"));
+}

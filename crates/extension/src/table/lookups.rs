@@ -73,7 +73,8 @@ unsafe extern "C-unwind" fn function_looks_up(function: Oid, depth: *mut c_void)
         };
         let settings = column(pg_sys::Anum_pg_proc_proconfig);
         let settings = settings.and_then(|it| Vec::<String>::from_datum(it, false));
-        if settings.iter().flatten().any(|it| it.starts_with("search_path=")) {
+        let is_fixed_path = |it: &String| it.starts_with("search_path=") && !it.contains("$user");
+        if settings.iter().flatten().any(is_fixed_path) {
             return false;
         }
         let Some(body) = column(pg_sys::Anum_pg_proc_prosqlbody) else {
