@@ -9,8 +9,8 @@
 **How it shows.** The predicate of a non-unique `CREATE INDEX CONCURRENTLY` calls a function that depends on the search path. A `SECURITY DEFINER` function with another path than the author's then writes a row,
 which rightly gets no entry. A member that builds the index after that gives it one, so a query through that member finds a sold seat among the free ones. A unique index is built in the log's order, and is not affected.
 
-By reading only: a late build also follows changes to the author's schemas that [the check at its start](late-build-runs-a-strangers-code.md) does not see, such as a new type, a dropped function, or a function that is
-created while it runs. So whoever can create in one of them may still get code run as the table's owner, in the sandbox.
+A late build also follows changes to `public`, to the table's schema and to one that has since been closed, that [the check at its start](late-build-runs-a-strangers-code.md) does not see, such as a new type, a dropped function, or a function that is
+created while it runs. So whoever can create in one of them may still get code run as the table's owner, in the sandbox. A tester showed that with a domain, in a schema of the stranger's own, which is refused since.
 
 **Cause.** A first build takes every row without an entry for one that is older than the index, and computes it by the author's path as that is then.
 

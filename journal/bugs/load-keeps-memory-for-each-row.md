@@ -23,3 +23,5 @@ A definer's rows had cost 10 kB each before it too.
 With `interlock.locking` on, a unique key is computed for each row's lock, under the writer's shorter path. That ends with the locks, at 8,192 rows of a table, and came to 58 MB.
 
 **Independent attack.** The finder's script passes. Loads of 9,000 rows with updates, upserts and deletes, nested savepoints around `TRUNCATE`, a `CLUSTER`, and 4,500 inserts of which some failed and were caught gave no error or crash under seven kinds of index.
+
+**Independent attack.** In 204 random transactions a client and a definer took turns with loads of 4,100 rows, updates, deletes, `TRUNCATE` and savepoints. No row whose key depends on the path was committed, the only error was `0A000`, and the earlier load of 150,000 rows stayed under 10 MB.

@@ -9,7 +9,7 @@
 - with locking off, a row that a plain write or a foreign key's check locks, and any lock on it that conflicts;
 - the table of a plain query, or with locking off of a plain write, and a schema change. That waits for such a reader only at its commit;
 - that table and `LOCK TABLE`, if the statement is outside a transaction block, in a `local` transaction or in a read-only one at `REPEATABLE READ`, as a dump is. So too if its member has been evicted or its schema renamed since;
-- a `LOCK TABLE` that is held already, and a query in a block that has neither written nor locked anything, unless that is its first statement. [To wait there gave readers `40001`](table-lock-passes-a-plain-statement.md);
+- a `LOCK TABLE` that is held or waited for already, or any later one, and a query in a block that has neither written nor locked anything, unless that is its first statement. [To wait there gave readers `40001`](table-lock-passes-a-plain-statement.md);
 - a `LOCK TABLE` that is held already, and the first blocks on a member that has just restarted. That serves clients before it has its first list of watched tables. An independent tester found this (`lt-restarted-member-passes-lock-table.py`), and no fix was tried.
 
 At most one of two such holders commits a write of its own. But what one does through a second connection is not protected. With locking off we sold a
@@ -50,3 +50,5 @@ advisory lock, `SELECT ... FOR`, or `LOCK TABLE`.
 
 **Independent attack.** Only by reading, and before point 4 was written. Points 1 and 2 hold as long as plain writers do not wait and a member that is cut off answers `local` reads, both of which are promised. Point 3 rules out only that the locker pays alone.
 One lock was missing from the mended part: with locking on, that of [a partition which a row passes](migration-of-partitions-deadlocks-with-sales.md).
+
+**Independent attack.** The case of a reading block's later query is wider than a lock "that is held already": it also meets no `LOCK TABLE` that was still waiting then, nor any later one while the block lasts. A query that came right after a lock's release was waited for.

@@ -32,3 +32,5 @@ For a concurrent index that lasts for one short step. Three more round trips to 
 
 **Independent attack.** The finder's script passes. The change waits without queueing only once: a second idle holder that comes meanwhile, on any member, still stops the table's `FOR UPDATE` sales until it ends (4 of 4, twice), but no row got two holders.
 Both stalls are mended since, and the `reg*` keys are [an open bug](row-lock-is-keyed-by-an-objects-name.md).
+
+**Independent attack.** Fifty renames of a key's enum label raced 3,853 short holds on three members, with locking on and off. No holds overlapped, nobody got an error, the slowest rename took 1.1 s and the slowest locker 0.3 s.

@@ -27,3 +27,5 @@ An independent tester found two faults in that fix, and both are mended.
 
 **Independent attack.** A tester filled a member's 524,288 locks: one-row sales went on with pauses under a second, a client with 201 rows got them and one with 401 got `53200`, and holders of 524,000 locks kept them through a leader's kill. Past 8,192 rows of a table without a key, equal rows were still returned unlocked (`rl-equal-rows-are-still-silently-not-locked.py`). With locking on, the fix let 33,000 selected rows use up the writes' allowance, so that an update of 100 rows locked its whole table and an insert of 100 got `40001` (`rl-small-update-locks-its-whole-table.py`).
 Both are mended since.
+
+**Independent attack.** Both scripts now pass, and of 20,000 and 100,000 equal rows that were locked, a rival's `NOWAIT` was refused and the holder then deleted them all. Locking 100,000 equal rows took 31 s where it took under 2 s (`last-equal-rows-lock-in-square-time.py`), and as many unequal rows without a key take 10 s or more, against 3 s before the first fix.

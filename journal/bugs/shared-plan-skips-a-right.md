@@ -20,3 +20,5 @@ The first fix also looked up those rights for the member's own queries. That too
 **Cost.** Such statements are planned again whenever a backend passes between roles. That was not measured.
 
 **Independent attack.** A second tester tried eleven ways to a guarded object (among them a set-returning function, an operator, a view, a domain and a schema), directly and through PL/pgSQL, under local, session and login roles. None leaked; five did before the fix, as did a plan that outlived a revoked membership.
+
+**Independent attack.** The change that spares the member's own queries was read, and the first script still gets `42501` for the guest. A full lock table was not tried again.

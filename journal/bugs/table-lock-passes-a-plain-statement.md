@@ -35,3 +35,5 @@ A far member whose plain statements wait for such locks counts as being in the g
 
 **Independent attack.** On three members, 4,151 holds by lockers, readers and writers under four kills and a partition never overlapped, and 35 s of random locks, writes and schema changes left no hang; `pg_dump -j2` and migrations under pgbench finished. One hole showed: the first block on a member that has just restarted passed a held `LOCK TABLE` in 3 of 5 tries. New costs are that a block which only reads, and has already used a busy table, gets `40001` behind `LOCK TABLE` (70 of 402 under load, none before), that a hung PostgreSQL costs each `LOCK TABLE` 3 s until its member stops 15 s later, and that a member 50 ms away is set aside after a few such locks.
 The readers' `40001` is mended since. The tester judged the changed tests sound, but less strict in two points, which were then restored.
+
+**Independent attack.** Another tester ran 5,198 blocks that only read beside 822 `LOCK TABLE`s on three members, with locking on and off: none got an error, and no number was issued twice. A block's later query is also not seen if the `LOCK TABLE` is only waiting at that moment, and having passed one lock it is passed by the next one too.
