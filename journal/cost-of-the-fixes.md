@@ -9,12 +9,20 @@ Five members and the driver on one machine of 32 cores that ran nothing else, wi
     interlock bench sale --workload seat --clients 200 --seconds 15
     interlock bench sale --workload quota --locking --clients 100 --services 200 --seconds 15
 
+| | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms | Both with their loads, s |
+|---|--:|--:|--:|--:|--:|
+| `ed69019` | 18,400 / 15,841 / 15,940 | 24 / 22 / 23 | 827 / 807 / 760 | 522 / 754 / 803 | 53 / 54 / 53 |
+| `36a0d18` | 14,949 / 18,117 / 15,704 | 24 / 20 / 22 | 656 / 713 / 715 | 807 / 754 / 713 | 64 / 64 / 64 |
+
+**The plain sale's median fell by 1%, within the noise, and the contended one's by 12%.** The processors waited 13, 34 and 32 s for their host in the older build's runs, and 30, 3 and 19 s in the later one's.
+The present code differs from `36a0d18` only in which late index builds it refuses. Before the last fixes:
+
 | | Plain sales a second | p99, ms | Quota with locking, a second | p99, ms |
 |---|--:|--:|--:|--:|
 | `ed69019` | 19,657 / 17,241 / 16,979 | 18 / 20 / 20 | 803 / 757 / 747 | 487 / 569 / 877 |
 | `a269bf9` | 16,415 / 17,033 / 14,850 | 21 / 20 / 24 | 694 / 670 / 682 | 668 / 766 / 909 |
 
-**The plain sale's median fell by 5%, and the contended one's by 10%.** The processors waited 6, 16 and 19 s for their host in the older build's runs, and 17, 11 and 27 s in the later one's.
+There they fell by 5% and 10%. The processors waited 6, 16 and 19 s for their host in the older build's runs, and 17, 11 and 27 s in the later one's.
 
 An earlier comparison came out worse:
 

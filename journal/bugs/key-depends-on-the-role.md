@@ -13,6 +13,8 @@ The definer can then insert the same value again, where PostgreSQL gives `23505`
 
 **Tried.** Such a clause no longer counts as a fixed path. That refuses the transaction if the definer's own path has its schema (`rights::paths::a_path_that_names_the_role_…`), and misses it if that path is only `public`.
 
+It costs a `0A000` for a harmless function with `FROM CURRENT` too, if a definer with a schema of its own and its caller both write the table. An independent tester confirmed all of this.
+
 **Not tried.** Computing each row's keys as the role that wrote it.
 
 **Test.** `open::divergence::a_key_that_goes_by_the_role_is_computed_as_the_last_writer`.

@@ -13,14 +13,11 @@ A member that had been stopped then built the index with that function, and its 
 
 **Fix.** A member does not start such a build if those schemas have since got an operator, or a function with another's name, whose owner lacks the rights of the table's (`author_path::has_newcomer`).
 
-That was not enough: a tester got past it with a domain, and with `ALTER INDEX`. So a member now also starts no such build if a stranger can create in one of the author's schemas at all, other than `public` and the table's, which
-are on a member's own path (`is_open_to_strangers`). An index whose keys look no name up is built by the member's own path, and meets neither check.
+**Test.** `rights::paths::a_late_build_calls_no_function_that_a_stranger_has_added_to_the_authors_path`, which failed before.
 
-**Test.** `rights::paths::a_late_build_calls_no_function_that_a_stranger_has_added_to_the_authors_path`, which failed before, and `a_late_build_trusts_no_schema_of_a_strangers_…`, which failed with the first fix alone. The first now has its stranger in `public`, since any other schema is refused outright.
+**Cost.** The index then stays invalid on that member until a client runs `REINDEX` through it, even if the new function is harmless. Its log says so.
 
-**Cost.** The index then stays invalid on that member until a client runs `REINDEX` through it, even if the stranger has done no harm. Its log says so.
+**Limit.** Other changes to those schemas, and a function that is created while the build runs, [are not noticed](late-build-goes-by-the-authors-path.md).
 
-**Limit.** If strangers can create in `public` or the table's schema, or could in another until lately, their other changes there, and a function that is created while the build runs, [are not noticed](late-build-goes-by-the-authors-path.md).
-
-**Independent attack.** On real groups with a stopped or busy member, a stranger's `lower(varchar)` (created, renamed into place, made in a savepoint, or frozen) was no longer called, and overloads or extensions added by the owner, a member of its role or a superuser left no index invalid. But an `ALTER INDEX ... SET STATISTICS` on the first column before the late build hides the stranger's function, which then runs; and an index also stays invalid, needlessly, if its function has a `SET search_path` clause or a `RETURN` body, or after a mere `GRANT` on or replacement of another role's older overload.
-The second part of the fix came of that, and the tester's scripts pass with it.
+**Independent attack.** A stranger's function was no longer called if it was created, renamed into place, made in a savepoint or frozen. But a domain gets past the check, and so does a function once the owner has run `ALTER INDEX ... SET STATISTICS`.
+Both are in [the open entry](late-build-goes-by-the-authors-path.md). An index also stays invalid needlessly if its function has a `SET search_path` clause or a `RETURN` body, or after a mere `GRANT` on another role's older overload.

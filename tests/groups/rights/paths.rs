@@ -201,12 +201,12 @@ fn a_late_build_calls_no_function_that_a_stranger_has_added_to_the_authors_path(
         "{PARTNER}; CREATE TABLE passenger (email varchar); INSERT INTO passenger VALUES ('Secret');
          CREATE FUNCTION fold(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql
              AS 'BEGIN RETURN lower(v); END';
-         GRANT CREATE ON SCHEMA public TO partner; CREATE INDEX sold ON passenger (fold(email))"
+         SET LOCAL search_path = public, own; CREATE INDEX sold ON passenger (fold(email))"
     ));
     admin.run("CREATE TABLE other (n int PRIMARY KEY)");
     let is_built_after_adding = |name| {
         partner(&group, 1).run(&format!(
-            "CREATE FUNCTION public.{name}(v varchar) RETURNS text IMMUTABLE RETURN 'x'"
+            "CREATE FUNCTION own.{name}(v varchar) RETURNS text IMMUTABLE RETURN 'x'"
         ));
         group.backdoor(1).run(
             "UPDATE pg_index SET indisvalid = false, indcheckxmin = true
@@ -221,33 +221,6 @@ fn a_late_build_calls_no_function_that_a_stranger_has_added_to_the_authors_path(
     assert!(!is_built_after_adding("lower"));
     admin.run("REINDEX INDEX sold");
     assert_eq!(admin.run(IS_VALID), ["t"]);
-}
-
-#[test]
-fn a_late_build_trusts_no_schema_of_a_strangers_unless_its_keys_look_nothing_up() {
-    for (clause, is_built) in [("", false), ("SET search_path = pg_catalog", true)] {
-        let group = Group::start(1);
-        let admin = group.superuser(1);
-        admin.run(&format!(
-            "{PARTNER}; CREATE TABLE passenger (email varchar); INSERT INTO passenger VALUES ('Secret');
-             CREATE FUNCTION fold(v varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql {clause}
-                 AS 'BEGIN RETURN lower(v); END';
-             SET LOCAL search_path = public, own; CREATE INDEX sold ON passenger (fold(email))"
-        ));
-        admin.run("CREATE TABLE other (n int PRIMARY KEY)");
-        partner(&group, 1).run(match is_built {
-            true => "CREATE FUNCTION own.lower(varchar) RETURNS text IMMUTABLE RETURN 'x'",
-            false => "CREATE DOMAIN own.lower AS varchar",
-        });
-        group.backdoor(1).run(
-            "UPDATE pg_index SET indisvalid = false, indcheckxmin = true
-                 WHERE indexrelid = 'sold'::regclass",
-        );
-        admin.run("REINDEX TABLE other");
-        let is_valid = || admin.run(IS_VALID) == ["t"];
-        wait_until("it has tried", || is_valid() || group.log(1).contains("cannot build index"));
-        assert_eq!(is_valid(), is_built, "{clause}");
-    }
 }
 
 /// A transaction that adds a field rebuilds the indexes that hold the type.

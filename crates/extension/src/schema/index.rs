@@ -364,15 +364,11 @@ pub enum Filling {
 
 impl Filling {
     fn of(index: Oid) -> Self {
-        if !author_path::matters_for(index) || !table::lookups::index_may_follow_path(index) {
+        if !author_path::matters_for(index) {
             return Self::OwnPath;
         }
         let is_unbuilt = flags(index).is_some_and(|it| it.indcheckxmin);
-        let is_usable = |it: &Vec<Oid>| {
-            is_client()
-                || !(author_path::is_open_to_strangers(index, it)
-                    || author_path::has_newcomer(index, it))
-        };
+        let is_usable = |it: &Vec<Oid>| is_client() || !author_path::has_newcomer(index, it);
         match author_path::of(index).filter(is_usable) {
             Some(schemas) if is_unbuilt => Self::AuthorsPath(schemas),
             Some(schemas) => Self::BothPaths(schemas),

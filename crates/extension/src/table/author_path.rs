@@ -52,17 +52,6 @@ pub fn keep(relation: Oid) {
     }
 }
 
-/// Whether a role without the rights of the table's owner can create in one of these schemas, other than
-/// those of a member's own path. Nothing tells all that it may have done there.
-pub fn is_open_to_strangers(index: Oid, schemas: &[Oid]) -> bool {
-    let sql = c"
-        SELECT 1 FROM pg_class c, pg_namespace n, pg_roles r
-        WHERE c.oid = $1[1] AND n.oid = ANY ($1[2:]) AND n.oid <> relnamespace AND nspname <> 'public'
-          AND has_schema_privilege(r.oid, n.oid, 'CREATE') AND NOT pg_has_role(r.oid, relowner, 'USAGE')
-          AND r.rolname <> 'pg_database_owner'";
-    !catalog::query(sql, &[&[index], schemas].concat()).is_empty()
-}
-
 /// Whether these schemas have got an operator, or a function with another's name, since the index's
 /// path was kept, whose owner lacks the rights of the table's. A build could now call that instead.
 pub fn has_newcomer(index: Oid, schemas: &[Oid]) -> bool {

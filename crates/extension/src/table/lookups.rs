@@ -19,14 +19,11 @@ const C_LANGUAGE: u32 = 13;
 /// Whether one of the indexes of this locked table may look a name up by its caller's path.
 /// A domain's constraints do not count, since they change no value.
 pub(super) fn keys_may_follow_path(table: &Table) -> bool {
-    table.indexes.iter().any(|it| it.runs_user_code && index_may_follow_path(it.oid))
-}
-
-/// Likewise for one index.
-pub fn index_may_follow_path(index: pg_sys::Oid) -> bool {
-    let index = catalog::open(index, pg_sys::AccessShareLock);
-    // SAFETY: the index is open while its trees are copied.
-    unsafe { written_trees(index.as_ptr()).iter().any(|&tree| looks_up_at(0, tree)) }
+    table.indexes.iter().filter(|it| it.runs_user_code).any(|it| {
+        let index = catalog::open(it.oid, pg_sys::AccessShareLock);
+        // SAFETY: the index is open while its trees are copied.
+        unsafe { written_trees(index.as_ptr()).iter().any(|&tree| looks_up_at(0, tree)) }
+    })
 }
 
 unsafe fn looks_up_at(mut depth: usize, tree: *mut Node) -> bool {
