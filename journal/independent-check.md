@@ -673,3 +673,19 @@ Other testers then attacked each fix for about half an hour, and their results a
 
 While the disk was saturated, `a_copy_from_the_same_run_is_a_suspect_…` failed nine times, because PostgreSQL took a minute to start. Soon afterwards it passed in about 110 s on both this code and `a269bf9`. It was not changed.
 A run of the fuzzer got `57P01`, because it waited for a `COPY` with an empty query, which [ends a session that has lost its locks](bugs/ping-vouches-for-a-lost-lock.md). It now waits with a Sync, and still fails on any `57P01`.
+
+## At `a68a482`
+
+This is the present server code, in a release build. Someone who wrote none of it ran each check once, unchanged. The machine's load was 35 to 137 for the first two, and up to 280 for the rest.
+
+| Check | Result |
+|---|---|
+| The recorder's 17 runs | No violation. 336 faults, 404,548 transactions, 208,729 acknowledged commits. All 137 doctored histories were caught. |
+| 17 real drivers | No wrong answer. |
+| The interleavings, 7,535 in each mode | None was wrong or hung. Both programs committed in 5,092 with locking off, and in 6,413 with it on. **Three outcomes differed and did not come again,** one of them a double booking by a function that unlocks before its commit. In each a slow statement was probably taken for blocked, which is not proved. |
+| The 225 reproductions | 206 passed, and the two open ones failed. Two lacked PL/Python or PostGIS, three missed their set-up, and twelve had not ended. |
+| `tools/audit/run --locking` | All 38 checks of its record held. It was stopped before it had tested its own checker. |
+
+An author of some of the fixes then ran those fifteen reproductions, and 15 passed. `interlock bench demo` passed.
+
+**Not run on this code:** `tools/audit/corners`, the whole audit with locking off, and PostgreSQL's isolation specs.
