@@ -18,3 +18,5 @@ Fifteen seconds of such starts gave 39 other errors before, and only `40001` aft
 **Cost.** A true error of that kind comes only at the retry, if the transaction has inserted into a busy table beside a schema change.
 
 **Independent attack.** A tester raised six errors in a block that had inserted beside a schema change. A syntax error, a denied permission and a program's own `55000` all became `40001` with their messages kept, which is the stated cost; a division by zero kept its code, and `ROLLBACK TO` still let the block commit.
+
+**Later.** The fuzzer found that [this went too far](true-error-passes-for-a-conflict.md). The table must now have a key, a `RAISE` and a lock timeout keep their codes, and the first message has moved to the detail.

@@ -2,7 +2,9 @@
 
 use std::thread;
 
-use interlock_tests::{Death, Group, Load, eventually, wait_until, with_and_without_a_reboot};
+use interlock_tests::{
+    Death, Group, Load, SqlError, eventually, wait_until, with_and_without_a_reboot,
+};
 
 use crate::transactions::plain_locks::UNSEEN;
 
@@ -614,4 +616,69 @@ fn a_migration_that_a_rival_has_done_meanwhile_fails_with_a_conflict() {
     winner.run("CREATE TABLE job (a int)");
     group.synchronized(1).run("TABLE job");
     loser.fails("CREATE TABLE job (a int)", "42P07");
+}
+
+/// Sends `before` in a block, has a rival send `rival` and change the schema, and then sends
+/// `failing`, whose error has nothing to do with that.
+fn error_beside_a_migration(before: &str, rival: &str, failing: &str) -> SqlError {
+    let group = Group::start(3);
+    group.run(
+        "CREATE TABLE trail (said text); CREATE INDEX ON trail (said);
+         CREATE TABLE migration (id int PRIMARY KEY, script text);
+         ALTER TABLE migration ALTER script SET STORAGE EXTERNAL;
+         INSERT INTO migration VALUES (1), (2);
+         CREATE TABLE day (n int) PARTITION BY LIST (n);
+         CREATE TABLE monday PARTITION OF day FOR VALUES IN (1);
+         CREATE VIEW week AS TABLE day; CREATE TABLE held ()",
+    );
+    let holder = group.synchronized(1);
+    holder.run("BEGIN; TABLE held");
+    let session = group.synchronized(1);
+    session.run("INSERT INTO migration VALUES (3)");
+    session.run(&format!("BEGIN; {before}"));
+    group.synchronized(2).run(&format!("{rival}; CREATE TABLE job (a int)"));
+    group.synchronized(1).run("TABLE job");
+    session.try_run(failing).unwrap_err()
+}
+
+#[test]
+fn an_error_stays_as_it_is_if_postgresql_would_have_had_no_rival_wait() {
+    let overlap = "CREATE TABLE tuesday PARTITION OF day FOR VALUES IN (1)";
+    let write = |id: u8| {
+        format!(
+            "INSERT INTO trail VALUES ('ann');
+             UPDATE migration SET script = repeat('x', 9000) WHERE id = {id}"
+        )
+    };
+    let error = error_beside_a_migration(&write(1), &write(2), overlap);
+    assert_eq!(error.code, "42P17", "{error:?}");
+}
+
+#[test]
+fn a_programs_own_error_stays_as_it_is_beside_a_migration() {
+    let insert = "INSERT INTO migration VALUES (4)";
+    let raise = "DO $$ BEGIN RAISE 'sold out' USING ERRCODE = '55000'; END $$";
+    let error = error_beside_a_migration(insert, insert, raise);
+    assert_eq!((&*error.code, &*error.message), ("55000", "sold out"));
+}
+
+#[test]
+fn an_error_about_a_lock_or_a_use_stays_as_it_is_beside_a_migration() {
+    let insert = "INSERT INTO migration VALUES (4)";
+    let in_use = "DECLARE walk CURSOR FOR TABLE trail; DROP TABLE trail";
+    assert_eq!(error_beside_a_migration(insert, insert, in_use).code, "55006");
+    assert_eq!(error_beside_a_migration(insert, insert, "LOCK held NOWAIT").code, "55P03");
+}
+
+#[test]
+fn a_conflict_that_stands_for_another_error_says_both() {
+    let insert = "INSERT INTO migration VALUES (4)";
+    let error = error_beside_a_migration(insert, insert, "DROP TABLE day");
+    assert_eq!(error.code, "40001");
+    assert_eq!(error.message, "could not serialize access due to concurrent schema change");
+    assert_eq!(
+        error.detail,
+        "The statement failed with: cannot drop table day because other objects depend on it\n\
+         view week depends on table day"
+    );
 }

@@ -29,11 +29,11 @@ unsafe fn capture(call: pg_sys::FunctionCallInfo) -> Datum {
             pg_sys::TRIGGER_EVENT_UPDATE => Write { old: first, new: place((*data).tg_newslot) },
             _ => Write { old: first, new: None },
         };
-        if write.old.is_none()
-            && transaction::is_capturing()
-            && (*(*(*data).tg_relation).rd_rel).relispartition
-        {
-            super::routing::check_copied_row((*data).tg_relation);
+        if write.old.is_none() && transaction::is_capturing() {
+            if (*(*(*data).tg_relation).rd_rel).relispartition {
+                super::routing::check_copied_row((*data).tg_relation);
+            }
+            transaction::overtaken::note_insert((*data).tg_relation);
         }
         transaction::note(Event::new((*(*data).tg_relation).rd_id, Action::Wrote(write)));
     }

@@ -661,6 +661,7 @@ pub fn end() {
     snapshot::forget();
     abandoned::forget();
     doom::forget();
+    overtaken::forget();
     crate::table::forget_writers();
     crate::sequences::on_transaction_end();
     crate::isolation::after_transaction();

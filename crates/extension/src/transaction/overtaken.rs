@@ -4,30 +4,75 @@
 //! Here a rival goes on, and would lose at its commit. But the catalogs have no snapshot, so its next
 //! statement may find the migration done, and fail with an error that nobody retries.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_char, c_int};
 
-use pgrx::{PgSqlErrorCode, pg_sys};
+use pgrx::PgSqlErrorCode;
+use pgrx::pg_sys::{self, Oid, Relation};
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::snapshot;
+use crate::backend::Local;
 use crate::error::sqlstate;
 use crate::settings::is_client;
+use crate::table::Table;
 use crate::{compat, isolation, last_change};
 
-/// The classes of errors that say that the schema is not what a statement expects.
-const OF_SCHEMA: [&str; 5] = ["0A000", "2B000", "3F000", "42000", "55000"];
+/// The tables with a unique or exclusion constraint that the transaction has inserted into. In any
+/// other, PostgreSQL has no rival wait either.
+static KEYED: Local<FxHashSet<Oid>> = Local::new(FxHashSet::with_hasher(FxBuildHasher));
 
-/// An error is ending the client's statement. Its message stays, since it may well be true.
-pub fn on_uncaught_error(error: &mut pg_sys::ErrorData) {
-    let class: c_int = error.sqlerrcode & 0xfff;
-    if OF_SCHEMA.map(sqlstate).contains(&class) && has_inserted_beside_a_migration() {
-        error.sqlerrcode = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE as c_int;
-        let hint = c"A schema change has committed since this transaction began. Retry it.";
-        // SAFETY: the copy is made among the error's other texts, and freed with them.
-        error.hint = unsafe { pg_sys::pstrdup(hint.as_ptr()) };
+/// A client has inserted a row. The catalog cannot be read any more once an error is reported.
+///
+/// # Safety
+/// `relation` is open and locked.
+pub unsafe fn note_insert(relation: Relation) {
+    // SAFETY: as the caller promises.
+    let (oid, table) = unsafe { ((*relation).rd_id, Table::of(relation)) };
+    if table.indexes.iter().any(|index| index.constraint.is_some()) {
+        KEYED.with(|keyed| keyed.insert(oid));
     }
 }
 
-/// Whether both the schema, and a table that the transaction has inserted into, have changed since its snapshot.
+pub(super) fn forget() {
+    KEYED.with(FxHashSet::clear);
+}
+
+/// An error is ending the client's statement. It may well be true, so the detail tells it.
+pub fn on_uncaught_error(error: &mut pg_sys::ErrorData) {
+    if !is_of_schema(error.sqlerrcode) || !has_inserted_beside_a_migration() {
+        return;
+    }
+    // SAFETY: an error's texts are null or terminated, and stay while it is reported.
+    let [function, message, detail] = [error.funcname, error.message, error.detail]
+        .map(|text| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_bytes()));
+    // A `RAISE` is the program's own doing.
+    if function == Some(b"exec_stmt_raise") {
+        return;
+    }
+    let mut told = [b"The statement failed with: ", message.unwrap_or_default()].concat();
+    if let Some(detail) = detail {
+        told.extend([b"\n", detail].concat());
+    }
+    error.sqlerrcode = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE as c_int;
+    error.message = copy(b"could not serialize access due to concurrent schema change");
+    error.detail = copy(&told);
+    error.hint = copy(b"A schema change has committed since this transaction began. Retry it.");
+}
+
+/// Whether an error says that the schema is not what a statement expects. The rest of class 55 is
+/// about locks, and about what the session itself has done.
+fn is_of_schema(code: c_int) -> bool {
+    let class = code & 0xfff;
+    ["0A000", "2B000", "3F000", "42000"].map(sqlstate).contains(&class) || code == sqlstate("55000")
+}
+
+/// The copy is made among the error's other texts, and freed with them.
+fn copy(text: &[u8]) -> *mut c_char {
+    // SAFETY: it reads no more than that length.
+    unsafe { pg_sys::pnstrdup(text.as_ptr().cast(), text.len()) }
+}
+
+/// Whether both the schema, and a table that the transaction has inserted a key into, have changed since its snapshot.
 fn has_inserted_beside_a_migration() -> bool {
     // SAFETY: it only reads the transaction's state.
     if !is_client() || !unsafe { pg_sys::IsTransactionState() } || !isolation::holds() {
@@ -36,8 +81,8 @@ fn has_inserted_beside_a_migration() -> bool {
     let Some(seen) = snapshot::known_position() else { return false };
     let mut found = false;
     compat::written_tables(|table, counts| {
-        found |= table.to_u32() >= pg_sys::FirstNormalObjectId
-            && counts.inserted > 0
+        found |= counts.inserted > 0
+            && KEYED.with(|keyed| keyed.contains(&table))
             && last_change::of_rows(table) > seen;
     });
     found && last_change::of_schema() > seen
