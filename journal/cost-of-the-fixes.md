@@ -83,7 +83,7 @@ The first had the default of two million seats for both workloads:
 - An index on a user's function that a member has set aside [needs a `REINDEX` through that member](bugs/member-builds-an-index-by-its-own-path.md) if its keys depend on the search path, or if it was imported. Each new one has its author's path in `pg_attribute`.
 - A member leaves an index on a user's function invalid if [another role has added an operator or an overload](bugs/late-build-runs-a-strangers-code.md) to its author's schemas before the member builds it.
 - Under an index on a user's function, these are refused: [a write in the transaction that adds a field to a type which it holds](bugs/new-field-rebuilds-by-another-path.md), and [some rare mixtures of roles and search paths](bugs/rows-that-were-not-compared.md).
-- Newly refused: [a row whose key depends on the search path](bugs/key-depends-on-the-search-path.md), [an import with stale `regproc` values](bugs/imported-regproc-prints-a-number.md), [a temporary row that names a new object](bugs/temporary-row-names-a-new-table.md), [an import with foreign tables](bugs/imported-foreign-table-is-written-twice.md), [functions in C that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
+- Newly refused: [a row whose key depends on the search path](bugs/key-depends-on-the-search-path.md) or [on which of its transaction's roles computes it](bugs/key-depends-on-the-role.md), [an import with stale `regproc` values](bugs/imported-regproc-prints-a-number.md), [a temporary row that names a new object](bugs/temporary-row-names-a-new-table.md), [an import with foreign tables](bugs/imported-foreign-table-is-written-twice.md), [functions in C that call `nextval` themselves](bugs/autoinc-repeats-numbers.md), and [imports that `CREATE` would refuse](bugs/import-accepts-what-create-refuses.md).
 - A `STABLE` function that [writes in its `WITH`](bugs/inlined-write-repeats-a-number.md) is refused.
 - [Types have OIDs above 2^30](bugs/type-oids-differ-between-members.md), in no order, and `interlock.dropped` keeps a row for each that is dropped. Those of an older build stay as they are.
 - `40001` can now come [at a Parse](bugs/lost-block-forgets-its-settings.md), and [in place of an error about the schema](bugs/rival-migration-fails-with-another-error.md).

@@ -69,10 +69,3 @@ fn a_late_build_adds_a_row_that_its_writers_path_had_left_out_of_the_index() {
     let free = reader.run("SELECT seat FROM booking WHERE is_free(state)");
     expect_open("late-build-goes-by-the-authors-path", !free.is_empty());
 }
-
-#[test]
-fn a_key_that_goes_by_the_role_is_computed_as_the_last_writer() {
-    let (group, error) = crate::rights::paths::sell_under_a_key_that_goes_by_the_role("public");
-    let is_sold_twice = error.is_none() && group.session(1).try_run("SELECT api.sell()").is_ok();
-    expect_open("key-depends-on-the-role", is_sold_twice);
-}

@@ -684,7 +684,7 @@ fn ordinary_uses_of_extensions_in_a_schema_of_their_own_are_not_refused() {
 
 /// A definer with this path sells a seat whose key goes by the role's own schema, and its caller sells another.
 /// Returns the group, and the error of that transaction if it has one.
-pub fn sell_under_a_key_that_goes_by_the_role(path: &str) -> (Group, Option<String>) {
+fn sell_under_a_key_that_goes_by_the_role(path: &str) -> (Group, Option<String>) {
     let group = Group::start(1);
     group.superuser(1).run(&format!(
         r#"CREATE ROLE api; CREATE SCHEMA api AUTHORIZATION api; GRANT USAGE ON SCHEMA api TO app;
@@ -706,4 +706,45 @@ pub fn sell_under_a_key_that_goes_by_the_role(path: &str) -> (Group, Option<Stri
 fn a_path_that_names_the_role_is_not_taken_for_a_fixed_one() {
     let (_group, error) = sell_under_a_key_that_goes_by_the_role("api, public");
     assert_eq!(error.as_deref(), Some("0A000"));
+}
+
+#[test]
+fn a_row_is_not_stored_under_the_key_that_a_later_role_would_give_it() {
+    let (group, error) = sell_under_a_key_that_goes_by_the_role("public");
+    assert_eq!(error.as_deref(), Some("0A000"));
+    let clerk = group.session(1);
+    let (sale, other) = ("SELECT api.sell()", "INSERT INTO booking VALUES ('z')");
+    let undone = "SAVEPOINT s; DELETE FROM booking; ROLLBACK TO s";
+    for sql in [
+        format!("{sale}; {undone}; {other}"),
+        format!("INSERT INTO booking VALUES ('B'); {sale}"),
+        "INSERT INTO booking SELECT 'z' FROM api.sell()".into(),
+    ] {
+        clerk.fails(&format!("BEGIN; {sql}; COMMIT"), "0A000");
+    }
+    // The roles agree on the key of this earlier row, and need not on the later one's.
+    clerk.run(&format!("{other}; {sale}"));
+    clerk.fails(sale, "23505");
+    clerk.run("DELETE FROM booking");
+    clerk.run(&format!("BEGIN; SAVEPOINT s; {sale}; ROLLBACK TO s; {other}; COMMIT"));
+}
+
+#[test]
+fn nor_is_it_if_a_function_with_a_fixed_path_asks_for_the_role() {
+    let group = Group::start(1);
+    group.run(&format!(
+        "{PARTNER}; {RUN};
+         CREATE FUNCTION key(n int) RETURNS text IMMUTABLE LANGUAGE plpgsql SET search_path = public
+             AS $$ BEGIN RETURN CASE WHEN n > 0 THEN current_user::text ELSE '' END || n; END $$;
+         CREATE TABLE booking (seat int); CREATE UNIQUE INDEX ON booking (key(seat));
+         GRANT ALL ON booking TO partner"
+    ));
+    let kiosk = partner(&group, 1);
+    let sales = |first| {
+        format!(
+            "SELECT run('INSERT INTO booking VALUES ({first})'); INSERT INTO booking VALUES (2)"
+        )
+    };
+    kiosk.fails(&sales(1), "0A000");
+    kiosk.run(&sales(0));
 }

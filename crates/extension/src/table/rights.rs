@@ -6,15 +6,16 @@
 //! may be one which has never run them, and must not meet what the session has prepared.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 use std::rc::Rc;
 
 use interlock_changes::net::Place;
-use pgrx::pg_sys::{self, Oid, Relation, TransactionId};
+use pgrx::pg_sys::{self, CommandId, Oid, Relation, TransactionId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::lookups::keys_may_follow_path;
-use super::{Table, author_path, place_of, two_paths};
+use super::lookups::{keys_may_follow_path, keys_may_follow_role};
+use super::{Table, Version, author_path, place_of, two_paths};
 use crate::backend::{Local, with_search_path};
 use crate::error::refuse;
 use crate::schema::tree::word;
@@ -49,6 +50,25 @@ struct Writer {
     idle_path: Option<CString>,
     /// The rows, its own and earlier writers', that have yet to be compared under such a path.
     uncompared: RefCell<Vec<Batch>>,
+    /// Its role, and as much of its path as that role's rows may meet at the commit.
+    actor: Rc<Actor>,
+    /// Who ran each command that has written the table.
+    actors: RefCell<FxHashMap<CommandId, Rc<Actor>>>,
+}
+
+/// A role and a path to compute keys with, apart from what the session has prepared.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Actor {
+    role: u32,
+    path: CString,
+}
+
+impl Actor {
+    pub fn run<R>(&self, run: impl FnOnce() -> R) -> R {
+        let role = Oid::from(self.role);
+        let run = || with_search_path(&self.path, || sandbox::read_only(run));
+        restricted(role, || compiled::apart((role, &self.path), run))
+    }
 }
 
 /// Rows that are to be compared under these paths, which no other row may meet.
@@ -117,6 +137,8 @@ impl Writer {
             false => table.search_path(compat::is_on_search_path),
         };
         let whole = path_of(table, &schemas, |_, _| true);
+        let own = if is_borrowed { &path } else { &whole };
+        let actor = Rc::new(Actor { role: role.to_u32(), path: own.clone() });
         let (whole_path, idle_path) = match is_borrowed {
             true if whole != path => (Some(whole), authors_part(table, owner, &schemas)),
             false if whole != shared_part(table, owner, &schemas) => {
@@ -140,6 +162,8 @@ impl Writer {
             whole_path,
             idle_path,
             uncompared: RefCell::default(),
+            actor,
+            actors: RefCell::default(),
         }
     }
 
@@ -191,6 +215,7 @@ impl Writer {
         self.earlier_needs.sort_unstable_by_key(|it| it.to_u32());
         self.earlier_needs.dedup();
         self.uncompared.swap(&last.uncompared);
+        self.actors.swap(&last.actors);
     }
 
     /// Whether the commit may look names up in this schema.
@@ -344,7 +369,9 @@ pub unsafe fn note_rows(
     // SAFETY: as the caller promises.
     unsafe {
         let writer = WRITERS.with(|all| all.get(&(*relation).rd_id).cloned());
-        let Some(writer) = writer else { return };
+        let (Some(writer), Some(&first)) = (writer, slots.first()) else { return };
+        let command = command_of(relation, place_of((*first).tts_tid));
+        writer.actors.borrow_mut().insert(command, writer.actor.clone());
         let Some(paths) = writer.paths_of_row(gets_entries) else { return };
         let count: usize = writer.uncompared.borrow().iter().map(|it| it.rows.len()).sum();
         if count >= UNCOMPARED_MAX {
@@ -358,6 +385,44 @@ pub unsafe fn note_rows(
             None => batches.push(Batch { paths, rows: rows.collect() }),
         }
     }
+}
+
+/// # Safety
+/// `relation` is open, and the running transaction has written the version at `place`.
+unsafe fn command_of(relation: Relation, place: Place) -> CommandId {
+    // SAFETY: as the caller promises.
+    let version = unsafe { Version::pin(relation, place) };
+    let command = version.command();
+    version.release();
+    command
+}
+
+/// Those of the versions at `places` that another role has written than the table's last writer,
+/// if their keys may depend on that.
+///
+/// # Safety
+/// `relation` is the table, and is open. The running transaction has written those versions.
+pub(super) unsafe fn rows_of_earlier_roles(
+    table: &Table,
+    relation: Relation,
+    places: impl Iterator<Item = Place>,
+) -> BTreeMap<Rc<Actor>, Vec<Place>> {
+    let mut rows = BTreeMap::<_, Vec<_>>::new();
+    // SAFETY: as the caller promises.
+    let oid = unsafe { (*relation).rd_id };
+    let Some(last) = WRITERS.with(|all| all.get(&oid).cloned()) else { return rows };
+    let is_earlier = |it: &Rc<Actor>| it.role != last.actor.role;
+    let has_earlier = last.actors.borrow().values().any(is_earlier);
+    if has_earlier && keys_may_follow_role(table) {
+        for place in places {
+            // SAFETY: as the caller promises.
+            let command = unsafe { command_of(relation, place) };
+            if let Some(actor) = last.actors.borrow().get(&command).cloned().filter(is_earlier) {
+                rows.entry(actor).or_default().push(place);
+            }
+        }
+    }
+    rows
 }
 
 /// # Safety

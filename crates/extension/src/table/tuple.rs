@@ -163,7 +163,13 @@ impl Version {
         unsafe { pg_sys::HeapTupleHeaderGetXmin(self.header) }
     }
 
-    /// Whether that is the running transaction.
+    /// The command that wrote it, which must be one of the running transaction.
+    pub fn command(&self) -> pg_sys::CommandId {
+        // SAFETY: the page is pinned, and only this backend changes that field while it runs.
+        unsafe { pg_sys::HeapTupleHeaderGetCmin(self.header) }
+    }
+
+    /// Whether its writer is the running transaction.
     pub fn is_own(&self) -> bool {
         // SAFETY: it only compares ids.
         unsafe { pg_sys::TransactionIdIsCurrentTransactionId(self.xmin()) }

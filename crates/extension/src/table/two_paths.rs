@@ -1,4 +1,5 @@
-//! Refuses rows whose index keys depend on which of two search paths a user's function is read by.
+//! Refuses rows whose index keys depend on which of two search paths a user's function is read by,
+//! or on which of the table's writers runs it.
 //!
 //! PostgreSQL looks keys up, and checks that they are unique, by the session's path. The entries that
 //! are stored are computed by one that no session can add to. Where the two differ, a row would be
@@ -11,7 +12,7 @@ use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, Datum, Node, Oid, Relation, Snapshot};
 
 use super::index::{calls_user_code, written_trees};
-use super::rights::{Paths, compare_last_rows};
+use super::rights::{Paths, compare_last_rows, rows_of_earlier_roles};
 use super::{Table, Tuple, Version};
 use crate::backend::{Scratch, pointers, walk};
 use crate::error::refuse;
@@ -39,7 +40,52 @@ pub unsafe fn check_written<Places: Iterator<Item = Place>>(
     // SAFETY: as the caller promises.
     unsafe {
         compare_last_rows(relation);
-        check_places(table, relation, table.paths_of_writers(relation), places);
+        check_places(table, relation, table.paths_of_writers(relation), &places);
+        check_roles(table, relation, places());
+    }
+}
+
+/// The commit computes all keys as the table's last writer. Each other role must get the same for its
+/// own rows, and is shown no others.
+///
+/// # Safety
+/// As for [`check_written`].
+unsafe fn check_roles(table: &Table, relation: Relation, places: impl Iterator<Item = Place>) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        for (actor, places) in rows_of_earlier_roles(table, relation, places) {
+            let memory = Scratch::new();
+            let is_same = memory.run(|| {
+                let keys = keys_of(table);
+                let rows =
+                    |visit: &mut dyn FnMut(&Tuple)| read(relation, places.iter().copied(), visit);
+                let digest = || digest(relation, &keys, rows);
+                actor.run(digest) == table.as_writer(relation, digest)
+            });
+            memory.free();
+            if !is_same {
+                refuse(
+                    "cannot replicate a row whose index key depends on the role",
+                    "Let each role write this table in a transaction of its own.",
+                );
+            }
+        }
+    }
+}
+
+/// # Safety
+/// `relation` is open, and the running transaction has written the versions at `places`.
+unsafe fn read(
+    relation: Relation,
+    places: impl Iterator<Item = Place>,
+    visit: &mut dyn FnMut(&Tuple),
+) {
+    let mut row = Tuple::default();
+    for place in places {
+        // SAFETY: as the caller promises. The version is used before it is released.
+        let version = unsafe { Version::read(relation, place, &mut row) };
+        visit(&row);
+        version.release();
     }
 }
 
@@ -66,17 +112,10 @@ pub(super) unsafe fn check_places<Places: Iterator<Item = Place>>(
 ) {
     let Some(paths) = paths else { return };
     let memory = Scratch::new();
-    // SAFETY: as the caller promises. Each version is used before it is released.
+    // SAFETY: as the caller promises.
     unsafe {
         memory.run(|| {
-            compare(relation, &paths, &keys_of(table), |visit| {
-                let mut row = Tuple::default();
-                for place in places() {
-                    let version = Version::read(relation, place, &mut row);
-                    visit(&row);
-                    version.release();
-                }
-            })
+            compare(relation, &paths, &keys_of(table), |visit| read(relation, places(), visit))
         });
     }
     memory.free();
