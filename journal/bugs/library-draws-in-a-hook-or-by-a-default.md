@@ -12,7 +12,7 @@ and by computing the default of an identity column, itself or by PostgreSQL's co
 **Cause.** Only the library of a function that SQL called was searched for links to `nextval`. And an identity column's default calls no function.
 
 **Fix.** The search covers all that PostgreSQL has loaded, with what those libraries need. It is also made at a backend's first statement and after `LOAD`. Links to `build_column_default` and `BeginCopyFrom` lead to
-wrappers, whose defaults call our `nextval`. Code that builds such an expression by hand, or draws while it is being loaded, is beyond any search. We know of none that does.
+wrappers, whose defaults call our `nextval`. Code that builds such an expression by hand is beyond any search. We know of none that does.
 
 **Test.** In `transactions::outside_effects`: `a_library_is_refused_a_draw_in_a_hook_or_for_another_library` and `a_library_that_fills_an_identity_column_repeats_no_number`. Both failed before.
 
@@ -22,4 +22,4 @@ wrappers, whose defaults call our `nextval`. Code that builds such an expression
 The wrappers for defaults were read, not run. The search is now made whenever the loader's count of libraries has changed. That count is read as each statement is analyzed, as a query starts and after each utility statement, at a cost that was not measured.
 The test is `a_library_that_was_loaded_to_create_a_function_is_refused_a_draw_in_its_hook`, which failed before.
 
-**Independent attack.** A second tester's draws in three hooks were refused in 9 of 9 cases, after `LOAD`, `CREATE FUNCTION` and a failed one that a `DO` block caught. Compiled expressions, a parallel plan, an encoding's conversion, `pgcrypto` and `hstore` still worked. A draw in `_PG_init` itself still moves one member's sequence alone, which is [an open bug](library-draws-while-it-loads.md).
+**Independent attack.** A second tester's draws in three hooks were refused in 9 of 9 cases, after `LOAD`, `CREATE FUNCTION` and a failed one that a `DO` block caught. Compiled expressions, a parallel plan, an encoding's conversion, `pgcrypto` and `hstore` still worked. A draw in `_PG_init` itself still moved one member's sequence alone, which is [mended since](library-draws-while-it-loads.md).

@@ -1,21 +1,21 @@
-# A library that draws from a sequence while it is being loaded moves it on one member alone
+# A library that draws from a sequence while it is being loaded moved it on one member alone
 
-**State:** open
+**State:** mended
 
 **Scripts:** none. It is what remains of [this](library-draws-in-a-hook-or-by-a-default.md).
 
 **Found by** the author of that fix, and shown by an independent tester.
 
-**How it shows.** A library in C calls PostgreSQL's own `nextval` in its `_PG_init`. Another member then gives the same value. It takes a superuser, and we know of no such library.
+**How it showed.** A library in C calls PostgreSQL's own `nextval` in its `_PG_init`. Another member then gave the same value. It takes a superuser, and we know of no such library.
 
-**Cause.** A library's links to that function are pointed at a refusal once it has been loaded. PostgreSQL runs `_PG_init` as part of loading, and has no hook between the two.
+**Cause.** A library's links to that function were pointed at a refusal once it had been loaded. PostgreSQL runs `_PG_init` as part of loading, and has no hook between the two.
 
-**Tried.** Searching for new libraries before every statement and call, which mended the draws of their hooks and comes too late for this.
+**Fix.** PostgreSQL looks `_PG_init` up with `dlsym` between the two. Its own link to that function now leads to ours, which redirects the new library's links first (`session/libraries.rs`). The draw gets `0A000`.
 
-**Not tried.** Changing the code of PostgreSQL's function in memory.
+**Test.** `transactions::outside_effects::a_library_is_refused_a_draw_while_it_is_being_loaded`, which failed before.
 
-**Test.** `open::divergence::a_library_that_draws_while_it_is_loaded_moves_one_members_sequence`.
+**Cost.** A backend reads the variables of each library that it loads once more. That was not measured.
 
-## What to avoid
+**Limit.** By reading: a constructor that the system's loader runs comes earlier still, before PostgreSQL has even checked that the library was built for it.
 
-In C, draw through SPI, and not in `_PG_init`.
+**Tried first.** Searching for new libraries before every statement and call, which mended the draws of their hooks and came too late for this.

@@ -65,6 +65,7 @@ pub extern "C-unwind" fn _PG_init() {
     transaction::bitmap_scans::install();
     session::query_text::install();
     sequences::bypass::install();
+    session::libraries::install();
     busy_rows::install();
     table::watch_catalog();
     schema::unbuilt::install();

@@ -32,17 +32,6 @@ fn what_a_transaction_drew_from_a_sequence_that_it_renamed_is_drawn_again_after_
     expect_open("renamed-sequence-is-drawn-again", again == drawn);
 }
 
-#[test]
-fn a_library_that_draws_while_it_is_loaded_moves_one_members_sequence() {
-    let group = Group::start(2);
-    let library = crate::transactions::lock_queues::compile(&group, "early_draw");
-    group.run("CREATE SEQUENCE numbers");
-    let loader = group.superuser(1);
-    let drawn = loader.try_run(&format!("SELECT FROM numbers; LOAD '{library}'")).is_ok();
-    let again = group.synchronized(2).number("SELECT nextval('numbers')");
-    expect_open("library-draws-while-it-loads", drawn && again == 1);
-}
-
 /// The member is put back to where its worker had not come to the index yet.
 #[test]
 fn a_late_build_adds_a_row_that_its_writers_path_had_left_out_of_the_index() {

@@ -118,6 +118,22 @@ fn a_library_that_was_loaded_to_create_a_function_is_refused_a_draw_in_its_hook(
 }
 
 #[test]
+fn a_library_is_refused_a_draw_while_it_is_being_loaded() {
+    let group = Group::start(2);
+    let library = compile(&group, "early_draw");
+    group.run("CREATE SEQUENCE numbers");
+    let create = format!("CREATE FUNCTION f() RETURNS void AS '{library}', '_PG_init' LANGUAGE c");
+    // After the error the library stays in memory, and PostgreSQL starts it again.
+    let loader = group.superuser(1);
+    for load in [format!("LOAD '{library}'"), create] {
+        loader.fails(&format!("SELECT FROM numbers; {load}"), "0A000");
+    }
+    let drawn = [1, 2].map(|id| group.synchronized(id).number("SELECT nextval('numbers')"));
+    assert_eq!(drawn, [1, 2]);
+    group.assert_identical();
+}
+
+#[test]
 fn a_library_that_fills_an_identity_column_repeats_no_number() {
     let group = Group::start(3);
     let library = compile(&group, "hidden_draws");

@@ -23,6 +23,42 @@ static KNOWN: Local<FxHashSet<String>> = Local::new(FxHashSet::with_hasher(FxBui
 /// What [`load_count`] was at the last search.
 static SEARCHED_AT: Local<Option<u64>> = Local::new(None);
 
+/// A library may act as it starts, and PostgreSQL has no hook between loading it and that. But it looks up
+/// `_PG_init` in between, so its own link to `dlsym` is pointed at [`find_symbol`].
+pub fn install() {
+    let server = bypass::originals()[0];
+    let links = links_from(server, (libc::dlsym as *const ()).addr());
+    for link in links.into_iter().filter(|it| base_of(it.addr()) == base_of(server)) {
+        // SAFETY: it holds the address of a function for which ours can stand in.
+        if let Err(error) = unsafe { constant::replace(link, (find_symbol as *const ()).addr()) } {
+            pgrx::error!("could not intercept the loading of libraries: {error}");
+        }
+    }
+}
+
+/// The start of the program or library that holds this address.
+fn base_of(address: usize) -> Option<*mut c_void> {
+    // SAFETY: the record holds only pointers, and any address may be asked about.
+    unsafe {
+        let mut found: libc::Dl_info = std::mem::zeroed();
+        let is_found = libc::dladdr(std::ptr::without_provenance(address), &mut found) != 0;
+        is_found.then_some(found.dli_fbase)
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn find_symbol(library: *mut c_void, name: *const c_char) -> *mut c_void {
+    // SAFETY: these are the caller's arguments. PostgreSQL always passes a library's handle, so the
+    // answer does not depend on who asks.
+    unsafe {
+        let symbol = libc::dlsym(library, name);
+        if pg_sys::IsUnderPostmaster && !symbol.is_null() && CStr::from_ptr(name) == c"_PG_init" {
+            redirect_from(symbol.addr());
+        }
+        symbol
+    }
+}
+
 /// A library may act in its hooks, without any call of a function of its own. It may have been
 /// preloaded, or loaded by `LOAD` or by a `CREATE FUNCTION`, even one that failed.
 pub fn redirect_if_loaded() {
@@ -59,22 +95,26 @@ pub fn before_call(function: Oid) {
 
 /// Does so in all the libraries that PostgreSQL has loaded so far, and in those that they need.
 fn redirect_links() {
+    // SAFETY: it only looks the name up, and finds it in the first of those libraries.
+    redirect_from(unsafe { libc::dlsym(libc::RTLD_DEFAULT, MAGIC.as_ptr()) }.addr());
+    SEARCHED_AT.set(Some(load_count()));
+}
+
+/// Does so in the library that holds this address, and in all later ones.
+fn redirect_from(address: usize) {
     unsafe extern "C-unwind" {
         fn Async_Notify(channel: *const c_char, payload: *const c_char);
     }
-    // SAFETY: it only looks the name up, and finds it in the first of those libraries.
-    let first = unsafe { libc::dlsym(libc::RTLD_DEFAULT, MAGIC.as_ptr()) };
     let notifying = ((Async_Notify as *const ()).addr(), notify_group as *const ());
     let drawing = bypass::originals().map(|it| (it, bypass::refuse_call as *const ()));
     for (original, ours) in drawing.into_iter().chain(bypass::wrappers()).chain([notifying]) {
-        for link in links_from(first.addr(), original) {
+        for link in links_from(address, original) {
             // SAFETY: it holds the address of a function for which ours can stand in.
             if let Err(error) = unsafe { constant::replace(link, ours.addr()) } {
                 pgrx::error!("could not intercept the calls of a library: {error}");
             }
         }
     }
-    SEARCHED_AT.set(Some(load_count()));
 }
 
 /// The library of a function in C.
